@@ -51,6 +51,7 @@ AccountScope::~AccountScope() {
   SetOverdrawn(false);
   last_allocation_.Shrink(last_allocation_.GetBytes());
   if (HasClaim()) {
+    account_.claim_->idle_start_ns = io::GetMonotonicNs();
     // A claim that waits for admission, or has just got it, is kRunnable.
     auto expected = Claim::Activity::kRunning;
     account_.claim_->activity.compare_exchange_strong(
@@ -283,7 +284,9 @@ void RestartScope::WaitForMemory(WaitCallbacks callbacks) {
 
 LockWaitScope::LockWaitScope() {
   if (AccountScope* scope = io::GetAccountScope()) claim_ = scope->account_.claim_.get();
-  if (claim_ != nullptr) claim_->activity = Claim::Activity::kAwaitingLock;
+  if (claim_ == nullptr) return;
+  claim_->idle_start_ns = io::GetMonotonicNs();
+  claim_->activity = Claim::Activity::kAwaitingLock;
 }
 
 LockWaitScope::~LockWaitScope() {

@@ -41,8 +41,9 @@ constexpr int64_t kUngrantedShareBytes = kBonusBytes / 2;
 // What a statement that waits with a stack keeps beside its pinned memory: the stack, and what it held when
 // it was small.
 constexpr int64_t kParkedStatementBytes = 2 * AccountScope::kMaxSmallBytes;
-// A few short messages, whose clients may have stopped sending, do not keep the bonus from another statement.
-constexpr int64_t kMaxBytesBesideBonus = 7 * AccountScope::kMaxSmallBytes;
+// A statement of an older transaction goes first, since others may wait for its locks. But it passes only
+// those that became large at most this long before it.
+constexpr int64_t kMaxHeadStartNs = 5 * kSecond;
 // A plan and its operators' buffers take this much, and are no reason to buffer a whole result.
 constexpr int64_t kMaxUnpinnedBytes = kMiB;
 // Long enough for the size controller to return the allocator's free pages.
@@ -60,6 +61,12 @@ int64_t GetPinnedCostBytes(const Claim& claim, int64_t pinned_bytes) {
 }
 
 }  // namespace
+
+Claim::Claim(Arbiter& own_arbiter, int64_t transaction_start_ns, uint64_t claim_serial)
+    : arbiter(own_arbiter),
+      start_ns(transaction_start_ns),
+      order_ns(std::max(transaction_start_ns, io::GetMonotonicNs() - kMaxHeadStartNs)),
+      serial(claim_serial) {}
 
 Claim::~Claim() { arbiter.RemoveClaim(*this); }
 
@@ -98,7 +105,9 @@ void Arbiter::RemoveClaim(Claim& claim) {
   const Lock lock(*this);
   SetHeldBytes(claim, 0);
   SetBudget(claim, 0);
-  if (bypasser_ == &claim) bypasser_ = nullptr;
+  for (const Claim** role : {&bypasser_, &protected_claim_, &overtaker_}) {
+    if (*role == &claim) *role = nullptr;
+  }
   Dispatch(kMaxWaitersPerEvent);
 }
 
@@ -128,8 +137,9 @@ bool Arbiter::TryExtend(Claim& claim, BudgetRequest request) {
       std::min(accountant_.GetAdmissionCapBytes(), accountant_.GetMaxCapBytes(claim.start_ns)) -
       Accountant::kFixedReserveBytes - accountant_.GetFixedBytes();
   claim.request = request;
-  if (head_bytes_ > 0 || budget_bytes_ - claim.budget_bytes + request.required_bytes > capacity_bytes ||
-      !IsRetentionSafe(claim, request.required_bytes, capacity_bytes)) {
+  if (head_bytes_ > 0 || MustDefer(claim, request.required_bytes, capacity_bytes) ||
+      budget_bytes_ - claim.budget_bytes + request.required_bytes > capacity_bytes ||
+      !IsRetentionSafe(claim, request.required_bytes, capacity_bytes, {})) {
     return false;
   }
   SetBudget(claim, request.required_bytes);
@@ -140,7 +150,7 @@ bool Arbiter::TryPin(Claim& claim) {
   const Lock lock(*this);
   const int64_t pinned_bytes = std::min(claim.unspillable_bytes, claim.held_bytes.load());
   if (pinned_bytes <= claim.pinned_bytes + kMaxUnpinnedBytes) return true;
-  if (!CanPin(claim, pinned_bytes, accountant_.GetMaxCapBytes(claim.start_ns))) return false;
+  if (!CanPin(claim, pinned_bytes, accountant_.GetMaxCapBytes(claim.start_ns), {})) return false;
   claim.request.retained_bytes = Claim::kAllBytes;
   claim.pinned_bytes = pinned_bytes;
   return true;
@@ -219,6 +229,7 @@ void Arbiter::Dispatch(size_t max_waiter_count) {
     missing_bytes_ = head_bytes_ = required_cap_bytes_ = 0;
     has_many_pinned_waiters_ = false;
     reclaim_start_ns_.reset();
+    protected_claim_ = nullptr;
     return;
   }
   Pass pass = BeginPass();
@@ -229,6 +240,7 @@ void Arbiter::Dispatch(size_t max_waiter_count) {
   std::copy_if(holders_.upper_bound(claims.back()), holders_.end(), std::back_inserter(claims),
                [](const Claim* holder) { return holder->IsWaiting() && !holder->CanRestart(); });
   for (Claim* claim : claims) DecideRequest(pass, *claim);
+  if (max_waiter_count == kAllWaiters) UpdateProtectedClaim(pass);
   head_bytes_ = pass.head != nullptr ? pass.head->request.required_bytes : 0;
   const int64_t pinned_waiter_count = std::ranges::count_if(pass.blocked_claims, [](const Claim* claim) {
     return !claim->CanRestart() && (claim->IsParked() || claim->is_resuming);
@@ -271,17 +283,23 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
       {claim.request.required_bytes, claim.budget_bytes.load(),
        std::min(claim.request.desired_bytes, std::max(capacity_bytes, AccountScope::kMaxSmallBytes))});
   const int64_t added_bytes = target_bytes - claim.budget_bytes;
-  const bool fits = !claim.too_large_since_ns && Fits(claim, target_bytes, capacity_bytes);
+  // The minor claims that have passed it stay within the pinned share and within the bonus.
+  const bool is_only_major = &claim == protected_claim_ && target_bytes > Claim::kMaxMinorBytes &&
+                             major_bytes_ == (claim.IsMajor() ? claim.budget_bytes.load() : 0);
+  const bool fits = !claim.too_large_since_ns && Fits(claim, target_bytes, capacity_bytes, is_only_major);
+  claim.is_deferred = MustDefer(claim, target_bytes, capacity_bytes);
   // The head can get the memory of a claim that cannot restart only by letting that claim finish.
-  const bool is_in_order = pass.head == nullptr || added_bytes <= pass.backfill_bytes ||
-                           (!claim.CanRestart() && claim.budget_bytes > 0);
+  const bool is_in_order =
+      !claim.is_deferred && (pass.head == nullptr || added_bytes <= pass.backfill_bytes ||
+                             (!claim.CanRestart() && claim.budget_bytes > 0));
   const auto check_safety = [&](int64_t& min_unsafe_bytes, const auto& is_safe) {
+    if (is_only_major) return true;
     if (claim.budget_bytes > 0 || claim.CanRestart()) return is_safe();
     if (target_bytes < min_unsafe_bytes && !is_safe()) min_unsafe_bytes = target_bytes;
     return target_bytes < min_unsafe_bytes;
   };
   const bool is_pinnable = !fits || !is_in_order || check_safety(pass.min_unpinnable_bytes, [&]() {
-    return IsPinningSafe(claim, target_bytes, max_cap_bytes);
+    return IsPinningSafe(claim, target_bytes, max_cap_bytes, {});
   });
   if (!is_pinnable) {
     // It waits for its turn. A larger size would not help, but lock waiters must see the shortage.
@@ -291,7 +309,7 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
     return;
   }
   const bool is_safe = !fits || !is_in_order || check_safety(pass.min_unretainable_bytes, [&]() {
-    return IsRetentionSafe(claim, target_bytes, capacity_bytes);
+    return IsRetentionSafe(claim, target_bytes, capacity_bytes, {});
   });
   if (fits && is_in_order && is_safe) {
     pass.backfill_bytes -= added_bytes;
@@ -318,7 +336,7 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
   }
   if (is_oversized) return;
   pass.is_at_front = false;
-  if (pass.head != nullptr || fits) return;
+  if (pass.head != nullptr || fits || claim.is_deferred) return;
   pass.head = &claim;
   pass.backfill_bytes = capacity_bytes - target_bytes;
   for (auto younger = holders_.upper_bound(&claim); younger != holders_.end(); ++younger) {
@@ -371,18 +389,18 @@ bool Arbiter::RefuseIfTooLarge(Pass& pass, Claim& claim) {
 
 // The claim that retains most is exempt, so it can always reach at least half of the capacity and finish.
 bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
-                              std::optional<int64_t> stalled_since_ns) const {
+                              const HolderFilter& filter) const {
   if (claim.CanRestart() || &claim == exempt_claim_ ||
       budget_bytes_ - claim.budget_bytes <= std::max(capacity_bytes / 2, kMaxBytesBesideBonus))
     return true;
   int64_t other_bytes = 0;
   int64_t largest_other_bytes = 0;
   for (const Claim* holder : holders_) {
-    if (holder == &claim) continue;
+    if (holder == &claim || filter.IsOvertaker(*holder)) continue;
     // A statement that has paused for its client has sent output, so it can no longer restart.
     const bool is_paused = !holder->IsWaiting() && holder->activity == Claim::Activity::kAwaitingClient;
     const int64_t retained_bytes = is_paused ? holder->budget_bytes.load() : holder->GetRetainedBytes();
-    if (stalled_since_ns && !holder->IsWaiting() && holder->wait_end_ns <= *stalled_since_ns) {
+    if (filter.stalled_since_ns && !holder->IsWaiting() && holder->wait_end_ns <= *filter.stalled_since_ns) {
       capacity_bytes -= retained_bytes;
       continue;
     }
@@ -394,14 +412,14 @@ bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t 
 }
 
 bool Arbiter::IsPinningSafe(const Claim& claim, int64_t target_bytes, int64_t max_cap_bytes,
-                            std::optional<int64_t> stalled_since_ns) const {
-  return claim.CanRestart() || CanPin(claim, claim.pinned_bytes + target_bytes - claim.budget_bytes,
-                                      max_cap_bytes, stalled_since_ns);
+                            const HolderFilter& filter) const {
+  return claim.CanRestart() ||
+         CanPin(claim, claim.pinned_bytes + target_bytes - claim.budget_bytes, max_cap_bytes, filter);
 }
 
 // Needs are not known in advance, so the leader, which is exempt, may need nearly everything.
 bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_bytes,
-                     std::optional<int64_t> stalled_since_ns) const {
+                     const HolderFilter& filter) const {
   int64_t limit_bytes = GetPinnedShareBytes(max_cap_bytes) - kUngrantedShareBytes;
   // Statements that grow until they wait must leave room for short messages.
   if (pinned_bytes > limit_bytes / 8) limit_bytes -= limit_bytes / 4;
@@ -414,13 +432,13 @@ bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_b
   int64_t leader_bytes = 0;
   int64_t other_bytes = 0;
   for (const Claim* holder : holders_) {
-    if (holder == &claim) continue;
+    if (holder == &claim || filter.IsOvertaker(*holder)) continue;
     if (!holder->IsWaiting()) {
       const Claim::Activity activity = holder->activity;
       const bool is_small =
           activity == Claim::Activity::kRunning && holder->budget_bytes <= AccountScope::kMaxSmallBytes;
-      const bool is_idle = activity >= Claim::Activity::kAwaitingClient && stalled_since_ns &&
-                           holder->wait_end_ns <= *stalled_since_ns;
+      const bool is_idle = activity >= Claim::Activity::kAwaitingClient && filter.stalled_since_ns &&
+                           holder->wait_end_ns <= *filter.stalled_since_ns;
       if (is_small || is_idle) continue;
     }
     const int64_t cost_bytes = GetPinnedCostBytes(*holder, holder->pinned_bytes);
@@ -481,6 +499,7 @@ void Arbiter::EndWait(Claim& claim, Outcome outcome) {
   waiters_.erase(&claim);
   claim.outcome = outcome;
   claim.wait_end_ns = io::GetMonotonicNs();
+  claim.earlier_wait_ns += claim.wait_end_ns - claim.wait_start_ns;
   if (claim.IsParked()) return claim.decided.NotifyOne();
   pending_wakes_.push_back(std::exchange(claim.callbacks, {}).wake);
 }
@@ -488,6 +507,9 @@ void Arbiter::EndWait(Claim& claim, Outcome outcome) {
 void Arbiter::SetBudget(Claim& claim, int64_t bytes) {
   const int64_t old_bytes = claim.budget_bytes.exchange(bytes);
   budget_bytes_ += bytes - old_bytes;
+  const bool was_major = old_bytes > Claim::kMaxMinorBytes;
+  major_bytes_ += (claim.IsMajor() ? bytes : 0) - (was_major ? old_bytes : 0);
+  if (claim.IsMajor() && !was_major) claim.admission_serial = ++last_admission_serial_;
   claim.unspillable_bytes = std::min(claim.unspillable_bytes, bytes);
   claim.pinned_bytes = std::min(claim.pinned_bytes, claim.GetRetainedBytes());
   if (old_bytes == 0 && bytes > 0) holders_.insert(&claim);

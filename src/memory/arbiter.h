@@ -29,29 +29,37 @@ struct BudgetRequest {
 // A large statement. Except where noted, its fields are guarded by the arbiter's mutex.
 struct Claim {
   static constexpr int64_t kAllBytes = std::numeric_limits<int64_t>::max();
+  // A few claims of up to this budget fit beside any other, so they need not wait for an overdue one.
+  static constexpr int64_t kMaxMinorBytes = 512 << 10;
 
   // A kRunnable statement goes on as soon as it has its budget and a stack.
   enum class Activity : uint8_t { kRunning, kRunnable, kAwaitingClient, kAwaitingLock };
   enum class Outcome : uint8_t { kWaiting, kGranted, kPreempted, kRefused };
 
-  Claim(Arbiter& own_arbiter, int64_t transaction_start_ns, uint64_t claim_serial)
-      : arbiter(own_arbiter), start_ns(transaction_start_ns), serial(claim_serial) {}
+  Claim(Arbiter& own_arbiter, int64_t transaction_start_ns, uint64_t claim_serial);
   ~Claim();
 
   bool CanRestart() const { return request.retained_bytes != kAllBytes; }
   bool IsWaiting() const { return outcome == Outcome::kWaiting; }
   bool IsParked() const { return !callbacks.wake; }
+  bool IsMajor() const { return budget_bytes > kMaxMinorBytes; }
+  // Whether it has been waiting for its client or for a lock since `time_ns`, without running in between.
+  bool IsIdleSince(int64_t time_ns) const {
+    return !IsWaiting() && activity >= Activity::kAwaitingClient && idle_start_ns <= time_ns;
+  }
   int64_t GetRetainedBytes() const { return std::min(budget_bytes.load(), request.retained_bytes); }
   // By the owner, outside a wait.
   void ThrowIfFailed();
 
   Arbiter& arbiter;
   const int64_t start_ns;
+  const int64_t order_ns;  // Its position in the queue.
   const uint64_t serial;
 
-  // The owner writes these two without the mutex, and reads the next three without it.
+  // The owner writes these three without the mutex, and reads the next three without it.
   std::atomic<int64_t> held_bytes{0};
   std::atomic<Activity> activity{Activity::kRunning};
+  std::atomic<int64_t> idle_start_ns{0};
   std::atomic<int64_t> budget_bytes{0};
   std::atomic<int64_t> promised_bytes{0};  // The part of the budget that is kept even while it is unused.
   std::atomic<int64_t> admitted_bytes{0};  // The required_bytes of the last Admit that was granted.
@@ -62,6 +70,12 @@ struct Claim {
   int64_t pinned_bytes = 0;
 
   bool is_resuming = false;  // See AccountScope::AdmitResumption. Set before its first wait.
+
+  uint64_t admission_serial = 0;  // Ascends with the time at which IsMajor last became true.
+  // Set when it is first overdue. Holders with a higher admission_serial have overtaken it.
+  std::optional<uint64_t> last_predecessor_serial;
+  int64_t earlier_wait_ns = 0;  // The sum of the waits that have ended.
+  bool is_deferred = false;     // In the last pass, for Arbiter::protected_claim_.
 
   // The last request.
   BudgetRequest request{.retained_bytes = kAllBytes};
@@ -117,13 +131,14 @@ class Arbiter {
  private:
   struct OlderFirst {
     bool operator()(const Claim* left, const Claim* right) const {
-      return std::pair(left->start_ns, left->serial) < std::pair(right->start_ns, right->serial);
+      return std::pair(left->order_ns, left->serial) < std::pair(right->order_ns, right->serial);
     }
   };
   using ClaimSet = absl::btree_set<Claim*, OlderFirst>;
   class Lock;
   struct Pass;
   struct HolderSummary;
+  struct HolderFilter;
   // Lets the polling fiber outlive the arbiter.
   struct PollerLink {
     std::mutex mutex;
@@ -139,20 +154,23 @@ class Arbiter {
   Pass BeginPass();
   void DecideRequest(Pass& pass, Claim& claim);
   bool RefuseIfTooLarge(Pass& pass, Claim& claim);
-  // Holders that have been outside the queue since `stalled_since_ns` count as state of the database.
   bool IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
-                       std::optional<int64_t> stalled_since_ns = {}) const;
-  // Leaves out those of these holders that wait for a client or a lock.
+                       const HolderFilter& filter) const;
   bool CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_bytes,
-              std::optional<int64_t> stalled_since_ns = {}) const;
+              const HolderFilter& filter) const;
   bool IsPinningSafe(const Claim& claim, int64_t target_bytes, int64_t max_cap_bytes,
-                     std::optional<int64_t> stalled_since_ns = {}) const;
+                     const HolderFilter& filter) const;
   // The holder with the highest rank is the leader.
   int64_t GetRank(const Claim& holder) const {
     return &holder == exempt_claim_ ? Claim::kAllBytes : holder.pinned_bytes;
   }
   void PreemptWaiters(Pass& pass);
+  void UpdateProtectedClaim(const Pass& pass);
+  bool NeedsProtection(const Pass& pass, const Claim& claim) const;
+  // Whether `claim` has to leave `target_bytes` to protected_claim_.
+  bool MustDefer(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes) const;
   void ResolveStall(const Pass& pass);
+  void BypassProtectedClaim(const Pass& pass, const HolderSummary& holders, int64_t stall_ns);
   void RevokeUnusedBudgets(const Pass& pass);
   bool TryBypass(const Pass& pass, const HolderSummary& holders, Claim& claim, int64_t stall_ns);
   // Returns true if some waiting holder can go on at its own maximum. Exempts one if the leader cannot.
@@ -196,6 +214,14 @@ class Arbiter {
   const Claim* exempt_claim_ =
       nullptr;                  // Leads, because the one that pins most cannot go on. Guarded by mutex_.
   int64_t last_bypass_ns_ = 0;  // Guarded by mutex_.
+  // The last bypass that may have helped a holder to go on. Guarded by mutex_.
+  int64_t last_relevant_bypass_ns_ = 0;
+  uint64_t last_admission_serial_ = 0;  // Guarded by mutex_.
+  int64_t major_bytes_ = 0;             // The budgets of the major claims. Guarded by mutex_.
+  // An overdue waiter that only its overtakers keep waiting. Guarded by mutex_.
+  const Claim* protected_claim_ = nullptr;
+  // The last claim that has bypassed a protected one. Guarded by mutex_.
+  const Claim* overtaker_ = nullptr;
   std::optional<int64_t> reclaim_start_ns_;  // Since when the host has asked for units. Guarded by mutex_.
 };
 

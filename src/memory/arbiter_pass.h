@@ -1,4 +1,4 @@
-// Shared by arbiter.cc and arbiter_stalls.cc.
+// Shared by the files that implement Arbiter.
 #pragma once
 
 #include <vector>
@@ -12,6 +12,11 @@ namespace tusker::memory {
 // alone does not depend on the log buffer and the plans, and it can run while open transactions fill the cap.
 inline constexpr int64_t kBonusBytes = Accountant::kMinBufferPoolBytes / 2 - 128 * kKiB;
 inline constexpr int64_t kDeadlockTimeoutNs = 10 * kSecond;
+// How long the front of the queue may stand still before one waiter is served out of order.
+inline constexpr int64_t kRunningStallNs = 2 * kSecond;
+inline constexpr int64_t kIdleStallNs = 500 * kMillisecond;
+// A few short messages, whose clients may have stopped sending, do not keep the bonus from another statement.
+inline constexpr int64_t kMaxBytesBesideBonus = 7 * AccountScope::kMaxSmallBytes;
 
 // One walk over the waiters, from the oldest.
 struct Arbiter::Pass {
@@ -35,6 +40,20 @@ struct Arbiter::Pass {
   int64_t min_unretainable_bytes = Claim::kAllBytes;
   int64_t min_unpinnable_bytes = Claim::kAllBytes;
   std::vector<Claim*> blocked_claims;
+};
+
+// Which holders a rule leaves out.
+struct Arbiter::HolderFilter {
+  // Holders that have been outside the queue since then count as state of the database. Those of them that
+  // wait for a client or a lock pin nothing.
+  std::optional<int64_t> stalled_since_ns;
+  // If set, the holders that have overtaken this waiter count as having ended. Requires `stalled_since_ns`.
+  const Claim* overtaken_claim = nullptr;
+
+  bool IsOvertaker(const Claim& holder) const {
+    return overtaken_claim != nullptr && !holder.IsIdleSince(*stalled_since_ns) &&
+           (!holder.IsMajor() || holder.admission_serial > *overtaken_claim->last_predecessor_serial);
+  }
 };
 
 // The holders that are not waiting for memory.

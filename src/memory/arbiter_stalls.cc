@@ -10,9 +10,6 @@ namespace {
 
 using Outcome = Claim::Outcome;
 
-// How long the front of the queue may stand still before one waiter is served out of order.
-constexpr int64_t kRunningStallNs = 2 * kSecond;
-constexpr int64_t kIdleStallNs = 500 * kMillisecond;
 // The leader may lack only the allocator's free pages, which the size controller returns well within this. A
 // holder that is exempted meanwhile may grow as large, and then neither can finish.
 constexpr int64_t kExemptionDelayNs = 3 * kSecond;
@@ -50,12 +47,21 @@ void Arbiter::ResolveStall(const Pass& pass) {
   std::stable_partition(candidates.begin(), candidates.end(),
                         [](const Claim* claim) { return claim->budget_bytes > 0; });
   for (Claim* claim : candidates) {
-    if (claim->too_large_since_ns || (!is_stalled && claim != bypasser_)) continue;
+    if (claim->too_large_since_ns || claim->is_deferred || (!is_stalled && claim != bypasser_)) continue;
     if (TryBypass(pass, holders, *claim, stall_ns)) return;
     if (claim == bypasser_) bypasser_ = nullptr;
   }
-  if (!is_stalled || holders.running_count > 0 || !pass.is_complete) return;
-  BreakDeadlock(pass, holders);
+  if (is_stalled && holders.running_count == 0) {
+    const size_t waiter_count = waiters_.size();
+    if (pass.is_complete) BreakDeadlock(pass, holders);
+    // A steady stream of bypasses must leave a complete pass the chance to find a deadlock.
+    const bool awaits_complete_pass =
+        !pass.is_complete &&
+        pass.now_ns - std::max(last_progress_ns_, last_relevant_bypass_ns_) >= kExemptionDelayNs;
+    if (waiters_.size() != waiter_count || awaits_complete_pass) return;
+  }
+  if (is_stalled || (bypasser_ != nullptr && bypasser_->IsWaiting()))
+    BypassProtectedClaim(pass, holders, stall_ns);
 }
 
 void Arbiter::RevokeUnusedBudgets(const Pass& pass) {
@@ -80,15 +86,20 @@ bool Arbiter::TryBypass(const Pass& pass, const HolderSummary& holders, Claim& c
   // Capacity may have fallen since the budgets were granted. A new statement gets the bonus only if the
   // holders may be waiting for its transaction: others would take it one after another, and join them.
   const bool has_bonus = holders.running_count == 0 && !holders_.empty() &&
-                         (claim.budget_bytes > 0 || OlderFirst()(&claim, *holders_.begin()));
+                         (claim.budget_bytes > 0 || std::ranges::all_of(holders_, [&](const Claim* holder) {
+                            return claim.start_ns < holder->start_ns;
+                          }));
+  const HolderFilter filter{pass.now_ns - stall_ns};
   if (!Fits(claim, target_bytes, capacity_bytes, has_bonus) ||
-      !IsRetentionSafe(claim, target_bytes, std::min(capacity_bytes, max_capacity_bytes),
-                       pass.now_ns - stall_ns) ||
-      !IsPinningSafe(claim, target_bytes, max_cap_bytes, pass.now_ns - stall_ns)) {
+      !IsRetentionSafe(claim, target_bytes, std::min(capacity_bytes, max_capacity_bytes), filter) ||
+      !IsPinningSafe(claim, target_bytes, max_cap_bytes, filter)) {
     return false;
   }
   CountRarePath("memory.stalled_queue_bypassed");
-  if (std::exchange(bypasser_, &claim) != &claim) last_bypass_ns_ = pass.now_ns;
+  if (std::exchange(bypasser_, &claim) != &claim) {
+    last_bypass_ns_ = pass.now_ns;
+    if (!claim.is_deferred || holders.idle_count > 0) last_relevant_bypass_ns_ = pass.now_ns;
+  }
   Grant(claim, target_bytes);
   return true;
 }
@@ -98,7 +109,7 @@ bool Arbiter::UnblockHolder(const Pass& pass) {
   const Claim* leader = nullptr;
   bool is_undo_pending = false;
   for (const Claim* claim : pass.blocked_claims) {
-    if (claim->budget_bytes == 0) continue;
+    if (claim->budget_bytes == 0 || claim->is_deferred) continue;
     if (leader == nullptr || claim->pinned_bytes > leader->pinned_bytes) leader = claim;
     is_undo_pending |= claim->IsParked() && claim->budget_bytes > claim->GetRetainedBytes();
     const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim->start_ns);
@@ -107,8 +118,8 @@ bool Arbiter::UnblockHolder(const Pass& pass) {
     if (claim->too_large_since_ns || !Fits(*claim, target_bytes, max_capacity_bytes, /*has_bonus=*/true))
       continue;
     // It only waits for a larger size.
-    if (IsPinningSafe(*claim, target_bytes, max_cap_bytes) &&
-        IsRetentionSafe(*claim, target_bytes, max_capacity_bytes))
+    if (IsPinningSafe(*claim, target_bytes, max_cap_bytes, {}) &&
+        IsRetentionSafe(*claim, target_bytes, max_capacity_bytes, {}))
       return true;
     if (best == nullptr || GetRank(*claim) > GetRank(*best)) best = claim;
   }
@@ -123,8 +134,9 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
   Claim* head = pass.head;
   if (head == nullptr) {
     // Every waiter needs a larger size, or waits for its turn.
-    const auto holder =
-        std::ranges::find_if(pass.blocked_claims, [](const Claim* claim) { return claim->budget_bytes > 0; });
+    const auto holder = std::ranges::find_if(pass.blocked_claims, [](const Claim* claim) {
+      return claim->budget_bytes > 0 && !claim->is_deferred;
+    });
     if (holder == pass.blocked_claims.end() || (holders.idle_count > 0 && !accountant_.HasStackShortage()))
       return;
     head = *holder;
@@ -134,7 +146,8 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
   for (Claim* claim : pass.blocked_claims) {
     const int64_t missing_bytes = claim->request.required_bytes - claim->budget_bytes - free_bytes;
     // The head gives way to a claim that cannot, since it needs that claim's memory in turn.
-    if (claim != head && claim->GetRetainedBytes() > 0 && head->IsParked() && head->CanRestart())
+    if (claim != head && !claim->is_deferred && claim->GetRetainedBytes() > 0 && head->IsParked() &&
+        head->CanRestart())
       return EndWait(*head, Outcome::kPreempted);
     awaits_client |=
         holders.client_paced_bytes > 0 && missing_bytes <= holders.client_paced_bytes + kBonusBytes;
@@ -144,7 +157,7 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
   // The host has chosen another database, which may be waiting for the units that these claims hold.
   const bool blocks_host = reclaim_start_ns_ && pass.now_ns - *reclaim_start_ns_ >= kDeadlockTimeoutNs;
   if (awaits_client || ((UnblockHolder(pass) || awaits_host) && !blocks_host) || head->too_large_since_ns ||
-      pass.now_ns - std::max(last_progress_ns_, last_bypass_ns_) < kDeadlockTimeoutNs) {
+      pass.now_ns - std::max(last_progress_ns_, last_relevant_bypass_ns_) < kDeadlockTimeoutNs) {
     return;
   }
   Claim* victim = ChooseVictim(pass.blocked_claims, free_bytes + kBonusBytes);

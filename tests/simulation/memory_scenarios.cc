@@ -38,6 +38,7 @@ struct StatementShape {
   int64_t input_bytes = 0;  // Arrives first, and stays through restarts.
   int64_t work_bytes = 0;
   int64_t step_count = 1;
+  int64_t hold_ns = 0;  // It keeps all of its memory for this long.
   bool can_restart = true;
 };
 
@@ -71,6 +72,41 @@ class MemoryRun {
       ReportViolation("{} sessions still wait for memory", running_session_count_);
     if (accountant_.GetUsedBytes(Consumer::kOperators) + accountant_.GetDemandBytes() != 0)
       ReportViolation("{} bytes are still demanded", accountant_.GetDemandBytes());
+  }
+
+  // A few sessions keep the smallest size busy for as long as one statement waits for nearly all of it.
+  void RunUnderSteadyLoad() {
+    constexpr int64_t kMaxHoldNs = 20 * kSecond;
+    constexpr int64_t kMaxSessionCount = 8;
+    scheduler_.RunOnFiber(process_, [this] {
+      runtime_.ForceGrow(kRuntimeBytes);
+      SetCap();
+    });
+    const int64_t hold_ns = generator_.DrawUniform(4 * kSecond, kMaxHoldNs);
+    const int64_t work_bytes = generator_.DrawUniform(4 * kMiB, 8 * kMiB);
+    const bool is_one_transaction = generator_.DrawOneIn(2);
+    for (int64_t count = generator_.DrawUniform(4, kMaxSessionCount); count > 0; --count) {
+      process_.SpawnFiber([=, this] {
+        while (!is_stopping_) {
+          RunOrReport(is_one_transaction ? 0 : io::GetMonotonicNs(),
+                      {.work_bytes = work_bytes,
+                       .hold_ns = generator_.DrawUniform(hold_ns / 2, hold_ns),
+                       .can_restart = !generator_.DrawOneIn(8)});
+        }
+      });
+    }
+    scheduler_.RunFor(generator_.DrawUniform(kSecond, 20 * kSecond));
+    process_.SpawnFiber([this] {
+      RunOrReport(io::GetMonotonicNs(),
+                  {.work_bytes = GetCapacityBytes(1) - generator_.DrawUniform(128 * kKiB, 2 * kMiB),
+                   .can_restart = generator_.DrawOneIn(2)});
+      is_stopping_ = true;
+    });
+    // At worst, the statements ahead of it and those that have passed it all run one after another.
+    const int64_t timeout_ns = 10 * kSecond + 3 * kMaxSessionCount * hold_ns;
+    if (!scheduler_.RunUntil([this] { return is_stopping_; }, timeout_ns))
+      ReportViolation("a statement has waited for {} s beside statements of {} ms", timeout_ns / kSecond,
+                      hold_ns / kMillisecond);
   }
 
   void CheckInterruption() const {}
@@ -134,6 +170,16 @@ class MemoryRun {
     --running_session_count_;
   }
 
+  void RunOrReport(int64_t start_ns, const StatementShape& shape) {
+    const io::InterruptionScope interruption(this);
+    memory::Account account;
+    try {
+      RunStatement(account, start_ns, shape);
+    } catch (const Error& error) {
+      ReportViolation("a statement of {} bytes failed: {}", shape.work_bytes, error.message);
+    }
+  }
+
   StatementShape DrawStatement(int max_units) {
     const int64_t capacity_bytes = GetCapacityBytes(max_units);
     // What other statements may pin, beyond the part of the pool's minimum that makes up for it.
@@ -187,6 +233,7 @@ class MemoryRun {
         Grow(work, shape.work_bytes / shape.step_count);
         io::SleepFor(generator_.DrawLogarithmic(10 * kMicrosecond, 10 * kMillisecond));
       }
+      if (shape.hold_ns > 0) io::SleepFor(shape.hold_ns);
       return true;
     } catch (const Restart&) {
     }
@@ -221,9 +268,11 @@ RunBody MakeBody(size_t restartable_percent) {
 }  // namespace
 
 std::vector<Scenario> ListMemoryScenarios() {
-  return {{"compete_for_memory", "never_preempt_statements", MakeBody(/*restartable_percent=*/80)},
-          {"compete_for_memory_without_restarts", "unbounded_pinned_memory",
-           MakeBody(/*restartable_percent=*/0)}};
+  return {
+      {"compete_for_memory", "never_preempt_statements", MakeBody(/*restartable_percent=*/80)},
+      {"compete_for_memory_without_restarts", "unbounded_pinned_memory", MakeBody(/*restartable_percent=*/0)},
+      {"wait_for_memory_under_steady_load", "overtake_without_limit",
+       [](uint64_t seed) { (new MemoryRun(seed, /*restartable_percent=*/0))->RunUnderSteadyLoad(); }}};
 }
 
 }  // namespace tusker::simulation
