@@ -147,6 +147,14 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
   return absl::OkStatus();
 }
 
+bool ArchiveCatalog::HasExpired(control::DatabaseId id) const { return expiry_markers_.HasObject(FormatId(id)); }
+
+absl::Status ArchiveCatalog::WriteExpiryMarker(control::DatabaseId id) {
+  const absl::Status status = expiry_markers_.WriteObject(FormatId(id), "");
+  // The expiries of other archives may be what frees the disk.
+  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
+}
+
 absl::Status ArchiveCatalog::RemoveExpiredArchive(int64_t confirmed_time_us) {
   const int64_t now_us = environment_.GetClock().GetWallTimeUs();
   const int64_t monotonic_us = environment_.GetClock().GetMonotonicNs() / kMicrosecond;
@@ -162,6 +170,7 @@ absl::Status ArchiveCatalog::RemoveExpiredArchive(int64_t confirmed_time_us) {
   if (expired == entries_.end()) return absl::OkStatus();
   TUSKER_RETURN_IF_ERROR(
       archive::OpenVolumeStore(environment_.disk, directory_, expired->first).RemoveAllObjects());
+  TUSKER_RETURN_IF_ERROR(WriteExpiryMarker(expired->first));
   TUSKER_RETURN_IF_ERROR(name_histories_.RemoveObject(FormatId(expired->first)));
   TUSKER_RETURN_IF_ERROR(objects_.RemoveObject(expired->second.FormatName()));
   entries_.erase(expired);
@@ -190,10 +199,12 @@ absl::Status ArchiveCatalog::RemoveOrphanedObjects(int64_t now_us) {
   if (tombstone == tombstones.end()) return absl::OkStatus();
   const control::DatabaseId id = tombstone->first;
   const bool has_expired = !tombstone->second.name_history.empty() && tombstone->second.purge_time_us != 0;
+  const bool was_archived = has_expired && tombstone->second.archive_retention_seconds != 0;
   const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
   TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(objects));
   // A database that an older release dropped has no name history either.
   if (has_expired || !index.HasWriterLog()) TUSKER_RETURN_IF_ERROR(objects.RemoveAllObjects());
+  if (was_archived && !HasExpired(id)) TUSKER_RETURN_IF_ERROR(WriteExpiryMarker(id));
   checked_tombstone_ids_.insert(id);
   return absl::OkStatus();
 }

@@ -35,10 +35,13 @@ class ArchiveCatalog {
         store_(store),
         directory_(directory),
         objects_(environment.disk, directory, archive::kCatalogPrefix),
-        name_histories_(environment.disk, directory, std::string(archive::kCatalogPrefix) + "/names") {}
+        name_histories_(environment.disk, directory, std::string(archive::kCatalogPrefix) + "/names"),
+        expiry_markers_(environment.disk, directory, std::string(archive::kCatalogPrefix) + "/expired") {}
 
   bool HasEntry(control::DatabaseId id) const { return entries_.contains(id); }
   bool IsPurged(control::DatabaseId id) const { return HasEntry(id) && entries_.at(id).expiry_time_us != 0; }
+  // True if the database has been purged, and its archive then deleted. Parks.
+  bool HasExpired(control::DatabaseId id) const;
   // Those whose entry was absent when it was written, so that their other objects may be lost too.
   std::vector<control::DatabaseId> TakeAddedIds() { return std::exchange(added_ids_, {}); }
 
@@ -73,6 +76,7 @@ class ArchiveCatalog {
   std::optional<Entry> MakeNewEntry(const DatabaseRecord& record) const;
   absl::Status SaveRecord(control::DatabaseId id);
   absl::Status ReloadIfEmptied();
+  absl::Status WriteExpiryMarker(control::DatabaseId id);
   absl::Status RemoveExpiredArchive(int64_t confirmed_time_us);
   // Of a purged database without an entry: the first image of a clone or restore that never became ready, or
   // what an archiver wrote while its archive was deleted.
@@ -83,6 +87,7 @@ class ArchiveCatalog {
   const std::string directory_;
   const archive::ObjectStore objects_;
   const archive::ObjectStore name_histories_;
+  const archive::ObjectStore expiry_markers_;  // Empty, and kept for good.
   int64_t term_ = 0;  // Of the members below.
   std::map<control::DatabaseId, Entry> entries_;
   std::set<control::DatabaseId> checked_tombstone_ids_;

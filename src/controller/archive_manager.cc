@@ -156,10 +156,10 @@ absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   if (!index.ok()) return absl::UnavailableError(index.status().message());
   // A restore of etcd can list a purged database again, and a node that missed the purge still has its copy.
   if (catalog_.IsPurged(id)) return absl::OkStatus();
-  // Missing copies alone may be unmounted disks.
-  const bool may_be_purged =
-      index->FindPurgeEnd(0).has_value() || (!catalog_.HasEntry(id) && index->GetObjectCount() == 0);
-  if (may_be_purged && HasNoCopy(store_, nodes_, record)) return absl::OkStatus();
+  // Missing copies alone may be unmounted disks, and an empty archive may never have been reachable. Enough
+  // copies may have later commits, if their nodes missed the earlier purge.
+  const bool was_purged = index->FindPurgeEnd(0).has_value() || catalog_.HasExpired(id);
+  if (was_purged && CountPossibleCopies(store_, nodes_, record) < storage::kReadQuorum) return absl::OkStatus();
   if (record.needs_fencing) return absl::UnavailableError("too few of its storage nodes can open the volume");
   TUSKER_ASSIGN_OR_RETURN(const archive::Position volume_end, ReadVolumeEnd(nodes_, record));
   if (!CheckObjects(id, *index) || index->GetEnd() < volume_end) {

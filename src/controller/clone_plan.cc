@@ -103,13 +103,13 @@ bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,
       [&](const ReplicaState& state) { return archive::IsAbandoned(position, state.log.history); });
 }
 
-bool HasNoCopy(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source) {
+size_t CountPossibleCopies(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source) {
   const storage::InspectRequest request{source.assignment.database_id};
-  return std::ranges::all_of(source.ListAllMembers(), [&](const storage::Member& member) {
-    if (store.FindNode(member.name) == nullptr) return true;
-    if (!nodes.IsUp(member.name)) return false;
+  return std::ranges::count_if(source.ListAllMembers(), [&](const storage::Member& member) {
+    if (store.FindNode(member.name) == nullptr) return false;
+    if (!nodes.IsUp(member.name)) return true;
     const auto state = nodes.GetChannels().Call(member.address, request, kCallTimeoutNs);
-    return state.ok() && state->node_name == member.name && !state->exists;
+    return !state.ok() || state->node_name != member.name || state->exists;
   });
 }
 

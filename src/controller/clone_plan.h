@@ -16,7 +16,7 @@ absl::StatusOr<archive::Position> ReadVolumeEnd(NodeRegistry& nodes, const Datab
 // These park too. True if a copy's history shows that a forced recovery cut the log before `position`.
 bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,
                          const archive::Position& position);
-// True if each storage node of `source` has been removed, or answers that it has no copy.
-bool HasNoCopy(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source);
+// The storage nodes of `source` that neither have been removed nor answer that they have no copy.
+size_t CountPossibleCopies(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source);
 
 }  // namespace tusker::controller

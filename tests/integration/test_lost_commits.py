@@ -241,3 +241,43 @@ def test_a_repeated_purge_ends_after_a_restore_of_etcd(start_cluster, tmp_path):
     wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
     cluster.run("db", "drop", "source", "--purge")
     wait_until(lambda: count_volumes(cluster) == 0 and cluster.get_node("storage-1")["database_count"] == 0)
+
+
+def test_a_repeated_purge_ends_if_the_archive_has_expired(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    cluster.run("db", "create", "source", "--archive-retention", "1s")
+    directory = tmp_path / cluster.get_database_status("source")["id"]
+    save_snapshot(cluster)
+    cluster.drop_database("source")
+    wait_until(lambda: count_volumes(cluster) == 0, 60)
+    wait_until(lambda: not directory.exists() and not list(tmp_path.glob("databases/source.*")), 60)
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: list(tmp_path.glob("databases/source.*")), 60)
+    cluster.drop_database("source")
+    wait_until(lambda: cluster.get_node("storage-1")["database_count"] == 0)
+
+
+def test_a_purge_does_not_take_an_empty_archive_for_an_expired_one(start_cluster, tmp_path):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    wait_until((directory / "databases").exists)
+    directory.rename(tmp_path / "unmounted")
+    create_with_row(cluster, "source")
+    cluster.drop_database("source")
+    nodes = {node["name"]: Path(node["data_dir"]) for node in cluster.get_nodes("storage")}
+    stop_nodes(cluster, *nodes)
+    for path in nodes.values():
+        path.rename(path.with_name("unmounted"))
+    # The archive can be listed, but takes no entry.
+    (tmp_path / "unmounted/databases/names").touch()
+    (tmp_path / "unmounted").rename(directory)
+    start_nodes(cluster, *nodes)
+    wait_until(lambda: list_databases(cluster, "purging"))
+    stop_nodes(cluster, *nodes)
+    (directory / "databases/names").unlink()
+    for path in nodes.values():
+        shutil.rmtree(path)
+        path.with_name("unmounted").rename(path)
+    start_nodes(cluster, *nodes)
+    wait_until(lambda: not list_databases(cluster, "purging"), 90)
+    assert read_restored(cluster, "latest") == [1]
