@@ -147,7 +147,9 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
   return absl::OkStatus();
 }
 
-bool ArchiveCatalog::HasExpired(control::DatabaseId id) const { return expiry_markers_.HasObject(FormatId(id)); }
+bool ArchiveCatalog::HasExpired(control::DatabaseId id) const {
+  return expiry_markers_.HasObject(FormatId(id));
+}
 
 absl::Status ArchiveCatalog::WriteExpiryMarker(control::DatabaseId id) {
   const absl::Status status = expiry_markers_.WriteObject(FormatId(id), "");

@@ -88,7 +88,7 @@ class ArchiveCatalog {
   const archive::ObjectStore objects_;
   const archive::ObjectStore name_histories_;
   const archive::ObjectStore expiry_markers_;  // Empty, and kept for good.
-  int64_t term_ = 0;  // Of the members below.
+  int64_t term_ = 0;                           // Of the members below.
   std::map<control::DatabaseId, Entry> entries_;
   std::set<control::DatabaseId> checked_tombstone_ids_;
   std::vector<control::DatabaseId> added_ids_;

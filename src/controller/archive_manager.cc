@@ -159,7 +159,8 @@ absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   // Missing copies alone may be unmounted disks, and an empty archive may never have been reachable. Enough
   // copies may have later commits, if their nodes missed the earlier purge.
   const bool was_purged = index->FindPurgeEnd(0).has_value() || catalog_.HasExpired(id);
-  if (was_purged && CountPossibleCopies(store_, nodes_, record) < storage::kReadQuorum) return absl::OkStatus();
+  if (was_purged && CountPossibleCopies(store_, nodes_, record) < storage::kReadQuorum)
+    return absl::OkStatus();
   if (record.needs_fencing) return absl::UnavailableError("too few of its storage nodes can open the volume");
   TUSKER_ASSIGN_OR_RETURN(const archive::Position volume_end, ReadVolumeEnd(nodes_, record));
   if (!CheckObjects(id, *index) || index->GetEnd() < volume_end) {

@@ -283,6 +283,43 @@ TEST(DiskOutageTest, AFaultOfTheDeviceDropsNoRetainedLog) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
+// Scattered pages, so that each takes a request of its own.
+void RepairAfterReadErrors(uint64_t seed, int error_percent) {
+  ClusterOptions options = MakeSmallClusterOptions();
+  options.max_disk_latency_ns = 2 * kMillisecond;
+  Cluster& cluster = Cluster::Start(seed, options);
+  auto& workload =
+      *new PageWorkload(cluster, {.page_count = 400, .page_id_stride = 2, .max_write_bytes = 200});
+  Script script(cluster, workload);
+  Writer& writer = script.OpenWriter(kAllNames);
+  for (int round = 0; round < 40; ++round) {
+    workload.Append(writer, 50);
+    cluster.GetScheduler().RunFor(50 * kMillisecond);
+  }
+  for (Node& node : cluster.GetNodes()) node.disk.SetUnreadablePaths("/pages/", error_percent);
+  page::Lsn lsn = 0;
+  for (int round = 0; round < 20; ++round) {
+    lsn = workload.Append(writer, 100);
+    cluster.GetScheduler().RunFor(100 * kMillisecond);
+  }
+  for (Node& node : cluster.GetNodes()) node.disk.SetUnreadablePaths("");
+  const int64_t start_ns = cluster.GetScheduler().GetNowNs();
+  // No checkpoint frees redo memory until then.
+  cluster.RequireProgress("the pages are repaired", [&] {
+    return writer.volume->GetCommitPoint() >= lsn &&
+           std::ranges::all_of(cluster.GetNodes(), [](const Node& node) {
+             return Cluster::GetStatus(node).value().damaged_page_count == 0;
+           });
+  });
+  if (const int64_t delay_ns = cluster.GetScheduler().GetNowNs() - start_ns; delay_ns > 700 * kMillisecond)
+    FailRun("the repair ended {} ms after the fault", delay_ns / kMillisecond);
+  script.Finish();
+}
+
+TEST(DiskOutageTest, RepairsEndSoonAfterReadErrors) {
+  EXPECT_EQ(FindFailure(4, [](uint64_t seed) { RepairAfterReadErrors(seed, seed % 2 == 0 ? 100 : 80); }), "");
+}
+
 TEST(DiskOutageTest, ARunningWriterDeletesNoCopyWhileAllPageFilesAreMissing) {
   const auto body = [](uint64_t seed) { OutageScript(seed).StartWithoutDirectory("/pages/", true); };
   EXPECT_EQ(FindFailure(2, body), "");

@@ -226,8 +226,7 @@ absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn
 absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
                                        WriteCallback on_written) {
   if (updates.empty()) return absl::OkStatus();
-  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> damaged_ids,
-                          store_.Update(updates, policy, on_written));
+  TUSKER_ASSIGN_OR_RETURN(std::vector<page::PageId> damaged_ids, store_.Update(updates, policy, on_written));
   absl::Status status;
   for (const PageUpdate& update : updates) {
     if (std::ranges::binary_search(damaged_ids, update.page_id)) {
@@ -236,6 +235,9 @@ absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, Cach
       damaged_pages_.MarkStored(update.page_id, update.GetEndLsn());
     }
   }
+  // After a fault of the whole device, checkpoints would wait for the repair of thousands of intact pages.
+  if (damaged_ids.size() > 1 && !store_.IsHeaderIntact())
+    damaged_ids.resize(damaged_pages_.GetDamagedCount() == 0 ? 1 : 0);
   for (const page::PageId page_id : damaged_ids) ReportDamage(page_id).IgnoreError();
   return status;
 }

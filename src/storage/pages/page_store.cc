@@ -85,6 +85,11 @@ absl::Status PageStore::CheckLeafIntact(uint32_t leaf_index) {
       fmt::format("map leaf {} of volume {} is unreadable or has lost entries", leaf_index, volume_id_));
 }
 
+bool PageStore::IsHeaderIntact() {
+  const std::shared_ptr<OpenFile> open = FindOpenFile();
+  return open == nullptr || open->file.IsHeaderIntact(volume_id_);
+}
+
 absl::StatusOr<std::vector<page::PageId>> PageStore::Update(std::span<const PageUpdate> updates,
                                                             CachePolicy policy, WriteCallback on_written) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<OpenFile> open, OpenForWriting());

@@ -29,6 +29,9 @@ class PageStore {
   // Fails with kDataLoss unless PageMap::IsLeafIntact.
   absl::Status CheckLeafIntact(uint32_t leaf_index);
 
+  // False if the file's header is not read correctly now, as when the whole device fails.
+  bool IsHeaderIntact();
+
   // These park, and need the writer's role. Update makes changes current, and Flush makes them durable. Once
   // the journal holds its result, FreeSupersededSlots lets the old versions be overwritten. After
   // kResourceExhausted each can be retried.

@@ -309,16 +309,19 @@ absl::Status StoreFreedPages(Replica& replica, const Source& source) {
 }
 
 // Repairs the start of `range`, as much as one reply covers. Returns false if no peer has its first page.
-bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& peer_turn) {
+bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& preferred_peer_index) {
   DamagedPages& damaged_pages = replica.GetStored().GetPages().GetDamagedPages();
   FetchPagesRequest request{
       .min_lsn = range.min_lsn, .first_page_id = range.first_page_id, .end_page_id = range.end_page_id};
   const std::vector<Member> peers = replica.GetPeers();
-  for (size_t attempt = 0; attempt < peers.size() && !replica.IsShuttingDown(); ++attempt, ++peer_turn) {
+  const size_t first_peer_index = preferred_peer_index;
+  for (size_t attempt = 0; attempt < peers.size() && !replica.IsShuttingDown(); ++attempt) {
+    const size_t peer_index = (first_peer_index + attempt) % peers.size();
     request.credentials = replica.MakePeerCredentials();
     uint64_t next_page_id = 0;
-    const auto images = FetchPages(replica, peers[peer_turn % peers.size()], request, next_page_id);
+    const auto images = FetchPages(replica, peers[peer_index], request, next_page_id);
     if (!images.has_value()) continue;
+    preferred_peer_index = peer_index;
     auto image = images->begin();
     for (uint64_t page_id = range.first_page_id; page_id < std::min(next_page_id, range.end_page_id);
          ++page_id) {
@@ -332,6 +335,19 @@ bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& pee
     return true;
   }
   return false;
+}
+
+// Up to `max_count` distinct ranges from `first_page_id` on, or else from the start.
+std::vector<DamagedPages::Range> ListDamagedRanges(const DamagedPages& damaged_pages, uint64_t first_page_id,
+                                                   size_t max_count) {
+  std::vector<DamagedPages::Range> ranges;
+  while (ranges.size() < max_count) {
+    const auto range =
+        damaged_pages.FindNextRange(ranges.empty() ? first_page_id : ranges.back().end_page_id);
+    if (!range.has_value() || (!ranges.empty() && range->first_page_id < ranges.back().end_page_id)) break;
+    ranges.push_back(*range);
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -420,26 +436,34 @@ void FetchCommitPoint(Replica& replica) {
 void RepairDamagedPages(Replica& replica) {
   NodeContext& context = replica.GetContext();
   PageService& pages = replica.GetStored().GetPages();
-  size_t peer_turn = 0;
+  size_t preferred_peer_index = 0;
   uint64_t next_lost_page_id = 0;
   // Going round keeps one page that no peer has from blocking the others.
   uint64_t next_damaged_page_id = 0;
   for (int failure_count = 0; !replica.IsShuttingDown();) {
-    const std::optional<DamagedPages::Range> range =
-        pages.GetDamagedPages().FindNextRange(next_damaged_page_id);
-    if (!range.has_value()) {
+    const std::vector<DamagedPages::Range> ranges = ListDamagedRanges(
+        pages.GetDamagedPages(), next_damaged_page_id, context.options.page_fetches_per_volume);
+    if (ranges.empty()) {
       if (next_lost_page_id == kPageIdLimit) break;
       next_lost_page_id =
           context.background_workers.Call([&] { return ReportLostPages(pages, next_lost_page_id); });
       continue;
     }
-    const page::PageId page_id = range->first_page_id;
-    if (RepairRange(replica, *range, peer_turn)) {
+    const page::PageId page_id = ranges.back().first_page_id;
+    const uint64_t earlier_count = context.counters.repaired_page_count;
+    bool has_progressed = false;
+    io::ForEachConcurrently(ranges.size(), ranges.size(), [&](size_t index) {
+      if (RepairRange(replica, ranges[index], preferred_peer_index)) has_progressed = true;
+    });
+    if (has_progressed) {
       failure_count = 0;
       // The repaired images wait in memory for a checkpoint.
       replica.Advance();
       if (context.redo_bytes >= context.options.redo_memory_bytes && replica.IsCheckpointing()) {
-        context.fibers.Sleep(context.options.retry_delay_ns);
+        const auto page_count = static_cast<int64_t>(context.counters.repaired_page_count - earlier_count);
+        const int64_t max_count = std::ssize(ranges) * context.options.pages_per_transfer;
+        context.fibers.Sleep(context.options.retry_delay_ns * std::min(page_count, max_count) /
+                             context.options.pages_per_transfer);
       }
     } else if (++failure_count > kMaxFailureCount) {
       LogError("volume {}: no peer has an intact copy of page {}", replica.GetStored().GetId(), page_id);
