@@ -184,6 +184,7 @@ class Transaction {
   // Makes the current statement's writes so far visible to its later reads through ReadView::kStatement, as
   // PostgreSQL's CommandCounterIncrement does. Open cursors keep their view.
   void AdvanceCommand();
+  bool CanRerun() const;
   // After RowStatus::kChanged that the caller cannot recheck: throws RerunStatement for a rerun at a snapshot
   // that sees the change, or 40001 if the statement cannot be rerun.
   [[noreturn]] void RerunAtNewSnapshot();
@@ -291,12 +292,15 @@ class Transaction {
   // conflicting change after the snapshot advances the snapshot or throws 40001. That needs no rerun if the
   // statement has read nothing yet (LockRow needs no earlier Get), or, with options.can_recheck, only this
   // key by Get. kKeyShare conflicts only with deletes and kUpdate, and alone is a complete foreign key check
-  // (use ReadView::kCurrent under snapshot isolation, and kLatest under READ COMMITTED).
+  // (use ReadView::kCurrent under snapshot isolation, and kLatest under READ COMMITTED). Under READ COMMITTED
+  // it follows a row that Move has given another key, and then stores that key in `new_key` (if not null).
   RowStatus LockRow(TreeId tree, std::string_view key, const RowLockOptions& options,
-                    RowBuffer* row = nullptr);
+                    RowBuffer* row = nullptr, std::string* new_key = nullptr);
   // Returns false if a live entry has this key, whether the snapshot sees it or not, and stores it in
   // `duplicate` (if not null). Waits for an unfinished writer of the key. For primary and unique trees.
-  bool Insert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate = nullptr);
+  bool Insert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate = nullptr) {
+    return WriteInsert(tree, key, row, duplicate, /*needs_record=*/false);
+  }
   // For ON CONFLICT: like Insert, without the write. Returns true if a live entry has this key. Under
   // snapshot isolation, one that the snapshot does not see advances the snapshot or throws 40001. Lock the
   // conflicting row with ReadView::kLatest under READ COMMITTED.
@@ -307,10 +311,12 @@ class Transaction {
   // True if this transaction has written the entry in a later command than `command`, as a statement does
   // that was nested after GetCommand returned that.
   bool IsWrittenAfterCommand(TreeId tree, std::string_view key, uint32_t command);
-  // Both require that LockRow has locked the row: with kUpdate for a delete or a change to a unique column,
-  // otherwise with at least kNoKeyUpdate. `is_moved` says that the row is inserted again under another key.
+  // These require that LockRow has locked the row: with kUpdate for a delete, a move or a change to a unique
+  // column, otherwise with at least kNoKeyUpdate.
   void Update(TreeId tree, std::string_view key, RowView row, bool changes_unique_column = false);
-  void Delete(TreeId tree, std::string_view key, bool is_moved = false);
+  void Delete(TreeId tree, std::string_view key) { WriteDelete(tree, key, /*flags=*/0); }
+  // An update that gives the row another key. Returns false where Insert does.
+  bool Move(TreeId tree, std::string_view key, std::string_view new_key, RowView row);
   // Blind writes, without a row lock or a snapshot check: for secondary entries under the primary row's lock,
   // and for catalog entries under a table lock. Erasing a missing key does nothing.
   void Put(TreeId tree, std::string_view key, RowView row);
@@ -361,7 +367,6 @@ class Transaction {
   void LeaveStatement();
   bool HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) const;
   void RequestLockPass(TreeId tree);
-  bool CanRerun() const;
   bool CanRerunOutermost() const;
   bool CanRerunFirstNested() const;
   bool HasSuspendedReader() const;
@@ -383,7 +388,9 @@ class Transaction {
   WriteOrigin GetWriteOrigin();
   const std::string& CoverRange(TreeId tree);
   WriteResult Write(const WriteRequest& request);
-  WriteResult WriteNewEntry(WriteRequest request);
+  WriteResult WriteNewEntry(WriteRequest request, bool needs_record = false);
+  bool WriteInsert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate, bool needs_record);
+  void WriteDelete(TreeId tree, std::string_view key, uint8_t flags);
 
   EngineCore& core_;
   Statement* statement_ = nullptr;  // The current one.

@@ -156,8 +156,8 @@ void Transaction::ReplyEarly(Lsn required_lsn) {
 }
 
 RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockOptions& options,
-                               RowBuffer* row) {
-  return RowLocker(*this, tree, key, options).LockRow(row);
+                               RowBuffer* row, std::string* new_key) {
+  return RowLocker(*this, tree, key, options).LockRow(row, new_key);
 }
 
 WriteOrigin Transaction::GetWriteOrigin() {
@@ -194,22 +194,22 @@ WriteResult Transaction::Write(const WriteRequest& request) {
   }
 }
 
-WriteResult Transaction::WriteNewEntry(WriteRequest request) {
+WriteResult Transaction::WriteNewEntry(WriteRequest request, bool needs_record) {
   request.flags = VersionHeader::kChangesKey;
-  request.is_covered = GetStatement().attempt_.write_count >= kMinCoveringWriteCount &&
+  request.is_covered = !needs_record && GetStatement().attempt_.write_count >= kMinCoveringWriteCount &&
                        request.key >= CoverRange(request.tree);
   const WriteResult result = Write(request);
   core_.dead_ranges.NoteInserts(request.tree, request.key, request.key);
   return result;
 }
 
-bool Transaction::Insert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate) {
+bool Transaction::WriteInsert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate, bool needs_record) {
   const Snapshot* snapshot = GetStatement().snapshot_ == &snapshot_ ? &snapshot_ : nullptr;
   while (WriteNewEntry({.kind = WriteRequest::Kind::kInsert,
                         .tree = tree,
                         .key = key,
                         .row = row.GetBytes(),
-                        .snapshot = snapshot})
+                        .snapshot = snapshot}, needs_record)
              .kind != WriteResult::Kind::kWritten) {
     if (has_savepoint_ && snapshot != nullptr && !IsMutationEnabled("duplicate_is_no_read")) {
       // The transaction may outlive the caller's error, so the entry must be in its snapshot, and stay there.
@@ -279,8 +279,15 @@ void Transaction::Update(TreeId tree, std::string_view key, RowView row, bool ch
   locks_.MarkRowWritten(tree, key, changes_unique_column ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate);
 }
 
-void Transaction::Delete(TreeId tree, std::string_view key, bool is_moved) {
-  const uint8_t flags = VersionHeader::kChangesKey | (is_moved ? VersionHeader::kMoved : 0);
+// The insert comes first, so that the undo record of the delete leads to the new key.
+bool Transaction::Move(TreeId tree, std::string_view key, std::string_view new_key, RowView row) {
+  if (!WriteInsert(tree, new_key, row, /*duplicate=*/nullptr, /*needs_record=*/true)) return false;
+  WriteDelete(tree, key, VersionHeader::kMoved);
+  return true;
+}
+
+void Transaction::WriteDelete(TreeId tree, std::string_view key, uint8_t flags) {
+  flags |= VersionHeader::kChangesKey;
   Write({WriteRequest::Kind::kDelete, tree, key, {}, flags});
   if (increments_ != nullptr) increments_->NoteOverwrite(tree, key, command_);
   locks_.MarkRowWritten(tree, key, RowLockMode::kUpdate);

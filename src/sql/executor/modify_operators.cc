@@ -25,7 +25,8 @@ class LockRowsOperator final : public Operator {
         has_single_read_(locks.is_single_lookup && !node.inputs[0]->As<ScanNode>().skips_read),
         input_(state.MakeOperator(*node.inputs[0])),
         input_row_(state, locks.written_columns),
-        rows_(locks.targets.size()) {}
+        rows_(locks.targets.size()),
+        new_keys_(locks.targets.size()) {}
 
   void Open() override {
     input_row_.Discard();
@@ -47,7 +48,7 @@ class LockRowsOperator final : public Operator {
     const LockTarget& target = locks_.targets[0];
     if (!transaction.NeedsLockPass(target.from->table->tree_id)) return;
     while (input_->Next()) {
-      transaction.LockRow(target.from->table->tree_id, GetKey(0),
+      transaction.LockRow(target.from->table->tree_id, GetInputKey(0),
                           {.mode = target.mode,
                            .view = transaction::ReadView::kLatest,
                            .leaves_stamp = false,
@@ -56,12 +57,17 @@ class LockRowsOperator final : public Operator {
     transaction.FinishLockPass();
   }
 
+  // Of the locked version.
   std::string_view GetKey(size_t target_index) const {
-    return slots_[locks_.targets[target_index].key_column].GetBytes();
+    return new_keys_[target_index].empty() ? GetInputKey(target_index) : new_keys_[target_index];
   }
   transaction::RowView GetRow(size_t target_index) const { return rows_[target_index].GetRow(); }
 
  private:
+  std::string_view GetInputKey(size_t target_index) const {
+    return slots_[locks_.targets[target_index].key_column].GetBytes();
+  }
+
   bool LockCurrentRow() {
     transaction::Transaction& transaction = state_.GetTransaction();
     bool has_changed = false;
@@ -69,9 +75,10 @@ class LockRowsOperator final : public Operator {
       const LockTarget& target = locks_.targets[index];
       const auto wait_policy =
           target.wait == RowLockWait::kWait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip;
+      new_keys_[index].clear();
       const RowStatus status = transaction.LockRow(
-          target.from->table->tree_id, GetKey(index),
-          {.mode = target.mode, .wait_policy = wait_policy, .can_recheck = has_single_read_}, &rows_[index]);
+          target.from->table->tree_id, GetInputKey(index),
+          {.mode = target.mode, .wait_policy = wait_policy, .can_recheck = has_single_read_}, &rows_[index], &new_keys_[index]);
       if (status == RowStatus::kBusy && target.wait == RowLockWait::kNoWait) {
         ThrowError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                    target.from->table->name);
@@ -83,11 +90,15 @@ class LockRowsOperator final : public Operator {
       }
       if (status != RowStatus::kLocked && status != RowStatus::kChanged) return false;
       has_changed |= status == RowStatus::kChanged;
-      if (status == RowStatus::kChanged && HaveJoinColumnsChanged(index)) transaction.RerunAtNewSnapshot();
+      if (status == RowStatus::kChanged && transaction.CanRerun() && HaveJoinColumnsChanged(index))
+        transaction.RerunAtNewSnapshot();
       LoadFields(target.loads, GetRow(index), slots_);
     }
     if (!has_changed) return true;
     OperatorArena arena(state_);
+    for (const OuterJoinRecheck& join : locks_.outer_joins) {
+      if (!state_.Test(join.condition, arena)) SetToNull(join.columns, slots_);
+    }
     return state_.Test(locks_.recheck, arena);
   }
 
@@ -95,7 +106,7 @@ class LockRowsOperator final : public Operator {
     const LockTarget& target = locks_.targets[target_index];
     if (target.join_columns == 0) return false;
     transaction::RowBuffer joined;
-    return !state_.GetTransaction().Get(target.from->table->tree_id, GetKey(target_index), joined,
+    return !state_.GetTransaction().Get(target.from->table->tree_id, GetInputKey(target_index), joined,
                                         {.columns = target.join_columns}) ||
            !transaction::AreColumnsEqual(joined.GetRow(), GetRow(target_index), target.join_columns);
   }
@@ -107,6 +118,7 @@ class LockRowsOperator final : public Operator {
   Operator* const input_;
   SlotBackup input_row_;
   absl::InlinedVector<transaction::RowBuffer, 1> rows_;  // Parallel to locks_.targets.
+  absl::InlinedVector<std::string, 1> new_keys_;         // Likewise. Empty unless the row has moved.
 };
 
 // The target's slots serve as the row that the table writer takes.

@@ -395,8 +395,10 @@ class GroupBuilder {
         const bool is_pushed = item.columns.IsUsedBy(*conjunct) &&
                                (!other_columns.IsUsedBy(*conjunct) || conjunct == lookup) &&
                                TryPushCondition(context_, *item.subquery, conjunct);
-        if (is_pushed) item.outer_columns.AddColumnsOf(*conjunct);
-        return is_pushed;
+        if (!is_pushed) return false;
+        item.outer_columns.AddColumnsOf(*conjunct);
+        group.pushed_conjuncts.push_back(conjunct);
+        return true;
       });
       item.outer_columns.Remove(item.columns);
       for (BoundExpression* conjunct : group.conjuncts) LimitByRowNumber(context_, item, conjunct);
@@ -430,6 +432,36 @@ transaction::RowLockMode GetLockMode(RowLockStrength strength) {
   }
 }
 
+void AddConditionsThatUse(const ColumnSet& columns, const ExpressionList& conditions, ExpressionList& output) {
+  std::ranges::copy_if(conditions, std::back_inserter(output),
+                       [&](const BoundExpression* condition) { return columns.IsUsedBy(*condition); });
+}
+
+// Returns the conditions of `group` that depend on `changed_columns`. Adds the left joins that do to
+// `outer_joins`, and their columns to `changed_columns`. As in PostgreSQL, the new version of a row is paired
+// with the same rows of the other items, so an anti-join has none to test.
+ExpressionList ListRechecks(PlanningContext& context, const JoinGroup& group, ColumnSet& changed_columns,
+                            std::vector<OuterJoinRecheck>& outer_joins) {
+  io::CheckStackDepth();
+  ExpressionList conditions;
+  for (const JoinItem& item : group.items) {
+    if (item.type != JoinType::kLeft && item.type != JoinType::kSemi) continue;
+    ExpressionList item_conditions = ListRechecks(context, *item.group, changed_columns, outer_joins);
+    AddConditionsThatUse(changed_columns, item.conditions, item_conditions);
+    if (item.type == JoinType::kSemi) {
+      conditions.insert(conditions.end(), item_conditions.begin(), item_conditions.end());
+    } else if (!item_conditions.empty()) {
+      outer_joins.push_back({{context.MakeCondition(item_conditions)}, context.CopyArray(item.columns.ToVector())});
+      changed_columns.Add(item.columns);
+    }
+  }
+  ExpressionList conjuncts;
+  AddConditionsThatUse(changed_columns, group.conjuncts, conjuncts);
+  AddConditionsThatUse(changed_columns, group.pushed_conjuncts, conjuncts);
+  conjuncts.insert(conjuncts.end(), conditions.begin(), conditions.end());
+  return conjuncts;
+}
+
 }  // namespace
 
 JoinGroup MakeJoinGroup(PlanningContext& context, BoundQuery& query) {
@@ -446,22 +478,11 @@ RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
     targets.push_back(
         {table->from, table->key_column, GetLockMode(table->from->lock_strength), table->from->lock_wait});
   }
-  // The recheck pairs the new version with the same rows of the other items, as PostgreSQL does.
-  ExpressionList conditions;
-  for (BoundExpression* conjunct : group.conjuncts) {
-    if (columns.IsUsedBy(*conjunct)) conditions.push_back(conjunct);
-  }
   ColumnSet join_columns;
   for (const JoinItem& item : group.items) {
     join_columns.Add(item.outer_columns);
-    for (BoundExpression* condition : item.conditions) {
-      if (!columns.IsUsedBy(*condition)) continue;
-      if (item.type == JoinType::kSemi) {
-        conditions.push_back(condition);
-      } else {
-        join_columns.AddColumnsOf(*condition);
-      }
-    }
+    if (item.type == JoinType::kSemi) continue;
+    for (const BoundExpression* condition : item.conditions) join_columns.AddColumnsOf(*condition);
   }
   for (LockTarget& target : targets) {
     for (size_t index = 0; index < target.from->column_count; ++index) {
@@ -470,7 +491,9 @@ RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
     }
   }
   locks.targets = context.CopyArray(targets);
-  locks.recheck.bound = context.MakeCondition(conditions);
+  std::vector<OuterJoinRecheck> outer_joins;
+  locks.recheck.bound = context.MakeCondition(ListRechecks(context, group, columns, outer_joins));
+  locks.outer_joins = context.CopyArray(outer_joins);
   return locks;
 }
 

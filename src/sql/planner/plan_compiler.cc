@@ -431,13 +431,31 @@ class PlanCompiler {
     return footprint;
   }
 
+  // Returns the columns that they may overwrite. One without needed columns is dropped, so that its join can
+  // be redundant.
+  ColumnSet CompileOuterJoinRechecks(RowLocks& locks, const ColumnSet& needed, ColumnSet& used) {
+    ColumnSet overwritten;
+    for (size_t index = locks.outer_joins.size(); index-- > 0;) {
+      OuterJoinRecheck& join = locks.outer_joins[index];
+      ColumnSet columns;
+      columns.Add(join.columns);
+      join.columns = Intersect(columns, Unite(needed, used));
+      overwritten.Add(join.columns);
+      if (!join.columns.empty()) CompileExpression(join.condition, used, false);
+    }
+    const auto removed = std::ranges::remove_if(
+        locks.outer_joins, [](const OuterJoinRecheck& join) { return join.columns.empty(); });
+    locks.outer_joins = locks.outer_joins.first(locks.outer_joins.size() - removed.size());
+    return overwritten;
+  }
+
   // The columns of a locked table come from the locked version, so the input need not read them. FOR KEY
   // SHARE does not keep them from changing, so there the input's read must be recorded.
   Footprint VisitLockedInput(PlanNode& node, RowLocks& locks, const ColumnSet& needed, ColumnSet& used) {
     CompileExpression(locks.recheck, used, false);
+    ColumnSet target_columns = CompileOuterJoinRechecks(locks, needed, used);
     const ColumnSet loaded = Unite(needed, used);
     ColumnSet input_columns = loaded;
-    ColumnSet target_columns;
     for (LockTarget& target : locks.targets) {
       target.loads = MakeFieldLoads(context_, *target.from, loaded);
       target_columns.AddRange(target.from->first_column, target.from->column_count);

@@ -377,14 +377,21 @@ struct LockTarget {
   ColumnId key_column = kNoColumn;
   transaction::RowLockMode mode = transaction::RowLockMode::kUpdate;
   RowLockWait wait = RowLockWait::kWait;
-  // Those that decide which rows an outer, anti or lateral join pairs it with. RowLocks::recheck does not
-  // cover these joins, so a change of one reruns the statement.
+  // Those that decide which rows an outer, anti or lateral join pairs it with. A recheck finds no new
+  // partners, so a change of one reruns the statement if that is possible.
   transaction::ColumnMask join_columns = 0;
   std::span<FieldLoad> loads;  // Compiled.
 };
 
+// If a changed row no longer satisfies `condition`, the `columns` of its partner become NULL.
+struct OuterJoinRecheck {
+  PlanExpression condition;
+  ColumnList columns;  // Compiled: only those that are needed.
+};
+
 struct RowLocks {
   std::span<LockTarget> targets;
+  std::span<OuterJoinRecheck> outer_joins;  // Applied in this order, and before `recheck`.
   // Under READ COMMITTED, what a row that has changed since the snapshot must still satisfy.
   PlanExpression recheck;
   // Compiled. The input is one lookup whose result nothing keeps, so the recheck also serves a snapshot

@@ -453,8 +453,7 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
   };
   const buffer::MissScope miss_scope(prefetch);
   if (is_moved) {
-    transaction.Delete(tree, key, /*is_moved=*/true);
-    if (!transaction.Insert(tree, key_, row_)) {
+    if (!transaction.Move(tree, key, key_, row_)) {
       ThrowUniqueViolation(*context_, program_->table, *program_->primary_index, new_row);
     }
   } else {

@@ -30,7 +30,7 @@ RowLocker::RowLocker(Transaction& transaction, TreeId tree, std::string_view key
       key_(key),
       options_(options) {}
 
-RowStatus RowLocker::LockRow(RowBuffer* row) {
+RowStatus RowLocker::LockRow(RowBuffer* row, std::string* new_key) {
   transaction_.CheckInterruption();
   locks_.SpillRowLocksIfNeeded();
   const ColumnMask columns = row != nullptr ? kAllColumns : 0;
@@ -47,7 +47,19 @@ RowStatus RowLocker::LockRow(RowBuffer* row) {
         core_.spilled_locks.FindConflict(transaction_.id_, *statement_.snapshot_, tree_, key_, options_.mode);
     ScopedSnapshot latest_snapshot(core_.snapshots);
     VersionTrail trail;
-    if (!transaction_.FindVersion(tree_, key_, GetLockVisibility(latest_snapshot), columns, version, trail)) {
+    const bool is_found =
+        transaction_.FindVersion(tree_, key_, GetLockVisibility(latest_snapshot), columns, version, trail);
+    if (HasMoved() || (is_found && (trail.newer_flags & VersionHeader::kDeleted) != 0 && FollowsRow())) {
+      // If the row has kept its key, the delete was rolled back to a savepoint after the copy of the entry.
+      const RowFate::Kind fate = FollowRow();
+      if (fate != RowFate::Kind::kKeptKey) {
+        locks_.ReleaseUnclaimedRequest(std::exchange(grant.request, nullptr));
+        if (fate == RowFate::Kind::kDeleted) return RowStatus::kNotFound;
+        continue;
+      }
+    }
+    if (HasMoved() && new_key != nullptr) *new_key = key_;
+    if (!is_found && !HasMoved()) {
       locks_.ReleaseUnclaimedRequest(grant.request);
       return ReportMissingRow();
     }
@@ -72,8 +84,10 @@ RowStatus RowLocker::LockRow(RowBuffer* row) {
     }
     const Lsn stamp = locks_.IsUnclaimed(*grant.request) ? std::max(grant.stamp, spilled.stamp) : 0;
     if (AdvanceForRowLock(trail, stamp, status)) continue;
-    if (IsChanged(options_.mode, trail)) {
-      if (!FindSuccessor(columns, version, trail)) {
+    if (HasMoved() || IsChanged(options_.mode, trail)) {
+      ScopedSnapshot newest_snapshot(core_.snapshots);
+      if (!transaction_.FindVersion(tree_, key_, transaction_.GetVisibility(ReadView::kLatest, newest_snapshot),
+                                    columns, version, trail)) {
         locks_.ReleaseUnclaimedRequest(grant.request);
         return RowStatus::kNotFound;
       }
@@ -114,17 +128,24 @@ RowStatus RowLocker::ReportMissingRow() {
 
 // Takes the lock in the lock table. Returns no request if LockRow is to end with `status` instead.
 LockGrant RowLocker::AcquireRowLock(RowStatus& status) {
-  const LockName name = GetRowLockName(tree_, key_);
-  if (const LockGrant grant = locks_.TryAcquire(name, options_.mode); grant.request != nullptr) return grant;
-  const bool is_known_visible = options_.view == ReadView::kStatement && statement_.attempt_.has_scanned;
-  if (!is_known_visible && !IsRowVisible()) {
-    status = ReportMissingRow();
-  } else if (options_.wait_policy == WaitPolicy::kSkip) {
-    status = RowStatus::kBusy;
-  } else {
-    return locks_.Acquire(name, options_.mode);
+  while (true) {
+    const LockName name = GetRowLockName(tree_, key_);
+    if (const LockGrant grant = locks_.TryAcquire(name, options_.mode); grant.request != nullptr)
+      return grant;
+    const bool is_known_visible =
+        HasMoved() || (options_.view == ReadView::kStatement && statement_.attempt_.has_scanned);
+    if (!is_known_visible && !IsRowVisible()) {
+      status = ReportMissingRow();
+      return {};
+    }
+    // The busy lock may be that of another row, which has since got this key.
+    const RowFate::Kind fate = FollowsRow() ? FollowRow() : RowFate::Kind::kKeptKey;
+    if (fate == RowFate::Kind::kMoved) continue;
+    if (fate == RowFate::Kind::kKeptKey && options_.wait_policy == WaitPolicy::kWait)
+      return locks_.Acquire(name, options_.mode);
+    status = fate == RowFate::Kind::kDeleted ? RowStatus::kNotFound : RowStatus::kBusy;
+    return {};
   }
-  return {};
 }
 
 // To its client, a writer whose commit is not durable still holds its rows. Skipping them spares a rerun and
@@ -163,20 +184,26 @@ bool RowLocker::AdvanceForRowLock(const VersionTrail& trail, Lsn stamp, RowStatu
   return true;
 }
 
-// READ COMMITTED follows a locked row to its newest version, but not past a delete to another row with its
-// key.
-bool RowLocker::FindSuccessor(ColumnMask columns, RowBuffer& row, VersionTrail trail) {
+// READ COMMITTED follows a row to its newest version, unless the statement can still take a newer snapshot.
+bool RowLocker::FollowsRow() const {
+  return !IsSnapshotIsolation() && options_.view != ReadView::kLatest && statement_.attempt_.has_read;
+}
+
+// Points key_ at the row's newest committed key, but does not go past a delete to another row with its key.
+RowFate::Kind RowLocker::FollowRow() {
   ScopedSnapshot latest_snapshot(core_.snapshots);
-  if ((trail.newer_flags & VersionHeader::kDeleted) != 0) {
-    // The delete may have been rolled back to a savepoint between the copy of the entry and its writer's
-    // commit.
-    transaction_.FindVersion(tree_, key_, transaction_.GetVisibility(options_.view, latest_snapshot),
-                             /*columns=*/0, row, trail = {});
+  core_.snapshots.Take(latest_snapshot, core_.GetNewestCommitLsn());
+  for (RowFate::Kind result = RowFate::Kind::kKeptKey;; result = RowFate::Kind::kMoved) {
+    transaction_.CheckInterruption();
+    RowFate fate =
+        core_.reader.FindFate(tree_, key_, move_.insert_record, *statement_.snapshot_, latest_snapshot);
+    if (fate.kind == RowFate::Kind::kKeptKey) return result;
+    transaction_.GetSession().RaiseDependencyLsn(latest_snapshot.lsn);
+    if (fate.kind == RowFate::Kind::kDeleted) return fate.kind;
+    CountRarePath("transaction.moved_row_followed");
+    move_ = std::move(fate);
+    key_ = move_.new_key;
   }
-  if ((trail.newer_flags & VersionHeader::kMoved) != 0) transaction_.RerunAtNewSnapshot();
-  return (trail.newer_flags & VersionHeader::kDeleted) == 0 &&
-         transaction_.FindVersion(tree_, key_, transaction_.GetVisibility(ReadView::kLatest, latest_snapshot),
-                                  columns, row, trail);
 }
 
 // A lock keeps the row as it was read, unless it is kKeyShare or a rollback to a savepoint releases it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transaction/transaction.h"
+#include "transaction/version/version_reader.h"
 
 namespace tusker::transaction {
 
@@ -9,7 +10,7 @@ class RowLocker {
  public:
   RowLocker(Transaction& transaction, TreeId tree, std::string_view key, const RowLockOptions& options);
 
-  RowStatus LockRow(RowBuffer* row);
+  RowStatus LockRow(RowBuffer* row, std::string* new_key);
 
  private:
   bool IsSnapshotIsolation() const { return statement_.snapshot_ == &transaction_.snapshot_; }
@@ -19,7 +20,9 @@ class RowLocker {
   LockGrant AcquireRowLock(RowStatus& status);
   bool ShouldSkipEarlyRelease(const VersionTrail& trail);
   bool AdvanceForRowLock(const VersionTrail& trail, Lsn stamp, RowStatus& status);
-  bool FindSuccessor(ColumnMask columns, RowBuffer& row, VersionTrail trail);
+  bool HasMoved() const { return move_.kind == RowFate::Kind::kMoved; }
+  bool FollowsRow() const;
+  RowFate::Kind FollowRow();
   void RecordLockedRead(ColumnMask columns);
 
   Transaction& transaction_;
@@ -27,8 +30,9 @@ class RowLocker {
   LockOwner& locks_;
   Statement& statement_;
   const TreeId tree_;
-  const std::string_view key_;
+  std::string_view key_;
   const RowLockOptions options_;
+  RowFate move_;  // The last one that has been followed.
 };
 
 }  // namespace tusker::transaction

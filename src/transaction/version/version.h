@@ -29,7 +29,8 @@ struct VersionHeader {
   static constexpr uint8_t kHasPrevious = 2;
   static constexpr uint8_t kChangesKey =
       4;  // This or an earlier write of its transaction conflicts with kKeyShare.
-  static constexpr uint8_t kMoved = 8;  // Deleted by an update of the primary key.
+  // Deleted by an update of the primary key. The writer's previous undo record is that of the new entry.
+  static constexpr uint8_t kMoved = 8;
   // Its writer held kUpdate on the row, so it conflicts with kKeyShare although the key is unchanged.
   static constexpr uint8_t kLockedForUpdate = 16;
 

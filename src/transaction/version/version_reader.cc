@@ -54,6 +54,30 @@ bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
   }
 }
 
+RowFate VersionReader::FindFate(TreeId tree, std::string_view key, UndoPointer insert_record,
+                                const Snapshot& old_snapshot, const Snapshot& new_snapshot) const {
+  std::string value;
+  buffer::OverflowReference overflow;
+  if (!btree::Tree(pool_, tree).Get(key, value, &overflow)) return {RowFate::Kind::kDeleted};
+  // Other rows may have had the key since, so the oldest delete after the row's own version decides.
+  VersionHeader oldest_delete;
+  std::string record_buffer;
+  for (VersionHeader header = VersionHeader::Decode(value.data());
+       header.Has(VersionHeader::kHasPrevious) && header.link != insert_record; io::YieldIfNeeded()) {
+    const Outcome outcome = transactions_.GetOutcome(header.writer);
+    if (IsCommitVisible(header.writer, outcome, old_snapshot)) break;
+    if (header.Has(VersionHeader::kDeleted) && IsCommitVisible(header.writer, outcome, new_snapshot))
+      oldest_delete = header;
+    header = undo_logs_.Read(header.link, record_buffer).previous_header;
+  }
+  if (!oldest_delete.Has(VersionHeader::kDeleted)) return {};
+  if (!oldest_delete.Has(VersionHeader::kMoved)) return {RowFate::Kind::kDeleted};
+  const UndoPointer pointer = undo_logs_.Read(oldest_delete.link, record_buffer).previous_record;
+  const UndoRecord record = undo_logs_.Read(pointer, record_buffer);
+  TUSKER_CHECK(record.writer == oldest_delete.writer && record.tree == tree);
+  return {RowFate::Kind::kMoved, std::string(record.key), pointer};
+}
+
 void VersionReader::AppendOverflowIfNeeded(std::string& value, const buffer::OverflowReference& overflow,
                                            ColumnMask columns, memory::StringReservation* reservation) const {
   const std::string_view inline_row = std::string_view(value).substr(VersionHeader::kBytes);

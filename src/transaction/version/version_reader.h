@@ -25,6 +25,16 @@ struct VersionTrail {
   uint8_t newer_flags = 0;    // The union over the committed versions that the snapshot does not see.
 };
 
+// What the commits up to a snapshot have done to a row.
+struct RowFate {
+  enum class Kind : uint8_t { kKeptKey, kDeleted, kMoved };
+
+  Kind kind = Kind::kKeptKey;
+  // For kMoved: the key that the row got next, and the undo record of its insert there.
+  std::string new_key;
+  UndoPointer insert_record = 0;
+};
+
 // Thread-safe. Takes no latch, and may park and throw like the buffer pool.
 class VersionReader {
  public:
@@ -55,6 +65,10 @@ class VersionReader {
             buffer::OverflowReference& overflow, VersionTrail& trail) const {
     return btree::Tree(pool_, tree).Get(key, value, &overflow) && Resolve(visibility, value, overflow, trail);
   }
+  // For the row that `insert_record` has inserted at `key`, or if that is zero, the one that `old_snapshot`
+  // shows there. Both snapshots are registered, and `old_snapshot` does not see the insert.
+  RowFate FindFate(TreeId tree, std::string_view key, UndoPointer insert_record, const Snapshot& old_snapshot,
+                   const Snapshot& new_snapshot) const;
   // Completes a resolved value, unless its inline part already holds all of `columns`.
   void AppendOverflow(std::string& value, const buffer::OverflowReference& overflow, ColumnMask columns,
                       memory::StringReservation* reservation = nullptr) const {
