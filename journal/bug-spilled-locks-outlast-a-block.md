@@ -1,14 +1,18 @@
-# Spilled row locks of an earlier run outlast an exception block
+# Spilled row locks of an earlier run outlasted an exception block
 
-Open. Found by reading the code, and shown by `tests/known_issues/test_locks.py`.
+Found by reading the code.
 
-**Symptom.** A function locks 2,000 rows in a block, runs again after a conflict, and then leaves the block by an exception. Most rows stay locked until the
-transaction ends. No answer is wrong.
+**Symptom.** A function locked 2,000 rows in a block, ran again after a conflict, and then left the block by an exception. Most rows stayed locked until the
+transaction ended. So did rows past the first 512 that only an undone run of any statement had locked. No answer was wrong.
 
-**Cause.** A rerun renumbers a lock in memory when it claims it. One in pages keeps its first number, which is below the new run's savepoint.
+**Cause.** A rerun renumbers a lock in memory when it claims it, and releases the others at its end. One in pages kept its first number, which is below the new
+run's savepoint.
 
-**Considered, not built.**
+**Fix.** A rerun notes the numbers of the undone run. A spilled lock that has one is renumbered when the new run spills it, or at once if there is a savepoint.
+At the statement's end the range is marked as released in memory, because that step must not write pages.
 
-- Dropping the spilled locks at each rerun, or at the first rollback after it, would undo a [lock pass](bug-needless-serialization-failures.md), and bring back its 40001.
-- Letting `SpilledRowLocks::Add` replace a number from an undone run is not enough. A lock that the block holds only in memory, or through a written version,
-  leaves the old entry too. So every lock of such a rerun must get a spill key, and be added before the rollback.
+**Rejected.** Dropping the spilled locks at each rerun, or at the first rollback after it. That would undo a [lock pass](bug-needless-serialization-failures.md).
+
+**Cost.** A lookup and a write for each spilled lock that a rerun claims after a savepoint. Not measured.
+
+**Test.** `tests/isolation/test_spilled_locks.py`.

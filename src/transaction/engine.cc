@@ -66,11 +66,13 @@ Engine::Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Account
   }
   core.background_fibers.Spawn(background_loop, [&core] { core.rollback_worker.Run(); });
   core.background_fibers.Spawn(background_loop, [&core] { core.purge_worker.Run(); });
+  core.background_fibers.Spawn(background_loop, [&core] { core.spilled_stamps.Run(); });
   core.background_fibers.Spawn(background_loop,
                                [&core] { RunLockMonitor(core.locks, core.options.deadlock_check_delay_ns); });
 }
 
 Engine::~Engine() {
+  core_->spilled_stamps.Stop();
   core_->rollback_worker.Stop();
   core_->purge_signal.Stop();
   core_->locks.GetMonitorSignal().Stop();

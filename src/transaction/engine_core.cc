@@ -26,7 +26,8 @@ EngineCore::EngineCore(Engine& owner, buffer::BufferPool& buffer_pool, volume::V
       sequences(pool, status_log, transaction_memory),
       locks(accountant, lock_memory),
       table_locks(locks),
-      spilled_locks(pool, transactions, status_log.GetNewestCommitLsn()),
+      spilled_locks(pool, transactions, status_log.GetNewestCommitLsn(), lock_memory),
+      spilled_stamps(*this),
       escrow(lock_memory),
       rollback_worker(*this),
       purge_worker(*this) {

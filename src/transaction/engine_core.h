@@ -10,6 +10,7 @@
 #include "transaction/engine.h"
 #include "transaction/lock/lock_table.h"
 #include "transaction/lock/spilled_row_locks.h"
+#include "transaction/lock/spilled_stamps.h"
 #include "transaction/lock/table_locks.h"
 #include "transaction/outcome/status_log.h"
 #include "transaction/purge/dead_ranges.h"
@@ -59,6 +60,7 @@ struct EngineCore {
   LockTable locks;
   TableLocks table_locks;
   SpilledRowLocks spilled_locks;
+  SpilledStamps spilled_stamps;
   EscrowTable escrow;
   RollbackWorker rollback_worker;
   PurgeWorker purge_worker;

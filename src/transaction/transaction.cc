@@ -357,8 +357,10 @@ bool Transaction::PrepareRerun() {
 void Transaction::UndoAttempt() {
   Statement& statement = GetStatement();
   for (const AdvisoryLock& lock : statement.attempt_.session_locks) locks_.UncountSessionLock(lock);
-  locks_.UnclaimTableLocksFrom(nested_ != nullptr ? nested_->first_lock_sequence_
-                                                  : statement.start_.first_lock_sequence);
+  const uint32_t first_lock_sequence =
+      nested_ != nullptr ? nested_->first_lock_sequence_ : statement.start_.first_lock_sequence;
+  locks_.UnclaimTableLocksFrom(first_lock_sequence);
+  locks_.UnclaimSpilledLocksFrom(first_lock_sequence);
   if (id_command_ >= statement.start_.first_command) id_command_ = 0;
   const bool has_written = statement.attempt_.write_count != 0;
   statement.attempt_ = {};

@@ -25,12 +25,25 @@ LockRequest*& FindLink(LockRequest*& requests, const AdvisoryLock& lock) {
 
 }  // namespace
 
+struct LockOwner::SpillState {
+  TreeId lock_tree = 0;
+  int spillable_count = 0;  // Of the requests with a spill key.
+  // A spilled lock with such a sequence is unclaimed. No claimed request has one.
+  SequenceRanges undone_sequences;
+};
+
 LockOwner::LockOwner(Transaction& transaction, SessionState& session)
     : transaction_(transaction), table_locks_(session) {}
 
 LockOwner::~LockOwner() = default;
 
 EngineCore& LockOwner::GetCore() const { return transaction_.core_; }
+
+bool LockOwner::HasLockTree() const { return spill_ != nullptr && spill_->lock_tree != 0; }
+
+bool LockOwner::HasUndoneSequences() const {
+  return spill_ != nullptr && !spill_->undone_sequences.IsEmpty();
+}
 
 LockGrant LockOwner::TryAcquire(LockName name, RowLockMode mode, bool is_session_level) {
   const LockGrant grant =
@@ -58,6 +71,11 @@ LockGrant LockOwner::Acquire(LockName name, RowLockMode mode, bool is_session_le
   return TryAcquire(name, mode, is_session_level);
 }
 
+Lsn LockOwner::FindStamp(const LockGrant& grant, RowLockMode mode) {
+  return std::max(grant.stamp, GetCore().spilled_stamps.FindStamp(grant.request->head->name, mode,
+                                                                  *transaction_.GetStatement().snapshot_));
+}
+
 // The request stays unclaimed until the operation that made it succeeds.
 void LockOwner::AdoptRequest(LockRequest* request) {
   if (request->is_session_level) {
@@ -76,9 +94,9 @@ void LockOwner::AppendRequest(LockRequest* request) {
 }
 
 // A lock that a rerun has kept counts as acquired now, so that a rollback to a savepoint of the new attempt
-// releases it.
+// releases it, and so that it is not spilled as an unclaimed one.
 void LockOwner::ClaimRequest(LockRequest& request) {
-  if (transaction_.has_savepoint_ && IsUnclaimed(request)) {
+  if ((transaction_.has_savepoint_ || HasUndoneSequences()) && IsUnclaimed(request)) {
     LockRequest** link = &requests_;
     while (*link != &request) link = &(*link)->owner_next;
     *link = request.owner_next;
@@ -99,8 +117,21 @@ void LockOwner::ClaimRowLock(LockRequest& request, TreeId tree, std::string_view
   if (row_lock_count_ > static_cast<uint32_t>(GetCore().options.max_memory_row_locks) &&
       request.spill_key == nullptr) {
     request.spill_key = std::make_unique<std::string>(SpilledRowLocks::MakeKey(tree, key));
-    ++spillable_count_;
+    if (spill_ == nullptr) spill_ = std::make_unique<SpillState>();
+    ++spill_->spillable_count;
   }
+  // A rollback to a savepoint must also release what an undone attempt has spilled of this lock.
+  if (!HasUndoneSequences() || !HasLockTree() || !transaction_.has_savepoint_) return;
+  const std::string spill_key = SpilledRowLocks::MakeKey(tree, key);
+  if (GetCore().spilled_locks.Contains(spill_->lock_tree, spill_key, static_cast<RowLockMode>(request.mode)))
+    SpillRowLock(spill_key, request);
+}
+
+void LockOwner::SpillRowLock(std::string_view spill_key, const LockRequest& request) {
+  if (!HasLockTree())
+    spill_->lock_tree = GetCore().garbage.CreateTree(transaction_.GetWriteOrigin(), /*is_temporary=*/true);
+  GetCore().spilled_locks.Add(transaction_.id_, spill_->lock_tree, spill_key, static_cast<RowLockMode>(request.mode),
+                              request.sequence, spill_->undone_sequences);
 }
 
 void LockOwner::ClaimInternalLock(LockRequest& request) {
@@ -109,19 +140,14 @@ void LockOwner::ClaimInternalLock(LockRequest& request) {
 }
 
 void LockOwner::SpillRowLocksIfNeeded() {
-  if (spillable_count_ < GetCore().options.max_memory_row_locks) return;
-  for (LockRequest** link = &requests_; *link != nullptr && spillable_count_ != 0;) {
+  if (spill_ == nullptr || spill_->spillable_count < GetCore().options.max_memory_row_locks) return;
+  for (LockRequest** link = &requests_; *link != nullptr && spill_->spillable_count != 0;) {
     const LockRequest& request = **link;
     if (request.spill_key == nullptr) {
       link = &(*link)->owner_next;
       continue;
     }
-    if (!request.is_implicit) {
-      if (lock_tree_ == 0)
-        lock_tree_ = GetCore().garbage.CreateTree(transaction_.GetWriteOrigin(), /*is_temporary=*/true);
-      GetCore().spilled_locks.Add(transaction_.id_, lock_tree_, *request.spill_key,
-                                  static_cast<RowLockMode>(request.mode), request.sequence);
-    }
+    if (!request.is_implicit) SpillRowLock(*request.spill_key, request);
     ReleaseRequest(*link, /*stamp=*/0);
   }
 }
@@ -165,12 +191,13 @@ void LockOwner::NoteUndoneWrites() {
 bool LockOwner::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy) {
   Statement& statement = transaction_.GetStatement();
   GetCore().lock_memory.WaitForRoom();
+  GetCore().spilled_stamps.WaitForRoom();
   const bool had_unclaimed_session_locks = has_unclaimed_session_locks_;
   const LockGrant grant = wait_policy == WaitPolicy::kSkip
                               ? TryAcquire(GetName(lock), GetMode(lock), lock.is_session_level)
                               : Acquire(GetName(lock), GetMode(lock), lock.is_session_level);
   if (grant.request == nullptr) return false;
-  if (IsUnclaimed(*grant.request)) transaction_.HonorStamp(grant.stamp, /*is_required=*/true);
+  if (IsUnclaimed(*grant.request)) transaction_.HonorStamp(FindStamp(grant, GetMode(lock)), /*is_required=*/true);
   if (!lock.is_session_level) {
     ClaimRequest(*grant.request);
     return true;
@@ -191,7 +218,8 @@ void LockOwner::UncountSessionLock(const AdvisoryLock& lock) {
 
 bool LockOwner::TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp) {
   const LockGrant grant = TryAcquire(GetName(lock), GetMode(lock), /*is_session_level=*/true);
-  return grant.request != nullptr && grant.stamp <= stamp;
+  // The snapshot may have passed a spilled stamp, whose tree it then no longer protects.
+  return grant.request != nullptr && std::max(grant.stamp, GetCore().spilled_stamps.GetNewestStamp()) <= stamp;
 }
 
 void LockOwner::CountSessionLock(const AdvisoryLock& lock) {
@@ -259,7 +287,7 @@ void LockOwner::LockTransactionId(TransactionId id) {
 void LockOwner::ReleaseRequest(LockRequest*& link, Lsn stamp) {
   LockRequest* request = std::exchange(link, link->owner_next);
   row_lock_count_ -= request->head->name.kind == LockKind::kRow;
-  spillable_count_ -= request->spill_key != nullptr;
+  if (request->spill_key != nullptr) --spill_->spillable_count;
   GetCore().locks.Release(request, stamp);
 }
 
@@ -278,7 +306,21 @@ void LockOwner::UnclaimRequestsFrom(uint32_t first_sequence) {
   }
 }
 
+void LockOwner::UnclaimSpilledLocksFrom(uint32_t first_sequence) {
+  if (spill_ != nullptr) spill_->undone_sequences.Add(first_sequence, next_lock_sequence_);
+}
+
+void LockOwner::ReleaseUnclaimedSpilledLocksFrom(uint32_t first_sequence) {
+  if (!HasUndoneSequences()) return;
+  SequenceRanges released;
+  spill_->undone_sequences.MoveFrom(first_sequence, released);
+  if (!HasLockTree() || released.IsEmpty()) return;
+  GetCore().spilled_locks.ReleaseSequences(transaction_.id_, released);
+  GetCore().locks.EndBarriers(*id_lock_);
+}
+
 void LockOwner::ReleaseUnclaimedRequestsFrom(uint32_t first_sequence) {
+  ReleaseUnclaimedSpilledLocksFrom(first_sequence);
   for (LockRequest** link = &requests_; *link != nullptr && (*link)->sequence >= first_sequence;) {
     IsUnclaimed(**link) ? ReleaseRequest(*link, /*stamp=*/0) : void(link = &(*link)->owner_next);
   }
@@ -287,7 +329,10 @@ void LockOwner::ReleaseUnclaimedRequestsFrom(uint32_t first_sequence) {
 // Releases what only earlier attempts of the current statement needed.
 void LockOwner::EndStatement() {
   if (wait_ != nullptr) SettleWait();
-  if (transaction_.statement_->attempt_number_ == 1 && !has_unclaimed_session_locks_) return;
+  if (transaction_.statement_->attempt_number_ == 1 && !has_unclaimed_session_locks_ &&
+      !HasUndoneSequences()) {
+    return;
+  }
   ReleaseUnclaimedRequestsFrom(transaction_.statement_->start_.first_lock_sequence);
   if (!has_unclaimed_session_locks_) return;
   has_unclaimed_session_locks_ = false;
@@ -298,7 +343,7 @@ void LockOwner::EndStatement() {
 
 void LockOwner::RollBackTo(uint32_t first_sequence) {
   if (wait_ != nullptr) SettleWait();
-  if (lock_tree_ != 0) {
+  if (HasLockTree()) {
     GetCore().spilled_locks.RollBack(transaction_.id_, first_sequence);
     GetCore().locks.EndBarriers(*id_lock_);
   }
@@ -309,7 +354,7 @@ void LockOwner::RollBackTo(uint32_t first_sequence) {
 }
 
 void LockOwner::ReleaseAll(Lsn commit_lsn) {
-  if (lock_tree_ != 0) GetCore().spilled_locks.Release(transaction_.id_);
+  if (HasLockTree()) GetCore().spilled_locks.Release(transaction_.id_, commit_lsn);
   if (requests_ != nullptr) ReleaseRequestsFrom(/*first_sequence=*/0, GetCore().GetNewestCommitLsn());
   // LOCK TABLE may also have protected commits that other connections have had acknowledged. A later stamp
   // would make the table's readers wait for commits that have nothing to do with it.

@@ -31,6 +31,8 @@ class LockOwner {
   // Row and advisory locks. TryAcquire returns no request if the lock is busy, and Acquire waits for it.
   LockGrant TryAcquire(LockName name, RowLockMode mode, bool is_session_level = false);
   LockGrant Acquire(LockName name, RowLockMode mode, bool is_session_level = false);
+  // LockGrant::stamp, or a newer one that has been spilled, if that is above the statement's snapshot.
+  Lsn FindStamp(const LockGrant& grant, RowLockMode mode);
   bool IsUnclaimed(const LockRequest& request) const;
   void ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key);
   // For a lock that is never spilled, and leaves no stamp.
@@ -74,6 +76,7 @@ class LockOwner {
   // These follow the transaction's steps. Only RollBackTo may park.
   void UnclaimRequestsFrom(uint32_t first_sequence);
   void UnclaimTableLocksFrom(uint32_t first_sequence);
+  void UnclaimSpilledLocksFrom(uint32_t first_sequence);
   void ReleaseUnclaimedRequestsFrom(uint32_t first_sequence);
   void EndStatement();
   void NoteUndoneWrites();
@@ -81,12 +84,18 @@ class LockOwner {
   void ReleaseAll(Lsn commit_lsn);  // Zero unless the transaction has committed writes.
 
  private:
+  struct SpillState;
+
+  bool HasLockTree() const;
+  bool HasUndoneSequences() const;
   EngineCore& GetCore() const;
   void AdoptRequest(LockRequest* request);
   void ReleaseRequest(LockRequest*& link, Lsn stamp);
   void ReleaseRequestsFrom(uint32_t first_sequence, Lsn stamp);
   void AppendRequest(LockRequest* request);
   void ClaimRequest(LockRequest& request);
+  void SpillRowLock(std::string_view spill_key, const LockRequest& request);
+  void ReleaseUnclaimedSpilledLocksFrom(uint32_t first_sequence);
   void VisitRecentRowLocks(TreeId tree, std::string_view key, absl::FunctionRef<void(LockRequest&)> visit);
 
   // lock_owner_waits.cc
@@ -101,11 +110,10 @@ class LockOwner {
   LockRequest* id_lock_ = nullptr;
   LockRequest* requests_ = nullptr;  // Row and advisory locks, newest first.
   std::unique_ptr<LockWait> wait_;
+  std::unique_ptr<SpillState> spill_;  // Null until a request has had a spill key.
   uint32_t next_lock_sequence_ = 1;
-  uint32_t row_lock_count_ = 0;        // In requests_.
-  uint32_t spillable_count_ : 31 = 0;  // Those with a spill key.
+  uint32_t row_lock_count_ : 31 = 0;  // In requests_.
   bool has_unclaimed_session_locks_ : 1 = false;
-  TreeId lock_tree_ = 0;
 };
 
 }  // namespace tusker::transaction

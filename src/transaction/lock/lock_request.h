@@ -47,6 +47,11 @@ inline LockName GetRowLockName(TreeId tree, std::string_view key) {
           LockKind::kRow};
 }
 
+inline uint64_t HashLockName(LockName name) {
+  if (name.kind == LockKind::kRow) return name.key;
+  return HashInteger(name.key + 0x9e3779b97f4a7c15 * static_cast<uint64_t>(name.kind));
+}
+
 struct LockHead;
 struct LockWait;
 

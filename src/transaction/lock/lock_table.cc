@@ -23,11 +23,6 @@ bool IsExclusive(LockKind kind, uint8_t mode) {
   return kind != LockKind::kTable && DoModesConflict(kind, mode, mode);
 }
 
-uint64_t HashName(LockName name) {
-  if (name.kind == LockKind::kRow) return name.key;
-  return HashInteger(name.key + 0x9e3779b97f4a7c15 * static_cast<uint64_t>(name.kind));
-}
-
 size_t GetStampGroup(uint64_t name_hash) { return name_hash >> (64 - kStampGroupBits); }
 
 bool IsSufficient(const LockRequest& request, const LockArguments& arguments) {
@@ -142,7 +137,7 @@ LockTable::~LockTable() {
 
 Lsn LockTable::GetStamp(const Bucket& bucket, LockName name, uint8_t mode) const {
   if (name.kind == LockKind::kTable || name.kind == LockKind::kTransaction) return 0;
-  const uint64_t name_hash = HashName(name);
+  const uint64_t name_hash = HashLockName(name);
   Lsn lsn = 0;
   const auto apply_stamps = [&](std::span<const Stamp> stamps) {
     for (const Stamp& stamp : stamps) {
@@ -163,7 +158,7 @@ Lsn LockTable::GetStamp(const Bucket& bucket, LockName name, uint8_t mode) const
 }
 
 void LockTable::SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn) {
-  const uint64_t name_hash = HashName(name);
+  const uint64_t name_hash = HashLockName(name);
   Stamp* oldest = bucket.stamps.data();
   for (Stamp& stamp : bucket.stamps) {
     if (stamp.name_hash == name_hash && stamp.mode == mode) {
@@ -191,6 +186,19 @@ void LockTable::SetHorizon(Lsn lsn) {
     const BucketGuard guard(buckets_[index]);
     overflow_stamps_.RemoveIf(index, [lsn](const Stamp& stamp) { return stamp.lsn <= lsn; });
   }
+}
+
+std::vector<LockStamp> LockTable::CopyOverflowStamps(size_t bucket_index) {
+  const BucketGuard guard(buckets_[bucket_index]);
+  return overflow_stamps_.GetStamps(bucket_index);
+}
+
+void LockTable::RemoveOverflowStamps(size_t bucket_index, std::span<const LockStamp> copies) {
+  const BucketGuard guard(buckets_[bucket_index]);
+  overflow_stamps_.RemoveIf(bucket_index, [&](const Stamp& stamp) {
+    const auto same = std::ranges::equal_range(copies, GetStampIdentity(stamp), {}, GetStampIdentity);
+    return !same.empty() && stamp.lsn <= same.front().lsn;
+  });
 }
 
 int64_t LockTable::Reclaim(int64_t bytes) {
@@ -241,7 +249,7 @@ void LockTable::Grant(Bucket& bucket, LockRequest* request) {
 }
 
 LockGrant LockTable::Acquire(const LockArguments& arguments, LockWait* wait) {
-  const size_t bucket_index = HashName(arguments.name) % kBucketCount;
+  const size_t bucket_index = HashLockName(arguments.name) % kBucketCount;
   BucketGuard guard(buckets_[bucket_index]);
   LockHead* head = FindOrAddHead(bucket_index, arguments.name);
   const Lsn stamp = GetStamp(guard.bucket, arguments.name, arguments.mode);
@@ -289,7 +297,7 @@ LockRequest* LockTable::TryBorrow(LockHead& head, const LockArguments& arguments
 }
 
 LockRequest* LockTable::AddHolder(const LockArguments& arguments) {
-  const size_t bucket_index = HashName(arguments.name) % kBucketCount;
+  const size_t bucket_index = HashLockName(arguments.name) % kBucketCount;
   const BucketGuard guard(buckets_[bucket_index]);
   LockRequest* request = NewRequest(arguments, FindOrAddHead(bucket_index, arguments.name));
   Grant(guard.bucket, request);
@@ -297,7 +305,7 @@ LockRequest* LockTable::AddHolder(const LockArguments& arguments) {
 }
 
 bool LockTable::StartBarrier(const LockArguments& arguments, LockWait& wait) {
-  BucketGuard guard(buckets_[HashName(arguments.name) % kBucketCount]);
+  BucketGuard guard(buckets_[HashLockName(arguments.name) % kBucketCount]);
   LockHead* head = guard.bucket.heads.Find(arguments.name);
   if (head == nullptr || !HasConflictingHolder(*head, &arguments.session, arguments.mode)) return false;
   LockRequest* request = NewRequest(arguments, head);
@@ -566,12 +574,12 @@ LockRequest* LockTable::FindWait(const Bucket& bucket, LockName name, uint64_t w
 }
 
 bool LockTable::IsWaiting(LockName name, uint64_t wait_id) {
-  const BucketGuard guard(buckets_[HashName(name) % kBucketCount]);
+  const BucketGuard guard(buckets_[HashLockName(name) % kBucketCount]);
   return FindWait(guard.bucket, name, wait_id) != nullptr;
 }
 
 void LockTable::FailAsDeadlock(LockName name, uint64_t wait_id, uint32_t blocking_session_id) {
-  BucketGuard guard(buckets_[HashName(name) % kBucketCount]);
+  BucketGuard guard(buckets_[HashLockName(name) % kBucketCount]);
   LockRequest* request = FindWait(guard.bucket, name, wait_id);
   if (request == nullptr) return;
   request->wait->blocking_session_id = blocking_session_id;
@@ -579,7 +587,7 @@ void LockTable::FailAsDeadlock(LockName name, uint64_t wait_id, uint32_t blockin
 }
 
 void LockTable::MoveToFront(LockName name, uint64_t wait_id) {
-  BucketGuard guard(buckets_[HashName(name) % kBucketCount]);
+  BucketGuard guard(buckets_[HashLockName(name) % kBucketCount]);
   LockRequest* request = FindWait(guard.bucket, name, wait_id);
   if (request == nullptr) return;
   TUSKER_CHECK(!request->wait->is_barrier);

@@ -63,6 +63,10 @@ class LockTable final : private memory::Reclaimer {
 
   // No snapshot is below `lsn`, so older stamps can be dropped.
   void SetHorizon(Lsn lsn);
+  // These are for SpilledStamps. `copies` are sorted by GetStampIdentity. A stamp that has risen since stays.
+  OverflowStamps::Load GetOverflowLoad() const { return overflow_stamps_.GetLoad(); }
+  std::vector<LockStamp> CopyOverflowStamps(size_t bucket_index);
+  void RemoveOverflowStamps(size_t bucket_index, std::span<const LockStamp> copies);
 
   // Runs `callback` once `wait` has a result, at once if it has one already.
   void SetCallback(LockWait& wait, absl::AnyInvocable<void()> callback);

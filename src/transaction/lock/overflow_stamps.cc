@@ -45,6 +45,15 @@ bool OverflowStamps::TryGrow(Stamps& stamps) {
   return true;
 }
 
+OverflowStamps::Load OverflowStamps::GetLoad() const {
+  if (IsEmpty()) return Load::kLow;
+  const size_t max_count =
+      std::min<size_t>(accountant_.GetCapBytes() / kCapDivisor / kStampBytes, kMaxCapacity * buckets_.size());
+  // The capacity of a bucket may be twice its size.
+  const size_t count = stamp_count_.load(std::memory_order_relaxed);
+  return count > max_count / 3 ? Load::kHigh : count > max_count / 4 ? Load::kMedium : Load::kLow;
+}
+
 std::span<const LockStamp> OverflowStamps::Find(size_t bucket_index, uint64_t name_hash) const {
   return std::ranges::equal_range(buckets_[bucket_index], name_hash, {}, GetNameHash);
 }

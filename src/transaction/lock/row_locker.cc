@@ -33,6 +33,7 @@ RowLocker::RowLocker(Transaction& transaction, TreeId tree, std::string_view key
 RowStatus RowLocker::LockRow(RowBuffer* row, std::string* new_key) {
   transaction_.CheckInterruption();
   locks_.SpillRowLocksIfNeeded();
+  core_.spilled_stamps.WaitForRoom();
   const ColumnMask columns = row != nullptr ? kAllColumns : 0;
   RowBuffer unused_row;
   RowBuffer& version = row != nullptr ? *row : unused_row;
@@ -82,7 +83,7 @@ RowStatus RowLocker::LockRow(RowBuffer* row, std::string* new_key) {
       locks_.ReleaseUnclaimedRequest(grant.request);
       return RowStatus::kBusy;
     }
-    const Lsn stamp = locks_.IsUnclaimed(*grant.request) ? std::max(grant.stamp, spilled.stamp) : 0;
+    const Lsn stamp = locks_.IsUnclaimed(*grant.request) ? std::max(locks_.FindStamp(grant, options_.mode), spilled.stamp) : 0;
     if (AdvanceForRowLock(trail, stamp, status)) continue;
     if (HasMoved() || IsChanged(options_.mode, trail)) {
       ScopedSnapshot newest_snapshot(core_.snapshots);

@@ -106,6 +106,8 @@ bool PurgeWorker::RunPass() {
   horizon_ = snapshots.front();
   core_.transactions.Prune(snapshots);
   core_.locks.SetHorizon(horizon_.lsn);
+  core_.spilled_locks.SetHorizon(horizon_.lsn);
+  core_.spilled_stamps.SetHorizon(horizon_.lsn);
   if (core_.transactions.IsRecovered(core_.transactions.GetSettledLimit())) return false;
   core_.writer.PublishHorizon(horizon_);
 
