@@ -11,7 +11,7 @@ rows of the table, or after others had released more locks than 1/32 of the memo
 
 - The tree of a transaction's spilled locks stays listed after its end, and older transactions look their rows up in it.
 - Once stamps fill a quarter of their share of memory, a background transaction moves them to a tree of its own, and rolls back. At a third, new locks wait
-  for it, for up to a second.
+  for it, unless it makes no progress for a second.
 
 **What remains.** Stamps still become maxima past 1,024 trees of either kind beside one old snapshot, if memory is short, if storage does not take the tree in
 time, and if one transaction releases more advisory locks than there is room for. The release of a lock must not wait or fail, and an open snapshot must not take

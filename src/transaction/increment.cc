@@ -60,7 +60,9 @@ LockRequest* RowIncrement::AcquireLock() {
     return nullptr;
   }
   if (transaction_.locks_.IsUnclaimed(*grant.request))
-    transaction_.HonorStamp(std::max(transaction_.locks_.FindStamp(grant, RowLockMode::kIncrement), spilled.stamp), /*is_required=*/true);
+    transaction_.HonorStamp(
+        std::max(transaction_.locks_.FindStamp(grant, RowLockMode::kIncrement), spilled.stamp),
+        /*is_required=*/true);
   return grant.request;
 }
 

@@ -203,13 +203,15 @@ WriteResult Transaction::WriteNewEntry(WriteRequest request, bool needs_record) 
   return result;
 }
 
-bool Transaction::WriteInsert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate, bool needs_record) {
+bool Transaction::WriteInsert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate,
+                              bool needs_record) {
   const Snapshot* snapshot = GetStatement().snapshot_ == &snapshot_ ? &snapshot_ : nullptr;
   while (WriteNewEntry({.kind = WriteRequest::Kind::kInsert,
                         .tree = tree,
                         .key = key,
                         .row = row.GetBytes(),
-                        .snapshot = snapshot}, needs_record)
+                        .snapshot = snapshot},
+                       needs_record)
              .kind != WriteResult::Kind::kWritten) {
     if (has_savepoint_ && snapshot != nullptr && !IsMutationEnabled("duplicate_is_no_read")) {
       // The transaction may outlive the caller's error, so the entry must be in its snapshot, and stay there.

@@ -24,7 +24,7 @@ def wait_for_lock_wait(connection, lock_type_pattern):
 
 def list_locked_seats(connection):
     return [seat_id for (seat_id,) in connection.execute(
-        "SELECT id FROM seat EXCEPT SELECT * FROM (SELECT id FROM seat FOR UPDATE SKIP LOCKED) free ORDER BY 1")]
+        "SELECT id FROM seat EXCEPT SELECT * FROM (SELECT id FROM seat FOR UPDATE SKIP LOCKED) s ORDER BY 1")]
 
 
 def start_rerun(connection, database_url, executor, caller, body):
@@ -37,7 +37,8 @@ def start_rerun(connection, database_url, executor, caller, body):
     return call
 
 
-@pytest.mark.parametrize("statement", ["PERFORM FROM seat FOR UPDATE", "PERFORM FROM seat FOR UPDATE; UPDATE seat SET sold = 1"])
+@pytest.mark.parametrize("statement", ["PERFORM FROM seat FOR UPDATE",
+                                       "PERFORM FROM seat FOR UPDATE; UPDATE seat SET sold = 1"])
 def test_exception_block_releases_the_many_row_locks_of_an_earlier_run(connection, database_url, statement):
     with ThreadPoolExecutor(1) as executor, psycopg.connect(database_url) as caller:
         caller.execute("SELECT FROM seat WHERE id <= 1500 FOR KEY SHARE")

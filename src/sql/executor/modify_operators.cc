@@ -78,7 +78,8 @@ class LockRowsOperator final : public Operator {
       new_keys_[index].clear();
       const RowStatus status = transaction.LockRow(
           target.from->table->tree_id, GetInputKey(index),
-          {.mode = target.mode, .wait_policy = wait_policy, .can_recheck = has_single_read_}, &rows_[index], &new_keys_[index]);
+          {.mode = target.mode, .wait_policy = wait_policy, .can_recheck = has_single_read_}, &rows_[index],
+          &new_keys_[index]);
       if (status == RowStatus::kBusy && target.wait == RowLockWait::kNoWait) {
         ThrowError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                    target.from->table->name);

@@ -432,7 +432,8 @@ transaction::RowLockMode GetLockMode(RowLockStrength strength) {
   }
 }
 
-void AddConditionsThatUse(const ColumnSet& columns, const ExpressionList& conditions, ExpressionList& output) {
+void AddConditionsThatUse(const ColumnSet& columns, const ExpressionList& conditions,
+                          ExpressionList& output) {
   std::ranges::copy_if(conditions, std::back_inserter(output),
                        [&](const BoundExpression* condition) { return columns.IsUsedBy(*condition); });
 }
@@ -451,7 +452,8 @@ ExpressionList ListRechecks(PlanningContext& context, const JoinGroup& group, Co
     if (item.type == JoinType::kSemi) {
       conditions.insert(conditions.end(), item_conditions.begin(), item_conditions.end());
     } else if (!item_conditions.empty()) {
-      outer_joins.push_back({{context.MakeCondition(item_conditions)}, context.CopyArray(item.columns.ToVector())});
+      outer_joins.push_back(
+          {{context.MakeCondition(item_conditions)}, context.CopyArray(item.columns.ToVector())});
       changed_columns.Add(item.columns);
     }
   }

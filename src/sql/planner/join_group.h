@@ -30,8 +30,8 @@ struct JoinItem {
 };
 
 struct JoinGroup {
-  std::vector<JoinItem> items;  // At least one of them is inner and reads no other.
-  ExpressionList conjuncts;     // Apply to the result of joining all items.
+  std::vector<JoinItem> items;      // At least one of them is inner and reads no other.
+  ExpressionList conjuncts;         // Apply to the result of joining all items.
   ExpressionList pushed_conjuncts;  // Former conjuncts that the subquery of an item now applies.
   ColumnSet columns;
   std::vector<const TableSource*> locked_tables;  // Only in a query's outermost group.

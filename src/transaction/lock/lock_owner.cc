@@ -130,8 +130,9 @@ void LockOwner::ClaimRowLock(LockRequest& request, TreeId tree, std::string_view
 void LockOwner::SpillRowLock(std::string_view spill_key, const LockRequest& request) {
   if (!HasLockTree())
     spill_->lock_tree = GetCore().garbage.CreateTree(transaction_.GetWriteOrigin(), /*is_temporary=*/true);
-  GetCore().spilled_locks.Add(transaction_.id_, spill_->lock_tree, spill_key, static_cast<RowLockMode>(request.mode),
-                              request.sequence, spill_->undone_sequences);
+  GetCore().spilled_locks.Add(transaction_.id_, spill_->lock_tree, spill_key,
+                              static_cast<RowLockMode>(request.mode), request.sequence,
+                              spill_->undone_sequences);
 }
 
 void LockOwner::ClaimInternalLock(LockRequest& request) {
@@ -197,7 +198,8 @@ bool LockOwner::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy) {
                               ? TryAcquire(GetName(lock), GetMode(lock), lock.is_session_level)
                               : Acquire(GetName(lock), GetMode(lock), lock.is_session_level);
   if (grant.request == nullptr) return false;
-  if (IsUnclaimed(*grant.request)) transaction_.HonorStamp(FindStamp(grant, GetMode(lock)), /*is_required=*/true);
+  if (IsUnclaimed(*grant.request))
+    transaction_.HonorStamp(FindStamp(grant, GetMode(lock)), /*is_required=*/true);
   if (!lock.is_session_level) {
     ClaimRequest(*grant.request);
     return true;
@@ -219,7 +221,8 @@ void LockOwner::UncountSessionLock(const AdvisoryLock& lock) {
 bool LockOwner::TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp) {
   const LockGrant grant = TryAcquire(GetName(lock), GetMode(lock), /*is_session_level=*/true);
   // The snapshot may have passed a spilled stamp, whose tree it then no longer protects.
-  return grant.request != nullptr && std::max(grant.stamp, GetCore().spilled_stamps.GetNewestStamp()) <= stamp;
+  return grant.request != nullptr &&
+         std::max(grant.stamp, GetCore().spilled_stamps.GetNewestStamp()) <= stamp;
 }
 
 void LockOwner::CountSessionLock(const AdvisoryLock& lock) {

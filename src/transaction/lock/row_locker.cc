@@ -83,12 +83,15 @@ RowStatus RowLocker::LockRow(RowBuffer* row, std::string* new_key) {
       locks_.ReleaseUnclaimedRequest(grant.request);
       return RowStatus::kBusy;
     }
-    const Lsn stamp = locks_.IsUnclaimed(*grant.request) ? std::max(locks_.FindStamp(grant, options_.mode), spilled.stamp) : 0;
+    const Lsn stamp = locks_.IsUnclaimed(*grant.request)
+                          ? std::max(locks_.FindStamp(grant, options_.mode), spilled.stamp)
+                          : 0;
     if (AdvanceForRowLock(trail, stamp, status)) continue;
     if (HasMoved() || IsChanged(options_.mode, trail)) {
       ScopedSnapshot newest_snapshot(core_.snapshots);
-      if (!transaction_.FindVersion(tree_, key_, transaction_.GetVisibility(ReadView::kLatest, newest_snapshot),
-                                    columns, version, trail)) {
+      if (!transaction_.FindVersion(tree_, key_,
+                                    transaction_.GetVisibility(ReadView::kLatest, newest_snapshot), columns,
+                                    version, trail)) {
         locks_.ReleaseUnclaimedRequest(grant.request);
         return RowStatus::kNotFound;
       }

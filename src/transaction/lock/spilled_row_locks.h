@@ -64,8 +64,8 @@ class SpilledRowLocks {
     TreeId lock_tree;
     uint32_t last_sequence = 0;
     absl::flat_hash_map<TreeId, LockModeSet> modes;  // In which the holder may have locks in each tree.
-    SequenceRanges released_sequences;  // The tree's entries with these stand for no lock.
-    Lsn stamp = 0;                      // Set by Release.
+    SequenceRanges released_sequences;               // The tree's entries with these stand for no lock.
+    Lsn stamp = 0;                                   // Set by Release.
   };
   using Holders = std::list<Holder>;
 
@@ -85,8 +85,8 @@ class SpilledRowLocks {
   std::atomic<size_t> holder_count_{0};
   std::atomic<Lsn> newest_stamp_{0};
   alignas(64) SpinLock lock_;
-  Holders holders_;          // Guarded by lock_.
-  Holders finished_holders_;  // Newest first. Guarded by lock_.
+  Holders holders_;              // Guarded by lock_.
+  Holders finished_holders_;     // Newest first. Guarded by lock_.
   StampMap<kModeCount> stamps_;  // By tree, for those that finished_holders_ had no room for.
 };
 

@@ -32,11 +32,14 @@ void SpilledStamps::Run() {
       if (core_.locks.GetOverflowLoad() != OverflowStamps::Load::kLow && CanSpill()) SpillStamps();
     };
     if (!core_.RunWithRetries(signal_, spill)) return;
-    const std::lock_guard lock(mutex_);
-    ++pass_count_;
-    wait_deadline_ns_ = 0;
-    pass_ended_.NotifyAll();
+    ReportProgress();
   }
+}
+
+void SpilledStamps::ReportProgress() {
+  const std::lock_guard lock(mutex_);
+  wait_deadline_ns_ = 0;
+  progress_.NotifyAll();
 }
 
 bool SpilledStamps::CanSpill() {
@@ -45,16 +48,15 @@ bool SpilledStamps::CanSpill() {
 }
 
 void SpilledStamps::WaitForRoom() {
-  const OverflowStamps::Load load = core_.locks.GetOverflowLoad();
-  if (load == OverflowStamps::Load::kLow || !CanSpill()) return;
-  std::unique_lock lock(mutex_);
-  signal_.Notify();
-  if (load != OverflowStamps::Load::kHigh) return;
-  // The pass may be waiting for storage.
-  if (wait_deadline_ns_ == 0) wait_deadline_ns_ = io::GetMonotonicNs() + kSecond;
-  for (const uint64_t pass_count = pass_count_;
-       pass_count_ == pass_count && io::GetMonotonicNs() < wait_deadline_ns_;) {
-    pass_ended_.WaitUntil(lock, wait_deadline_ns_);
+  for (OverflowStamps::Load load = core_.locks.GetOverflowLoad();
+       load != OverflowStamps::Load::kLow && CanSpill(); load = core_.locks.GetOverflowLoad()) {
+    signal_.Notify();
+    if (load != OverflowStamps::Load::kHigh) return;
+    std::unique_lock lock(mutex_);
+    // The spill may be waiting for storage.
+    if (wait_deadline_ns_ == 0) wait_deadline_ns_ = io::GetMonotonicNs() + kSecond;
+    if (io::GetMonotonicNs() >= wait_deadline_ns_ || core_.locks.GetOverflowLoad() != load) return;
+    progress_.WaitUntil(lock, wait_deadline_ns_);
   }
 }
 
@@ -78,7 +80,8 @@ void SpilledStamps::SpillStamps() {
       keys.clear();
       lsns.clear();
       entries.clear();
-      for (const LockStamp& stamp : std::span(stamps).subspan(first, std::min(kBatchStampCount, stamps.size() - first))) {
+      for (const LockStamp& stamp :
+           std::span(stamps).subspan(first, std::min(kBatchStampCount, stamps.size() - first))) {
         keys.push_back(MakeKeyPrefix(stamp.name_hash) + static_cast<char>(stamp.mode));
         lsns.push_back(stamp.lsn);
         newest_stamp = std::max<Lsn>(newest_stamp, stamp.lsn);
@@ -90,6 +93,7 @@ void SpilledStamps::SpillStamps() {
     // In this order, a stamp is never in neither place.
     PublishTree({tree.GetRootPage(), newest_stamp});
     core_.locks.RemoveOverflowStamps(index, stamps);
+    ReportProgress();
     io::YieldIfNeeded();
   }
 }
@@ -118,8 +122,8 @@ Lsn SpilledStamps::Search(LockName name, RowLockMode mode, const Snapshot& snaps
   for (const StampTree& tree : trees) {
     if (tree.newest_stamp <= stamp) continue;
     btree::Cursor cursor(btree::Tree(core_.pool, tree.tree));
-    for (bool has_entry = cursor.SeekAtOrAfter(prefix); has_entry && cursor.GetEntry().key.starts_with(prefix);
-         has_entry = cursor.Next()) {
+    for (bool has_entry = cursor.SeekAtOrAfter(prefix);
+         has_entry && cursor.GetEntry().key.starts_with(prefix); has_entry = cursor.Next()) {
       if (DoModesConflict(name.kind, static_cast<uint8_t>(mode), cursor.GetEntry().key.back()))
         stamp = std::max(stamp, Load<Lsn>(cursor.GetEntry().value.data()));
     }

@@ -1,6 +1,6 @@
-// Stamps that have left memory. While an old snapshot makes OverflowStamps grow, a background fiber moves them
-// to temporary trees. Each tree belongs to a transaction that rolls back after its last stamp was set, so
-// it is freed once no snapshot is older than its stamps, or after a crash.
+// Stamps that have left memory. While an old snapshot makes OverflowStamps grow, a background fiber moves
+// them to temporary trees. Each tree belongs to a transaction that rolls back after its last stamp was set,
+// so it is freed once no snapshot is older than its stamps, or after a crash.
 #pragma once
 
 #include <atomic>
@@ -25,11 +25,11 @@ class SpilledStamps {
   void Run();
   void Stop() { signal_.Stop(); }
 
-  // Call it before taking a lock whose release may leave a stamp. Parks, for at most a second, while stamps
-  // come faster than they are spilled.
+  // Call it before taking a lock whose release may leave a stamp. Parks while stamps come faster than they
+  // are spilled, unless the spill has made no progress for a second.
   void WaitForRoom();
-  // The lock's newest stamp that conflicts with `mode`, if that is above `snapshot`, which is registered. Call
-  // it after the lock table has granted the lock. Parks and throws like the buffer pool.
+  // The lock's newest stamp that conflicts with `mode`, if that is above `snapshot`, which is registered.
+  // Call it after the lock table has granted the lock. Parks and throws like the buffer pool.
   Lsn FindStamp(LockName name, RowLockMode mode, const Snapshot& snapshot) {
     return GetNewestStamp() <= snapshot.lsn ? 0 : Search(name, mode, snapshot);
   }
@@ -45,6 +45,7 @@ class SpilledStamps {
 
   bool CanSpill();
   void SpillStamps();
+  void ReportProgress();
   void PublishTree(StampTree tree);
   Lsn Search(LockName name, RowLockMode mode, const Snapshot& snapshot);
 
@@ -55,9 +56,8 @@ class SpilledStamps {
   std::vector<StampTree> trees_;  // Oldest first. Guarded by lock_.
 
   std::mutex mutex_;
-  io::ConditionVariable pass_ended_;
-  uint64_t pass_count_ = 0;       // Of those that have ended. Guarded by mutex_.
-  int64_t wait_deadline_ns_ = 0;  // For the next pass to end. Zero until someone waits. Guarded by mutex_.
+  io::ConditionVariable progress_;
+  int64_t wait_deadline_ns_ = 0;  // For the next progress. Zero until someone waits. Guarded by mutex_.
 };
 
 }  // namespace tusker::transaction
