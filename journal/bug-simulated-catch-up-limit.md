@@ -8,8 +8,13 @@ which `docs/promises.md` assumes away for writes, and the default fetch is 512 K
 
 An independent review found this plausible and the test stricter than before, but not shown to be wrong: the exemption ignores the network's latency, so it may be wider than needed.
 
-**Fix.** The limit is 512 KiB/s again, and half of that only for this one combination. 40,000 of 40,000 seeds passed.
+**First fix.** The limit went back to 512 KiB/s, and half of that only for this one combination.
 
-**Not built.** A limit that follows the lagging copy would remove the assumption, but [one slow disk would then throttle an on-sale](storage-catch-up.md#what-the-simulator-found).
+**Cause.** The exemption hid a fault of the product. A copy fetched one frame for each round trip, however far behind it was, so its rate was bounded by the latency and not by its disk. With the
+default 512 KiB, a round trip of 13 ms has the same effect.
 
-**Cost.** None. The product is unchanged.
+**Fix.** A fetch doubles, up to eight frames, while the writer commits more than a quarter of its size during it. A peer reads consecutive chunks of its retained log at once. The exemption is gone.
+
+**Cost.** A copy that follows a fast writer holds up to 4 MiB of fetched log instead of 512 KiB.
+
+**Test.** The random schedules. With that combination forced for every seed, 15 of 2,500 failed before and none after.

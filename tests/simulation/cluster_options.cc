@@ -76,11 +76,7 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   options.network.max_latency_ns = generator.DrawFrom({100, 400, 1500}) * kMicrosecond;
   options.network.window_bytes = draw_kib({16, 256});
   options.max_disk_latency_ns = generator.DrawFrom({100, 500, 2000}) * kMicrosecond;
-  // A copy can gain only if it fetches faster than the limit, and a fetch takes at least one disk read. The
-  // smallest fetches from the slowest disks cannot.
   node.catch_up_log_bytes_per_second = 512 * kKiB;
-  if (node.fetch_log_bytes * kSecond / options.max_disk_latency_ns < node.catch_up_log_bytes_per_second)
-    node.catch_up_log_bytes_per_second /= 2;
   node.shared_log_bytes_per_second = kMiB;
   options.max_clock_drift_ppm = 45'000;  // Any two rates differ by less than the 10% that leases assume.
   options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});

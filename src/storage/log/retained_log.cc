@@ -18,6 +18,7 @@ namespace tusker::storage {
 namespace {
 
 constexpr size_t kConcurrentOpenCount = 16;
+constexpr size_t kMaxChunksPerRead = 16;  // Each is padded.
 constexpr int64_t kRereadDelayNs = 100 * kMillisecond;
 
 }  // namespace
@@ -115,11 +116,11 @@ void RetainedLog::IndexChunks(File& file) {
   });
 }
 
-absl::StatusOr<std::string> RetainedLog::Read(Lsn start_lsn) {
+absl::StatusOr<std::string> RetainedLog::Read(Lsn start_lsn, size_t max_bytes) {
   const std::lock_guard lock(mutex_);
   if (LoadRange().Contains(start_lsn)) {
     const auto next_file = std::ranges::upper_bound(files_, start_lsn, {}, &File::start_lsn);
-    if (std::optional<std::string> bytes = ReadChunk(*std::prev(next_file), start_lsn))
+    if (std::optional<std::string> bytes = ReadChunks(*std::prev(next_file), start_lsn, max_bytes))
       return *std::move(bytes);
     if (resources_.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
     CountRarePath("retained_log_unreadable");
@@ -130,21 +131,31 @@ absl::StatusOr<std::string> RetainedLog::Read(Lsn start_lsn) {
   return absl::OutOfRangeError(fmt::format("LSN {} of volume {} is not retained", start_lsn, volume_id_));
 }
 
-std::optional<std::string> RetainedLog::ReadChunk(File& file, Lsn start_lsn) {
+std::optional<std::string> RetainedLog::ReadChunks(File& file, Lsn start_lsn, size_t max_bytes) {
   IndexChunks(file);
-  const auto chunk = std::ranges::partition_point(
+  const auto first = std::ranges::partition_point(
       *file.chunks, [&](const Chunk& candidate) { return candidate.header.GetEndLsn() <= start_lsn; });
-  if (chunk == file.chunks->end()) return std::nullopt;
-  std::optional<std::string> entries;
-  const auto parse_chunk = [&](std::string_view bytes) {
-    const auto payload = ParseLogChunk(bytes, volume_id_, chunk->header.start_lsn);
-    if (!payload.has_value() || payload->size() != chunk->header.payload_bytes) return false;
-    entries = payload->substr(start_lsn - chunk->header.start_lsn);
+  if (first == file.chunks->end()) return std::nullopt;
+  const auto end = std::partition_point(first + 1, file.chunks->end(), [&](const Chunk& candidate) {
+    return candidate.header.GetEndLsn() <= start_lsn + max_bytes;
+  });
+  const std::span<const Chunk> chunks(first, std::min<size_t>(end - first, kMaxChunksPerRead));
+  std::optional<std::string> result;
+  const auto parse_chunks = [&](std::string_view bytes) {
+    std::string entries;
+    for (const auto& [header, offset] : chunks) {
+      const auto payload = ParseLogChunk(bytes.substr(std::min<size_t>(bytes.size(), offset - first->offset)),
+                                         volume_id_, header.start_lsn);
+      if (!payload.has_value() || payload->size() != header.payload_bytes) break;
+      entries += payload->substr(std::max(start_lsn, header.start_lsn) - header.start_lsn);
+    }
+    if (entries.empty()) return false;
+    result = std::move(entries);
     return true;
   };
-  resources_.workers.Run(
-      [&] { ReadValidBytes(file, chunk->offset, chunk->header.GetChunkBytes(), parse_chunk); });
-  return entries;
+  const size_t byte_count = chunks.back().offset + chunks.back().header.GetChunkBytes() - first->offset;
+  resources_.workers.Run([&] { ReadValidBytes(file, first->offset, byte_count, parse_chunks); });
+  return result;
 }
 
 absl::Status RetainedLog::Append(Lsn start_lsn, std::vector<SharedBytes> frames) {

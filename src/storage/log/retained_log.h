@@ -57,9 +57,9 @@ class RetainedLog {
   void AdoptFiles(const std::vector<LogFileInfo>& files);
 
   Range GetRange();
-  // Whole entries from `start_lsn`, which must be an entry boundary, to the end of its chunk. Fails with
-  // kOutOfRange if that LSN is not retained, or no longer.
-  absl::StatusOr<std::string> Read(Lsn start_lsn);
+  // Whole entries from `start_lsn`, which must be an entry boundary, to the end of its chunk, and further
+  // chunks within `max_bytes`. Fails with kOutOfRange if that LSN is not retained, or no longer.
+  absl::StatusOr<std::string> Read(Lsn start_lsn, size_t max_bytes = 0);
 
   // Writes consecutive committed frames as one chunk, except for the part that is already retained. If they
   // do not touch the retained range, they replace it. Fails with kResourceExhausted on a full disk.
@@ -100,7 +100,7 @@ class RetainedLog {
   // These need `mutex_`.
   Range LoadRange();
   void IndexChunks(File& file);
-  std::optional<std::string> ReadChunk(File& file, Lsn start_lsn);
+  std::optional<std::string> ReadChunks(File& file, Lsn start_lsn, size_t max_bytes);
   absl::Status WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames);
   absl::Status StartFile(Lsn start_lsn);
   absl::Status CloseOutput();

@@ -15,6 +15,7 @@ namespace {
 constexpr int kMaxFailureCount = 8;
 constexpr int kMaxBackoffShift = 4;
 constexpr int kMaxRoomBackoffShift = 7;
+constexpr int64_t kMaxFramesPerRead = 8;
 // Of peer_timeout_ns, between two calls of FetchCommitPoint.
 constexpr int64_t kCommitPointIntervalFactor = 5;
 
@@ -86,10 +87,9 @@ bool WaitForRoom(Replica& replica) {
 }
 
 // Returns verified entries of the current writer's log, or an empty string.
-std::string FetchLog(Replica& replica, const Member& peer, Lsn start_lsn) {
+std::string FetchLog(Replica& replica, const Member& peer, Lsn start_lsn, int64_t max_bytes) {
   NodeContext& context = replica.GetContext();
-  const FetchLogRequest request{replica.MakePeerCredentials(), start_lsn,
-                                static_cast<uint32_t>(context.options.fetch_log_bytes)};
+  const FetchLogRequest request{replica.MakePeerCredentials(), start_lsn, static_cast<uint32_t>(max_bytes)};
   auto reply = CallPeer(context, peer, request);
   const bool is_valid = reply.ok() && context.background_workers.Call([&] {
     return ComputeChecksum(reply->frame, start_lsn) == reply->checksum &&
@@ -103,8 +103,52 @@ std::string FetchLog(Replica& replica, const Member& peer, Lsn start_lsn) {
   return std::move(reply->frame);
 }
 
+using ReadLogFunction = absl::FunctionRef<std::string(Lsn start_lsn, int64_t max_bytes)>;
+
+// Each read takes a round trip, in which the writer goes on. So the reads grow until they outpace it, while
+// the frames that they yield keep their size.
+class LogReadAhead {
+ public:
+  LogReadAhead(Replica& replica, ReadLogFunction read) : replica_(replica), read_(read) {}
+
+  // Returns an empty string if the source has no log at `start_lsn`. Parks.
+  std::string TakeFrame(Lsn start_lsn) {
+    // Another writer's log need not include what has been read.
+    if (remainder_.empty() || start_lsn != next_lsn_ || epoch_ != replica_.GetPromisedEpoch())
+      Read(start_lsn);
+    FrameReader reader(start_lsn, remainder_);
+    next_lsn_ = start_lsn;
+    for (LogEntry entry; std::cmp_less(next_lsn_ - start_lsn, frame_bytes_) && reader.ReadEntry(entry);)
+      next_lsn_ = entry.end_lsn;
+    std::string frame(remainder_.substr(0, next_lsn_ - start_lsn));
+    remainder_.remove_prefix(frame.size());
+    if (remainder_.empty()) std::string().swap(entries_);
+    return frame;
+  }
+
+ private:
+  void Read(Lsn start_lsn) {
+    epoch_ = replica_.GetPromisedEpoch();
+    const Lsn commit_point = replica_.GetStored().GetKnownCommitPoint();
+    remainder_ = entries_ = read_(start_lsn, read_bytes_);
+    const Lsn committed_bytes = replica_.GetStored().GetKnownCommitPoint() - commit_point;
+    if (4 * committed_bytes > entries_.size())
+      read_bytes_ = std::min(2 * read_bytes_, kMaxFramesPerRead * frame_bytes_);
+  }
+
+  Replica& replica_;
+  const ReadLogFunction read_;
+  const int64_t frame_bytes_ = replica_.GetContext().options.fetch_log_bytes;
+  int64_t read_bytes_ = frame_bytes_;
+  Epoch epoch_;
+  std::string entries_;
+  std::string_view remainder_;
+  Lsn next_lsn_ = 0;
+};
+
 // Appends what `read` returns for the log's end, until that is empty. Returns true if the log grew.
-bool ExtendLog(Replica& replica, absl::FunctionRef<std::string(Lsn)> read) {
+bool ExtendLog(Replica& replica, ReadLogFunction read) {
+  LogReadAhead read_ahead(replica, read);
   StoredVolume& stored = replica.GetStored();
   bool has_progressed = false;
   // The rate limit applies to the closing of the gap. The writer's own rate comes on top, or a copy could
@@ -113,7 +157,7 @@ bool ExtendLog(Replica& replica, absl::FunctionRef<std::string(Lsn)> read) {
   Lsn commit_point = stored.GetKnownCommitPoint();
   while (WaitForRoom(replica)) {
     const Lsn start_lsn = stored.GetLog().GetEndLsn();
-    std::string frame = read(start_lsn);
+    std::string frame = read_ahead.TakeFrame(start_lsn);
     if (frame.empty() || !NeedsLog(replica)) break;
     if (start_lsn != stored.GetLog().GetEndLsn()) return true;  // The writer resent it meanwhile.
     const Lsn frame_bytes = frame.size();
@@ -254,7 +298,8 @@ bool ReplaySpooledLog(Replica& replica) {
   RetainedLog& retained_log = replica.GetStored().GetRetainedLog();
   if (!retained_log.GetRange().Contains(replica.GetStored().GetLog().GetEndLsn())) return false;
   CountRarePath("spooled_log_replayed");
-  return ExtendLog(replica, [&](Lsn lsn) { return retained_log.Read(lsn).value_or(""); });
+  return ExtendLog(
+      replica, [&](Lsn lsn, int64_t max_bytes) { return retained_log.Read(lsn, max_bytes).value_or(""); });
 }
 
 bool FillGap(Replica& replica) {
@@ -266,7 +311,9 @@ bool FillGap(Replica& replica) {
   if (epoch != replica.GetPromisedEpoch() || end_lsn != replica.GetStored().GetLog().GetEndLsn()) return true;
   for (const Source& source : sources) {
     if (source.HasLogAt(end_lsn))
-      return ExtendLog(replica, [&](Lsn lsn) { return FetchLog(replica, source.peer, lsn); });
+      return ExtendLog(replica, [&](Lsn lsn, int64_t max_bytes) {
+        return FetchLog(replica, source.peer, lsn, max_bytes);
+      });
   }
   // A page copy that is bound to fail would keep the peers from becoming idle, and so from returning their
   // space.
@@ -386,7 +433,7 @@ void SpoolLog(Replica& replica) {
   replica.GetSpool().WriteChunks([&](Lsn lsn) {
     for (const Source& source : FindSources(replica, lsn)) {
       if (!source.HasLogAt(lsn) || !replica.IsAttached()) continue;
-      std::string frame = FetchLog(replica, source.peer, lsn);
+      std::string frame = FetchLog(replica, source.peer, lsn, replica.GetContext().options.fetch_log_bytes);
       frame.resize(std::min<size_t>(frame.size(), replica.GetStored().GetKnownCommitPoint() - lsn));
       return frame;
     }
