@@ -3,7 +3,7 @@
 
 #include "common/codec.h"
 #include "common/status.h"
-#include "io/disk.h"
+#include "io/remote_disk.h"
 
 namespace tusker::archive {
 
@@ -18,7 +18,9 @@ absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view 
 class ObjectStore {
  public:
   ObjectStore(io::Disk& disk, std::string archive_directory, std::string prefix)
-      : disk_(disk), archive_directory_(std::move(archive_directory)), prefix_(std::move(prefix)) {}
+      : disk_(io::GetRemoteDisk(disk)),
+        archive_directory_(std::move(archive_directory)),
+        prefix_(std::move(prefix)) {}
 
   // Atomic and durable. Fails with kResourceExhausted before the disk, which storage nodes may share, is
   // full.

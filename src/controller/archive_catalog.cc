@@ -88,7 +88,8 @@ absl::StatusOr<std::map<control::DatabaseId, ArchiveCatalog::Entry>> ArchiveCata
 
 absl::Status ArchiveCatalog::SaveChanges(int64_t confirmed_time_us) {
   if (const int64_t term = store_.GetTerm(); term != term_) {
-    TUSKER_RETURN_IF_ERROR(environment_.disk.CreateDirectories(directory_ + "/" + archive::kCatalogPrefix));
+    TUSKER_RETURN_IF_ERROR(
+        io::GetRemoteDisk(environment_.disk).CreateDirectories(directory_ + "/" + archive::kCatalogPrefix));
     TUSKER_ASSIGN_OR_RETURN(entries_, ListEntries());
     term_ = term;
   }
@@ -213,7 +214,8 @@ absl::Status ArchiveCatalog::RemoveOrphanedObjects(int64_t now_us) {
 
 absl::Status ArchiveCatalog::CheckEveryVolumeIsListed(
     const std::map<control::DatabaseId, Entry>& entries) const {
-  TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.disk.ListDirectory(directory_));
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                          io::GetRemoteDisk(environment_.disk).ListDirectory(directory_));
   for (const std::string& name : names) {
     control::DatabaseId id = 0;
     if (absl::SimpleHexAtoi(name, &id) && !entries.contains(id) &&
@@ -327,7 +329,9 @@ absl::StatusOr<ArchiveCatalog::Source> ArchiveCatalog::FindDatabase(const Databa
                                                                     int64_t time_us) const {
   // SaveChanges may not have run yet.
   if (term_ == 0)
-    environment_.disk.CreateDirectories(directory_ + "/" + archive::kCatalogPrefix).IgnoreError();
+    io::GetRemoteDisk(environment_.disk)
+        .CreateDirectories(directory_ + "/" + archive::kCatalogPrefix)
+        .IgnoreError();
   if (const DatabaseRecord* record = reference.id ? store_.FindDatabase(*reference.id) : nullptr;
       record != nullptr && reference.Matches(*record))
     return Source{record->assignment, record->state == DatabaseState::kPurging};

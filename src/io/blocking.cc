@@ -51,13 +51,22 @@ class BlockingPool {
   size_t idle_thread_count_ = 0;
 };
 
+BlockingPool& GetPool(BlockingPoolKind kind) {
+  static auto* const pools = new BlockingPool[2];
+  return pools[static_cast<int>(kind)];
+}
+
 }  // namespace
 
-void RunBlocking(absl::FunctionRef<void()> function) {
+void StartBlocking(std::function<void()> function, BlockingPoolKind kind) {
+  if (Fiber::GetCurrent() == nullptr || simulation_hooks != nullptr) return function();
+  GetPool(kind).Submit(std::move(function));
+}
+
+void RunBlocking(absl::FunctionRef<void()> function, BlockingPoolKind kind) {
   Fiber* const fiber = Fiber::GetCurrent();
   if (fiber == nullptr || simulation_hooks != nullptr) return function();
-  static auto* const pool = new BlockingPool;
-  pool->Submit([function, fiber] {
+  GetPool(kind).Submit([function, fiber] {
     function();
     fiber->PostResume();
   });

@@ -15,6 +15,7 @@
 #include "io/disk.h"
 #include "io/disk_ring.h"
 #include "io/fiber_set.h"
+#include "io/remote_disk.h"
 
 namespace tusker::io {
 namespace {
@@ -23,26 +24,29 @@ constexpr size_t kMaxTransferBytes = size_t{1} << 30;
 constexpr mode_t kFileMode = 0600;
 
 // Returns the system call's result, or a negated errno.
-int64_t CallBlocking(absl::FunctionRef<int64_t()> system_call) {
+int64_t CallBlocking(BlockingPoolKind pool, absl::FunctionRef<int64_t()> system_call) {
   int64_t result;
-  RunBlocking([&] {
-    do result = system_call();
-    while (result < 0 && errno == EINTR);
-    if (result < 0) result = -errno;
-  });
+  RunBlocking(
+      [&] {
+        do result = system_call();
+        while (result < 0 && errno == EINTR);
+        if (result < 0) result = -errno;
+      },
+      pool);
   return result;
 }
 
-int64_t Execute(absl::FunctionRef<void(io_uring_sqe*)> prepare, absl::FunctionRef<int64_t()> system_call) {
+int64_t Execute(BlockingPoolKind pool, absl::FunctionRef<void(io_uring_sqe*)> prepare,
+                absl::FunctionRef<int64_t()> system_call) {
   Fiber* const fiber = Fiber::GetCurrent();
   auto* const loop = fiber != nullptr ? dynamic_cast<SystemLoop*>(&fiber->GetLoop()) : nullptr;
-  DiskRing* const ring = loop != nullptr ? loop->GetDiskRing() : nullptr;
-  if (ring == nullptr) return CallBlocking(system_call);
+  DiskRing* const ring = loop != nullptr && pool == BlockingPoolKind::kLocal ? loop->GetDiskRing() : nullptr;
+  if (ring == nullptr) return CallBlocking(pool, system_call);
   const int result = ring->Execute(prepare);
   // These say nothing about the disk: the kernel lacked a request, memory or a worker thread, or a signal
   // arrived, and nothing was transferred. The system call waits for the resource instead.
   const bool is_transient = result == -EAGAIN || result == -EINTR || result == -ECANCELED;
-  return is_transient ? CallBlocking(system_call) : result;
+  return is_transient ? CallBlocking(pool, system_call) : result;
 }
 
 absl::Status ConvertResult(int64_t result, const char* operation, const std::string& path) {
@@ -52,9 +56,16 @@ absl::Status ConvertResult(int64_t result, const char* operation, const std::str
 
 class SystemFile final : public File {
  public:
-  SystemFile(int descriptor, std::string path, bool is_direct)
-      : descriptor_(descriptor), path_(std::move(path)), is_direct_(is_direct) {}
-  ~SystemFile() override { close(descriptor_); }
+  SystemFile(int descriptor, std::string path, bool is_direct, BlockingPoolKind pool)
+      : descriptor_(descriptor), path_(std::move(path)), is_direct_(is_direct), pool_(pool) {}
+  // Closing a remote file, like reading its size, asks its server.
+  ~SystemFile() override {
+    if (pool_ == BlockingPoolKind::kLocal) {
+      close(descriptor_);
+    } else {
+      StartBlocking([descriptor = descriptor_] { close(descriptor); }, pool_);
+    }
+  }
 
   absl::StatusOr<size_t> Read(uint64_t offset, std::span<char> buffer) override {
     size_t read_bytes = 0;
@@ -62,6 +73,7 @@ class SystemFile final : public File {
       char* const destination = buffer.data() + read_bytes;
       const size_t length = std::min(buffer.size() - read_bytes, kMaxTransferBytes);
       const int64_t result = Execute(
+          pool_,
           [&](io_uring_sqe* entry) {
             io_uring_prep_read(entry, descriptor_, destination, length, offset + read_bytes);
           },
@@ -81,32 +93,42 @@ class SystemFile final : public File {
 
   absl::Status Sync() override {
     return ConvertResult(
-        Execute([&](io_uring_sqe* entry) { io_uring_prep_fsync(entry, descriptor_, IORING_FSYNC_DATASYNC); },
-                [&] { return fdatasync(descriptor_); }),
+        Execute(
+            pool_,
+            [&](io_uring_sqe* entry) { io_uring_prep_fsync(entry, descriptor_, IORING_FSYNC_DATASYNC); },
+            [&] { return fdatasync(descriptor_); }),
         "fdatasync", path_);
   }
 
   absl::Status Allocate(uint64_t offset, uint64_t byte_count) override {
-    return ConvertResult(CallBlocking([&] {
-                           errno = posix_fallocate(descriptor_, offset, byte_count);
-                           return errno == 0 ? 0 : -1;
-                         }),
+    return ConvertResult(CallBlocking(pool_,
+                                      [&] {
+                                        errno = posix_fallocate(descriptor_, offset, byte_count);
+                                        return errno == 0 ? 0 : -1;
+                                      }),
                          "fallocate", path_);
   }
 
   absl::Status PunchHole(uint64_t offset, uint64_t byte_count) override {
     constexpr int kMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-    return ConvertResult(CallBlocking([&] { return fallocate(descriptor_, kMode, offset, byte_count); }),
-                         "punch a hole in", path_);
+    return ConvertResult(
+        CallBlocking(pool_, [&] { return fallocate(descriptor_, kMode, offset, byte_count); }),
+        "punch a hole in", path_);
   }
 
   absl::Status Truncate(uint64_t size_bytes) override {
-    return ConvertResult(CallBlocking([&] { return ftruncate(descriptor_, size_bytes); }), "truncate", path_);
+    return ConvertResult(CallBlocking(pool_, [&] { return ftruncate(descriptor_, size_bytes); }), "truncate",
+                         path_);
   }
 
   absl::StatusOr<uint64_t> GetSize() override {
     struct stat attributes;
-    if (fstat(descriptor_, &attributes) != 0) return ConvertResult(-errno, "stat", path_);
+    const auto read_attributes = [&] { return fstat(descriptor_, &attributes); };
+    if (pool_ == BlockingPoolKind::kRemote) {
+      TUSKER_RETURN_IF_ERROR(ConvertResult(CallBlocking(pool_, read_attributes), "stat", path_));
+    } else if (read_attributes() != 0) {
+      return ConvertResult(-errno, "stat", path_);
+    }
     return attributes.st_size;
   }
 
@@ -115,6 +137,7 @@ class SystemFile final : public File {
     while (!bytes.empty()) {
       const iovec vector{const_cast<char*>(bytes.data()), std::min(bytes.size(), kMaxTransferBytes)};
       const int64_t result = Execute(
+          pool_,
           [&](io_uring_sqe* entry) { io_uring_prep_writev2(entry, descriptor_, &vector, 1, offset, flags); },
           [&] { return pwritev2(descriptor_, &vector, 1, offset, flags); });
       TUSKER_RETURN_IF_ERROR(ConvertResult(result == 0 ? -EIO : result, "write", path_));
@@ -127,79 +150,89 @@ class SystemFile final : public File {
   const int descriptor_;
   const std::string path_;
   const bool is_direct_;
+  const BlockingPoolKind pool_;
 };
 
 class SystemDisk final : public Disk {
  public:
+  explicit SystemDisk(BlockingPoolKind pool) : pool_(pool) {}
+
   absl::StatusOr<std::unique_ptr<File>> Open(const std::string& path, OpenOptions options) override {
     const int flags = O_RDWR | O_CLOEXEC | (options.create ? O_CREAT : 0);
-    const int64_t descriptor = CallBlocking([&] { return open(path.c_str(), flags, kFileMode); });
+    const int64_t descriptor = CallBlocking(pool_, [&] { return open(path.c_str(), flags, kFileMode); });
     TUSKER_RETURN_IF_ERROR(ConvertResult(descriptor, "open", path));
     // Fails on file systems without direct I/O, where the file stays buffered.
     const bool is_direct = options.direct && fcntl(static_cast<int>(descriptor), F_SETFL, O_DIRECT) == 0;
     if (options.direct) flock(static_cast<int>(descriptor), LOCK_SH | LOCK_NB);  // For WaitForEarlierWrites.
-    return std::make_unique<SystemFile>(descriptor, path, is_direct);
+    return std::make_unique<SystemFile>(descriptor, path, is_direct, pool_);
   }
 
   absl::StatusOr<std::unique_ptr<File>> OpenTemporary(const std::string& directory) override {
     std::string path = directory + "/temporary-XXXXXX";
-    const int64_t descriptor = CallBlocking([&] {
+    const int64_t descriptor = CallBlocking(pool_, [&] {
       const int result = mkostemp(path.data(), O_CLOEXEC);
       if (result >= 0) unlink(path.c_str());
       return result;
     });
     TUSKER_RETURN_IF_ERROR(ConvertResult(descriptor, "create a temporary file in", directory));
-    return std::make_unique<SystemFile>(descriptor, path, false);
+    return std::make_unique<SystemFile>(descriptor, path, false, pool_);
   }
 
   absl::Status CreateDirectories(const std::string& path) override {
     std::error_code error;
-    RunBlocking([&] { std::filesystem::create_directories(path, error); });
+    RunBlocking([&] { std::filesystem::create_directories(path, error); }, pool_);
     return ConvertResult(-error.value(), "create directory", path);
   }
 
   absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override {
     std::vector<std::string> names;
     std::error_code error;
-    RunBlocking([&] {
-      std::filesystem::directory_iterator entry(path, error);
-      for (; !error && entry != std::filesystem::end(entry); entry.increment(error)) {
-        names.push_back(entry->path().filename());
-      }
-    });
+    RunBlocking(
+        [&] {
+          std::filesystem::directory_iterator entry(path, error);
+          for (; !error && entry != std::filesystem::end(entry); entry.increment(error)) {
+            names.push_back(entry->path().filename());
+          }
+        },
+        pool_);
     TUSKER_RETURN_IF_ERROR(ConvertResult(-error.value(), "list", path));
     std::sort(names.begin(), names.end());
     return names;
   }
 
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override {
-    return ConvertResult(CallBlocking([&] { return rename(old_path.c_str(), new_path.c_str()); }), "rename",
-                         old_path);
+    return ConvertResult(CallBlocking(pool_, [&] { return rename(old_path.c_str(), new_path.c_str()); }),
+                         "rename", old_path);
   }
 
   absl::Status Remove(const std::string& path) override {
-    return ConvertResult(CallBlocking([&] { return std::remove(path.c_str()); }), "remove", path);
+    return ConvertResult(CallBlocking(pool_, [&] { return std::remove(path.c_str()); }), "remove", path);
   }
 
   absl::Status SyncDirectory(const std::string& path) override {
-    return ConvertResult(CallBlocking([&] {
-                           const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-                           if (descriptor < 0) return -1;
-                           const int result = fsync(descriptor);
-                           const int error_number = errno;
-                           close(descriptor);
-                           errno = error_number;
-                           return result;
-                         }),
+    return ConvertResult(CallBlocking(pool_,
+                                      [&] {
+                                        const int descriptor =
+                                            open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+                                        if (descriptor < 0) return -1;
+                                        const int result = fsync(descriptor);
+                                        const int error_number = errno;
+                                        close(descriptor);
+                                        errno = error_number;
+                                        return result;
+                                      }),
                          "fsync", path);
   }
 
   absl::StatusOr<DiskSpace> GetSpace(const std::string& path) override {
     struct statvfs attributes {};
-    TUSKER_RETURN_IF_ERROR(
-        ConvertResult(CallBlocking([&] { return statvfs(path.c_str(), &attributes); }), "statvfs", path));
+    TUSKER_RETURN_IF_ERROR(ConvertResult(
+        CallBlocking(pool_, [&] { return statvfs(path.c_str(), &attributes); }), "statvfs", path));
     return DiskSpace{attributes.f_blocks * attributes.f_frsize, attributes.f_bavail * attributes.f_frsize};
   }
+
+ private:
+  const BlockingPoolKind pool_;
 };
 
 }  // namespace
@@ -221,8 +254,13 @@ absl::Status WaitForEarlierWrites(const std::string& directory) {
 }
 
 Disk& GetSystemDisk() {
-  static auto* const disk = new SystemDisk;
+  static auto* const disk = new SystemDisk(BlockingPoolKind::kLocal);
   return *disk;
+}
+
+Disk& GetRemoteDisk(Disk& disk) {
+  static auto* const remote_disk = new SystemDisk(BlockingPoolKind::kRemote);
+  return &disk == &GetSystemDisk() ? *remote_disk : disk;
 }
 
 }  // namespace tusker::io
