@@ -6,7 +6,9 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <filesystem>
+#include <thread>
 
+#include "common/check.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "service/metrics.h"
@@ -14,6 +16,10 @@
 #include "service/signals.h"
 #include "storage/format/data_directory.h"
 #include "storage/storage_node.h"
+
+#ifdef TUSKER_HAS_JEMALLOC
+#include <jemalloc/jemalloc.h>
+#endif
 
 const char* malloc_conf = tusker::storage::kAllocatorConfiguration;
 
@@ -137,6 +143,24 @@ std::vector<service::Sample> CollectSamples(const StorageNode& node) {
   return samples;
 }
 
+// Each arena keeps what it has freed for a minute, and they peak at different times. So a thread returns that
+// memory early while the process is above `limit_bytes`.
+void StartAllocatorPurge([[maybe_unused]] size_t limit_bytes) {
+#ifdef TUSKER_HAS_JEMALLOC
+  std::thread([limit_bytes] {
+    for (uint64_t epoch = 0;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
+      size_t resident_bytes = 0;
+      size_t value_bytes = sizeof resident_bytes;
+      TUSKER_CHECK(mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch) == 0);
+      TUSKER_CHECK(mallctl("stats.resident", &resident_bytes, &value_bytes, nullptr, 0) == 0);
+      static_assert(MALLCTL_ARENAS_ALL == 4096);
+      if (resident_bytes > limit_bytes)
+        TUSKER_CHECK(mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0) == 0);
+    }
+  }).detach();
+#endif
+}
+
 void Run(int argument_count, char** arguments) {
   Flags flags = ParseFlags(argument_count, arguments);
   service::InitializeProcess(flags.node.name);
@@ -150,6 +174,7 @@ void Run(int argument_count, char** arguments) {
   loop.SetPolling(flags.poll_us * kMicrosecond);
   // Everything that was acknowledged is durable, so there is nothing to save.
   const service::SignalWatcher signals(loop, {SIGTERM, SIGINT}, [](int) { std::_Exit(0); });
+  StartAllocatorPurge(flags.node.page_cache_bytes + flags.node.redo_memory_bytes * 7 / 4);
   const io::Environment environment = io::MakeSystemEnvironment(loop);
   std::unique_ptr<StorageNode> node;
   std::unique_ptr<io::Listener> metrics_listener;
