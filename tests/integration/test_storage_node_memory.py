@@ -10,7 +10,7 @@ from support.cluster import read_memory_bytes, wait_until
 def load_table(url):
     with psycopg.connect(url) as connection:
         connection.execute("CREATE TABLE t (id int PRIMARY KEY, v text)")
-        connection.execute("INSERT INTO t SELECT n, repeat(md5(n::text), 100) FROM generate_series(1, 3000) n")
+        connection.execute("INSERT INTO t SELECT n, repeat(md5(n::text), 100) FROM generate_series(1,3000) n")
 
 
 def test_freed_memory_above_the_budgets_returns_at_once(start_cluster):
