@@ -123,7 +123,9 @@ bool Arbiter::UnblockHolder(const Pass& pass) {
       return true;
     if (best == nullptr || GetRank(*claim) > GetRank(*best)) best = claim;
   }
-  if (best != nullptr && !is_undo_pending && pass.now_ns - leader->wait_start_ns >= kExemptionDelayNs) {
+  // A leader that fits lacks only the right to retain, which belongs to a holder that may not pin.
+  if (best != nullptr && !is_undo_pending &&
+      (best == leader || pass.now_ns - leader->wait_start_ns >= kExemptionDelayNs)) {
     CountRarePath("memory.holder_exempted");
     exempt_claim_ = best;
   }

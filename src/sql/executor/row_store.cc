@@ -50,6 +50,7 @@ struct RowStore::Reader::Chunk {
 std::string_view RowStore::Reader::Read(uint64_t index) {
   if (chunk_ == nullptr || generation_ != store_.generation_ ||
       index - chunk_->first_index >= chunk_->record_count) {
+    chunk_.reset();  // A chunk may be one long record.
     chunk_ = store_.LoadChunk(index);
     generation_ = store_.generation_;
   }
