@@ -134,7 +134,7 @@ bool Connection::RetryHeldOutputLocked() {
   if (decision == OutputGate::Decision::kRelease) {
     SendOutputLocked();
   } else {
-    has_hold_expired_ = true;
+    has_hold_expired_ = is_urgent_ = true;
   }
   ScheduleLocked();
   return true;
@@ -334,6 +334,8 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   if (is_canceled_) buffers.interruption = transaction::Interruption::kCancel;
   if (has_timed_out_) buffers.interruption = transaction::Interruption::kStatementTimeout;
   buffers.is_turn_urgent = is_urgent_;
+  buffers.should_refuse_write = is_write_refused_;
+  is_write_refused_ = is_write_kind_known_ = false;
   FinishRecallLocked();
   if (std::exchange(buffers.is_awaiting_admission, false))
     link_->CountAdmissionWaitLocked(is_lock_holder_, -1);
@@ -396,9 +398,14 @@ Connection::Result Connection::ProcessInput() {
   ConnectionBuffers& buffers = *buffers_;
   if (buffers.is_turn_urgent ||
       buffers.interruption.load(std::memory_order_relaxed) != transaction::Interruption::kNone) {
-    if (const auto result =
-            ProcessUrgentInput(buffers.interruption.exchange(transaction::Interruption::kNone)))
-      return *result;
+    std::optional<Error> error;
+    if (const auto interruption = buffers.interruption.exchange(transaction::Interruption::kNone);
+        interruption != transaction::Interruption::kNone) {
+      error = GetSession().MakeInterruptionError(interruption);
+    } else if (buffers.should_refuse_write) {
+      error = volume::MakeQuorumLostError();
+    }
+    if (const auto result = ProcessUrgentInput(std::move(error))) return *result;
   }
   return ProcessMessages(buffers.input.size());
 }

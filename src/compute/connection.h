@@ -14,6 +14,7 @@
 #include "compute/job.h"
 #include "compute/output_gate.h"
 #include "compute/protocol_session.h"
+#include "compute/write_classifier.h"
 #include "memory/account.h"
 #include "memory/accountant.h"
 
@@ -53,6 +54,7 @@ struct ConnectionBuffers {
   std::atomic<transaction::Interruption> interruption{transaction::Interruption::kNone};
   bool is_awaiting_admission = false;
   bool is_turn_urgent = false;
+  bool should_refuse_write = false;  // The turn fails the first request with 58000.
   bool should_spill = false;  // The next turn only moves the result of a paused statement to a file.
   int64_t admission_deadline_ns = 0;
   int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
@@ -107,6 +109,8 @@ class Connection final : public ProtocolSession, public Job {
   // link has a deadline for it.
   void MarkQueuedLocked() { is_queued_ = true; }
   void MarkTimedOutLocked() { has_timed_out_ = !has_only_begin_; }
+  // The quorum is lost. If the request is certain to write, it counts as interrupted from now on.
+  void RefuseWriteLocked();
   bool IsRequestInterruptedLocked() const;
   void SubmitInterruptedLocked();
   // About what a spill would free. Zero unless that is much, and the client has not read for a while.
@@ -130,6 +134,7 @@ class Connection final : public ProtocolSession, public Job {
 
   void Run() override;
   bool TryMakeUrgent(int64_t now_ns) override;
+  bool MayWrite() override;
   uint32_t GetSessionId() override { return GetId(); }
   sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
   void DiscardOutput(size_t mark) override;
@@ -158,6 +163,9 @@ class Connection final : public ProtocolSession, public Job {
   }
   // True if its next turn begins no transaction, whatever its input.
   bool OnlyEndsLocked() const;
+  // Of the request that waits for its first turn.
+  WriteKind GetWriteKindLocked();
+  void ClassifyRequestLocked(std::string_view input);
   // Before `input` is stored or returned.
   void NoteArrivalLocked(std::string_view input);
   bool ShouldReturnInputLocked() const;
@@ -184,9 +192,9 @@ class Connection final : public ProtocolSession, public Job {
   Result ProcessInput();
   // Of the first `input_bytes` of the input.
   Result ProcessMessages(size_t input_bytes);
-  // Runs only transaction control, and fails the first other statement with 57014 unless `interruption` is
-  // kNone. The rest of the input waits for another turn. Returns nothing if none of that applies.
-  std::optional<Result> ProcessUrgentInput(transaction::Interruption interruption);
+  // Runs only transaction control, and fails the first other statement with `error`, if there is one.
+  // The rest of the input waits for another turn. Returns nothing if none of that applies.
+  std::optional<Result> ProcessUrgentInput(std::optional<Error> error);
   // Fails the first message of the input, which may be incomplete.
   Result RefuseFirstMessage(Error& error);
   // Polled by the arbiter, without the link's lock.
@@ -236,6 +244,9 @@ class Connection final : public ProtocolSession, public Job {
   bool is_queued_ : 1 = false;       // See MarkQueuedLocked.
   bool is_canceled_ : 1 = false;
   bool has_timed_out_ : 1 = false;
+  bool is_write_refused_ : 1 = false;
+  bool is_write_kind_known_ : 1 = false;
+  WriteKind write_kind_ : 2 = WriteKind::kNone;
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
   uint32_t transaction_start_ms_ = 0;  // Belongs to the job. Wraps after 49 days.
   uint32_t unsent_credit_bytes_ = 0;   // The part of the input credit that the gateway has not been told.

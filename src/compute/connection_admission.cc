@@ -46,6 +46,7 @@ bool IsOneOf(char type, std::string_view types) { return types.find(type) != std
 
 void Connection::NoteArrivalLocked(std::string_view input) {
   if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
+  if (returned_input_bytes_ == 0) is_write_kind_known_ = false;
   if (has_only_begin_) is_canceled_ = false;  // It was not meant for the statement that arrives now.
   has_only_begin_ = input.starts_with(pgwire::kAnsweredBeginType) && !is_running_ && !HasInputLocked() &&
                     IsSingleRequest(input);
@@ -55,6 +56,7 @@ void Connection::ReturnInputLocked(std::string_view input) {
   if (returned_input_bytes_ == 0) {
     is_urgent_ = !is_between_transactions_ && GetControlKind(GetSession(), input) == ControlKind::kEnd;
     has_long_message_ = !is_urgent_ && EndsInLongMessage(input);
+    ClassifyRequestLocked(input);
   }
   returned_input_bytes_ += input.size();
   link_->SendLocked({pgwire::RecordKind::kReturnedData, GetId(), 0, input});
@@ -84,8 +86,28 @@ void Connection::FinishRecallLocked() {
   is_recalled_ = false;
 }
 
+WriteKind Connection::GetWriteKindLocked() {
+  if (is_write_kind_known_) return write_kind_;
+  if (buffers_ == nullptr || is_opening_ || returned_input_bytes_ > 0) return WriteKind::kNone;
+  ClassifyRequestLocked(buffers_->input.empty() ? buffers_->arrived : buffers_->input);
+  return write_kind_;
+}
+
+void Connection::ClassifyRequestLocked(std::string_view input) {
+  const bool starts_statement = !IsStatementPaused() && !IsCopyingIn() && !IsDiscardingMessage() && !IsSkippingToSync();
+  write_kind_ = starts_statement ? ClassifyWrite(GetSession(), input) : WriteKind::kNone;
+  is_write_kind_known_ = true;
+}
+
+void Connection::RefuseWriteLocked() { is_write_refused_ |= GetWriteKindLocked() == WriteKind::kCertain; }
+
+bool Connection::MayWrite() {
+  const std::lock_guard lock(link_->GetLock());
+  return GetWriteKindLocked() != WriteKind::kNone;
+}
+
 bool Connection::IsRequestInterruptedLocked() const {
-  return ((is_canceled_ || has_timed_out_) && !has_only_begin_) || is_terminating_ ||
+  return ((is_canceled_ || has_timed_out_) && !has_only_begin_) || is_write_refused_ || is_terminating_ ||
          (is_peer_closed_ && buffers_ == nullptr);
 }
 
@@ -112,7 +134,7 @@ bool Connection::TryMakeUrgent(int64_t now_ns) {
   return is_urgent_;
 }
 
-std::optional<Connection::Result> Connection::ProcessUrgentInput(Interruption interruption) {
+std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<Error> error) {
   ConnectionBuffers& buffers = *buffers_;
   bool has_progress = IsStatementPaused();
   Result result = Process({}, buffers.output);
@@ -133,20 +155,19 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(Interruption in
       const ControlKind kind = GetControlKind(GetSession(), buffers.input);
       is_control =
           kind == ControlKind::kEnd || (kind == ControlKind::kBegin && !(fails_begin && type == 'Q'));
-      if (kind == ControlKind::kEnd) interruption = Interruption::kNone;
+      if (kind == ControlKind::kEnd) error.reset();
     }
     const bool should_flush = result.should_flush;
     if (is_complete && (IsSkippingToSync() || type == pgwire::kAnsweredBeginType || IsOneOf(type, "CHSX") ||
                         (is_control && IsOneOf(type, "QPBDE")))) {
       result = ProcessMessages(size_bytes);
-      if (type == 'E' && fails_begin && interruption != Interruption::kNone &&
-          result.status == Status::kNeedsInput) {
-        Error error = GetSession().MakeInterruptionError(std::exchange(interruption, Interruption::kNone));
-        result = RefuseMessage(kFlushMessage, error, buffers.output);
+      if (type == 'E' && fails_begin && error && result.status == Status::kNeedsInput) {
+        result = RefuseMessage(kFlushMessage, *error, buffers.output);
+        error.reset();
       }
-    } else if (interruption != Interruption::kNone && IsOneOf(type, "QPBDEFd")) {
-      Error error = GetSession().MakeInterruptionError(std::exchange(interruption, Interruption::kNone));
-      result = RefuseFirstMessage(error);
+    } else if (error && IsOneOf(type, "QPBDEFd")) {
+      result = RefuseFirstMessage(*error);
+      error.reset();
     } else {
       break;
     }

@@ -19,6 +19,8 @@ class Job {
   // Polled while the job waits for a stack. True if it would only end a transaction or fail a request, and
   // Run then does no more than that.
   virtual bool TryMakeUrgent(int64_t /*now_ns*/) { return false; }
+  // Polled while the job is queued and the storage quorum is lost.
+  virtual bool MayWrite() { return false; }
 
  protected:
   ~Job() = default;

@@ -50,6 +50,7 @@ bool Link::PollRequestInterruptionLocked(Connection& connection, int64_t now_ns)
     if (now_ns >= request_deadlines_ns_.try_emplace(connection.GetId(), now_ns + timeout_ns).first->second)
       connection.MarkTimedOutLocked();
   }
+  if (server_.GetVolume().GetQuorumState() == volume::QuorumState::kLost) connection.RefuseWriteLocked();
   return connection.IsRequestInterruptedLocked();
 }
 

@@ -130,6 +130,11 @@ void LinkServer::RemoveLink(Link& link) {
   link_removed_.NotifyAll();
 }
 
+void LinkServer::OnQuorumState(volume::QuorumState state) {
+  scheduler_.SetQuorumLost(state == volume::QuorumState::kLost);
+  OnCommitPoint(kEveryLsn);
+}
+
 void LinkServer::OnCommitPoint(page::Lsn commit_point) {
   const std::lock_guard lock(mutex_);
   for (const auto& link : links_) link->NotifyCommitPoint(commit_point);

@@ -91,7 +91,7 @@ class LinkServer final : private volume::VolumeListener {
   absl::flat_hash_set<pgwire::SessionId> RecallAwaitedSessions();
 
   void OnCommitPoint(page::Lsn commit_point) override;
-  void OnQuorumState(volume::QuorumState /*state*/) override { OnCommitPoint(kEveryLsn); }
+  void OnQuorumState(volume::QuorumState state) override;
   void OnReadLease() override { OnCommitPoint(kEveryLsn); }
 
   void AddLink(std::unique_ptr<io::Stream> stream, std::shared_ptr<LinkGrant> grant);

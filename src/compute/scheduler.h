@@ -39,6 +39,8 @@ class Scheduler {
   void SetAwaitedSessionFinder(std::function<absl::flat_hash_set<uint32_t>()> finder) {
     awaited_session_finder_ = std::move(finder);
   }
+  // While the storage quorum is lost, jobs that may write pass the others, since their errors are due at once.
+  void SetQuorumLost(bool is_lost) { is_quorum_lost_.store(is_lost, std::memory_order_relaxed); }
   void SetCpuCores(double cpu_cores);
   // Subjects a loop that is not a worker's to the CPU limit.
   void ThrottleLoop(io::SystemLoop& loop);
@@ -92,6 +94,7 @@ class Scheduler {
   std::atomic<int> worker_count_{1};
   std::atomic<int64_t> backlog_ns_{0};
   std::atomic<int64_t> polling_ns_{0};
+  std::atomic<bool> is_quorum_lost_{false};
 
   // Used only on the first worker.
   int64_t last_maintenance_ns_ = 0;

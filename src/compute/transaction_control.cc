@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
+
 #include "common/encoding.h"
 #include "pgwire/message.h"
 #include "sql/parser/lexer.h"
@@ -45,6 +47,14 @@ std::string_view ConsumeString(std::string_view& body) {
 
 }  // namespace
 
+std::string_view GetStatementText(const sql::Session& session, std::string_view message) {
+  std::string_view body = message.substr(std::min(message.size(), pgwire::kMessageHeaderBytes));
+  if (message[0] != 'Q') ConsumeString(body);
+  const std::string_view text = ConsumeString(body);
+  if (message[0] != 'B') return text;
+  return body.empty() ? std::string_view() : session.FindStatementText(text);
+}
+
 ControlKind GetControlKind(const sql::Session& session, std::string_view input) {
   if (input.size() < pgwire::kMessageHeaderBytes) return ControlKind::kNone;
   const char type = input[0];
@@ -53,10 +63,7 @@ ControlKind GetControlKind(const sql::Session& session, std::string_view input) 
       size_bytes > input.size()) {
     return ControlKind::kNone;
   }
-  std::string_view body = input.substr(0, size_bytes).substr(pgwire::kMessageHeaderBytes);
-  if (type != 'Q') ConsumeString(body);
-  const std::string_view text = ConsumeString(body);
-  sql::Lexer lexer(type == 'B' ? session.FindUtilityText(text) : text);
+  sql::Lexer lexer(GetStatementText(session, input.substr(0, size_bytes)));
   const ControlKind kind = ReadControlStatement(lexer);
   return kind != ControlKind::kNone && SkipEmptyStatements(lexer).kind == sql::TokenKind::kEnd
              ? kind

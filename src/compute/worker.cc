@@ -24,6 +24,9 @@ constexpr int64_t kAdmissionRetryNs = kMillisecond;
 constexpr int64_t kAwaitedSearchPauseFactor = 20;
 constexpr int64_t kMaxAwaitedSearchPauseNs = 200 * kMillisecond;
 constexpr int64_t kMinPromotionPauseNs = 20 * kMillisecond;
+// While the quorum is lost: a queue that has not been empty for this long lets writes pass, and reads get this
+// long between two batches of their errors.
+constexpr int64_t kOverloadTimeoutNs = 200 * kMillisecond;
 // One job in this many is not a lock holder's, so that a stream of transactions cannot starve other sessions.
 constexpr uint32_t kMaxHolderStreak = 8;
 
@@ -104,7 +107,11 @@ void Worker::Drain() {
   }
   job_time_ns_.fetch_add(now_ns - start_ns, std::memory_order_relaxed);
   is_drain_scheduled_ = false;
+  if (GetQueuedCount() == 0) overloaded_since_ns_ = 0;
   if (!has_backlog) return;
+  if (overloaded_since_ns_ == 0) overloaded_since_ns_ = start_ns;
+  if (scheduler_.is_quorum_lost_.load(std::memory_order_relaxed) && now_ns - overloaded_since_ns_ >= kOverloadTimeoutNs)
+    PromoteUrgentJobs();
   OffloadJobs();
   backlog_since_ns_ = start_ns;
   ScheduleDrain();
@@ -200,10 +207,16 @@ void Worker::StartAwaitedJobs() {
 
 void Worker::PromoteUrgentJobs() {
   const int64_t start_ns = io::GetMonotonicNs();
+  const bool is_quorum_lost = scheduler_.is_quorum_lost_.load(std::memory_order_relaxed);
+  if (is_quorum_lost && !urgent_jobs_.IsEmpty()) next_promotion_ns_ = start_ns + kOverloadTimeoutNs;
   if (start_ns < next_promotion_ns_) return;
   for (JobQueue* queue : {&holder_jobs_, &other_jobs_}) {
     JobQueue jobs = queue->ExtractIf([&](Job& job) { return job.TryMakeUrgent(start_ns); });
     urgent_jobs_.Append(jobs);
+  }
+  if (is_quorum_lost) {
+    JobQueue jobs = other_jobs_.ExtractIf([](Job& job) { return job.MayWrite(); });
+    holder_jobs_.Append(jobs);
   }
   const int64_t end_ns = io::GetMonotonicNs();
   next_promotion_ns_ = end_ns + std::clamp((end_ns - start_ns) * kAwaitedSearchPauseFactor,

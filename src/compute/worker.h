@@ -64,6 +64,7 @@ class Worker {
   // Since when fibers have been runnable at the end of every iteration, or zero.
   int64_t computing_since_ns_ = 0;
   int64_t backlog_since_ns_ = 0;
+  int64_t overloaded_since_ns_ = 0;  // Zero if the queues have been empty since the last backlog.
   int64_t last_migration_check_ns_ = 0;
   int64_t next_awaited_search_ns_ = 0;
   int64_t next_promotion_ns_ = 0;

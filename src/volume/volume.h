@@ -9,6 +9,7 @@
 #include <functional>
 #include <string_view>
 
+#include "common/error.h"
 #include "page/redo.h"
 
 namespace tusker::volume {
@@ -22,6 +23,7 @@ enum class QuorumState : uint8_t {
   kFenced,   // Another writer has opened the volume. Final.
 };
 
+Error MakeQuorumLostError();
 // Throws 58000 for kLost and 57P02 for kFenced.
 void ThrowIfUnwritable(QuorumState state);
 

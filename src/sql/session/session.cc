@@ -611,13 +611,13 @@ Error Session::MakeInterruptionError(transaction::Interruption interruption) con
                                                           : interruption);
 }
 
-std::string_view Session::FindUtilityText(std::string_view statement_name) const {
+std::string_view Session::FindStatementText(std::string_view statement_name) const {
   const PreparedStatement* statement = data_.unnamed_statement.get();
   if (!statement_name.empty()) {
     const NamedStatement* named = data_.statements.Find(statement_name);
     statement = named != nullptr ? named->statement.get() : nullptr;
   }
-  return statement != nullptr && statement->syntax != nullptr ? statement->text : std::string_view();
+  return statement != nullptr ? statement->text : std::string_view();
 }
 
 bool Session::IsLockHolder() const {

@@ -108,8 +108,8 @@ class Session {
     return data_.settings != nullptr ? data_.settings->statement_timeout_ns : 0;
   }
 
-  // Likewise. Empty unless `statement_name` is that of a prepared utility statement.
-  std::string_view FindUtilityText(std::string_view statement_name) const;
+  // Likewise. Empty unless `statement_name` is that of a prepared statement.
+  std::string_view FindStatementText(std::string_view statement_name) const;
 
   uint32_t GetProcessId() const { return data_.engine_state.GetSessionId(); }
   Database& GetDatabase() const { return data_.database; }
