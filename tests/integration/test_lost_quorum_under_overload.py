@@ -20,7 +20,7 @@ WRITES = [
     (make_query("INSERT INTO sale VALUES (1)"), "I"),
     (make_query("BEGIN; DELETE FROM sale"), "E"),
     (make_query("WITH updated AS (UPDATE sale SET id = 2 RETURNING id) SELECT * FROM updated"), "I"),
-    (make_extended_query("UPDATE sale SET id = 3"), "I"),
+    (make_extended_query("UPDATE sale SET id = 3") + SYNC, "I"),
     (make_bind("", "insert_sale") + make_execute("") + SYNC, "I"),
     (make_query("SELECT sell()"), "I"),
     (make_query("CREATE TABLE refund (id int)"), "I"),
