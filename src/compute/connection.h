@@ -55,7 +55,7 @@ struct ConnectionBuffers {
   bool is_awaiting_admission = false;
   bool is_turn_urgent = false;
   bool should_refuse_write = false;  // The turn fails the first request with 58000.
-  bool should_spill = false;  // The next turn only moves the result of a paused statement to a file.
+  bool should_spill = false;         // The next turn only moves the result of a paused statement to a file.
   int64_t admission_deadline_ns = 0;
   int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
   int64_t paused_bytes = 0;          // About how much.

@@ -94,7 +94,8 @@ WriteKind Connection::GetWriteKindLocked() {
 }
 
 void Connection::ClassifyRequestLocked(std::string_view input) {
-  const bool starts_statement = !IsStatementPaused() && !IsCopyingIn() && !IsDiscardingMessage() && !IsSkippingToSync();
+  const bool starts_statement =
+      !IsStatementPaused() && !IsCopyingIn() && !IsDiscardingMessage() && !IsSkippingToSync();
   write_kind_ = starts_statement ? ClassifyWrite(GetSession(), input) : WriteKind::kNone;
   is_write_kind_known_ = true;
 }

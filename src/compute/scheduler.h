@@ -39,7 +39,8 @@ class Scheduler {
   void SetAwaitedSessionFinder(std::function<absl::flat_hash_set<uint32_t>()> finder) {
     awaited_session_finder_ = std::move(finder);
   }
-  // While the storage quorum is lost, jobs that may write pass the others, since their errors are due at once.
+  // While the storage quorum is lost, jobs that may write pass the others, since their errors are due at
+  // once.
   void SetQuorumLost(bool is_lost) { is_quorum_lost_.store(is_lost, std::memory_order_relaxed); }
   void SetCpuCores(double cpu_cores);
   // Subjects a loop that is not a worker's to the CPU limit.

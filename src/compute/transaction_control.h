@@ -14,8 +14,8 @@ enum class ControlKind : uint8_t {
   kEnd,  // COMMIT or ROLLBACK without AND CHAIN, or ROLLBACK TO.
 };
 
-// What has arrived of the text that the Query, Parse or Bind `message` refers to. `session` must not be running
-// on another thread.
+// What has arrived of the text that the Query, Parse or Bind `message` refers to. `session` must not be
+// running on another thread.
 std::string_view GetStatementText(const sql::Session& session, std::string_view message);
 
 // Of the Query, Parse or Bind message at the start of `input`, if it is complete and has one statement.

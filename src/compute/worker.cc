@@ -24,8 +24,8 @@ constexpr int64_t kAdmissionRetryNs = kMillisecond;
 constexpr int64_t kAwaitedSearchPauseFactor = 20;
 constexpr int64_t kMaxAwaitedSearchPauseNs = 200 * kMillisecond;
 constexpr int64_t kMinPromotionPauseNs = 20 * kMillisecond;
-// While the quorum is lost: a queue that has not been empty for this long lets writes pass, and reads get this
-// long between two batches of their errors.
+// While the quorum is lost: a queue that has not been empty for this long lets writes pass, and reads get
+// this long between two batches of their errors.
 constexpr int64_t kOverloadTimeoutNs = 200 * kMillisecond;
 // One job in this many is not a lock holder's, so that a stream of transactions cannot starve other sessions.
 constexpr uint32_t kMaxHolderStreak = 8;
@@ -110,7 +110,8 @@ void Worker::Drain() {
   if (GetQueuedCount() == 0) overloaded_since_ns_ = 0;
   if (!has_backlog) return;
   if (overloaded_since_ns_ == 0) overloaded_since_ns_ = start_ns;
-  if (scheduler_.is_quorum_lost_.load(std::memory_order_relaxed) && now_ns - overloaded_since_ns_ >= kOverloadTimeoutNs)
+  if (scheduler_.is_quorum_lost_.load(std::memory_order_relaxed) &&
+      now_ns - overloaded_since_ns_ >= kOverloadTimeoutNs)
     PromoteUrgentJobs();
   OffloadJobs();
   backlog_since_ns_ = start_ns;

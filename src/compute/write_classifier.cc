@@ -24,7 +24,9 @@ std::string GetLowercaseWord(sql::Token token) {
   return word;
 }
 
-bool IsModification(std::string_view word) { return word == "insert" || word == "update" || word == "delete"; }
+bool IsModification(std::string_view word) {
+  return word == "insert" || word == "update" || word == "delete";
+}
 
 // A keyword needs quotes.
 bool MayNameRoutine(sql::Token token) {
@@ -47,10 +49,10 @@ WriteKind ClassifyText(std::string_view text) {
     if (token.kind == sql::TokenKind::kInvalid) break;
     const std::string word = GetLowercaseWord(token);
     // These words can also be names, but not where the query of a CTE or the main query begins.
-    if (IsModification(word) && is_in_with_clause && is_query_start)
-      return WriteKind::kCertain;
+    if (IsModification(word) && is_in_with_clause && is_query_start) return WriteKind::kCertain;
     depth += token.text == "(" ? 1 : token.text == ")" ? -1 : 0;
-    is_query_start = token.text == "(" ? depth == 1 && GetLowercaseWord(previous) == "as" : depth == 0 && token.text == ")";
+    is_query_start = token.text == "(" ? depth == 1 && GetLowercaseWord(previous) == "as"
+                                       : depth == 0 && token.text == ")";
     is_in_with_clause &= depth > 0 || (word != "select" && word != "values" && token.text != ";");
     if (IsModification(word) || word == "into" || word == "nextval" || word == "setval" ||
         (token.text == "(" && MayNameRoutine(previous))) {

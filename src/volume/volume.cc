@@ -5,8 +5,8 @@
 namespace tusker::volume {
 
 Error MakeQuorumLostError() {
- return Error(sqlstate::kSystemError, "the storage quorum is unavailable")
-        .WithDetail("Fewer than four of the six storage nodes accept writes. The transaction was not saved.");
+  return Error(sqlstate::kSystemError, "the storage quorum is unavailable")
+      .WithDetail("Fewer than four of the six storage nodes accept writes. The transaction was not saved.");
 }
 
 void ThrowIfUnwritable(QuorumState state) {
