@@ -7,6 +7,8 @@ namespace tusker::agent {
 namespace {
 
 constexpr int64_t kHourUs = 3600 * kSecond / kMicrosecond;
+// A step back that is at most this long is billed to the open hour.
+constexpr int64_t kMaxClockCorrectionUs = 60 * kSecond / kMicrosecond;
 // For one database while no controller answers. Beyond it, a change of size starts no new one.
 constexpr size_t kMaxIncreaseCount = 64;
 
@@ -16,7 +18,7 @@ UsageMeter::UsageMeter(const State& state)
     : meter_id_(state.meter_id), loaded_time_us_(state.time_us), first_open_hour_(state.first_open_hour) {
   for (const Cursor& cursor : state.cursors) counters_[cursor.database_id].cursor = cursor;
   for (const control::UsageReport& total : state.totals)
-    totals_[{total.hour, total.database_id, total.database_name}] = total;
+    totals_[{total.meter_id, total.hour, total.database_id, total.database_name}] = total;
   for (const UnconfirmedUsage& unconfirmed : state.unconfirmed) {
     unconfirmed_[unconfirmed.database_id] = {unconfirmed.database_id, unconfirmed.generation,
                                              unconfirmed.increases};
@@ -57,8 +59,18 @@ void UsageMeter::Remove(control::DatabaseId id, Time now) {
   counters_.erase(id);
 }
 
+// The ledger keeps the largest total of each meter and hour, and adds the meters. So only a new meter can add
+// to an hour that is closed. Its id follows from the old one, and is the same after a crash.
+void UsageMeter::ReopenHoursIfClockWentBack(Time now) {
+  if (now.wall_us >= first_open_hour_ * kHourUs - kMaxClockCorrectionUs) return;
+  ++meter_id_;
+  first_open_hour_ = now.wall_us / kHourUs;
+  unconfirmed_.clear();
+}
+
 // The increase is spread evenly over the wall-clock time since the last one.
 void UsageMeter::Advance(Counter& counter, Time now) {
+  ReopenHoursIfClockWentBack(now);
   Cursor& cursor = counter.cursor;
   const double unit_seconds =
       counter.reported_unit_seconds +
@@ -81,8 +93,8 @@ void UsageMeter::Advance(Counter& counter, Time now) {
 
 void UsageMeter::AddIncrease(control::DatabaseId id, uint64_t generation, const Increase& increase) {
   const control::UsageReport empty{id, increase.database_name, increase.hour, meter_id_};
-  totals_.try_emplace({increase.hour, id, increase.database_name}, empty).first->second.unit_seconds +=
-      increase.unit_seconds;
+  totals_.try_emplace({meter_id_, increase.hour, id, increase.database_name}, empty)
+      .first->second.unit_seconds += increase.unit_seconds;
   UnconfirmedUsage& unconfirmed = unconfirmed_[id];
   if (unconfirmed.database_id != id || unconfirmed.generation != generation) unconfirmed = {id, generation};
   std::vector<Increase>& increases = unconfirmed.increases;
@@ -99,6 +111,7 @@ void UsageMeter::AddIncrease(control::DatabaseId id, uint64_t generation, const 
 }
 
 control::UsageProgress UsageMeter::TakeProgress(Time now, bool is_complete) {
+  ReopenHoursIfClockWentBack(now);
   const int64_t hour = std::max(now.wall_us / kHourUs, first_open_hour_);
   control::UsageProgress progress{meter_id_, now.monotonic_ns,
                                   std::exchange(progress_hour_, hour) != hour || is_complete};
@@ -114,7 +127,8 @@ control::UsageProgress UsageMeter::TakeProgress(Time now, bool is_complete) {
       rate.total.database_name = counter.database_name;
       rate.units = counter.units;
       rate.generation = counter.generation;
-      if (const auto total = totals_.find({hour, id, counter.database_name}); total != totals_.end())
+      if (const auto total = totals_.find({meter_id_, hour, id, counter.database_name});
+          total != totals_.end())
         rate.total = total->second;
     } else if (unconfirmed_.contains(id)) {
       rate.generation = unconfirmed_.at(id).generation;
@@ -131,7 +145,7 @@ void UsageMeter::ConfirmProgress(const std::vector<control::UsageEnd>& ends) {
     const auto entry = unconfirmed_.find(end.database_id);
     if (entry == unconfirmed_.end() || entry->second.generation != end.generation) continue;
     for (const Increase& increase : entry->second.increases) {
-      const auto total = totals_.find({increase.hour, end.database_id, increase.database_name});
+      const auto total = totals_.find({meter_id_, increase.hour, end.database_id, increase.database_name});
       if (increase.end_time_us <= end.time_us || total == totals_.end()) continue;
       const double share = static_cast<double>(increase.end_time_us - end.time_us) /
                            static_cast<double>(increase.end_time_us - increase.start_time_us);
@@ -148,6 +162,7 @@ void UsageMeter::ConfirmProgress(const std::vector<control::UsageEnd>& ends) {
 }
 
 UsageMeter::State UsageMeter::GetState(Time now) {
+  ReopenHoursIfClockWentBack(now);
   State state{.meter_id = meter_id_, .time_us = now.wall_us, .first_open_hour = first_open_hour_};
   for (auto& [id, counter] : counters_) {
     Advance(counter, now);
@@ -165,7 +180,7 @@ UsageMeter::State UsageMeter::TakeSnapshot(Time now) {
 }
 
 void UsageMeter::ForgetClosedHours(const State& snapshot) {
-  totals_.erase(totals_.begin(), totals_.lower_bound({snapshot.first_open_hour, 0, ""}));
+  totals_.erase(totals_.begin(), totals_.lower_bound({snapshot.meter_id, snapshot.first_open_hour, 0, ""}));
 }
 
 }  // namespace tusker::agent

@@ -83,7 +83,8 @@ class UsageMeter {
   bool HasProgress() const { return !counters_.empty() || !unconfirmed_.empty(); }
 
  private:
-  using TotalKey = std::tuple<int64_t, control::DatabaseId, std::string>;  // The hour, database and name.
+  // The meter, hour, database and name.
+  using TotalKey = std::tuple<uint64_t, int64_t, control::DatabaseId, std::string>;
 
   struct Counter {
     Cursor cursor;
@@ -94,10 +95,11 @@ class UsageMeter {
     int64_t report_time_ns = 0;
   };
 
+  void ReopenHoursIfClockWentBack(Time now);
   void Advance(Counter& counter, Time now);
   void AddIncrease(control::DatabaseId id, uint64_t generation, const Increase& increase);
 
-  const uint64_t meter_id_;
+  uint64_t meter_id_;
   const int64_t loaded_time_us_;
   int64_t first_open_hour_;
   std::map<control::DatabaseId, Counter> counters_;

@@ -93,7 +93,18 @@ TEST(UsageMeterTest, IgnoresJumpsOfTheWallClock) {
   UsageMeter meter({.meter_id = 1});
   Record(meter, 100, 100, 1, 0);
   EXPECT_EQ(GetTotals(meter.TakeSnapshot({MakeTime(36100).wall_us, 110 * kSecond})), (Totals{{10, 10}}));
-  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(120))), (Totals{{10, 20}}));
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(120))), (Totals{{0, 10}, {10, 10}}));
+}
+
+TEST(UsageMeterTest, AddsToAReportedHourUnderANewIdWhenTheClockIsCorrected) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 100, 100, 1, 0);
+  meter.ForgetClosedHours(meter.TakeSnapshot(MakeTime(130)));
+  meter.ForgetClosedHours(meter.TakeSnapshot({MakeTime(36100).wall_us, 140 * kSecond}));
+  meter.ForgetClosedHours(meter.TakeSnapshot(MakeTime(150)));
+  const UsageMeter::State state = meter.TakeSnapshot(MakeTime(160));
+  EXPECT_EQ(GetTotals(state), (Totals{{0, 20}}));
+  EXPECT_NE(state.totals.at(0).meter_id, 1U);
 }
 
 }  // namespace
