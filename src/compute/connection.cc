@@ -299,7 +299,12 @@ void Connection::Run() {
   // The link releases this once it is sent. Left in the statement's count, it would add up over all rows.
   if (const int64_t output_bytes = get_large_output_bytes() - earlier_output_bytes; output_bytes > 0)
     account_scope->Subtract(output_bytes);
-  if (result.status == Status::kWaitingForLock) account_scope->NoteLockWait();
+  if (result.status == Status::kWaitingForLock) {
+    account_scope->NoteLockWait();
+    // An undone statement has discarded its rows.
+    if (buffers.output.capacity() > buffers.output.size() + kMaxIdleOutputBytes)
+      buffers.output.shrink_to_fit();
+  }
   if (buffers.should_spill && result.status == Status::kOutputFull) {
     account_scope->ReturnUnusedBudget();
   } else if (result.status != Status::kOutputFull || GetSession().IsIdle()) {

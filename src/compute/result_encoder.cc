@@ -1,6 +1,7 @@
 #include "compute/result_encoder.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/hash/hash.h>
 
 #include <algorithm>
 #include <charconv>
@@ -118,6 +119,15 @@ void ResultEncoder::AppendFormattedValue(sql::Oid type, bool is_binary, sql::Val
     sql::FormatText(type, value, context, output);
   }
   StoreBigEndian<uint32_t>(&output[value_offset - sizeof(int32_t)], output.size() - value_offset);
+}
+
+std::optional<uint64_t> ResultEncoder::HashRows(size_t mark, uint64_t hash) {
+  for (std::string_view rest = std::string_view(*output_).substr(mark); !rest.empty();) {
+    const std::string_view message = rest.substr(0, pgwire::GetMessageSize(rest, SIZE_MAX));
+    if (message[0] == 'D') hash = absl::HashOf(hash, message);
+    rest.remove_prefix(message.size());
+  }
+  return hash;
 }
 
 void ResultEncoder::SendCommandComplete(std::string_view tag, std::optional<uint64_t> row_count) {

@@ -29,6 +29,7 @@ class ResultEncoder : public sql::SessionClient {
 
   size_t GetOutputMark() final { return output_->size(); }
   void DiscardOutput(size_t mark) override { output_->resize(mark); }
+  std::optional<uint64_t> HashRows(size_t mark, uint64_t hash) final;
   bool IsOutputFull() final { return output_->size() >= kOutputLimitBytes; }
 
  protected:

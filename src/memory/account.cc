@@ -206,8 +206,8 @@ void AccountScope::Add(int64_t bytes) {
     Claim& claim = GetClaim();
     claim.ThrowIfFailed();
     CheckOverdraft();
-    if (accountant_.GetArbiter().Extend(claim, {required_bytes, required_bytes, GetRetainedBytes()}) ==
-        Claim::Outcome::kPreempted) {
+    if (accountant_.GetArbiter().Extend(claim, {required_bytes, required_bytes, GetRetainedBytes(),
+                                                CanReplay()}) == Claim::Outcome::kPreempted) {
       Restart(required_bytes);
     }
   }
@@ -242,6 +242,11 @@ Claim& AccountScope::GetClaim() {
 bool AccountScope::CanRestart() const {
   return restart_scope_ != nullptr && !restart_scope_->IsPreempted() &&
          io::InterruptionScope::IsInterruptible() && restart_scope_->CanRestart();
+}
+
+bool AccountScope::CanReplay() const {
+  return restart_scope_ != nullptr && !restart_scope_->IsPreempted() &&
+         io::InterruptionScope::IsInterruptible() && restart_scope_->CanReplay();
 }
 
 int64_t AccountScope::GetRetainedBytes() const {

@@ -140,6 +140,7 @@ class AccountScope {
   bool HasClaim() const { return account_.claim_ != nullptr; }
   Claim& GetClaim();
   bool CanRestart() const;
+  bool CanReplay() const;
   // What the statement would still hold after a restart, or Claim::kAllBytes if it cannot restart.
   int64_t GetRetainedBytes() const;
   [[noreturn]] void Restart(int64_t required_bytes);
@@ -184,6 +185,9 @@ class RestartScope {
   friend class AccountScope;
 
   virtual bool CanRestart() const = 0;
+  // Whether ThrowRestart may be called although CanRestart is false. The region may then fail, so that is
+  // only done in place of an error.
+  virtual bool CanReplay() const { return false; }
   virtual void ThrowRestart() const = 0;
 
   AccountScope* const scope_;

@@ -350,6 +350,8 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     // For a statement, the arbiter decides whether it is too large.
     const bool is_too_large = scope == nullptr && held_bytes + bytes + fixed_bytes > max_cap_bytes;
     if (is_too_large || now_ns - progress_ns >= timeout_ns) {
+      if (scope != nullptr && scope->CanReplay())
+        scope->Restart(std::max(scope->held_bytes_, AccountScope::kMaxSmallBytes));
       ThrowError(sqlstate::kOutOfMemory,
                  "out of memory: {} bytes for {} do not fit the cap at max_units ({} bytes)",
                  held_bytes + bytes, GetConsumerName(consumer), max_cap_bytes);

@@ -257,6 +257,12 @@ void Arbiter::Dispatch(size_t max_waiter_count) {
     for (Claim* claim : ListExcessWaiters()) FailAsDeadlocked(*claim);
     return;
   }
+  if (pass.should_replay_waiters) {
+    for (Claim* claim : std::vector(waiters_.begin(), waiters_.end())) {
+      if (claim->request.can_replay) FailAsDeadlocked(*claim);
+    }
+    return;
+  }
   PreemptWaiters(pass);
   if (!pass.has_moved) ResolveStall(pass);
   accountant_.ReportShortage(GetUnusedBytes() + pass.missing_bytes);
@@ -373,6 +379,20 @@ bool Arbiter::RefuseIfTooLarge(Pass& pass, Claim& claim) {
       pass.should_fail_excess_waiters = true;
       claim.too_large_since_ns = pass.now_ns;
       return false;
+    }
+    // Waiters that cannot be undone may hold what it lacks, and wait for it in turn. Each has a stack and
+    // output beside its budget.
+    const int64_t replayable_count = std::ranges::count_if(
+        waiters_, [&](const Claim* waiter) { return waiter != &claim && waiter->request.can_replay; });
+    if (replayable_count > 0 &&
+        spare_bytes + replayable_count * 2 * kParkedStatementBytes >= accountant_.GetPermanentBytes()) {
+      pass.should_replay_waiters = true;
+      claim.too_large_since_ns = pass.now_ns;
+      return false;
+    }
+    if (claim.request.can_replay && holders_.size() > 1) {
+      EndWait(claim, Outcome::kPreempted);
+      return true;
     }
   }
   claim.failure =

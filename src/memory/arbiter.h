@@ -24,6 +24,7 @@ struct BudgetRequest {
   int64_t required_bytes = 0;  // The whole budget, not the increase.
   int64_t desired_bytes = 0;   // Granted as far as the present size holds it.
   int64_t retained_bytes = 0;  // What a restart would not release, or Claim::kAllBytes.
+  bool can_replay = false;     // See RestartScope::CanReplay.
 };
 
 // A large statement. Except where noted, its fields are guarded by the arbiter's mutex.
@@ -178,6 +179,7 @@ class Arbiter {
   void BreakDeadlock(const Pass& pass, const HolderSummary& holders);
   // The youngest small waiters that cannot be undone, as far as their stacks exceed the pinned share.
   std::vector<Claim*> ListExcessWaiters() const;
+  // Preempts the claim instead if it can be replayed.
   void FailAsDeadlocked(Claim& claim);
   HolderSummary SummarizeHolders() const;
   bool ExpectsGrowth(const Pass& pass, const Claim& claim) const;

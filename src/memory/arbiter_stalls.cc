@@ -1,5 +1,6 @@
 // What the arbiter does when its queue stands still.
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/fault_injection.h"
@@ -14,17 +15,29 @@ using Outcome = Claim::Outcome;
 // holder that is exempted meanwhile may grow as large, and then neither can finish.
 constexpr int64_t kExemptionDelayNs = 3 * kSecond;
 
-// The youngest holder whose end lets the largest one go on, or else the largest. So one error ends a
-// deadlock.
-Claim* ChooseVictim(const std::vector<Claim*>& blocked_claims, int64_t free_bytes) {
+// The youngest holders that can be replayed, as far as the largest one needs their memory, or else that one
+// if it can be. Otherwise the youngest holder whose end lets the largest one go on, or else the largest. So
+// one error ends a deadlock.
+std::vector<Claim*> ChooseVictims(const std::vector<Claim*>& blocked_claims, int64_t free_bytes) {
   Claim* const largest = *std::ranges::max_element(
       blocked_claims, {}, [](const Claim* claim) { return claim->budget_bytes.load(); });
   const int64_t missing_bytes = largest->request.required_bytes - largest->budget_bytes - free_bytes;
+  std::vector<Claim*> replayable_claims;
+  int64_t freed_bytes = 0;
+  for (Claim* claim : blocked_claims | std::views::reverse) {
+    if (claim == largest || !claim->request.can_replay || freed_bytes >= std::max<int64_t>(missing_bytes, 1))
+      continue;
+    replayable_claims.push_back(claim);
+    freed_bytes += claim->budget_bytes;
+  }
+  if (largest->request.can_replay && (freed_bytes < missing_bytes || replayable_claims.empty()))
+    return {largest};
+  if (!replayable_claims.empty()) return replayable_claims;
   Claim* victim = largest;
   for (Claim* claim : blocked_claims) {
     if (claim != largest && claim->budget_bytes >= std::max<int64_t>(missing_bytes, 1)) victim = claim;
   }
-  return victim;
+  return {victim};
 }
 
 }  // namespace
@@ -162,16 +175,22 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
       pass.now_ns - std::max(last_progress_ns_, last_relevant_bypass_ns_) < kDeadlockTimeoutNs) {
     return;
   }
-  Claim* victim = ChooseVictim(pass.blocked_claims, free_bytes + kBonusBytes);
-  if (victim->budget_bytes == 0 && blocks_host) return;
-  if (victim->budget_bytes == 0) victim = head;
+  std::vector<Claim*> victims = ChooseVictims(pass.blocked_claims, free_bytes + kBonusBytes);
+  if (victims.back()->budget_bytes == 0 && !victims.back()->request.can_replay) {
+    if (blocks_host) return;
+    victims = {head};
+  }
   // Each of those frees so little that one error in each timeout would stop the database for hours.
-  std::vector<Claim*> victims = ListExcessWaiters();
-  if (victims.empty()) victims = {victim};
+  if (std::vector<Claim*> excess_waiters = ListExcessWaiters(); !excess_waiters.empty())
+    victims = std::move(excess_waiters);
   for (Claim* claim : victims) FailAsDeadlocked(*claim);
 }
 
 void Arbiter::FailAsDeadlocked(Claim& claim) {
+  if (claim.request.can_replay) {
+    CountRarePath("memory.statement_replayed");
+    return EndWait(claim, Outcome::kPreempted);
+  }
   CountRarePath("memory.deadlock");
   claim.failure =
       Error(sqlstate::kDeadlockDetected, "deadlock detected")

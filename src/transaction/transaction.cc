@@ -113,7 +113,7 @@ void Transaction::LeaveStatement() {
   if (statement_ == nullptr) return;
   locks_.EndStatement();
   statement_->attempt_number_ = 1;
-  statement_->options_.is_rerunnable = false;
+  statement_->options_.is_rerunnable = statement_->has_sent_rows_ = false;
   statement_->attempt_.covered_ranges.clear();
   statement_->released_locks_ = nullptr;
   statement_->contended_tree_ = 0;
@@ -151,6 +151,15 @@ void Transaction::ForbidPreemption() {
 bool Transaction::CanPreempt(const Statement& statement) const {
   return statement_ == &statement && statement.options_.allows_stackless_wait && !locks_.IsWaiting() &&
          CanRerunOutermost();
+}
+
+bool Transaction::CanReplay(const Statement& statement) const {
+  // The rows may have reported a session-level lock, which has to outlast a replay that fails.
+  for (const NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_) {
+    if (!nested->saved_attempt_.session_locks.empty()) return false;
+  }
+  return statement_ == &statement && statement.has_sent_rows_ && statement.attempt_.session_locks.empty() &&
+         statement.options_.allows_stackless_wait && !locks_.IsWaiting() && CanUndoOutermost();
 }
 
 void Transaction::Preempt() {
@@ -197,17 +206,21 @@ void Transaction::FinishLockPass() {
 
 bool Transaction::CanRerun() const {
   const Statement& statement = GetStatement();
-  return statement.options_.is_rerunnable &&
+  return statement.options_.is_rerunnable && (nested_ != nullptr || !statement.has_sent_rows_) &&
          HasAttemptsLeft(nested_ != nullptr ? nested_->attempt_number_
                                             : statement.attempt_number_ - statement.options_.preemption_count,
                          statement.attempt_.write_count);
 }
 
-bool Transaction::CanRerunOutermost() const {
-  if (nested_ == nullptr) return CanRerun();
-  return statement_->options_.is_rerunnable && nested_->are_enclosing_rerunnable_ &&
-         HasAttemptsLeft(statement_->attempt_number_ - nested_->first_.saved_options_.preemption_count,
-                         statement_->attempt_.write_count + nested_->enclosing_write_count_);
+bool Transaction::CanRerunOutermost() const { return !GetStatement().has_sent_rows_ && CanUndoOutermost(); }
+
+bool Transaction::CanUndoOutermost() const {
+  const StatementOptions& options =
+      nested_ != nullptr ? nested_->first_.saved_options_ : statement_->options_;
+  return statement_->options_.is_rerunnable && (nested_ == nullptr || nested_->are_enclosing_rerunnable_) &&
+         HasAttemptsLeft(
+             statement_->attempt_number_ - options.preemption_count,
+             statement_->attempt_.write_count + (nested_ != nullptr ? nested_->enclosing_write_count_ : 0));
 }
 
 // For a statement that runs inside NestedStatement::first_.

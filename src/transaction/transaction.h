@@ -126,6 +126,7 @@ class Statement {
   std::unique_ptr<std::vector<ReleasedLock>> released_locks_;  // Null until there is one.
   TreeId contended_tree_ = 0;                                  // See Transaction::NeedsLockPass.
   uint8_t lock_pass_count_ = 0;
+  bool has_sent_rows_ = false;  // See Transaction::NoteSentRows.
 };
 
 // Not thread-safe, but may move between threads between calls. Everything may park, except where noted.
@@ -166,12 +167,19 @@ class Transaction {
   // Makes a suspended portal's statement current again.
   void ResumeStatement(Statement& statement);
   // For a resumed statement that has not yet done anything: undoes the effect that its suspension had on
-  // reruns.
-  void AllowRerun() { GetStatement().options_.is_rerunnable = true; }
+  // reruns. For one that is being replayed, undoes NoteSentRows.
+  void AllowRerun() {
+    GetStatement().options_.is_rerunnable = true;
+    GetStatement().has_sent_rows_ = false;
+  }
   // Requires that its cursors are destroyed. Never parks or throws. Commit and Abort end all open statements.
   void EndStatement(Statement& statement);
   // The current statement has sent rows, or has had another effect that a rerun would repeat.
   void ForbidRerun();
+  // As ForbidRerun, for a caller that can check whether a second run begins with the same rows.
+  void NoteSentRows() { GetStatement().has_sent_rows_ = true; }
+  // Whether only NoteSentRows keeps `statement` from being preempted. Preempt may then be called nonetheless.
+  bool CanReplay(const Statement& statement) const;
   // The outermost statement has had an effect that a rerun may fail to undo. So it reruns only for a
   // conflict, and not to wait for a lock or for memory.
   void ForbidPreemption();
@@ -368,6 +376,7 @@ class Transaction {
   bool HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) const;
   void RequestLockPass(TreeId tree);
   bool CanRerunOutermost() const;
+  bool CanUndoOutermost() const;  // Ignores NoteSentRows.
   bool CanRerunFirstNested() const;
   bool HasSuspendedReader() const;
   void UndoAttempt();

@@ -89,7 +89,7 @@ struct ActiveSession {
 };
 
 // 20,000 sessions that wait for a lock keep this much each, and must fit at 2 units.
-static_assert(sizeof(ActiveSession) <= 1440);
+static_assert(sizeof(ActiveSession) <= 1448);
 
 // Throws 25P02 in a failed transaction block, unless `statement`, which may be null, ends the failure.
 void RequireUsableTransaction(const ActiveSession& session, const ast::Statement* statement);

@@ -76,6 +76,8 @@ class SessionClient {
   // A statement that is rerun discards what it has sent during the current call.
   virtual size_t GetOutputMark() = 0;
   virtual void DiscardOutput(size_t mark) = 0;
+  // Continues `hash` over the rows that were sent since `mark`. Nothing if the client cannot.
+  virtual std::optional<uint64_t> HashRows(size_t /*mark*/, uint64_t /*hash*/) { return std::nullopt; }
   // A client that may discard output after the call that produced it keeps this pointer beside that output,
   // and resets it when it sends the output. See Session::AbandonOutput.
   virtual SessionUndoPointer* GetUndoSlot() { return nullptr; }

@@ -28,6 +28,9 @@ class StatementRestartScope final : public memory::RestartScope {
   bool CanRestart() const override {
     return portal_.statement.IsOpen() && portal_.transaction->CanPreempt(portal_.statement);
   }
+  bool CanReplay() const override {
+    return portal_.statement.IsOpen() && portal_.transaction->CanReplay(portal_.statement);
+  }
   void ThrowRestart() const override { portal_.transaction->Preempt(); }
 
   const Portal& portal_;
