@@ -10,7 +10,8 @@
 namespace tusker::compute {
 namespace {
 
-constexpr size_t kMaxRecordPayloadBytes = 1 << 20;
+// Each layer of the stream copies what it is given, outside any reservation. So output goes to it in parts.
+constexpr size_t kMaxRecordPayloadBytes = 128 << 10;
 constexpr size_t kMaxRetainedBatchBytes = 256 << 10;
 constexpr size_t kCongestionBytes = 1 << 20;
 constexpr size_t kMaxFreeBufferCount = 64;
@@ -134,6 +135,7 @@ void Link::Close() {
   io::EventLoop::GetCurrent()->CancelTimer(gate_timer_);
   io::EventLoop::GetCurrent()->CancelTimer(early_timer_);
   server_.GetScheduler().RemoveResident(*this);
+  if (!sending_batch_.empty()) WriteBatch(/*ignores_backlog=*/true);
   std::exchange(channel_, nullptr)->Close();
   std::unique_lock lock(lock_);
   is_closed_ = true;
@@ -298,9 +300,11 @@ void Link::SubmitLocked(Job& connection, bool is_lock_holder, bool is_urgent) {
 
 void Link::SendLocked(pgwire::LinkRecord record) {
   if (is_closed_) return;
-  if (record.payload.size() > kMaxRecordPayloadBytes)
-    batch_.reserve(batch_.size() + record.payload.size() * 65 / 64);
-  for (; record.payload.size() > kMaxRecordPayloadBytes;
+  // After a pause, the gateway takes partial records for parts of a handover.
+  const bool is_split = record.kind == pgwire::RecordKind::kData && !has_sent_pause_ &&
+                        record.payload.size() > kMaxRecordPayloadBytes;
+  if (is_split) batch_.reserve(batch_.size() + record.payload.size() * 65 / 64);
+  for (; is_split && record.payload.size() > kMaxRecordPayloadBytes;
        record.payload.remove_prefix(kMaxRecordPayloadBytes)) {
     pgwire::AppendRecord(batch_, {pgwire::RecordKind::kPartialData, record.session_id, 0,
                                   record.payload.substr(0, kMaxRecordPayloadBytes)});
@@ -386,14 +390,17 @@ void Link::Service() {
   if (HasQueuedRequestsLocked() && gate_timer_ == io::TimerId()) AdmitWaitingTransactionsLocked();
   if (!early_connections_.empty() && early_timer_ == io::TimerId())
     early_timer_ = loop_->RunAfter(kEarlyReplyDelayNs, [this] { SendEarlyReplies(); });
-  sending_batch_.swap(batch_);
+  const bool is_continuation = !sending_batch_.empty();
+  if (!is_continuation) sending_batch_.swap(batch_);
   const bool has_large_output = !unsent_reservations_.empty();
   lock.unlock();
   if (needs_read_lease && !volume.HasReadLease()) volume.RequestReadLease();
   if (!sessions_to_cancel_.empty()) SignalSessions();
   if (sending_batch_.empty()) return;
   WriteBatch();
-  if (has_large_output || channel_->GetUnsentBytes() > kCongestionBytes) UpdateCongestion();
+  if (has_large_output || is_continuation || !sending_batch_.empty() ||
+      channel_->GetUnsentBytes() > kCongestionBytes)
+    UpdateCongestion();
 }
 
 void Link::RetryHeldOutputsLocked() {
@@ -411,23 +418,31 @@ void Link::RetryHeldOutputsLocked() {
   lowest_held_lsn_.exchange(lowest_lsn);
 }
 
-void Link::WriteBatch() {
-  std::string_view rest = sending_batch_;
+void Link::WriteBatch(bool ignores_backlog) {
+  std::string_view rest = std::string_view(sending_batch_).substr(written_bytes_);
   while (rest.size() > 2 * kMaxRecordPayloadBytes) {
+    channel_->Flush();
+    if (!ignores_backlog && channel_->GetUnsentBytes() > 0) return;
     ByteReader reader(rest);
     while (rest.size() - reader.GetRemaining().size() < kMaxRecordPayloadBytes) pgwire::ReadRecord(reader);
-    channel_->Send(pgwire::kLinkBatch, rest.substr(0, rest.size() - reader.GetRemaining().size()));
-    rest = reader.GetRemaining();
+    const size_t part_bytes = rest.size() - reader.GetRemaining().size();
+    channel_->Send(pgwire::kLinkBatch, rest.substr(0, part_bytes));
+    written_bytes_ += part_bytes;
+    rest.remove_prefix(part_bytes);
   }
-  channel_->Send(pgwire::kLinkBatch, rest);
+  if (!rest.empty()) channel_->Send(pgwire::kLinkBatch, rest);
   channel_->Flush();
   sending_batch_.clear();
+  written_bytes_ = 0;
   if (sending_batch_.capacity() > kMaxRetainedBatchBytes) sending_batch_.shrink_to_fit();
 }
 
 void Link::UpdateCongestion() {
-  const size_t unsent_bytes = channel_->GetUnsentBytes();
+  size_t unsent_bytes = channel_->GetUnsentBytes();
   const std::lock_guard lock(lock_);
+  if (!sending_batch_.empty()) unsent_bytes += sending_batch_.size() + batch_.size();
+  // Otherwise the channel calls this again when it has drained.
+  if (sending_batch_.empty() ? !batch_.empty() : channel_->GetUnsentBytes() == 0) ScheduleServiceLocked();
   if (unsent_bytes == 0 && batch_.empty()) unsent_reservations_.clear();
   const bool was_congested = std::exchange(is_congested_, unsent_bytes > kCongestionBytes);
   if (!was_congested || is_congested_) return;

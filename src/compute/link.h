@@ -148,7 +148,9 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void RetryHeldOutputsLocked();
   void SendEarlyReplies();
   void AdmitWaitingTransactionsLocked();
-  void WriteBatch();
+  // Unless `ignores_backlog`, leaves the rest of a long batch for later when the channel has not taken a
+  // part.
+  void WriteBatch(bool ignores_backlog = false);
   void UpdateCongestion();
   void AddChargeLocked(int64_t change_bytes);
 
@@ -160,6 +162,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool has_hello_ = false;
   bool can_return_input_ = false;
   std::string sending_batch_;
+  size_t written_bytes_ = 0;  // Of sending_batch_.
   io::TimerId hold_timer_;
   io::TimerId gate_timer_;
   io::TimerId early_timer_;

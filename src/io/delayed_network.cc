@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <list>
 
@@ -17,6 +19,8 @@ namespace {
 
 // Like a socket's send buffer: output beyond this counts as unsent, so that writers feel back-pressure.
 constexpr size_t kMaxInFlightBytes = 4 * kMiB;
+
+std::atomic<size_t> in_flight_limit_bytes{kMaxInFlightBytes};
 
 class DelayedStream final : public Stream {
  public:
@@ -38,6 +42,8 @@ class DelayedStream final : public Stream {
 
   void Write(std::string_view bytes) override {
     if (delay_ns_ == 0) return inner_->Write(bytes);
+    // At any other time, a new limit could unblock the writer without a call of OnDrain.
+    if (GetUnsentBytes() == 0) limit_bytes_ = in_flight_limit_bytes.load(std::memory_order_relaxed);
     const int64_t due_ns = loop_->GetClock().GetMonotonicNs() + delay_ns_;
     // Writes that follow each other closely stay in one system call, as they would without a delay.
     if (packets_.empty() || due_ns - packets_.back().due_ns > delay_ns_ / 16) packets_.push_back({due_ns});
@@ -49,7 +55,7 @@ class DelayedStream final : public Stream {
   void Flush() override { inner_->Flush(); }
 
   size_t GetUnsentBytes() const override {
-    return inner_->GetUnsentBytes() + in_flight_bytes_ - std::min(in_flight_bytes_, kMaxInFlightBytes);
+    return inner_->GetUnsentBytes() + in_flight_bytes_ - std::min(in_flight_bytes_, limit_bytes_);
   }
 
   void DetachFromLoop() override {
@@ -93,6 +99,7 @@ class DelayedStream final : public Stream {
   StreamHandler* handler_ = nullptr;
   std::list<Packet> packets_;  // Unlike a deque, an empty list holds no memory.
   size_t in_flight_bytes_ = 0;
+  size_t limit_bytes_ = kMaxInFlightBytes;
   TimerId timer_;
 };
 
@@ -155,6 +162,8 @@ absl::StatusOr<NetworkDelays> NetworkDelays::Parse(std::string_view text) {
   if (is_valid) return delays;
   return absl::InvalidArgumentError(fmt::format("\"{}\" is not CLIENT_PORT,PORT=MICROSECONDS,...", text));
 }
+
+void LimitDelayedBytes(size_t max_bytes) { in_flight_limit_bytes = std::min(max_bytes, kMaxInFlightBytes); }
 
 std::unique_ptr<Network> MakeDelayedNetwork(Network& inner, NetworkDelays delays) {
   return std::make_unique<DelayedNetwork>(inner, std::move(delays));

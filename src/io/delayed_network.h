@@ -31,4 +31,8 @@ std::unique_ptr<Network> MakeDelayedNetwork(Network& inner, NetworkDelays delays
 // Returns `network` itself unless kNetworkDelaysVariable is set. The result is never destroyed.
 Network* AddConfiguredDelays(Network* network);
 
+// A delayed stream keeps in this process what a socket would keep in the kernel. Beyond `max_bytes`, each
+// stream reports that as unsent.
+void LimitDelayedBytes(size_t max_bytes);
+
 }  // namespace tusker::io

@@ -8,6 +8,7 @@
 #include "autoscaler/demand.h"
 #include "common/error.h"
 #include "common/log.h"
+#include "io/delayed_network.h"
 #include "io/fiber.h"
 #include "volume/volume.h"
 
@@ -30,6 +31,8 @@ constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
 constexpr double kToleratedBurstNs = 0.15 * kSecond;
 constexpr int64_t kMaxRepaymentNs = 300 * kMillisecond;
 constexpr int64_t kPlanShareDivisor = 24;
+// At the smallest sizes, the delayed streams to six storage nodes must fit the accountant's fixed reserve.
+constexpr int64_t kDelayedStreamShareDivisor = 512;
 constexpr int64_t kMinLogBufferBytes = 2 * kMiB;
 
 // Three sixteenths of the memory that each unit adds beside the pool.
@@ -435,6 +438,7 @@ void SizeController::ApplyLimits() {
   accountant_.SetTargetCap(scale_.GetMemoryCapBytes(target_units_));
   pool_.SetLimit(scale_.GetPoolLimitBytes(lower_units));
   pool_.GetVolume().SetLogBufferLimit(GetLogBufferBytes(lower_units, scale_));
+  io::LimitDelayedBytes(scale_.GetMemoryCapBytes(lower_units) / kDelayedStreamShareDivisor);
   pool_.GetVolume().SetCpuLimit(UnitScale::GetCpuCores(units_));
 }
 
