@@ -20,6 +20,7 @@ def test_large_results_and_writes_beside_a_full_buffer_pool(start_cluster):
             return [len(get_value(session, "SELECT repeat('z', 6000000)")) for _ in range(4)]
 
     with connect(url) as connection, CapMonitor(cluster, "shop", url):
-        connection.execute("CREATE TABLE note AS SELECT repeat(md5(n::text), 20) FROM generate_series(1, 60000) n")
+        connection.execute(
+            "CREATE TABLE note AS SELECT repeat(md5(n::text), 20) FROM generate_series(1, 60000) n")
         with ThreadPoolExecutor(2) as executor:
             assert list(executor.map(read_values, range(2))) == [[6_000_000] * 4] * 2
