@@ -9,9 +9,7 @@ namespace tusker::agent {
 namespace {
 
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
-// Longer than all the waits of a handover together, and shorter than the controller's timeout.
-constexpr int64_t kLongCallTimeoutNs = 8 * kSecond;
-constexpr int64_t kHandoverTimeoutNs = 5 * kSecond;
+constexpr int64_t kPrewarmCheckTimeoutNs = 8 * kSecond;
 // There are two CPU slots for each unit of the budget, because their holders also wait for storage.
 constexpr int kMinCpuSlotCount = 32;
 constexpr size_t kStartSlotCount = 64;
@@ -101,23 +99,17 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
     if (controller == nullptr) return absl::UnavailableError("no controller is reachable");
     return controller->Call(request, kCallTimeoutNs);
   });
-  rpc::AnswerCall<control::LocateCompute>(
-      channel, message, [this](const auto& request) -> absl::StatusOr<control::ComputeLocation> {
-        const Compute* const compute = FindCompute(request.database_id);
-        if (compute != nullptr &&
-            request.login_version.value_or(UINT64_MAX) < compute->config.assignment.login_version)
-          return absl::UnauthenticatedError(
-              "its password or name has changed, and this gateway has not been told yet");
-        if (compute != nullptr && !compute->report.address.empty())
-          return control::ComputeLocation{compute->report.address, compute->config.assignment.generation};
-        start_limiter_.Prioritize(request.database_id);
-        return absl::FailedPreconditionError(DescribeWait(request.database_id));
-      });
+  rpc::AnswerCall<control::LocateCompute>(channel, message, std::bind_front(&Agent::LocateCompute, this));
+  rpc::AnswerCall<control::ForwardAssignment>(channel, message, [this](const auto& request) {
+    return MakeAcknowledgement(AcceptForwardedAssignment(request));
+  });
 }
 
 void Agent::AnswerControllerCall(rpc::Channel& channel, const rpc::Message& message) {
-  rpc::AnswerCall<control::HostUpdate>(
-      channel, message, [this](const auto& update) { return MakeAcknowledgement(ApplyUpdate(update)); });
+  rpc::AnswerCall<control::HostUpdate>(channel, message, [this](const auto& update) {
+    CancelHandovers(update);
+    return MakeAcknowledgement(ApplyUpdate(update));
+  });
   rpc::AnswerCall<control::PrepareCompute>(
       channel, message, [this](const auto& request) { return MakeAcknowledgement(PrepareCompute(request)); });
   rpc::AnswerCall<control::ProbeVolumes>(channel, message,
@@ -132,7 +124,7 @@ void Agent::AnswerControllerCall(rpc::Channel& channel, const rpc::Message& mess
       return absl::AbortedError(DescribeWait(request.database_id));
     if (compute->channel->GetPeerVersion() < control::kReconcilingPeerVersion)
       return absl::UnimplementedError("its compute is of an older release");
-    return std::shared_ptr(compute->channel)->Call(request, kLongCallTimeoutNs);
+    return std::shared_ptr(compute->channel)->Call(request, kPrewarmCheckTimeoutNs);
   });
   rpc::AnswerCall<control::ListComputes>(channel, message, [this](const auto&) {
     control::ComputeList list;
@@ -165,7 +157,7 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
     SendStorageShare(*compute);
   }
   if (!report.address.empty()) compute->start_attempt_count = 0;
-  if (!report.address.empty()) compute->stalled_load_id = 0;
+  if (!report.address.empty()) compute->is_load_stalled = false;
   compute->has_served |= !report.address.empty();
   if ((report.lacks_quorum && !compute->report.lacks_quorum) || report.address != compute->report.address)
     controller_->SendHeartbeatSoon();
@@ -209,26 +201,6 @@ absl::StatusOr<control::ComputeDescription> Agent::DescribeCompute(const control
   return description;
 }
 
-absl::StatusOr<control::Handover> Agent::HandOverSessions(const control::HandOverSessions& request) {
-  Compute* compute = FindCompute(request.database_id);
-  if (compute == nullptr || compute->channel == nullptr)
-    return absl::AbortedError(DescribeWait(request.database_id));
-  absl::StatusOr<control::Handover> handover =
-      std::shared_ptr(compute->channel)->Call(request, kLongCallTimeoutNs);
-  compute = FindCompute(request.database_id);
-  // A compute that hangs is restarted, after which the move can go on.
-  if (!handover.ok() && !absl::IsAborted(handover.status()) && !absl::IsFailedPrecondition(handover.status()))
-    return absl::AbortedError("its compute does not answer");
-  if (!handover.ok() || compute == nullptr) return handover;
-  // If the controller does not finish the move, the sessions continue on a new compute here.
-  compute->earliest_start_ns = io::GetMonotonicNs() + kHandoverTimeoutNs;
-  compute->config.handover = *handover;
-  compute->handover_id = handover->id = environment_.random.GenerateUint64() | 1;
-  compute->report = {};
-  compute->process->Restart();
-  return handover;
-}
-
 control::ComputeSummary Agent::MakeSummary(const Compute& compute) const {
   const control::DatabaseId id = compute.config.assignment.database_id;
   return {id, compute.report.address, budget_.GetShare(id).held_units, compute.config.assignment.generation};
@@ -252,6 +224,11 @@ control::Heartbeat Agent::MakeHeartbeat(bool is_first) {
   for (const control::DatabaseId id : heartbeat.movable_ids)
     heartbeat.movable_bytes.push_back(budget_.GetShare(id).GetBytes());
   heartbeat.faults = ListFaults();
+  for (control::ComputeFault& fault : heartbeat.faults) {
+    uint64_t& id = fault_ids_[fault.database_id];
+    if (id == 0) id = environment_.random.GenerateUint64() | 1;
+    fault.handover_id = id;
+  }
   heartbeat.has_unreported_usage = !computes_.empty() || usage_->IsReportPending();
   return heartbeat;
 }

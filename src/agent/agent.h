@@ -13,6 +13,7 @@
 #include "agent/supervised_process.h"
 #include "agent/usage_reporter.h"
 #include "control/controller_client.h"
+#include "control/pause_detector.h"
 #include "rpc/server.h"
 #include "service/metrics.h"
 
@@ -54,7 +55,7 @@ class Agent {
     control::ComputeReport report;
     int64_t earliest_start_ns = 0;
     uint64_t handover_id = 0;      // Not zero while the controller can still commit the last handover.
-    uint64_t stalled_load_id = 0;  // Likewise, for a compute that has no room to load the sessions.
+    bool is_load_stalled = false;  // It has no room to load the sessions.
     int64_t shrink_request_ns = 0;
 
     bool has_served = false;
@@ -76,6 +77,12 @@ class Agent {
     io::FiberMutex mutex;  // Serializes changes to the database's compute and files.
   };
 
+  // A handover that this agent has committed.
+  struct Departure {
+    control::Successor successor;
+    int64_t forwarding_time_ns = 0;  // Until then, its publication is left to the controller.
+  };
+
   std::string GetComputesDirectory() const { return options_.data_directory + "/computes"; }
   std::string GetComputeDirectory(control::DatabaseId id) const;
   Compute* FindCompute(control::DatabaseId id);
@@ -85,7 +92,6 @@ class Agent {
   absl::Status PrepareCompute(const control::PrepareCompute& request);
   [[noreturn]] void RetryFailedUpdatesPeriodically();
   absl::Status ApplyUpdate(const control::HostUpdate& update);
-  absl::StatusOr<control::HandoverDecision> CommitHandover(const control::CommitHandover& request);
   absl::Status ApplyPendingUpdates(const std::vector<control::DatabaseId>& ids);
   absl::Status ApplyPendingUpdate(control::DatabaseId id);
   absl::Status ApplyAssignment(const control::Assignment& assignment, PendingUpdate& pending);
@@ -101,10 +107,18 @@ class Agent {
   void HandleReport(rpc::Channel& channel, const control::ComputeReport& report);
   void HandleClose(rpc::Channel& channel);
   absl::StatusOr<control::ComputeDescription> DescribeCompute(const control::DescribeCompute& request);
-  absl::StatusOr<control::Handover> HandOverSessions(const control::HandOverSessions& request);
   control::ComputeSummary MakeSummary(const Compute& compute) const;
   control::Heartbeat MakeHeartbeat(bool is_first);
   std::vector<storage::Member> ListStorageNodes() const;
+
+  // In agent_handover.cc.
+  absl::StatusOr<control::Handover> HandOverSessions(const control::HandOverSessions& request);
+  control::HandoverDecision CommitHandover(const control::CommitHandover& request);
+  void RecordDeparture(const control::Successor& successor);
+  absl::Status AcceptForwardedAssignment(const control::ForwardAssignment& request);
+  // The controller's update overrides what this agent expects of the handovers of its databases.
+  void CancelHandovers(const control::HostUpdate& update);
+  absl::StatusOr<control::ComputeLocation> LocateCompute(const control::LocateCompute& request);
 
   // In agent_health.cc.
   [[noreturn]] void CheckComputesPeriodically();
@@ -141,6 +155,14 @@ class Agent {
   std::unique_ptr<rpc::Server> server_;
   std::unique_ptr<control::ControllerClient> controller_;
   std::optional<UsageReporter> usage_;
+  control::PauseDetector pause_detector_{environment_};
+  rpc::ChannelPool other_agents_{environment_, options_.cluster_key};
+  std::map<control::DatabaseId, std::shared_ptr<const Departure>> departures_;
+  // The generation from which each database of a PrepareCompute may come here.
+  std::map<control::DatabaseId, uint64_t> prepared_generations_;
+  bool has_controller_state_ = false;
+  // See control::ComputeFault::handover_id. An id is valid until the controller answers the fault.
+  std::map<control::DatabaseId, uint64_t> fault_ids_;
   std::map<control::DatabaseId, PendingUpdate> pending_updates_;
   std::map<control::DatabaseId, Compute> computes_;
   std::map<const rpc::Channel*, control::DatabaseId> channel_owners_;

@@ -44,8 +44,10 @@ absl::Status Agent::PrepareCompute(const control::PrepareCompute& request) {
   TUSKER_RETURN_IF_ERROR(CheckRoomForSessions(assignment, request.required_units));
   TUSKER_RETURN_IF_ERROR(CheckDirectoryIsWritable(environment_.disk, GetComputesDirectory(), assignment));
   TUSKER_RETURN_IF_ERROR(ChooseListenAddress().status());
-  if (storage_.CanOpenVolume(assignment)) return absl::OkStatus();
-  return absl::UnavailableError("it reaches too few of the database's storage nodes");
+  if (!storage_.CanOpenVolume(assignment))
+    return absl::UnavailableError("it reaches too few of the database's storage nodes");
+  prepared_generations_[assignment.database_id] = assignment.generation;
+  return absl::OkStatus();
 }
 
 void Agent::RetryFailedUpdatesPeriodically() {
@@ -77,31 +79,10 @@ absl::Status Agent::ApplyUpdate(const control::HostUpdate& update) {
     PendingUpdate& pending = pending_updates_[id];
     pending.assignment = assignment != nullptr ? std::optional(*assignment) : std::nullopt;
     if (assignment == nullptr) pending.handover = {};
-    // The controller has called the handover off, and a CommitHandover that was delayed must not undo that.
-    if (Compute* compute = FindCompute(id); compute != nullptr && assignment != nullptr) {
-      if (std::exchange(compute->handover_id, 0) != 0) compute->earliest_start_ns = 0;
-      compute->stalled_load_id = 0;
-    }
     if (update.handover.database_id == id) pending.handover = update.handover;
     ids.push_back(id);
   }
   return ApplyPendingUpdates(ids);
-}
-
-absl::StatusOr<control::HandoverDecision> Agent::CommitHandover(const control::CommitHandover& request) {
-  const control::DatabaseId id = request.database_id;
-  const Compute* const compute = FindCompute(id);
-  if (const auto pending = pending_updates_.find(id); pending != pending_updates_.end()) {
-    // The removal may be unfinished, and then has to be awaited.
-    if (const auto& assignment = pending->second.assignment)
-      return control::HandoverDecision{assignment->generation != request.generation};
-  } else if (compute == nullptr || compute->config.assignment.generation != request.generation) {
-    return control::HandoverDecision{true};
-  } else if (compute->handover_id != request.handover_id && compute->stalled_load_id != request.handover_id) {
-    return control::HandoverDecision{false};
-  }
-  TUSKER_RETURN_IF_ERROR(ApplyUpdate({.removed_database_ids = {id}}));
-  return control::HandoverDecision{true};
 }
 
 absl::Status Agent::ApplyPendingUpdates(const std::vector<control::DatabaseId>& ids) {
@@ -190,7 +171,8 @@ bool Agent::PrepareStart(Compute& compute) {
   // Clients are waiting after a crash, and for a database that was large on its last host.
   const bool is_urgent = compute.process->GetExitCount() > 0 || compute.config.handover.units > 1;
   if (!is_urgent && !start_limiter_.Acquire(id)) return false;
-  compute.handover_id = compute.stalled_load_id = 0;
+  compute.handover_id = 0;
+  compute.is_load_stalled = false;
   ++compute.start_attempt_count;
   compute.start_time_ns = io::GetMonotonicNs();
   compute.is_restart_blocked = false;

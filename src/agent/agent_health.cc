@@ -93,10 +93,10 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
 }
 
 void Agent::DetectStalledLoad(Compute& compute) {
-  if (compute.stalled_load_id == 0 && compute.report.waiting_for == control::kLoadingSessions &&
+  if (!compute.is_load_stalled && compute.report.waiting_for == control::kLoadingSessions &&
       io::GetMonotonicNs() - compute.start_time_ns > kLoadTimeoutNs &&
       budget_.GetShare(compute.config.assignment.database_id).HasUnmetRequest()) {
-    compute.stalled_load_id = environment_.random.GenerateUint64() | 1;
+    compute.is_load_stalled = true;
     controller_->SendHeartbeatSoon();
   }
 }
@@ -127,9 +127,8 @@ std::optional<control::ComputeFault> Agent::FindFault(const Compute& compute) {
   }
   if (compute.kill_time_ns && io::GetMonotonicNs() - *compute.kill_time_ns > kExitTimeoutNs)
     return make_fault(Kind::kCannotRun, "its compute hangs, and has not exited after SIGKILL");
-  if (compute.stalled_load_id != 0) {
+  if (compute.is_load_stalled) {
     control::ComputeFault fault = make_fault(Kind::kCannotRun, "its host has no room for its sessions");
-    fault.handover_id = compute.stalled_load_id;
     fault.required_units = compute.report.requested_units;
     return fault;
   }

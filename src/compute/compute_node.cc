@@ -88,6 +88,7 @@ absl::Status ComputeNode::Start() {
   });
   resizer_->SetLoadingUnits(0);
   TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
+  volume_->PublishAddress(address);
   agent_->ReportServing(address);
   LogInfo("serving database {} at {} with {} units", config_.assignment.database_name, address,
           config_.initial_units);

@@ -97,7 +97,9 @@ struct ConfirmGeneration {
 struct ComputeLocation {
   std::string address;
   uint64_t generation = 0;  // Zero from an agent of protocol version 2 or lower.
-  TUSKER_FIELDS(address, generation)
+  // Instead of the above: the encoded Route of a successor, which the controller may have failed to send.
+  std::string successor_route;
+  TUSKER_FIELDS(address, generation, successor_route)
 };
 
 // Gateway to agent. Fails, with the reason, while the compute does not serve.
@@ -107,7 +109,8 @@ struct LocateCompute {
 
   DatabaseId database_id = 0;
   std::optional<uint64_t> login_version;  // The call fails with kUnauthenticated if it is outdated.
-  TUSKER_FIELDS(database_id, login_version)
+  std::optional<uint64_t> generation;     // Of the gateway's route, if it accepts a `successor_route`.
+  TUSKER_FIELDS(database_id, login_version, generation)
 };
 
 // Controller to agent, and agent to compute. The compute saves its sessions in the volume and exits. Fails
@@ -128,9 +131,29 @@ struct HandoverDecision {
   TUSKER_FIELDS(is_committed)
 };
 
+// Agent to agent: the assignment of a committed handover, which the controller may have failed to send. It is
+// ignored unless the controller has prepared this host for it, and has said nothing of the database since.
+struct ForwardAssignment {
+  static constexpr uint16_t kType = 164;
+  using Reply = Acknowledgement;
+
+  uint64_t previous_generation = 0;
+  Assignment assignment;
+  Handover handover;
+  TUSKER_FIELDS(previous_generation, assignment, handover)
+};
+
+// What an agent needs to finish a committed handover without the controller.
+struct Successor {
+  std::string agent_address;
+  ForwardAssignment request;
+  std::string route;  // Encoded.
+  TUSKER_FIELDS(agent_address, request, route)
+};
+
 // Controller to agent, after HandOverSessions or a ComputeFault with a `handover_id`. The agent removes the
-// database, unless it has resumed the sessions on a compute of the same generation. A repeated call gets the
-// same answer.
+// database, unless it has resumed the sessions on a compute of the same generation, or the fault has ended. A
+// repeated call gets the same answer.
 struct CommitHandover {
   static constexpr uint16_t kType = 163;
   using Reply = HandoverDecision;
@@ -138,7 +161,8 @@ struct CommitHandover {
   DatabaseId database_id = 0;
   uint64_t generation = 0;
   uint64_t handover_id = 0;
-  TUSKER_FIELDS(database_id, generation, handover_id)
+  std::optional<Successor> successor;
+  TUSKER_FIELDS(database_id, generation, handover_id, successor)
 };
 
 // A compute holds a CPU slot for at most this long, and then queues again.

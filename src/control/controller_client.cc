@@ -70,10 +70,12 @@ void ControllerClient::SendHeartbeats(const std::shared_ptr<rpc::Channel>& chann
     is_heartbeat_due_ = false;
     const Heartbeat heartbeat = handlers_.make_heartbeat ? handlers_.make_heartbeat(is_first) : Heartbeat();
     const io::TimerId timer = environment_.loop.RunAfter(kLateHeartbeatNs, [this] { StartSearch(); });
+    const int64_t send_time_ns = io::GetMonotonicNs();
     const auto reply = channel->Call(heartbeat, is_first ? kRegistrationTimeoutNs : kHeartbeatTimeoutNs);
     environment_.loop.CancelTimer(timer);
     if (!reply.ok() || channel_ != channel) break;
     search_start_ns_.reset();
+    confirmed_time_ns_ = send_time_ns;
     const int64_t next_time_ns = io::GetMonotonicNs() + kHeartbeatIntervalNs;
     io::SleepFor(kMinHeartbeatIntervalNs);
     if (!is_heartbeat_due_) heartbeat_due_.WaitUntil(next_time_ns);

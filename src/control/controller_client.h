@@ -25,6 +25,8 @@ class ControllerClient {
   // Null while disconnected.
   std::shared_ptr<rpc::Channel> GetChannel() const { return channel_; }
   void SendHeartbeatSoon();
+  // When the last answered heartbeat was sent. Every change that the controller had made by then has arrived.
+  std::optional<int64_t> GetConfirmedTimeNs() const { return confirmed_time_ns_; }
 
  private:
   // Runs for each controller.
@@ -40,6 +42,7 @@ class ControllerClient {
   std::shared_ptr<rpc::Channel> channel_;
   std::optional<int64_t> search_start_ns_;  // Set while no controller is known to lead.
   io::ConditionVariable search_started_;
+  std::optional<int64_t> confirmed_time_ns_;
   bool is_heartbeat_due_ = false;
   io::ConditionVariable heartbeat_due_;
 };

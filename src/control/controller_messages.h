@@ -63,8 +63,7 @@ struct ComputeFault {
   uint64_t generation = 0;
   Kind kind = Kind::kCannotRun;
   std::string message;
-  // Set if the host has no room to load the sessions of a move. The failover then needs CommitHandover,
-  // because the load may still finish.
+  // For the failover's CommitHandover, because the fault may end first. Zero from an agent without that call.
   uint64_t handover_id = 0;
   int required_units = 0;
   TUSKER_FIELDS(database_id, generation, kind, message, handover_id, required_units)

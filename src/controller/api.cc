@@ -280,6 +280,12 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
   std::map<std::string, int> database_counts;
   for (const auto& [id, record] : store_.GetDatabases()) {
     for (const std::string& name : record.ListUsedNodeNames()) ++database_counts[name];
+    // A drain is not over while the move may yet be called off.
+    const NodeRecord* const source = store_.FindNode(record.move_source_host);
+    if (source != nullptr && source->is_draining && record.state == DatabaseState::kReady &&
+        record.host != source->name && nodes_.IsUp(source->name) &&
+        nodes_.GetComputeSummary(id).address.empty())
+      ++database_counts[source->name];
   }
   json nodes = json::array();
   for (const auto& [name, node] : store_.GetNodes()) {
@@ -496,7 +502,13 @@ Api::Result Api::ReplyWhenServing(const std::string& name, const absl::Status& h
 }
 
 Api::Result Api::RenameDatabase(const Call& call) {
-  return MakeHandoverReply(mover_.RenameDatabase(call.arguments[0], call.body.at("name"), call.receipt));
+  const absl::Status status = mover_.RenameDatabase(call.arguments[0], call.body.at("name"), call.receipt);
+  // An earlier attempt may have been undecided until this one waited for the name's lock.
+  if (absl::IsNotFound(status) && !call.receipt.key_hash.empty()) {
+    TUSKER_ASSIGN_OR_RETURN(const std::optional<Receipt> receipt, store_.FindReceipt(call.receipt.key_hash));
+    if (receipt) return json::object();
+  }
+  return MakeHandoverReply(status);
 }
 
 Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr<SeedPlan>()> make_plan) {

@@ -59,7 +59,7 @@ std::set<uint64_t> Auditor::ListBootIds() const {
 
 void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<storage::Member> extra_nodes) {
   const int64_t term = store_.GetTerm();
-  if (term != 0) ResolveInterruptedHandovers(store_, nodes_);
+  if (term != inventory_term_) ResolveInterruptedHandovers(store_, nodes_, fleet_);
   const std::set<uint64_t> boot_ids = ListBootIds();
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role == control::NodeRole::kStorage && (term != inventory_term_ || nodes_.IsUp(name)))
@@ -244,6 +244,9 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
                                    control::MakeVolumeProbe(record->assignment).max_rollback_nodes) == 0)
     return absl::UnavailableError("too few storage nodes report their promises");
 
+  if (const TentativeChange* change = store_.FindTentativeChange(id);
+      change != nullptr && promised_generation >= change->record.assignment.generation)
+    return absl::AbortedError("its handover has yet to be finished");
   // A writer has opened the volume under a change that reached neither this etcd nor these storage nodes.
   const int64_t term = store_.GetTerm();
   if (promised_generation > (record->state == DatabaseState::kCreating ? 0 : record->GetMaxGeneration())) {

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "controller/copy_health.h"
+#include "controller/handover_commit.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 
@@ -35,7 +36,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       membership_(environment, store_, nodes_, fleet_, options_.cluster_key, options_.replace_delay_ns),
       auditor_(environment.GetClock(), store_, nodes_, fleet_, membership_, usage_,
                options_.inventory_interval_ns),
-      failover_(store_, nodes_, hosts_, fleet_),
+      failover_(environment, store_, nodes_, hosts_, fleet_),
       reconciler_(store_, nodes_, hosts_, fleet_, mover_),
       rebalancer_(store_, nodes_, hosts_, mover_),
       storage_rebalancer_(environment.GetClock(), store_, nodes_, storage_loads_, fleet_,
@@ -48,9 +49,12 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
 
 absl::Status Controller::Start() {
   TUSKER_RETURN_IF_ERROR(nodes_.Listen(
-      options_.address,
-      {.on_registration = [this](const auto& request) { auditor_.WaitForInventory(request.storage_nodes); },
-       .on_message = std::bind_front(&Controller::HandleMessage, this)}));
+      options_.address, {.on_registration =
+                             [this](const auto& request) {
+                               auditor_.WaitForInventory(request.storage_nodes);
+                               ResolveInterruptedHandovers(store_, nodes_, fleet_, request.name);
+                             },
+                         .on_message = std::bind_front(&Controller::HandleMessage, this)}));
   TUSKER_ASSIGN_OR_RETURN(api_listener_, service::ServeHttp(environment_, options_.api_address,
                                                             std::bind_front(&Api::HandleRequest, &api_),
                                                             [this] { return credentials_.api_certificate; }));
@@ -61,6 +65,7 @@ absl::Status Controller::Start() {
   });
   RunWhileLeading(500 * kMillisecond, [this] { nodes_.PollStorageNodes(); });
   RunWhileLeading(200 * kMillisecond, [this] { nodes_.PublishComputeAddresses(); });
+  RunWhileLeading(200 * kMillisecond, [this] { ResolveInterruptedHandovers(store_, nodes_, fleet_); });
   RunWhileLeading(50 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
   RunWhileLeading(50 * kMillisecond, [this] { reconciler_.StartRepairs(); });
   RunWhileLeading(1 * kSecond, [this] { storage_rebalancer_.StartMoves(); });

@@ -1,8 +1,10 @@
 #include "controller/failover.h"
 
+#include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "controller/handover_commit.h"
+#include "controller/volume_writer.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 
@@ -10,6 +12,11 @@ namespace tusker::controller {
 namespace {
 
 constexpr int64_t kProbeTimeoutNs = 500 * kMillisecond;
+constexpr int64_t kWriterQueryTimeoutNs = 2 * kSecond;
+// A compute that has outlived its agent gets as long as the agent would give it.
+constexpr int64_t kHangTimeoutNs = 2 * kSecond;
+constexpr int64_t kWorkerHangTimeoutNs = 60 * kSecond;
+constexpr int64_t kRefusalTimeoutNs = 10 * kSecond;  // Longer than a handover.
 constexpr int64_t kProbeIntervalNs = 1 * kSecond;
 // The live agents find a new leader within this time of each other.
 constexpr int64_t kRegistrationSpreadNs = 200 * kMillisecond;
@@ -47,29 +54,31 @@ void Failover::MoveDatabasesOffDeadHosts() {
     }
     has_destination |= hosts_.CanTakeDatabases(node);
   }
-  if (silent_hosts.empty() || !has_destination) return next_probe_times_ns_.clear();
+  if (silent_hosts.empty() || !has_live_host) return next_probe_times_ns_.clear();
 
-  std::vector<control::ComputeSummary> unreachable_computes;
+  std::vector<Probe> probes;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state != DatabaseState::kReady || !silent_hosts.contains(record.host) ||
-        !store_.IsAudited(id) || io::GetMonotonicNs() < next_probe_times_ns_[id]) {
+        !store_.IsAudited(id) || io::GetMonotonicNs() < next_probe_times_ns_[id] ||
+        !(has_destination || hosts_.CanReturnToSource(record))) {
       continue;
     }
-    // Only a gateway can tell a new leader where the compute of a stopped agent listens.
+    // Only a gateway can tell a new leader where a compute of an older release listens, if its agent is down.
     if (!has_live_gateway && nodes_.GetComputeSummary(id).address.empty() &&
         io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() < kGatewayRegistrationTimeoutNs)
       continue;
-    control::ComputeSummary& compute = unreachable_computes.emplace_back(nodes_.GetComputeSummary(id));
+    control::ComputeSummary& compute =
+        probes
+            .emplace_back(Probe{nodes_.GetComputeSummary(id), record.assignment,
+                                !hosts_without_gateways.contains(record.host)})
+            .compute;
     compute.database_id = id;
     compute.generation = record.assignment.generation;
-    // That the compute answers this controller would be of no use to its clients.
-    if (hosts_without_gateways.contains(record.host)) compute.address.clear();
     compute.granted_units = std::max(compute.granted_units, record.assignment.min_units);
   }
-  std::sort(unreachable_computes.begin(), unreachable_computes.end(),
-            [](const auto& left, const auto& right) { return left.granted_units > right.granted_units; });
+  std::ranges::sort(probes, std::greater(), [](const Probe& probe) { return probe.compute.granted_units; });
   // The largest databases do not wait for the probes of the others.
-  std::span<const control::ComputeSummary> remaining = unreachable_computes;
+  std::span<Probe> remaining = probes;
   for (size_t batch_size = kMaxConcurrentMoveCount; !remaining.empty();
        batch_size = kMaxConcurrentProbeCount) {
     batch_size = std::min(batch_size, remaining.size());
@@ -83,53 +92,143 @@ int64_t Failover::GetSilenceNs(const std::string& host) const {
   if (nodes_.IsUnreachable(host)) return control::kHeartbeatTimeoutNs;
   const int64_t credit_ns =
       nodes_.WasSilentBeforeTerm(host) ? control::kHeartbeatTimeoutNs - kRegistrationSpreadNs : 0;
-  return std::min(nodes_.GetSilenceNs(host), io::GetMonotonicNs() - isolation_end_ns_ + credit_ns);
+  return std::min({nodes_.GetSilenceNs(host), io::GetMonotonicNs() - isolation_end_ns_ + credit_ns,
+                   pause_detector_.GetRunningNs()});
 }
 
-void Failover::ProbeAndMove(std::span<const control::ComputeSummary> computes, int64_t timeout_time_ns) {
+void Failover::ProbeAndMove(std::span<Probe> probes, int64_t timeout_time_ns) {
   // If only the agent has died, the compute's sessions should go on.
-  std::vector<uint8_t> is_alive(computes.size());
-  io::ForEachConcurrently(computes.size(), computes.size(), [&](size_t index) {
-    const control::ComputeSummary& compute = computes[index];
-    is_alive[index] = !compute.address.empty() && nodes_.ProbeCompute(compute, kProbeTimeoutNs);
-    if (is_alive[index]) next_probe_times_ns_[compute.database_id] = io::GetMonotonicNs() + kProbeIntervalNs;
+  std::vector<Liveness> results(probes.size());
+  io::ForEachConcurrently(probes.size(), probes.size(), [&](size_t index) {
+    results[index] = ProbeCompute(probes[index]);
+    next_probe_times_ns_[probes[index].compute.database_id] =
+        results[index] == Liveness::kAlive ? io::GetMonotonicNs() + kProbeIntervalNs : 0;
   });
   io::SleepFor(std::max<int64_t>(0, timeout_time_ns - io::GetMonotonicNs()));
-  io::ForEachConcurrently(computes.size(), kMaxConcurrentMoveCount, [&](size_t index) {
-    if (is_alive[index]) return;
-    const absl::Status status = MoveOffDeadHost(computes[index]);
+  io::ForEachConcurrently(probes.size(), kMaxConcurrentMoveCount, [&](size_t index) {
+    if (results[index] != Liveness::kDead) return;
+    const control::DatabaseId id = probes[index].compute.database_id;
+    const absl::Status status = fleet_.RunLocked(id, [&] { return MoveOffDeadHost(probes[index]); });
     failover_count_ += status.ok();
-    if (!status.ok())
-      LogDebug("cannot fail over {:016x}: {}", computes[index].database_id, GetStatusMessage(status));
+    if (!status.ok()) LogDebug("cannot fail over {:016x}: {}", id, GetStatusMessage(status));
   });
 }
 
-absl::Status Failover::MoveOffDeadHost(const control::ComputeSummary& compute) {
-  const int64_t start_ns = io::GetMonotonicNs();
-  const auto change_host = [&](DatabaseRecord& record) -> absl::Status {
-    // A move that was called off has held the name's lock. The next round probes again.
-    if (io::GetMonotonicNs() - start_ns > kProbeTimeoutNs) return absl::AbortedError("the probe is outdated");
-    // A move may have held the name's lock since the probe.
-    if (record.state != DatabaseState::kReady || !store_.IsAudited(compute.database_id) ||
-        record.assignment.generation != compute.generation ||
-        GetSilenceNs(record.host) < control::kHeartbeatTimeoutNs) {
-      return absl::AbortedError("the database is no longer on the failed host");
-    }
-    TUSKER_ASSIGN_OR_RETURN(const std::string host, hosts_.ChooseHost(record.assignment));
-    LogWarning("host {} is {}: database {} fails over to {}", record.host,
-               nodes_.IsUp(record.host) ? "unreachable" : "dead", record.assignment.database_name, host);
-    record.host = host;
-    record.assignment.generation = fleet_.MakeGeneration(record);
-    return absl::OkStatus();
+Failover::Liveness Failover::ProbeCompute(Probe& probe) {
+  probe.start_time_ns = io::GetMonotonicNs();
+  control::ComputeSummary& compute = probe.compute;
+  using enum NodeRegistry::ProbeResult;
+  NodeRegistry::ProbeResult result = kUnreachable;
+  const auto probe_link_server = [&] {
+    if (!compute.address.empty()) result = nodes_.ProbeCompute(compute, kProbeTimeoutNs);
   };
-  control::Handover handover{compute.database_id, compute.granted_units};
-  // No compute is known to have failed. An agent that returns while etcd is slow may yet resume a move's
-  // sessions.
-  const DatabaseRecord* const current = store_.FindDatabase(compute.database_id);
-  if ((compute.address.empty() || nodes_.HasRequestedHandover(compute.database_id, compute.generation)) &&
-      current != nullptr && !nodes_.IsUp(current->host))
-    handover.id = kSilentHostHandoverId;
-  return fleet_.UpdateDatabase(compute.database_id, change_host, handover);
+  // The storage nodes are spared while an address keeps answering.
+  const bool was_alive = probe.is_needed && next_probe_times_ns_[compute.database_id] != 0;
+  if (was_alive) probe_link_server();
+  if (result == kAnswered) return Liveness::kAlive;
+  const VolumeWriter writer = FindVolumeWriter(nodes_, probe.assignment, kWriterQueryTimeoutNs);
+  probe.writer_address = writer.address;
+  // Without the storage nodes, a successor could not serve either.
+  const Liveness failure = writer.is_known ? Liveness::kDead : Liveness::kUnknown;
+  if (!probe.is_needed) return failure;
+  const bool is_new_address = !writer.address.empty() && writer.address != compute.address &&
+                              writer.epoch.generation >= compute.generation &&
+                              !IsMutationEnabled("probe_only_known_address");
+  if (is_new_address) {
+    compute.address = writer.address;
+    nodes_.RecordComputeAddress({compute.database_id, writer.address, 0, writer.epoch.generation});
+  }
+  bool is_running = false;
+  io::ForEachConcurrently(2, 2, [&](size_t index) {
+    if (index == 0 && (is_new_address || !was_alive)) probe_link_server();
+    if (index == 1 && !writer.address.empty()) {
+      is_running = FindVolumeWriter(nodes_, probe.assignment, kWriterQueryTimeoutNs,
+                                    was_alive ? kHangTimeoutNs : kProbeTimeoutNs)
+                       .address == compute.address;
+    }
+  });
+  const bool is_alive =
+      result == kAnswered || (result != kUnreachable && is_running && WaitsForLinkServer(compute));
+  return is_alive ? Liveness::kAlive : failure;
+}
+
+bool Failover::WaitsForLinkServer(const control::ComputeSummary& compute) {
+  const auto [entry, is_new] = link_server_waits_.try_emplace(compute.address, true);
+  if (!is_new) return entry->second;
+  io::EventLoop::GetCurrent()->SpawnFiber([this, compute] {
+    using enum NodeRegistry::ProbeResult;
+    const int64_t refusal_end_ns = io::GetMonotonicNs() + kRefusalTimeoutNs;
+    NodeRegistry::ProbeResult result;
+    while ((result = nodes_.ProbeCompute(compute, kWorkerHangTimeoutNs)) == kRefused &&
+           io::GetMonotonicNs() < refusal_end_ns)
+      io::SleepFor(kProbeTimeoutNs);
+    if (result != kAnswered) {
+      link_server_waits_[compute.address] = false;
+      io::SleepFor(kRefusalTimeoutNs);  // For the next probes.
+    }
+    link_server_waits_.erase(compute.address);
+  });
+  return true;
+}
+
+bool Failover::IsProbeCurrent(const Probe& probe, const std::string& host) {
+  const VolumeWriter writer = FindVolumeWriter(nodes_, probe.assignment, kWriterQueryTimeoutNs);
+  if (!writer.is_known || (!writer.address.empty() && writer.address != probe.writer_address)) return false;
+  return nodes_.IsUnreachable(host) ||
+         GetSilenceNs(host) >=
+             std::max(control::kHeartbeatTimeoutNs, io::GetMonotonicNs() - probe.start_time_ns);
+}
+
+absl::Status Failover::MoveOffDeadHost(const Probe& probe) {
+  const control::DatabaseId id = probe.compute.database_id;
+  const int64_t term = store_.GetTerm();
+  const DatabaseRecord current = *store_.FindDatabase(id);
+  // A move may have held the name's lock since the probe.
+  if (current.state != DatabaseState::kReady || !store_.IsAudited(id) ||
+      current.assignment.generation != probe.compute.generation ||
+      GetSilenceNs(current.host) < control::kHeartbeatTimeoutNs) {
+    return absl::AbortedError("the database is no longer on the failed host");
+  }
+  const auto check_probe = [&] {
+    const bool is_current = IsProbeCurrent(probe, current.host);
+    if (term != store_.GetTerm() || store_.FindTentativeChange(id) == nullptr) return MakeNotLeaderError();
+    return is_current ? absl::OkStatus() : absl::AbortedError("the probe is outdated");
+  };
+  // The agent may have committed that change, so no other must replace it.
+  if (store_.FindTentativeChange(id) != nullptr) {
+    TUSKER_RETURN_IF_ERROR(check_probe());
+    LogWarning("host {} is silent: finishing the interrupted handover of database {}", current.host,
+               current.assignment.database_name);
+    return FinishFailover(probe);
+  }
+  absl::StatusOr<std::string> host = hosts_.ChooseHost(current.assignment);
+  if (!host.ok() && hosts_.CanReturnToSource(current)) host = current.move_source_host;
+  TUSKER_RETURN_IF_ERROR(host.status());
+  // The agent may return while etcd stores the change, and resume the sessions of a move.
+  const auto decide = [&] {
+    const absl::Status status = check_probe();
+    if (absl::IsAborted(status)) TUSKER_RETURN_IF_ERROR(CallOffHandover(store_, nodes_, id));
+    TUSKER_RETURN_IF_ERROR(status);
+    LogWarning("host {} is {}: database {} fails over to {}", current.host,
+               nodes_.IsUp(current.host) ? "unreachable" : "dead", current.assignment.database_name, *host);
+    return FinishFailover(probe);
+  };
+  return fleet_.UpdateLocked(id, {.handover = {.id = kSilentHostHandoverId}, .decide_failover = decide},
+                             [&](DatabaseRecord& record) {
+                               record.host = *host;
+                               record.assignment.generation = fleet_.MakeGeneration(record);
+                               return absl::OkStatus();
+                             });
+}
+
+absl::Status Failover::FinishFailover(const Probe& probe) {
+  const control::DatabaseId id = probe.compute.database_id;
+  // The new host may be slow. If the old one returned first, it could resume sessions that would then be
+  // lost.
+  if (!IsMutationEnabled("fail_over_without_fence"))
+    StartFencing(nodes_, store_.FindTentativeChange(id)->record.assignment);
+  absl::Status refusal;  // The agent goes on trying, and reports the fault.
+  return FinishHandover(store_, nodes_, id, {id, probe.compute.granted_units}, refusal);
 }
 
 absl::Status Failover::ConfirmGeneration(const control::ConfirmGeneration& request) {

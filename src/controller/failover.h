@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 
+#include "control/pause_detector.h"
 #include "controller/fleet.h"
 
 namespace tusker::controller {
@@ -11,8 +12,9 @@ namespace tusker::controller {
 // generations.
 class Failover {
  public:
-  Failover(StateStore& store, NodeRegistry& nodes, HostChooser& hosts, Fleet& fleet)
-      : store_(store), nodes_(nodes), hosts_(hosts), fleet_(fleet) {}
+  Failover(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, HostChooser& hosts,
+           Fleet& fleet)
+      : store_(store), nodes_(nodes), hosts_(hosts), fleet_(fleet), pause_detector_(environment) {}
 
   // Both park. The first is called periodically.
   void MoveDatabasesOffDeadHosts();
@@ -21,17 +23,39 @@ class Failover {
   uint64_t GetFailoverCount() const { return failover_count_; }
 
  private:
+  // Of the compute of a silent or unreachable host.
+  struct Probe {
+    control::ComputeSummary compute;
+    control::Assignment assignment;
+    bool is_needed = true;  // False if most gateways cannot reach the host, whatever this controller can.
+    int64_t start_time_ns = 0;
+    std::string writer_address;  // That the storage nodes had then.
+  };
+  enum class Liveness : uint8_t { kAlive, kDead, kUnknown };
+
   int64_t GetSilenceNs(const std::string& host) const;
   // Moves nothing before `timeout_time_ns`, when the heartbeat timeout of their hosts ends.
-  void ProbeAndMove(std::span<const control::ComputeSummary> computes, int64_t timeout_time_ns);
-  absl::Status MoveOffDeadHost(const control::ComputeSummary& compute);
+  void ProbeAndMove(std::span<Probe> probes, int64_t timeout_time_ns);
+  Liveness ProbeCompute(Probe& probe);
+  // For a compute whose volume thread answers, although its link server has not. False once that has lasted
+  // too long.
+  bool WaitsForLinkServer(const control::ComputeSummary& compute);
+  // True if the host has not been heard from, and has no new compute, since before the probe. It does not
+  // park after it has looked at the host.
+  bool IsProbeCurrent(const Probe& probe, const std::string& host);
+  // These two need the lock of the database's name.
+  absl::Status MoveOffDeadHost(const Probe& probe);
+  absl::Status FinishFailover(const Probe& probe);
 
   StateStore& store_;
   NodeRegistry& nodes_;
   HostChooser& hosts_;
   Fleet& fleet_;
+  control::PauseDetector pause_detector_;
   // Of the computes that answered although their agent does not.
   std::map<control::DatabaseId, int64_t> next_probe_times_ns_;
+  // By address. True while the link server is still waited for, and false once it counts as hung.
+  std::map<std::string, bool> link_server_waits_;
   int64_t term_ = 0;
   int64_t isolation_end_ns_ = 0;  // When no agent was last connected.
   uint64_t failover_count_ = 0;

@@ -113,7 +113,12 @@ pgwire::ScramVerifier Fleet::MakeVerifier(const std::string& password) const {
 }
 
 absl::Status Fleet::CheckNameIsFree(const std::string& name) const {
-  if (store_.FindLiveDatabase(name) == nullptr && !seeding_ids_.contains(name)) return absl::OkStatus();
+  // An undecided rename may yet take effect.
+  const bool is_awaited = std::ranges::any_of(store_.GetTentativeChanges(), [&](const auto& entry) {
+    return entry.second.record.assignment.database_name == name;
+  });
+  if (store_.FindLiveDatabase(name) == nullptr && !seeding_ids_.contains(name) && !is_awaited)
+    return absl::OkStatus();
   return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
 }
 
@@ -239,7 +244,12 @@ std::vector<const DatabaseRecord*> Fleet::FindDatabases(const DatabaseReference&
 absl::StatusOr<const DatabaseRecord*> Fleet::FindDatabaseToDrop(const DatabaseReference& reference,
                                                                 bool purges) const {
   std::vector<const DatabaseRecord*> candidates = FindDatabases(reference, DatabaseState::kCreating);
-  std::ranges::copy(FindDatabases(reference, DatabaseState::kReady), std::back_inserter(candidates));
+  for (const DatabaseRecord* ready : FindDatabases(reference, DatabaseState::kReady)) {
+    // AbandonFailedCreations has skipped those that were not audited.
+    std::erase_if(candidates,
+                  [&](const auto* failed) { return failed->create_time_us < ready->create_time_us; });
+    candidates.push_back(ready);
+  }
   if (candidates.empty() && purges) {
     candidates = FindDatabases(reference, DatabaseState::kDropped);
     if (candidates.size() == 1) {
@@ -672,13 +682,16 @@ absl::Status Fleet::UpdateReadyDatabase(const std::string& name, const Receipt& 
 
 absl::Status Fleet::UpdateDatabase(control::DatabaseId id, const Mutation& mutate,
                                    const control::Handover& handover) {
+  return RunLocked(id, [&] { return UpdateLocked(id, {.handover = handover}, mutate); });
+}
+
+absl::Status Fleet::RunLocked(control::DatabaseId id, absl::FunctionRef<absl::Status()> work) {
   while (const DatabaseRecord* record = store_.FindDatabase(id)) {
     const std::string name = record->assignment.database_name;
     const auto lock = LockName(name);
     // The lock's previous holder may have renamed the database.
     record = store_.FindDatabase(id);
-    if (record != nullptr && record->assignment.database_name == name)
-      return UpdateLocked(id, {.handover = handover}, mutate);
+    if (record != nullptr && record->assignment.database_name == name) return work();
   }
   return absl::NotFoundError("the database was purged");
 }
@@ -735,7 +748,10 @@ absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
 }
 
 uint64_t Fleet::MakeGeneration(const DatabaseRecord& record) const {
-  return std::max<uint64_t>(record.GetMaxGeneration() + 1, std::max<int64_t>(GetWallTimeUs() / 1000, 0));
+  const TentativeChange* const change = store_.FindTentativeChange(record.assignment.database_id);
+  const uint64_t generation =
+      std::max(record.GetMaxGeneration(), change != nullptr ? change->record.assignment.generation : 0);
+  return std::max<uint64_t>(generation + 1, std::max<int64_t>(GetWallTimeUs() / 1000, 0));
 }
 
 void Fleet::StartMembershipChange(const DatabaseRecord& planned, std::vector<storage::Member> next_members) {
@@ -786,10 +802,18 @@ absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& 
   const bool needs_commit = update.handover.id != 0;
   // An agent that refuses goes on trying, and reports the fault in its heartbeats.
   absl::Status refusal;
+  // The write calls off a change that is still undecided.
+  if (const TentativeChange* change = store_.FindTentativeChange(id);
+      change != nullptr && change->record.host != previous_host && change->record.host != record.host)
+    nodes_.WithdrawAssignment(id, change->record.host);
   add_pending_loads(1);
   absl::Status status = needs_commit
-                            ? CommitHandover(store_, nodes_, record, update.receipt, update.handover, refusal)
+                            ? store_.PutTentativeDatabase({record, update.receipt, update.handover.id})
                             : store_.PutDatabase(record, update.receipt);
+  if (status.ok() && needs_commit) {
+    status = update.decide_failover ? update.decide_failover()
+                                    : CommitHandover(store_, nodes_, id, update.handover, refusal);
+  }
   add_pending_loads(-1);
   if (!status.ok() || record.state == DatabaseState::kCreating || record.is_abandoned_creation) return status;
   if (!needs_commit) refusal = nodes_.PublishDatabase(id, previous_host, update.handover);

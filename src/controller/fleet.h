@@ -41,6 +41,8 @@ class Fleet {
     Receipt receipt;
     control::Handover handover;
     absl::Status* agent_refusal = nullptr;  // Receives the result of NodeRegistry::PublishDatabase.
+    // With kSilentHostHandoverId: finishes or calls off the tentative change, once it is stored.
+    std::function<absl::Status()> decide_failover;
   };
   // Succeeds if the archive has every commit of a dropped database. Fails with kFailedPrecondition if opening
   // its volume again may help, because that tells the storage nodes the last commit.
@@ -101,7 +103,9 @@ class Fleet {
   // Applies `mutate` to a copy of the current record, stores it and publishes it.
   absl::Status UpdateDatabase(control::DatabaseId id, const Mutation& mutate,
                               const control::Handover& handover = {});
-  // The same, for a caller that holds the lock of the database's name.
+  // Runs `work` under the lock of the database's name.
+  absl::Status RunLocked(control::DatabaseId id, absl::FunctionRef<absl::Status()> work);
+  // Like UpdateDatabase, for a caller that holds the lock of the database's name.
   absl::Status UpdateLocked(control::DatabaseId id, const Update& update, const Mutation& mutate);
   StorageLoads& GetStorageLoads() const { return storage_loads_; }
   KeyedMutex::Lock LockName(std::string name) { return {name_mutex_, std::move(name)}; }

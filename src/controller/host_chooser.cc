@@ -18,6 +18,13 @@ bool HostChooser::CanTakeDatabases(const NodeRecord& node) const {
          !nodes_.IsUnreachable(node.name);
 }
 
+bool HostChooser::CanReturnToSource(const DatabaseRecord& record) const {
+  const NodeRecord* const source = store_.FindNode(record.move_source_host);
+  return source != nullptr && source->name != record.host && nodes_.IsUp(source->name) &&
+         !nodes_.IsUnreachable(source->name) &&
+         source->protocol_version >= GetRequiredVersion(record.assignment.database_id);
+}
+
 uint16_t HostChooser::GetRequiredVersion(control::DatabaseId id) const {
   const DatabaseRecord* const record = store_.FindDatabase(id);
   if (const NodeRecord* host = record != nullptr ? store_.FindNode(record->host) : nullptr)

@@ -14,6 +14,8 @@ class HostChooser {
 
   // It is up, reachable and not draining.
   bool CanTakeDatabases(const NodeRecord& node) const;
+  // Whether the source of its last move, which may be draining, can take the database back.
+  bool CanReturnToSource(const DatabaseRecord& record) const;
   // The lowest NodeRecord::protocol_version of a host whose computes are known to read the database's stored
   // format: that of its host. Without a host, it is the highest in the cluster.
   uint16_t GetRequiredVersion(control::DatabaseId id) const;

@@ -25,7 +25,7 @@ absl::Status Mover::PrepareHost(const std::string& host, const control::Assignme
   if (!nodes_.CanReconcile(host)) return absl::OkStatus();
   hosts_.AddPendingLoad(host, 1);
   const auto reply =
-      nodes_.CallAgent(host, control::PrepareCompute{assignment, required_units}, kPrepareTimeoutNs);
+      nodes_.CallLiveAgent(host, control::PrepareCompute{assignment, required_units}, kPrepareTimeoutNs);
   hosts_.AddPendingLoad(host, -1);
   if (reply.ok()) return absl::OkStatus();
   CountRarePath("controller.destination_refused");
@@ -38,6 +38,12 @@ absl::Status Mover::CheckDestination(const DatabaseRecord& record, const control
   const NodeRecord* const destination = store_.FindNode(host);
   if (destination == nullptr || destination->role != control::NodeRole::kAgent)
     return absl::NotFoundError(fmt::format("host \"{}\" does not exist", host));
+  const auto may_yet_register = [&](const std::string& name) {
+    return !nodes_.IsUp(name) &&
+           io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() < control::kHeartbeatTimeoutNs;
+  };
+  if (may_yet_register(host) || may_yet_register(record.host))
+    return absl::AbortedError("the hosts have yet to register with this controller");
   if (!hosts_.CanTakeDatabases(*destination) || !nodes_.IsUp(record.host)) {
     return absl::FailedPreconditionError(
         fmt::format("hosts {} and {} must be up, and the latter not draining", record.host, host));
@@ -46,6 +52,12 @@ absl::Status Mover::CheckDestination(const DatabaseRecord& record, const control
     return MakeDestinationError(host, absl::UnavailableError("it runs an older release than " + record.host));
   TUSKER_RETURN_IF_ERROR(hosts_.CheckHostHasRoom(host, demand));
   return PrepareHost(host, record.assignment, required_units);
+}
+
+absl::StatusOr<DatabaseRecord> Mover::GetMovableDatabase(const std::string& name) const {
+  TUSKER_ASSIGN_OR_RETURN(DatabaseRecord record, fleet_.GetReadyDatabase(name));
+  if (store_.FindTentativeChange(record.assignment.database_id) == nullptr) return record;
+  return absl::AbortedError(fmt::format("host {} has not confirmed the previous handover", record.host));
 }
 
 absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover) {
@@ -58,15 +70,14 @@ absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover
     if (node.role == control::NodeRole::kGateway && !nodes_.IsUp(name))
       request.disconnected_gateway_indexes.push_back(node.gateway_index);
   }
-  nodes_.NoteHandoverRequest(id, record.assignment.generation);
-  TUSKER_ASSIGN_OR_RETURN(handover, nodes_.CallAgent(record.host, request, kHandoverTimeoutNs));
+  TUSKER_ASSIGN_OR_RETURN(handover, nodes_.CallLiveAgent(record.host, request, kHandoverTimeoutNs));
   handover.exited_generation = std::exchange(record.assignment.generation, fleet_.MakeGeneration(record));
   return absl::OkStatus();
 }
 
 absl::Status Mover::MoveDatabase(const std::string& name, const std::string& host) {
   const auto lock = fleet_.LockName(name);
-  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetMovableDatabase(name));
   // The new compute serves only once the sessions are loaded, so their memory counts like a minimum size.
   control::Assignment demand = current.assignment;
   const control::ComputeDescription compute = fleet_.DescribeCompute(current, false);
@@ -84,7 +95,8 @@ absl::Status Mover::MoveDatabase(const std::string& name, const std::string& hos
   Fleet::Update update{.agent_refusal = &refusal};
   TUSKER_RETURN_IF_ERROR(fleet_.UpdateLocked(id, update, [&](DatabaseRecord& record) {
     TUSKER_RETURN_IF_ERROR(HandOver(record, update.handover));
-    LogInfo("database {} moves from {} to {}", name, std::exchange(record.host, new_host), new_host);
+    LogInfo("database {} moves from {} to {}", name, record.host, new_host);
+    record.move_source_host = std::exchange(record.host, new_host);
     return absl::OkStatus();
   }));
   if (refusal.ok()) return absl::OkStatus();
@@ -110,7 +122,7 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
   // In one order, so that two renames cannot deadlock.
   const auto first_lock = fleet_.LockName(std::min(name, new_name));
   const auto second_lock = fleet_.LockName(std::max(name, new_name));
-  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetMovableDatabase(name));
   TUSKER_RETURN_IF_ERROR(fleet_.CheckNameIsFree(new_name));
   // Without a quorum the rename waits, as it does for a transaction.
   if (const absl::Status status = PrepareHost(current.host, current.assignment); !status.ok())
@@ -126,7 +138,7 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
 
 absl::Status Mover::UpgradeCompute(const std::string& name) {
   const auto lock = fleet_.LockName(name);
-  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetMovableDatabase(name));
   // The new compute may raise a stored format, after which the database cannot fail over to an older host.
   const uint16_t required_version =
       std::max(control::kReconcilingPeerVersion, hosts_.GetRequiredVersion(current.assignment.database_id));

@@ -5,7 +5,7 @@
 namespace tusker::controller {
 
 // Replaces a database's compute while its sessions stay open. Each function parks. The first three fail with
-// kAborted, having changed nothing, while the sessions cannot be handed over.
+// kAborted while the sessions cannot be handed over, or the old agent has not confirmed that.
 class Mover {
  public:
   Mover(StateStore& store, NodeRegistry& nodes, HostChooser& hosts, Fleet& fleet)
@@ -24,6 +24,7 @@ class Mover {
                            int required_units = 0);
 
  private:
+  absl::StatusOr<DatabaseRecord> GetMovableDatabase(const std::string& name) const;
   // Ends the record's compute, and gives the record the generation of its successor.
   absl::Status HandOver(DatabaseRecord& record, control::Handover& handover);
   absl::Status CheckDestination(const DatabaseRecord& record, const control::Assignment& demand,

@@ -19,6 +19,7 @@ constexpr int64_t kGatewaySilenceTimeoutNs = 2 * kSecond;
 constexpr int64_t kCutOffTimeoutNs = 5 * kSecond;
 constexpr int64_t kMaxHeartbeatIntervalNs = 2 * control::kHeartbeatIntervalNs;
 constexpr int64_t kProbePollIntervalNs = 10 * kMillisecond;
+constexpr int64_t kSilenceCheckIntervalNs = 100 * kMillisecond;
 constexpr size_t kMaxFiberCount = 64;
 constexpr size_t kMaxUpdateBytes = 8 * kMiB;
 // Of a storage node's disk, for log that is not yet folded into pages and for the writes that free space.
@@ -235,15 +236,28 @@ void NodeRegistry::RecordHeartbeat(const rpc::Channel& channel, const control::H
     const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
     if (record != nullptr && &states_[record->host] == state) computes_[summary.database_id] = summary;
   }
-  for (const control::ComputeSummary& summary : heartbeat.linked_computes) {
-    const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
-    if (record == nullptr || record->assignment.generation != summary.generation ||
-        GetComputeSummary(summary.database_id).address == summary.address)
-      continue;
-    control::ComputeSummary& known = computes_[summary.database_id];
-    known = {summary.database_id, summary.address, known.granted_units, summary.generation};
-    states_[record->host].are_compute_addresses_published = false;
+  for (const control::ComputeSummary& summary : heartbeat.linked_computes) RecordComputeAddress(summary);
+}
+
+void NodeRegistry::RecordComputeAddress(const control::ComputeSummary& summary) {
+  const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
+  if (record == nullptr || record->assignment.generation != summary.generation) return;
+  control::ComputeSummary& known = computes_[summary.database_id];
+  if (known.address == summary.address && known.generation == summary.generation) return;
+  known = {summary.database_id, summary.address, known.granted_units, summary.generation};
+  states_[record->host].are_compute_addresses_published = false;
+}
+
+bool NodeRegistry::RunWhileAgentAnswers(const std::string& host, std::function<void()> work) {
+  const auto finished = std::make_shared<io::Event>();
+  environment_.loop.StartFiber([finished, work = std::move(work)] {
+    work();
+    finished->Set();
+  });
+  while (!finished->WaitUntil(io::GetMonotonicNs() + kSilenceCheckIntervalNs)) {
+    if (GetSilenceNs(host) >= control::kHeartbeatTimeoutNs) return false;
   }
+  return true;
 }
 
 void NodeRegistry::PublishComputeAddresses() {
@@ -453,7 +467,8 @@ control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) con
 absl::Status NodeRegistry::PublishDatabase(control::DatabaseId id, const std::string& previous_host,
                                            control::Handover handover) {
   // The new compute need not wait out the old one's read lease if the old agent will never start that again.
-  if (handover.exited_generation != 0) {
+  // One that has committed the handover has removed it already.
+  if (handover.exited_generation != 0 && handover.id == 0) {
     const std::shared_ptr<rpc::Channel> old_agent = states_[previous_host].channel;
     if (old_agent == nullptr ||
         !old_agent->Call(control::HostUpdate{.removed_database_ids = {id}}, kSecond).ok()) {
@@ -495,6 +510,11 @@ absl::Status NodeRegistry::PublishDatabase(control::DatabaseId id, const std::st
   return refusal;
 }
 
+void NodeRegistry::WithdrawAssignment(control::DatabaseId id, const std::string& host) {
+  if (const auto& agent = states_[host].channel)
+    SendWithoutWaiting(*agent, control::HostUpdate{.removed_database_ids = {id}});
+}
+
 void NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
   storage::SaveCatalogEntryRequest request{record.assignment.database_id,
                                            {record.version, control::EncodeState(record)}};
@@ -525,7 +545,8 @@ void NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
   if (progress->pending_count > 0) progress->finished.Wait();
 }
 
-bool NodeRegistry::ProbeCompute(const control::ComputeSummary& compute, int64_t timeout_ns) {
+NodeRegistry::ProbeResult NodeRegistry::ProbeCompute(const control::ComputeSummary& compute,
+                                                     int64_t timeout_ns) {
   const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
   io::Event finished;
   const auto channel =
@@ -533,7 +554,8 @@ bool NodeRegistry::ProbeCompute(const control::ComputeSummary& compute, int64_t 
                             {.on_ready = [&](rpc::Channel&) { finished.Set(); },
                              .on_close = [&](rpc::Channel&, const absl::Status&) { finished.Set(); }});
   finished.WaitUntil(deadline_ns);
-  if (!channel->IsReady()) return false;
+  if (channel->IsClosed()) return ProbeResult::kRefused;
+  if (!channel->IsReady()) return channel->IsConnecting() ? ProbeResult::kUnreachable : ProbeResult::kSlow;
   // The compute of another database closes the channel before it reads the ping.
   const DatabaseRecord* const record = store_.FindDatabase(compute.database_id);
   channel->Send(pgwire::LinkHello{.database_id = compute.database_id,
@@ -541,7 +563,7 @@ bool NodeRegistry::ProbeCompute(const control::ComputeSummary& compute, int64_t 
   channel->SendPing();
   while (channel->IsReady() && channel->HasUnansweredPing() && io::GetMonotonicNs() < deadline_ns)
     io::SleepFor(kProbePollIntervalNs);
-  return channel->IsReady();
+  return channel->IsReady() ? ProbeResult::kAnswered : ProbeResult::kRefused;
 }
 
 void NodeRegistry::PollStorageNode(const std::string& name) {

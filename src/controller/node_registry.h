@@ -49,15 +49,8 @@ class NodeRegistry {
   const storage::NodeStatus* FindStorageStatus(const std::string& name) const;
   // The last report of the database's agent, or an empty one.
   control::ComputeSummary GetComputeSummary(control::DatabaseId id) const;
-  // Whether this controller has asked a compute of `generation` for a handover, after which it may have
-  // exited.
-  void NoteHandoverRequest(control::DatabaseId id, uint64_t generation) {
-    handover_generations_[id] = generation;
-  }
-  bool HasRequestedHandover(control::DatabaseId id, uint64_t generation) const {
-    const auto entry = handover_generations_.find(id);
-    return entry != handover_generations_.end() && entry->second == generation;
-  }
+  // For an address that does not come from the compute's agent. One of another generation is ignored.
+  void RecordComputeAddress(const control::ComputeSummary& summary);
   // Without `changed_computes`. The reference does not survive a park.
   const control::Heartbeat& GetLastHeartbeat(const std::string& name) const;
 
@@ -70,6 +63,9 @@ class NodeRegistry {
   // Fails only if the database's agent has answered that it cannot apply the record.
   absl::Status PublishDatabase(control::DatabaseId id, const std::string& previous_host,
                                control::Handover handover = {});
+  // Tells a host, without waiting, that a database which it may expect does not come.
+  void WithdrawAssignment(control::DatabaseId id, const std::string& host);
+  control::Route MakeRoute(const DatabaseRecord& record) const;
   // Copies the record to its storage nodes, and parks until a write quorum has it or a timeout has passed.
   void SaveCatalogEntry(const DatabaseRecord& record);
   // Asks one storage node, or all of them, for its status.
@@ -85,8 +81,13 @@ class NodeRegistry {
   // Called periodically. Tells the gateways where the computes of agents that are down listen.
   void PublishComputeAddresses();
 
-  // True if that database's compute answers at its address in time. Another may have taken the address.
-  bool ProbeCompute(const control::ComputeSummary& compute, int64_t timeout_ns);
+  enum class ProbeResult : uint8_t {
+    kAnswered,
+    kSlow,     // Its host has accepted the connection.
+    kRefused,  // Also by a compute in a handover, or by that of another database which has taken the address.
+    kUnreachable,
+  };
+  ProbeResult ProbeCompute(const control::ComputeSummary& compute, int64_t timeout_ns);
 
   rpc::ChannelPool& GetChannels() { return channels_; }
   template <typename Request>
@@ -95,6 +96,15 @@ class NodeRegistry {
     const NodeRecord* const node = store_.FindNode(host);
     if (node == nullptr) return absl::UnavailableError("the host is not registered");
     return channels_.Call(node->address, request, timeout_ns);
+  }
+  // For a long call under a database's lock, which its failover needs: gives up once the agent is silent.
+  template <typename Request>
+  absl::StatusOr<typename Request::Reply> CallLiveAgent(const std::string& host, const Request& request,
+                                                        int64_t timeout_ns) {
+    const auto reply = std::make_shared<absl::StatusOr<typename Request::Reply>>();
+    if (RunWhileAgentAnswers(host, [=, this] { *reply = CallAgent(host, request, timeout_ns); }))
+      return *reply;
+    return absl::AbortedError("the agent of host " + host + " does not answer");
   }
 
  private:
@@ -111,6 +121,8 @@ class NodeRegistry {
     std::vector<storage::Member> storage_nodes;  // Of an agent with `retained_generations`.
   };
 
+  // Runs `work` on another fiber. Returns false, without waiting for its end, once the agent is silent.
+  bool RunWhileAgentAnswers(const std::string& host, std::function<void()> work);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void RecordHeartbeat(const rpc::Channel& channel, const control::Heartbeat& heartbeat);
   absl::Status Register(const std::shared_ptr<rpc::Channel>& channel, const control::RegisterNode& request);
@@ -119,7 +131,6 @@ class NodeRegistry {
   // For how long `gateway` has had no answer from the agent of `host`, which is up.
   int64_t GetGatewaySilenceNs(const NodeState& gateway, const NodeRecord& host) const;
   NodeState* FindState(const rpc::Channel& channel);
-  control::Route MakeRoute(const DatabaseRecord& record) const;
   control::RouteUpdate MakeRouteUpdate(bool includes_all_routes) const;
   bool HasStorageNodes() const;
   // False if the record is missing, or predates the compute that serves under `generation`.
@@ -141,7 +152,6 @@ class NodeRegistry {
   bool are_routes_complete_ = false;
   std::map<std::string, NodeState> states_;
   std::map<control::DatabaseId, control::ComputeSummary> computes_;
-  std::map<control::DatabaseId, uint64_t> handover_generations_;
 };
 
 }  // namespace tusker::controller

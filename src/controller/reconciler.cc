@@ -31,6 +31,7 @@ const DatabaseRecord* Reconciler::FindAffectedRecord(const std::string& host,
   const bool is_affected = record != nullptr && record->state == DatabaseState::kReady &&
                            record->host == host && record->assignment.generation == fault.generation &&
                            !record->is_rebuilding && store_.IsAudited(fault.database_id) &&
+                           store_.FindTentativeChange(fault.database_id) == nullptr &&
                            (backoff == backoffs_.end() || io::GetMonotonicNs() >= backoff->second.end_ns);
   return is_affected ? record : nullptr;
 }
@@ -95,9 +96,19 @@ std::map<std::string, Reconciler::DatabaseIds> Reconciler::ProbeOtherHosts(
   // When the storage nodes themselves have failed, every host reports it. Each round asks other hosts.
   const size_t count = std::min(names.size(), kMaxProbedHostCount);
   const size_t offset = std::exchange(probe_offset_, probe_offset_ + count);
+  std::vector<std::string> probed_names;
+  for (size_t index = 0; index < count; ++index)
+    probed_names.push_back(names[(offset + index) % names.size()]);
+  for (const control::VolumeProbe& volume : volumes) {
+    const DatabaseRecord& record = *store_.FindDatabase(volume.database_id);
+    if (probed_names.size() < 2 * kMaxProbedHostCount && hosts_.CanReturnToSource(record) &&
+        nodes_.CanReconcile(record.move_source_host) &&
+        std::ranges::count(probed_names, record.move_source_host) == 0)
+      probed_names.push_back(record.move_source_host);
+  }
   std::map<std::string, DatabaseIds> destinations;
-  io::ForEachConcurrently(count, count, [&](size_t index) {
-    const std::string& name = names[(offset + index) % names.size()];
+  io::ForEachConcurrently(probed_names.size(), probed_names.size(), [&](size_t index) {
+    const std::string& name = probed_names[index];
     if (auto ids = ProbeHost(name, {volumes, VolumeAccess::kOpenable, kDestinationProbeTimeoutNs}))
       destinations[name] = *std::move(ids);
   });
@@ -121,12 +132,21 @@ absl::Status Reconciler::FailOver(const std::string& host, const ComputeFault& f
     return persists ? absl::OkStatus() : absl::AbortedError("the fault has ended");
   };
   TUSKER_RETURN_IF_ERROR(check_fault_persists());
-  const control::Assignment assignment = store_.FindDatabase(id)->assignment;
+  const DatabaseRecord current = *store_.FindDatabase(id);
+  const control::Assignment& assignment = current.assignment;
   const auto can_open = [&](const std::string& name) {
     return destinations.contains(name) && destinations.at(name).contains(id);
   };
-  TUSKER_ASSIGN_OR_RETURN(const std::string new_host, hosts_.ChooseHost(assignment, can_open));
-  TUSKER_RETURN_IF_ERROR(mover_.PrepareHost(new_host, assignment, fault.required_units));
+  std::string new_host = hosts_.ChooseHost(assignment, can_open).value_or("");
+  absl::Status preparation = new_host.empty()
+                                 ? absl::UnavailableError("no other host can open its volume")
+                                 : mover_.PrepareHost(new_host, assignment, fault.required_units);
+  if (!preparation.ok() && new_host != current.move_source_host && can_open(current.move_source_host) &&
+      hosts_.CanReturnToSource(current)) {
+    new_host = current.move_source_host;
+    preparation = mover_.PrepareHost(new_host, assignment, fault.required_units);
+  }
+  TUSKER_RETURN_IF_ERROR(preparation);
 
   const auto change_host = [&](DatabaseRecord& record) {
     TUSKER_RETURN_IF_ERROR(check_fault_persists());

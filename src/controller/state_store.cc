@@ -55,12 +55,11 @@ absl::Status StateStore::LoadRecords() {
   }
   for (const EtcdClient::Entry& entry : database_entries) {
     TUSKER_ASSIGN_OR_RETURN(DatabaseRecord record, DecodeEntry<DatabaseRecord>(entry));
-    if (!record.tentative_change.empty()) {
-      TUSKER_ASSIGN_OR_RETURN(
-          tentative_changes_.emplace_back(),
-          DecodeEntry<TentativeChange>({entry.key, std::exchange(record.tentative_change, {})}));
-    }
+    const control::DatabaseId id = record.assignment.database_id;
+    const std::string change = std::exchange(record.tentative_change, {});
     CacheDatabase(std::move(record));
+    if (change.empty()) continue;
+    TUSKER_ASSIGN_OR_RETURN(tentative_changes_[id], DecodeEntry<TentativeChange>({entry.key, change}));
   }
   for (const EtcdClient::Entry& entry : tombstone_entries) {
     TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, DecodeEntry<DatabaseRecord>(entry));
@@ -148,6 +147,10 @@ const DatabaseRecord* StateStore::FindLiveDatabase(const std::string& name) cons
   return id != nullptr ? FindDatabase(*id) : nullptr;
 }
 
+const TentativeChange* StateStore::FindTentativeChange(control::DatabaseId id) const {
+  return FindValue(tentative_changes_, id);
+}
+
 const NodeRecord* StateStore::FindNode(const std::string& name) const { return FindValue(nodes_, name); }
 
 void StateStore::CacheDatabase(DatabaseRecord record) {
@@ -156,6 +159,7 @@ void StateStore::CacheDatabase(DatabaseRecord record) {
     live_database_ids_.erase(old->assignment.database_name);
   if (record.state == DatabaseState::kReady) live_database_ids_[record.assignment.database_name] = id;
   databases_[id] = std::move(record);
+  tentative_changes_.erase(id);
 }
 
 absl::Status StateStore::CheckNodesExist(const DatabaseRecord& record) const {
@@ -181,20 +185,16 @@ absl::Status StateStore::PutDatabase(DatabaseRecord record, Receipt receipt) {
   return absl::OkStatus();
 }
 
-absl::Status StateStore::PutTentativeDatabase(const TentativeChange& change,
-                                              absl::FunctionRef<bool()> is_committed) {
+absl::Status StateStore::PutTentativeDatabase(const TentativeChange& change) {
   const control::DatabaseId id = change.record.assignment.database_id;
   TUSKER_RETURN_IF_ERROR(CheckNodesExist(change.record));
   DatabaseRecord current = databases_.at(id);
   current.tentative_change = control::EncodeState(change);
-  const int64_t term = GetTerm();
   const auto position = pending_records_.insert(&change.record);
   const absl::Status status = Write({{GetDatabaseKey(id), control::EncodeState(current)}});
-  const bool takes_effect = status.ok() && is_committed();
   pending_records_.erase(position);
   TUSKER_RETURN_IF_ERROR(status);
-  if (term != GetTerm()) return MakeNotLeaderError();
-  if (takes_effect) ApplyTentativeChange(change);
+  tentative_changes_[id] = change;
   return absl::OkStatus();
 }
 
@@ -241,6 +241,7 @@ absl::Status StateStore::DeleteNode(const std::string& name, const Receipt& rece
   };
   for (const auto& [id, record] : databases_) TUSKER_RETURN_IF_ERROR(check_is_unused(record));
   for (const DatabaseRecord* record : pending_records_) TUSKER_RETURN_IF_ERROR(check_is_unused(*record));
+  for (const auto& [id, change] : tentative_changes_) TUSKER_RETURN_IF_ERROR(check_is_unused(change.record));
   const auto position = removing_node_names_.insert(name);
   const absl::Status status = Write({{kNodePrefix + name, std::nullopt}}, receipt);
   removing_node_names_.erase(position);

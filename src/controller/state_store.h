@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 #include <set>
 #include <string>
@@ -45,12 +43,16 @@ class StateStore {
 
   // Fails if the record starts to use a node that is removed, or is being removed.
   absl::Status PutDatabase(DatabaseRecord record, Receipt receipt = {});
-  // Stores `change` beside the current record, and then applies it to the copy if `is_committed`, which may
-  // park, returns true. The database's next PutDatabase removes it from etcd.
-  absl::Status PutTentativeDatabase(const TentativeChange& change, absl::FunctionRef<bool()> is_committed);
-  // Returns those that LoadRecords has found, once.
-  std::vector<TentativeChange> TakeTentativeChanges() { return std::exchange(tentative_changes_, {}); }
-  void ApplyTentativeChange(const TentativeChange& change) { CacheDatabase(change.record); }
+  // Stores `change` beside the current record. It is undecided until it is applied or discarded, or until the
+  // database's next PutDatabase, which also removes it from etcd.
+  absl::Status PutTentativeDatabase(const TentativeChange& change);
+  // The undecided ones, including those of earlier leaders.
+  const std::map<control::DatabaseId, TentativeChange>& GetTentativeChanges() const {
+    return tentative_changes_;
+  }
+  const TentativeChange* FindTentativeChange(control::DatabaseId id) const;
+  void ApplyTentativeChange(control::DatabaseId id) { CacheDatabase(tentative_changes_.at(id).record); }
+  void DiscardTentativeChange(control::DatabaseId id) { tentative_changes_.erase(id); }
   // Fails if etcd would refuse a change now. Changes no record.
   absl::Status CheckWritable();
   // Replaces the record with a tombstone.
@@ -75,7 +77,7 @@ class StateStore {
   int64_t receipt_lease_time_ns_ = 0;
   std::map<control::DatabaseId, DatabaseRecord> databases_;
   std::map<control::DatabaseId, DatabaseRecord> tombstones_;
-  std::vector<TentativeChange> tentative_changes_;
+  std::map<control::DatabaseId, TentativeChange> tentative_changes_;
   // The writes that etcd has not answered yet.
   std::multiset<const DatabaseRecord*> pending_records_;
   std::multiset<std::string> removing_node_names_;

@@ -24,13 +24,21 @@ void Database::SetRoute(control::Route route) {
   // It is not saved with the route, because only the agent can tell a restarted gateway that that is
   // outdated.
   std::string address = std::exchange(route_.compute_address, "");
-  if (has_moved || !address.empty()) compute_address_ = std::move(address);
+  // The controller's address may be that of an earlier compute of the same generation.
+  if (has_moved ? !HasOpenLink(route_.generation) : !address.empty() && !HasOpenLink())
+    compute_address_ = std::move(address);
   if (!has_moved) return;
   CloseLinks(MakeComputeLostError(), route_.generation);
 }
 
+bool Database::HasOpenLink(std::optional<uint64_t> generation) const {
+  return std::ranges::any_of(links_, [&](const auto& link) {
+    return link->IsOpen() && (!generation || link->GetGeneration() == generation);
+  });
+}
+
 std::optional<control::ComputeSummary> Database::FindLinkedCompute() const {
-  if (compute_address_.empty() || std::ranges::none_of(links_, &Link::IsOpen)) return std::nullopt;
+  if (compute_address_.empty() || !HasOpenLink()) return std::nullopt;
   return control::ComputeSummary{
       .database_id = route_.database_id, .address = compute_address_, .generation = route_.generation};
 }
@@ -134,8 +142,13 @@ void Database::StartConnecting() {
 absl::Status Database::OpenLink() {
   const uint64_t generation = route_.generation;
   const absl::StatusOr<control::ComputeLocation> location = gateway_.GetPeers().Call(
-      route_.agent_address, control::LocateCompute{route_.database_id, route_.login_version},
+      route_.agent_address, control::LocateCompute{route_.database_id, route_.login_version, generation},
       kAttemptTimeoutNs);
+  if (location.ok() && location->address.empty()) {
+    const auto route = Decode<control::Route>(location->successor_route);
+    if (route && !is_dropped_ && route->generation > route_.generation) gateway_.FollowRoute(*route);
+    return absl::UnavailableError("it is moving to another compute");
+  }
   if (absl::IsFailedPrecondition(location.status()) || absl::IsUnauthenticated(location.status()))
     return location.status();
   if (!location.ok() && compute_address_.empty()) {

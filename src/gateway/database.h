@@ -52,6 +52,7 @@ class Database : public std::enable_shared_from_this<Database> {
   Gateway& gateway_;
 
  private:
+  bool HasOpenLink(std::optional<uint64_t> generation = {}) const;
   void RemoveUnusedLinks();
   void AttachOrEnqueue(Client& client);
   void RefuseClient(Client& client, const absl::Status& reason) const;

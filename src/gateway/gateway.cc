@@ -289,21 +289,29 @@ void Gateway::ApplyRoutes(const control::RouteUpdate& update) {
     for (const control::DatabaseId id : update.retained_database_ids) removed_ids.erase(id);
   }
   for (const control::DatabaseId id : removed_ids) RemoveDatabase(id);
-  for (const control::Route& route : update.routes) {
-    std::shared_ptr<Database>& database = databases_[route.database_id];
-    if (database == nullptr) database = std::make_shared<Database>(*this, route);
-    // A restored etcd can have an older generation than the compute that serves.
-    if (route.generation < database->GetRoute().generation && database->FindLinkedCompute()) continue;
-    ForgetName(database->GetRoute());
-    database->SetRoute(route);
-    database_ids_[route.database_name] = route.database_id;
-  }
+  for (const control::Route& route : update.routes) ApplyRoute(route);
   host_monitor_.SetHosts(update.agent_addresses);
   gateways_ = update.gateways;
   for (const control::GatewayPeer& peer : gateways_) {
     if (peer.name == options_.name) own_index_ = peer.index;
   }
   routes_received_.Set();
+}
+
+void Gateway::ApplyRoute(const control::Route& route) {
+  std::shared_ptr<Database>& database = databases_[route.database_id];
+  if (database == nullptr) database = std::make_shared<Database>(*this, route);
+  // A restored etcd, or a leader that has yet to decide a handover, can have an older generation than the
+  // compute that serves.
+  if (route.generation < database->GetRoute().generation && database->FindLinkedCompute()) return;
+  ForgetName(database->GetRoute());
+  database->SetRoute(route);
+  database_ids_[route.database_name] = route.database_id;
+}
+
+void Gateway::FollowRoute(const control::Route& route) {
+  ApplyRoute(route);
+  SaveRoutesSoon();
 }
 
 void Gateway::ForgetName(const control::Route& route) {

@@ -83,6 +83,8 @@ class Gateway {
   void ConnectToDatabase(Client& client, control::DatabaseId database_id);
   // The compute's agent may stop before it has told the controller the address.
   void ReportLinkedCompute(control::DatabaseId database_id);
+  // Applies and saves a route that an agent has supplied.
+  void FollowRoute(const control::Route& route);
   // Delivers the request to the gateway that has the session, and then closes the connection that sent it.
   void CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id);
   // Output that clients have not read.
@@ -97,6 +99,7 @@ class Gateway {
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   control::Heartbeat MakeHeartbeat(bool is_first);
   void ApplyRoutes(const control::RouteUpdate& update);
+  void ApplyRoute(const control::Route& route);
   void ForgetName(const control::Route& route);
   void RemoveDatabase(control::DatabaseId database_id);
   void SaveRoutesSoon();

@@ -28,7 +28,10 @@ struct ReplicaState {
   LogSummary log;  // Through the flushed LSN.
   Lsn commit_point = 0;
   VolumeIdentity identity;
-  TUSKER_FIELDS(node_name, boot_id, exists, trust, promised_epoch, log, commit_point, identity)
+  std::string
+      writer_address;  // From the AttachRequest of the writer that holds the promise, while it is connected.
+  TUSKER_FIELDS(node_name, boot_id, exists, trust, promised_epoch, log, commit_point, identity,
+                writer_address)
 };
 
 struct InspectRequest {
@@ -36,7 +39,9 @@ struct InspectRequest {
   using Reply = ReplicaState;
 
   VolumeId volume_id = 0;
-  TUSKER_FIELDS(volume_id)
+  // If not zero, the reply has a `writer_address` only if that writer answers a ping within this time.
+  int64_t writer_ping_timeout_ns = 0;
+  TUSKER_FIELDS(volume_id, writer_ping_timeout_ns)
 };
 
 // Raises the promise durably. The reply shows a higher promise if there is one.
@@ -61,8 +66,9 @@ struct AttachRequest {
   FenceRequest fence;
   History history;  // Ends with the writer's own epoch.
   std::vector<Member> peers;
-  Lsn commit_point = 0;  // Zero until the writer's marker has committed.
-  TUSKER_FIELDS(fence, history, peers, commit_point)
+  Lsn commit_point = 0;        // Zero until the writer's marker has committed.
+  std::string writer_address;  // Where it serves gateways. Empty until it does.
+  TUSKER_FIELDS(fence, history, peers, commit_point, writer_address)
 };
 
 // A frame, which may be empty. The node fetches from its peers whatever it lacks before `start_lsn`.

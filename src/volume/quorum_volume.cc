@@ -52,6 +52,10 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     Post([this, members = std::move(members)] { replicator_.ChangeMembers(members); });
   }
 
+  void PublishAddress(std::string address) override {
+    Post([this, address = std::move(address)] { replicator_.PublishAddress(address); });
+  }
+
   bool HasLogSpace() const override {
     int64_t limit_bytes = limit_bytes_.load(std::memory_order_relaxed);
     if (buffer_.IsMemoryShort())

@@ -31,6 +31,9 @@ class QuorumVolume : public Volume {
 
   // Thread-safe. Starts moving the volume to `members`; see storage::ChangeMembersRequest.
   virtual void ChangeMembers(std::vector<storage::Member> members) = 0;
+  // Thread-safe. The storage nodes give it to a controller that looks for this writer while its agent is
+  // down.
+  virtual void PublishAddress(std::string address) = 0;
 };
 
 // For a volume of which fewer than four members survive. Fences the survivors, which must be sufficient,

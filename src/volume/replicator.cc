@@ -81,6 +81,7 @@ void Replicator::Release(Lsn lsn) {
 storage::AttachRequest Replicator::MakeAttachRequest(uint64_t boot_id, bool creates_copy) {
   storage::AttachRequest request{{options_.volume_id, stream_.epoch, boot_id}, history_};
   request.commit_point = stream_.commit_point;
+  request.writer_address = writer_address_;
   if (creates_copy) request.fence.empty_copy = opening_.identity;
   for (const auto& link : links_) request.peers.push_back(link->GetMember());
   // Until the marker commits, a node that is no longer a member may hold the only copy of the chosen tail.
@@ -292,6 +293,11 @@ void Replicator::UpdateLinks() {
   if (links_.size() != old_link_count) SendPeers();
   for (const auto& link : links_)
     link->set_mask = storage::GetSetMask(configuration_, link->GetMember().name);
+}
+
+void Replicator::PublishAddress(std::string address) {
+  writer_address_ = std::move(address);
+  SendPeers();
 }
 
 void Replicator::SendPeers() {

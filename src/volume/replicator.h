@@ -46,6 +46,7 @@ class Replicator final : private NodeLink::Owner {
   void SetBufferLimit(int64_t limit_bytes) { buffer_limit_bytes_ = limit_bytes; }
   void RenewLease();
   void ChangeMembers(std::vector<storage::Member> members);
+  void PublishAddress(std::string address);
   // Starts the monitor, which runs until the volume is idle.
   void NoteActivity();
 
@@ -94,6 +95,7 @@ class Replicator final : private NodeLink::Owner {
 
   storage::Configuration configuration_;  // The last one appended.
   Lsn configuration_lsn_ = 0;
+  std::string writer_address_;
   std::vector<storage::Member> desired_members_;  // Empty unless a change has yet to append its JOINT entry.
 
   // At these times, no higher epoch existed: by sufficient replies, and by the controller's confirmation.

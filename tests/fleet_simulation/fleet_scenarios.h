@@ -12,8 +12,14 @@ void RunRandomFleetFaults(uint64_t seed);
 void FailControllerDuringMove(uint64_t seed);
 void PauseGatewayDuringMove(uint64_t seed);
 void PauseAgentDuringMove(uint64_t seed);
+void ResumeAgentDuringFailover(uint64_t seed);
+void HideComputeFromController(uint64_t seed);
+void FailControllerBeforePublication(uint64_t seed);
+void MoveUnderCombinedFaults(uint64_t seed);
 void LoseQuorumDuringMove(uint64_t seed);
 void MoveUnderRandomFaults(uint64_t seed);
+// Likewise there.
+void PauseHostDuringMove(uint64_t seed);
 
 std::vector<Scenario> ListFleetScenarios();
 

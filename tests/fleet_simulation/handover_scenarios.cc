@@ -1,4 +1,5 @@
 // Moves under faults that end no session's compute or gateway.
+#include "common/fault_injection.h"
 #include "io/fiber.h"
 #include "tests/fleet_simulation/fleet_scenarios.h"
 #include "tests/fleet_simulation/simulated_fleet.h"
@@ -15,25 +16,50 @@ constexpr int64_t kLongFaultNs = 7 * kSecond;
 constexpr int64_t kRecoveryTimeoutNs = 15 * kSecond;
 constexpr int64_t kStepNs = 50 * kMicrosecond;
 
-// One database with a session on each gateway.
+// One database with a session on each of the first `session_count` gateways.
 class MovingDatabase {
  public:
-  explicit MovingDatabase(uint64_t seed) : fleet(SimulatedFleet::Start(seed)) {
-    const std::string url = fleet.RunApiCall("POST", "/v1/databases", {{"name", "a"}}).at("url");
-    for (size_t zone = 0; zone < kZoneCount; ++zone) fleet.AddClient(url, zone);
+  explicit MovingDatabase(uint64_t seed, int session_count = kZoneCount)
+      : fleet(SimulatedFleet::Start(seed)), session_count_(session_count) {
+    const std::string url = fleet.RunApiCall("POST", "/v1/databases", {{"name", name_}}).at("url");
+    for (int zone = 0; zone < session_count; ++zone) fleet.AddClient(url, zone);
     fleet.RequireCommits(kRecoveryTimeoutNs);
+    fleet.GetEtcd().SetRecordObserver([] { CountRarePath("simulator.record_written"); });
   }
 
   void StartMove() {
-    source_zone = fleet.FindDatabaseZone("a");
+    source_zone = fleet.FindDatabaseZone(name_);
     destination_zone = (source_zone + 1 + fleet.GetGenerator().DrawIndex(2)) % kZoneCount;
     is_moving_ = true;
     fleet.GetOperator().SpawnFiber([this] {
       const nlohmann::json body = {{"host", fleet.GetAgent(destination_zone).GetName()}};
       // The reply is empty once the database serves on that host.
-      while (!fleet.CallApi("POST", "/v1/databases/a/move", body).empty()) io::SleepFor(100 * kMillisecond);
+      while (!fleet.CallApi("POST", "/v1/databases/" + name_ + "/move", body).empty())
+        io::SleepFor(100 * kMillisecond);
       is_moving_ = false;
     });
+  }
+
+  void StartRename() {
+    destination_zone = source_zone = fleet.FindDatabaseZone(name_);
+    is_moving_ = true;
+    fleet.GetOperator().SpawnFiber([this] {
+      const std::string new_name = name_ + "a";
+      while (!fleet.CallApi("GET", "/v1/databases/" + new_name).contains("host")) {
+        fleet.CallApi("POST", "/v1/databases/" + name_ + "/rename", {{"name", new_name}});
+        io::SleepFor(100 * kMillisecond);
+      }
+      name_ = new_name;
+      is_moving_ = false;
+    });
+  }
+
+  // Returns early, just after any step of a handover or a failover.
+  void RunUntilNextStep(int64_t timeout_ns) {
+    const int64_t old_count = CountSteps();
+    for (int64_t elapsed_ns = 0; CountSteps() == old_count && elapsed_ns < timeout_ns;
+         elapsed_ns += 5 * kStepNs)
+      RunBriefly(5 * kStepNs);
   }
 
   // Runs in steps that are short beside a message's delay, until CountRarePath has been called with `name`.
@@ -41,7 +67,7 @@ class MovingDatabase {
     const int64_t old_count = GetRarePathCount(name);
     for (int64_t elapsed_ns = 0; GetRarePathCount(name) == old_count; elapsed_ns += kStepNs) {
       if (elapsed_ns > kRecoveryTimeoutNs) FailRun("the move has not reached {}", name);
-      fleet.GetCluster().GetScheduler().RunFor(kStepNs);
+      RunBriefly(kStepNs);
     }
   }
 
@@ -49,7 +75,7 @@ class MovingDatabase {
     if (!fleet.RunUntil([this] { return !is_moving_; }, 4 * kRecoveryTimeoutNs))
       ReportViolation("the move never ends");
     fleet.RequireCommits(kRecoveryTimeoutNs);
-    if (fleet.CountSessions() != kZoneCount) ReportViolation("a session was closed");
+    if (fleet.CountSessions() != session_count_) ReportViolation("a session was closed");
   }
 
   SimulatedFleet& fleet;
@@ -57,6 +83,22 @@ class MovingDatabase {
   size_t destination_zone = 0;
 
  private:
+  static int64_t CountSteps() {
+    int64_t count = 0;
+    for (const char* name :
+         {"simulator.detaching_started", "agent.sessions_handed_over", "simulator.record_written",
+          "agent.handover_committed", "simulator.compute_started", "simulator.compute_serving"})
+      count += GetRarePathCount(name);
+    return count;
+  }
+
+  void RunBriefly(int64_t duration_ns) {
+    fleet.GetCluster().GetScheduler().RunFor(duration_ns);
+    for (size_t zone = 0; zone < kZoneCount; ++zone) fleet.GetAgent(zone).ReapComputes();
+  }
+
+  const int session_count_;
+  std::string name_ = "a";
   bool is_moving_ = false;
 };
 
@@ -178,6 +220,114 @@ void PauseAgentDuringMove(uint64_t seed) {
     resume();
     database.RequireSessionsSurvive();
     fleet.GetEtcd().SetReplyDelay(0);
+  }
+}
+
+// New controllers know nothing of the handover, and fail the database over. Its agent returns while etcd
+// stores that, or once the paused destination has been told.
+void ResumeAgentDuringFailover(uint64_t seed) {
+  MovingDatabase database(seed);
+  SimulatedFleet& fleet = database.fleet;
+  for (const bool is_published : {false, true}) {
+    database.StartMove();
+    database.RunUntilRarePath("agent.sessions_handed_over");
+    const Undo resume_source = PauseProcesses({fleet.GetAgent(database.source_zone).GetService()});
+    KillServices(ListControllers(fleet))();
+    // A controller that knows no address of the compute would be more careful.
+    Process& gateway = *fleet.GetGateway(0).GetService();
+    if (is_published) gateway.SetPaused(true);
+    fleet.RunFor(2 * kSecond);
+    if (!is_published) fleet.GetEtcd().SetReplyDelay(300 * kMillisecond);
+    database.RunUntilRarePath("simulator.record_written");
+    Undo resume_others = [] {};
+    if (is_published) {
+      resume_others = PauseProcesses({fleet.GetAgent((database.source_zone + 1) % kZoneCount).GetService(),
+                                      fleet.GetAgent((database.source_zone + 2) % kZoneCount).GetService()});
+      fleet.RunFor(300 * kMillisecond);
+    }
+    const Undo restart = KillServices(is_published ? ListControllers(fleet) : std::vector<Machine*>());
+    resume_source();
+    gateway.SetPaused(false);
+    fleet.RunFor(4 * kSecond);
+    fleet.GetEtcd().SetReplyDelay(0);
+    resume_others();
+    restart();
+    database.RequireSessionsSurvive();
+  }
+}
+
+// The compute has resumed the sessions of a handover, and only a paused agent and a paused gateway know it.
+void HideComputeFromController(uint64_t seed) {
+  MovingDatabase database(seed, /*session_count=*/1);
+  SimulatedFleet& fleet = database.fleet;
+  database.StartMove();
+  database.RunUntilRarePath("agent.sessions_handed_over");
+  const Undo restart = KillServices(ListControllers(fleet));
+  fleet.RequireCommits(kRecoveryTimeoutNs);
+  const Undo resume =
+      PauseProcesses({fleet.GetAgent(database.source_zone).GetService(), fleet.GetGateway(0).GetService()});
+  restart();
+  fleet.RunFor(kLongFaultNs);
+  resume();
+  database.RequireSessionsSurvive();
+}
+
+void FailControllerBeforePublication(uint64_t seed) {
+  MovingDatabase database(seed);
+  SimulatedFleet& fleet = database.fleet;
+  for (const bool is_rename : {false, true}) {
+    is_rename ? database.StartRename() : database.StartMove();
+    database.RunUntilRarePath("agent.handover_committed");
+    const Undo restart = KillServices(ListControllers(fleet));
+    fleet.RequireCommits(2 * kSecond);
+    restart();
+    database.RequireSessionsSurvive();
+  }
+}
+
+// The request for the handover is unanswered, and must not delay the failover.
+void PauseHostDuringMove(uint64_t seed) {
+  MovingDatabase database(seed);
+  SimulatedFleet& fleet = database.fleet;
+  database.StartMove();
+  database.RunUntilRarePath("simulator.detaching_started");
+  Machine& host = fleet.GetAgent(database.source_zone);
+  PauseProcesses(host.ListComputes());
+  PauseProcesses({host.GetService()});
+  fleet.RequireCommits(kLongFaultNs);
+}
+
+// Up to four faults overlap. Each starts and ends just after a step of the handover, of its recovery or of a
+// failover, or at a random time.
+void MoveUnderCombinedFaults(uint64_t seed) {
+  MovingDatabase database(seed, /*session_count=*/seed % 2 == 0 ? 1 : kZoneCount);
+  SimulatedFleet& fleet = database.fleet;
+  Generator& generator = fleet.GetGenerator();
+  const Scheduler& scheduler = fleet.GetCluster().GetScheduler();
+  for (int round = 0; round < 4; ++round) {
+    const size_t leader_zone = fleet.FindLeaderZone();
+    generator.DrawOneIn(4) ? database.StartRename() : database.StartMove();
+    for (size_t count = 1 + generator.DrawIndex(6); count > 0; --count) database.RunUntilNextStep(kSecond);
+    fleet.GetEtcd().SetReplyDelay(generator.DrawFrom({0, 0, 60, 300}) * kMillisecond);
+    std::vector<Undo> undos;
+    // A client gives up after 20 s.
+    for (const int64_t end_ns = scheduler.GetNowNs() + 10 * kSecond; scheduler.GetNowNs() < end_ns;) {
+      if (undos.size() <= generator.DrawIndex(4)) {
+        undos.push_back(StartHarmlessFault(database, leader_zone));
+      } else {
+        Trace("ending a fault");
+        std::swap(undos[generator.DrawIndex(undos.size())], undos.back());
+        undos.back()();
+        undos.pop_back();
+      }
+      if (generator.DrawOneIn(2)) continue;
+      database.RunUntilNextStep(std::min(generator.DrawLogarithmic(100 * kMillisecond, kLongFaultNs),
+                                         end_ns - scheduler.GetNowNs()));
+    }
+    Trace("ending the faults");
+    for (const Undo& undo : undos) undo();
+    fleet.GetEtcd().SetReplyDelay(0);
+    database.RequireSessionsSurvive();
   }
 }
 

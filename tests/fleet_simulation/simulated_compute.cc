@@ -62,6 +62,7 @@ void SimulatedCompute::Start(const std::string& config_path) {
   has_exited_ = !config.ok();
   if (has_exited_) return;
   config_ = *config;
+  CountRarePath("simulator.compute_started");
   agent_.emplace(
       environment_, config_,
       control::AgentClient::Handlers{.hand_over = std::bind_front(&SimulatedCompute::HandOver, this),
@@ -89,6 +90,8 @@ void SimulatedCompute::Start(const std::string& config_path) {
   listener_ = *environment_.network.Listen(environment_.loop, config_.listen_address, {},
                                            std::bind_front(&SimulatedCompute::AcceptLink, this));
   Trace("serving {} under generation {}", assignment.database_name, assignment.generation);
+  CountRarePath("simulator.compute_serving");
+  volume_->PublishAddress(listener_->GetAddress());
   agent_->ReportServing(listener_->GetAddress());
 }
 

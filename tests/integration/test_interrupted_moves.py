@@ -54,6 +54,39 @@ def test_a_move_that_is_stored_late_keeps_the_sessions(two_hosts, tmp_path):
         session.commit()
 
 
+def test_a_committed_move_finishes_without_the_controller(two_hosts, tmp_path):
+    url = create_with_row(two_hosts, "a")
+    status = two_hosts.get_database_status("a")
+    directory = two_hosts.data_directory / "nodes" / status["host"] / "data" / "computes" / status["id"]
+    shim = FaultShim(tmp_path)
+    with Proxy(two_hosts.get_node(status["host"])["address"]) as proxy:
+        shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+        shim.restart_node(two_hosts, "controller-1")
+        wait_until(lambda: two_hosts.get_database_status("a")["pid"])
+        wait_until(lambda: all(node["state"] == "up" for node in two_hosts.get_nodes()))
+        controller_pid = two_hosts.get_node("controller-1")["pid"]
+        is_killed = threading.Event()
+
+        def kill_controller_at_commit(_):
+            if not directory.exists() and not is_killed.is_set():
+                signal_all([controller_pid])
+                is_killed.set()
+
+        proxy.on_reply = kill_controller_at_commit
+        with contextlib.closing(WireClient(url)) as client:
+            client.exchange(make_query("SELECT pg_advisory_lock(1)"))
+            with start_move(two_hosts, "a") as move:
+                assert is_killed.wait(60)
+                move.kill()
+            client.socket.settimeout(30)
+            reply = client.exchange(make_query("INSERT INTO t SELECT 2 WHERE pg_advisory_unlock(1)"))
+            assert reply.endswith("C(INSERT 0 1) Z(I)")
+            two_hosts.run("up")
+            two_hosts.run("db", "password", "a")  # Returns once the agents and the gateway have the record.
+            assert two_hosts.get_database_status("a")["host"] != status["host"]
+            assert client.exchange(make_query("SELECT 1")).endswith("Z(I)")
+
+
 def test_saved_sessions_survive_a_compute_that_no_gateway_has_found(two_hosts, tmp_path):
     url = two_hosts.create_database("a")
     gateway = ApplicationGateway(two_hosts, tmp_path / "urls")

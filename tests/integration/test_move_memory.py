@@ -1,10 +1,12 @@
 """A move whose sessions would not fit on the next compute keeps them."""
 
 import itertools
+import subprocess
+import threading
 
 import psycopg
 import pytest
-from control_plane_support import get_other_host, move_database
+from control_plane_support import get_other_host, make_api_caller, move_database
 from fault_support import LINK_PAUSE_RECORD, FaultShim, proxy_compute_links
 
 from support.cluster import wait_until
@@ -87,3 +89,30 @@ def test_a_lock_with_many_holds_moves_as_one_entry(small_hosts):
         query = "SELECT count(*) FILTER (WHERE pg_advisory_unlock_shared(2, 2)) FROM generate_series(1, 5)"
         assert session.execute(query).fetchone() == (3,)
         assert session.execute("SELECT pg_advisory_unlock(1) AND pg_advisory_unlock(1)").fetchone()[0]
+
+
+def test_a_drain_is_called_off_if_its_only_destination_has_filled_up(small_hosts, tmp_path):
+    url, _ = create_neighbors(small_hosts)
+    host = small_hosts.get_database_status("a")["host"]
+    with proxy_compute_links(small_hosts, "a", FaultShim(tmp_path)) as proxy:
+        with psycopg.connect(url, autocommit=True) as session:
+            prepare_statements(session)
+            is_reserved, call_api = threading.Event(), make_api_caller(small_hosts)
+
+            def reserve_destination(data):
+                if LINK_PAUSE_RECORD in data:
+                    proxy.on_reply = None
+                    call_api("PATCH", "/v1/databases/b", {"min_units": 6, "max_units": 6})
+                    is_reserved.set()
+
+            proxy.on_reply = reserve_destination
+            with subprocess.Popen(small_hosts.make_command("node", "drain", host)) as drain:
+                try:
+                    assert is_reserved.wait(60)
+                    session.pgconn.send_query_prepared(b"s44", [])
+                    wait_until(lambda: session.pgconn.consume_input() or not session.pgconn.is_busy())
+                    assert session.pgconn.get_result().get_value(0, 0) == b"44"
+                    assert session.pgconn.get_result() is None
+                    assert small_hosts.get_database_status("a")["host"] == host and drain.poll() is None
+                finally:
+                    drain.kill()

@@ -60,6 +60,7 @@ void Replica::DescribeState(ReplicaState& state) const {
   state.log = stored_.GetLog().Summarize(stored_.GetLog().GetFlushedLsn());
   state.commit_point = stored_.GetPages().GetEndLsn();
   state.identity = stored_.GetRecord().identity;
+  if (GetWriterChannel() != nullptr) state.writer_address = writer_address_;
 }
 
 VolumeStatus Replica::GetStatus() const {
@@ -155,6 +156,7 @@ absl::Status Replica::Attach(const AttachRequest& request, rpc::Channel& channel
   attached_epoch_ = epoch;
   writer_channel_ = channel.weak_from_this();
   writer_history_ = request.history;
+  writer_address_ = request.writer_address;
   peers_ = request.peers;
   acknowledged_lsn_ = 0;
   UpdateReaderEpoch();

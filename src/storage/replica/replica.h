@@ -136,6 +136,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Epoch attached_epoch_;
   std::weak_ptr<rpc::Channel> writer_channel_;
   History writer_history_;
+  std::string writer_address_;
   std::vector<Member> peers_;
   Lsn stream_end_lsn_ = 0;
   uint64_t token_ = 0;

@@ -14,6 +14,7 @@
 namespace tusker::storage {
 namespace {
 
+constexpr int64_t kPingPollIntervalNs = 10 * kMillisecond;
 // Idle writers hear of a restart in groups, so that the busy ones, which reconnect unprompted, come first.
 constexpr int kWritersPerNotice = 100;
 
@@ -174,7 +175,17 @@ absl::StatusOr<ReplicaState> RequestHandler::GetDurableState(const std::shared_p
 }
 
 absl::StatusOr<ReplicaState> RequestHandler::Serve(const InspectRequest& request, rpc::Channel& /*channel*/) {
-  return GetDurableState(volumes_.Find(request.volume_id));
+  const std::shared_ptr<Replica> replica = volumes_.Find(request.volume_id);
+  TUSKER_ASSIGN_OR_RETURN(ReplicaState state, GetDurableState(replica));
+  if (request.writer_ping_timeout_ns == 0 || state.writer_address.empty()) return state;
+  const std::shared_ptr<rpc::Channel> writer = replica->GetWriterChannel();
+  writer->SendPing();
+  const int64_t deadline_ns = context_.fibers.GetNowNs() + request.writer_ping_timeout_ns;
+  while (!writer->IsClosed() && writer->HasUnansweredPing() && context_.fibers.GetNowNs() < deadline_ns &&
+         context_.fibers.Sleep(kPingPollIntervalNs)) {
+  }
+  if (writer->HasUnansweredPing()) state.writer_address.clear();
+  return state;
 }
 
 absl::StatusOr<ReplicaState> RequestHandler::Serve(const FenceRequest& request, rpc::Channel& /*channel*/) {
