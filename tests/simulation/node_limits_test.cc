@@ -251,6 +251,25 @@ TEST(NodeLimitsTest, ACopyOnAFullDiskIsLagging) {
   EXPECT_EQ(FindFailure(2, body), "");
 }
 
+TEST(NodeLimitsTest, ACopyOnAHungDiskIsLagging) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed, MakeSmallClusterOptions());
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, 1, 'a');
+    cluster.GetScheduler().RunFor(kSecond);
+    for (const char name : {'A', 'B', 'C'}) cluster.GetNode(name).disk.SetMaxLatency(1'000'000 * kSecond);
+    for (int second = 0; second < 20; ++second) {
+      AppendPages(writer, 1, 1, 'b');
+      cluster.GetScheduler().RunFor(kSecond);
+    }
+    for (const char name : {'A', 'B', 'C', 'D', 'E', 'F'}) {
+      if (Cluster::GetStatus(cluster.GetNode(name))->is_lagging != (name <= 'C'))
+        FailRun("node {} reports a wrong state", name);
+    }
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 TEST(NodeLimitsTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();

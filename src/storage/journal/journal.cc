@@ -15,6 +15,7 @@ namespace {
 constexpr int64_t kPrewriteChunkBytes = 64 * kKiB;
 constexpr int64_t kMaxSpareCount = 3;
 constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
+constexpr int64_t kStalledWriteNs = 2 * kSecond;
 
 }  // namespace
 
@@ -76,7 +77,9 @@ void Journal::WriteQueuedRecords() {
   while (!queue_.empty()) {
     TakeFairBatch(records);
     const BatchHeader header = EncodeBatch(records);
+    batch_start_time_ns_ = fibers_.GetNowNs();
     if (!WriteBatch(header)) return;
+    batch_start_time_ns_.reset();
     last_header_ = header;
     ++batch_count_;
     for (QueuedRecord& record : records) {
@@ -88,6 +91,10 @@ void Journal::WriteQueuedRecords() {
     StartPrewriteIfNeeded();
   }
   is_writing_ = false;
+}
+
+bool Journal::IsStalled() const {
+  return batch_start_time_ns_ && fibers_.GetNowNs() - *batch_start_time_ns_ > kStalledWriteNs;
 }
 
 // Under a backlog each volume gets an equal share of the batch, so a bulk load delays others by one batch.

@@ -50,6 +50,8 @@ class Journal {
   uint64_t GetBatchCount() const { return batch_count_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
   bool IsDiskFull() const { return is_disk_full_; }
+  // The disk has left the current batch unfinished for longer than a working one takes.
+  bool IsStalled() const;
 
  private:
   struct QueuedRecord {
@@ -96,6 +98,7 @@ class Journal {
   int64_t queued_bytes_ = 0;
   SharingDetector sharing_{10 * kSecond};
   bool is_writing_ = false;
+  std::optional<int64_t> batch_start_time_ns_;  // Set while a batch is being written.
   io::AlignedBuffer buffer_;
 
   std::deque<SegmentFile> live_segments_;  // The last one is being written.

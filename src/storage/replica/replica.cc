@@ -92,7 +92,7 @@ uint64_t Replica::GetLagBytes() const {
 // The two slowest of six copies always trail the commit point by the batches that they are writing.
 bool Replica::IsLagging() const {
   return GetTrust() != Trust::kTrusted || is_catching_up_ || context_.journal->IsDiskFull() ||
-         IsWaitingForDiskSpace() ||
+         context_.journal->IsStalled() || IsWaitingForDiskSpace() ||
          std::cmp_greater(GetLagBytes(), kMaxUnflushedBatches * context_.options.journal.max_batch_bytes);
 }
 
