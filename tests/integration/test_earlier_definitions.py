@@ -12,6 +12,9 @@ CREATE TABLE lease (term interval DEFAULT 'P+1D'::interval CHECK (term <= 'P+30D
   price int, doubled int GENERATED ALWAYS AS (2 * price) STORED, is_changed bool);
 CREATE INDEX ON lease (price) WHERE term = ANY ('{PT+24H}'::interval[]);
 CREATE VIEW short_lease AS SELECT price, is_changed FROM lease WHERE term < 'P+2D'::interval;
+CREATE FUNCTION get_term() RETURNS interval LANGUAGE plpgsql
+  AS $$DECLARE term interval := 'P+1D'; BEGIN RETURN term + interval 'PT+1H'; END$$;
+CREATE FUNCTION get_start() RETURNS time LANGUAGE sql AS $$SELECT time '08:00 America/New_York'$$;
 CREATE FUNCTION mark_changed() RETURNS trigger LANGUAGE plpgsql
   AS 'BEGIN NEW.is_changed := true; RETURN NEW; END';
 CREATE TRIGGER mark BEFORE UPDATE ON lease FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*)
@@ -37,3 +40,7 @@ def test_earlier_definitions_work_and_restore(cluster, connection, database_url)
                 copy.execute(f"UPDATE lease SET {assignment}")
         with pytest.raises(psycopg.errors.InvalidDatetimeFormat):
             copy.execute("UPDATE lease SET duration = 'P+1D'")
+        assert copy.execute("SELECT (get_start() + get_term())::text").fetchall() == [("09:00:00",)]
+        copy.execute("CREATE FUNCTION parse_term(text) RETURNS interval RETURN $1::interval")
+        with pytest.raises(psycopg.errors.InvalidDatetimeFormat):
+            copy.execute("SELECT parse_term('P+1D')")

@@ -13,10 +13,16 @@ def test_prepared_statement_keeps_its_literals_in_a_move(start_cluster):
         connection.execute("""PREPARE times AS
             SELECT '2027-03-01'::timestamptz, 'now'::timestamp, '10:00'::timetz FROM show""")
         expected_row = connection.execute("EXECUTE times").fetchone()
+        connection.execute("CREATE TYPE state AS ENUM ('free', 'held')")
+        connection.execute("PREPARE states AS SELECT 'free'::state; PREPARE held AS SELECT 'held'::state")
+        connection.execute("ALTER TYPE state RENAME VALUE 'free' TO 'open'")
+        connection.execute("ALTER TYPE state RENAME VALUE 'held' TO 'free'")
         connection.execute("SET timezone = 'Asia/Tokyo'")
         for _ in range(2):
             move_database(two_hosts, "a")
             assert connection.execute("EXECUTE times").fetchone() == expected_row
+            assert connection.execute("EXECUTE states").fetchone() == ("open",)
+            assert connection.execute("EXECUTE held").fetchone() == ("free",)
         connection.execute("ALTER TABLE show ADD note text")
         move_database(two_hosts, "a")
         start_time, prepare_time, _ = connection.execute("EXECUTE times").fetchone()

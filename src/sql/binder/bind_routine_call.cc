@@ -100,20 +100,45 @@ std::optional<RoutineBinder::Candidate> RoutineBinder::MatchArguments(
   return Candidate{&routine, std::move(indexes), function, signature};
 }
 
+// The table whose row type `type` is or stands for in this call, or null.
+const Table* RoutineBinder::FindRowType(RoutineType type, const RoutineSignature& signature,
+                                        std::span<BoundExpression* const> arguments) {
+  const auto is_any_element = [](Oid oid) { return oid == oid::kAnyElement || oid == oid::kAnyNonArray; };
+  const bool is_compatible = type.oid == oid::kAnyCompatible;
+  if (!is_compatible && !is_any_element(type.oid)) return context_.catalog->FindTable(type.table_oid);
+  const Table* table = nullptr;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const Oid declared = signature.argument_types[index];
+    if (is_compatible ? declared != oid::kAnyCompatible : !is_any_element(declared)) continue;
+    const BoundExpression* shape = binder_.names.FindRecordShape(*arguments[index]);
+    if (shape == nullptr && arguments[index]->kind == Kind::kConstant) continue;  // NULL.
+    const Table* other = shape != nullptr ? binder_.names.FindRowTable(*shape) : nullptr;
+    if (other == nullptr || (table != nullptr && table != other)) return nullptr;
+    table = other;
+  }
+  return table;
+}
+
 std::vector<RowField> RoutineBinder::GetResultFields(const Routine& routine, const ResolvedFunction& resolved,
+                                                     std::span<BoundExpression* const> arguments,
                                                      const ast::FromItem* from_item) {
   std::vector<RowField> fields;
-  if (routine.result_type.table_oid != 0) {
-    fields = GetRowFields(*context_.catalog->FindTable(routine.result_type.table_oid));
+  const RoutineSignature& signature = *resolved.function->routine;
+  const bool declares_polymorphic_row = IsPolymorphicType(routine.result_type.oid) && from_item != nullptr &&
+                                        !from_item->column_declarations.empty();
+  const Table* result_table =
+      declares_polymorphic_row ? nullptr : FindRowType(routine.result_type, signature, arguments);
+  if (result_table != nullptr) {
+    fields = GetRowFields(*result_table);
   } else if (routine.result_type.oid == oid::kRecord) {
     for (const RoutineParameter& parameter : routine.parameters) {
       if (!IsOutputMode(parameter.mode)) continue;
       const std::string name =
           parameter.name.empty() ? fmt::format("column{}", fields.size() + 1) : parameter.name;
-      fields.push_back({arena_.Copy(name), SubstitutePolymorphicType(
-                                               parameter.type.oid, resolved.function->routine->argument_types,
-                                               resolved.argument_types)});
-      if (const Table* row_type = context_.catalog->FindTable(parameter.type.table_oid)) {
+      fields.push_back(
+          {arena_.Copy(name),
+           SubstitutePolymorphicType(parameter.type.oid, signature.argument_types, resolved.argument_types)});
+      if (const Table* row_type = FindRowType(parameter.type, signature, arguments)) {
         const RowShape nested = CopyRowShape(GetRowFields(*row_type), arena_);
         fields.back().nested_fields = nested.data();
         fields.back().nested_count = nested.size();
@@ -166,7 +191,8 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
       arguments.push_back(values[0]);
     }
   }
-  const RowShape fields = CopyRowShape(GetResultFields(routine, resolved, from_item), arena_);
+  const RowShape fields =
+      CopyRowShape(GetResultFields(routine, resolved, written_arguments, from_item), arena_);
   candidate.signature->result_fields = fields;
   candidate.signature->has_ascii_collation =
       GetCharacterLocale() != CharacterLocale::kAscii && HasAsciiCollation(statement_, written_arguments);

@@ -48,6 +48,7 @@ struct BindOptions {
   const StatementVariables* variables = nullptr;  // For a statement of a routine, in place of the above.
   // From an earlier binding of the same text. Those literals keep these values.
   std::span<const SessionConstant> session_constants;
+  std::span<const SessionConstant> enum_constants;
 };
 
 // Binds SELECT, VALUES, INSERT, UPDATE or DELETE.

@@ -37,7 +37,7 @@ struct BoundRoutineCall {
   int location = -1;  // -1 inside a view or a default.
 };
 
-// The value of a literal that depends on the session or the clock.
+// The value of a literal that depends on the session, the clock or the labels of an enum.
 struct SessionConstant {
   bool operator==(const SessionConstant&) const = default;
 
@@ -84,6 +84,7 @@ struct BoundStatement {
   // prepared statement keeps such a constant, but other sessions and later statements must not get its plan.
   bool has_session_constants = false;
   std::vector<SessionConstant> session_constants;  // Those of the statement's own text.
+  std::vector<SessionConstant> enum_constants;     // Likewise. Ordered by their conversion.
   // For a statement of a routine, the query's outputs. For an expression of one, the fields of its record.
   RowShape result_fields;
 };

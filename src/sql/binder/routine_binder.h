@@ -48,7 +48,10 @@ class RoutineBinder : BinderPart {
   ResolvedCall BindCandidate(const Candidate& candidate, ResolvedFunction resolved,
                              std::span<BoundExpression* const> written_arguments,
                              const ast::FromItem* from_item);
+  const Table* FindRowType(RoutineType type, const RoutineSignature& signature,
+                           std::span<BoundExpression* const> arguments);
   std::vector<RowField> GetResultFields(const Routine& routine, const ResolvedFunction& resolved,
+                                        std::span<BoundExpression* const> arguments,
                                         const ast::FromItem* from_item);
   bool AreVariablesVisible() const;
   bool IsColumn(const ast::Expression& syntax);

@@ -130,24 +130,41 @@ BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression
       context_.functions.is_acting_for_definition,
       binder_.IsBindingDefinition() || context_.bindings != nullptr ||
           (options_.variables != nullptr && options_.variables->is_standard_body));
-  result->value = RunAtLocation(expression.location,
-                                [&] { return ParseText(result->type, text, context_.functions, arena_); });
+  const bool is_prepared = expression.location >= 0 && options_.allows_parameters;
+  const bool is_prepared_enum =
+      is_prepared && IsEnumType(IsArrayType(target.oid) ? GetElementType(target.oid) : target.oid);
+  const auto parse_text = [&] { return ParseText(result->type, text, context_.functions, arena_); };
+  const auto get_value = [&] { return RunAtLocation(expression.location, parse_text); };
+  result->value = is_prepared_enum
+                      ? KeepConstant(*result, options_.enum_constants, statement_.enum_constants, get_value)
+                      : get_value();
   RecordConversion(expression, target.oid, result->value);
   if (expression.is_literal) return MakeLiteralParameter(expression.index, /*is_negated=*/false, result);
   if (!DependsOnSession(target.oid, text)) return result;
   statement_.has_session_constants = true;
-  if (expression.location < 0 || !options_.allows_parameters) return result;
-  const Representation representation = GetRepresentation(target.oid);
-  const size_t index = statement_.session_constants.size();
-  if (index < options_.session_constants.size()) {
-    const SessionConstant& earlier = options_.session_constants[index];
-    if (earlier.location == expression.location && earlier.type == target.oid)
-      result->value = DecodeStored(representation, earlier.stored_value).CopyTo(arena_);
-  }
-  StoredBuffer buffer;
-  statement_.session_constants.push_back(
-      {expression.location, target.oid, std::string(EncodeStored(representation, result->value, buffer))});
+  if (is_prepared)
+    result->value = KeepConstant(*result, options_.session_constants, statement_.session_constants,
+                                 [&] { return result->value; });
   return result;
+}
+
+// Returns the value that `literal` had in an earlier binding, or else that of `get_value`, and appends it to
+// `constants`.
+Value TypeConverter::KeepConstant(const BoundExpression& literal,
+                                  std::span<const SessionConstant> earlier_constants,
+                                  std::vector<SessionConstant>& constants,
+                                  absl::FunctionRef<Value()> get_value) {
+  const Representation representation = GetRepresentation(literal.type.oid);
+  const SessionConstant* earlier =
+      constants.size() < earlier_constants.size() ? &earlier_constants[constants.size()] : nullptr;
+  const Value value =
+      earlier != nullptr && earlier->location == literal.location && earlier->type == literal.type.oid
+          ? DecodeStored(representation, earlier->stored_value).CopyTo(arena_)
+          : get_value();
+  StoredBuffer buffer;
+  constants.push_back(
+      {literal.location, literal.type.oid, std::string(EncodeStored(representation, value, buffer))});
+  return value;
 }
 
 // Returns null if `cast_context` does not allow the conversion.

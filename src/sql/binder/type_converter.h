@@ -28,6 +28,8 @@ class TypeConverter : BinderPart {
   void FinishParameters();
 
  private:
+  Value KeepConstant(const BoundExpression& literal, std::span<const SessionConstant> earlier_constants,
+                     std::vector<SessionConstant>& constants, absl::FunctionRef<Value()> get_value);
   void RecordConversion(const BoundExpression& expression, Oid target_type, Value value = {});
   BoundExpression* MakeLiteralParameter(uint32_t literal_index, bool is_negated, BoundExpression* constant);
 

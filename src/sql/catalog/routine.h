@@ -59,9 +59,12 @@ struct Routine {
   // Unless this is kString, `body` is stored text: see binder/stored_definition.h.
   RoutineBodyForm body_form = RoutineBodyForm::kString;
   std::vector<ViewDependency> body_dependencies;  // The objects of any kind that such a body uses.
+  // False if an earlier release or a dump's restore has created it. See TypeContext::AcceptsEarlierSpellings.
+  bool has_current_spellings = false;
   TUSKER_FIELDS(oid, schema_oid, name, owner_oid, is_procedure, language, parameters, result_type,
                 returns_set, body, volatility, is_strict, is_security_definer, settings, is_leakproof,
-                parallel_safety, cost, row_count, comment, body_form, body_dependencies)
+                parallel_safety, cost, row_count, comment, body_form, body_dependencies,
+                has_current_spellings)
 
   std::vector<RoutineType> GetInputTypes() const;
   // Whether a parameter or the result has the enum, an array of it, or the row type of the table.

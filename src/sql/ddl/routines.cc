@@ -301,7 +301,8 @@ void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& stat
                   .returns_set = statement.returns_set,
                   .body = std::string(statement.body),
                   .row_count = statement.returns_set ? Routine::kDefaultRowCount : 0,
-                  .body_form = statement.body_form};
+                  .body_form = statement.body_form,
+                  .has_current_spellings = !change.GetContext().functions.IsRestoringDump()};
   DefineParameters(change, statement.parameters, routine);
   DefineResultType(change, statement, routine);
   ApplyAttributes(change, statement.attributes, routine);

@@ -76,7 +76,7 @@ class FunctionContext : public TypeContext {
 
   // pg_dump's scripts, pg_restore and `tusker db import` turn check_function_bodies off.
   bool IsRestoringDump() { return FindSetting("check_function_bodies") == "off"; }
-  bool AcceptsEarlierSpellings() final { return is_acting_for_definition || IsRestoringDump(); }
+  bool AcceptsEarlierSpellings() override { return is_acting_for_definition || IsRestoringDump(); }
 
   // Set while a sequence or a name is used on behalf of the owner's definition, which needs no privilege.
   bool is_acting_for_definition = false;

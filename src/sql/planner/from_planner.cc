@@ -171,8 +171,13 @@ PlanNode* PlanLeafItem(PlanningContext& context, const BoundFrom& from, ColumnSe
     node->row_count = from.row_count;
     node->values = SimplifyAll(context, from.values);
     node->estimate = {static_cast<double>(from.row_count), 0, from.row_count * cost::kRow};
-    for (const PlanExpression& value : node->values) outer_columns.AddColumnsOf(*value.bound);
-    return node;
+    bool is_volatile = false;
+    for (const PlanExpression& value : node->values) {
+      outer_columns.AddColumnsOf(*value.bound);
+      is_volatile |= IsVolatile(*value.bound);
+    }
+    // Every row of a join's other side meets the same values.
+    return is_volatile ? AddMaterialize(context, node) : node;
   }
   if (from.kind != FromKind::kFunctions) return PlanCteScan(context, from, outer_columns);
   SetCallNode* node = MakeSetCalls(context, nullptr, from.calls);

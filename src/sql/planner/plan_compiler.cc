@@ -178,7 +178,8 @@ class PlanCompiler {
     // As in PostgreSQL, each evaluation of a subquery runs the volatile subqueries of its FROM again, but not
     // a function there that has no outer argument.
     const bool is_rerun = node->kind == PlanKind::kMaterialize && volatile_count_ > earlier_volatile_count &&
-                          !is_inner_side_ && !node->inputs[0]->inputs.empty();
+                          !is_inner_side_ &&
+                          (node->inputs[0]->kind == PlanKind::kValues || !node->inputs[0]->inputs.empty());
     footprint.outer.Add(used);
     footprint.outer.Remove(footprint.written);
     if ((node->kind == PlanKind::kProject && node->As<ProjectNode>().projections.empty()) ||

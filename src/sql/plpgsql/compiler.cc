@@ -206,6 +206,7 @@ const Program& CompileRoutine(const Routine& routine, const CallProperties& call
   program.conflict =
       program.is_sql ? VariableConflict::kUseColumn : GetDefaultVariableConflict(context.functions);
   program.returns_set = routine.returns_set;
+  program.has_current_spellings = routine.has_current_spellings;
   program.is_strict = routine.is_strict;
   program.is_volatile = routine.volatility == Volatility::kVolatile;
   std::vector<std::pair<std::string_view, std::string_view>> settings;

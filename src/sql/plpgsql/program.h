@@ -144,6 +144,7 @@ struct Program {
   bool is_strict = false;
   bool is_volatile = true;
   bool is_security_definer = false;
+  bool has_current_spellings = true;
   std::span<const std::pair<std::string_view, std::string_view>> settings;
 
   std::span<const Oid> dependency_oids;  // Of a standard body: the objects that a call locks first.

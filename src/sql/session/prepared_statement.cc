@@ -78,15 +78,22 @@ void PreparedStatement::StorePlan(std::shared_ptr<const CachedPlan> plan) {
   plans.swap(plans_);
 }
 
+static int64_t MeasureConstants(std::span<const SessionConstant> constants) {
+  size_t size_bytes = 0;
+  for (const SessionConstant& constant : constants)
+    size_bytes += sizeof constant + constant.stored_value.size();
+  return static_cast<int64_t>(size_bytes);
+}
+
+void PreparedStatement::SetEnumConstants(PreparedConstants new_constants) {
+  reservation.Grow(MeasureConstants(new_constants.values));
+  enum_constants = std::move(new_constants.values);
+  enum_table_hash = new_constants.definition_hash;
+}
+
 void PreparedStatement::SetConstants(PreparedConstants new_constants) {
-  const auto measure = [](const PreparedConstants& each) {
-    size_t size_bytes = 0;
-    for (const SessionConstant& constant : each.values)
-      size_bytes += sizeof constant + constant.stored_value.size();
-    return static_cast<int64_t>(size_bytes);
-  };
-  reservation.Grow(measure(new_constants));
-  reservation.Shrink(measure(constants));
+  reservation.Grow(MeasureConstants(new_constants.values));
+  reservation.Shrink(MeasureConstants(constants.values));
   constants = std::move(new_constants);
   is_private |= !constants.values.empty();
 }

@@ -72,6 +72,8 @@ class PreparedStatement {
   void DropPlans();
   // Makes the statement private if there are any. May park for memory.
   void SetConstants(PreparedConstants new_constants);
+  // Before the statement is shared. May park for memory.
+  void SetEnumConstants(PreparedConstants new_constants);
 
   Kind kind = Kind::kEmpty;
   const uint32_t id;  // Unique in the process, and not zero.
@@ -84,7 +86,10 @@ class PreparedStatement {
   std::vector<Oid> parameter_types;
   std::vector<ResultColumn> columns;  // kQuery.
   memory::Arena arena;
-  PreparedConstants constants;             // kQuery. Empty unless is_private.
+  PreparedConstants constants;  // kQuery. Empty unless is_private.
+  // kQuery. Its enum literals keep these values through a label's renaming, while the tables that it uses
+  // have enum_table_hash.
+  std::vector<SessionConstant> enum_constants;
   const ast::Statement* syntax = nullptr;  // kUtility. In `arena`.
   // Set for a statement of a routine, which has no description: its columns are those of its current plan.
   const StatementVariables* variables = nullptr;
@@ -93,6 +98,7 @@ class PreparedStatement {
 
   // The newest catalog version against which the description above is known to hold.
   std::atomic<uint64_t> described_version{0};
+  std::atomic<uint64_t> enum_table_hash{0};
   std::atomic<uint32_t> last_use_epoch{0};
 
  private:

@@ -88,6 +88,23 @@ uint64_t HashDefinitions(ActiveSession& session, const BoundStatement& statement
   return hash;
 }
 
+// Leaves out the stored expressions, which the renaming of an enum's label rewrites.
+uint64_t HashTableLayouts(const BoundStatement& statement) {
+  uint64_t hash = 0;
+  for (const BoundRelation& relation : statement.relations) {
+    const Table& table = *relation.table;
+    if (table.kind == TableKind::kVirtual) continue;
+    std::vector<Oid> oids = {table.oid, table.tree_id};
+    for (const Column& column : table.columns) oids.push_back(column.is_dropped ? 0 : column.type_oid);
+    for (const Index& index : table.indexes) oids.push_back(index.oid);
+    for (const Constraint& constraint : table.constraints) oids.push_back(constraint.oid);
+    hash = HashBytes(Encode(oids), hash);
+    if (const TableStatistics* statistics = statement.catalog->FindStatistics(table.oid))
+      hash = HashBytes(Encode(*statistics), hash);
+  }
+  return hash;
+}
+
 void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<const Oid> declared_types) {
   memory::Accountant& accountant = session.data.database.GetAccountant();
   const auto statements = ParseStatements(prepared.text, prepared.arena, &accountant);
@@ -123,6 +140,11 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
   std::construct_at(&prepared.arena, accountant, memory::Consumer::kPlans);
   if (!bound->session_constants.empty())
     prepared.SetConstants({bound->session_constants, HashDefinitions(session, *bound)});
+  // A rollback could give the value of an uncommitted label to another label.
+  if (!bound->enum_constants.empty() &&
+      std::ranges::count(session.block.GetScope().catalog.GetChanges(), CatalogChange::Kind::kEnum,
+                         &CatalogChange::kind) == 0)
+    prepared.SetEnumConstants({bound->enum_constants, HashTableLayouts(*bound)});
 }
 
 void LockRelations(transaction::Transaction& transaction, const BoundStatement& statement) {
@@ -313,7 +335,9 @@ std::shared_ptr<PreparedStatement> PrepareStatement(ActiveSession& session, std:
   Describe(session, *prepared, declared_types);
   if (!is_shareable || prepared->is_private) return prepared;
   if (cached != nullptr && cached->columns == prepared->columns &&
-      cached->parameter_types == prepared->parameter_types) {
+      cached->parameter_types == prepared->parameter_types &&
+      cached->enum_constants == prepared->enum_constants) {
+    cached->enum_table_hash = prepared->enum_table_hash.load();
     cached->described_version = prepared->described_version.load();
     return cached;
   }
@@ -382,15 +406,23 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
   cache.MarkUsed(statement);
   PlanSelector selector(session, parameters, statement.constants);
   if (auto cached = has_other_path ? nullptr : selector.FindPlan(statement)) return cached;
+  std::span<const SessionConstant> enum_constants = statement.enum_constants;
   const auto build_plan = [&](std::span<const SessionConstant> constants) {
     return ParseAndBuildPlan(session, statement.text,
                              {.allows_parameters = statement.variables == nullptr,
                               .parameter_types = statement.parameter_types,
                               .variables = statement.variables,
-                              .session_constants = constants},
+                              .session_constants = constants,
+                              .enum_constants = enum_constants},
                              {.parameters = parameters, .observed_cost = selector.GetObservedCost()});
   };
   std::shared_ptr<CachedPlan> plan = build_plan(statement.constants.values);
+  if (!enum_constants.empty() && HashTableLayouts(plan->plan.GetStatement()) != statement.enum_table_hash) {
+    enum_constants = {};
+    plan = build_plan(statement.constants.values);
+    if (plan->plan.GetStatement().enum_constants == statement.enum_constants)
+      statement.enum_table_hash = HashTableLayouts(plan->plan.GetStatement());
+  }
   if (has_constants &&
       HashDefinitions(session, plan->plan.GetStatement()) != statement.constants.definition_hash) {
     plan = build_plan({});

@@ -95,12 +95,19 @@ std::optional<std::string> SessionContext::FindSetting(std::string_view name) {
   return value ? std::optional<std::string>(*value) : std::nullopt;
 }
 
+bool SessionContext::AcceptsEarlierSpellings() {
+  return (session_.routine_call != nullptr && session_.routine_call->AcceptsEarlierSpellings()) ||
+         CatalogFunctionContext::AcceptsEarlierSpellings();
+}
+
 void SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) {
   const std::string lower_name = ToLowerCase(name);
-  if ((lower_name == "role" || lower_name == "session_authorization") && session_.routine_call != nullptr &&
-      session_.routine_call->IsInSecurityDefiner()) {
+  const bool is_role_fixed = referential_action_depth > 0 || (session_.routine_call != nullptr &&
+                                                              session_.routine_call->IsInSecurityDefiner());
+  if (is_role_fixed && (lower_name == "role" || lower_name == "session_authorization")) {
     ThrowError(sqlstate::kInsufficientPrivilege,
-               "cannot set parameter \"{}\" inside a SECURITY DEFINER routine", lower_name);
+               "cannot set parameter \"{}\" inside a SECURITY DEFINER routine or a foreign key's action",
+               lower_name);
   }
   if (!is_local) session_.block.OverrideRoutineSetting(lower_name);
   if (lower_name == "role") return SetCurrentRole(session_, value.value_or("none"), is_local);
@@ -140,7 +147,19 @@ void SessionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_calle
   session_.block.EditSetvalLog().SetPosition(catalog, table, {value, is_called});
   // A rerun would repeat an earlier read at the new position, and then set the sequence back to it.
   if (catalog.MayHaveReadSequence(table)) catalog.GetTransaction().ForbidRerun();
-  if (is_called) RememberSequenceValue(sequence, value);
+  if (is_called) SetCurrentSequenceValue(sequence, value);
+}
+
+// Only nextval chooses the sequence of lastval.
+void SessionContext::SetCurrentSequenceValue(Oid sequence, int64_t value) {
+  std::vector<SequenceValue>& values = session_.block.EditSequenceValues();
+  if (values.empty()) values.push_back({/*sequence=*/0, /*value=*/0});
+  const auto entry = std::ranges::find(values, sequence, &SequenceValue::sequence);
+  if (entry != values.end()) {
+    entry->value = value;
+  } else {
+    values.insert(values.begin(), {sequence, value});
+  }
 }
 
 void SessionContext::RememberSequenceValue(Oid sequence, int64_t value) {

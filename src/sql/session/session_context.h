@@ -35,6 +35,7 @@ class SessionContext final : public CatalogFunctionContext {
   CatalogTransaction& GetCatalogTransaction() override;
   std::string_view GetSearchPathSetting() override;
 
+  bool AcceptsEarlierSpellings() override;
   std::optional<std::string> FindSetting(std::string_view name) override;
   void SetSetting(std::string_view name, std::optional<std::string_view> value, bool is_local) override;
 
@@ -57,6 +58,7 @@ class SessionContext final : public CatalogFunctionContext {
   TransactionOutcome GetTransactionOutcome(uint64_t transaction_id) override;
 
  private:
+  void SetCurrentSequenceValue(Oid sequence, int64_t value);
   void RememberSequenceValue(Oid sequence, int64_t value);
 
   ActiveSession& session_;

@@ -51,7 +51,7 @@ struct Activity {
   int64_t next_check_ns = 0;  // When the timeout service will next look at this session. Zero: never.
 };
 
-// currval() of each sequence. The last entry is lastval().
+// currval() of each sequence. The last entry is lastval(), and its sequence is 0 before the first nextval().
 struct SequenceValue {
   Oid sequence;
   int64_t value;

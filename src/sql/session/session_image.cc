@@ -36,6 +36,7 @@ SessionImage::Statement CaptureStatement(const PreparedStatement& statement) {
                                 statement.kind == PreparedStatement::Kind::kQuery,
                                 statement.returns_rows};
   image.constants = statement.constants;
+  image.enum_constants = {statement.enum_constants, statement.enum_table_hash};
   for (const ResultColumn& column : statement.columns) {
     image.columns.push_back({column.name, column.type.oid, column.type.typmod});
   }
@@ -49,7 +50,9 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
   };
   try {
     std::shared_ptr<PreparedStatement> shared = PrepareStatement(session, image.text, image.parameter_types);
-    if (std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
+    const std::vector<SessionConstant>& enum_constants = image.enum_constants.values;
+    if ((enum_constants.empty() || enum_constants == shared->enum_constants) &&
+        std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
                    is_same)) {
       // One with constants is never shared.
       if (!shared->constants.values.empty() && !image.constants.values.empty())
@@ -65,6 +68,7 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
   statement->parameter_types = image.parameter_types;
   statement->returns_rows = image.returns_rows;
   statement->SetConstants(image.constants);
+  statement->SetEnumConstants(image.enum_constants);
   statement->kind = image.is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
   if (!image.is_query) statement->syntax = ParseStatements(statement->text, statement->arena)[0];
   for (const SessionImage::Column& column : image.columns) {

@@ -28,7 +28,9 @@ struct SessionImage {
     bool returns_rows = false;
     std::vector<Column> columns;  // As the client knows them, whatever has happened to the schema since.
     PreparedConstants constants;
-    TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns, constants)
+    PreparedConstants enum_constants;
+    TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns, constants,
+                  enum_constants)
   };
   struct AdvisoryLock {
     uint64_t key = 0;

@@ -42,3 +42,14 @@ ALTER SEQUENCE step RESTART;
 WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, v + x FROM r, nextval('step') x WHERE n < 4) SELECT * FROM r;
 ALTER SEQUENCE step RESTART;
 WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, (SELECT v FROM (SELECT nextval('step') AS v) x) FROM r WHERE n < 4) SELECT * FROM r;
+
+-- Every row of a join's other side meets the same rows of a VALUES list.
+CREATE TABLE buyer AS SELECT generate_series(1, 5) AS id;
+SELECT count(DISTINCT v) FROM buyer, (VALUES (nextval('step')), (nextval('step'))) x(v);
+SELECT count(DISTINCT v) FROM buyer LEFT JOIN (VALUES (nextval('step')), (nextval('step'))) x(v) ON id > 0;
+SELECT count(DISTINCT v) FROM buyer LEFT JOIN (VALUES (nextval('step'))) x(v) ON true;
+SELECT count(DISTINCT v) FROM buyer, LATERAL (VALUES (nextval('step') + 0 * id), (nextval('step'))) x(v);
+SELECT count(DISTINCT v) FROM (VALUES (1), (1)) o(id), LATERAL (VALUES (nextval('step') + id), (nextval('step') + id)) x(v);
+SELECT count(DISTINCT (SELECT max(v) FROM (VALUES (nextval('step')), (nextval('step'))) x(v) WHERE v > -id)) FROM buyer;
+WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, x.v FROM r, (VALUES (nextval('step')), (nextval('step'))) x(v) WHERE n < 4)
+SELECT n, count(*), count(DISTINCT v) FROM r GROUP BY n ORDER BY n;

@@ -88,6 +88,7 @@ Value RoutineCall::Run(const plpgsql::Program& program, const plpgsql::Invocatio
     return Value::Null();
   }
   is_volatile_ = program.is_volatile;
+  accepts_earlier_spellings_ = !program.has_current_spellings;
   is_in_security_definer_ |= program.is_security_definer;
   allows_transaction_control_ &= program.settings.empty() && !program.is_sql && !program.is_security_definer;
   GetContext().transaction.ForbidEarlyReply();

@@ -27,6 +27,7 @@ class RoutineCall final : public plpgsql::Host {
   int GetTriggerDepth() const { return trigger_depth_; }
   // Whether this call or an enclosing one is of a SECURITY DEFINER routine.
   bool IsInSecurityDefiner() const { return is_in_security_definer_; }
+  bool AcceptsEarlierSpellings() const { return accepts_earlier_spellings_; }
 
   ExecutionContext& GetContext() override { return session_.block.GetScope().context; }
   memory::Arena& GetVariableArena() override { return workspace_->arena; }
@@ -61,6 +62,7 @@ class RoutineCall final : public plpgsql::Host {
   bool allows_transaction_control_;
   bool is_in_security_definer_ = caller_ != nullptr && caller_->is_in_security_definer_;
   bool is_volatile_ = true;
+  bool accepts_earlier_spellings_ = false;
   bool ignores_collations_ = false;
   bool is_changing_schema_ = false;
   ObjectPool<Workspace>::Entry* workspace_ = nullptr;

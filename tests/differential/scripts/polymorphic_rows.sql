@@ -1,0 +1,32 @@
+-- A polymorphic result has the fields of the table whose row is its argument.
+CREATE TABLE seat AS SELECT 1 AS id, 'É'::text COLLATE "C" AS label;
+CREATE TABLE section AS SELECT 'a'::text AS name;
+CREATE FUNCTION get_same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
+CREATE FUNCTION return_same(given anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN given; END';
+CREATE FUNCTION output_same(given anyelement, OUT same anyelement) LANGUAGE plpgsql AS 'BEGIN same := given; END';
+CREATE FUNCTION repeat_row(anyelement) RETURNS SETOF anyelement LANGUAGE sql AS 'SELECT $1 UNION ALL SELECT $1';
+CREATE FUNCTION emit_row(given anyelement) RETURNS SETOF anyelement LANGUAGE plpgsql
+  AS 'BEGIN RETURN NEXT given; RETURN QUERY SELECT * FROM seat; END';
+CREATE FUNCTION get_first(anyelement, anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT coalesce($1, $2)';
+CREATE FUNCTION get_second(first anycompatible, second anycompatible) RETURNS anycompatible LANGUAGE sql AS 'SELECT $2';
+CREATE FUNCTION number_row(given anyelement, OUT number int, OUT same anyelement) LANGUAGE sql AS 'SELECT 1, $1';
+SELECT (get_same(seat)).id, lower((return_same(seat)).label), (output_same(seat)).id FROM seat;
+SELECT (get_same(seat)).*, (get_same(get_same(section))).name FROM seat, section;
+SELECT get_same(seat)::text, to_json(return_same(seat)) FROM seat;
+SELECT same.* FROM seat, get_same(seat) same;
+SELECT same.* FROM seat, output_same(seat) same;
+SELECT (repeat_row(seat)).id FROM seat;
+SELECT repeat_row(seat)::text, repeat_row(section)::text FROM seat, section;
+SELECT repeated.* FROM section, repeat_row(section) repeated;
+SELECT emitted.* FROM seat, emit_row(seat) emitted;
+SELECT (get_first(NULL, seat)).id, (get_second(second => seat, first => seat)).id FROM seat;
+SELECT ((number_row(seat)).same).label FROM seat;
+SELECT get_same(seat) IS NULL, (get_same(seat)).id, return_same(seat)::text FROM section LEFT JOIN seat ON false;
+SELECT get_same(ROW(1, 2)), get_same(3);
+SELECT * FROM get_same(ROW(1, 2)) AS fields(a int, b int);
+CREATE VIEW seat_id AS SELECT (get_same(seat)).id, same.label FROM seat, get_same(seat) same;
+ALTER TABLE seat RENAME id TO number;
+ALTER TABLE seat RENAME label TO id;
+ALTER TABLE seat ADD price int;
+TABLE seat_id;
+ALTER TABLE seat DROP number;
