@@ -121,6 +121,17 @@ bool IsVolatile(BoundQuery& query) {
                        [](const Function& function) { return function.volatility == Volatility::kVolatile; });
 }
 
+bool CallsVolatileRoutine(BoundQuery& query) {
+  return CallsFunction(query, [](const Function& function) {
+    return function.volatility == Volatility::kVolatile && function.routine != nullptr;
+  });
+}
+
+bool IsImmutable(BoundQuery& query) {
+  return !CallsFunction(
+      query, [](const Function& function) { return function.volatility != Volatility::kImmutable; });
+}
+
 bool HasSideEffects(BoundQuery& query) {
   return CallsFunction(query, [](const Function& function) {
     constexpr std::string_view kReaders[] = {"clock_timestamp",    "gen_random_bytes", "gen_random_uuid",

@@ -233,6 +233,7 @@ struct BoundQuery {
   // DISTINCT ON: keeps the first of the rows that agree on this many leading keys of `order_by`.
   uint32_t distinct_on_count = 0;
   bool has_row_locks = false;
+  bool has_locking_clause = false;  // Its own, not that of an enclosing query.
 
   // int8, and refer to no column of this query. A null value is the same as none.
   BoundExpression* offset = nullptr;
@@ -258,5 +259,9 @@ void VisitNestedQueries(BoundQuery& query, absl::FunctionRef<void(BoundQuery&)> 
 bool IsVolatile(BoundQuery& query);
 // The same, without the functions that only read the clock or a source of random bytes.
 bool HasSideEffects(BoundQuery& query);
+// The same, for user-defined functions only.
+bool CallsVolatileRoutine(BoundQuery& query);
+// Whether it calls only immutable functions.
+bool IsImmutable(BoundQuery& query);
 
 }  // namespace tusker::sql

@@ -208,6 +208,7 @@ void QueryBinder::BindLocking(const ast::Query& syntax, BoundQuery& query) {
       ThrowError(sqlstate::kFeatureNotSupported, "{} cannot be applied to VALUES", clause_name);
     }
     CheckLockable(query, clause);
+    query.has_locking_clause = true;
     if (clause.tables.empty()) LockItem(query, query.from, clause, /*is_nullable=*/false);
     for (const ast::QualifiedName& name : clause.tables) {
       if (!name.schema.empty()) {

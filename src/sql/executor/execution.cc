@@ -14,8 +14,8 @@ const Value* Execution::Next() { return state_->Next(); }
 
 void Execution::BufferRemainingRows(bool defers_error) { state_->BufferRemainingRows(defers_error); }
 
-bool Execution::SpillRemainingRows(uint64_t requested_count) {
-  return state_->SpillRemainingRows(requested_count);
+bool Execution::SpillRemainingRows(uint64_t requested_count, absl::FunctionRef<bool()> should_stop) {
+  return state_->SpillRemainingRows(requested_count, should_stop);
 }
 
 uint64_t Execution::GetRowCount() const { return state_->GetRowCount(); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -42,8 +44,8 @@ class Execution {
   // Moves the remaining rows to a temporary file, as far as the disk has room, and returns whether that has
   // completed the statement. The client has asked for the next `requested_count`. It reads more only for a
   // few seconds, and if nobody could tell. Invalidates the last row, and defers an error of the query. May be
-  // repeated.
-  bool SpillRemainingRows(uint64_t requested_count);
+  // repeated. It ends early once `should_stop` returns true.
+  bool SpillRemainingRows(uint64_t requested_count, absl::FunctionRef<bool()> should_stop);
 
   // For the command tag: the rows that the outermost modification has changed, or that a query has returned.
   uint64_t GetRowCount() const;

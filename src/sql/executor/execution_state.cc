@@ -80,6 +80,12 @@ bool HasCheapNextRow(const PlanNode& node) {
   }
 }
 
+// A stable function may depend on settings that change before its row is fetched. Under a sort, PostgreSQL
+// has evaluated it for all rows by then too.
+bool IsSorted(const PlanNode& node) {
+  return node.kind == PlanKind::kSort || (!node.inputs.empty() && IsSorted(*node.inputs[0]));
+}
+
 // A cursor may be fetched deep in a recursion, with far less stack than its opening had.
 class StackCheckOperator final : public Operator {
  public:
@@ -238,7 +244,7 @@ void ExecutionState::BufferRemainingRows(bool defers_error) {
   }
 }
 
-bool ExecutionState::SpillRemainingRows(uint64_t requested_count) {
+bool ExecutionState::SpillRemainingRows(uint64_t requested_count, absl::FunctionRef<bool()> should_stop) {
   constexpr int64_t kMaxReadAheadNs = 2 * kSecond;
   BufferedRows& rows = GetBufferedRows();
   rows.reader.ReleaseMemory();
@@ -248,12 +254,13 @@ bool ExecutionState::SpillRemainingRows(uint64_t requested_count) {
   }
   rows.store.TrySpill();
   const BoundStatement& statement = plan_.GetStatement();
-  const bool may_read_ahead = !statement.has_modification && !statement.has_row_locks &&
-                              !tree_.calls_routines && tree_.subplans.empty() &&
-                              HasCheapNextRow(*tree_.root) && !IsVolatile(*statement.query);
+  const bool may_read_ahead =
+      !statement.has_modification && !statement.has_row_locks && !tree_.calls_routines &&
+      tree_.subplans.empty() && HasCheapNextRow(*tree_.root) &&
+      (IsSorted(*tree_.root) ? !IsVolatile(*statement.query) : IsImmutable(*statement.query));
   const int64_t deadline_ns = io::GetMonotonicNs() + kMaxReadAheadNs;
   std::string record;
-  for (std::vector<std::string_view> parts; !rows.error;) {
+  for (std::vector<std::string_view> parts; !rows.error && !should_stop();) {
     const bool is_requested = rows.store.GetRecordCount() - rows.next_index < requested_count;
     if (!is_requested && (!may_read_ahead || io::GetMonotonicNs() >= deadline_ns)) break;
     if (!ProduceRowDeferringError()) break;

@@ -49,7 +49,7 @@ class ExecutionState final : public SubqueryRunner {
   // See Execution.
   const Value* Next();
   void BufferRemainingRows(bool defers_error);
-  bool SpillRemainingRows(uint64_t requested_count);
+  bool SpillRemainingRows(uint64_t requested_count, absl::FunctionRef<bool()> should_stop);
   uint64_t GetRowCount() const { return row_count_; }
 
   // The rest is for operators.

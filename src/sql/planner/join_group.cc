@@ -133,11 +133,27 @@ void ReduceOuterJoins(JoinGroup& group, const ExpressionList& enclosing_conditio
   }
 }
 
+bool ContainsLockingClause(BoundQuery& query) {
+  io::CheckStackDepth();
+  bool is_found = query.has_locking_clause;
+  VisitFromItems(query.from, [&](BoundFrom& item) {
+    is_found = is_found || (item.kind == FromKind::kSubquery && ContainsLockingClause(*item.query));
+  });
+  return is_found;
+}
+
+// A join condition inside such a subquery would test the versions that its rows have before they are locked.
+bool LocksOwnRows(const BoundFrom& from) {
+  BoundQuery* query = FindInlinedQuery(from);
+  return query != nullptr && ContainsLockingClause(*query);
+}
+
 // A subquery is planned once, before the join search. It becomes lateral if a table with few selected rows
 // joins it on an indexed column, so that each of those rows does a lookup. Returns that equality, or null.
 const BoundExpression* FindLookupCondition(PlanningContext& context, const JoinGroup& group,
                                            const JoinItem& item, const ExpressionList& conditions) {
   constexpr double kMinValuesPerLookup = 10;
+  if (LocksOwnRows(*item.subquery)) return nullptr;
   for (BoundExpression* conjunct : conditions) {
     const std::optional<ColumnComparison> match = MatchComparison(conjunct, item.columns);
     if (!match || match->comparison != Comparison::kEqual ||
@@ -229,6 +245,8 @@ class GroupBuilder {
   bool CanMerge(const JoinGroup& group, BoundQuery& query, ColumnId first_column, Position position) const {
     if (!IsSimpleQuery(query) || group.items.size() >= kMaxMergingItemCount) return false;
     if (computed_depth_ == kMaxComputedDepth && HasComputedOutput(query)) return false;
+    // Its rows are locked before they are joined, so the join sees their newest versions.
+    if (query.has_locking_clause) return false;
     if (query.has_row_locks && (position != Position::kOutermost || !can_lock_rows_)) return false;
     if (query.where != nullptr && IsVolatile(*query.where)) return false;
     // Its items could otherwise be joined in an order that repeats a volatile one for the same outer row.
@@ -312,7 +330,7 @@ class GroupBuilder {
     JoinItem item{.type = is_negated ? JoinType::kAnti : JoinType::kSemi,
                   .group = std::make_unique<JoinGroup>()};
     if (is_exists) {
-      if (!HasOnlyFromAndWhere(query) || query.has_row_locks ||
+      if (!HasOnlyFromAndWhere(query) || query.has_row_locks || query.has_locking_clause ||
           !GetOuterColumns(context_, query).Intersects(group.columns) || !IgnoreLimit(query)) {
         return false;
       }
@@ -339,7 +357,7 @@ class GroupBuilder {
   // Returns the expressions for the outputs of `query`.
   ExpressionList AddSemiJoinInput(JoinGroup& group, BoundQuery& query) {
     ExpressionList outputs;
-    if (IsSimpleQuery(query) && !query.has_row_locks) {
+    if (IsSimpleQuery(query) && !query.has_row_locks && !query.has_locking_clause) {
       AddQuery(group, query, Position::kInSemiJoin);
       for (const BoundOutput& output : query.outputs)
         outputs.push_back(Simplify(context_, output.expression));
@@ -388,8 +406,10 @@ class GroupBuilder {
       if (item.plan != nullptr && item.plan->kind == PlanKind::kVirtualScan) RestrictVirtualScan(group, item);
       if (item.subquery == nullptr) continue;
       const BoundExpression* lookup = FindLookupCondition(context_, group, item, group.conjuncts);
+      const bool locks_own_rows = LocksOwnRows(*item.subquery);
       for (const JoinItem& other : group.items) {
-        if (item.outer_columns.Intersects(other.columns)) other_columns.Remove(other.columns);
+        if (!locks_own_rows && item.outer_columns.Intersects(other.columns))
+          other_columns.Remove(other.columns);
       }
       std::erase_if(group.conjuncts, [&](BoundExpression* conjunct) {
         const bool is_pushed = item.columns.IsUsedBy(*conjunct) &&

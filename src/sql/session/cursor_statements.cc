@@ -1,5 +1,7 @@
 #include "sql/session/cursor_statements.h"
 
+#include "common/check.h"
+#include "io/fiber.h"
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
@@ -23,10 +25,55 @@ void OpenCursor(ActiveSession& session, Portal& cursor, std::shared_ptr<const Ca
   }
 }
 
-void StoreRemainingRows(Portal& cursor) {
+// Makes the cursor's statement current. Until its first row, a conflict may rerun it at a newer snapshot.
+// Under READ COMMITTED it has no need to, and keeps the snapshot that it was opened with.
+void ResumeCursor(Portal& cursor) {
+  transaction::Transaction& transaction = *cursor.transaction;
+  transaction.ResumeStatement(cursor.statement);
+  if (cursor.produced_count > 0 || transaction.GetIsolationLevel() != transaction::IsolationLevel::kSnapshot)
+    return transaction.ForbidRerun();
+  transaction.AllowRerun();
+  transaction.ForbidPreemption();
+}
+
+void StoreRemainingRows(ActiveSession& session, Portal& cursor) {
   const uint64_t position = cursor.position;
-  SeekPortal(cursor, kPastLastRow);
+  ResumeCursor(cursor);
+  const ChangeMark change_mark = session.block.MarkStatementStart();
+  const size_t output_mark = session.data.client.GetOutputMark();
+  while (true) {
+    try {
+      SeekPortal(cursor, kPastLastRow);
+      break;
+    } catch (const transaction::RerunStatement&) {
+    }
+    session.data.client.DiscardOutput(output_mark);
+    ReopenCursor(session, cursor);
+    session.block.RestoreStatementStart(change_mark);
+    TUSKER_CHECK(cursor.transaction->PrepareRerun());
+    session.context.CheckInterrupts();
+  }
   cursor.position = position;
+}
+
+// False for an error that tells of the session or the server, and not of the query's rows.
+bool CanDeferError(const Error& error) {
+  constexpr std::string_view kClasses[] = {"08", "40", "53", "55", "57", "58", "XX"};
+  return std::ranges::count(kClasses, error.sqlstate.GetCode().substr(0, 2)) == 0;
+}
+
+// As in PostgreSQL, an error of the query is that of the FETCH that reaches it, or else of the COMMIT.
+void StoreRowsAndError(ActiveSession& session, Portal& cursor) {
+  try {
+    return StoreRemainingRows(session, cursor);
+  } catch (Error& error) {
+    if (!CanDeferError(error)) throw;
+    cursor.stored_rows->error = std::move(error);
+  }
+  cursor.is_producing = false;
+  cursor.is_exhausted = true;
+  cursor.ReleaseExecution();
+  EndEngineStatement(cursor);
 }
 
 // Arranges that the next step forward returns row `target`, or nothing if that is before the first row.
@@ -82,31 +129,48 @@ void DeclareCursor(ActiveSession& session, Portal& portal) {
   for (const Value parameter : portal.parameters) cursor.parameters.push_back(parameter.CopyTo(cursor.arena));
   BeginEngineStatement(session, cursor, {.is_rerunnable = false});
   OpenCursor(session, cursor, std::move(plan));
+  if (!cursor.is_holdable) return;
+  if (!session.block.IsExplicit()) return StoreRemainingRows(session, cursor);
   // An open statement keeps the snapshot from advancing, so only one whose effects depend on when it runs
   // waits.
-  if (cursor.is_holdable &&
-      !(session.block.IsExplicit() && HasSideEffects(*cursor.plan->plan.GetStatement().query)))
-    StoreRemainingRows(cursor);
+  if (!HasSideEffects(*cursor.plan->plan.GetStatement().query)) StoreRowsAndError(session, cursor);
+}
+
+void ReopenCursor(ActiveSession& session, Portal& cursor) {
+  const io::InterruptionScope no_interruption;  // A rerun is prepared outside the handler of RerunStatement.
+  DiscardRows(cursor);
+  cursor.is_producing = true;  // If this throws, the cursor is closed.
+  OpenCursor(session, cursor, cursor.plan);
+  cursor.is_producing = false;
+}
+
+void ForbidCursorRerun(Portal& cursor) {
+  if (cursor.statement.IsOpen()) cursor.transaction->ForbidRerun();
 }
 
 void FinishHoldableCursors(ActiveSession& session) {
   for (size_t index = 0; index < session.named_portals.size(); ++index) {
     Portal& cursor = *session.named_portals[index];
-    if (!cursor.is_holdable || cursor.state == Portal::State::kClosed || !cursor.statement.IsOpen()) continue;
-    cursor.transaction->ResumeStatement(cursor.statement);
-    cursor.transaction->ForbidRerun();
-    StoreRemainingRows(cursor);
+    if (!cursor.is_holdable || cursor.state == Portal::State::kClosed) continue;
+    if (cursor.stored_rows != nullptr && cursor.stored_rows->error) throw Error(*cursor.stored_rows->error);
+    if (cursor.statement.IsOpen()) StoreRemainingRows(session, cursor);
   }
 }
 
 void StartFetch(ActiveSession& session, Portal& portal) {
   const auto& statement = portal.syntax->As<ast::FetchStatement>();
   Portal& cursor = ResumeFetchedCursor(session, portal);
+  // A rerun comes here again, with the transaction set.
+  if (cursor.statement.IsOpen() && std::exchange(portal.transaction, cursor.transaction) == nullptr) {
+    ResumeCursor(cursor);
+    portal.change_mark = session.block.MarkStatementStart();
+  }
   PlanFetch(statement, portal, cursor);
   if (statement.is_move) {
     uint64_t row_count = 0;
     for (; FetchRow(portal, cursor) != nullptr; ++row_count) session.context.CheckInterrupts();
     portal.row_count = row_count;
+    ForbidCursorRerun(cursor);
     return;
   }
   portal.source = Portal::Source::kFetch;
@@ -165,10 +229,7 @@ Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch) {
                                                              fetch.columns.begin(), fetch.columns.end()))) {
     ThrowError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", cursor.name);
   }
-  if (cursor.statement.IsOpen()) {
-    cursor.transaction->ResumeStatement(cursor.statement);
-    cursor.transaction->ForbidRerun();
-  }
+  if (cursor.statement.IsOpen()) cursor.transaction->ResumeStatement(cursor.statement);
   return cursor;
 }
 

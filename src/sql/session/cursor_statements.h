@@ -15,6 +15,10 @@ void CloseCursor(ActiveSession& session, std::string_view name);
 
 // Before the commit of a block: runs the rest of the queries of its WITH HOLD cursors.
 void FinishHoldableCursors(ActiveSession& session);
+// For a rerun of the first FETCH: the cursor's query starts again.
+void ReopenCursor(ActiveSession& session, Portal& cursor);
+// Call it before the client gets rows of the cursor, whose statement is current if it is open.
+void ForbidCursorRerun(Portal& cursor);
 // Throws 34000 if there is no such cursor.
 Portal& GetCursor(ActiveSession& session, std::string_view name);
 // Returns the cursor that a FETCH reads, ready to produce rows.

@@ -11,7 +11,11 @@ constexpr size_t kMaxRetainedKeyBytes = 2048;
 constexpr size_t kMaxRetainedLiteralCount = 64;
 
 const Value* ProduceRow(Portal& portal) {
-  if (portal.is_exhausted) return nullptr;
+  if (portal.is_exhausted) {
+    if (portal.stored_rows == nullptr || !portal.stored_rows->error) return nullptr;
+    portal.is_producing = true;
+    throw Error(*portal.stored_rows->error);
+  }
   Execution& execution = *portal.workspace->execution;
   portal.is_producing = true;
   const Value* row = execution.Next();
@@ -102,14 +106,21 @@ const Value* SeekPortal(Portal& portal, uint64_t position) {
   return position == 0 ? nullptr : portal.stored_rows->Read(position - 1);
 }
 
-bool SpillPortal(Portal& portal, uint64_t requested_count) {
+bool SpillPortal(Portal& portal, uint64_t requested_count, absl::FunctionRef<bool()> should_stop) {
   if (portal.stored_rows != nullptr) portal.stored_rows->TrySpill();
   if (portal.is_exhausted) return false;
   requested_count -= std::min(requested_count, portal.produced_count - portal.position);
   portal.is_producing = true;
-  const bool is_complete = portal.workspace->execution->SpillRemainingRows(requested_count);
+  const bool is_complete = portal.workspace->execution->SpillRemainingRows(requested_count, should_stop);
   portal.is_producing = false;
   return is_complete;
+}
+
+void DiscardRows(Portal& portal) {
+  portal.ReleaseExecution();
+  portal.stored_rows.reset();
+  portal.is_producing = portal.is_exhausted = false;
+  portal.produced_count = portal.position = 0;
 }
 
 void ValidateFormatCount(Formats formats, size_t column_count) {

@@ -48,6 +48,8 @@ class StoredRows {
   // Frees their memory, as far as the disk has room.
   void TrySpill();
 
+  std::optional<Error> error;  // The query has failed with it after the last row.
+
  private:
   RowStore store_;
   RowStore::Reader reader_;
@@ -126,7 +128,10 @@ const Value* StepPortal(Portal& portal, bool is_backward);
 const Value* SeekPortal(Portal& portal, uint64_t position);
 // For a client that has asked for `requested_count` more rows and does not read them. Frees the portal's
 // memory as Execution::SpillRemainingRows does, and returns whether that has completed the statement.
-bool SpillPortal(Portal& portal, uint64_t requested_count);
+bool SpillPortal(
+    Portal& portal, uint64_t requested_count, absl::FunctionRef<bool()> should_stop = [] { return false; });
+// For a rerun, which starts from the first row. Leaves the engine's statement open.
+void DiscardRows(Portal& portal);
 // Throws 08P01 unless the formats of a Bind message fit the result.
 void ValidateFormatCount(Formats formats, size_t column_count);
 void EndEngineStatement(Portal& portal);

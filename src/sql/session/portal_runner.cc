@@ -55,8 +55,31 @@ void StartPortal(ActiveSession& session, Portal& portal) {
                  {});
 }
 
+// A query that may yet meet a conflict computes the rows that have been asked for while it can still be
+// rerun. Returns whether that has completed its statement.
+bool SpillRowsBeforeOutput(const ActiveSession& session, Portal& portal, uint64_t requested_count) {
+  if (requested_count == 0 || portal.source != Portal::Source::kRows || !portal.statement.IsOpen() ||
+      portal.transaction->GetIsolationLevel() != transaction::IsolationLevel::kSnapshot ||
+      !portal.transaction->CanRerun()) {
+    return false;
+  }
+  const BoundStatement& statement = portal.plan->plan.GetStatement();
+  if (statement.has_modification || !(statement.has_row_locks || CallsVolatileRoutine(*statement.query)))
+    return false;
+  // Notices stay in memory until the rows before them have been sent.
+  constexpr size_t kMaxNoticeBytes = kMiB;
+  SessionClient& client = session.data.client;
+  const size_t output_limit = client.GetOutputMark() + kMaxNoticeBytes;
+  return SpillPortal(portal, requested_count, [&] { return client.GetOutputMark() > output_limit; });
+}
+
+uint64_t CountRequestedRows(const ActiveSession& session) {
+  return session.row_limit == 0 ? UINT64_MAX : session.row_limit - session.sent_row_count;
+}
+
 // Called before output of an unfinished statement leaves the session.
 void PrepareToPause(const ActiveSession& session, Portal& portal) {
+  if (SpillRowsBeforeOutput(session, portal, CountRequestedRows(session))) EndEngineStatement(portal);
   if (!portal.statement.IsOpen()) return;
   // A client that sets a row limit may never ask for the rest.
   const bool must_stay_rerunnable = session.row_limit == 0 && !memory::AccountScope::TryPinStatement();
@@ -91,10 +114,16 @@ Progress SendRows(ActiveSession& session, Portal& portal, size_t output_mark) {
     const bool is_at_limit = ++session.sent_row_count == session.row_limit;
     if (is_at_limit || !has_room) {
       PrepareToPause(session, portal);
+      if (cursor != nullptr) {
+        SpillRowsBeforeOutput(session, *cursor,
+                              std::min(portal.remaining_fetch_count, CountRequestedRows(session)));
+        ForbidCursorRerun(*cursor);
+      }
       return is_at_limit ? Progress::kDone : Progress::kOutputFull;
     }
     if (portal.stored_rows != nullptr || cursor != nullptr) session.context.CheckInterrupts();
   }
+  if (cursor != nullptr) ForbidCursorRerun(*cursor);
   if (portal.returns_rows && portal.counts_rows) portal.row_count = session.sent_row_count;
   portal.state = Portal::State::kDone;
   return Progress::kDone;
@@ -120,9 +149,7 @@ void SpillResult(ActiveSession& session, Portal& portal) {
     SpillPortal(ResumeFetchedCursor(session, portal),
                 portal.is_fetching_backward ? 0 : portal.remaining_fetch_count);
   } else if (portal.source == Portal::Source::kRows) {
-    const uint64_t requested_count =
-        session.row_limit == 0 ? UINT64_MAX : session.row_limit - session.sent_row_count;
-    if (SpillPortal(portal, requested_count)) EndEngineStatement(portal);
+    if (SpillPortal(portal, CountRequestedRows(session))) EndEngineStatement(portal);
   }
 }
 
@@ -145,6 +172,8 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
     if (portal.source == Portal::Source::kRows && !portal.is_declared && portal.produced_count == 0) {
       portal.transaction->AllowRerun();
       portal.change_mark = session.block.MarkStatementStart();
+    } else if (portal.source == Portal::Source::kRows) {
+      portal.transaction->ForbidRerun();  // FETCH may have allowed it.
     }
   }
   if (is_paused && session.data.client.ShouldSpillResult()) {
@@ -188,11 +217,10 @@ bool ResumesQuery(const Portal& portal) {
 }
 
 void ResetForRerun(ActiveSession& session, Portal& portal) {
-  portal.ReleaseExecution();
-  portal.stored_rows.reset();
+  DiscardRows(portal);
+  if (portal.syntax != nullptr && portal.syntax->kind == ast::StatementKind::kFetch)
+    ReopenCursor(session, GetCursor(session, portal.syntax->As<ast::FetchStatement>().name));
   portal.state = Portal::State::kReady;
-  portal.is_producing = portal.is_exhausted = false;
-  portal.produced_count = portal.position = 0;
   session.sent_row_count = 0;
   session.block.RestoreStatementStart(portal.change_mark);
 }
