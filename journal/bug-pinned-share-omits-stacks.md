@@ -21,8 +21,8 @@ stayed below 1 MB with 400 and with 1,000 queries, and none failed in 16 s. The 
 
 No rule covers every case: queries that sleep or wait for a lock are already on their stacks when they grow, and limiting those would make them wait for each other. Such a deadlock now fails all
 waiters beyond the share at once, and 500 such queries ended within 40 s. Two databases can also still block each other, since neither need is known in advance.
-Running such a query again and skipping the rows that it has sent would remove that case. It fails for volatile queries, and was not built.
+Running such a query again and skipping the rows that it has sent would remove that case. It fails for volatile queries (bug-queries-deadlock-after-sending-rows.md).
 
 **Cost.** At up to 3 units, statements that cannot be undone share 2 MiB instead of 4 beside the leader, so fewer uploads run at once. Not measured.
 
-**Tests.** That test, unchanged, and `test_hundreds_of_queries_grow_after_they_have_sent_rows`. `tests/known_issues/test_memory_deadlock.py` shows what remains.
+**Tests.** That test, unchanged, and `test_hundreds_of_queries_grow_after_they_have_sent_rows`. 

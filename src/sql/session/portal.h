@@ -57,6 +57,14 @@ class StoredRows {
   std::vector<Value> row_;
 };
 
+// The rows of a running query that have left the session. To end a deadlock on memory, the query can be
+// replayed: it runs again, and goes on if its result begins with the same rows.
+struct SentRows {
+  uint64_t row_count = 0;
+  uint64_t hash = 0;
+  bool is_replayed = false;
+};
+
 struct Portal {
   enum class State : uint8_t { kReady, kRunning, kDone, kClosed };
   enum class Source : uint8_t { kNone, kRows, kFetch, kCopyIn, kCopyOut };
@@ -110,6 +118,7 @@ struct Portal {
   std::shared_ptr<const CachedPlan> plan;
   ObjectPool<Workspace>::Entry* workspace = nullptr;
   std::unique_ptr<StoredRows> stored_rows;
+  std::unique_ptr<SentRows> sent_rows;  // Null unless the query may be replayed.
   std::unique_ptr<CopyIn> copy_in;
   std::unique_ptr<CopyOut> copy_out;
   std::span<const ResultColumn> columns;  // In `plan`, or from SetOwnColumns.

@@ -77,18 +77,55 @@ uint64_t CountRequestedRows(const ActiveSession& session) {
   return session.row_limit == 0 ? UINT64_MAX : session.row_limit - session.sent_row_count;
 }
 
+// Returns false if the query cannot be replayed once the output from `output_mark` on has left.
+bool RecordSentRows(const ActiveSession& session, Portal& portal, size_t output_mark) {
+  if (portal.source != Portal::Source::kRows || portal.stored_rows != nullptr || session.row_limit != 0 ||
+      portal.produced_count != session.sent_row_count) {
+    return false;
+  }
+  if (portal.sent_rows == nullptr) portal.sent_rows = std::make_unique<SentRows>();
+  const std::optional<uint64_t> hash = session.data.client.HashRows(output_mark, portal.sent_rows->hash);
+  *portal.sent_rows = {session.sent_row_count, hash.value_or(0)};
+  return hash.has_value();
+}
+
+bool IsReplayed(const Portal& portal) { return portal.sent_rows != nullptr && portal.sent_rows->is_replayed; }
+
+// The client has those rows, and the row description and notices before them.
+void SkipSentRows(ActiveSession& session, Portal& portal, size_t output_mark) {
+  SessionClient& client = session.data.client;
+  uint64_t hash = 0;
+  for (; session.sent_row_count < portal.sent_rows->row_count; ++session.sent_row_count) {
+    const Value* const row = StepPortal(portal, /*is_backward=*/false);
+    if (row == nullptr) break;
+    client.SendRow(portal.GetShape(), row, session.context);
+    hash = client.HashRows(output_mark, hash).value_or(0);
+    client.DiscardOutput(output_mark);
+  }
+  if (session.sent_row_count == portal.sent_rows->row_count && hash == portal.sent_rows->hash) return;
+  client.DiscardOutput(output_mark);
+  throw Error(sqlstate::kDeadlockDetected, "deadlock detected")
+      .WithDetail(
+          "The query was run again to end a deadlock on memory, and did not repeat the rows that it had "
+          "sent.")
+      .WithHint("Retry the transaction, or raise max_units.");
+}
+
 // Called before output of an unfinished statement leaves the session.
-void PrepareToPause(const ActiveSession& session, Portal& portal) {
+void PrepareToPause(const ActiveSession& session, Portal& portal, size_t output_mark) {
   if (SpillRowsBeforeOutput(session, portal, CountRequestedRows(session))) EndEngineStatement(portal);
   if (!portal.statement.IsOpen()) return;
   // A client that sets a row limit may never ask for the rest.
-  const bool must_stay_rerunnable = session.row_limit == 0 && !memory::AccountScope::TryPinStatement();
+  const bool must_stay_rerunnable =
+      session.row_limit == 0 && (IsReplayed(portal) || !memory::AccountScope::TryPinStatement());
   if (portal.source == Portal::Source::kRows &&
       (portal.plan->plan.GetStatement().has_modification || must_stay_rerunnable)) {
     // Finishing first keeps the statement atomic, and able to rerun until it is complete.
     portal.workspace->execution->BufferRemainingRows(
         /*defers_error=*/!portal.plan->plan.GetStatement().has_modification);
     EndEngineStatement(portal);
+  } else if (RecordSentRows(session, portal, output_mark)) {
+    portal.transaction->NoteSentRows();
   } else {
     portal.transaction->ForbidRerun();
   }
@@ -113,7 +150,7 @@ Progress SendRows(ActiveSession& session, Portal& portal, size_t output_mark) {
                           CanExceedOutputLimit(portal, client.GetOutputMark() - output_mark);
     const bool is_at_limit = ++session.sent_row_count == session.row_limit;
     if (is_at_limit || !has_room) {
-      PrepareToPause(session, portal);
+      PrepareToPause(session, portal, output_mark);
       if (cursor != nullptr) {
         SpillRowsBeforeOutput(session, *cursor,
                               std::min(portal.remaining_fetch_count, CountRequestedRows(session)));
@@ -129,11 +166,11 @@ Progress SendRows(ActiveSession& session, Portal& portal, size_t output_mark) {
   return Progress::kDone;
 }
 
-Progress SendCopyData(ActiveSession& session, Portal& portal) {
+Progress SendCopyData(ActiveSession& session, Portal& portal, size_t output_mark) {
   std::string message;
   for (; portal.copy_out->ReadMessage(message); message.clear()) {
     if (session.data.client.SendCopyData(message)) continue;
-    PrepareToPause(session, portal);
+    PrepareToPause(session, portal, output_mark);
     return Progress::kOutputFull;
   }
   session.data.client.SendCopyDone();
@@ -165,6 +202,7 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
                         portal.returns_rows ? portal.columns.size() : portal.formats.size());
     if (portal.describes_rows && portal.returns_rows)
       session.data.client.SendRowDescription(portal.GetShape());
+    if (IsReplayed(portal)) SkipSentRows(session, portal, output_mark);
   } else if (portal.statement.IsOpen()) {
     portal.transaction->ResumeStatement(portal.statement);
     // A query that Bind has opened can still be rerun, which must keep what other statements have changed
@@ -172,7 +210,7 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
     if (portal.source == Portal::Source::kRows && !portal.is_declared && portal.produced_count == 0) {
       portal.transaction->AllowRerun();
       portal.change_mark = session.block.MarkStatementStart();
-    } else if (portal.source == Portal::Source::kRows) {
+    } else if (portal.source == Portal::Source::kRows && portal.sent_rows == nullptr) {
       portal.transaction->ForbidRerun();  // FETCH may have allowed it.
     }
   }
@@ -187,7 +225,7 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
     case Portal::Source::kCopyIn:
       return Progress::kAwaitingCopyData;
     case Portal::Source::kCopyOut:
-      if (SendCopyData(session, portal) == Progress::kOutputFull) return Progress::kOutputFull;
+      if (SendCopyData(session, portal, output_mark) == Progress::kOutputFull) return Progress::kOutputFull;
       break;
     case Portal::Source::kNone:
       break;
@@ -220,6 +258,10 @@ void ResetForRerun(ActiveSession& session, Portal& portal) {
   DiscardRows(portal);
   if (portal.syntax != nullptr && portal.syntax->kind == ast::StatementKind::kFetch)
     ReopenCursor(session, GetCursor(session, portal.syntax->As<ast::FetchStatement>().name));
+  if (portal.sent_rows != nullptr) {
+    portal.sent_rows->is_replayed = true;
+    portal.transaction->AllowRerun();
+  }
   portal.state = Portal::State::kReady;
   session.sent_row_count = 0;
   session.block.RestoreStatementStart(portal.change_mark);
