@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "sql/binder/binder.h"
@@ -19,6 +21,7 @@ struct TypeDescription {
   std::optional<int64_t> radix;
   std::optional<int64_t> scale;
   std::optional<int64_t> datetime_precision;
+  std::string interval_type;
 };
 
 void DescribeModifiers(Type type, TypeDescription& description) {
@@ -41,6 +44,10 @@ void DescribeModifiers(Type type, TypeDescription& description) {
   } else if (GetTypeCategory(type.oid) == 'D' || type.oid == oid::kInterval) {
     const int32_t digit_count = type.typmod & 0xffff;
     description.datetime_precision = type.oid == oid::kDate ? 0 : digit_count == 0xffff ? 6 : digit_count;
+    // The name is "interval", the fields if there are any, and the precision.
+    const std::string name = type.oid == oid::kInterval ? FormatTypeName(type) : "";
+    if (const size_t space = name.find(' '); space != std::string::npos)
+      description.interval_type = absl::AsciiStrToUpper(name.substr(space + 1));
   }
 }
 
@@ -108,6 +115,12 @@ void AddColumn(SystemScan& scan, const Table& table, size_t column_index, bool i
   const auto format_option = [&](int64_t SequenceOptions::*option) {
     return identity == nullptr ? Value() : scan.MakeText(std::to_string(identity->*option));
   };
+  std::string_view collation_name;
+  for (const Collation& collation : kCollations) {
+    if (collation.oid == GetCollationOid(column.type_oid, column.collation_oid) &&
+        collation.oid != kDefaultCollationOid)
+      collation_name = collation.name;
+  }
   constexpr std::string_view kIdentityNames[] = {"", "BY DEFAULT", "ALWAYS"};
   scan.AddRow(
       {{"table_catalog", scan.database_name},
@@ -124,6 +137,10 @@ void AddColumn(SystemScan& scan, const Table& table, size_t column_index, bool i
        {"numeric_precision_radix", MakeIntegerOrNull(type.radix)},
        {"numeric_scale", MakeIntegerOrNull(type.scale)},
        {"datetime_precision", MakeIntegerOrNull(type.datetime_precision)},
+       {"interval_type", scan.MakeTextOrNull(type.interval_type)},
+       {"collation_catalog", scan.MakeTextOrNull(collation_name.empty() ? "" : scan.database_name)},
+       {"collation_schema", scan.MakeTextOrNull(collation_name.empty() ? "" : "pg_catalog")},
+       {"collation_name", scan.MakeTextOrNull(collation_name)},
        {"udt_catalog", scan.database_name},
        {"udt_schema", scan.GetSchemaName(type.udt_schema_oid)},
        {"udt_name", type.udt_name},

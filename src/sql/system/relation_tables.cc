@@ -153,7 +153,11 @@ void AddIndex(SystemScan& scan, const Table& table, const Index& index) {
   std::vector<std::string> expressions;
   for (const IndexKey& key : index.keys) {
     column_numbers.push_back(key.column_index + 1);
-    collations.push_back(GetCollationOid(key.type_oid));
+    const Oid column_collation_oid =
+        key.column_index >= 0 ? table.columns[key.column_index].collation_oid : 0;
+    const Oid key_collation_oid = IsCollatable(key.type_oid) ? key.collation_oid.value_or(0) : 0;
+    collations.push_back(
+        GetCollationOid(key.type_oid, key_collation_oid != 0 ? key_collation_oid : column_collation_oid));
     const OperatorClass* operator_class = FindOperatorClass(index.method, key);
     classes.push_back(operator_class == nullptr ? 0 : operator_class->oid);
     options.push_back((key.is_descending ? 1 : 0) | (key.is_nulls_first ? 2 : 0));
