@@ -62,6 +62,7 @@ class Agent {
     int start_attempt_count = 0;  // Since it last served.
     std::string start_error;      // Of the last attempt, if it failed before the process was spawned.
     int64_t start_time_ns = 0;
+    bool is_configuring = false;  // The last attempt is still writing its start configuration.
     int64_t next_check_ns = 0;
     int64_t page_access_count = 0;    // At the last check.
     bool is_restart_blocked = false;  // It hangs, and this host cannot open its volume.
@@ -73,8 +74,9 @@ class Agent {
     std::optional<control::Assignment> assignment;  // Nothing: remove the database.
     control::Handover handover;
     int call_count = 0;
-    std::string error;     // Of the last attempt.
-    io::FiberMutex mutex;  // Serializes changes to the database's compute and files.
+    std::optional<int64_t> start_time_ns;  // Of the attempt that is running.
+    std::string error;                     // Of the last attempt.
+    io::FiberMutex mutex;                  // Serializes changes to the database's compute and files.
   };
 
   // A handover that this agent has committed.
@@ -129,6 +131,7 @@ class Agent {
   void KillHungCompute(Compute& compute, std::string_view reason);
   void SendStorageShare(const Compute& compute) const;
   static std::optional<control::ComputeFault> FindFault(const Compute& compute);
+  static std::string DescribeError(const PendingUpdate& pending);
   std::vector<control::ComputeFault> ListFaults() const;
   // Why a database does not serve.
   std::string DescribeWait(control::DatabaseId id);

@@ -99,7 +99,9 @@ absl::Status Agent::ApplyPendingUpdate(control::DatabaseId id) {
   {
     const std::lock_guard lock(pending.mutex);
     const std::optional<control::Assignment> assignment = pending.assignment;
+    pending.start_time_ns = io::GetMonotonicNs();
     status = assignment ? ApplyAssignment(*assignment, pending) : RemoveCompute(id);
+    pending.start_time_ns.reset();
     if (!status.ok() && pending.error.empty()) {
       LogError("cannot apply the assignment of database {:016x} yet: {}", id, GetStatusMessage(status));
       controller_->SendHeartbeatSoon();
@@ -177,7 +179,9 @@ bool Agent::PrepareStart(Compute& compute) {
   compute.start_time_ns = io::GetMonotonicNs();
   compute.is_restart_blocked = false;
   compute.kill_time_ns.reset();
+  compute.is_configuring = true;
   const absl::Status status = ConfigureStart(compute);
+  compute.is_configuring = false;
   if (!status.ok() && compute.start_error.empty())
     LogError("cannot start the compute of database {}: {}", assignment.database_name,
              GetStatusMessage(status));

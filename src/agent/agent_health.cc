@@ -23,6 +23,9 @@ constexpr int64_t kOpeningTimeoutNs = 1500 * kMillisecond;
 // The neighbors have this long to shrink for the sessions of a move.
 constexpr int64_t kLoadTimeoutNs = 3 * kSecond;
 constexpr int kMaxStartAttemptCount = 3;
+// For writing one small file. A disk that hangs returns no error.
+constexpr int64_t kWriteTimeoutNs = 5 * kSecond;
+constexpr char kHungDiskMessage[] = "its host's disk does not complete writes";
 
 }  // namespace
 
@@ -125,6 +128,8 @@ std::optional<control::ComputeFault> Agent::FindFault(const Compute& compute) {
                                             (compute.start_error.empty() ? compute.process->GetLastFailure()
                                                                          : compute.start_error));
   }
+  if (compute.is_configuring && io::GetMonotonicNs() - compute.start_time_ns > kWriteTimeoutNs)
+    return make_fault(Kind::kCannotRun, kHungDiskMessage);
   if (compute.kill_time_ns && io::GetMonotonicNs() - *compute.kill_time_ns > kExitTimeoutNs)
     return make_fault(Kind::kCannotRun, "its compute hangs, and has not exited after SIGKILL");
   if (compute.is_load_stalled) {
@@ -140,6 +145,12 @@ std::optional<control::ComputeFault> Agent::FindFault(const Compute& compute) {
   return std::nullopt;
 }
 
+std::string Agent::DescribeError(const PendingUpdate& pending) {
+  const bool is_hung =
+      pending.start_time_ns && io::GetMonotonicNs() - *pending.start_time_ns > kWriteTimeoutNs;
+  return is_hung ? kHungDiskMessage : pending.error;
+}
+
 std::vector<control::ComputeFault> Agent::ListFaults() const {
   std::vector<control::ComputeFault> faults;
   for (const auto& [id, compute] : computes_) {
@@ -147,8 +158,9 @@ std::vector<control::ComputeFault> Agent::ListFaults() const {
   }
   // A compute that runs is left alone, even if its latest assignment is not on the disk yet.
   for (const auto& [id, pending] : pending_updates_) {
-    if (pending.assignment && !pending.error.empty() && !computes_.contains(id))
-      faults.push_back({id, pending.assignment->generation, Kind::kCannotRun, pending.error});
+    if (const std::string error = DescribeError(pending);
+        pending.assignment && !error.empty() && !computes_.contains(id))
+      faults.push_back({id, pending.assignment->generation, Kind::kCannotRun, error});
   }
   return faults;
 }
@@ -158,8 +170,8 @@ std::string Agent::DescribeWait(control::DatabaseId id) {
     if (!compute->report.waiting_for.empty()) return compute->report.waiting_for;
     if (const auto fault = FindFault(*compute)) return fault->message;
   } else if (const auto pending = pending_updates_.find(id);
-             pending != pending_updates_.end() && !pending->second.error.empty()) {
-    return pending->second.error;
+             pending != pending_updates_.end() && !DescribeError(pending->second).empty()) {
+    return DescribeError(pending->second);
   }
   return "its compute is starting";
 }

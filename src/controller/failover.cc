@@ -201,8 +201,14 @@ absl::Status Failover::MoveOffDeadHost(const Probe& probe) {
                current.assignment.database_name);
     return FinishFailover(probe);
   }
-  absl::StatusOr<std::string> host = hosts_.ChooseHost(current.assignment);
-  if (!host.ok() && hosts_.CanReturnToSource(current)) host = current.move_source_host;
+  // Hosts that are cut off together reach the timeout up to a heartbeat apart, so being up is not enough.
+  const auto is_responsive = [&](const std::string& name) {
+    return nodes_.GetSilenceNs(name) < control::kHeartbeatTimeoutNs / 2 ||
+           IsMutationEnabled("fail_over_to_silent_host");
+  };
+  absl::StatusOr<std::string> host = hosts_.ChooseHost(current.assignment, is_responsive);
+  if (!host.ok() && hosts_.CanReturnToSource(current) && is_responsive(current.move_source_host))
+    host = current.move_source_host;
   TUSKER_RETURN_IF_ERROR(host.status());
   // The agent may return while etcd stores the change, and resume the sessions of a move.
   const auto decide = [&] {

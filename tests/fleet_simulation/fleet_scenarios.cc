@@ -128,6 +128,41 @@ void LoseQuorumForEveryHost(uint64_t seed) {
   }
 }
 
+void CutControllersFromEveryHost(uint64_t seed) {
+  const OneDatabase setup(seed);
+  SimulatedFleet& fleet = setup.fleet;
+  const auto set_blocked = [&](size_t agent_zone, bool is_blocked) {
+    for (size_t zone = 0; zone < SimulatedFleet::kZoneCount; ++zone) {
+      const HostId controller = fleet.GetController(zone).GetHost();
+      fleet.SetBlocked({controller}, {fleet.GetAgent(agent_zone).GetHost()}, is_blocked);
+      fleet.SetBlocked({fleet.GetAgent(agent_zone).GetHost()}, {controller}, is_blocked);
+    }
+  };
+  // To a controller, this looks like a host that was cut off just before the others.
+  setup.host.LosePower();
+  fleet.RunFor(700 * kMillisecond);
+  for (size_t zone = 0; zone < SimulatedFleet::kZoneCount; ++zone) set_blocked(zone, true);
+  fleet.RunFor(kLongFaultNs);
+  if (fleet.FindDatabaseZone("a") != setup.zone) ReportViolation("the database was given to a silent host");
+  for (size_t zone = 0; zone < SimulatedFleet::kZoneCount; ++zone) set_blocked(zone, false);
+  fleet.RequireCommits(kLongFaultNs);
+}
+
+void HangHostsDisk(uint64_t seed) {
+  constexpr int64_t kHangNs = 1'000'000 * kSecond;
+  const OneDatabase setup(seed);
+  SimulatedFleet& fleet = setup.fleet;
+  if (seed % 2 == 0) {
+    setup.host.GetDisk().SetMaxLatency(kHangNs);
+    setup.host.CrashComputes();
+  } else {
+    // The first choice of a failover is the first host by name.
+    fleet.GetAgent(setup.zone == 0 ? 1 : 0).GetDisk().SetMaxLatency(kHangNs);
+    setup.host.LosePower();
+  }
+  fleet.RequireCommits(20 * kSecond);
+}
+
 void MoveToFullDisk(uint64_t seed) {
   const OneDatabase setup(seed);
   setup.fleet.GetAgent(setup.other_zone).GetDisk().SetFull(true);
@@ -244,6 +279,8 @@ std::vector<Scenario> ListFleetScenarios() {
           {"host_pauses_during_move", "", PauseHostDuringMove},
           {"leaders_zone_cut_off", "", CutOffLeadersZone},
           {"quorum_lost_for_every_host", "", LoseQuorumForEveryHost},
+          {"controllers_without_hosts", "fail_over_to_silent_host", CutControllersFromEveryHost},
+          {"hosts_disk_hangs", "", HangHostsDisk},
           {"move_to_full_disk", "", MoveToFullDisk},
           {"disk_fills_during_move", "", FillDestinationDuringMove},
           {"only_host_is_full", "forget_failed_assignment", FillEveryHostsDisk},

@@ -1,0 +1,16 @@
+# A database stayed down on a host whose disk hung
+
+**Found by** the independent test of the core.
+
+**Symptom.** An agent's file system was frozen. A compute that crashed there never started again, nor did one that failed over to it, beside healthy hosts.
+
+**Cause.** The agent reported a fault only after a disk call had returned an error.
+
+**Fix.** It also reports one when the write of an assignment or a start configuration has been pending for 5 s. The controller then moves the database as for an error.
+
+**What remains.** A running compute writes its log on the thread that has the message, so it hangs at its next line, and is replaced with the loss of its sessions. A logging thread would lose the
+last lines of a crash, and cost each idle compute a thread.
+
+**Cost.** None.
+
+**Test.** The fleet simulator's `hosts_disk_hangs`: 0 of 20 seeds passed before, and 100 of 100 after. `tests/known_issues/test_hung_log.py` shows the rest.
