@@ -104,7 +104,7 @@ paths:
   /v1/databases/{name}/password:
     parameters: *name
     post:
-      summary: Replace the password. The reply has the new `url`.
+      summary: Replace the password. The reply has the new `url`. While it has `waiting_for`, the old password may still work; repeat the request with the same key.
       responses: *responses
   /v1/databases/{name}/move:
     parameters: *name

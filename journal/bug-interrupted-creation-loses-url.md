@@ -10,6 +10,8 @@
 `rename` and another creation repeat a request that they find there, but only while a database has the name, so that it cannot create one. After the receipt has expired, in one
 to two hours, `db password` is still needed.
 
+**Attempt that failed.** Repeating a plain creation that was still unfinished made the database, which `test_interrupted_creation_is_purged_and_frees_its_name` showed.
+
 **Rejected.** Deferring SIGINT until the reply does not cover SIGKILL or a lost reply. Letting the command choose the password would change the API.
 
 **Cost.** One more file write in each creation. Not measured.

@@ -166,9 +166,12 @@ void ApiClient::RecoverUrl(const std::string& name) {
   if (!std::filesystem::exists(pending_path)) return;
   const json pending = json::parse(ReadTextFile(pending_path));
   // While the name is taken, the request either gets its first reply again or is refused. It creates nothing.
+  // An unfinished plain creation does not hold its name, and has no receipt yet.
+  const bool is_seeding = pending.at("path") != "/v1/databases";
   const json databases = Call("GET", "/v1/databases").at("databases");
   const auto database = std::find_if(databases.begin(), databases.end(), [&](const json& each) {
-    return each.at("name") == name && (each.at("state") == "creating" || each.at("state") == "ready");
+    return each.at("name") == name &&
+           ((is_seeding && each.at("state") == "creating") || each.at("state") == "ready");
   });
   if (database == databases.end()) return;
   const service::HttpResponse response =
@@ -204,7 +207,13 @@ std::string ApiClient::SeedDatabase(const std::string& path, const json& setting
 }
 
 std::string ApiClient::RotatePassword(const std::string& name) {
-  return SaveUrl(name, Call("POST", GetDatabasePath(name) + "/password"));
+  const std::string key = GenerateIdempotencyKey();
+  for (;; io::SleepFor(kSecond)) {
+    const json reply = ParseReply(Send("POST", GetDatabasePath(name) + "/password", nullptr, key));
+    std::string url = SaveUrl(name, reply);
+    if (!reply.contains("waiting_for")) return url;
+    fmt::print(stderr, "waiting: {}\n", reply.value("waiting_for", ""));
+  }
 }
 
 std::string ApiClient::GetSavedUrl(const std::string& name) {

@@ -582,7 +582,12 @@ Api::Result Api::RebuildDatabase(const Call& call) {
 Api::Result Api::RotatePassword(const Call& call) {
   if (!call.is_applied)
     TUSKER_RETURN_IF_ERROR(fleet_.SetPassword(call.arguments[0], call.password, call.receipt));
-  return MakeUrlReply(call.arguments[0], call.password);
+  TUSKER_ASSIGN_OR_RETURN(json reply, MakeUrlReply(call.arguments[0], call.password));
+  TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
+  if (!fleet_.IsPasswordDelivered(record))
+    reply["waiting_for"] =
+        fmt::format("host {} has not heard of the change, so the old password may still work", record.host);
+  return reply;
 }
 
 Api::Result Api::CompareCopies(const Call& call) {

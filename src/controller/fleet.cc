@@ -328,6 +328,16 @@ absl::StatusOr<control::DatabaseId> Fleet::ForcePurge(const DatabaseReference& r
   return *reference.id;
 }
 
+bool Fleet::IsPasswordDelivered(const DatabaseRecord& record) {
+  const control::DatabaseId id = record.assignment.database_id;
+  if (nodes_.IsUp(record.host) &&
+      nodes_.CallAgent(record.host, control::DescribeCompute{id}, kDescribeTimeoutNs).ok())
+    return true;
+  const control::ComputeSummary compute = nodes_.GetComputeSummary(id);
+  return !compute.address.empty() &&
+         nodes_.ProbeCompute(compute, kLoginVersionTimeoutNs) == NodeRegistry::ProbeResult::kAnswered;
+}
+
 bool Fleet::WaitUntilFenced(control::DatabaseId id) const {
   for (const int64_t deadline_ns = io::GetMonotonicNs() + kFencingTimeoutNs;
        io::GetMonotonicNs() < deadline_ns; io::SleepFor(kPollIntervalNs)) {

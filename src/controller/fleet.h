@@ -83,6 +83,8 @@ class Fleet {
   // Parks, for a limited time, while a compute of the dropped database may still commit. Returns false if one
   // still may.
   bool WaitUntilFenced(control::DatabaseId id) const;
+  // Parks. Whether the database's compute or agent answers, and so knows its present password.
+  bool IsPasswordDelivered(const DatabaseRecord& record);
   absl::Status ChangeSettings(const std::string& name, const DatabaseSettings& settings,
                               const Receipt& receipt);
   // Returns its id. Refuses a schedule that the database's host could not honor, or whose statements are

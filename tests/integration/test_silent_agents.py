@@ -1,11 +1,13 @@
 """A compute that runs keeps its database and its sessions while its agent is down or paused."""
 
+import os
 import signal
+import subprocess
 import time
 
 import psycopg
 import pytest
-from control_plane_support import make_api_caller, read_metric, signal_all
+from control_plane_support import make_api_caller, query_value, read_metric, signal_all
 from test_application_gateway import ApplicationGateway
 
 from support.cluster import wait_until
@@ -88,3 +90,24 @@ def test_a_compute_whose_worker_does_not_yield_is_not_failed_over(host):
         session.cancel()
         assert session.pgconn.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
         assert session.pgconn.get_result() is None
+
+
+def test_a_new_password_is_reported_only_once_its_host_has_heard_of_it(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    old_url = cluster.create_database("a")
+    query_value(old_url, "SELECT 1")
+    pids = [cluster.get_database_status("a")["pid"], cluster.get_node("agent-1")["pid"]]
+    command = cluster.make_command("db", "password", "a")
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert "the old password may still work" in process.stderr.readline()
+            assert process.poll() is None
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        new_url = process.communicate(timeout=60)[0].strip()
+    assert query_value(new_url, "SELECT 1") == 1
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(old_url)
