@@ -154,6 +154,7 @@ void SetSchema(SchemaChange& change, const ast::SetSchemaStatement& statement) {
   if (object.kind == ObjectKind::kType) {
     const EnumType type = change.OpenEnum(object.name, TableLockMode::kAccessExclusive);
     const Oid schema_oid = change.OpenCreationSchema(new_name);
+    change.RequirePermanentSchemas(type.schema_oid, schema_oid);
     if (schema_oid != type.schema_oid) MoveEnum(change, type, schema_oid, type.name);
     return;
   }
@@ -163,8 +164,7 @@ void SetSchema(SchemaChange& change, const ast::SetSchemaStatement& statement) {
     ThrowError(sqlstate::kFeatureNotSupported, "cannot move an owned sequence into another schema");
   }
   const Oid schema_oid = change.OpenCreationSchema(new_name);
-  if (change.IsTemporary(schema_oid) || change.IsTemporary(table->schema_oid))
-    ThrowError(sqlstate::kFeatureNotSupported, "cannot move objects into or out of temporary schemas");
+  change.RequirePermanentSchemas(table->schema_oid, schema_oid);
   if (schema_oid != table->schema_oid) MoveRelation(change, *table, schema_oid, table->name);
 }
 

@@ -346,6 +346,7 @@ void AlterRoutine(SchemaChange& change, const ast::AlterRoutineStatement& statem
       MoveRoutine(change, *routine, routine->schema_oid, statement.value);
     } else if (statement.action == Action::kSetSchema) {
       const Oid schema_oid = change.OpenCreationSchema({.schema = statement.value, .name = routine->name});
+      change.RequirePermanentSchemas(routine->schema_oid, schema_oid);
       if (schema_oid != routine->schema_oid) MoveRoutine(change, *routine, schema_oid, routine->name);
     } else {
       if (statement.action == Action::kSetOwner) RequireOwnerRole(change, statement.value);

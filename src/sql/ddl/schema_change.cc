@@ -150,6 +150,11 @@ TablePointer SchemaChange::EditTable(Oid oid, absl::FunctionRef<void(Table&)> ed
 
 bool SchemaChange::IsTemporary(Oid schema_oid) const { return IsTemporarySchema(*GetCatalog(), schema_oid); }
 
+void SchemaChange::RequirePermanentSchemas(Oid old_schema_oid, Oid new_schema_oid) const {
+  if (IsTemporary(old_schema_oid) || IsTemporary(new_schema_oid))
+    ThrowError(sqlstate::kFeatureNotSupported, "cannot move objects into or out of temporary schemas");
+}
+
 void SchemaChange::RequireCreationPrivilege(bool is_temporary, std::string_view name) const {
   const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
   const PrivilegeChecker checker(*catalog, context_->functions);

@@ -83,6 +83,8 @@ class SchemaChange {
   Oid OpenCreationSchema(const ast::QualifiedName& name,
                          ast::Persistence persistence = ast::Persistence::kPermanent) const;
   bool IsTemporary(Oid schema_oid) const;
+  // For SET SCHEMA. Throws 0A000 if either is temporary.
+  void RequirePermanentSchemas(Oid old_schema_oid, Oid new_schema_oid) const;
   Schema OpenSchema(std::string_view name, TableLockMode mode) const;
   // Empty if there is no such type.
   std::optional<EnumType> FindAndLockEnum(const ast::QualifiedName& name, TableLockMode mode) const;
