@@ -14,9 +14,6 @@ Not billing while a compute lacks its quorum was rejected: an idle or paused one
 
 The test of this fix found that a second change of the generation moved the end, so the record keeps its last 16 generations.
 
-**Open.** If a compute outlives its agent and then ends before the agent returns, the time in between is not billed. Extending the estimate by the controller's probes was designed
-and not built: under the agent's meter, a restarted agent's lower total swallows it, and under another meter it is billed twice if the agent was only paused.
-
 **Cost.** One small call and one synced file write a second on each host with a database; the save's interval grows by a second for each 200 databases.
 Not measured.
 

@@ -3,6 +3,7 @@
 #include "agent/compute_files.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "control/unreported_usage.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 
@@ -33,6 +34,10 @@ absl::Status Agent::LoadAssignments() {
       continue;
     }
     if (launcher_.FindLockHolder(control::GetAssignmentLockPath(directory)) != 0) first_grant_ns_ = INT64_MAX;
+    if (const auto usage = control::LoadState<control::UnreportedUsage>(
+            control::GetUnreportedUsagePath(directory), environment_.disk);
+        usage.ok())
+      usage_->GetMeter().RecordPast(config->assignment.database_name, usage->report, usage->time_us);
     config->directory = directory;
     StartCompute(*std::move(config));
   }

@@ -46,6 +46,17 @@ void UsageMeter::Record(const std::string& database_name, const control::Compute
   Advance(counter, now);
 }
 
+void UsageMeter::RecordPast(const std::string& database_name, const control::ComputeReport& report,
+                            int64_t time_us) {
+  const auto entry = counters_.find(report.database_id);
+  const Cursor cursor = entry != counters_.end() ? entry->second.cursor : Cursor();
+  if (std::pair(report.start_time_us, report.unit_seconds) <=
+      std::pair(cursor.start_time_us, cursor.unit_seconds))
+    return;
+  Record(database_name, report, {time_us});
+  Suspend(report.database_id, {time_us});
+}
+
 void UsageMeter::Suspend(control::DatabaseId id, Time now) {
   const auto entry = counters_.find(id);
   if (entry == counters_.end()) return;

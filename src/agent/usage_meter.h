@@ -63,6 +63,8 @@ class UsageMeter {
   explicit UsageMeter(const State& state);
 
   void Record(const std::string& database_name, const control::ComputeReport& report, Time now);
+  // For a report of `time_us` that a compute has left behind. It may be outdated, and is not extrapolated.
+  void RecordPast(const std::string& database_name, const control::ComputeReport& report, int64_t time_us);
   // The compute may have exited, so its counter is no longer extrapolated.
   void Suspend(control::DatabaseId id, Time now);
   void Remove(control::DatabaseId id, Time now);

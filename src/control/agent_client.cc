@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/status.h"
+#include "control/state_file.h"
+#include "control/unreported_usage.h"
 #include "rpc/server.h"
 
 namespace tusker::control {
@@ -18,6 +20,8 @@ constexpr int64_t kCpuRequestTimeoutNs = 3 * kSecond;
 AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig& config, Handlers handlers,
                          int pid)
     : loop_(environment.loop),
+      disk_(environment.disk),
+      usage_path_(GetUnreportedUsagePath(config.directory)),
       handlers_(std::move(handlers)),
       pid_(pid),
       report_{.database_id = config.assignment.database_id,
@@ -29,9 +33,14 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
       connection_(environment, config.agent_address, config.cluster_key,
                   {.on_message = std::bind_front(&AgentClient::OnMessage, this),
                    .on_ready = [this](rpc::Channel&) { SendReport(); },
-                   .on_close = [this](rpc::Channel&, const absl::Status&) { GrantCpuSlot(); }}) {}
+                   .on_close =
+                       [this](rpc::Channel&, const absl::Status&) {
+                         GrantCpuSlot();
+                         ScheduleUsageSave();
+                       }}) {}
 
 AgentClient::~AgentClient() {
+  loop_.CancelTimer(usage_timer_);
   loop_.CancelTimer(memory_request_timer_);
   loop_.CancelTimer(cpu_request_timer_);
 }
@@ -153,6 +162,24 @@ void AgentClient::AccumulateUnitSeconds() {
   const int64_t now_ns = loop_.GetClock().GetMonotonicNs();
   const int64_t elapsed_ns = now_ns - std::exchange(accumulated_through_ns_, now_ns);
   report_.unit_seconds += report_.held_units * static_cast<double>(elapsed_ns) / kSecond;
+}
+
+void AgentClient::ScheduleUsageSave() {
+  if (std::exchange(is_usage_save_scheduled_, true)) return;
+  usage_timer_ = loop_.RunAfter(kSecond, [this] {
+    is_usage_save_scheduled_ = false;
+    if (connection_.GetChannel() != nullptr) return;
+    ScheduleUsageSave();
+    if (report_.start_time_us == 0 || std::exchange(*is_saving_usage_, true)) return;
+    AccumulateUnitSeconds();
+    const std::string record = EncodeState(UnreportedUsage{report_, loop_.GetClock().GetWallTimeUs()});
+    // Not synced: a host has thousands of computes. Every record of one process has the same length.
+    loop_.SpawnFiber([&disk = disk_, path = usage_path_, record, is_saving = is_saving_usage_] {
+      if (const auto file = disk.Open(path, {.create = true}); file.ok() && (*file)->Write(0, record).ok())
+        (*file)->Truncate(record.size()).IgnoreError();
+      *is_saving = false;
+    });
+  });
 }
 
 bool AgentClient::ConfirmGeneration() {

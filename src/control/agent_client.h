@@ -73,10 +73,17 @@ class AgentClient {
   void GrantCpuSlot();
   void SetShortage(std::string& field, const std::string& shortage);
   void AccumulateUnitSeconds();
+  void ScheduleUsageSave();
   void SendRequest();
   void SendReport();
 
   io::EventLoop& loop_;
+  io::Disk& disk_;
+  const std::string usage_path_;
+  io::TimerId usage_timer_;
+  bool is_usage_save_scheduled_ = false;
+  // Shared with the fiber that writes, which may outlive this object.
+  const std::shared_ptr<bool> is_saving_usage_ = std::make_shared<bool>(false);
   const Handlers handlers_;
   const int pid_;
   ComputeReport report_;
