@@ -21,7 +21,6 @@ password's version. A ticket with a link was never taken back.
 
 **Option that was rejected.** New fields in `OpenSession`: a compute compares its whole encoding, so it would close the link of an older application gateway.
 
-**Cost.** An application gateway logs in once more after a move; not measured. Removing a URL no longer closes its sessions. The password of a role other than the owner still works
-for 5 s at an application gateway.
+**Cost.** An application gateway logs in once more after a move; not measured. Removing a URL no longer closes its sessions.
 
 **Tests.** `tests/integration/test_outdated_logins.py`.

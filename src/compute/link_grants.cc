@@ -143,6 +143,7 @@ pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
     grant = &AddGrant(lock, request.preferred_first_session_id, session.user_name);
   grant->has_login = true;
   grant->role_oid = session.role_oid;
+  grant->role_verifier = session.role_verifier;
   grant->owner_name = session.owner_name;
   grant->login_version = login_version;
   grant->expiry_ns = io::GetMonotonicNs() + pgwire::kTicketLifetimeNs;
@@ -187,6 +188,9 @@ void LinkGrants::CheckLogin(const LinkGrant* grant, pgwire::TrustedOpenSession& 
   if (grant != nullptr && grant->role_oid != session.role_oid)
     ThrowError(sqlstate::kInvalidAuthorizationSpecification,
                "the role of the application gateway has been dropped or renamed");
+  if (grant != nullptr && grant->role_verifier != session.role_verifier)
+    ThrowError(sqlstate::kCannotConnectNow,
+               "the role's password has changed since the application gateway logged in");
   if (grant != nullptr) session.owner_name = grant->owner_name;
   const uint64_t version =
       grant != nullptr ? grant->login_version : session.login_version.value_or(login_version_);

@@ -21,9 +21,10 @@ struct LinkGrant {
   std::string user_name;
 
   // Guarded by the mutex of LinkGrants.
-  bool has_login = false;  // Until a login with the user's password, the link only resumes sessions.
-  uint32_t role_oid = 0;   // As in OpenSession. Another role may take the name.
-  std::string owner_name;  // As in OpenSession. The link itself may not set it.
+  bool has_login = false;     // Until a login with the user's password, the link only resumes sessions.
+  uint32_t role_oid = 0;      // As in OpenSession. Another role may take the name.
+  std::string role_verifier;  // As in OpenSession, at the last login.
+  std::string owner_name;     // As in OpenSession. The link itself may not set it.
   uint64_t login_version = 0;
   bool is_redeemed = false;
   int64_t expiry_ns = 0;  // After this, the link opens no further session.

@@ -69,7 +69,10 @@ ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std:
   }
   const auto error = CatchError([&] {
     const auto catalog = session_.GetDatabase().GetCatalog().GetDurableSnapshot();
-    if (const sql::Role* role = catalog->FindRole(request.user_name)) request.role_oid = role->oid;
+    if (const sql::Role* role = catalog->FindRole(request.user_name)) {
+      request.role_oid = role->oid;
+      request.role_verifier = role->password_verifier;
+    }
     // `admit` may issue a link ticket.
     if (!request.owner_name.empty()) sql::AdmitRole(*catalog, request.user_name);
     if (admit) admit();

@@ -82,7 +82,8 @@ struct OpenSession {
   // Instead of opening a session, the compute sends the encoded ScramVerifier of `user_name`, if that role
   // has a valid password, and closes. For an empty name, it sends those of all roles as RoleVerifiers.
   bool is_login_query = false;
-  uint32_t role_oid = 0;  // Not sent: the compute looks it up. 0 for the owner.
+  uint32_t role_oid = 0;      // Not sent: the compute looks it up. 0 for the owner.
+  std::string role_verifier;  // Likewise.
   TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input, handover_signature,
                 owner_name, is_login_query)
 };

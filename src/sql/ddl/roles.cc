@@ -30,7 +30,7 @@ void SetRoleName(const SchemaChange& change, std::string_view name, Role& role) 
   role.name = name;
 }
 
-std::string MakePasswordVerifier(std::string_view password) {
+std::string MakePasswordVerifier(std::string_view password, const std::string& old_verifier) {
   constexpr size_t kMd5PasswordBytes = 35;
   if (password.empty()) return "";
   if (const std::optional<pgwire::ScramVerifier> verifier = pgwire::ParseScramSecret(password))
@@ -39,6 +39,11 @@ std::string MakePasswordVerifier(std::string_view password) {
     ThrowNotSupported("an MD5 password");
   if (CountCharacters(password) != password.size())
     ThrowNotSupported("a password with non-ASCII characters as plain text (use psql's \\password)");
+  // A new verifier would end the logins of application gateways, which setting the same password must not.
+  if (const auto old = Decode<pgwire::ScramVerifier>(old_verifier);
+      old && old->iteration_count == pgwire::kScramIterationCount &&
+      *old == pgwire::MakeScramVerifier(password, old->salt))
+    return old_verifier;
   return Encode(pgwire::MakeScramVerifier(password, io::GetSystemRandom().GenerateBytes(kSaltBytes)));
 }
 
@@ -59,7 +64,7 @@ void ApplyOption(const SchemaChange& change, const ast::Option& option, Role& ro
   } else if (option.name == "inherit") {
     role.inherits = ast::GetBooleanOption(option);
   } else if (option.name == "password") {
-    role.password_verifier = MakePasswordVerifier(option.value);
+    role.password_verifier = MakePasswordVerifier(option.value, role.password_verifier);
   } else if (option.name == "validUntil") {
     memory::Arena arena;
     role.password_expiry =
