@@ -284,7 +284,10 @@ std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
     } else if (is_namesake || (interval != nullptr && !HasAnyNameAt(history, time_us))) {
       namesakes.emplace_back(entry, interval != nullptr ? interval->end_time_us : 0);
     } else if (is_name_unknown) {
-      unknown_name_entries.push_back(entry);
+      const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id);
+      const bool had_no_name = record != nullptr && (record->is_name_history_complete ||
+                                                     record->state == DatabaseState::kCreating);
+      if (!had_no_name) unknown_name_entries.push_back(entry);
     }
   }
   if (!own_holders.empty()) return own_holders;

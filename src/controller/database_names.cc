@@ -52,7 +52,10 @@ void UpdateNameHistory(const DatabaseRecord& previous, DatabaseRecord& record, i
   if (was_ready == is_ready && previous.assignment.database_name == record.assignment.database_name) return;
   if (was_ready) history.back().end_time_us = time_us;
   if (is_ready) history.push_back({record.assignment.database_name, time_us});
-  if (history.size() > kMaxNameIntervalCount) history.erase(history.begin());
+  if (is_ready && previous.state == DatabaseState::kCreating) record.is_name_history_complete = true;
+  if (history.size() <= kMaxNameIntervalCount) return;
+  history.erase(history.begin());
+  record.is_name_history_complete = false;
 }
 
 }  // namespace tusker::controller

@@ -281,3 +281,16 @@ def test_a_purge_does_not_take_an_empty_archive_for_an_expired_one(start_cluster
     start_nodes(cluster, *nodes)
     wait_until(lambda: not list_databases(cluster, "purging"), 90)
     assert read_restored(cluster, "latest") == [1]
+
+
+def test_a_clone_in_progress_does_not_make_another_restore_ambiguous(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path,
+                            "--node-flag=storage:--repair-mib-per-second=2")
+    create_with_row(cluster, "source")
+    run_psql(cluster.create_database("other"),
+             "CREATE TABLE t AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 5000) n")
+    cluster.drop_database("source")
+    with subprocess.Popen(cluster.make_command("db", "clone", "other", "rehearsal")) as clone:
+        wait_until(lambda: list_databases(cluster, "creating") or clone.poll() is not None)
+        moment = get_time()
+    assert read_restored(cluster, moment) == [1]
