@@ -25,4 +25,8 @@ CREATE UNIQUE INDEX account_key ON account (get_key(login));
 CREATE UNIQUE INDEX buyer_key ON buyer (get_name_key(login));
 CREATE UNIQUE INDEX seller_key ON seller (get_variable_key(login));
 CREATE UNIQUE INDEX guest_key ON guest (add_salt(login));
+-- Under "C", the key of Émile loses its first letter.
+CREATE FUNCTION get_word_key(text) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT regexp_replace(fold_case($1), '\W', '', 'g')$$;
+CREATE TABLE public.member AS SELECT id, login COLLATE "C" FROM account;
+CREATE UNIQUE INDEX member_key ON member (get_word_key(login));
 ANALYZE;
