@@ -8,6 +8,9 @@
 
 **Fix.** It also reports one when the write of an assignment or a start configuration has been pending for 5 s. The controller then moves the database as for an error.
 
+The independent test of this fix found that a move off such a host never ended, because the old agent commits only once it has removed the compute's directory. After 5 s it now
+commits without that, to a successor that waits out the read lease (`move_off_hung_disk`: 0 of 20 seeds before, 100 of 100 after).
+
 **What remains.** A running compute writes its log on the thread that has the message, so it hangs at its next line, and is replaced with the loss of its sessions. A logging thread would lose the
 last lines of a crash, and cost each idle compute a thread.
 

@@ -131,6 +131,7 @@ class Agent {
   void KillHungCompute(Compute& compute, std::string_view reason);
   void SendStorageShare(const Compute& compute) const;
   static std::optional<control::ComputeFault> FindFault(const Compute& compute);
+  static bool IsHung(const PendingUpdate& pending);
   static std::string DescribeError(const PendingUpdate& pending);
   std::vector<control::ComputeFault> ListFaults() const;
   // Why a database does not serve.

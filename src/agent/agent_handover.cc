@@ -58,6 +58,10 @@ control::HandoverDecision Agent::CommitHandover(const control::CommitHandover& r
     if (std::ranges::count(ListFaults(), id, &control::ComputeFault::database_id) == 0) return {false};
     // The fault may keep the removal from finishing. The successor fences the compute.
     loop_.StartFiber([this, id] { ApplyUpdate({.removed_database_ids = {id}}).IgnoreError(); });
+  } else if (assignment == nullptr && IsHung(pending->second) && request.successor &&
+             request.successor->request.handover.exited_generation == 0) {
+    // The disk hangs in an earlier call's removal. This successor fences the compute and waits out its lease.
+    CountRarePath("agent.handover_committed_on_hung_disk");
   } else {
     if (assignment != nullptr && (compute == nullptr || compute->handover_id != request.handover_id))
       return {false};

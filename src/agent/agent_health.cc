@@ -145,10 +145,12 @@ std::optional<control::ComputeFault> Agent::FindFault(const Compute& compute) {
   return std::nullopt;
 }
 
+bool Agent::IsHung(const PendingUpdate& pending) {
+  return pending.start_time_ns && io::GetMonotonicNs() - *pending.start_time_ns > kWriteTimeoutNs;
+}
+
 std::string Agent::DescribeError(const PendingUpdate& pending) {
-  const bool is_hung =
-      pending.start_time_ns && io::GetMonotonicNs() - *pending.start_time_ns > kWriteTimeoutNs;
-  return is_hung ? kHungDiskMessage : pending.error;
+  return IsHung(pending) ? kHungDiskMessage : pending.error;
 }
 
 std::vector<control::ComputeFault> Agent::ListFaults() const {

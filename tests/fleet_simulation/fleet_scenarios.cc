@@ -12,6 +12,8 @@ using nlohmann::json;
 constexpr int64_t kRecoveryTimeoutNs = 5 * kSecond;
 constexpr int64_t kLongFaultNs = 15 * kSecond;
 
+constexpr int64_t kHangNs = 1'000'000 * kSecond;
+
 json MoveDatabase(SimulatedFleet& fleet, size_t zone) {
   return fleet.RunApiCall("POST", "/v1/databases/a/move", {{"host", fleet.GetAgent(zone).GetName()}});
 }
@@ -149,7 +151,6 @@ void CutControllersFromEveryHost(uint64_t seed) {
 }
 
 void HangHostsDisk(uint64_t seed) {
-  constexpr int64_t kHangNs = 1'000'000 * kSecond;
   const OneDatabase setup(seed);
   SimulatedFleet& fleet = setup.fleet;
   if (seed % 2 == 0) {
@@ -161,6 +162,14 @@ void HangHostsDisk(uint64_t seed) {
     setup.host.LosePower();
   }
   fleet.RequireCommits(20 * kSecond);
+}
+
+void MoveOffHungDisk(uint64_t seed) {
+  const OneDatabase setup(seed);
+  setup.host.GetDisk().SetMaxLatency(kHangNs);
+  MoveDatabase(setup.fleet, setup.other_zone);
+  setup.fleet.RequireCommits(20 * kSecond);
+  setup.RequireFirstSessionCommits();
 }
 
 void MoveToFullDisk(uint64_t seed) {
@@ -281,6 +290,7 @@ std::vector<Scenario> ListFleetScenarios() {
           {"quorum_lost_for_every_host", "", LoseQuorumForEveryHost},
           {"controllers_without_hosts", "fail_over_to_silent_host", CutControllersFromEveryHost},
           {"hosts_disk_hangs", "", HangHostsDisk},
+          {"move_off_hung_disk", "", MoveOffHungDisk},
           {"move_to_full_disk", "", MoveToFullDisk},
           {"disk_fills_during_move", "", FillDestinationDuringMove},
           {"only_host_is_full", "forget_failed_assignment", FillEveryHostsDisk},
