@@ -189,7 +189,8 @@ void Client::AttachToLink(Link& link, uint64_t login_version) {
   if (needs_verifier_) return SendLoginQuery();
   if (handshake_ != nullptr) {
     pgwire::TrustedOpenSession session = handshake_->GetSession();
-    session.login_version = login_version;
+    // The route may have changed since the password was checked.
+    session.login_version = session.login_version.value_or(login_version);
     return link_->Send(
         {pgwire::RecordKind::kOpen, id_, 0,
          gateway_.IsOnApplicationHost() ? Encode<pgwire::OpenSession>(session) : Encode(session)});

@@ -115,6 +115,7 @@ void Handshake::StartAuthentication(uint32_t version, std::string_view parameter
     ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", database_name);
   database_id_ = route->database_id;
   verifier_ = route->verifier;
+  session_.login_version = route->login_version;
   if (session_.user_name == route->owner_name) return;
   session_.owner_name = route->owner_name;
   // An unknown role gets a constant salt too, so that the exchange does not reveal which roles exist.

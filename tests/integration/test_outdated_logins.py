@@ -131,3 +131,19 @@ def test_an_application_gateway_refuses_a_replaced_password_of_a_role(
             connection.execute("ALTER USER app PASSWORD 'new'")
             assert get_connection_error(url)
             assert get_value(session, "SELECT current_user") == "app"
+
+
+def test_a_replaced_password_is_refused_by_a_gateway_that_follows_a_move(two_hosts, tmp_path):
+    old_url = create_with_row(two_hosts, "shop")
+    config_path = two_hosts.data_directory / "nodes/gateway-1/config.toml"
+    [address] = tomllib.loads(config_path.read_text())["controller"]
+    shim = FaultShim(tmp_path)
+    with Proxy(address) as proxy:
+        shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+        shim.restart_node(two_hosts, "gateway-1")
+        assert query_value(old_url, "SELECT id FROM t") == 1
+        proxy.is_open.clear()
+        new_url = two_hosts.run("db", "password", "shop").stdout.strip()
+        move_database(two_hosts, "shop")
+        assert "password has changed" in get_connection_error(old_url)
+        assert query_value(new_url, "SELECT id FROM t") == 1
