@@ -46,6 +46,16 @@ def test_write_to_the_changing_table_is_refused(child_connection):
     assert child_connection.execute("SELECT tusker_check('child')").fetchall() == []
 
 
+def test_concurrent_build_refuses_a_change_of_its_current_row(child_connection):
+    child_connection.execute("SET shop.action = 'DELETE FROM parent WHERE id = 3'")
+    with pytest.raises(psycopg.errors.ObjectInUse):
+        child_connection.execute("CREATE INDEX CONCURRENTLY ON child (pass_value(value))")
+    child_connection.execute("SET shop.action = 'DELETE FROM parent WHERE id = 1'")
+    child_connection.execute("CREATE INDEX CONCURRENTLY ON child (pass_value(value))")
+    assert child_connection.execute("SELECT id FROM child ORDER BY id").fetchall() == [(2,), (3,)]
+    assert child_connection.execute("SELECT tusker_check('child')").fetchall() == []
+
+
 def test_parent_without_children_can_be_deleted(child_connection):
     child_connection.execute("SET shop.action = 'DELETE FROM parent WHERE id = 4'")
     for schema_change in SCHEMA_CHANGES:

@@ -144,6 +144,7 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
   EntryEncoder encoder(context, table, index);
   const IndexEntry& entry = encoder.entry;
   transaction::RowBuffer row;
+  transaction::RowBuffer current_row;
   transaction::RowBuffer duplicate;
   transaction::RowBuilder builder;
   transaction::Cursor cursor;
@@ -161,7 +162,16 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
          .honors_stamp = false},
         &row);
     if (status == transaction::RowStatus::kBusy) return true;
-    if (status == transaction::RowStatus::kNotFound || !encoder.Encode(next_key, row.GetRow())) continue;
+    if (status == transaction::RowStatus::kNotFound) continue;
+    const bool has_entry = encoder.Encode(next_key, row.GetRow());
+    // A routine's write to any other row maintains the index, like that of another session.
+    if (transaction.HasNestedWrites() &&
+        (!transaction.Get(table.tree_id, next_key, current_row, {.view = ReadView::kLatest}) ||
+         current_row.GetRow().GetBytes() != row.GetRow().GetBytes())) {
+      ThrowError(sqlstate::kObjectInUse,
+                 "a routine of index \"{}\" has changed the row that is being indexed", index.name);
+    }
+    if (!has_entry) continue;
     if (index.reverse_tree_id != 0) {
       if (ReadReverseEntry(transaction, index.reverse_tree_id, next_key)) continue;  // A writer has added it.
       transaction.Put(index.reverse_tree_id, next_key, EncodeReverseEntry(entry.key, builder));
