@@ -24,7 +24,8 @@ The first guess, that a new leader had forgotten a requested handover, was a rea
 A conditional fence at the storage nodes was rejected: one lagging node that accepts it ends the writer. What remains is a controller that is paused, for over 1.5 s, between its last
 check and the send in the same iteration of its loop, while the agent returns.
 
-**Cost.** A failover has a second write to etcd, after the publication, and three calls to each storage node. It waits while fewer than three copies answer. Without a controller, a
+**Cost.** A failover has a second write to etcd, after the publication, and three calls to each storage node. It waits while fewer than three copies answer, unless the
+compute's host accepts no connection: the independent test of this fix found that a dead host's databases stayed down while the controllers were cut off from storage. Without a controller, a
 restarted agent gives gateways no new link for 1.5 s. Each start of a compute repeats its attach. Three storage messages have an appended field. Not measured.
 
 **Tests.** `test_silent_agents.py`, and the simulator's `agent_returns_during_failover`, `compute_unknown_to_controller` and `moves_under_combined_faults`. Before the fix they failed

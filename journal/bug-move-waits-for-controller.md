@@ -12,6 +12,9 @@ handover held the database's lock, which a failover needs, for its whole timeout
 prepared it and said nothing since, and answers the gateways with the route. Since a move can now finish without a controller, no leader guesses: a change stays undecided until the
 old agent, the new one or the storage nodes give evidence, and a failover finishes it rather than replace it. A call under the lock ends when its agent has been silent for 2.5 s.
 
+The independent test of this fix found that any other write of the record, such as a resize, still called an undecided move off, although its destination served. Such a write now gets
+503 until the move is decided; only a drop replaces it (`resize_during_undecided_move`).
+
 Letting the old host take the database back after a timeout was rejected: a paused controller can still publish.
 
 **Cost.** One more call between the agents for each move. If the old or the new agent fails in those 250 ms together with every controller, the sessions still wait, for that new agent or a controller.

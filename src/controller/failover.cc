@@ -128,9 +128,12 @@ Failover::Liveness Failover::ProbeCompute(Probe& probe) {
   if (result == kAnswered) return Liveness::kAlive;
   const VolumeWriter writer = FindVolumeWriter(nodes_, probe.assignment, kWriterQueryTimeoutNs);
   probe.writer_address = writer.address;
-  // Without the storage nodes, a successor could not serve either.
-  const Liveness failure = writer.is_known ? Liveness::kDead : Liveness::kUnknown;
-  if (!probe.is_needed) return failure;
+  // Without the storage nodes, a compute may serve at another port. That matters only if its host answers.
+  const auto get_failure = [&] {
+    probe.is_host_unreachable = !compute.address.empty() && result == kUnreachable;
+    return writer.is_known || probe.is_host_unreachable ? Liveness::kDead : Liveness::kUnknown;
+  };
+  if (!probe.is_needed) return get_failure();
   const bool is_new_address = !writer.address.empty() && writer.address != compute.address &&
                               writer.epoch.generation >= compute.generation &&
                               !IsMutationEnabled("probe_only_known_address");
@@ -149,7 +152,7 @@ Failover::Liveness Failover::ProbeCompute(Probe& probe) {
   });
   const bool is_alive =
       result == kAnswered || (result != kUnreachable && is_running && WaitsForLinkServer(compute));
-  return is_alive ? Liveness::kAlive : failure;
+  return is_alive ? Liveness::kAlive : get_failure();
 }
 
 bool Failover::WaitsForLinkServer(const control::ComputeSummary& compute) {
@@ -173,7 +176,9 @@ bool Failover::WaitsForLinkServer(const control::ComputeSummary& compute) {
 
 bool Failover::IsProbeCurrent(const Probe& probe, const std::string& host) {
   const VolumeWriter writer = FindVolumeWriter(nodes_, probe.assignment, kWriterQueryTimeoutNs);
-  if (!writer.is_known || (!writer.address.empty() && writer.address != probe.writer_address)) return false;
+  if ((!writer.is_known && !probe.is_host_unreachable) ||
+      (!writer.address.empty() && writer.address != probe.writer_address))
+    return false;
   return nodes_.IsUnreachable(host) ||
          GetSilenceNs(host) >=
              std::max(control::kHeartbeatTimeoutNs, io::GetMonotonicNs() - probe.start_time_ns);

@@ -29,7 +29,8 @@ class Failover {
     control::Assignment assignment;
     bool is_needed = true;  // False if most gateways cannot reach the host, whatever this controller can.
     int64_t start_time_ns = 0;
-    std::string writer_address;  // That the storage nodes had then.
+    std::string writer_address;        // That the storage nodes had then.
+    bool is_host_unreachable = false;  // A connection to the compute's known address got no answer at all.
   };
   enum class Liveness : uint8_t { kAlive, kDead, kUnknown };
 

@@ -778,6 +778,11 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
   const DatabaseRecord previous = *stored;
   DatabaseRecord record = previous;
   TUSKER_RETURN_IF_ERROR(mutate(record));
+  // Its destination may serve already. Only a drop, which fences every compute, can replace it.
+  if (store_.FindTentativeChange(id) != nullptr && record.state == DatabaseState::kReady) {
+    return absl::UnavailableError(fmt::format("host {} has not confirmed a handover of database \"{}\" yet",
+                                              previous.host, previous.assignment.database_name));
+  }
   UpdateNameHistory(previous, record, GetWallTimeUs());
   if (std::vector<uint64_t>& generations = record.previous_generations;
       record.assignment.generation != previous.assignment.generation) {

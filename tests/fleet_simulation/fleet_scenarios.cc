@@ -285,6 +285,7 @@ std::vector<Scenario> ListFleetScenarios() {
           {"compute_unknown_to_controller", "probe_only_known_address", HideComputeFromController},
           {"controller_fails_before_publication", "leave_publication_to_controller",
            FailControllerBeforePublication},
+          {"resize_during_undecided_move", "", ResizeDuringUndecidedMove},
           {"host_pauses_during_move", "", PauseHostDuringMove},
           {"leaders_zone_cut_off", "", CutOffLeadersZone},
           {"quorum_lost_for_every_host", "", LoseQuorumForEveryHost},

@@ -285,6 +285,25 @@ void FailControllerBeforePublication(uint64_t seed) {
   }
 }
 
+// The agent's commit is lost on its way back, and the resize is next in line for the database's lock.
+void ResizeDuringUndecidedMove(uint64_t seed) {
+  MovingDatabase database(seed);
+  SimulatedFleet& fleet = database.fleet;
+  const HostId leader = fleet.GetController(fleet.FindLeaderZone()).GetHost();
+  database.StartMove();
+  database.RunUntilRarePath("simulator.record_written");
+  const HostId source = fleet.GetAgent(database.source_zone).GetHost();
+  fleet.SetBlocked({source}, {leader}, true);
+  bool is_resized = false;
+  fleet.GetOperator().SpawnFiber([&] {
+    is_resized = !fleet.CallApi("PATCH", "/v1/databases/a", {{"max_units", 8}}).contains("error");
+  });
+  fleet.RunFor(2200 * kMillisecond);
+  fleet.SetBlocked({source}, {leader}, false);
+  if (!fleet.RunUntil([&] { return is_resized; }, kLongFaultNs)) ReportViolation("the resize has failed");
+  database.RequireSessionsSurvive();
+}
+
 // The request for the handover is unanswered, and must not delay the failover.
 void PauseHostDuringMove(uint64_t seed) {
   MovingDatabase database(seed);
