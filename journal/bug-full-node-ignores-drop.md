@@ -10,6 +10,10 @@ checkpoint. The page map and the journal get the space for that from a reserve f
 
 **Rejected.** Deleting the copy and rebuilding it is simpler, but gives up a copy of acknowledged commits. Punching the freed pages' slots first needs no reserve, but damages the durable root.
 
-**Cost.** 16 MiB on each node that has a volume above 32 MiB. Another volume's checkpoint can take the released reserve first; the node then needs other free space.
+**Cost.** 16 MiB on each node that has a volume above 32 MiB.
+
+**Open.** Other volumes can take the released reserve first, and the node then needs other free space. The simulator shows it with four volumes, and not with one. Keeping their checkpoints and
+catch-ups back while the reserve is lent did not help. By the code, their records that are queued in the shared journal take it too. The journal would have to write only the freeing volume's records, and prewrite
+no segment, until that volume has punched its first holes. That was not built. `ADropFreesAFullNodeOnlyIfNoOtherVolumeTakesTheReserve` expects the failure.
 
 **Test.** `NodeLimitsTest.ANodeThatOneTableHasFilledRecoversAfterItsDrop`.

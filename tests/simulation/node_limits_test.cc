@@ -292,6 +292,37 @@ TEST(NodeLimitsTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
   EXPECT_EQ(FindFailure(8, body), "");
 }
 
+// With several volumes this is a known issue (see the README), so that case is expected to fail.
+TEST(NodeLimitsTest, ADropFreesAFullNodeOnlyIfNoOtherVolumeTakesTheReserve) {
+  const auto body = [](size_t volume_count, uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.reserve_bytes = 256 * kKiB;
+    options.node.retention.max_bytes = seed % 2 == 0 ? 16 * kKiB : 16 * kMiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, volume_count);
+    Node& node = cluster.GetNode('A');
+    node.disk.SetCapacity(6 * kMiB + static_cast<int64_t>(seed % 16) * 20 * kKiB);
+    // The table spans several leaves of the page map.
+    constexpr page::PageId kLeafCount = 12;
+    for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf) {
+      for (page::PageId offset = 1; offset < 80; offset += 20)
+        CommitPages(cluster, *writers[0], leaf * 512 + offset, 20, 'a', 2000);
+    }
+    for (size_t index = 1; index < writers.size(); ++index)
+      CommitPages(cluster, *writers[index], 1, 60, 'b', 2000);
+    cluster.GetScheduler().RunFor(kSecond);
+    if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
+    for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf)
+      CommitPages(cluster, *writers[0], leaf * 512 + 1, 80, '\0', 1);
+    cluster.RequireCatchUp(*writers[0], node);
+    cluster.RequireProgress("the space returns",
+                            [&] { return node.disk.MeasureUsedBytes("/pages/") < 3 * kMiB; });
+    cluster.VerifyCopies(*writers[0], cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(4, std::bind_front(body, 1)), "");
+  EXPECT_NE(FindFailure(64, std::bind_front(body, 4)).find("node A catches up"), std::string::npos);
+}
+
 TEST(NodeLimitsTest, ANodeThatStartsOnAFullDiskWaitsForSpace) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);
