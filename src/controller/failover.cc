@@ -150,6 +150,10 @@ Failover::Liveness Failover::ProbeCompute(Probe& probe) {
                        .address == compute.address;
     }
   });
+  // A lost packet is resent only after a probe has timed out.
+  for (const int64_t deadline_ns = io::GetMonotonicNs() + control::kHeartbeatTimeoutNs;
+       result == kUnreachable && is_running && io::GetMonotonicNs() < deadline_ns;)
+    probe_link_server();
   const bool is_alive =
       result == kAnswered || (result != kUnreachable && is_running && WaitsForLinkServer(compute));
   return is_alive ? Liveness::kAlive : get_failure();
