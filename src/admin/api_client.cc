@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <filesystem>
+#include <optional>
 
 #include "admin/files.h"
 #include "common/crypto.h"
@@ -20,6 +21,7 @@ constexpr int64_t kRequestTimeoutNs = 30 * kSecond;
 constexpr int64_t kProbeTimeoutNs = 2 * kSecond;
 constexpr size_t kIdempotencyKeyBytes = 16;
 constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
+constexpr size_t kMaxNameBytes = 63;
 constexpr char kPendingSuffix[] = ".pending";
 
 std::string EscapePathSegment(const std::string& text) {
@@ -150,6 +152,8 @@ std::string ApiClient::SaveUrl(const std::string& name, const json& reply) {
 
 json ApiClient::RequestCreation(const std::string& path, const json& settings) {
   const std::string name = settings.at("name");
+  // The controller refuses it, and it may be too long for a file's name.
+  if (name.size() > kMaxNameBytes) return Call("POST", path, settings);
   RecoverUrl(name);
   const std::string pending_path = GetUrlPath(name, kPendingSuffix);
   const std::string key = GenerateIdempotencyKey();
@@ -161,14 +165,14 @@ json ApiClient::RequestCreation(const std::string& path, const json& settings) {
   return reply;
 }
 
-void ApiClient::RecoverUrl(const std::string& name) {
+void ApiClient::RecoverUrl(const std::string& name, int64_t timeout_ns) {
   const std::string pending_path = GetUrlPath(name, kPendingSuffix);
-  if (!std::filesystem::exists(pending_path)) return;
+  if (name.size() > kMaxNameBytes || !std::filesystem::exists(pending_path)) return;
   const json pending = json::parse(ReadTextFile(pending_path));
   // While the name is taken, the request either gets its first reply again or is refused. It creates nothing.
   // An unfinished plain creation does not hold its name, and has no receipt yet.
   const bool is_seeding = pending.at("path") != "/v1/databases";
-  const json databases = Call("GET", "/v1/databases").at("databases");
+  const json databases = Call("GET", "/v1/databases", nullptr, timeout_ns).at("databases");
   const auto database = std::find_if(databases.begin(), databases.end(), [&](const json& each) {
     return each.at("name") == name &&
            ((is_seeding && each.at("state") == "creating") || each.at("state") == "ready");
@@ -208,16 +212,36 @@ std::string ApiClient::SeedDatabase(const std::string& path, const json& setting
 
 std::string ApiClient::RotatePassword(const std::string& name) {
   const std::string key = GenerateIdempotencyKey();
-  for (;; io::SleepFor(kSecond)) {
-    const json reply = ParseReply(Send("POST", GetDatabasePath(name) + "/password", nullptr, key));
-    std::string url = SaveUrl(name, reply);
-    if (!reply.contains("waiting_for")) return url;
+  const auto request_change = [&] {
+    return ParseReply(Send("POST", GetDatabasePath(name) + "/password", nullptr, key));
+  };
+  // The commands of this machine save their URLs in the order of their changes.
+  const std::filesystem::path directory = std::filesystem::path(GetUrlPath(name)).parent_path();
+  std::filesystem::create_directories(directory);
+  std::optional<DirectoryLock> lock(std::in_place, directory.string());
+  json reply = request_change();
+  std::string url = SaveUrl(name, reply);
+  lock.reset();
+  while (reply.contains("waiting_for")) {
     fmt::print(stderr, "waiting: {}\n", reply.value("waiting_for", ""));
+    io::SleepFor(kSecond);
+    reply = request_change();
+    if (ReadTextFile(GetUrlPath(name)) != url)
+      throw std::runtime_error(
+          "another command has replaced the password again; \"tusker db url\" prints its URL");
   }
+  return url;
 }
 
 std::string ApiClient::GetSavedUrl(const std::string& name) {
-  RecoverUrl(name);
+  const bool is_saved = std::filesystem::exists(GetUrlPath(name));
+  try {
+    RecoverUrl(name, is_saved ? kProbeTimeoutNs : kDefaultTimeoutNs);
+  } catch (const std::runtime_error& error) {
+    if (!is_saved) throw;
+    fmt::print(stderr, "warning: an unfinished command may have created a newer database \"{}\": {}\n", name,
+               error.what());
+  }
   if (!std::filesystem::exists(GetUrlPath(name))) {
     throw std::runtime_error(fmt::format(
         "no URL is saved for database \"{}\"; if it exists, \"tusker db password\" makes a new one", name));

@@ -62,7 +62,7 @@ class ApiClient {
   // Only the reply has the password, and the creation goes on if this process ends. So the request is kept in
   // a file until the URL is saved, and RecoverUrl repeats a request that was left there.
   nlohmann::json RequestCreation(const std::string& path, const nlohmann::json& settings);
-  void RecoverUrl(const std::string& name);
+  void RecoverUrl(const std::string& name, int64_t timeout_ns = kDefaultTimeoutNs);
   void RepeatUntilHandedOver(const std::string& path, const nlohmann::json& body);
   std::string SaveUrl(const std::string& name, const nlohmann::json& reply);
   std::string GetUrlPath(const std::string& name, const std::string& suffix = ".url") const;

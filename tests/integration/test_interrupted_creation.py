@@ -1,6 +1,7 @@
 """A command that creates a database and is killed before the controller's first reply."""
 
 import os
+import signal
 import socket
 import subprocess
 
@@ -67,3 +68,14 @@ def test_a_request_that_never_arrived_is_not_made_later(cluster, run_command):
         assert url.startswith("postgresql://") and run_command("url", name).stdout == url
     finally:
         cluster.drop_database(name)
+
+
+def test_a_saved_url_needs_no_controller_after_a_failed_creation(start_cluster):
+    own_cluster = start_cluster("--gateways", "1")
+    url = own_cluster.create_database("a")
+    assert "63" in own_cluster.run("db", "create", "a" * 300, check=False).stderr
+    os.kill(own_cluster.get_node("controller-1")["pid"], signal.SIGKILL)
+    with subprocess.Popen(own_cluster.make_command("db", "create", "a")) as process:
+        wait_until((own_cluster.data_directory / "urls" / "a.pending").exists)
+        process.kill()
+    assert own_cluster.run("db", "url", "a").stdout.strip() == url

@@ -111,3 +111,24 @@ def test_a_new_password_is_reported_only_once_its_host_has_heard_of_it(start_clu
     assert query_value(new_url, "SELECT 1") == 1
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         psycopg.connect(old_url)
+
+
+def test_a_waiting_password_change_does_not_overwrite_a_later_one(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    query_value(cluster.create_database("a"), "SELECT 1")
+    pids = [cluster.get_database_status("a")["pid"], cluster.get_node("agent-1")["pid"]]
+    processes = []
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        for _ in range(2):
+            processes.append(subprocess.Popen(cluster.make_command("db", "password", "a"), text=True,
+                                              stdout=subprocess.PIPE, stderr=subprocess.PIPE))
+            assert "waiting" in processes[-1].stderr.readline()
+        assert "replaced the password again" in processes[0].communicate(timeout=60)[1]
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    new_url = processes[1].communicate(timeout=60)[0].strip()
+    assert cluster.run("db", "url", "a").stdout.strip() == new_url
+    assert query_value(new_url, "SELECT 1") == 1
