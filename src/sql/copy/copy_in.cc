@@ -7,6 +7,7 @@
 #include "io/fiber.h"
 #include "sql/binder/binder.h"
 #include "sql/catalog/identifiers.h"
+#include "sql/catalog/privileges.h"
 #include "sql/copy/copy.h"
 #include "sql/copy/copy_target.h"
 #include "sql/copy/record_reader.h"
@@ -97,6 +98,7 @@ class CopyIn::Implementation {
     const BoundExpression* condition =
         BindExpression(*where, {ExpressionUsage::kCopyWhere, &table}, context, *expressions_);
     VisitColumns(*condition, [&](ColumnId id) {
+      PrivilegeChecker(*target_.catalog, context_.functions).RequireAll(table, privilege::kSelect);
       if (!table.columns[id].generation_expression.empty())
         ThrowNotSupported("a generated column in COPY's WHERE");
     });

@@ -66,9 +66,11 @@ void LockTables(SchemaChange& change, const ast::LockTableStatement& statement) 
     ThrowError(sqlstate::kNoActiveSqlTransaction, "LOCK TABLE can only be used in transaction blocks");
   }
   const auto mode = static_cast<TableLockMode>(statement.mode - 1);
-  const PrivilegeMask sufficient_privileges = privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
-                                              (mode == TableLockMode::kAccessShare ? privilege::kSelect : 0) |
-                                              (mode <= TableLockMode::kRowExclusive ? privilege::kInsert : 0);
+  const PrivilegeMask sufficient_privileges =
+      mode == TableLockMode::kAccessShare
+          ? privilege::kSelect
+          : privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
+                (mode == TableLockMode::kRowExclusive ? privilege::kInsert : 0);
   for (const ast::QualifiedName& name : statement.tables) {
     for (Oid locked_oid = 0;;) {
       const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();

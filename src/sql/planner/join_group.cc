@@ -189,6 +189,23 @@ void RestrictVirtualScan(const JoinGroup& group, const JoinItem& item) {
   }
 }
 
+// Whether a join condition or a lateral item is volatile. The other volatile items are materialized.
+bool HasVolatileJoin(const BoundFrom& from) {
+  io::CheckStackDepth();
+  const auto is_volatile = [](const BoundExpression* expression) {
+    return expression != nullptr && IsVolatile(*expression);
+  };
+  if (from.kind == FromKind::kJoin)
+    return is_volatile(from.condition) || HasVolatileJoin(*from.left) || HasVolatileJoin(*from.right);
+  if (!from.is_lateral) return false;
+  return (from.query != nullptr && IsVolatile(*from.query)) ||
+         std::ranges::any_of(from.values, is_volatile) ||
+         std::ranges::any_of(from.calls, [&](const BoundSetCall& call) {
+           return (call.function != nullptr && call.function->volatility == Volatility::kVolatile) ||
+                  std::ranges::any_of(call.arguments, is_volatile);
+         });
+}
+
 class GroupBuilder {
  public:
   GroupBuilder(PlanningContext& context, const BoundQuery& query)
@@ -214,7 +231,12 @@ class GroupBuilder {
 
   void AddFrom(JoinGroup& group, const BoundFrom& from, Position position) {
     io::CheckStackDepth();
-    if (from.kind == FromKind::kJoin) return AddJoin(group, from, position);
+    if (from.kind == FromKind::kJoin) {
+      ++join_depth_;
+      AddJoin(group, from, position);
+      --join_depth_;
+      return;
+    }
     BoundQuery* query = FindInlinedQuery(from);
     if (query != nullptr && CanMerge(group, *query, from.first_column, position)) {
       const int computed_count = HasComputedOutput(*query) ? 1 : 0;
@@ -249,6 +271,8 @@ class GroupBuilder {
     if (query.has_locking_clause) return false;
     if (query.has_row_locks && (position != Position::kOutermost || !can_lock_rows_)) return false;
     if (query.where != nullptr && IsVolatile(*query.where)) return false;
+    // Every row of the join's other side must meet the same rows of the subquery.
+    if (join_depth_ > 0 && query.from != nullptr && HasVolatileJoin(*query.from)) return false;
     // Its items could otherwise be joined in an order that repeats a volatile one for the same outer row.
     if (!query.outer_columns.empty() && IsVolatile(query)) return false;
     for (uint32_t index = 0; index < query.visible_count; ++index) {
@@ -436,6 +460,7 @@ class GroupBuilder {
   PlanningContext& context_;
   const bool can_lock_rows_;  // A row of the query is still a row of its tables.
   std::vector<const TableSource*> locked_tables_;
+  int join_depth_ = 0;      // How many joins enclose the item that is being added.
   int computed_depth_ = 0;  // How many of the subqueries that are being merged have computed outputs.
 };
 

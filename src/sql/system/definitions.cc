@@ -1,5 +1,6 @@
 #include "sql/system/definitions.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "common/error.h"
@@ -62,10 +63,16 @@ std::string NormalizeConstant(const std::string& stored_text, CatalogFunctionCon
   memory::Arena arena;
   ast::Expression& root = *ParseExpression(stored_text, arena);
   std::string text;
+  // Only a number that is read back with its own type and without an operator stays unquoted.
+  if (root.kind == ast::ExpressionKind::kInteger)
+    return root.integer < 0 ? fmt::format("'{}'::integer", root.integer) : stored_text;
   if (root.kind == ast::ExpressionKind::kNumber) {
-    if (root.text.find_first_of(".eE") == std::string_view::npos) return stored_text;
+    if (int64_t integer = 0; absl::SimpleAtoi(std::string(root.text), &integer))
+      return fmt::format("'{}'::{}", integer,
+                         integer == static_cast<int32_t>(integer) ? "integer" : "bigint");
     FormatText(oid::kNumeric, ParseText(oid::kNumeric, root.text, context, arena), context, text);
-    return text.find('.') != std::string::npos ? text : QuoteLiteral(text) + "::numeric";
+    return text.find('.') != std::string::npos && !text.starts_with('-') ? text
+                                                                         : QuoteLiteral(text) + "::numeric";
   }
   if (root.kind != ast::ExpressionKind::kCast || root.arguments[0]->kind != ast::ExpressionKind::kString)
     return stored_text;

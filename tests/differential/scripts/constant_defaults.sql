@@ -11,3 +11,8 @@ SET TIME ZONE 'Asia/Tokyo';
 EXECUTE list_defaults;
 SELECT column_default FROM information_schema.columns WHERE table_name = 'plan' AND column_name <> 'steps';
 INSERT INTO plan DEFAULT VALUES RETURNING *;
+-- A number that is negative or too large for integer is quoted.
+CREATE TABLE ledger (
+  a bigint DEFAULT 9007199254740993, b bigint DEFAULT 5, c int DEFAULT -1, d bigint DEFAULT -9007199254740993,
+  e numeric DEFAULT 99999999999999999999, f numeric DEFAULT -1.5, g int DEFAULT -2147483648, h float8 DEFAULT 2147483648);
+SELECT column_name, column_default FROM information_schema.columns WHERE table_name = 'ledger';

@@ -53,3 +53,9 @@ SELECT count(DISTINCT v) FROM (VALUES (1), (1)) o(id), LATERAL (VALUES (nextval(
 SELECT count(DISTINCT (SELECT max(v) FROM (VALUES (nextval('step')), (nextval('step'))) x(v) WHERE v > -id)) FROM buyer;
 WITH RECURSIVE r(n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, x.v FROM r, (VALUES (nextval('step')), (nextval('step'))) x(v) WHERE n < 4)
 SELECT n, count(*), count(DISTINCT v) FROM r GROUP BY n ORDER BY n;
+
+-- The same holds for a subquery with a volatile lateral item or join condition.
+CREATE TABLE section AS SELECT generate_series(1, 3) AS id;
+CREATE TABLE visitor AS SELECT generate_series(1, 1000) AS id;
+ANALYZE section, visitor;
+SELECT count(DISTINCT v) FROM visitor, (SELECT v FROM section, LATERAL unnest(ARRAY[nextval('step') + 0 * id]) v) x;
