@@ -32,6 +32,7 @@ class HostChooser {
 
   // A host that has lost its databases to a fault is the least loaded, and reports no fault any more.
   void AvoidHost(const std::string& host);
+  bool IsAvoided(const std::string& host) const;
   // Counts placements that are not stored yet, so that concurrent ones spread out.
   void AddPendingLoad(const std::string& host, int units) { pending_units_[host] += units; }
 
@@ -44,7 +45,6 @@ class HostChooser {
 
   std::map<std::string, HostLoad> SumLoads(control::DatabaseId excluded_id) const;
   absl::Status CheckRoom(const std::string& host, HostLoad load, const control::Assignment& assignment) const;
-  bool IsAvoided(const std::string& host) const;
 
   io::Clock& clock_;
   StateStore& store_;

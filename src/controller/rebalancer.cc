@@ -32,6 +32,14 @@ void Rebalancer::MoveDatabasesOffDrainingHosts() {
     const NodeRecord* const host = record != nullptr ? store_.FindNode(record->host) : nullptr;
     if (host == nullptr || record->state != DatabaseState::kReady) return;
     const std::string name = record->assignment.database_name;
+    // A database that has just failed back from a host would stall there again.
+    if (!hosts_
+             .ChooseHost(record->assignment,
+                         [&](const std::string& candidate) {
+                           return candidate != host->name && !hosts_.IsAvoided(candidate);
+                         })
+             .ok())
+      return;
     if (host->is_draining) return mover_.MoveDatabase(name, "").IgnoreError();
     if (!nodes_.IsCutOffFromSomeGateway(host->name)) return;
     const absl::StatusOr<std::string> destination = hosts_.ChooseHost(
