@@ -13,7 +13,8 @@ prepared it and said nothing since, and answers the gateways with the route. Sin
 old agent, the new one or the storage nodes give evidence, and a failover finishes it rather than replace it. A call under the lock ends when its agent has been silent for 2.5 s.
 
 The independent test of this fix found that any other write of the record, such as a resize, still called an undecided move off, although its destination served. Such a write now gets
-503 until the move is decided; only a drop replaces it (`resize_during_undecided_move`).
+503 until the move is decided; only a drop replaces it (`resize_during_undecided_move`). That refusal also stopped password changes and the replacement of copies for as long
+as the old agent was down, if its compute had resumed the sessions. A compute of the old generation that answers its storage nodes now calls the move off (`undecided_move_without_agent`).
 
 Letting the old host take the database back after a timeout was rejected: a paused controller can still publish.
 

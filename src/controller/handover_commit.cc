@@ -47,12 +47,13 @@ std::optional<bool> FindDecision(NodeRegistry& nodes, const DatabaseRecord& prev
   const auto may_answer = [&](const std::string& host) {
     return nodes.GetSilenceNs(host) < control::kHeartbeatTimeoutNs;
   };
+  const bool is_agent_silent = !may_answer(previous.host);
   std::optional<bool> is_committed;
   std::optional<bool> lacks_assignment;
   VolumeWriter writer;
   const std::function<void()> queries[] = {
       [&] {
-        if (!may_answer(previous.host)) return;
+        if (is_agent_silent) return;
         is_committed = RequestCommit(nodes, previous, change.handover_id,
                                      MakeSuccessor(nodes, previous, change.record, {}), kResolutionTimeoutNs);
       },
@@ -62,12 +63,20 @@ std::optional<bool> FindDecision(NodeRegistry& nodes, const DatabaseRecord& prev
           lacks_assignment =
               RequestCommit(nodes, change.record, kSilentHostHandoverId, {}, kResolutionTimeoutNs);
       },
-      [&] { writer = FindVolumeWriter(nodes, change.record.assignment, kResolutionTimeoutNs); }};
+      [&] {
+        writer = FindVolumeWriter(nodes, change.record.assignment, kResolutionTimeoutNs,
+                                  is_agent_silent ? kResolutionTimeoutNs : 0);
+      }};
   io::ForEachConcurrently(std::size(queries), std::size(queries), [&](size_t index) { queries[index](); });
   if (is_committed.value_or(false) || !lacks_assignment.value_or(true) ||
       writer.epoch.generation >= change.record.assignment.generation)
     return true;
-  if (writer.is_known && (is_committed.has_value() || change.handover_id == kSilentHostHandoverId))
+  // An agent ends its compute before it commits, and one that has handed over exits within a second.
+  const bool has_resumed = is_agent_silent && !writer.address.empty() &&
+                           writer.epoch.generation == previous.assignment.generation &&
+                           !IsMutationEnabled("wait_for_silent_agent");
+  if (writer.is_known &&
+      (is_committed.has_value() || has_resumed || change.handover_id == kSilentHostHandoverId))
     return false;
   return std::nullopt;
 }

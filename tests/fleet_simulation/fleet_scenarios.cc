@@ -286,6 +286,7 @@ std::vector<Scenario> ListFleetScenarios() {
           {"controller_fails_before_publication", "leave_publication_to_controller",
            FailControllerBeforePublication},
           {"resize_during_undecided_move", "", ResizeDuringUndecidedMove},
+          {"undecided_move_without_agent", "wait_for_silent_agent", LoseAgentOfUndecidedMove},
           {"host_pauses_during_move", "", PauseHostDuringMove},
           {"leaders_zone_cut_off", "", CutOffLeadersZone},
           {"quorum_lost_for_every_host", "", LoseQuorumForEveryHost},

@@ -16,6 +16,7 @@ void ResumeAgentDuringFailover(uint64_t seed);
 void HideComputeFromController(uint64_t seed);
 void FailControllerBeforePublication(uint64_t seed);
 void ResizeDuringUndecidedMove(uint64_t seed);
+void LoseAgentOfUndecidedMove(uint64_t seed);
 void MoveUnderCombinedFaults(uint64_t seed);
 void LoseQuorumDuringMove(uint64_t seed);
 void MoveUnderRandomFaults(uint64_t seed);

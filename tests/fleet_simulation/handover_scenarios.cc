@@ -304,6 +304,33 @@ void ResizeDuringUndecidedMove(uint64_t seed) {
   database.RequireSessionsSurvive();
 }
 
+// The old host has resumed the sessions of a stored move, and its agent is gone when a controller returns.
+void LoseAgentOfUndecidedMove(uint64_t seed) {
+  MovingDatabase database(seed);
+  SimulatedFleet& fleet = database.fleet;
+  database.StartMove();
+  database.RunUntilRarePath("agent.sessions_handed_over");
+  bool is_stored = false;
+  fleet.GetEtcd().SetRecordObserver([&] {
+    is_stored = true;
+    for (Machine* controller : ListControllers(fleet)) controller->GetService()->SetPaused(true);
+  });
+  if (!fleet.RunUntil([&] { return is_stored; }, kRecoveryTimeoutNs)) FailRun("etcd has no write");
+  fleet.GetEtcd().SetRecordObserver(nullptr);
+  const Undo restart_controllers = KillServices(ListControllers(fleet));
+  fleet.RequireCommits(kRecoveryTimeoutNs);
+  const Undo restart_agent = KillServices({&fleet.GetAgent(database.source_zone)});
+  restart_controllers();
+  bool is_resized = false;
+  fleet.GetOperator().SpawnFiber([&] {
+    is_resized = !fleet.CallApi("PATCH", "/v1/databases/a", {{"max_units", 8}}).contains("error");
+  });
+  if (!fleet.RunUntil([&] { return is_resized; }, 4 * kRecoveryTimeoutNs))
+    ReportViolation("the database's record takes no change");
+  restart_agent();
+  database.RequireSessionsSurvive();
+}
+
 // The request for the handover is unanswered, and must not delay the failover.
 void PauseHostDuringMove(uint64_t seed) {
   MovingDatabase database(seed);
