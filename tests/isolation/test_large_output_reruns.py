@@ -30,6 +30,16 @@ def test_conflict_on_the_last_row_is_resolved(connection, database_url, statemen
         assert [sold for sold, _ in call.result()] == [0] * (SEAT_COUNT - 2) + [7, 7]
 
 
+def test_each_row_has_the_time_zone_of_its_computation(connection):
+    connection.execute("""CREATE FUNCTION set_zone(text) RETURNS text LANGUAGE sql
+                          AS $$SELECT set_config('timezone', $1, true)$$""")
+    query = f"""SELECT set_zone(CASE WHEN id % 2 = 0 THEN 'UTC' ELSE 'Asia/Tokyo' END),
+        timestamptz '2020-01-01 00:00+00', {PADDING} FROM generate_series(1, {SEAT_COUNT}) id"""
+    result = connection.pgconn.exec_(query.encode())
+    times = [result.get_value(index, 1) for index in range(result.ntuples)]
+    assert times == [b"2020-01-01 09:00:00+09", b"2020-01-01 00:00:00+00"] * (SEAT_COUNT // 2)
+
+
 def test_notices_do_not_accumulate_in_memory(cluster, database_name, database_url):
     cluster.resize_database(database_name, 1, 1)
     notice_sizes = []

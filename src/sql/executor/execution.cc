@@ -12,6 +12,8 @@ Execution::~Execution() { state_->~ExecutionState(); }
 
 const Value* Execution::Next() { return state_->Next(); }
 
+const OutputSettings* Execution::FindRowSettings() const { return state_->FindRowSettings(); }
+
 void Execution::BufferRemainingRows(bool defers_error) { state_->BufferRemainingRows(defers_error); }
 
 bool Execution::SpillRemainingRows(uint64_t requested_count, absl::FunctionRef<bool()> should_stop) {

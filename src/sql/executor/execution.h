@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "sql/expression/execution_context.h"
 #include "sql/planner/plan.h"
+#include "sql/types/output_settings.h"
 #include "sql/types/value.h"
 
 namespace tusker::sql {
@@ -36,6 +37,8 @@ class Execution {
   // next call. The call that returns null completes the statement: it runs data-modifying CTEs that were not
   // read to their end, and foreign key checks. A modification without RETURNING needs one call.
   const Value* Next();
+  // The settings under which the last row of Next was computed. Null if the session's still apply.
+  const OutputSettings* FindRowSettings() const;
 
   // Completes the statement now, and keeps the remaining rows, spilled if need be, for Next. After that the
   // execution no longer uses the transaction. For a portal that suspends a statement with modifications, and

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <cstring>
 #include <optional>
 
 #include "common/check.h"
@@ -148,6 +149,9 @@ struct ExecutionState::BufferedRows {
   uint64_t next_index = 0;
   // What follows the stored rows.
   bool has_row_in_slots = false;
+  bool records_settings = false;  // Each record ends with its OutputSettings.
+  OutputSettings appended_settings{};
+  std::optional<OutputSettings> row_settings;  // Of the last row that Next has returned.
   std::optional<Error> error;
 };
 
@@ -184,8 +188,11 @@ const Value* ExecutionState::Next() {
   if (buffered_rows_ != nullptr && buffered_rows_->next_index < buffered_rows_->store.GetRecordCount()) {
     const char* input = buffered_rows_->reader.Read(buffered_rows_->next_index++).data();
     for (size_t index = 0; index < tree_.outputs.size(); ++index) input = ReadValue(input, row_[index]);
+    if (buffered_rows_->records_settings)
+      std::memcpy(&buffered_rows_->row_settings.emplace(), input, sizeof(OutputSettings));
     return row_;
   }
+  if (buffered_rows_ != nullptr) buffered_rows_->row_settings.reset();
   if (!ProduceRow()) return nullptr;
   for (size_t index = 0; index < tree_.outputs.size(); ++index) row_[index] = slots_[tree_.outputs[index]];
   return row_;
@@ -230,8 +237,24 @@ void ExecutionState::Complete() {
 }
 
 ExecutionState::BufferedRows& ExecutionState::GetBufferedRows() {
-  if (buffered_rows_ == nullptr) buffered_rows_ = arena_.New<BufferedRows>(context_);
+  if (buffered_rows_ != nullptr) return *buffered_rows_;
+  buffered_rows_ = arena_.New<BufferedRows>(context_);
+  // PostgreSQL formats the rows of a modification at its end too.
+  const BoundStatement& statement = plan_.GetStatement();
+  buffered_rows_->records_settings = !statement.has_modification && IsVolatile(*statement.query);
   return *buffered_rows_;
+}
+
+void ExecutionState::ListBufferedParts(std::string& headers, std::vector<std::string_view>& parts) {
+  ListEncodedParts(tree_.outputs, slots_, headers, parts);
+  if (!buffered_rows_->records_settings) return;
+  buffered_rows_->appended_settings = OutputSettings::Capture(context_.functions);
+  parts.emplace_back(reinterpret_cast<const char*>(&buffered_rows_->appended_settings),
+                     sizeof(OutputSettings));
+}
+
+const OutputSettings* ExecutionState::FindRowSettings() const {
+  return buffered_rows_ != nullptr && buffered_rows_->row_settings ? &*buffered_rows_->row_settings : nullptr;
 }
 
 void ExecutionState::BufferRemainingRows(bool defers_error) {
@@ -239,7 +262,7 @@ void ExecutionState::BufferRemainingRows(bool defers_error) {
   RowStore& store = GetBufferedRows().store;
   std::string record;
   for (std::vector<std::string_view> parts; defers_error ? ProduceRowDeferringError() : ProduceRow();) {
-    ListEncodedParts(tree_.outputs, slots_, record, parts);
+    ListBufferedParts(record, parts);
     store.AppendParts(parts);
   }
 }
@@ -264,7 +287,7 @@ bool ExecutionState::SpillRemainingRows(uint64_t requested_count, absl::Function
     const bool is_requested = rows.store.GetRecordCount() - rows.next_index < requested_count;
     if (!is_requested && (!may_read_ahead || io::GetMonotonicNs() >= deadline_ns)) break;
     if (!ProduceRowDeferringError()) break;
-    ListEncodedParts(tree_.outputs, slots_, record, parts);
+    ListBufferedParts(record, parts);
     rows.has_row_in_slots = !rows.store.TryAppendSpilled(parts);
     if (rows.has_row_in_slots) break;
   }

@@ -12,6 +12,7 @@
 #include "sql/expression/expression_compiler.h"
 #include "sql/planner/plan.h"
 #include "sql/planner/plan_node.h"
+#include "sql/types/output_settings.h"
 #include "transaction/transaction.h"
 
 namespace tusker::sql {
@@ -48,6 +49,7 @@ class ExecutionState final : public SubqueryRunner {
 
   // See Execution.
   const Value* Next();
+  const OutputSettings* FindRowSettings() const;
   void BufferRemainingRows(bool defers_error);
   bool SpillRemainingRows(uint64_t requested_count, absl::FunctionRef<bool()> should_stop);
   uint64_t GetRowCount() const { return row_count_; }
@@ -127,6 +129,8 @@ class ExecutionState final : public SubqueryRunner {
   // Likewise. An error of the query is kept until Next has returned the rows before it.
   bool ProduceRowDeferringError();
   BufferedRows& GetBufferedRows();
+  // Lists the record of the row in the slots.
+  void ListBufferedParts(std::string& headers, std::vector<std::string_view>& parts);
   void Complete();
   void DestroyObjects();
 

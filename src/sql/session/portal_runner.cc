@@ -140,13 +140,23 @@ bool CanExceedOutputLimit(const Portal& portal, size_t own_output_bytes) {
          (portal.plan->plan.GetStatement().has_row_locks || portal.plan->plan.GetTree().calls_routines);
 }
 
+// Returns false if the client's buffer is full.
+bool SendRow(ActiveSession& session, const Portal& portal, const ResultShape& shape, const Value* row) {
+  const bool is_from_execution = portal.source == Portal::Source::kRows && portal.stored_rows == nullptr;
+  const OutputSettings* settings =
+      is_from_execution ? portal.workspace->execution->FindRowSettings() : nullptr;
+  if (settings == nullptr) return session.data.client.SendRow(shape, row, session.context);
+  OutputContext context(session.context, *settings);
+  return session.data.client.SendRow(shape, row, context);
+}
+
 Progress SendRows(ActiveSession& session, Portal& portal, size_t output_mark) {
   SessionClient& client = session.data.client;
   const ResultShape shape = portal.GetShape();
   Portal* cursor = portal.source == Portal::Source::kFetch ? &ResumeFetchedCursor(session, portal) : nullptr;
   while (const Value* row =
              cursor != nullptr ? FetchRow(portal, *cursor) : StepPortal(portal, /*is_backward=*/false)) {
-    const bool has_room = client.SendRow(shape, row, session.context) ||
+    const bool has_room = SendRow(session, portal, shape, row) ||
                           CanExceedOutputLimit(portal, client.GetOutputMark() - output_mark);
     const bool is_at_limit = ++session.sent_row_count == session.row_limit;
     if (is_at_limit || !has_room) {
