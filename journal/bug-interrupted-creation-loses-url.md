@@ -12,6 +12,9 @@ to two hours, `db password` is still needed.
 
 **Attempt that failed.** Repeating a plain creation that was still unfinished made the database, which `test_interrupted_creation_is_purged_and_frees_its_name` showed.
 
+The independent test of this fix then found that a repeated command overwrote the first one's key, so the file keeps every unanswered request. It also found that a storage node which had just been
+paused made a creation outlast the command's 30 s. Each attempt now has the short timeout once the node counts as down.
+
 **Rejected.** Deferring SIGINT until the reply does not cover SIGKILL or a lost reply. Letting the command choose the password would change the API.
 
 **Cost.** One more file write in each creation. Not measured.

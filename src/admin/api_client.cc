@@ -157,9 +157,13 @@ json ApiClient::RequestCreation(const std::string& path, const json& settings) {
   RecoverUrl(name);
   const std::string pending_path = GetUrlPath(name, kPendingSuffix);
   const std::string key = GenerateIdempotencyKey();
-  WritePrivateFile(pending_path, json{{"path", path}, {"settings", settings}, {"key", key}}.dump());
+  // An earlier request that is still unfinished may be the one that creates the database.
+  json requests =
+      std::filesystem::exists(pending_path) ? json::parse(ReadTextFile(pending_path)) : json::array();
+  requests.push_back({{"path", path}, {"settings", settings}, {"key", key}});
+  WritePrivateFile(pending_path, requests.dump());
   const service::HttpResponse response = Send("POST", path, settings, key);
-  if (IsRefusal(response)) std::filesystem::remove(pending_path);
+  if (IsRefusal(response) && requests.size() == 1) std::filesystem::remove(pending_path);
   json reply = ParseReply(response);
   SaveUrl(name, reply);
   return reply;
@@ -168,23 +172,24 @@ json ApiClient::RequestCreation(const std::string& path, const json& settings) {
 void ApiClient::RecoverUrl(const std::string& name, int64_t timeout_ns) {
   const std::string pending_path = GetUrlPath(name, kPendingSuffix);
   if (name.size() > kMaxNameBytes || !std::filesystem::exists(pending_path)) return;
-  const json pending = json::parse(ReadTextFile(pending_path));
-  // While the name is taken, the request either gets its first reply again or is refused. It creates nothing.
-  // An unfinished plain creation does not hold its name, and has no receipt yet.
-  const bool is_seeding = pending.at("path") != "/v1/databases";
+  const json requests = json::parse(ReadTextFile(pending_path));
   const json databases = Call("GET", "/v1/databases", nullptr, timeout_ns).at("databases");
-  const auto database = std::find_if(databases.begin(), databases.end(), [&](const json& each) {
-    return each.at("name") == name &&
-           ((is_seeding && each.at("state") == "creating") || each.at("state") == "ready");
-  });
-  if (database == databases.end()) return;
-  const service::HttpResponse response =
-      Send("POST", pending.at("path"), pending.at("settings"), pending.at("key"));
-  if (!IsRefusal(response)) {
+  const auto is_listed = [&](const char* state) {
+    return std::any_of(databases.begin(), databases.end(), [&](const json& each) {
+      return each.at("name") == name && each.at("state") == state;
+    });
+  };
+  for (const json& request : requests) {
+    // While the name is taken, a request either gets its first reply again or is refused. It creates nothing.
+    // An unfinished plain creation does not hold its name, and has no receipt yet.
+    if (!is_listed("ready") && (request.at("path") == "/v1/databases" || !is_listed("creating"))) continue;
+    const service::HttpResponse response =
+        Send("POST", request.at("path"), request.at("settings"), request.at("key"));
+    if (IsRefusal(response)) continue;
     SaveUrl(name, ParseReply(response));
-  } else if (database->at("state") == "ready") {
-    std::filesystem::remove(pending_path);
+    return;
   }
+  if (is_listed("ready")) std::filesystem::remove(pending_path);
 }
 
 std::string ApiClient::CreateDatabase(const json& settings) {

@@ -206,10 +206,10 @@ absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {
   std::string failures;
   io::ForEachConcurrently(request.members.size(), request.members.size(), [&](size_t index) {
     const storage::Member& member = request.members[index];
-    const int64_t timeout_ns = nodes_.IsUp(member.name) ? kStorageCallTimeoutNs : kSecond;
     absl::Status status;
     // A node whose disk is slow answers kUnavailable.
     for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+      const int64_t timeout_ns = nodes_.IsUp(member.name) ? kStorageCallTimeoutNs : kSecond;
       status = nodes_.GetChannels().Call(member.address, request, timeout_ns).status();
       if (!absl::IsUnavailable(status)) break;
     }

@@ -79,3 +79,14 @@ def test_a_saved_url_needs_no_controller_after_a_failed_creation(start_cluster):
         wait_until((own_cluster.data_directory / "urls" / "a.pending").exists)
         process.kill()
     assert own_cluster.run("db", "url", "a").stdout.strip() == url
+
+
+def test_a_creation_that_is_repeated_while_it_waits_for_a_paused_node_keeps_its_url(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    cluster.signal_node("storage-1", signal.SIGSTOP)
+    with subprocess.Popen(cluster.make_command("db", "create", "a")) as first:
+        wait_until(lambda: list_databases(cluster, "creating") or first.poll() is not None)
+        first.kill()
+    assert "already exists" in cluster.run("db", "create", "a", check=False).stderr
+    cluster.signal_node("storage-1", signal.SIGCONT)
+    psycopg.connect(cluster.run("db", "url", "a").stdout.strip()).close()
