@@ -234,10 +234,11 @@ absl::Status SimulatedDisk::CreateDirectories(const std::string& /*path*/) { ret
 
 absl::StatusOr<std::vector<std::string>> SimulatedDisk::ListDirectory(const std::string& path) {
   WaitForDevice();
+  const std::string prefix = path.ends_with('/') ? path : path + "/";
   std::set<std::string> names;
   for (const auto& [name, inode] : names_) {
-    if (!name.starts_with(path + "/")) continue;
-    const std::string relative_path = name.substr(path.size() + 1);
+    if (!name.starts_with(prefix)) continue;
+    const std::string relative_path = name.substr(prefix.size());
     names.insert(relative_path.substr(0, relative_path.find('/')));
   }
   return std::vector(names.begin(), names.end());

@@ -1,0 +1,154 @@
+// The archiver of node A, with the archive on that node's disk.
+#include <gtest/gtest.h>
+
+#include "archive/objects.h"
+#include "common/check.h"
+#include "page/operation.h"
+#include "page/redo.h"
+#include "storage_protocol/admin.h"
+#include "storage_protocol/archiving.h"
+#include "tests/simulation/report.h"
+#include "tests/simulation/volume_script.h"
+
+namespace tusker::simulation {
+namespace {
+
+constexpr int64_t kMonthUs = int64_t{30} * 24 * 3600 * kSecond / kMicrosecond;
+
+class ArchiverScript {
+ public:
+  explicit ArchiverScript(uint64_t seed, const ClusterOptions& options = MakeOptions())
+      : cluster_(Cluster::Start(seed, options)),
+        node_(cluster_.GetNode('A')),
+        writer_(OpenPlainWriter(cluster_, cluster_.MakeWriterOptions(1))) {}
+
+  static ClusterOptions MakeOptions() {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = kMiB;
+    options.node.scrub_bytes_per_second = 64 * kKiB;  // An image then ends between two polls.
+    return options;
+  }
+
+  void StepClockOfNode() {
+    StartArchiving();
+    for (size_t image_count = 2; image_count <= 3; ++image_count) {
+      node_.process->ShiftWallClock(kMonthUs);
+      CommitAndWaitForImages(image_count);
+    }
+    SyncArchive();
+    if (!HasFirstLog()) FailRun("the node's clock alone expired the log");
+    node_.process->ShiftWallClock(kMonthUs);
+    writer_.process.ShiftWallClock(3 * kMonthUs);
+    CommitTransaction();
+    cluster_.GetScheduler().RunFor(8 * kSecond);
+    SyncArchive();
+    if (HasFirstLog()) FailRun("the log did not expire by both clocks");
+  }
+
+  void ReplaceCopyBeforeImageIsPublished() {
+    StartArchiving();
+    node_.process->ShiftWallClock(kMonthUs);
+    CommitPages(cluster_, writer_, 100, 8, 'a');
+    cluster_.RequireProgress("the pages are written", [&] { return !ListObjects<archive::PagesObject>().empty(); });
+    const uint64_t abandoned_nonce = ListObjects<archive::PagesObject>().front().nonce;
+    cluster_.GetScheduler().RunFor(50 * kMillisecond);  // The next poll, in a second, would publish them.
+    CallNode(storage::DeleteVolumeRequest{kVolumeId});
+    cluster_.GetNetwork().ResetConnections(writer_.host, node_.host);
+    CommitAndWaitForImages(2);
+    if (std::ranges::count(ListObjects<archive::ImageObject>(), abandoned_nonce, &archive::ImageObject::nonce) != 0)
+      FailRun("an image joins the pages of the deleted copy with the log of the new one");
+  }
+
+  void LoadInBulk(bool is_archived) {
+    if (is_archived) StartArchiving();
+    CommitPages(cluster_, writer_, 100, 3500, 'a', 8000);
+    if (const int64_t count = GetRarePathCount("log_throttled"); (count > 0) != is_archived)
+      FailRun("the log was throttled {} times", count);
+  }
+
+ private:
+  template <typename Request>
+  void CallNode(const Request& request) {
+    cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      TUSKER_CHECK(channels.Call(node_.member.address, request, kSecond).ok());
+    });
+  }
+
+  template <typename Object>
+  std::vector<Object> ListObjects() const {
+    std::vector<Object> objects;
+    for (const auto& [path, content] : node_.disk.TakeSnapshot()) {
+      if (const auto object = Object::ParseName(path.substr(path.rfind('/') + 1))) objects.push_back(*object);
+    }
+    return objects;
+  }
+
+  bool HasFirstLog() const {
+    return std::ranges::any_of(ListObjects<archive::LogObject>(), [](const auto& log) { return log.start.lsn == 0; });
+  }
+
+  // ListObjects sees a removal only once it is durable, which the next log object makes it.
+  void SyncArchive() {
+    const page::Lsn lsn = CommitPages(cluster_, writer_, 1, 1, 'c');
+    cluster_.RequireProgress("the log is archived", [&] {
+      return std::ranges::any_of(ListObjects<archive::LogObject>(), [&](const auto& log) { return log.end.lsn >= lsn; });
+    });
+  }
+
+  void StartArchiving() {
+    CallNode(storage::AssignArchiveTasksRequest{"/archive", {{kVolumeId, writer_.process.GetWallTimeUs(), 3600}}});
+    CommitAndWaitForImages(1);
+    if (!HasFirstLog()) FailRun("the first log was not archived");
+  }
+
+  // Writes the writer's time as a commit record does.
+  void CommitTransaction() {
+    constexpr page::PageId kStatusPageId = 7;
+    const page::Lsn page_lsn = CommitPages(cluster_, writer_, kStatusPageId, 1, 'a');
+    std::string time;
+    Append<int64_t>(time, writer_.process.GetWallTimeUs());
+    char body[64];
+    char* end = page::EncodeOperation(body, page::Operation::Write(page::kPageHeaderBytes, time));
+    end = page::EncodeOperation(end, page::Operation::Write(100, "x"));
+    std::string redo;
+    page::AppendRecord(redo, {kStatusPageId, page_lsn, {body, end}});
+    cluster_.GetScheduler().RunOnFiber(writer_.process, [&] { writer_.volume->Append(redo); });
+    CommitPages(cluster_, writer_, 1, 1, 'b');
+  }
+
+  void CommitAndWaitForImages(size_t image_count) {
+    CommitTransaction();
+    cluster_.RequireProgress("an image is published", [&] { return ListObjects<archive::ImageObject>().size() >= image_count; });
+    cluster_.GetScheduler().RunFor(200 * kMillisecond);  // Expired objects are removed after it.
+  }
+
+  Cluster& cluster_;
+  Node& node_;
+  Writer& writer_;
+};
+
+TEST(ArchiverTest, TheClockOfOneNodeExpiresNoObject) {
+  EXPECT_EQ(FindFailure(2, [](uint64_t seed) { ArchiverScript(seed).StepClockOfNode(); }), "");
+}
+
+TEST(ArchiverTest, AReplacedCopyAbandonsItsImage) {
+  EXPECT_EQ(FindFailure(2, [](uint64_t seed) { ArchiverScript(seed).ReplaceCopyBeforeImageIsPublished(); }), "");
+}
+
+TEST(ArchiverTest, ABulkLoadIsSlowedOnlyIfItOutrunsTheArchive) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = ArchiverScript::MakeOptions();
+    options.node.journal = {.segment_bytes = 4 * kMiB};
+    options.node.SetRedoMemory(384 * kMiB);
+    options.node.catch_up_log_bytes_per_second = 8 * kMiB;
+    options.writer.send_window_bytes = 4 * kMiB;
+    options.writer.log_buffer_limit_bytes = 32 * kMiB;
+    options.writer.log_chunk_bytes = options.writer.max_unsent_bytes = 64 * kKiB;
+    options.network.window_bytes = kMiB;
+    ArchiverScript(seed, options).LoadInBulk(/*is_archived=*/seed % 2 == 0);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+}  // namespace
+}  // namespace tusker::simulation
