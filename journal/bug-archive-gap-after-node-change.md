@@ -8,4 +8,4 @@
 
 **Cost.** That limit on a load's rate; not measured.
 
-**Test.** `test_a_rebuilt_archiving_node_reads_the_log_from_its_peers`.
+**Test.** `test_a_rebuilt_archiving_node_reads_the_log_from_its_peers`, and `ArchiverTest.ABulkLoadIsSlowedOnlyIfItOutrunsTheArchive`.

@@ -11,4 +11,4 @@ replace pages that the clone had read. (3) An image in progress outlived the div
 
 **Cost.** A clone must be repeated after such a recovery, even if that lost nothing.
 
-**Tests.** `test_a_clone_reads_no_copy_of_an_abandoned_history` and `test_a_forced_recovery_of_its_source_ends_a_clone`. Symptom 3 has no test.
+**Tests.** `test_a_clone_reads_no_copy_of_an_abandoned_history` and `test_a_forced_recovery_of_its_source_ends_a_clone`. `ArchiverTest.AReplacedCopyAbandonsItsImage` covers the replaced copy.

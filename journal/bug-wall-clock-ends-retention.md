@@ -15,4 +15,4 @@ node's time and the time of the writer's last commit.
 **Cost.** Time without a leader does not count, and each change of leader adds up to an hour. A database that an earlier release dropped starts its day again. 24 writes for each
 dropped database. Not measured.
 
-**Test.** `test_a_step_of_the_wall_clock_ends_no_grace_period_or_retention`. The expiry of a live database's objects has no test with a wrong clock.
+**Test.** `test_a_step_of_the_wall_clock_ends_no_grace_period_or_retention`. `ArchiverTest.TheClockOfOneNodeExpiresNoObject` covers a live database.

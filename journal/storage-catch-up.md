@@ -45,6 +45,9 @@ Every random run now requires each copy to catch up while the load continues.
 The limit is fixed, so a copy whose node cannot take 40 MiB/s does not gain on a bulk load. A limit that followed the laggard
 would let one slow disk throttle an on-sale, which four of six is meant to prevent.
 
+That stays open, and `CatchUpTest.ACopyOnASlowDiskGainsOnlyUnderALowerLimit` expects the failure. A design that was not built: the writer paces only log with
+many bytes for each commit, at a fraction of the rate that the laggard reports, and ignores a laggard below a few MiB/s. It would slow a bulk load to the pace of one disk.
+
 ## Damage to the journal
 
 A volume whose only record was in a damaged batch lost the root of its page file, and copied itself whole. Copying forward puts the

@@ -32,7 +32,8 @@ class UnmountingDisk final : public io::Disk {
   absl::Status Remove(const std::string& path) override { return disk_.Remove(path); }
   absl::Status SyncDirectory(const std::string& path) override { return disk_.SyncDirectory(path); }
   absl::StatusOr<io::DiskSpace> GetSpace(const std::string& path) override {
-    return disk_.GetSpace(path).ok() ? absl::StatusOr<io::DiskSpace>(io::DiskSpace{UINT64_MAX, UINT64_MAX}) : absl::NotFoundError(path);
+    return disk_.GetSpace(path).ok() ? absl::StatusOr<io::DiskSpace>(io::DiskSpace{UINT64_MAX, UINT64_MAX})
+                                     : absl::NotFoundError(path);
   }
 
  private:

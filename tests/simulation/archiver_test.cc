@@ -49,13 +49,15 @@ class ArchiverScript {
     StartArchiving();
     node_.process->ShiftWallClock(kMonthUs);
     CommitPages(cluster_, writer_, 100, 8, 'a');
-    cluster_.RequireProgress("the pages are written", [&] { return !ListObjects<archive::PagesObject>().empty(); });
+    cluster_.RequireProgress("the pages are written",
+                             [&] { return !ListObjects<archive::PagesObject>().empty(); });
     const uint64_t abandoned_nonce = ListObjects<archive::PagesObject>().front().nonce;
     cluster_.GetScheduler().RunFor(50 * kMillisecond);  // The next poll, in a second, would publish them.
     CallNode(storage::DeleteVolumeRequest{kVolumeId});
     cluster_.GetNetwork().ResetConnections(writer_.host, node_.host);
     CommitAndWaitForImages(2);
-    if (std::ranges::count(ListObjects<archive::ImageObject>(), abandoned_nonce, &archive::ImageObject::nonce) != 0)
+    if (std::ranges::count(ListObjects<archive::ImageObject>(), abandoned_nonce,
+                           &archive::ImageObject::nonce) != 0)
       FailRun("an image joins the pages of the deleted copy with the log of the new one");
   }
 
@@ -84,19 +86,22 @@ class ArchiverScript {
   }
 
   bool HasFirstLog() const {
-    return std::ranges::any_of(ListObjects<archive::LogObject>(), [](const auto& log) { return log.start.lsn == 0; });
+    return std::ranges::any_of(ListObjects<archive::LogObject>(),
+                               [](const auto& log) { return log.start.lsn == 0; });
   }
 
   // ListObjects sees a removal only once it is durable, which the next log object makes it.
   void SyncArchive() {
     const page::Lsn lsn = CommitPages(cluster_, writer_, 1, 1, 'c');
     cluster_.RequireProgress("the log is archived", [&] {
-      return std::ranges::any_of(ListObjects<archive::LogObject>(), [&](const auto& log) { return log.end.lsn >= lsn; });
+      return std::ranges::any_of(ListObjects<archive::LogObject>(),
+                                 [&](const auto& log) { return log.end.lsn >= lsn; });
     });
   }
 
   void StartArchiving() {
-    CallNode(storage::AssignArchiveTasksRequest{"/archive", {{kVolumeId, writer_.process.GetWallTimeUs(), 3600}}});
+    CallNode(
+        storage::AssignArchiveTasksRequest{"/archive", {{kVolumeId, writer_.process.GetWallTimeUs(), 3600}}});
     CommitAndWaitForImages(1);
     if (!HasFirstLog()) FailRun("the first log was not archived");
   }
@@ -118,7 +123,8 @@ class ArchiverScript {
 
   void CommitAndWaitForImages(size_t image_count) {
     CommitTransaction();
-    cluster_.RequireProgress("an image is published", [&] { return ListObjects<archive::ImageObject>().size() >= image_count; });
+    cluster_.RequireProgress("an image is published",
+                             [&] { return ListObjects<archive::ImageObject>().size() >= image_count; });
     cluster_.GetScheduler().RunFor(200 * kMillisecond);  // Expired objects are removed after it.
   }
 
@@ -132,7 +138,8 @@ TEST(ArchiverTest, TheClockOfOneNodeExpiresNoObject) {
 }
 
 TEST(ArchiverTest, AReplacedCopyAbandonsItsImage) {
-  EXPECT_EQ(FindFailure(2, [](uint64_t seed) { ArchiverScript(seed).ReplaceCopyBeforeImageIsPublished(); }), "");
+  EXPECT_EQ(FindFailure(2, [](uint64_t seed) { ArchiverScript(seed).ReplaceCopyBeforeImageIsPublished(); }),
+            "");
 }
 
 TEST(ArchiverTest, ABulkLoadIsSlowedOnlyIfItOutrunsTheArchive) {

@@ -5,6 +5,7 @@
 #include "tests/simulation/report.h"
 #include "tests/simulation/runner.h"
 #include "tests/simulation/script.h"
+#include "tests/simulation/volume_script.h"
 
 namespace tusker::simulation {
 namespace {
@@ -63,6 +64,31 @@ TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfLittleLogIsRetained) {
 
 TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfNoLogIsRetained) {
   RunCatchUpSeeds(0, std::ssize(kReturningNames));
+}
+
+// With the default limit this is a known issue (see the README), so that case is expected to fail.
+TEST(CatchUpTest, ACopyOnASlowDiskGainsOnlyUnderALowerLimit) {
+  const auto body = [](int64_t bytes_per_second, uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention = {.max_bytes = 64 * kMiB, .file_bytes = kMiB};
+    options.node.catch_up_log_bytes_per_second = bytes_per_second;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    node.disk.SetMaxLatency(40 * kMillisecond);
+    bool has_lagged = false;
+    for (int step = 0; step < 500; ++step) {
+      if (writer.volume->HasLogSpace()) AppendPages(writer, 1, 4, 'a', 4000);
+      cluster.GetScheduler().RunFor(10 * kMillisecond);
+      const bool is_lagging = Cluster::GetStatus(node).value().is_lagging;
+      if (has_lagged && !is_lagging && step >= 300) return;
+      has_lagged = has_lagged || is_lagging;
+    }
+    FailRun("node A {}", has_lagged ? "lags throughout the load" : "never lagged");
+  };
+  EXPECT_EQ(FindFailure(1, std::bind_front(body, 64 * kKiB)), "");
+  const int64_t default_rate = storage::StorageNodeOptions().catch_up_log_bytes_per_second;
+  EXPECT_NE(FindFailure(1, std::bind_front(body, default_rate)).find("lags throughout"), std::string::npos);
 }
 
 }  // namespace
