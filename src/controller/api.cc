@@ -282,9 +282,8 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
     for (const std::string& name : record.ListUsedNodeNames()) ++database_counts[name];
     // A drain is not over while the move may yet be called off.
     const NodeRecord* const source = store_.FindNode(record.move_source_host);
-    if (source != nullptr && source->is_draining && record.state == DatabaseState::kReady &&
-        record.host != source->name && nodes_.IsUp(source->name) &&
-        nodes_.GetComputeSummary(id).address.empty())
+    if (source != nullptr && source->is_draining && nodes_.IsUp(source->name) &&
+        fleet_.IsMoveUnsettled(record))
       ++database_counts[source->name];
   }
   json nodes = json::array();

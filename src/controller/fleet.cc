@@ -36,6 +36,8 @@ constexpr int64_t kMinGraceSaveIntervalNs = 10 * kSecond;
 constexpr int64_t kFirstReopeningDelayNs = 6 * kSecond;
 constexpr int64_t kReopeningIntervalNs = 60 * kSecond;
 constexpr int64_t kPurgeWarningIntervalNs = 60 * kSecond;
+// A database that cannot start on its destination returns sooner, even after the longest backoff.
+constexpr int64_t kMaxReturnDelayUs = 60 * kSecond / kMicrosecond;
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
 constexpr int64_t kLoginVersionTimeoutNs = 1 * kSecond;
 
@@ -665,6 +667,14 @@ control::ComputeDescription Fleet::DescribeCompute(const DatabaseRecord& record,
   if (auto description = nodes_.CallAgent(record.host, request, kDescribeTimeoutNs); description.ok())
     return *std::move(description);
   return {.waiting_for = fmt::format("the agent of host {} does not answer", record.host)};
+}
+
+bool Fleet::IsMoveUnsettled(const DatabaseRecord& record) const {
+  // A new generation is the wall-clock time in milliseconds.
+  const int64_t age_us = GetWallTimeUs() - static_cast<int64_t>(record.assignment.generation) * 1000;
+  return record.state == DatabaseState::kReady && record.host != record.move_source_host &&
+         std::abs(age_us) < kMaxReturnDelayUs &&
+         nodes_.GetComputeSummary(record.assignment.database_id).address.empty();
 }
 
 std::string Fleet::DescribeStall(const DatabaseRecord& record) const {

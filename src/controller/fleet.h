@@ -135,6 +135,8 @@ class Fleet {
   void AdvanceGraceTimer(const DatabaseRecord& record);
   // Returns why the purge of a dropped database is overdue, or an empty text.
   std::string DescribePurgeDelay(const DatabaseRecord& record) const;
+  // True while the database has recently left `move_source_host`, and does not serve yet.
+  bool IsMoveUnsettled(const DatabaseRecord& record) const;
   // Whether the compute serves, but commits wait for storage nodes. Returns the reason, or an empty text.
   std::string DescribeStall(const DatabaseRecord& record) const;
 

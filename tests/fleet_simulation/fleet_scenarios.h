@@ -22,6 +22,7 @@ void LoseQuorumDuringMove(uint64_t seed);
 void MoveUnderRandomFaults(uint64_t seed);
 // Likewise there.
 void PauseHostDuringMove(uint64_t seed);
+void DrainFormerSource(uint64_t seed);
 
 std::vector<Scenario> ListFleetScenarios();
 

@@ -331,6 +331,26 @@ void LoseAgentOfUndecidedMove(uint64_t seed) {
   database.RequireSessionsSurvive();
 }
 
+// A database that has left a host long ago, and cannot open its volume now, must not hold up that host's
+// drain.
+void DrainFormerSource(uint64_t seed) {
+  MovingDatabase database(seed);
+  SimulatedFleet& fleet = database.fleet;
+  database.StartMove();
+  database.RequireSessionsSurvive();
+  fleet.RunFor(90 * kSecond);
+  PauseWriteQuorum(fleet);
+  fleet.GetAgent(database.destination_zone).CrashComputes();
+  fleet.RunFor(2 * kSecond);
+  const std::string source = fleet.GetAgent(database.source_zone).GetName();
+  fleet.RunApiCall("PATCH", "/v1/nodes/" + source, {{"is_draining", true}});
+  const nlohmann::json nodes = fleet.RunApiCall("GET", "/v1/nodes").at("nodes");
+  for (const nlohmann::json& node : nodes) {
+    if (node.at("name") == source && node.at("database_count") != 0)
+      ReportViolation("the drain waits for a database of another host");
+  }
+}
+
 // The request for the handover is unanswered, and must not delay the failover.
 void PauseHostDuringMove(uint64_t seed) {
   MovingDatabase database(seed);
