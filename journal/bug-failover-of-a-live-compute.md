@@ -30,3 +30,9 @@ restarted agent gives gateways no new link for 1.5 s. Each start of a compute re
 
 **Tests.** `test_silent_agents.py`, and the simulator's `agent_returns_during_failover`, `compute_unknown_to_controller` and `moves_under_combined_faults`. Before the fix they failed
 40, 32 and 3 of 40 seeds.
+
+## Two outages of the write quorum
+
+`moves_under_combined_faults` found it in one of 2,500 seeds. Three storage nodes returned briefly, for a destination's probe, and were down again for the source's. The preparation of
+the destination then waited for them, and the failover came in the milliseconds before the compute had reconnected. After a preparation of over 50 ms the source is now probed again, which
+delays such a failover by up to 0.5 s. `quorum_lost_twice` failed 35 of 200 seeds before, and none of 400 after.

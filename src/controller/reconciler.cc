@@ -16,6 +16,7 @@ constexpr int64_t kRepairIntervalNs = 500 * kMillisecond;
 constexpr int64_t kDestinationProbeTimeoutNs = 500 * kMillisecond;
 // A host keeps its databases through a shorter loss of its storage nodes.
 constexpr int64_t kSourceProbeTimeoutNs = 1750 * kMillisecond;
+constexpr int64_t kPromptPreparationNs = 50 * kMillisecond;
 constexpr int64_t kReplyTimeoutNs = kSecond;
 constexpr size_t kMaxProbedHostCount = 8;
 constexpr size_t kMaxConcurrentFailoverCount = 64;
@@ -137,6 +138,7 @@ absl::Status Reconciler::FailOver(const std::string& host, const ComputeFault& f
   const auto can_open = [&](const std::string& name) {
     return destinations.contains(name) && destinations.at(name).contains(id);
   };
+  const int64_t preparation_start_ns = io::GetMonotonicNs();
   std::string new_host = hosts_.ChooseHost(assignment, can_open).value_or("");
   absl::Status preparation = new_host.empty()
                                  ? absl::UnavailableError("no other host can open its volume")
@@ -147,6 +149,13 @@ absl::Status Reconciler::FailOver(const std::string& host, const ComputeFault& f
     preparation = mover_.PrepareHost(new_host, assignment, fault.required_units);
   }
   TUSKER_RETURN_IF_ERROR(preparation);
+  // The destination may have waited for the same storage nodes, to which the compute has yet to reconnect.
+  if (fault.kind == ComputeFault::Kind::kNoQuorum &&
+      io::GetMonotonicNs() - preparation_start_ns > kPromptPreparationNs) {
+    const auto reachable_ids = ProbeHost(
+        host, {{control::MakeVolumeProbe(assignment)}, VolumeAccess::kReachable, kDestinationProbeTimeoutNs});
+    if (!reachable_ids || reachable_ids->contains(id)) return absl::AbortedError("the fault may have ended");
+  }
 
   const auto change_host = [&](DatabaseRecord& record) {
     TUSKER_RETURN_IF_ERROR(check_fault_persists());

@@ -288,6 +288,7 @@ std::vector<Scenario> ListFleetScenarios() {
           {"resize_during_undecided_move", "", ResizeDuringUndecidedMove},
           {"undecided_move_without_agent", "wait_for_silent_agent", LoseAgentOfUndecidedMove},
           {"former_source_drains", "", DrainFormerSource},
+          {"quorum_lost_twice", "", LoseQuorumTwice},
           {"host_pauses_during_move", "", PauseHostDuringMove},
           {"leaders_zone_cut_off", "", CutOffLeadersZone},
           {"quorum_lost_for_every_host", "", LoseQuorumForEveryHost},

@@ -17,6 +17,7 @@ void HideComputeFromController(uint64_t seed);
 void FailControllerBeforePublication(uint64_t seed);
 void ResizeDuringUndecidedMove(uint64_t seed);
 void LoseAgentOfUndecidedMove(uint64_t seed);
+void LoseQuorumTwice(uint64_t seed);
 void MoveUnderCombinedFaults(uint64_t seed);
 void LoseQuorumDuringMove(uint64_t seed);
 void MoveUnderRandomFaults(uint64_t seed);

@@ -351,6 +351,25 @@ void DrainFormerSource(uint64_t seed) {
   }
 }
 
+// The storage nodes answer a destination's probe, miss the source's, and return while the destination is
+// prepared.
+void LoseQuorumTwice(uint64_t seed) {
+  MovingDatabase database(seed);
+  SimulatedFleet& fleet = database.fleet;
+  for (int round = 0; round < 6; ++round) {
+    Undo resume = PauseWriteQuorum(fleet);
+    fleet.RunFor(fleet.GetGenerator().DrawUniform(3 * kSecond, 4 * kSecond));
+    resume();
+    fleet.GetCluster().GetScheduler().RunFor(
+        fleet.GetGenerator().DrawLogarithmic(kMillisecond, 200 * kMillisecond));
+    resume = PauseWriteQuorum(fleet);
+    fleet.RunFor(fleet.GetGenerator().DrawUniform(2 * kSecond, 4 * kSecond));
+    resume();
+    database.RequireSessionsSurvive();
+    fleet.RunFor(2 * kSecond);
+  }
+}
+
 // The request for the handover is unanswered, and must not delay the failover.
 void PauseHostDuringMove(uint64_t seed) {
   MovingDatabase database(seed);
