@@ -7,6 +7,13 @@ if(TARGET simulation_test)
        DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/format_1 PATTERNS "*/storage-1/data/*")
   set_source_files_properties(stored_state_test.cc PROPERTIES COMPILE_DEFINITIONS
       TUSKER_FORMAT_1_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/format_1/nodes/storage-1/data")
+  # Under a sanitizer it takes twice as long as any other test, so it runs in three shards.
+  set_tests_properties(simulation_test PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=0")
+  foreach(index 1 2)
+    add_test(NAME simulation_test_${index} COMMAND simulation_test)
+    set_tests_properties(simulation_test_${index} PROPERTIES
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endif()
 
 tusker_enable_mutations(simulation memory storage volume buffer transaction)
