@@ -26,9 +26,10 @@ void NodeLink::Connect() {
   channel_ = rpc::Channel::Connect(
       environment, environment.network.ConnectPreferringLocal(environment.loop, member_.address),
       stream_.options.cluster_key,
-      {.on_message = [this](rpc::Channel&, const rpc::Message& message) { OnMessage(message); },
-       .on_drain = [this](rpc::Channel&) { SendLog(); },
-       .on_close = [this](rpc::Channel&, const absl::Status&) { Disconnect(); }});
+      {.on_message =
+           lifetime_.Guard([this](rpc::Channel&, const rpc::Message& message) { OnMessage(message); }),
+       .on_drain = lifetime_.Guard([this](rpc::Channel&) { SendLog(); }),
+       .on_close = lifetime_.Guard([this](rpc::Channel&, const absl::Status&) { Disconnect(); })});
   is_unreachable_ = false;
   CallForState(storage::InspectRequest{stream_.options.volume_id}, &NodeLink::OnInspected);
 }
@@ -61,6 +62,13 @@ int64_t NodeLink::ChooseReconnectDelayNs() {
   reconnect_delay_ns_ = std::min(std::max(2 * reconnect_delay_ns_, options.monitor_interval_ns / 4),
                                  has_quorum ? options.idle_reconnect_ns : options.node_timeout_ns / 2);
   return reconnect_delay_ns_;
+}
+
+std::shared_ptr<rpc::Channel> NodeLink::Retire() {
+  std::shared_ptr<rpc::Channel> channel = session_.is_attached ? std::exchange(channel_, nullptr) : nullptr;
+  if (channel != nullptr) channel->Send(storage::RetireMessage{stream_.options.volume_id, stream_.epoch});
+  Close();
+  return channel;
 }
 
 void NodeLink::Close() {

@@ -83,6 +83,9 @@ class NodeLink final : public ReadLink {
   // Forgets the session, and reconnects after a delay.
   void Disconnect() override;
   void Close();
+  // Like Close, but tells the node to delete its copy, and returns the open channel or null. A node that is
+  // behind would lose that message if its next acknowledgement met a closed socket.
+  std::shared_ptr<rpc::Channel> Retire();
 
   // Sends the released log, as far as the socket takes it.
   void SendLog();

@@ -367,6 +367,24 @@ TEST_F(QuorumVolumeTest, MovesToOtherNodesUnderLoad) {
   EXPECT_FALSE(nodes_.GetVolumeStatus(0, kVolumeId).has_value());
 }
 
+TEST_F(QuorumVolumeTest, AReplacedNodeThatIsBehindDeletesItsCopy) {
+  options_.node_timeout_ns = kTimeoutNs;  // The writer keeps its link to the paused node.
+  ASSERT_NO_FATAL_FAILURE(Reopen());
+  ASSERT_TRUE(Commit(10));
+  ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
+  const auto new_members = nodes_.GetMembers({6, 1, 2, 3, 4, 5});
+  nodes_.PauseNode(0);
+  ASSERT_TRUE(Commit(2000));
+  ASSERT_TRUE(nodes_.Call(2, storage::ChangeMembersRequest{kVolumeId, new_members}).ok());
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_TRUE(Commit(1));
+    return GetStatus(6).is_membership_committed && GetStatus(6).members == new_members;
+  }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  nodes_.ResumeNode(0);
+  EXPECT_TRUE(WaitUntil([&] { return !nodes_.GetVolumeStatus(0, kVolumeId).has_value(); }));
+}
+
 TEST_F(QuorumVolumeTest, RebuildsFromThreeSurvivorsWithTheirTail) {
   ASSERT_TRUE(Commit(5000));
   ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());

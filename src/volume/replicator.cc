@@ -12,6 +12,8 @@ using storage::Configuration;
 using storage::FindMember;
 using storage::Member;
 
+constexpr int64_t kRetiredChannelLifetimeNs = 30 * kSecond;
+
 bool HaveSameNames(const std::vector<Member>& left, const std::vector<Member>& right) {
   return left.size() == right.size() && std::all_of(left.begin(), left.end(), [&](const Member& member) {
            return FindMember(right, member.name) != nullptr;
@@ -67,6 +69,7 @@ void Replicator::Close() {
 void Replicator::CloseLinks() {
   lifetime_.End();
   for (const auto& link : links_) link->Close();
+  retired_channels_.clear();
 }
 
 void Replicator::Release(Lsn lsn) {
@@ -308,10 +311,12 @@ void Replicator::RetireLinks() {
   if (configuration_.IsJoint() || stream_.commit_point < std::max(serving_lsn_, configuration_lsn_)) return;
   const size_t retired_count = std::erase_if(links_, [&](const std::shared_ptr<NodeLink>& link) {
     if (link->set_mask != 0 || FindMember(desired_members_, link->GetMember().name) != nullptr) return false;
-    if (link->GetSession().is_attached) {
-      link->GetChannel().Send(storage::RetireMessage{options_.volume_id, stream_.epoch});
+    if (std::shared_ptr<rpc::Channel> channel = link->Retire()) {
+      retired_channels_.push_back(std::move(channel));
+      stream_.environment.loop.RunAfter(kRetiredChannelLifetimeNs, lifetime_.Guard([this] {
+        retired_channels_.erase(retired_channels_.begin());
+      }));
     }
-    link->Close();
     return true;
   });
   if (retired_count > 0) SendPeers();

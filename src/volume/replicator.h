@@ -90,6 +90,7 @@ class Replicator final : private NodeLink::Owner {
   const Opening opening_;
   storage::History history_;  // Ends with this writer's epoch.
   NodeLinks links_;
+  std::vector<std::shared_ptr<rpc::Channel>> retired_channels_;  // Oldest first. See NodeLink::Retire.
   int64_t buffer_limit_bytes_;
   Lsn serving_lsn_ = 0;  // No lower LSN is a commit point.
 
