@@ -15,3 +15,5 @@ for a session that follows a move. BackendKeyData now precedes the compute's ans
 **Cost.** None that a client can see.
 
 **Tests.** `test_login_during_crash.py`. The fault test is unchanged, and keeps four restores in each round.
+It then passed 30 runs in a row on a449de3, on 32 cores at a load of 58 to 182. So did `test_hot_pages_are_reloaded_after_a_crash` and
+`test_restore_of_a_dropped_database_and_into_an_empty_cluster`, and `AnIdleVolumeDoesNotPinTheJournal` passed 100.
