@@ -16,8 +16,11 @@ The independent test of this fix found that any other write of the record, such 
 503 until the move is decided; only a drop replaces it (`resize_during_undecided_move`). That refusal also stopped password changes and the replacement of copies for as long
 as the old agent was down, if its compute had resumed the sessions. A compute of the old generation that answers its storage nodes now calls the move off (`undecided_move_without_agent`).
 
+At first a restarted agent accepted any forwarded assignment. In seed 6840 of `moves_under_combined_faults` it had just told a leader that it lacked the database, which confirmed
+a failover, and then resumed the sessions. It now needs the preparation, which that answer ends.
+
 Letting the old host take the database back after a timeout was rejected: a paused controller can still publish.
 
-**Cost.** One more call between the agents for each move. If the old or the new agent fails in those 250 ms together with every controller, the sessions still wait, for that new agent or a controller.
+**Cost.** One more call between the agents for each move. If the old or the new agent fails in those 250 ms together with every controller, the sessions still wait for a controller.
 
 **Tests.** `test_a_committed_move_finishes_without_the_controller`, and the simulator's `controller_fails_before_publication` and `host_pauses_during_move`.

@@ -164,7 +164,6 @@ class Agent {
   std::map<control::DatabaseId, std::shared_ptr<const Departure>> departures_;
   // The generation from which each database of a PrepareCompute may come here.
   std::map<control::DatabaseId, uint64_t> prepared_generations_;
-  bool has_controller_state_ = false;
   // See control::ComputeFault::handover_id. An id is valid until the controller answers the fault.
   std::map<control::DatabaseId, uint64_t> fault_ids_;
   std::map<control::DatabaseId, PendingUpdate> pending_updates_;

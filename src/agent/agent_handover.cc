@@ -45,6 +45,10 @@ control::HandoverDecision Agent::CommitHandover(const control::CommitHandover& r
       departure != departures_.end() &&
       departure->second->successor.request.previous_generation == request.generation)
     return {true};
+  // The answer must stay true, so the generation that is being replaced may no longer be forwarded here.
+  if (const auto prepared = prepared_generations_.find(id);
+      request.successor && prepared != prepared_generations_.end() && prepared->second < request.generation)
+    prepared_generations_.erase(prepared);
   const Compute* const compute = FindCompute(id);
   const auto pending = pending_updates_.find(id);
   const bool is_pending = pending != pending_updates_.end();
@@ -104,10 +108,9 @@ void Agent::RecordDeparture(const control::Successor& successor) {
 absl::Status Agent::AcceptForwardedAssignment(const control::ForwardAssignment& request) {
   const control::DatabaseId id = request.assignment.database_id;
   const auto prepared = prepared_generations_.find(id);
-  // A restart has lost the preparation, and the controller's first update will correct the assignment.
-  const bool is_expected = prepared != prepared_generations_.end()
-                               ? prepared->second == request.previous_generation
-                               : !has_controller_state_;
+  // After a restart it waits for the controller, which this agent may have told that it lacks the database.
+  const bool is_expected =
+      prepared != prepared_generations_.end() && prepared->second == request.previous_generation;
   if (!is_expected || computes_.contains(id) ||
       (pending_updates_.contains(id) && pending_updates_.at(id).assignment))
     return absl::OkStatus();
@@ -118,7 +121,6 @@ absl::Status Agent::AcceptForwardedAssignment(const control::ForwardAssignment& 
 }
 
 void Agent::CancelHandovers(const control::HostUpdate& update) {
-  has_controller_state_ = true;
   if (update.is_complete) prepared_generations_.clear();
   for (const control::DatabaseId id : update.removed_database_ids) {
     prepared_generations_.erase(id);
