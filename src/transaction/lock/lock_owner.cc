@@ -97,6 +97,7 @@ void LockOwner::AppendRequest(LockRequest* request) {
 // releases it, and so that it is not spilled as an unclaimed one.
 void LockOwner::ClaimRequest(LockRequest& request) {
   if ((transaction_.has_savepoint_ || HasUndoneSequences()) && IsUnclaimed(request)) {
+    request.is_reclaimed |= requests_ != &request;
     LockRequest** link = &requests_;
     while (*link != &request) link = &(*link)->owner_next;
     *link = request.owner_next;
@@ -174,6 +175,8 @@ bool LockOwner::HoldsRecentUpdateLock(TreeId tree, std::string_view key) {
 void LockOwner::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode) {
   VisitRecentRowLocks(tree, key, [&](LockRequest& request) {
     request.is_written = true;
+    // Another rerun would free it but keep later locks, which can deadlock writers that lock in one order.
+    if (request.is_reclaimed) return;
     // A lock from before a savepoint must outlive the rollback of the write.
     request.is_implicit |= request.mode <= static_cast<uint8_t>(implied_mode) &&
                            request.sequence >= (transaction_.nested_ != nullptr

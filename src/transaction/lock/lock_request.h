@@ -71,10 +71,11 @@ struct LockRequest {
   bool is_upgrade = false;
 
   // Only the owner uses the rest.
-  bool is_written = false;   // The row has been changed, so the release needs no stamp.
-  bool is_internal = false;  // Nor does it need one if RowLockOptions::leaves_stamp was false.
-  bool is_implicit = false;  // The row's version header carries the lock, so the request can go.
-  uint32_t sequence = 0;     // The order of acquisition within the transaction, from 1.
+  bool is_written = false;        // The row has been changed, so the release needs no stamp.
+  bool is_internal = false;       // Nor does it need one if RowLockOptions::leaves_stamp was false.
+  bool is_implicit : 1 = false;   // The row's version header carries the lock, so the request can go.
+  bool is_reclaimed : 1 = false;  // An undone attempt acquired it, before other locks.
+  uint32_t sequence = 0;          // The order of acquisition within the transaction, from 1.
   // For a session-level lock, acquisitions minus releases. Otherwise the last attempt of its statement that
   // used it, from 1.
   uint32_t use_count = 0;
