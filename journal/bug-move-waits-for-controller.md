@@ -13,7 +13,7 @@ prepared it and said nothing since, and answers the gateways with the route. Sin
 old agent, the new one or the storage nodes give evidence, and a failover finishes it rather than replace it. A call under the lock ends when its agent has been silent for 2.5 s.
 
 The independent test of this fix found that any other write of the record, such as a resize, still called an undecided move off, although its destination served. Such a write now gets
-503 until the move is decided; only a drop replaces it (`resize_during_undecided_move`). That refusal also stopped password changes and the replacement of copies for as long
+503 until the move is decided; only a drop, or (untested) a recovery or rebuild of an unaudited volume, replaces it (`resize_during_undecided_move`). That refusal also stopped password changes and the replacement of copies for as long
 as the old agent was down, if its compute had resumed the sessions. A compute of the old generation that answers its storage nodes now calls the move off (`undecided_move_without_agent`).
 
 At first a restarted agent accepted any forwarded assignment. In seed 6840 of `moves_under_combined_faults` it had just told a leader that it lacked the database, which confirmed

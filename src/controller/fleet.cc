@@ -788,8 +788,11 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
   const DatabaseRecord previous = *stored;
   DatabaseRecord record = previous;
   TUSKER_RETURN_IF_ERROR(mutate(record));
-  // Its destination may serve already. Only a drop, which fences every compute, can replace it.
-  if (store_.FindTentativeChange(id) != nullptr && record.state == DatabaseState::kReady) {
+  // Its destination may serve already. Only a drop, which fences every compute, can replace it, or the repair
+  // of a volume with too few copies for the audit, without which no failover would decide it.
+  const bool is_repair = !store_.IsAudited(id) &&
+                         (record.assignment.opening_max_rollback_nodes.has_value() || record.is_rebuilding);
+  if (store_.FindTentativeChange(id) != nullptr && record.state == DatabaseState::kReady && !is_repair) {
     return absl::UnavailableError(fmt::format("host {} has not confirmed a handover of database \"{}\" yet",
                                               previous.host, previous.assignment.database_name));
   }
