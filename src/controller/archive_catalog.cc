@@ -135,11 +135,16 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
   const std::optional<Entry> entry = record != nullptr ? MakeNewEntry(*record) : std::nullopt;
   if (!entry) return absl::OkStatus();
   const std::string assignment = Encode(record->assignment);
+  const int64_t first_name_time_us = record->is_name_history_complete && !record->name_history.empty()
+                                         ? record->name_history.front().start_time_us
+                                         : -1;
   // After a restore of etcd, the history that is overwritten below has names that the record lacks.
   if (const absl::Status status = name_histories_.ReadObject(FormatId(id)).status();
       !absl::IsDataLoss(status))
     TUSKER_RETURN_IF_ERROR(status);
-  const NameHistory history{entry->version, ReadNameHistory(*entry).value_or(std::vector<NameInterval>())};
+  NameHistory history{entry->version, ReadNameHistory(*entry).value_or(std::vector<NameInterval>())};
+  history.is_complete =
+      !history.intervals.empty() && history.intervals.front().start_time_us == first_name_time_us;
   TUSKER_RETURN_IF_ERROR(name_histories_.WriteObject(FormatId(id), Encode(history)));
   TUSKER_RETURN_IF_ERROR(objects_.WriteObject(entry->FormatName(), assignment));
   const Entry previous = std::exchange(entries_[id], *entry);
@@ -244,6 +249,13 @@ std::optional<std::vector<NameInterval>> ArchiveCatalog::ReadNameHistory(const E
   return std::nullopt;
 }
 
+bool ArchiveCatalog::IsNameHistoryComplete(const Entry& entry) const {
+  if (const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(entry.id))
+    return record->is_name_history_complete || record->state == DatabaseState::kCreating;
+  const auto history = name_histories_.ReadStruct<NameHistory>(FormatId(entry.id));
+  return history.ok() && history->version >= entry.version && history->is_complete;
+}
+
 NameInterval ArchiveCatalog::EstimateNameInterval(const Entry& entry) const {
   const auto change_time_us = std::max(entry.create_time_us, static_cast<int64_t>(entry.version));
   const auto assignment = objects_.ReadStruct<control::Assignment>(entry.FormatName());
@@ -283,11 +295,8 @@ std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
       namesakes.emplace_back(entry, known_time_us);
     } else if (is_namesake || (interval != nullptr && !HasAnyNameAt(history, time_us))) {
       namesakes.emplace_back(entry, interval != nullptr ? interval->end_time_us : 0);
-    } else if (is_name_unknown) {
-      const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id);
-      const bool had_no_name = record != nullptr && (record->is_name_history_complete ||
-                                                     record->state == DatabaseState::kCreating);
-      if (!had_no_name) unknown_name_entries.push_back(entry);
+    } else if (is_name_unknown && !IsNameHistoryComplete(entry)) {
+      unknown_name_entries.push_back(entry);
     }
   }
   if (!own_holders.empty()) return own_holders;

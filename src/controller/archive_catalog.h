@@ -59,12 +59,15 @@ class ArchiveCatalog {
   struct NameHistory {
     uint64_t version = 0;
     std::vector<NameInterval> intervals;
-    TUSKER_FIELDS(version, intervals)
+    bool is_complete = false;  // The database had no name before the first interval.
+    TUSKER_FIELDS(version, intervals, is_complete)
   };
 
   // Absent if an older release wrote `entry`, and no current record stands in for it.
   std::optional<std::vector<NameInterval>> ReadNameHistory(const Entry& entry) const;
-  // For such an entry: the database had no other name in this interval, but may have been dropped in it.
+  bool IsNameHistoryComplete(const Entry& entry) const;
+  // For an entry of an older release: the database had no other name in this interval, but may have been
+  // dropped in it.
   NameInterval EstimateNameInterval(const Entry& entry) const;
   absl::Status DescribeAmbiguity(std::vector<Entry> candidates, const std::string& name) const;
   std::vector<Entry> ListCandidates(const std::map<control::DatabaseId, Entry>& entries,

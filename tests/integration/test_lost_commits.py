@@ -294,3 +294,6 @@ def test_a_clone_in_progress_does_not_make_another_restore_ambiguous(start_clust
         wait_until(lambda: list_databases(cluster, "creating") or clone.poll() is not None)
         moment = get_time()
     assert read_restored(cluster, moment) == [1]
+    wait_until(lambda: list(tmp_path.glob("databases/rehearsal.*[0-9]")))
+    cluster.run("down")
+    assert read_restored(start_cluster("--gateways", "1", "--archive-dir", tmp_path), moment) == [1]
