@@ -19,6 +19,9 @@ as the old agent was down, if its compute had resumed the sessions. A compute of
 At first a restarted agent accepted any forwarded assignment. In seed 6840 of `moves_under_combined_faults` it had just told a leader that it lacked the database, which confirmed
 a failover, and then resumed the sessions. It now needs the preparation, which that answer ends.
 
+In seeds 10172 and 11558, a leader finished a rename whose agent had not committed it. That agent started the new generation before it had saved it, and after a crash killed that
+compute as outdated. Such a start now waits for the save, for up to 5 s.
+
 Letting the old host take the database back after a timeout was rejected: a paused controller can still publish.
 
 **Cost.** One more call between the agents for each move. If the old or the new agent fails in those 250 ms together with every controller, the sessions still wait for a controller.

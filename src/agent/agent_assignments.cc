@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kMaxFiberCount = 32;
 constexpr int64_t kRetryIntervalNs = kSecond;
+constexpr int64_t kSaveTimeoutNs = 5 * kSecond;
 
 }  // namespace
 
@@ -133,13 +134,17 @@ absl::Status Agent::ApplyAssignment(const control::Assignment& assignment, Pendi
       compute->report.address.empty() && assignment.opening_max_rollback_nodes.has_value();
   compute->config.assignment = assignment;
   UpdateReservation(assignment);
+  // A restarted agent would kill a compute whose generation is not on the disk yet.
+  if (is_new_generation) compute->earliest_start_ns = io::GetMonotonicNs() + kSaveTimeoutNs;
   if (is_new_generation || must_reopen) {
     compute->report = {};
     compute->process->Restart();
   } else if (compute->channel != nullptr) {
     compute->channel->Send(control::AssignmentUpdate{assignment});
   }
-  return SaveConfig(environment_.disk, compute->config);
+  absl::Status status = SaveConfig(environment_.disk, compute->config);
+  if (is_new_generation) compute->earliest_start_ns = 0;
+  return status;
 }
 
 absl::StatusOr<std::string> Agent::ChooseListenAddress() const {
