@@ -24,6 +24,7 @@ The bitmap of free slots, page images, deltas and the identity file were checked
 
 **Limit.** A device that returns the same wrong bytes for one block, again and again, while it reads others correctly, cannot be told from damage.
 
-**Cost.** A start makes 48 more small reads for each segment, and takes 2 s longer with a damaged journal. A damaged map block is repaired one checkpoint later. Not measured.
+**Cost.** A start makes 48 more small reads for each segment, and for each damaged run of batches. A damaged map block is repaired one checkpoint later.
+The independent test of this fix timed starts with about 30 MB of log: 2.7 s instead of 0.2 s with 0.2% of the blocks damaged, 6.3 s instead of 0.3 s with 20%, and up to 20 s on an overloaded machine.
 
 **Tests.** `DiskOutageTest.MisreadsOfThePageMapLoseNoPage`, `MisreadsOfTheJournalLoseNoCommit` and `AFaultOfTheDeviceDropsNoRetainedLog`.
