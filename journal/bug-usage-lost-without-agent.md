@@ -8,6 +8,9 @@
 
 **Rejected.** Extending the controller's estimate by its probes: under the agent's meter, a restarted agent's lower total swallows it, and under another it is billed twice after a mere pause.
 
+**Open.** The independent test of this fix found that a paused agent keeps its connection, so the compute writes no file. It also extrapolates a compute that died meanwhile until it resumes.
+No fix has been tried. `tests/known_issues/test_usage_with_paused_agent.py` shows both.
+
 **Cost.** One unsynced write a second for each compute, only while the agent is down. Not measured.
 
 **Test.** `test_time_without_an_agent_is_billed_if_the_compute_ends_first`, which was an expected failure.
