@@ -190,7 +190,7 @@ void LinkGrants::CheckLogin(const LinkGrant* grant, pgwire::TrustedOpenSession& 
                "the role of the application gateway has been dropped or renamed");
   if (grant != nullptr && grant->role_verifier != session.role_verifier)
     ThrowError(sqlstate::kCannotConnectNow,
-               "the role's password has changed since the application gateway logged in");
+               "the role's password has changed or expired since the application gateway logged in");
   if (grant != nullptr) session.owner_name = grant->owner_name;
   const uint64_t version =
       grant != nullptr ? grant->login_version : session.login_version.value_or(login_version_);

@@ -71,7 +71,7 @@ ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std:
     const auto catalog = session_.GetDatabase().GetCatalog().GetDurableSnapshot();
     if (const sql::Role* role = catalog->FindRole(request.user_name)) {
       request.role_oid = role->oid;
-      request.role_verifier = role->password_verifier;
+      request.role_verifier = sql::FindLoginVerifier(session_.GetDatabase(), request.user_name);
     }
     // `admit` may issue a link ticket.
     if (!request.owner_name.empty()) sql::AdmitRole(*catalog, request.user_name);

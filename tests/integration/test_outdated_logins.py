@@ -120,15 +120,16 @@ def test_a_role_that_holds_every_link_locks_out_no_other(cluster, database_url, 
             assert query_value(url, "SELECT 1") == 1
 
 
+@pytest.mark.parametrize("change", ["PASSWORD 'new'", "VALID UNTIL '2001-01-01'"])
 def test_an_application_gateway_refuses_a_replaced_password_of_a_role(
-    cluster, connection, database_url, tmp_path
+    cluster, connection, database_url, tmp_path, change
 ):
     connection.execute("CREATE USER app PASSWORD 'old'")
     role_url = "postgresql://app:old@" + database_url.split("@")[1]
     with ApplicationGateway(cluster, tmp_path / "urls").serve(role_url) as url:
         connection.execute("ALTER USER app PASSWORD 'old'")
         with psycopg.connect(url) as session:
-            connection.execute("ALTER USER app PASSWORD 'new'")
+            connection.execute(f"ALTER USER app {change}")
             assert get_connection_error(url)
             assert get_value(session, "SELECT current_user") == "app"
 
