@@ -8,8 +8,7 @@
 
 **Rejected.** Extending the controller's estimate by its probes: under the agent's meter, a restarted agent's lower total swallows it, and under another it is billed twice after a mere pause.
 
-**Open.** The independent test of this fix found that a paused agent keeps its connection, so the compute writes no file. It also extrapolates a compute that died meanwhile until it resumes.
-No fix has been tried. `tests/known_issues/test_usage_with_paused_agent.py` shows both.
+This fix missed [a paused agent](bug-usage-under-paused-agent.md).
 
 **Cost.** One unsynced write a second for each compute, only while the agent is down. Not measured.
 

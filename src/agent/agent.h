@@ -44,7 +44,7 @@ class Agent {
   // These run on a fiber.
   absl::Status Start();
   // Before the process exits. The computes may end too, and their counters with them.
-  absl::Status SaveUsage() { return usage_ ? usage_->SaveTotals().status() : absl::OkStatus(); }
+  absl::Status SaveUsage() { return usage_ ? usage_->SaveTotals() : absl::OkStatus(); }
   std::vector<service::Sample> CollectMetrics();
 
  private:
@@ -101,6 +101,8 @@ class Agent {
   void StartCompute(control::ComputeConfig config);
   bool PrepareStart(Compute& compute);
   absl::Status ConfigureStart(Compute& compute);
+  // Parks. Bills the counter that the compute has left in its directory.
+  void RecordUnreportedUsage(const std::string& database_name, const std::string& directory);
   // After it succeeds, no compute of that assignment runs again.
   absl::Status RemoveCompute(control::DatabaseId id);
 

@@ -35,14 +35,19 @@ absl::Status Agent::LoadAssignments() {
       continue;
     }
     if (launcher_.FindLockHolder(control::GetAssignmentLockPath(directory)) != 0) first_grant_ns_ = INT64_MAX;
-    if (const auto usage = control::LoadState<control::UnreportedUsage>(
-            control::GetUnreportedUsagePath(directory), environment_.disk);
-        usage.ok())
-      usage_->GetMeter().RecordPast(config->assignment.database_name, usage->report, usage->time_us);
+    RecordUnreportedUsage(config->assignment.database_name, directory);
     config->directory = directory;
     StartCompute(*std::move(config));
   }
   return absl::OkStatus();
+}
+
+void Agent::RecordUnreportedUsage(const std::string& database_name, const std::string& directory) {
+  const auto usage = control::LoadState<control::UnreportedUsage>(control::GetUnreportedUsagePath(directory),
+                                                                  environment_.disk);
+  if (!usage.ok()) return;
+  usage_->GetMeter().RecordPast(database_name, usage->report, usage->time_us);
+  usage_->ReportSoon();
 }
 
 absl::Status Agent::PrepareCompute(const control::PrepareCompute& request) {
@@ -202,6 +207,7 @@ bool Agent::PrepareStart(Compute& compute) {
 absl::Status Agent::ConfigureStart(Compute& compute) {
   const control::Assignment& assignment = compute.config.assignment;
   const control::DatabaseId id = assignment.database_id;
+  if (usage_->IsFrozen(id)) RecordUnreportedUsage(assignment.database_name, compute.config.directory);
   control::ComputeConfig start_config = compute.config;
   // It has been stored, and a client may have reset it before the controller has cleared it.
   if (compute.has_served) start_config.assignment.initial_isolation.clear();
@@ -230,13 +236,15 @@ absl::Status Agent::RemoveCompute(control::DatabaseId id) {
   if (Compute* compute = FindCompute(id)) {
     start_limiter_.Release(id);
     compute->process->Stop();
+    const std::string database_name = compute->config.assignment.database_name;
     computes_.erase(id);
     start_limiter_.Release(id);
     cpu_limiter_.Release(id);
     budget_.Remove(id);
-    usage_->GetMeter().Remove(id, usage_->GetTime());
     usage_->ReportSoon();
     ScheduleDistribution();
+    if (usage_->IsFrozen(id)) RecordUnreportedUsage(database_name, GetComputeDirectory(id));
+    usage_->GetMeter().Remove(id, usage_->GetTime());
   }
   return RemoveComputeDirectory(environment_.disk, GetComputeDirectory(id));
 }

@@ -2,6 +2,7 @@
 #include "agent/agent.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "control/unreported_usage.h"
 #include "io/fiber.h"
 
 namespace tusker::agent {
@@ -10,8 +11,6 @@ namespace {
 using Kind = control::ComputeFault::Kind;
 
 constexpr int64_t kTickNs = 250 * kMillisecond;
-// Each check wakes the compute, and a host has thousands of idle ones.
-constexpr int64_t kIdleCheckIntervalNs = 5 * kSecond;
 constexpr int64_t kHangTimeoutNs = 2 * kSecond;
 // A process that is runnable may only lack a CPU or be paging, and a restart would add to the overload.
 constexpr int64_t kRunnableHangTimeoutNs = 15 * kSecond;
@@ -39,8 +38,8 @@ void Agent::CheckComputesPeriodically() {
       compute.next_check_ns = io::kNoDeadline;
       loop_.SpawnFiber([this, id = id, pid = compute.process->GetPid()] {
         // The random part spreads the checks of computes that started together.
-        const int64_t idle_delay_ns =
-            kIdleCheckIntervalNs - static_cast<int64_t>(environment_.random.GenerateUint64() % kSecond);
+        const int64_t idle_delay_ns = control::kIdleCheckIntervalNs -
+                                      static_cast<int64_t>(environment_.random.GenerateUint64() % kSecond);
         const int64_t delay_ns = CheckCompute(id, pid) ? idle_delay_ns : 0;
         if (Compute* checked = FindCompute(id)) checked->next_check_ns = io::GetMonotonicNs() + delay_ns;
       });
@@ -61,6 +60,7 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
   Compute* compute = FindRunningCompute(id, pid);
   if (compute == nullptr) return false;
   const auto probe = std::make_shared<Probe>();
+  const int64_t probe_time_ns = usage_->GetTime().monotonic_ns;
   const std::shared_ptr<rpc::Channel> channel = compute->channel;
   if (channel != nullptr) {
     SendStorageShare(*compute);
@@ -88,6 +88,7 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
   }
   if (compute == nullptr || !probe->description) return false;
   compute->is_restart_blocked = false;
+  usage_->GetMeter().ConfirmRunning(id, probe_time_ns, usage_->GetTime());
   if (probe->description->worker_stall_ns >= kWorkerHangTimeoutNs)
     KillHungCompute(*compute, "a worker hangs");
   const control::ComputeStatus& status = probe->description->status;

@@ -11,6 +11,8 @@ constexpr int64_t kHourUs = 3600 * kSecond / kMicrosecond;
 constexpr int64_t kMaxClockCorrectionUs = 60 * kSecond / kMicrosecond;
 // For one database while no controller answers. Beyond it, a change of size starts no new one.
 constexpr size_t kMaxIncreaseCount = 64;
+// After a pause, its hours stay open for this long, while each compute is probed.
+constexpr int64_t kProbeWindowNs = 10 * kSecond;
 
 }  // namespace
 
@@ -53,8 +55,27 @@ void UsageMeter::RecordPast(const std::string& database_name, const control::Com
   if (std::pair(report.start_time_us, report.unit_seconds) <=
       std::pair(cursor.start_time_us, cursor.unit_seconds))
     return;
+  if (entry != counters_.end()) entry->second.is_frozen = false;
   Record(database_name, report, {time_us});
   Suspend(report.database_id, {time_us});
+}
+
+void UsageMeter::RecordPause(int64_t start_ns, Time now) {
+  const Time start{now.wall_us - (now.monotonic_ns - start_ns) / kMicrosecond, start_ns};
+  for (auto& [id, counter] : counters_) {
+    Advance(counter, start);
+    counter.is_frozen = true;
+    changed_ids_.insert(id);
+  }
+  pause_end_ns_ = now.monotonic_ns;
+}
+
+void UsageMeter::ConfirmRunning(control::DatabaseId id, int64_t probe_time_ns, Time now) {
+  if (!IsFrozen(id) || probe_time_ns < pause_end_ns_) return;
+  Counter& counter = counters_.at(id);
+  counter.is_frozen = false;
+  Advance(counter, now);
+  changed_ids_.insert(id);
 }
 
 void UsageMeter::Suspend(control::DatabaseId id, Time now) {
@@ -86,7 +107,7 @@ void UsageMeter::Advance(Counter& counter, Time now) {
   const double unit_seconds =
       counter.reported_unit_seconds +
       counter.units * static_cast<double>(now.monotonic_ns - counter.report_time_ns) / kSecond;
-  if (counter.units == 0 || unit_seconds <= cursor.unit_seconds) return;
+  if (counter.units == 0 || counter.is_frozen || unit_seconds <= cursor.unit_seconds) return;
   const double increase = unit_seconds - std::exchange(cursor.unit_seconds, unit_seconds);
   // A counter rises by at least one a second, which bounds the interval if the wall clock has jumped.
   const int64_t start_us =
@@ -136,7 +157,7 @@ control::UsageProgress UsageMeter::TakeProgress(Time now, bool is_complete) {
       Counter& counter = entry->second;
       Advance(counter, now);
       rate.total.database_name = counter.database_name;
-      rate.units = counter.units;
+      rate.units = counter.is_frozen ? 0 : counter.units;
       rate.generation = counter.generation;
       if (const auto total = totals_.find({meter_id_, hour, id, counter.database_name});
           total != totals_.end())
@@ -186,6 +207,7 @@ UsageMeter::State UsageMeter::GetState(Time now) {
 
 UsageMeter::State UsageMeter::TakeSnapshot(Time now) {
   State state = GetState(now);
+  if (now.monotonic_ns < pause_end_ns_ + kProbeWindowNs) return state;
   state.first_open_hour = first_open_hour_ = std::max(first_open_hour_, now.wall_us / kHourUs);
   return state;
 }

@@ -69,6 +69,13 @@ class UsageMeter {
   void Suspend(control::DatabaseId id, Time now);
   void Remove(control::DatabaseId id, Time now);
 
+  // The agent has not run since `start_ns`, so any compute may have ended unnoticed. Each counter is billed
+  // up to then, and is frozen until ConfirmRunning or RecordPast.
+  void RecordPause(int64_t start_ns, Time now);
+  // The compute has answered a probe that was sent at `probe_time_ns`.
+  void ConfirmRunning(control::DatabaseId id, int64_t probe_time_ns, Time now);
+  bool IsFrozen(control::DatabaseId id) const { return counters_.contains(id) && counters_.at(id).is_frozen; }
+
   size_t GetCounterCount() const { return counters_.size(); }
   // Brings the totals up to `now`.
   State GetState(Time now);
@@ -95,6 +102,7 @@ class UsageMeter {
     int units = 0;  // Zero while suspended.
     double reported_unit_seconds = 0;
     int64_t report_time_ns = 0;
+    bool is_frozen = false;
   };
 
   void ReopenHoursIfClockWentBack(Time now);
@@ -109,6 +117,7 @@ class UsageMeter {
   std::map<control::DatabaseId, UnconfirmedUsage> unconfirmed_;
   std::set<control::DatabaseId> changed_ids_;  // Since the last progress.
   int64_t progress_hour_ = 0;
+  int64_t pause_end_ns_ = INT64_MIN;
 };
 
 }  // namespace tusker::agent

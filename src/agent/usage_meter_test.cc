@@ -48,6 +48,31 @@ TEST(UsageMeterTest, BillsAnAgentOutageOnce) {
   EXPECT_EQ(GetTotals(restarted.TakeSnapshot(MakeTime(4000))), (Totals{{0, 1200}, {1, 800}}));
 }
 
+TEST(UsageMeterTest, BillsAPauseToItsHoursOnceALaterProbeIsAnswered) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 3000, 3000, 2, 0);
+  meter.RecordPause(3100 * kSecond, MakeTime(4000));
+  meter.ConfirmRunning(1, 3100 * kSecond, MakeTime(4000));
+  EXPECT_EQ(meter.TakeProgress(MakeTime(4000), true).rates.at(0).units, 0);
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(4000))), (Totals{{0, 200}}));
+  meter.ConfirmRunning(1, 4001 * kSecond, MakeTime(4001));
+  const UsageMeter::State state = meter.TakeSnapshot(MakeTime(4100));
+  EXPECT_EQ(GetTotals(state), (Totals{{0, 1200}, {1, 1000}}));
+  EXPECT_EQ(state.first_open_hour, 1);
+}
+
+TEST(UsageMeterTest, BillsTheSavedCounterOfAComputeThatEndedDuringAPause) {
+  UsageMeter meter({.meter_id = 1});
+  Record(meter, 100, 100, 2, 0);
+  meter.RecordPause(110 * kSecond, MakeTime(500));
+  Record(meter, 500, 100, 4, 40);
+  meter.Suspend(1, MakeTime(500));
+  meter.RecordPast(
+      "a", {.database_id = 1, .held_units = 4, .start_time_us = MakeTime(100).wall_us, .unit_seconds = 80},
+      MakeTime(130).wall_us);
+  EXPECT_EQ(GetTotals(meter.TakeSnapshot(MakeTime(600))), (Totals{{0, 80}}));
+}
+
 TEST(UsageMeterTest, DoesNotBillAgainAfterItsStateIsLost) {
   UsageMeter meter({.meter_id = 2, .time_us = MakeTime(1000).wall_us});
   Record(meter, 1000, 100, 1, 900);

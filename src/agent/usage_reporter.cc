@@ -19,17 +19,30 @@ constexpr size_t kSavedCountersPerSecond = 200;
 
 }  // namespace
 
-UsageReporter::UsageReporter(const io::Environment& environment, std::string path, int64_t interval_ns,
+UsageReporter::UsageReporter(const io::Environment& environment, const control::PauseDetector& pause_detector,
+                             std::string path, int64_t interval_ns,
                              std::function<std::shared_ptr<rpc::Channel>()> get_controller)
     : environment_(environment),
+      pause_detector_(pause_detector),
       path_(std::move(path)),
       interval_ns_(interval_ns),
       get_controller_(std::move(get_controller)),
       meter_(LoadState()),
-      last_report_ns_(GetTime().monotonic_ns) {}
+      last_report_ns_(environment.GetClock().GetMonotonicNs()) {}
 
-UsageMeter::Time UsageReporter::GetTime() const {
-  return {environment_.GetClock().GetWallTimeUs(), environment_.GetClock().GetMonotonicNs()};
+UsageMeter::Time UsageReporter::GetTime() {
+  UsageMeter::Time now{environment_.GetClock().GetWallTimeUs(), environment_.GetClock().GetMonotonicNs()};
+  const std::optional<int64_t> start_ns = pause_detector_.GetPauseStartNs();
+  if (start_ns && std::exchange(pause_start_ns_, start_ns) != start_ns) {
+    now = GetTime();  // The pause may have come after the first reading.
+    meter_.RecordPause(*start_ns, now);
+  }
+  return now;
+}
+
+bool UsageReporter::IsFrozen(control::DatabaseId id) {
+  GetTime();  // Records a pause.
+  return meter_.IsFrozen(id);
 }
 
 UsageMeter::State UsageReporter::LoadState() const {
@@ -37,7 +50,8 @@ UsageMeter::State UsageReporter::LoadState() const {
   if (state.ok()) return *std::move(state);
   if (!absl::IsNotFound(state.status()))
     LogError("usage that was not yet reported is lost: {}", GetStatusMessage(state.status()));
-  UsageMeter::State fresh{.meter_id = environment_.random.GenerateUint64() | 1, .time_us = GetTime().wall_us};
+  UsageMeter::State fresh{.meter_id = environment_.random.GenerateUint64() | 1,
+                          .time_us = environment_.GetClock().GetWallTimeUs()};
   // If this fails, so will the next save, which is logged.
   io::ReplaceFile(environment_.disk, path_, control::EncodeState(fresh)).IgnoreError();
   return fresh;
@@ -58,10 +72,7 @@ void UsageReporter::SavePeriodically() {
   while (true) {
     io::SleepFor(std::min(interval_ns_, kSecond * static_cast<int64_t>(1 + meter_.GetCounterCount() /
                                                                                kSavedCountersPerSecond)));
-    if (meter_.GetCounterCount() == 0) continue;
-    const std::lock_guard lock(save_mutex_);
-    // A report saves too, and logs the error.
-    io::ReplaceFile(environment_.disk, path_, control::EncodeState(meter_.GetState(GetTime()))).IgnoreError();
+    if (meter_.GetCounterCount() != 0) SaveTotals().IgnoreError();  // A report saves too, and logs the error.
   }
 }
 
@@ -100,18 +111,18 @@ void UsageReporter::ReportPeriodically() {
   }
 }
 
-absl::StatusOr<UsageMeter::State> UsageReporter::SaveTotals() {
+absl::Status UsageReporter::SaveTotals() {
   const std::lock_guard lock(save_mutex_);
-  UsageMeter::State state = meter_.TakeSnapshot(GetTime());
-  TUSKER_RETURN_IF_ERROR(io::ReplaceFile(environment_.disk, path_, control::EncodeState(state)));
-  return state;
+  return io::ReplaceFile(environment_.disk, path_, control::EncodeState(meter_.GetState(GetTime())));
 }
 
 absl::Status UsageReporter::SaveAndReport() {
   const UsageMeter::Time now = GetTime();
   // A reported total cannot fall, so the time after a failover is taken back first.
   const absl::Status progress_status = meter_.HasProgress() ? SendProgress() : absl::OkStatus();
-  TUSKER_ASSIGN_OR_RETURN(const UsageMeter::State state, SaveTotals());
+  // Before parking again: a frozen counter can add a whole pause, of which the controller has not yet heard.
+  const UsageMeter::State state = meter_.TakeSnapshot(GetTime());
+  TUSKER_RETURN_IF_ERROR(SaveTotals());
   TUSKER_RETURN_IF_ERROR(progress_status);
   for (auto first = state.totals.begin(); first != state.totals.end();) {
     const auto end = first + std::min<ptrdiff_t>(kMaxReportsPerCall, state.totals.end() - first);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "agent/usage_meter.h"
+#include "control/pause_detector.h"
 #include "io/environment.h"
 #include "rpc/channel.h"
 
@@ -15,16 +16,20 @@ namespace tusker::agent {
 class UsageReporter {
  public:
   // `get_controller` returns null while no controller is reachable.
-  UsageReporter(const io::Environment& environment, std::string path, int64_t interval_ns,
+  UsageReporter(const io::Environment& environment, const control::PauseDetector& pause_detector,
+                std::string path, int64_t interval_ns,
                 std::function<std::shared_ptr<rpc::Channel>()> get_controller);
 
   UsageMeter& GetMeter() { return meter_; }
-  UsageMeter::Time GetTime() const;
+  // For a call of the meter, which first learns of a pause that has just ended.
+  UsageMeter::Time GetTime();
+  // See UsageMeter::RecordPause.
+  bool IsFrozen(control::DatabaseId id);
   // Of totals that the controller has not acknowledged.
-  int64_t GetUnreportedNs() const { return GetTime().monotonic_ns - last_report_ns_; }
+  int64_t GetUnreportedNs() const { return environment_.GetClock().GetMonotonicNs() - last_report_ns_; }
 
   // Parks. The next process reports the totals if this one does not.
-  absl::StatusOr<UsageMeter::State> SaveTotals();
+  absl::Status SaveTotals();
   // Starts the fibers that save, report and send progress.
   void Start();
   // Call it when a compute has ended. Its usage can no longer be recovered from its own counter.
@@ -41,6 +46,8 @@ class UsageReporter {
   absl::Status SendProgress();
 
   const io::Environment environment_;
+  const control::PauseDetector& pause_detector_;
+  std::optional<int64_t> pause_start_ns_;  // Of the last pause that the meter knows.
   const std::string path_;
   const int64_t interval_ns_;
   const std::function<std::shared_ptr<rpc::Channel>()> get_controller_;

@@ -31,12 +31,16 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
               .requested_units = config.initial_units,
               .held_memory_bytes = config.initial_memory_bytes},
       connection_(environment, config.agent_address, config.cluster_key,
-                  {.on_message = std::bind_front(&AgentClient::OnMessage, this),
+                  {.on_message =
+                       [this](rpc::Channel& channel, const rpc::Message& message) {
+                         OnMessage(channel, message);
+                         RecordAgentContact();
+                       },
                    .on_ready = [this](rpc::Channel&) { SendReport(); },
                    .on_close =
                        [this](rpc::Channel&, const absl::Status&) {
                          GrantCpuSlot();
-                         ScheduleUsageSave();
+                         if (!std::exchange(is_agent_silent_, true)) ScheduleUsageSave(kSecond);
                        }}) {}
 
 AgentClient::~AgentClient() {
@@ -164,12 +168,18 @@ void AgentClient::AccumulateUnitSeconds() {
   report_.unit_seconds += report_.held_units * static_cast<double>(elapsed_ns) / kSecond;
 }
 
-void AgentClient::ScheduleUsageSave() {
-  if (std::exchange(is_usage_save_scheduled_, true)) return;
-  usage_timer_ = loop_.RunAfter(kSecond, [this] {
-    is_usage_save_scheduled_ = false;
-    if (connection_.GetChannel() != nullptr) return;
-    ScheduleUsageSave();
+// A paused agent keeps its connection, so only its missing checks show the pause.
+void AgentClient::RecordAgentContact() {
+  // The agent extrapolates from the time at which it reads a report, and may have read the last one late.
+  if (std::exchange(is_agent_silent_, false)) SendReport();
+  ScheduleUsageSave(kSecond + (report_.held_units > 1 ? 0 : kIdleCheckIntervalNs));
+}
+
+void AgentClient::ScheduleUsageSave(int64_t delay_ns) {
+  loop_.CancelTimer(usage_timer_);
+  usage_timer_ = loop_.RunAfter(delay_ns, [this] {
+    is_agent_silent_ = true;
+    ScheduleUsageSave(kSecond);
     if (report_.start_time_us == 0 || std::exchange(*is_saving_usage_, true)) return;
     AccumulateUnitSeconds();
     const std::string record = EncodeState(UnreportedUsage{report_, loop_.GetClock().GetWallTimeUs()});

@@ -73,7 +73,8 @@ class AgentClient {
   void GrantCpuSlot();
   void SetShortage(std::string& field, const std::string& shortage);
   void AccumulateUnitSeconds();
-  void ScheduleUsageSave();
+  void RecordAgentContact();
+  void ScheduleUsageSave(int64_t delay_ns);
   void SendRequest();
   void SendReport();
 
@@ -81,7 +82,7 @@ class AgentClient {
   io::Disk& disk_;
   const std::string usage_path_;
   io::TimerId usage_timer_;
-  bool is_usage_save_scheduled_ = false;
+  bool is_agent_silent_ = false;
   // Shared with the fiber that writes, which may outlive this object.
   const std::shared_ptr<bool> is_saving_usage_ = std::make_shared<bool>(false);
   const Handlers handlers_;

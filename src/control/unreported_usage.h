@@ -1,4 +1,4 @@
-// What a compute leaves in its directory while its agent is down, in case it ends before the agent returns.
+// What a compute leaves in its directory while its agent is silent, in case it ends before the agent returns.
 #pragma once
 
 #include <string>
@@ -6,6 +6,10 @@
 #include "control/agent_messages.h"
 
 namespace tusker::control {
+
+// Each check by the agent wakes a compute, and a host has thousands of idle ones. A compute of more than one
+// unit is checked several times a second.
+inline constexpr int64_t kIdleCheckIntervalNs = 5 * kSecond;
 
 struct UnreportedUsage {
   ComputeReport report;

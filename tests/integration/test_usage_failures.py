@@ -16,6 +16,10 @@ def get_billed_seconds(cluster):
     return sum(row["unit_seconds"] for row in cluster.run_json("usage")["usage"]) / UNITS
 
 
+def get_served_seconds(connection):
+    return connection.execute("SELECT unit_seconds FROM tusker_status").fetchone()[0] / UNITS
+
+
 def wait_until_served(url, seconds):
     wait_until(lambda: query_value(url, "SELECT unit_seconds FROM tusker_status") > seconds * UNITS, 60)
 
@@ -68,16 +72,50 @@ def test_a_host_does_not_bill_the_time_after_its_database_failed_over(start_clus
 def test_time_without_an_agent_is_billed_if_the_compute_ends_first(start_cluster):
     cluster = start_cluster("--gateways", "1")
     with psycopg.connect(cluster.create_database("shop", UNITS, UNITS), autocommit=True) as connection:
-
-        def get_served_seconds():
-            return connection.execute("SELECT unit_seconds FROM tusker_status").fetchone()[0] / UNITS
-
         agent_pid, compute_pid = list_host_pids(cluster)
         signal_all([agent_pid])
-        expected_seconds = get_served_seconds() + 2
-        wait_until(lambda: get_served_seconds() > expected_seconds + 2)
+        expected_seconds = get_served_seconds(connection) + 2
+        wait_until(lambda: get_served_seconds(connection) > expected_seconds + 2)
         signal_all([compute_pid])
     cluster.run("db", "drop", "shop")
     cluster.run("node", "start", "agent-1")
     wait_until(lambda: not cluster.get_node("agent-1").get("has_unreported_usage", True))
     assert get_billed_seconds(cluster) > expected_seconds
+
+
+@pytest.mark.parametrize("is_agent_killed", [True, False])
+def test_the_time_of_a_paused_agent_is_billed_as_it_was_served(start_cluster, is_agent_killed):
+    cluster = start_cluster("--gateways", "1")
+    with psycopg.connect(cluster.create_database("shop", UNITS, UNITS), autocommit=True) as connection:
+        agent_pid, compute_pid = list_host_pids(cluster)
+        signal_all([agent_pid], signal.SIGSTOP)
+        time.sleep(6 if is_agent_killed else 0)
+        served_seconds = get_served_seconds(connection)
+        signal_all([compute_pid])
+    time.sleep(0 if is_agent_killed else 6)
+    signal_all([agent_pid], signal.SIGKILL if is_agent_killed else signal.SIGCONT)
+    cluster.run("db", "drop", "shop")
+    if is_agent_killed:
+        cluster.run("node", "start", "agent-1")
+    wait_until(lambda: not cluster.get_node("agent-1").get("has_unreported_usage", True))
+    assert abs(get_billed_seconds(cluster) - served_seconds) < 3
+
+
+@pytest.mark.parametrize("is_compute_killed", [True, False])
+def test_an_agent_that_resumes_bills_what_was_served_during_its_pause(start_cluster, is_compute_killed):
+    cluster = start_cluster("--gateways", "1")
+    start_time = time.monotonic()
+    with psycopg.connect(cluster.create_database("shop", UNITS, UNITS), autocommit=True) as connection:
+        agent_pid, compute_pid = list_host_pids(cluster)
+        signal_all([agent_pid], signal.SIGSTOP)
+        time.sleep(6)
+        served_seconds = get_served_seconds(connection)
+    outage_seconds = 4 if is_compute_killed else 0
+    if is_compute_killed:
+        signal_all([compute_pid])
+    time.sleep(outage_seconds)
+    signal_all([agent_pid], signal.SIGCONT)
+    cluster.run("db", "drop", "shop")
+    max_seconds = time.monotonic() - start_time - outage_seconds
+    wait_until(lambda: not cluster.get_node("agent-1").get("has_unreported_usage", True))
+    assert served_seconds - 3 < get_billed_seconds(cluster) < max_seconds + 1
