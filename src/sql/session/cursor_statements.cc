@@ -204,7 +204,7 @@ bool IsUnstartedQuery(const Portal& portal) {
 
 void OpenBoundQuery(ActiveSession& session, Portal& portal) {
   BeginEngineStatement(session, portal, {.is_rerunnable = false});
-  std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *portal.prepared, portal.parameters);
+  std::shared_ptr<const CachedPlan> plan = AcquirePortalPlan(session, portal);
   EndEngineStatement(portal);
   if (plan->plan.GetStatement().has_modification) return;
   BeginEngineStatement(session, portal);
@@ -215,7 +215,7 @@ Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch) {
   Portal& cursor = GetCursor(session, fetch.syntax->As<ast::FetchStatement>().name);
   if (IsUnstartedQuery(cursor)) {
     BeginEngineStatement(session, cursor, {.is_rerunnable = false});
-    OpenCursor(session, cursor, AcquirePreparedPlan(session, *cursor.prepared, cursor.parameters));
+    OpenCursor(session, cursor, AcquirePortalPlan(session, cursor));
     if (cursor.plan->plan.GetStatement().has_modification) {
       // The client may never fetch the last row, and a statement's writes are atomic.
       cursor.is_producing = true;

@@ -37,8 +37,7 @@ void StartPortal(ActiveSession& session, Portal& portal) {
     return;
   }
   if (portal.prepared != nullptr) {
-    StartExecution(session, portal, AcquirePreparedPlan(session, *portal.prepared, portal.parameters),
-                   portal.parameters);
+    StartExecution(session, portal, AcquirePortalPlan(session, portal), portal.parameters);
     return;
   }
   // Errors of the cache's own parse have offsets into this statement, not into the query string.

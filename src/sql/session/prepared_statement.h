@@ -84,6 +84,8 @@ class PreparedStatement {
   const std::string text;
   const std::string search_path;
   std::vector<Oid> parameter_types;
+  // Parallel to parameter_types, with 0 for each type that was inferred. Empty if none was.
+  std::vector<Oid> declared_types;
   std::vector<ResultColumn> columns;  // kQuery.
   memory::Arena arena;
   PreparedConstants constants;  // kQuery. Empty unless is_private.

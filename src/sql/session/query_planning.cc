@@ -125,6 +125,10 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
       BindQuery(*query, bind.context, {.allows_parameters = true, .parameter_types = declared_types});
   prepared.parameter_types.clear();
   for (const Type type : bound->parameter_types) prepared.parameter_types.push_back(type.oid);
+  if (!std::ranges::equal(declared_types, prepared.parameter_types)) {
+    prepared.declared_types.assign(declared_types.begin(), declared_types.end());
+    prepared.declared_types.resize(prepared.parameter_types.size());
+  }
   prepared.described_version = bind.context.catalog->GetVersion();
   prepared.is_private = bound->has_session_constants;
   if (bound->procedure != nullptr) {
@@ -145,6 +149,37 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
       std::ranges::count(session.block.GetScope().catalog.GetChanges(), CatalogChange::Kind::kEnum,
                          &CatalogChange::kind) == 0)
     prepared.SetEnumConstants({bound->enum_constants, HashTableLayouts(*bound)});
+}
+
+// Whether reading an input as `source` and casting it to `target` equals reading it as `target`.
+bool PreservesInput(Oid source, Oid target) {
+  if (source == target) return true;
+  if (IsArrayType(source) && IsArrayType(target))
+    return PreservesInput(GetElementType(source), GetElementType(target));
+  if (IsIntegerType(source))
+    return IsIntegerType(target) || target == oid::kNumeric || target == oid::kFloat8;
+  if (source == oid::kJson) return target == oid::kJsonb || target == oid::kText;
+  return (source == oid::kText || source == oid::kVarchar) &&
+         (target == oid::kText || target == oid::kVarchar);
+}
+
+// Throws 40001 if the schema that `plan` has locked gives an undeclared parameter another type than the one
+// as which its value in `parameters` was read, unless both types read it alike.
+void RequireCurrentParameterTypes(ActiveSession& session, const PreparedStatement& statement,
+                                  const CachedPlan& plan, std::span<const Value> parameters) {
+  if (statement.declared_types.empty() ||
+      statement.described_version.load(std::memory_order_relaxed) == plan.catalog_version)
+    return;
+  const auto current = PrepareStatement(session, statement.text, statement.declared_types);
+  for (size_t index = 0; index < parameters.size(); ++index) {
+    if (parameters[index].IsNull() ||
+        PreservesInput(statement.parameter_types[index], current->parameter_types[index]))
+      continue;
+    throw Error(sqlstate::kSerializationFailure,
+                fmt::format("a concurrent schema change has changed the type of parameter ${} to {}",
+                            index + 1, FormatTypeName(current->parameter_types[index], &session.context)))
+        .WithHint("Retry the transaction.");
+  }
 }
 
 void LockRelations(transaction::Transaction& transaction, const BoundStatement& statement) {
@@ -434,6 +469,14 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
       (statement.is_private || !plan->plan.GetStatement().has_session_constants)) {
     selector.StorePlan(statement, plan);
   }
+  return plan;
+}
+
+std::shared_ptr<const CachedPlan> AcquirePortalPlan(ActiveSession& session, const Portal& portal) {
+  std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *portal.prepared, portal.parameters);
+  // Parse takes no lock. A named statement keeps its types through a schema change, as in PostgreSQL.
+  if (portal.prepared == session.data.unnamed_statement)
+    RequireCurrentParameterTypes(session, *portal.prepared, *plan, portal.parameters);
   return plan;
 }
 

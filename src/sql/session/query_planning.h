@@ -43,6 +43,9 @@ struct PlanWithParameters {
 // Throws 0A000 if the result columns are no longer those that were described.
 std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, PreparedStatement& statement,
                                                       std::span<const Value> parameters);
+// The same for a portal that Bind has made. Also throws 40001 if a schema change since the Parse of the
+// unnamed statement has changed the meaning of a parameter.
+std::shared_ptr<const CachedPlan> AcquirePortalPlan(ActiveSession& session, const Portal& portal);
 // For text that ScanLiterals has turned into `scanned`. Extends scanned.key. The parameters are in `arena`.
 // The plan is null if the text turns out not to be a query, as with SELECT INTO.
 PlanWithParameters AcquireTemplatePlan(ActiveSession& session, std::string_view text,
