@@ -40,6 +40,32 @@ def test_each_row_has_the_time_zone_of_its_computation(connection):
     assert times == [b"2020-01-01 09:00:00+09", b"2020-01-01 00:00:00+00"] * (SEAT_COUNT // 2)
 
 
+@pytest.mark.parametrize("result_format", [0, 1], ids=["text", "binary"])
+def test_each_row_has_the_enum_labels_of_its_computation(connection, result_format):
+    connection.execute(f"""CREATE TYPE state AS ENUM ('free', 'sold');
+        CREATE FUNCTION rename_last(id int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+          IF id = {SEAT_COUNT} THEN ALTER TYPE state RENAME VALUE 'free' TO 'open'; END IF;
+          RETURN {PADDING}; END $$""")
+    query = f"""SELECT 'free'::state, '{{sold,NULL,free}}'::state[], ARRAY[ROW(id, 'free'::state)],
+        rename_last(id) FROM generate_series(1, {SEAT_COUNT}) id"""
+    result = connection.pgconn.exec_params(query.encode(), [], result_format=result_format)
+    for column in range(3):
+        has_old_label = [b"free" in result.get_value(index, column) for index in range(result.ntuples)]
+        assert has_old_label == [True] * (SEAT_COUNT - 1) + [False]
+
+
+def test_each_row_has_the_object_names_of_its_computation(connection):
+    connection.execute("""CREATE SCHEMA shop; CREATE TABLE shop.seat (); CREATE TYPE shop.state AS ENUM ();
+        CREATE FUNCTION set_path(text) RETURNS text LANGUAGE sql
+        AS $$SELECT set_config('search_path', $1, true)$$""")
+    query = f"""SELECT set_path(CASE WHEN id % 2 = 0 THEN 'public' ELSE 'shop, public' END),
+        ROW('shop.seat'::regclass, 'shop.state[]'::regtype, 'int'::regtype, 7::regclass), {PADDING}
+        FROM generate_series(1, {SEAT_COUNT}) id"""
+    result = connection.pgconn.exec_(query.encode())
+    names = [result.get_value(index, 1) for index in range(result.ntuples)]
+    assert names == [b"(seat,state[],integer,7)", b"(shop.seat,shop.state[],integer,7)"] * (SEAT_COUNT // 2)
+
+
 def test_notices_do_not_accumulate_in_memory(cluster, database_name, database_url):
     cluster.resize_database(database_name, 1, 1)
     notice_sizes = []

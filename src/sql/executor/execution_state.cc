@@ -149,8 +149,9 @@ struct ExecutionState::BufferedRows {
   uint64_t next_index = 0;
   // What follows the stored rows.
   bool has_row_in_slots = false;
-  bool records_settings = false;  // Each record ends with its OutputSettings.
+  bool records_settings = false;  // Each record ends with its OutputSettings and their names.
   OutputSettings appended_settings{};
+  std::string appended_names;
   std::optional<OutputSettings> row_settings;  // Of the last row that Next has returned.
   std::optional<Error> error;
 };
@@ -188,8 +189,11 @@ const Value* ExecutionState::Next() {
   if (buffered_rows_ != nullptr && buffered_rows_->next_index < buffered_rows_->store.GetRecordCount()) {
     const char* input = buffered_rows_->reader.Read(buffered_rows_->next_index++).data();
     for (size_t index = 0; index < tree_.outputs.size(); ++index) input = ReadValue(input, row_[index]);
-    if (buffered_rows_->records_settings)
-      std::memcpy(&buffered_rows_->row_settings.emplace(), input, sizeof(OutputSettings));
+    if (buffered_rows_->records_settings) {
+      OutputSettings& settings = buffered_rows_->row_settings.emplace();
+      std::memcpy(&settings, input, sizeof(OutputSettings));
+      settings.names = {input + sizeof(OutputSettings), settings.names.size()};
+    }
     return row_;
   }
   if (buffered_rows_ != nullptr) buffered_rows_->row_settings.reset();
@@ -249,8 +253,16 @@ void ExecutionState::ListBufferedParts(std::string& headers, std::vector<std::st
   ListEncodedParts(tree_.outputs, slots_, headers, parts);
   if (!buffered_rows_->records_settings) return;
   buffered_rows_->appended_settings = OutputSettings::Capture(context_.functions);
+  std::string& names = buffered_rows_->appended_names;
+  names.clear();
+  OutputNameRecorder recorder(context_.functions, names);
+  const BoundQuery& query = *plan_.GetStatement().query;
+  for (size_t index = 0; index < query.visible_count; ++index)
+    recorder.RecordNames(query.outputs[index].expression->type.oid, slots_[tree_.outputs[index]]);
+  buffered_rows_->appended_settings.names = names;
   parts.emplace_back(reinterpret_cast<const char*>(&buffered_rows_->appended_settings),
                      sizeof(OutputSettings));
+  if (!names.empty()) parts.emplace_back(names);
 }
 
 const OutputSettings* ExecutionState::FindRowSettings() const {
