@@ -18,6 +18,8 @@ constexpr int64_t kIdleShrinkIntervalNs = 5 * kSecond;
 constexpr int kMaxIdleShrinksPerReview = 64;
 // Neighbors have this long to shrink before the controller is told.
 constexpr int64_t kShortageReportDelayNs = 2 * kSecond;
+// A compute that still has no room for its sessions this long after its start has not been failed over.
+constexpr int64_t kLoadFailoverTimeoutNs = 15 * kSecond;
 constexpr size_t kMaxSurveyedCount = 32;
 constexpr size_t kMaxMovableCount = 8;
 
@@ -213,6 +215,16 @@ void Agent::DescribeBudget(control::Heartbeat& heartbeat) {
   std::erase_if(movable_ids_, [&](control::DatabaseId id) {
     return FindCompute(id) == nullptr || budget_.GetShare(id).HasUnmetRequest();
   });
+  // A compute without room for its sessions fails over. A neighbor that moved for the same shortage could
+  // take the room on the host to which it returns.
+  const auto awaits_failover = [&](const auto& entry) {
+    if (!entry.second.HasUnmetRequest()) return false;
+    const Compute* const compute = FindCompute(entry.first);
+    return compute == nullptr ||
+           ((compute->is_load_stalled || compute->report.waiting_for == control::kLoadingSessions) &&
+            io::GetMonotonicNs() - compute->start_time_ns < kLoadFailoverTimeoutNs);
+  };
+  if (std::ranges::any_of(budget_.GetShares(), awaits_failover)) movable_ids_.clear();
   if (IsPositive(shortage)) heartbeat.movable_ids = movable_ids_;
 }
 

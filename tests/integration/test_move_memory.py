@@ -60,6 +60,7 @@ def test_sessions_return_from_a_destination_that_has_filled_up(small_hosts, tmp_
             assert try_move(small_hosts).returncode == 1
             assert session.pgconn.exec_prepared(b"s44", []).get_value(0, 0) == b"44"
             assert small_hosts.get_database_status("a")["host"] == host
+            assert small_hosts.get_database_status("b")["host"] != host
 
 
 def test_a_move_is_refused_while_advisory_locks_nearly_fill_the_cap(small_hosts):
