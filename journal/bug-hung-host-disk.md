@@ -11,9 +11,8 @@
 The independent test of this fix found that a move off such a host never ended, because the old agent commits only once it has removed the compute's directory. After 5 s it now
 commits without that, to a successor that waits out the read lease (`move_off_hung_disk`: 0 of 20 seeds before, 100 of 100 after).
 
-**What remains.** A running compute writes its log on the thread that has the message, so it hangs at its next line, and is replaced with the loss of its sessions. A logging thread would lose the
-last lines of a crash, and cost each idle compute a thread.
+A running compute still [hung at its next log line](bug-hung-log-stops-compute.md).
 
 **Cost.** None.
 
-**Test.** The fleet simulator's `hosts_disk_hangs`: 0 of 20 seeds passed before, and 100 of 100 after. `tests/known_issues/test_hung_log.py` shows the rest.
+**Test.** The fleet simulator's `hosts_disk_hangs`: 0 of 20 seeds passed before, and 100 of 100 after.

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "common/log_rotation.h"
+#include "common/log_writer.h"
 
 namespace tusker {
 namespace {
@@ -22,6 +23,7 @@ struct Rotation {
   std::mutex mutex;
 };
 Rotation* rotation = nullptr;
+LogWriter* writer = nullptr;
 
 // The descriptor is replaced, unlike with spdlog's rotating sink, so that a crash report is in the same file.
 void RotateIfFull() {
@@ -52,6 +54,11 @@ spdlog::level::level_enum ConvertLevel(LogLevel level) {
   return kLevels[static_cast<int>(level)];
 }
 
+void WriteRecord(const LogRecord& record) {
+  if (rotation != nullptr) RotateIfFull();
+  GetLogger().log(record.time, {}, ConvertLevel(record.level), fmt::format("message={:?}", record.message));
+}
+
 }  // namespace
 
 void InitializeLogging(std::string_view process_name) {
@@ -65,6 +72,8 @@ void EnableLogRotation(const std::string& path, int64_t max_bytes) {
   rotation = new Rotation{path, max_bytes};
 }
 
+void EnableLogThread() { writer = new LogWriter(WriteRecord); }
+
 void SetLogLevel(LogLevel level) { GetLogger().set_level(ConvertLevel(level)); }
 
 void WriteLog(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
@@ -73,8 +82,9 @@ void WriteLog(LogLevel level, fmt::string_view format, fmt::format_args argument
   if (fmt::vformat_to_n(std::back_inserter(message), kMaxMessageBytes, format, arguments).size >
       kMaxMessageBytes)
     message += "...";
-  if (rotation != nullptr) RotateIfFull();
-  GetLogger().log(ConvertLevel(level), "message={:?}", message);
+  LogRecord record{std::chrono::system_clock::now(), level, std::move(message)};
+  if (writer != nullptr) return writer->Write(std::move(record));
+  WriteRecord(record);
 }
 
 }  // namespace tusker

@@ -30,6 +30,7 @@ constexpr int64_t kMaxLogFileBytes = 1 * kMiB;
     ExitWithError(GetStatusMessage(status));
   }
   EnableLogRotation(config->directory + "/log", kMaxLogFileBytes);
+  EnableLogThread();
   io::SystemLoop loop;
   ComputeNode node(*std::move(config), loop);
   loop.SpawnFiber([&node] {

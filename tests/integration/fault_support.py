@@ -16,12 +16,22 @@ import pytest
 LINK_PAUSE_RECORD = b"\x06" + bytes(12)  # See src/pgwire/link.h.
 
 
+def find_thread(pid, thread_name):
+    """Returns the directory in /proc of the only thread of that name."""
+    paths = []
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # Another thread may exit.
+            if (path / "comm").read_text().strip() == thread_name:
+                paths.append(path)
+    [path] = paths
+    return path
+
+
 @contextlib.contextmanager
 def stop_thread(pid, thread_name):
     """Stops one thread of a process, which no signal can do."""
     ptrace_seize, ptrace_interrupt, wait_for_threads = 0x4206, 0x4207, 0x40000000
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    (thread_id,) = (int(task.name) for task in tasks if (task / "comm").read_text().strip() == thread_name)
+    thread_id = int(find_thread(pid, thread_name).name)
     libc = ctypes.CDLL(None, use_errno=True)
 
     def attach():

@@ -5,7 +5,6 @@ import os
 import re
 import signal
 import time
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -19,7 +18,7 @@ from control_plane_support import (
     start_nodes,
     stop_nodes,
 )
-from fault_support import FaultShim, Proxy, stop_thread
+from fault_support import FaultShim, Proxy, find_thread, stop_thread
 
 from support.cluster import wait_until
 
@@ -138,8 +137,7 @@ def test_a_database_fails_over_although_another_compute_has_taken_its_address(tw
 
 
 def count_writer_wakeups(pid):
-    threads = Path(f"/proc/{pid}/task").iterdir()
-    [thread] = (path for path in threads if (path / "comm").read_text() == "volume\n")
+    thread = find_thread(pid, "volume")
     return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", (thread / "status").read_text(), re.M)[1])
 
 
