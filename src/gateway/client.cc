@@ -180,9 +180,12 @@ std::optional<IdBlock> Client::GetTokenBlock() const {
   return last_id_block_;
 }
 
-void Client::AttachToLink(Link& link, uint64_t login_version) {
+void Client::AttachToLink(Link& link, const control::Route& route) {
   if (handshake_ != nullptr && !needs_verifier_ && !link.AcceptsUser(handshake_->GetSession().user_name))
     return Fail(Error(sqlstate::kCannotConnectNow, "the user in the gateway's URL has changed"));
+  // The compute checks only the login of the link, which may be newer than the client's.
+  if (handshake_ != nullptr && gateway_.IsOnApplicationHost() && handshake_->HasOutdatedVerifier(route))
+    return Fail(Error(sqlstate::kCannotConnectNow, "the password in the gateway's URL has changed"));
   link_ = &link;
   database_id_ = link.GetDatabaseId();
   link_->AddClient(*this);
@@ -190,7 +193,7 @@ void Client::AttachToLink(Link& link, uint64_t login_version) {
   if (handshake_ != nullptr) {
     pgwire::TrustedOpenSession session = handshake_->GetSession();
     // The route may have changed since the password was checked.
-    session.login_version = session.login_version.value_or(login_version);
+    session.login_version = session.login_version.value_or(route.login_version);
     return link_->Send(
         {pgwire::RecordKind::kOpen, id_, 0,
          gateway_.IsOnApplicationHost() ? Encode<pgwire::OpenSession>(session) : Encode(session)});

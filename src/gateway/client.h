@@ -44,9 +44,8 @@ class Client final : private io::StreamHandler {
   // That of the session's last link, if the handover is a token.
   std::optional<IdBlock> GetTokenBlock() const;
 
-  // Opens the session of an authenticated client, or continues it after a move. `login_version` is that of
-  // the route. May end the client.
-  void AttachToLink(Link& link, uint64_t login_version);
+  // Opens the session of an authenticated client, or continues it after a move. May end the client.
+  void AttachToLink(Link& link, const control::Route& route);
   // The link has ended, and has already forgotten this client. A session that was opening waits for the
   // next compute, and any other ends with `error`.
   void HandleLinkLoss(const Error& error);

@@ -113,7 +113,7 @@ void Database::AttachOrEnqueue(Client& client) {
     waiting_clients_.push_back(std::move(waiting));
     return StartConnecting();
   }
-  client.AttachToLink(*link, route_.login_version);
+  client.AttachToLink(*link, route_);
   if (link->GetClientCount() >= kClientsPerNewLink &&
       links_.size() < gateway_.GetOptions().links_per_database) {
     StartConnecting();
@@ -191,7 +191,7 @@ void Database::ServeWaitingClients(const absl::Status& last_attempt) {
       link->Send({pgwire::RecordKind::kOpen, waiting.id, 0, waiting.handover});
       link->Send({pgwire::RecordKind::kClose, waiting.id});
     } else if (link != nullptr) {
-      client->AttachToLink(*link, route_.login_version);
+      client->AttachToLink(*link, route_);
     } else if (is_refused ||
                ((has_expired || absl::IsUnauthenticated(last_attempt)) && client->GetHandover().empty())) {
       RefuseClient(*client, last_attempt);

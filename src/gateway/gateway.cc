@@ -95,10 +95,12 @@ absl::Status Gateway::LoadDatabaseUrls() {
     // The id has a meaning only in this process. A ticket has the cluster's.
     const control::DatabaseId id =
         database_ids_.try_emplace(login.database_name, environment_.random.GenerateUint64()).first->second;
-    const control::Route route{
-        id, login.database_name, login.user_name,
-        pgwire::MakeScramVerifier(login.password, environment_.random.GenerateBytes(kSaltBytes))};
     std::shared_ptr<Database>& database = databases_[id];
+    // An unchanged password keeps its verifier, so that the logins in progress succeed.
+    const std::string salt = database != nullptr ? database->GetRoute().verifier.salt
+                                                 : environment_.random.GenerateBytes(kSaltBytes);
+    const control::Route route{id, login.database_name, login.user_name,
+                               pgwire::MakeScramVerifier(login.password, salt)};
     if (database == nullptr) database = std::make_shared<TicketDatabase>(*this, route);
     database->SetRoute(route);
     static_cast<TicketDatabase&>(*database).SetLogin(login);
@@ -162,6 +164,10 @@ Handshake::Policy Gateway::GetHandshakePolicy(bool is_loopback) {
           .requires_tls = !is_loopback && !options_.allows_remote_plaintext,
           .find_route = [this](const std::string& name) -> const control::Route* {
             const auto entry = database_ids_.find(name);
+            if (entry == database_ids_.end() && MayMissRoutes()) {
+              ThrowError(sqlstate::kCannotConnectNow,
+                         "this gateway reaches no controller, and has no route to database \"{}\"", name);
+            }
             return entry == database_ids_.end() ? nullptr : &databases_.at(entry->second)->GetRoute();
           },
           .cluster_key = options_.cluster_key};

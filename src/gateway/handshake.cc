@@ -148,8 +148,7 @@ void Handshake::SetVerifier(std::string_view encoded_verifier) {
 }
 
 void Handshake::OfferMechanisms(std::string& output) {
-  exchange_.emplace(std::move(verifier_), EncodeBase64(random_.GenerateBytes(kNonceBytes)),
-                    certificate_hash_);
+  exchange_.emplace(verifier_, EncodeBase64(random_.GenerateBytes(kNonceBytes)), certificate_hash_);
   pgwire::MessageWriter offer(output, 'R');
   offer.AddInt32(kSasl);
   if (!certificate_hash_.empty()) offer.AddString(pgwire::kBoundScramMechanism);

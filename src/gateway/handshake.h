@@ -50,6 +50,10 @@ class Handshake {
   // After kNeedsVerifier or kAuthenticated.
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   const pgwire::TrustedOpenSession& GetSession() const { return session_; }
+  // True if the password was checked against a route's verifier, and `route` has another.
+  bool HasOutdatedVerifier(const control::Route& route) const {
+    return session_.owner_name.empty() && verifier_ != route.verifier;
+  }
 
  private:
   Step HandleStartupPacket(std::string_view body, bool has_more_input, std::string& output);

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import fcntl
 import hmac
+import select
 import signal
 import socket
 import tomllib
@@ -11,8 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, move_database, query_value
+from control_plane_support import create_with_row, move_database, query_value, start_nodes, stop_nodes
 from fault_support import FaultShim, Proxy
+from psycopg.conninfo import make_conninfo
+from psycopg.pq import PollingStatus
 from test_application_gateway import LINK_REQUEST, ApplicationGateway, get_connection_error
 
 from support.cluster import wait_until
@@ -132,6 +135,52 @@ def test_an_application_gateway_refuses_a_replaced_password_of_a_role(
             connection.execute(f"ALTER USER app {change}")
             assert get_connection_error(url)
             assert get_value(session, "SELECT current_user") == "app"
+
+
+@pytest.mark.parametrize("is_password_replaced", [True, False])
+def test_a_login_that_spans_a_reload_needs_the_current_password(
+    cluster, database_name, database_url, tmp_path, is_password_replaced
+):
+    def poll_login(status):
+        is_reading = status == PollingStatus.READING
+        poller = select.poll()
+        poller.register(login.socket, select.POLLIN if is_reading else select.POLLOUT)
+        assert poller.poll(30_000)
+        return login.connect_poll()
+
+    gateway = ApplicationGateway(cluster, tmp_path / "urls")
+    with gateway.serve(database_url) as url:
+        conninfo = make_conninfo(url, sslmode="disable", gssencmode="disable", channel_binding="disable")
+        login = psycopg.pq.PGconn.connect_start(conninfo.encode())
+        status = PollingStatus.WRITING
+        while status == PollingStatus.WRITING:
+            status = poll_login(status)
+        status = poll_login(status)  # The gateway has chosen the verifier, and awaits the proof.
+        new_url = database_url
+        if is_password_replaced:
+            new_url = cluster.run("db", "password", database_name).stdout.strip()
+        gateway.urls_path.write_text(new_url + "\n" + new_url.replace(f"/{database_name}", "/marker"))
+        gateway.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: "does not exist" not in get_connection_error(url, dbname="marker", password="x"))
+        while status in (PollingStatus.READING, PollingStatus.WRITING):
+            status = poll_login(status)
+        assert (status == PollingStatus.OK) != is_password_replaced, login.error_message
+        login.finish()
+
+
+def test_a_gateway_without_a_controller_does_not_deny_that_a_database_exists(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    create_with_row(cluster, "old")
+    wait_until(lambda: list(cluster.data_directory.glob("nodes/gateway-1/**/routes")))
+    stop_nodes(cluster, "gateway-1")
+    url = cluster.create_database("new")
+    stop_nodes(cluster, "controller-1")
+    start_nodes(cluster, "gateway-1")
+    wait_until(lambda: "FATAL" in get_connection_error(url))
+    assert "reaches no controller" in get_connection_error(url)
+    start_nodes(cluster, "controller-1")
+    wait_until(lambda: not get_connection_error(url))
+    assert "does not exist" in get_connection_error(url, dbname="absent")
 
 
 def test_a_replaced_password_is_refused_by_a_gateway_that_follows_a_move(two_hosts, tmp_path):
