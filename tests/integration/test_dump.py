@@ -60,6 +60,19 @@ def test_dump_without_flags_restores_without_an_error(database_url, second_datab
     assert read_contents(second_database_url) == read_contents(database_url)
 
 
+def test_a_dumped_trigger_depends_on_its_table(database_url, tmp_path):
+    """Otherwise `pg_restore --jobs` can create the trigger before it loads the rows."""
+    run_psql(database_url, """
+        CREATE TABLE t (id int PRIMARY KEY);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()""")
+    path = str(tmp_path / "dump")
+    run_client("pg_dump", "--format=custom", "--file", path, database_url)
+    listing = run_client("pg_restore", "--list", "--verbose", path)
+    table_id = re.search(r"^(\d+); .* TABLE public t ", listing, re.MULTILINE)[1]
+    assert table_id in re.search(r" TRIGGER public t g .*\n;\s*depends on:(.*)", listing)[1].split()
+
+
 def test_counter_declaration_survives_a_dump(database_url, second_database_url):
     run_psql(database_url, "CREATE TABLE t (id int PRIMARY KEY, n int); ALTER TABLE t ALTER n SET (counter)")
     run_psql(second_database_url, dump_database(database_url))

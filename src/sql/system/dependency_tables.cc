@@ -163,8 +163,10 @@ void ProduceDependencies(SystemScan& scan) {
     for (const Index& index : table.indexes) AddIndexDependencies(scan, table, index);
     for (const StoredDefinition& definition : ListDefinitions(table))
       AddDefinitionDependencies(scan, definition);
-    for (const Trigger& trigger : table.triggers)
+    for (const Trigger& trigger : table.triggers) {
       AddDependency(scan, {kPgTriggerOid, trigger.oid}, {kPgProcOid, trigger.routine_oid}, kNormal);
+      AddDependency(scan, {kPgTriggerOid, trigger.oid}, {kPgClassOid, table.oid}, kAutomatic);
+    }
     if (table.sequence.has_value()) AddSequenceDependency(scan, table);
   });
 }
