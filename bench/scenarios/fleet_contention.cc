@@ -113,6 +113,10 @@ class Contention {
       TakeSample();
       io::SleepFor(kSampleIntervalNs);
     }
+    // A schedule that was accepted late is checked too.
+    io::SleepFor(std::max<int64_t>(sales_[1].schedule_start_ns - io::GetMonotonicNs(), 0));
+    const int64_t now_ns = io::GetMonotonicNs();
+    RecordScheduledUnits(ReadStatuses(), now_ns);
   }
 
   void AddResults(Report& report) {
@@ -164,12 +168,13 @@ class Contention {
   // Two of them fit one host.
   void AddSchedule(Sale& sale) {
     sale.scheduled_units = std::min(64, 1 + std::max(1, budget_units_.at(sale.first_status.at("host")) / 4));
-    sale.schedule_start_ns = io::GetMonotonicNs() + kNoticeSeconds * kSecond;
     const absl::Time start_time = absl::Now() + absl::Seconds(kNoticeSeconds);
     api_.Call("POST", admin::ApiClient::GetDatabasePath(sale.target->GetName()) + "/schedules",
               {{"start_time", absl::FormatTime(start_time, absl::UTCTimeZone())},
                {"end_time", absl::FormatTime(start_time + absl::Hours(48), absl::UTCTimeZone())},
                {"units", sale.scheduled_units}});
+    // No host knows of the schedule until etcd has stored it, which takes seconds on a slow disk.
+    sale.schedule_start_ns = io::GetMonotonicNs() + kNoticeSeconds * kSecond;
   }
 
   std::map<std::string, json> ReadStatuses() {
@@ -179,6 +184,14 @@ class Contention {
       if (database.at("state") == "ready") statuses[database.at("name")] = database;
     }
     return statuses;
+  }
+
+  void RecordScheduledUnits(const std::map<std::string, json>& statuses, int64_t now_ns) {
+    for (Sale& sale : sales_) {
+      const auto entry = statuses.find(sale.target->GetName());
+      if (entry == statuses.end() || sale.scheduled_units == 0 || now_ns < sale.schedule_start_ns) continue;
+      sale.min_units_in_schedule = std::min(sale.min_units_in_schedule, entry->second.at("units").get<int>());
+    }
   }
 
   void TakeSample() {
@@ -204,12 +217,11 @@ class Contention {
       budget_use_sum_ += budget_use;
       ++short_sample_count_;
     }
+    RecordScheduledUnits(statuses, now_ns);
     for (Sale& sale : sales_) {
       const auto entry = statuses.find(sale.target->GetName());
       if (entry == statuses.end()) continue;
       const int units = entry->second.at("units");
-      if (sale.scheduled_units > 0 && now_ns >= sale.schedule_start_ns)
-        sale.min_units_in_schedule = std::min(sale.min_units_in_schedule, units);
       if (!short_hosts.contains(entry->second.at("host"))) continue;
       sale.unit_sum += units;
       ++sale.sample_count;
