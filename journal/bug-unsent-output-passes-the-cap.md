@@ -8,9 +8,15 @@ resumed, and every query returned all of its rows.
 A congested link stops only turns that have not been scheduled. Each that has begun still appends its output, and the string doubles under
 a spin lock, where the allocation guard cannot wait.
 
-**Options.** None was built.
+**Withdrawn attempt.** `Link::SendLocked` forced a charge of twice each payload once the batch exceeded 256 KiB, so that the pool shrank
+sooner. In one run each, the two cases above stayed 4.4 and 0.5 MiB below the cap, but 600 queries of 100 KB passed it by 20.7 MiB. A forced
+charge bounds nothing.
 
-- A forced charge for the batch would make the pool shrink sooner, but bounds nothing.
+`test_random_mix[3]` once passed its cap by 176 KiB without a pause. Whether the batch caused that is unknown: six runs stayed 1.1 to 1.9 MiB
+below the cap, and six with the attempt 1.4 to 2.0 MiB.
+
+**Options that were not built.**
+
 - Keeping the output in its connection while the link is congested avoids the doubling, but not the bytes. A held output also has a timeout,
   and takes part in handovers.
 - A reservation before each turn's rows would bound it. But small statements could then wait for memory that only a paused gateway
