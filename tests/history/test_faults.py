@@ -1,6 +1,7 @@
 """Short seeded runs on real processes. `python3 -m history run` does the long ones."""
 
 import dataclasses
+import gzip
 import time
 
 import pytest
@@ -8,8 +9,9 @@ import pytest
 from history.campaign import CampaignOptions, run_campaign
 from history.checker import find_violations
 from history.recorder import Recorder
-from history.records import read_round
-from history.workload import WorkloadOptions
+from history.records import get_history_path, read_round
+from history.schema import ROUND_STRIDE
+from history.workload import FIRST_PRIVATE_KEY, Client, WorkloadOptions
 
 SCHEDULES = {
     "storage": ["pause_storage_minority", "replace_storage", "roll_back_storage", "lose_quorum_past_timeout"],
@@ -57,10 +59,47 @@ def test_lost_commits_are_detected(tmp_path):
     assert report.violation_counts["lost-commit"] > 0, report.examples
 
 
+class InterleavedClient(Client):
+    """Runs one transaction: it appends to a key, or reads that key before and after `writer` does."""
+
+    def __init__(self, options, directory, index, writer=None):
+        super().__init__(options, 1, index, time.monotonic())
+        self._path = get_history_path(directory, index)
+        self._writer = writer
+
+    def record_transaction(self):
+        with gzip.open(self._path, "wt") as output:
+            self.run(output, lambda: self._transaction_count > 1)  # The connection counts as the first.
+
+    def _choose_transaction(self):
+        return ("read", self._read_twice) if self._writer else ("list", self._append_once)
+
+    def _choose_key(self):
+        return ROUND_STRIDE + FIRST_PRIVATE_KEY - 1
+
+    def _append_once(self):
+        self._begin("repeatable read")
+        self._append(self._choose_key())
+        self._commit()
+
+    def _read_twice(self):
+        self._begin("read committed")
+        self._read(self._choose_key())
+        self._writer.record_transaction()
+        self._read(self._choose_key())
+        self._commit()
+
+
 def test_recorded_history_is_rejected_at_a_stronger_level(database_url, tmp_path):
     """Real anomalies: READ COMMITTED transactions, relabelled as REPEATABLE READ."""
     options = WorkloadOptions([database_url], seed=1, account_count=2000, process_count=2)
-    directory, _ = Recorder(options, tmp_path, 60).record_round(lambda _: time.sleep(4))
+
+    def add_non_repeatable_read(_):
+        time.sleep(4)
+        writer = InterleavedClient(options, tmp_path / "round-0001", 98)
+        InterleavedClient(options, tmp_path / "round-0001", 99, writer).record_transaction()
+
+    directory, _ = Recorder(options, tmp_path, 60).record_round(add_non_repeatable_read)
     record = read_round(directory)
     assert find_violations(record)[0] == []
     for transaction in record.transactions:
