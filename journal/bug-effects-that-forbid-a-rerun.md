@@ -1,4 +1,4 @@
-# Effects that forbid a rerun, and two slow paths
+# Effects that forbid a rerun
 
 Open. Found by listing every call of `ForbidRerun`. The changes below were designed but not built.
 
@@ -14,10 +14,3 @@ Open. Found by listing every call of `ForbidRerun`. The changes below were desig
 | Rows that the client has received, `COPY FROM` input, a procedure's commit | No. They cannot be taken back, or are not kept. |
 
 `tests/known_issues/test_rerun_effects.py` shows the first four.
-
-**A small `UPDATE` before a large one.** The first statement on the table takes the [lock pass](bug-needless-serialization-failures.md) that was meant for the second.
-With 400,000 rows and eight writers, a function ran 28 and 45 times in two calls, and both succeeded. The pass should name its statement by its index among the attempt's
-modifications. It has no test, since the number of runs depends on timing.
-
-**Advisory unlocks.** A session's locks are a singly linked list, newest first. Releasing 10,000, 20,000 and 40,000 oldest first took 0.19, 0.70 and 3.55 s in one run on a loaded machine.
-A map for each session would fix it without enlarging the requests of waiters. It has no test, since only time shows it.

@@ -1,8 +1,9 @@
-# A rerun keeps the stronger row lock of an exception block (open)
+# A rerun kept the stronger row lock of an exception block
 
-Found by the independent test of the last lock fixes. It is older than they are.
+Found by the independent test of earlier lock fixes. It is older than they are.
 
-- **Symptom.** A routine locks a row `FOR KEY SHARE`, then `FOR UPDATE` in a block that ends with an exception, and runs again after a conflict. The row stays locked `FOR UPDATE`.
-- **Cause,** from reading. The rerun's weak request is answered with the undone run's stronger lock, which then counts as acquired before the savepoint.
-- **Fix.** None was attempted.
-- **Test.** `tests/known_issues/test_rerun_lock_modes.py`, expected to fail.
+- **Symptom.** A routine locked a row `FOR KEY SHARE`, then `FOR UPDATE` in a block that ended with an exception, and ran again after a conflict. The row stayed locked `FOR UPDATE`.
+- **Cause.** The rerun's weak request was answered with the undone run's stronger lock, which then counted as acquired before the savepoint.
+- **Fix.** The rerun claims a request of exactly its mode, and the stronger one stays unclaimed. A write ignores unclaimed requests, so that its version does not carry their mode.
+- **Cost.** One more lookup in the lock table for such a row. Not measured.
+- **Test.** `tests/isolation/test_rerun_lock_modes.py`.

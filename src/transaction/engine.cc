@@ -11,6 +11,7 @@
 #include "transaction/engine_core.h"
 #include "transaction/interruption_count.h"
 #include "transaction/lock/lock_monitor.h"
+#include "transaction/lock/lock_owner.h"
 
 namespace tusker::transaction {
 namespace {
@@ -129,14 +130,13 @@ void Engine::ReduceSessionLocks(SessionState& session,
       link = &request->owner_next;
       continue;
     }
-    *link = request->owner_next;
+    request->RemoveFromOwner();
     core_->locks.Release(request, core_->GetNewestCommitLsn());
   }
 }
 
-uint32_t Engine::CountSessionLockHolds(const SessionState& session, const AdvisoryLock& lock) {
-  const LockRequest* request = session.session_locks_;
-  while (request != nullptr && DescribeSessionLock(*request) != lock) request = request->owner_next;
+uint32_t Engine::CountSessionLockHolds(SessionState& session, const AdvisoryLock& lock) {
+  const LockRequest* request = LockOwner::FindSessionLock(*core_, session, lock);
   return request != nullptr ? request->use_count : 0;
 }
 

@@ -135,7 +135,7 @@ class Engine {
   void ReduceSessionLocks(SessionState& session,
                           absl::FunctionRef<uint32_t(const AdvisoryLock& lock)> get_kept_count);
   // How many times the session holds a session-level lock.
-  static uint32_t CountSessionLockHolds(const SessionState& session, const AdvisoryLock& lock);
+  uint32_t CountSessionLockHolds(SessionState& session, const AdvisoryLock& lock);
   // These two move an idle session to another compute. The second needs a lock that the session holds
   // already.
   static void VisitSessionLocks(const SessionState& session,

@@ -62,6 +62,7 @@ class NestedStatement {
   const uint32_t first_lock_sequence_;
   uint32_t first_command_ = 0;
   uint32_t attempt_number_ = 1;
+  bool has_run_lock_pass_ = false;
   bool is_outermost_rerun_ = false;  // Set in first_.
   bool is_first_rerun_ = false;      // Likewise.
   // It has released a session-level lock of an enclosing statement, so it can be rerun only together with

@@ -183,21 +183,32 @@ bool Transaction::HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count)
          (statement_->contended_tree_ != 0 || attempt_number * write_count < kMaxRepeatedWriteCount);
 }
 
+bool Transaction::IsLongWrite() const {
+  return statement_->attempt_.has_scanned && statement_->attempt_.write_count > kMaxShortWriteCount;
+}
+
 // Call it for a conflict on a row of `tree`. One conflict alone is not worth the pass.
 void Transaction::RequestLockPass(TreeId tree) {
   Statement& statement = GetStatement();
   const bool is_rerun = statement.attempt_number_ > 1 || (nested_ != nullptr && nested_->attempt_number_ > 1);
-  if (!is_rerun || !statement.attempt_.has_scanned || statement.attempt_.write_count <= kMaxShortWriteCount ||
-      statement.lock_pass_count_ > kMaxLockPassCount) {
-    return;
-  }
+  if (!is_rerun || !IsLongWrite() || statement.lock_pass_count_ > kMaxLockPassCount) return;
   statement.contended_tree_ = ++statement.lock_pass_count_ <= kMaxLockPassCount ? tree : 0;
+  if (nested_ != nullptr) nested_->has_run_lock_pass_ = false;
+}
+
+bool Transaction::CanRunLockPass() const {
+  return IsLongWrite() && (nested_ == nullptr || !nested_->has_run_lock_pass_) && CanRerun();
 }
 
 void Transaction::FinishLockPass() {
   CountRarePath("transaction.lock_pass");
   const bool can_rerun = CanRerun();
-  GetStatement().contended_tree_ = 0;
+  if (nested_ != nullptr && nested_->attempt_number_ == 1) {
+    // An enclosing statement has been rerun, so the request may be that of a later nested statement.
+    nested_->has_run_lock_pass_ = true;
+  } else {
+    GetStatement().contended_tree_ = 0;
+  }
   if (!can_rerun) ThrowSerializationFailure("The statement could not be run again at a newer snapshot.");
   // If this is refused, the rerun meets a changed row and handles that as any conflict.
   TryMoveSnapshot(core_.GetNewestCommitLsn());
@@ -367,13 +378,15 @@ bool Transaction::PrepareRerun() {
   return !locks_.IsWaiting();
 }
 
+uint32_t Transaction::GetFirstLockSequence() const {
+  return nested_ != nullptr ? nested_->first_lock_sequence_ : statement_->start_.first_lock_sequence;
+}
+
 void Transaction::UndoAttempt() {
   Statement& statement = GetStatement();
   for (const AdvisoryLock& lock : statement.attempt_.session_locks) locks_.UncountSessionLock(lock);
-  const uint32_t first_lock_sequence =
-      nested_ != nullptr ? nested_->first_lock_sequence_ : statement.start_.first_lock_sequence;
-  locks_.UnclaimTableLocksFrom(first_lock_sequence);
-  locks_.UnclaimSpilledLocksFrom(first_lock_sequence);
+  locks_.UnclaimTableLocksFrom(GetFirstLockSequence());
+  locks_.UnclaimSpilledLocksFrom(GetFirstLockSequence());
   if (id_command_ >= statement.start_.first_command) id_command_ = 0;
   const bool has_written = statement.attempt_.write_count != 0;
   statement.attempt_ = {};
@@ -412,6 +425,8 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   const absl::Cleanup keep_reads = [&] {
     if (were_reported && id_ != 0) read_set_.StartStatement();  // No rerun may discard them.
   };
+  // A rerun that freed some rows and kept later ones would deadlock with writers that lock in the same order.
+  const bool spills_locks = !were_reported && locks_.PrepareToSpillImplicitLocks(GetFirstLockSequence());
   std::string record_buffer;
   bool has_undone = false;
   while (last_undo_record_ != 0) {
@@ -423,6 +438,7 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
     } else if (were_reported && record.tree != kGarbageTree) {
       read_set_.AddKey(record.tree, record.key, /*columns=*/0);
     }
+    if (spills_locks) locks_.SpillImplicitLock(record);
     core_.writer.UndoActive(last_undo_record_, record);
     last_undo_record_ = record.previous_record;
     has_undone = true;

@@ -196,10 +196,10 @@ class Transaction {
   // After RowStatus::kChanged that the caller cannot recheck: throws RerunStatement for a rerun at a snapshot
   // that sees the change, or 40001 if the statement cannot be rerun.
   [[noreturn]] void RerunAtNewSnapshot();
-  // A long write to `tree` keeps meeting conflicts, and loses the locks that only its undone writes carried.
-  // The caller then only locks its rows, with ReadView::kLatest, and calls FinishLockPass. That throws
-  // RerunStatement for a rerun in which none of those rows can change.
-  bool NeedsLockPass(TreeId tree) const { return statement_->contended_tree_ == tree && CanRerun(); }
+  // A long write to `tree` keeps meeting conflicts on rows that it has not locked yet.
+  // The caller then only locks its remaining rows, with ReadView::kLatest, and calls FinishLockPass. That
+  // throws RerunStatement for a rerun in which none of its rows can change.
+  bool NeedsLockPass(TreeId tree) const { return statement_->contended_tree_ == tree && CanRunLockPass(); }
   [[noreturn]] void FinishLockPass();
 
   // After RerunStatement: undoes the statement's writes and keeps its locks. Returns true if it can run again
@@ -374,11 +374,14 @@ class Transaction {
   void StartCommand();
   void LeaveStatement();
   bool HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) const;
+  bool IsLongWrite() const;
   void RequestLockPass(TreeId tree);
+  bool CanRunLockPass() const;
   bool CanRerunOutermost() const;
   bool CanUndoOutermost() const;  // Ignores NoteSentRows.
   bool CanRerunFirstNested() const;
   bool HasSuspendedReader() const;
+  uint32_t GetFirstLockSequence() const;  // Of the innermost statement.
   void UndoAttempt();
   void NoteSessionLockRelease(const AdvisoryLock& lock, Lsn stamp);
   MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);

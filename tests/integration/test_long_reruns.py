@@ -47,7 +47,10 @@ UPDATE = "UPDATE seat SET price = price + sign(nextval('calls'))"
     UPDATE,
     f"DO $$ BEGIN {UPDATE}; END $$",
     f"DO $$ BEGIN PERFORM sum(price) FROM seat; {UPDATE}; END $$",
-], ids=["alone", "nested", "after_a_read"])
+    *(f"""DO $$ BEGIN PERFORM sum(price) FROM seat;
+          UPDATE seat SET price = price WHERE id < {row_count}; {UPDATE}; END $$"""
+      for row_count in (5, 1500)),
+], ids=["alone", "nested", "after_a_read", "after_a_small_update", "after_a_large_update"])
 def test_large_update_locks_its_rows_instead_of_repeating_writes(connection, run_beside_writers, statement):
     run_beside_writers(statement)
     assert connection.execute("SELECT last_value FROM calls").fetchone()[0] < 4 * ROW_COUNT

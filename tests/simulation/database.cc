@@ -291,7 +291,7 @@ bool Database::WaitForRelease(compute::OutputGate gate) {
 
 bool Database::TryLockForSession(transaction::SessionState& session, uint64_t key) {
   const transaction::AdvisoryLock lock{.key = key, .is_session_level = true};
-  const uint32_t hold_count = transaction::Engine::CountSessionLockHolds(session, lock);
+  const uint32_t hold_count = engine->CountSessionLockHolds(session, lock);
   Transaction transaction(*engine, session);
   RunStatement(transaction, [&] { transaction.LockAdvisory(lock); });
   transaction.Commit();

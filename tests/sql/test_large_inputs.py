@@ -114,3 +114,13 @@ def test_large_inputs(cluster, database_name, database_url, connection, referenc
         print(*failures, sep="\n")
     assert not failures
     assert success_count > 300
+
+
+def test_advisory_locks_are_released_oldest_first_in_linear_time(cluster, database_name, connection):
+    keys = "FROM generate_series(1, 60000) key"
+    connection.execute(f"SELECT count(pg_advisory_lock(key)) {keys}")
+    pid = cluster.get_database_status(database_name)["pid"]
+    start_seconds = read_cpu_seconds(pid)
+    assert connection.execute(f"SELECT bool_and(pg_advisory_unlock(key)) {keys}").fetchone() == (True,)
+    assert read_cpu_seconds(pid) - start_seconds < MAX_CPU_SECONDS
+    assert connection.execute("SELECT FROM pg_locks WHERE locktype = 'advisory'").rowcount == 0

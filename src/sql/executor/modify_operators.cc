@@ -42,11 +42,12 @@ class LockRowsOperator final : public Operator {
     return true;
   }
 
-  // After Open. See Transaction::NeedsLockPass.
+  // Before Next. See Transaction::NeedsLockPass.
   void RunLockPassIfNeeded() {
     transaction::Transaction& transaction = state_.GetTransaction();
     const LockTarget& target = locks_.targets[0];
     if (!transaction.NeedsLockPass(target.from->table->tree_id)) return;
+    input_row_.Restore();
     while (input_->Next()) {
       transaction.LockRow(target.from->table->tree_id, GetInputKey(0),
                           {.mode = target.mode,
@@ -279,12 +280,12 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
       CountRow();
     } else {
       input_.Open();
-      input_.RunLockPassIfNeeded();
     }
   }
 
   bool Next() override {
     do {
+      if (!is_incremented_) input_.RunLockPassIfNeeded();
       change_count_before_lock_ = state_.GetChangeCount();
       if (is_incremented_ || !input_.Next()) {
         EndStatement();

@@ -8,7 +8,6 @@
 namespace tusker::sql {
 
 using transaction::AdvisoryLock;
-using transaction::Engine;
 
 void SessionUndoDeleter::operator()(SessionUndo* undo) const { delete undo; }
 
@@ -50,21 +49,22 @@ void SessionUndo::NoteDelivered(const SessionData& session,
     std::ranges::copy(delivered, std::back_inserter(undo->delivered_));
 }
 
-void SessionUndo::NoteLockAcquired(const SessionData& session, const AdvisoryLock& lock) {
+void SessionUndo::NoteLockAcquired(SessionData& session, const AdvisoryLock& lock) {
   SessionUndo* undo = FindOrCreate(session);
   if (undo == nullptr) return;
   // Counts, unlike a list of acquisitions, stay right when a statement is rerun.
-  const uint32_t previous_count = Engine::CountSessionLockHolds(session.engine_state, lock) - 1;
+  const uint32_t previous_count =
+      session.database.GetEngine().CountSessionLockHolds(session.engine_state, lock) - 1;
   uint32_t& saved_count = undo->hold_counts_.try_emplace(lock, previous_count).first->second;
   saved_count = std::min(saved_count, previous_count);
 }
 
-void SessionUndo::NoteLockReleased(const SessionData& session, const AdvisoryLock& lock) {
+void SessionUndo::NoteLockReleased(SessionData& session, const AdvisoryLock& lock) {
   SessionUndo* undo = FindOrCreate(session);
   if (undo == nullptr) return;
   const auto saved = undo->hold_counts_.find(lock);
   if (saved != undo->hold_counts_.end() &&
-      Engine::CountSessionLockHolds(session.engine_state, lock) <= saved->second) {
+      session.database.GetEngine().CountSessionLockHolds(session.engine_state, lock) <= saved->second) {
     undo->hold_counts_.erase(saved);
   }
 }

@@ -32,8 +32,8 @@ class SessionUndo {
 
   // Call these after the change of a session-level lock. A release is never undone, because another session
   // may have taken the lock.
-  static void NoteLockAcquired(const SessionData& session, const transaction::AdvisoryLock& lock);
-  static void NoteLockReleased(const SessionData& session, const transaction::AdvisoryLock& lock);
+  static void NoteLockAcquired(SessionData& session, const transaction::AdvisoryLock& lock);
+  static void NoteLockReleased(SessionData& session, const transaction::AdvisoryLock& lock);
 
   // Makes `earlier` also undo `later`, which began where `earlier` ended. Either may be null.
   static void Merge(SessionUndoPointer& earlier, SessionUndoPointer later);

@@ -1,5 +1,8 @@
 #include "transaction/lock/lock_owner.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include "common/check.h"
 #include "transaction/engine_core.h"
 #include "transaction/nested_statement.h"
 
@@ -13,16 +16,6 @@ RowLockMode GetMode(const AdvisoryLock& lock) {
   return lock.is_shared ? RowLockMode::kShare : RowLockMode::kUpdate;
 }
 
-// Returns the link that points to the lock's request, or to null.
-LockRequest*& FindLink(LockRequest*& requests, const AdvisoryLock& lock) {
-  LockRequest** link = &requests;
-  while (*link != nullptr &&
-         ((*link)->head->name != GetName(lock) || static_cast<RowLockMode>((*link)->mode) != GetMode(lock))) {
-    link = &(*link)->owner_next;
-  }
-  return *link;
-}
-
 }  // namespace
 
 struct LockOwner::SpillState {
@@ -30,6 +23,8 @@ struct LockOwner::SpillState {
   int spillable_count = 0;  // Of the requests with a spill key.
   // A spilled lock with such a sequence is unclaimed. No claimed request has one.
   SequenceRanges undone_sequences;
+  // For each tree, the highest sequence of an implicit lock whose request has been released.
+  absl::flat_hash_map<TreeId, uint32_t> last_implicit_sequences;
 };
 
 LockOwner::LockOwner(Transaction& transaction, SessionState& session)
@@ -79,7 +74,7 @@ Lsn LockOwner::FindStamp(const LockGrant& grant, RowLockMode mode) {
 // The request stays unclaimed until the operation that made it succeeds.
 void LockOwner::AdoptRequest(LockRequest* request) {
   if (request->is_session_level) {
-    request->owner_next = std::exchange(GetSession().session_locks_, request);
+    request->AddToOwner(GetSession().session_locks_);
     has_unclaimed_session_locks_ = true;
     return;
   }
@@ -87,20 +82,19 @@ void LockOwner::AdoptRequest(LockRequest* request) {
   row_lock_count_ += request->head->name.kind == LockKind::kRow;
 }
 
+void LockOwner::AdvanceSequence() { next_lock_sequence_ += next_lock_sequence_ != UINT32_MAX; }
+
 void LockOwner::AppendRequest(LockRequest* request) {
   request->sequence = next_lock_sequence_;
-  next_lock_sequence_ += next_lock_sequence_ != UINT32_MAX;
-  request->owner_next = std::exchange(requests_, request);
+  AdvanceSequence();
+  request->AddToOwner(requests_);
 }
 
 // A lock that a rerun has kept counts as acquired now, so that a rollback to a savepoint of the new attempt
 // releases it, and so that it is not spilled as an unclaimed one.
 void LockOwner::ClaimRequest(LockRequest& request) {
   if ((transaction_.has_savepoint_ || HasUndoneSequences()) && IsUnclaimed(request)) {
-    request.is_reclaimed |= requests_ != &request;
-    LockRequest** link = &requests_;
-    while (*link != &request) link = &(*link)->owner_next;
-    *link = request.owner_next;
+    request.RemoveFromOwner();
     AppendRequest(&request);
   }
   request.use_count = transaction_.statement_->attempt_number_;
@@ -110,6 +104,19 @@ bool LockOwner::IsUnclaimed(const LockRequest& request) const {
   if (request.is_session_level) return request.use_count == 0;
   return request.sequence >= transaction_.statement_->start_.first_lock_sequence &&
          request.use_count != transaction_.statement_->attempt_number_;
+}
+
+LockRequest& LockOwner::SelectRequestToClaim(LockRequest& request, RowLockMode mode) {
+  if (static_cast<RowLockMode>(request.mode) == mode || !IsUnclaimed(request)) return request;
+  // The stronger `request` excludes every holder that could conflict.
+  const LockGrant grant = GetCore().locks.Acquire({.session = GetSession(),
+                                                   .name = request.head->name,
+                                                   .mode = static_cast<uint8_t>(mode),
+                                                   .owned_requests = requests_,
+                                                   .needs_exact_mode = true});
+  TUSKER_CHECK(grant.request != nullptr);
+  if (grant.is_new) AdoptRequest(grant.request);
+  return *grant.request;
 }
 
 void LockOwner::ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key) {
@@ -149,8 +156,48 @@ void LockOwner::SpillRowLocksIfNeeded() {
       link = &(*link)->owner_next;
       continue;
     }
-    if (!request.is_implicit) SpillRowLock(*request.spill_key, request);
+    if (request.is_implicit) {
+      uint32_t& sequence = spill_->last_implicit_sequences[SpilledRowLocks::GetTree(*request.spill_key)];
+      sequence = std::max(sequence, request.sequence);
+    } else {
+      SpillRowLock(*request.spill_key, request);
+    }
     ReleaseRequest(*link, /*stamp=*/0);
+  }
+}
+
+bool LockOwner::PrepareToSpillImplicitLocks(uint32_t first_sequence) {
+  const auto is_undone = [&](const auto& entry) { return entry.second >= first_sequence; };
+  if (spill_ == nullptr || std::ranges::none_of(spill_->last_implicit_sequences, is_undone)) return false;
+  if (!HasLockTree()) {
+    // Not GetWriteOrigin, which would count this as a write of the next attempt.
+    spill_->lock_tree = GetCore().garbage.CreateTree(
+        {transaction_.id_, transaction_.command_, transaction_.last_undo_record_}, /*is_temporary=*/true);
+  }
+  return true;
+}
+
+void LockOwner::SpillImplicitLock(const UndoRecord& record) {
+  const VersionHeader& previous = record.previous_header;
+  // An insert takes no row lock. An own previous version with kChangesKey implies every mode.
+  if (!spill_->last_implicit_sequences.contains(record.tree) || !record.Has(UndoRecord::kHasPrevious) ||
+      previous.Has(VersionHeader::kDeleted) ||
+      (previous.writer == transaction_.id_ && previous.Has(VersionHeader::kChangesKey))) {
+    return;
+  }
+  std::string value;
+  if (!btree::Tree(GetCore().pool, record.tree).Get(record.key, value)) return;
+  const RowLockMode mode = VersionHeader::Decode(value.data()).Has(VersionHeader::kChangesKey)
+                               ? RowLockMode::kUpdate
+                               : RowLockMode::kNoKeyUpdate;
+  const auto mode_index = static_cast<uint8_t>(mode);
+  const LockModeSet sufficient_modes = 1 << mode_index | 1 << static_cast<uint8_t>(RowLockMode::kUpdate);
+  const std::string spill_key = SpilledRowLocks::MakeKey(record.tree, record.key);
+  if (GetCore().locks.FindRequest({GetSession(), GetRowLockName(record.tree, record.key), mode_index,
+                                   /*is_session_level=*/false, requests_}) == nullptr &&
+      !GetCore().spilled_locks.HasLock(transaction_.id_, spill_->lock_tree, spill_key, sufficient_modes)) {
+    GetCore().spilled_locks.Add(transaction_.id_, spill_->lock_tree, spill_key, mode, next_lock_sequence_ - 1,
+                                spill_->undone_sequences);
   }
 }
 
@@ -160,7 +207,7 @@ void LockOwner::VisitRecentRowLocks(TreeId tree, std::string_view key,
   const LockName name = GetRowLockName(tree, key);
   LockRequest* request = requests_;
   for (int count = 0; request != nullptr && count < kMaxSearchCount; ++count, request = request->owner_next) {
-    if (request->head->name == name) visit(*request);
+    if (request->head->name == name && !IsUnclaimed(*request)) visit(*request);
   }
 }
 
@@ -175,13 +222,9 @@ bool LockOwner::HoldsRecentUpdateLock(TreeId tree, std::string_view key) {
 void LockOwner::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode) {
   VisitRecentRowLocks(tree, key, [&](LockRequest& request) {
     request.is_written = true;
-    // Another rerun would free it but keep later locks, which can deadlock writers that lock in one order.
-    if (request.is_reclaimed) return;
     // A lock from before a savepoint must outlive the rollback of the write.
     request.is_implicit |= request.mode <= static_cast<uint8_t>(implied_mode) &&
-                           request.sequence >= (transaction_.nested_ != nullptr
-                                                    ? transaction_.nested_->first_lock_sequence_
-                                                    : transaction_.statement_->start_.first_lock_sequence);
+                           request.sequence >= transaction_.GetFirstLockSequence();
   });
 }
 
@@ -215,8 +258,13 @@ bool LockOwner::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy) {
   return true;
 }
 
+LockRequest* LockOwner::FindSessionLock(EngineCore& core, SessionState& session, const AdvisoryLock& lock) {
+  return core.locks.FindRequest({session, GetName(lock), static_cast<uint8_t>(GetMode(lock)),
+                                 /*is_session_level=*/true, session.session_locks_});
+}
+
 void LockOwner::UncountSessionLock(const AdvisoryLock& lock) {
-  LockRequest* request = FindLink(GetSession().session_locks_, lock);
+  LockRequest* request = FindSessionLock(GetCore(), GetSession(), lock);
   if (request != nullptr && request->use_count > 0) --request->use_count;
   has_unclaimed_session_locks_ = true;
 }
@@ -229,15 +277,15 @@ bool LockOwner::TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp) {
 }
 
 void LockOwner::CountSessionLock(const AdvisoryLock& lock) {
-  ++FindLink(GetSession().session_locks_, lock)->use_count;
+  ++FindSessionLock(GetCore(), GetSession(), lock)->use_count;
 }
 
 bool LockOwner::UnlockAdvisory(const AdvisoryLock& lock) {
-  LockRequest*& link = FindLink(GetSession().session_locks_, lock);
-  if (link == nullptr || link->use_count == 0) return false;
+  LockRequest* request = FindSessionLock(GetCore(), GetSession(), lock);
+  if (request == nullptr || request->use_count == 0) return false;
   const Lsn stamp = GetCore().GetNewestCommitLsn();
   transaction_.NoteSessionLockRelease(lock, stamp);
-  if (--link->use_count == 0) ReleaseRequest(link, stamp);
+  if (--request->use_count == 0) ReleaseRequest(request, stamp);
   return true;
 }
 
@@ -290,19 +338,16 @@ void LockOwner::LockTransactionId(TransactionId id) {
       {GetSession(), {id, LockKind::kTransaction}, static_cast<uint8_t>(RowLockMode::kUpdate)});
 }
 
-void LockOwner::ReleaseRequest(LockRequest*& link, Lsn stamp) {
-  LockRequest* request = std::exchange(link, link->owner_next);
+void LockOwner::ReleaseRequest(LockRequest* request, Lsn stamp) {
+  request->RemoveFromOwner();
   row_lock_count_ -= request->head->name.kind == LockKind::kRow;
   if (request->spill_key != nullptr) --spill_->spillable_count;
   GetCore().locks.Release(request, stamp);
 }
 
 // An unclaimed lock has protected nothing, so it leaves no stamp.
-void LockOwner::ReleaseUnclaimedRequest(const LockRequest* request) {
-  if (!IsUnclaimed(*request)) return;
-  LockRequest** link = &requests_;
-  while (*link != request) link = &(*link)->owner_next;
-  ReleaseRequest(*link, /*stamp=*/0);
+void LockOwner::ReleaseUnclaimedRequest(LockRequest* request) {
+  if (IsUnclaimed(*request)) ReleaseRequest(request, /*stamp=*/0);
 }
 
 void LockOwner::UnclaimRequestsFrom(uint32_t first_sequence) {
@@ -313,7 +358,9 @@ void LockOwner::UnclaimRequestsFrom(uint32_t first_sequence) {
 }
 
 void LockOwner::UnclaimSpilledLocksFrom(uint32_t first_sequence) {
-  if (spill_ != nullptr) spill_->undone_sequences.Add(first_sequence, next_lock_sequence_);
+  if (spill_ == nullptr) return;
+  AdvanceSequence();  // SpillImplicitLock needs an undone sequence that has not been released.
+  spill_->undone_sequences.Add(first_sequence, next_lock_sequence_);
 }
 
 void LockOwner::ReleaseUnclaimedSpilledLocksFrom(uint32_t first_sequence) {

@@ -15,6 +15,7 @@ struct EngineCore;
 struct LockGrant;
 struct LockName;
 struct LockWait;
+struct UndoRecord;
 
 // The locks that one transaction holds, and its wait for another. A new request is unclaimed until the
 // operation that made it succeeds. A rerun keeps its requests, and those that it does not claim again go at
@@ -34,11 +35,13 @@ class LockOwner {
   // LockGrant::stamp, or a newer one that has been spilled, if that is above the statement's snapshot.
   Lsn FindStamp(const LockGrant& grant, RowLockMode mode);
   bool IsUnclaimed(const LockRequest& request) const;
+  // `request` was granted for a row lock in `mode`. If it is stronger and unclaimed, returns one in `mode`.
+  LockRequest& SelectRequestToClaim(LockRequest& request, RowLockMode mode);
   void ClaimRowLock(LockRequest& request, TreeId tree, std::string_view key);
   // For a lock that is never spilled, and leaves no stamp.
   void ClaimInternalLock(LockRequest& request);
   // Does nothing if it is claimed.
-  void ReleaseUnclaimedRequest(const LockRequest* request);
+  void ReleaseUnclaimedRequest(LockRequest* request);
   // Moves claimed row locks from memory to pages, if there are many.
   void SpillRowLocksIfNeeded();
   // These see only the newest requests, among which the lock of a row that is being written nearly always is.
@@ -46,6 +49,8 @@ class LockOwner {
   bool HoldsRecentUpdateLock(TreeId tree, std::string_view key);
   void MarkRowWritten(TreeId tree, std::string_view key, RowLockMode implied_mode);
 
+  // Returns the request of a session-level lock, or null.
+  static LockRequest* FindSessionLock(EngineCore& core, SessionState& session, const AdvisoryLock& lock);
   // As in Transaction.
   bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy);
   bool UnlockAdvisory(const AdvisoryLock& lock);
@@ -73,10 +78,14 @@ class LockOwner {
   // After that task has run. Takes over the lock, or throws.
   void CompleteWait();
 
-  // These follow the transaction's steps. Only RollBackTo may park.
+  // These follow the transaction's steps. Only RollBackTo and the two for implicit locks may park.
   void UnclaimRequestsFrom(uint32_t first_sequence);
   void UnclaimTableLocksFrom(uint32_t first_sequence);
   void UnclaimSpilledLocksFrom(uint32_t first_sequence);
+  // After UnclaimSpilledLocksFrom. Returns true if row versions alone carry some of those locks. A rerun then
+  // keeps them by passing each undo record to SpillImplicitLock before it undoes the write.
+  bool PrepareToSpillImplicitLocks(uint32_t first_sequence);
+  void SpillImplicitLock(const UndoRecord& record);
   void ReleaseUnclaimedRequestsFrom(uint32_t first_sequence);
   void EndStatement();
   void NoteUndoneWrites();
@@ -90,8 +99,9 @@ class LockOwner {
   bool HasUndoneSequences() const;
   EngineCore& GetCore() const;
   void AdoptRequest(LockRequest* request);
-  void ReleaseRequest(LockRequest*& link, Lsn stamp);
+  void ReleaseRequest(LockRequest* request, Lsn stamp);
   void ReleaseRequestsFrom(uint32_t first_sequence, Lsn stamp);
+  void AdvanceSequence();
   void AppendRequest(LockRequest* request);
   void ClaimRequest(LockRequest& request);
   void SpillRowLock(std::string_view spill_key, const LockRequest& request);

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "common/checksum.h"
 #include "io/sync.h"
@@ -71,16 +72,26 @@ struct LockRequest {
   bool is_upgrade = false;
 
   // Only the owner uses the rest.
-  bool is_written = false;        // The row has been changed, so the release needs no stamp.
-  bool is_internal = false;       // Nor does it need one if RowLockOptions::leaves_stamp was false.
-  bool is_implicit : 1 = false;   // The row's version header carries the lock, so the request can go.
-  bool is_reclaimed : 1 = false;  // An undone attempt acquired it, before other locks.
-  uint32_t sequence = 0;          // The order of acquisition within the transaction, from 1.
+  bool is_written = false;   // The row has been changed, so the release needs no stamp.
+  bool is_internal = false;  // Nor does it need one if RowLockOptions::leaves_stamp was false.
+  bool is_implicit = false;  // The row's version header carries the lock, so the request can go.
+  uint32_t sequence = 0;     // The order of acquisition within the transaction, from 1.
   // For a session-level lock, acquisitions minus releases. Otherwise the last attempt of its statement that
   // used it, from 1.
   uint32_t use_count = 0;
   std::unique_ptr<std::string> spill_key;  // Set if the row lock is to move to SpilledRowLocks.
   LockRequest* owner_next = nullptr;
+  LockRequest** owner_link = nullptr;  // The pointer to this request in the owner's list.
+
+  void AddToOwner(LockRequest*& first) {
+    owner_next = std::exchange(first, this);
+    owner_link = &first;
+    if (owner_next != nullptr) owner_next->owner_link = &owner_next;
+  }
+  void RemoveFromOwner() const {
+    *owner_link = owner_next;
+    if (owner_next != nullptr) owner_next->owner_link = owner_link;
+  }
 };
 
 struct LockRequestList {
@@ -135,10 +146,10 @@ enum class WaitResult : uint8_t { kPending, kGranted, kDeadlock, kTimeout, kInte
 // Owned by the waiting transaction. Guarded by the bucket's lock until TryFinishWait or CancelWait.
 struct LockWait {
   int64_t deadline_ns = io::kNoDeadline;
-  uint64_t wait_id = 0;            // Ascends with the start of the wait.
-  LockRequest* request = nullptr;  // Null after a failure, and after a barrier has ended.
-  absl::AnyInvocable<void()> callback;
+  uint64_t wait_id = 0;              // Ascends with the start of the wait.
+  LockRequest* request = nullptr;    // Null after a failure, and after a barrier has ended.
   uint32_t blocking_session_id = 0;  // For kDeadlock.
+  absl::AnyInvocable<void()> callback;
   LockName name{};
   uint8_t mode = 0;
   LockModeCounts own_hold_counts{};  // The session's holds on the same lock.

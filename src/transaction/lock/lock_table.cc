@@ -28,6 +28,7 @@ size_t GetStampGroup(uint64_t name_hash) { return name_hash >> (64 - kStampGroup
 bool IsSufficient(const LockRequest& request, const LockArguments& arguments) {
   if (request.is_session_level != arguments.is_session_level) return false;
   if (request.mode == arguments.mode) return true;
+  if (arguments.needs_exact_mode) return false;
   // kIncrement is neither stamped nor spilled, so it cannot stand for another mode.
   return arguments.name.kind == LockKind::kRow && request.mode != kIncrementMode &&
          (GetConflictingModes(LockKind::kRow, arguments.mode) &
@@ -294,6 +295,12 @@ LockRequest* LockTable::TryBorrow(LockHead& head, const LockArguments& arguments
   wait.result = WaitResult::kPending;
   RegisterWait(wait, guard);
   return request;
+}
+
+LockRequest* LockTable::FindRequest(const LockArguments& arguments) {
+  const BucketGuard guard(buckets_[HashLockName(arguments.name) % kBucketCount]);
+  const LockHead* head = guard.bucket.heads.Find(arguments.name);
+  return head != nullptr ? FindOwnedRequest(*head, arguments) : nullptr;
 }
 
 LockRequest* LockTable::AddHolder(const LockArguments& arguments) {

@@ -31,6 +31,7 @@ struct LockArguments {
   bool is_session_level = false;
   // The owner's requests of the same level, linked by owner_next. Searched only if the lock has many holders.
   LockRequest* owned_requests = nullptr;
+  bool needs_exact_mode = false;  // A row lock that the owner holds in a stronger mode does not count.
 };
 
 struct LockGrant {
@@ -51,6 +52,8 @@ class LockTable final : private memory::Reclaimer {
   // If the lock is busy and `wait` is not null, queues a request for it. A row lock that the owner holds in a
   // stronger mode counts as held.
   LockGrant Acquire(const LockArguments& arguments, LockWait* wait = nullptr);
+  // Returns the request by which the owner holds the lock, or null.
+  LockRequest* FindRequest(const LockArguments& arguments);
   // Grants a lock that the session already holds through the fast path of TableLocks.
   LockRequest* AddHolder(const LockArguments& arguments);
   // Returns false if no other session holds the lock in a conflicting mode. Otherwise queues a wait that ends

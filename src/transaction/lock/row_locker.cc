@@ -43,13 +43,13 @@ RowStatus RowLocker::LockRow(RowBuffer* row, std::string* new_key) {
     if (grant.request == nullptr) grant = AcquireRowLock(status);
     if (grant.request == nullptr) return status;
 
-    // The lock may also be held in a tree of spilled locks, or by the writer of the newest version.
-    const SpilledRowLocks::Conflict spilled =
-        core_.spilled_locks.FindConflict(transaction_.id_, *statement_.snapshot_, tree_, key_, options_.mode);
+    // The lock may also be held by the writer of the newest version, or in a tree of spilled locks.
     ScopedSnapshot latest_snapshot(core_.snapshots);
     VersionTrail trail;
     const bool is_found =
         transaction_.FindVersion(tree_, key_, GetLockVisibility(latest_snapshot), columns, version, trail);
+    const SpilledRowLocks::Conflict spilled =
+        core_.spilled_locks.FindConflict(transaction_.id_, *statement_.snapshot_, tree_, key_, options_.mode);
     if (HasMoved() || (is_found && (trail.newer_flags & VersionHeader::kDeleted) != 0 && FollowsRow())) {
       // If the row has kept its key, the delete was rolled back to a savepoint after the copy of the entry.
       const RowFate::Kind fate = FollowRow();
@@ -65,7 +65,7 @@ RowStatus RowLocker::LockRow(RowBuffer* row, std::string* new_key) {
       return ReportMissingRow();
     }
     if (trail.has_hidden_own_version) {
-      locks_.ClaimRowLock(*grant.request, tree_, key_);
+      locks_.ClaimRowLock(locks_.SelectRequestToClaim(*grant.request, options_.mode), tree_, key_);
       return RowStatus::kSelfModified;
     }
     const bool is_being_written =
@@ -97,9 +97,9 @@ RowStatus RowLocker::LockRow(RowBuffer* row, std::string* new_key) {
       }
       status = RowStatus::kChanged;
     }
-    if (locks_.IsUnclaimed(*grant.request) || options_.leaves_stamp)
-      grant.request->is_internal = !options_.leaves_stamp;
-    locks_.ClaimRowLock(*grant.request, tree_, key_);
+    LockRequest& request = locks_.SelectRequestToClaim(*grant.request, options_.mode);
+    if (locks_.IsUnclaimed(request) || options_.leaves_stamp) request.is_internal = !options_.leaves_stamp;
+    locks_.ClaimRowLock(request, tree_, key_);
     RecordLockedRead(columns);
     return status;
   }

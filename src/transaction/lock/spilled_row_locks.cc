@@ -66,7 +66,7 @@ void SpilledRowLocks::Add(TransactionId holder_id, TreeId lock_tree, std::string
       holder_count_.store(holders_.size());
     }
     holder->last_sequence = std::max(holder->last_sequence, sequence);
-    holder->modes[LoadBigEndian<TreeId>(key.data())] |= 1 << mode_index;
+    holder->modes[GetTree(key)] |= 1 << mode_index;
   }
   btree::EntryEditor editor(btree::Tree(pool_, lock_tree), key);
   while (!editor.Reserve(sizeof(ModeSequences))) {

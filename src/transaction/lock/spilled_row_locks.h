@@ -2,6 +2,8 @@
 // own. It does so while it holds them in the lock table, and everybody checks these trees while holding the
 // lock in the lock table, so a lock is never in neither place. A tree outlives its transaction for as long as
 // a snapshot is older than that, so it also tells which rows have the transaction's stamp.
+//
+// A rerun also moves locks here from the row versions that it undoes, so check the version before the trees.
 #pragma once
 
 #include <array>
@@ -33,11 +35,13 @@ class SpilledRowLocks {
 
   // Short, and in the order of the rows, so that locking by a scan appends.
   static std::string MakeKey(TreeId tree, std::string_view row_key);
+  static TreeId GetTree(std::string_view key) { return LoadBigEndian<TreeId>(key.data()); }
 
   // `sequence` is LockRequest::sequence. A lock that is already there keeps its own, unless that has been
   // released or is in `undone_sequences`.
   void Add(TransactionId holder, TreeId lock_tree, std::string_view key, RowLockMode mode, uint32_t sequence,
            const SequenceRanges& undone_sequences);
+  bool HasLock(TransactionId holder, TreeId lock_tree, std::string_view key, LockModeSet modes);
   // May be true for a lock that has been released.
   bool Contains(TreeId lock_tree, std::string_view key, RowLockMode mode) const;
   // Releases those locks without a stamp, and empties `sequences`.
@@ -71,7 +75,6 @@ class SpilledRowLocks {
 
   Conflict Search(TransactionId requester, const Snapshot& snapshot, TreeId tree, std::string_view row_key,
                   RowLockMode mode);
-  bool HasLock(TransactionId holder, TreeId lock_tree, std::string_view key, LockModeSet modes);
   static int64_t EstimateBytes(const Holder& holder);
   // These require lock_.
   static Holders::iterator FindHolder(Holders& holders, TransactionId id);

@@ -1,0 +1,40 @@
+"""Open bugs of statements that insert rows and run again."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.cluster import wait_until
+
+# The second run of all stops before row 1 until advisory lock 1 is free.
+UPSERT = """INSERT INTO seat SELECT id, CASE WHEN id > 1 THEN 1 WHEN nextval('run_number') <> 2 THEN 1
+    ELSE 1 + length(pg_advisory_xact_lock(1)::text) END FROM staged_seat ORDER BY id
+    ON CONFLICT (id) DO UPDATE SET sold = seat.sold + 1"""
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,
+                   reason="a rerun frees the keys that it has inserted, but keeps the locks of later rows")
+def test_upserts_in_one_order_do_not_deadlock(connection, database_url):
+    def wait_for_lock_wait(lock_type):
+        query = "SELECT FROM pg_locks WHERE NOT granted AND locktype = %s"
+        wait_until(lambda: connection.execute(query, [lock_type]).rowcount > 0)
+
+    def upsert_seats():
+        with psycopg.connect(database_url, autocommit=True) as writer:
+            writer.execute(UPSERT)
+
+    connection.execute("""CREATE TABLE seat (id int PRIMARY KEY, sold int); INSERT INTO seat VALUES (2, 0);
+        CREATE TABLE staged_seat (id int PRIMARY KEY); INSERT INTO staged_seat VALUES (1), (2);
+        CREATE SEQUENCE run_number""")
+    with ThreadPoolExecutor(2) as executor, psycopg.connect(database_url) as holder:
+        holder.execute("SELECT pg_advisory_lock(1); UPDATE seat SET sold = 1")
+        calls = [executor.submit(upsert_seats)]
+        wait_for_lock_wait("tuple")
+        holder.commit()
+        wait_for_lock_wait("advisory")
+        calls.append(executor.submit(upsert_seats))
+        wait_until(lambda: connection.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount == 2)
+        holder.close()
+        for call in calls:
+            call.result()
