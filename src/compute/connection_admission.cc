@@ -144,6 +144,7 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
   const bool fails_begin = IsBetweenTransactions() && IsSingleRequest(buffers.input) &&
                            !buffers.input.starts_with(pgwire::kAnsweredBeginType);
   bool is_control = false;
+  bool is_classified = false;
   // The next transaction has to pass the gate.
   for (; result.status == Status::kNeedsInput && !(has_progress && IsBetweenTransactions());
        has_progress = true) {
@@ -152,8 +153,13 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
     // The rest of a short message is on its way, and may make it a BEGIN or a COMMIT.
     if (size_bytes == 0 || IsDiscardingMessage() || (!is_complete && size_bytes <= kBaseWindowBytes)) break;
     const char type = buffers.input[0];
-    if (IsOneOf(type, "QPB")) {
-      const ControlKind kind = GetControlKind(GetSession(), buffers.input);
+    // An earlier turn may have processed the request's Parse and Bind.
+    const bool continues_request = !is_classified && IsOneOf(type, "DE");
+    if (continues_request || IsOneOf(type, "QPB")) {
+      const std::string_view message = std::string_view(buffers.input).substr(0, size_bytes);
+      const ControlKind kind = continues_request ? GetTargetControlKind(GetSession(), message)
+                                                 : GetControlKind(GetSession(), message);
+      is_classified = true;
       is_control =
           kind == ControlKind::kEnd || (kind == ControlKind::kBegin && !(fails_begin && type == 'Q'));
       if (kind == ControlKind::kEnd) error.reset();

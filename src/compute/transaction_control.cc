@@ -39,6 +39,14 @@ ControlKind ReadControlStatement(sql::Lexer& lexer) {
   return is_begin ? ControlKind::kBegin : ControlKind::kEnd;
 }
 
+ControlKind ClassifyControlText(std::string_view text) {
+  sql::Lexer lexer(text);
+  const ControlKind kind = ReadControlStatement(lexer);
+  return kind != ControlKind::kNone && SkipEmptyStatements(lexer).kind == sql::TokenKind::kEnd
+             ? kind
+             : ControlKind::kNone;
+}
+
 std::string_view ConsumeString(std::string_view& body) {
   const std::string_view text = body.substr(0, body.find('\0'));
   body.remove_prefix(std::min(text.size() + 1, body.size()));
@@ -63,11 +71,16 @@ ControlKind GetControlKind(const sql::Session& session, std::string_view input) 
       size_bytes > input.size()) {
     return ControlKind::kNone;
   }
-  sql::Lexer lexer(GetStatementText(session, input.substr(0, size_bytes)));
-  const ControlKind kind = ReadControlStatement(lexer);
-  return kind != ControlKind::kNone && SkipEmptyStatements(lexer).kind == sql::TokenKind::kEnd
-             ? kind
-             : ControlKind::kNone;
+  return ClassifyControlText(GetStatementText(session, input.substr(0, size_bytes)));
+}
+
+ControlKind GetTargetControlKind(const sql::Session& session, std::string_view message) {
+  const size_t name_offset = pgwire::kMessageHeaderBytes + (message[0] == 'D' ? 1 : 0);
+  if (message.size() <= name_offset) return ControlKind::kNone;
+  const bool is_statement = message[0] == 'D' && message[name_offset - 1] == 'S';
+  message.remove_prefix(name_offset);
+  const std::string_view name = ConsumeString(message);
+  return ClassifyControlText(is_statement ? session.FindStatementText(name) : session.FindPortalText(name));
 }
 
 std::string_view FindLeadingBegin(std::string_view input) {

@@ -22,6 +22,9 @@ std::string_view GetStatementText(const sql::Session& session, std::string_view 
 // `session` must not be running on another thread.
 ControlKind GetControlKind(const sql::Session& session, std::string_view input);
 
+// Of the statement or portal that the Describe or Execute `message` names.
+ControlKind GetTargetControlKind(const sql::Session& session, std::string_view message);
+
 // The first statement of the Query message at the start of `input`, if that is a BEGIN. The
 // message may be incomplete.
 std::string_view FindLeadingBegin(std::string_view input);

@@ -6,7 +6,7 @@ import select
 
 import pytest
 from test_memory_progress import STALL_TIMEOUT_SECONDS, RequestLoop, connect, get_value, open_sessions
-from wire_client import SYNC, WireClient, make_extended_query, make_query
+from wire_client import FLUSH, SYNC, WireClient, make_extended_query, make_message, make_query
 
 from support.cap_monitor import CapMonitor
 from support.cluster import BIN_DIRECTORY, wait_until
@@ -79,6 +79,30 @@ def test_interrupted_begin_does_not_let_its_pipeline_autocommit(start_cluster):
             client.send(make_query(INSERT) + ROLLBACK)
             while (replies := client.receive()) != "C(ROLLBACK) Z(I)":
                 assert replies.endswith("E(25P02) Z(E)") or replies == "E(57014) Z(E)"
+        assert get_value(connection, "SELECT count(*) FROM item") == 0
+
+
+def test_interrupted_begin_opens_its_block_if_execute_arrives_later(start_cluster):
+    url = start_cluster("--gateways", "1").create_database("shop", 1, 1)
+    execute = make_message(b"E", bytes(5))
+    endings = [execute, make_message(b"D", b"P\0") + execute, make_message(b"D", b"S\0") + execute]
+    with connect(url) as connection, contextlib.ExitStack() as stack:
+        connection.execute("CREATE TABLE item (id int)")
+        clients = [(open_client(stack, url, 0), ending) for ending in endings * 10]
+        insert = "INSERT INTO item SELECT count(*) FROM generate_series(1, 20000)"
+        for _ in range(20):
+            for client, _ in clients:
+                client.send(make_extended_query("BEGIN").removesuffix(execute) + FLUSH)
+                assert client.receive("2") == "1 2"
+            for client, ending in clients:
+                client.send(ending + SYNC + make_pipeline(insert))
+            for client, _ in reversed(clients):
+                client.connection.cancel()
+            for client, _ in clients:
+                assert not client.receive().endswith("Z(I)")
+                client.receive()
+                while client.exchange(ROLLBACK) != "C(ROLLBACK) Z(I)":
+                    pass
         assert get_value(connection, "SELECT count(*) FROM item") == 0
 
 

@@ -611,6 +611,11 @@ Error Session::MakeInterruptionError(transaction::Interruption interruption) con
                                                           : interruption);
 }
 
+std::string_view Session::FindPortalText(std::string_view portal_name) const {
+  const Portal* portal = data_.active != nullptr ? data_.active->FindPortal(portal_name) : nullptr;
+  return portal != nullptr && portal->prepared != nullptr ? portal->prepared->text : std::string_view();
+}
+
 std::string_view Session::FindStatementText(std::string_view statement_name) const {
   const PreparedStatement* statement = data_.unnamed_statement.get();
   if (!statement_name.empty()) {

@@ -110,6 +110,8 @@ class Session {
 
   // Likewise. Empty unless `statement_name` is that of a prepared statement.
   std::string_view FindStatementText(std::string_view statement_name) const;
+  // Empty unless `portal_name` is that of a portal that Bind has made.
+  std::string_view FindPortalText(std::string_view portal_name) const;
 
   uint32_t GetProcessId() const { return data_.engine_state.GetSessionId(); }
   Database& GetDatabase() const { return data_.database; }
