@@ -33,7 +33,7 @@ def test_a_compute_serves_while_writes_to_its_log_hang(start_cluster):
             connection = psycopg.connect(url, autocommit=True)
             connection.execute("SET log_min_duration_statement = 0")
             query = f"SELECT '{'x' * 900}'"
-            executor.submit(lambda: [connection.execute(query) for _ in range(STATEMENT_COUNT)]).result(30)
+            executor.submit(lambda: [connection.execute(query) for _ in range(STATEMENT_COUNT)]).result(5)
             wait_until(lambda: sum(count_written_and_dropped_lines()) >= STATEMENT_COUNT)
             written_count, dropped_count = count_written_and_dropped_lines()
             assert written_count > 0 and dropped_count > 0

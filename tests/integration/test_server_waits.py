@@ -1,8 +1,8 @@
 """A session neither hangs nor is closed because the server itself has made it wait."""
 
 import contextlib
-import select
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -73,24 +73,22 @@ def test_a_reply_does_not_wait_for_the_lock_of_the_next_request(connection, data
         assert client.receive() == "1 2 C(DELETE 1) Z(I)"
 
 
-def start_result(client, query):
-    """Returns once the first bytes of the result have arrived, without reading them."""
-    client.send(make_query(query))
-    poller = select.poll()
-    poller.register(client.socket, select.POLLIN)
-    assert poller.poll(60_000)
-
-
 def test_stalled_clients_do_not_close_a_reader_of_another_database(start_cluster):
     cluster = start_cluster("--gateways", "1", "--node-flag", "gateway:--buffer-mib=32")
     stalled_url, reader_url = (cluster.create_database(name, min_units=8) for name in "ab")
     log_path = cluster.data_directory / "nodes/gateway-1/log"
     with contextlib.ExitStack() as stack:
-        reader = stack.enter_context(contextlib.closing(WireClient(reader_url)))
-        start_result(reader, "SELECT repeat('x', 14000000)")
-        while "the output buffers are full" not in log_path.read_text():
-            stalled = stack.enter_context(contextlib.closing(WireClient(stalled_url)))
-            start_result(stalled, "SELECT repeat('x', 2000000) FROM generate_series(1, 100)")
+        def request_unread_row(url, size_bytes):
+            client = stack.enter_context(contextlib.closing(WireClient(url)))
+            client.send(make_query(f"SELECT repeat('x', {size_bytes})"))
+            wait_until(lambda: b"xxxx" in client.socket.recv(1024, socket.MSG_PEEK))
+            return client
+
+        reader = request_unread_row(reader_url, 14_000_000)
+        # A socket takes about 4 MiB, so each row leaves over 2 MB in the gateway, but less than the reader's.
+        for _ in range(16):
+            request_unread_row(stalled_url, 7_000_000)
+        wait_until(lambda: "the output buffers are full" in log_path.read_text())
         assert [message_type for message_type, _ in reader.read_messages("Z", 1)] == ["T", "D", "C", "Z"]
 
 

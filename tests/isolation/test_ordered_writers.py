@@ -49,6 +49,20 @@ def test_writers_in_one_order_do_not_deadlock(connection, database_url):
     assert connection.execute("SELECT sum(sold) FROM seat").fetchone() == (1 + 2000 + 1000,)
 
 
+def test_writer_that_waits_before_a_rerun_does_not_deadlock_with_it(connection, database_url):
+    with ThreadPoolExecutor(2) as executor, psycopg.connect(database_url) as holder:
+        holder.execute("UPDATE seat SET sold = 1 WHERE id = 2000")
+        calls = []
+        for first_id in (1, 1000):
+            calls.append(executor.submit(
+                execute_statement, database_url, f"UPDATE seat SET sold = sold + 1 WHERE id >= {first_id}"))
+            wait_for_lock_waits(connection, len(calls))
+        holder.commit()
+        for call in calls:
+            call.result()
+    assert connection.execute("SELECT sum(sold) FROM seat").fetchone() == (1 + 2000 + 1001,)
+
+
 @pytest.mark.parametrize(("statement", "key_share_count"), [
     (UPDATE, 1999),
     (f"DO $$ BEGIN {UPDATE}; END $$", 1999),
