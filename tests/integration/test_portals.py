@@ -31,6 +31,25 @@ EXCHANGES = {
         + make_query("MOVE 1 IN p; COMMIT; SELECT max(v) FROM t"),
         "C(BEGIN) Z(T) 1 2 Z(T) C(MOVE 1) C(COMMIT) T(max:23) D(0) C(SELECT 1) Z(I)",
     ),
+    "fetch_with_a_row_limit_moves_by_its_whole_count": (
+        make_query("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 5)")
+        + make_parse("", "FETCH 3 FROM c") + make_bind("p", "") + make_execute("p", 1)
+        + make_extended_query("FETCH c") + make_extended_query("CLOSE c") + make_execute("p") + SYNC,
+        "C(BEGIN) C(DECLARE CURSOR) Z(T) 1 2 D(1) s 1 2 D(4) C(FETCH 1) 1 2 C(CLOSE CURSOR) "
+        "D(2) D(3) C(FETCH 2) Z(T)",
+    ),
+    "fetch_that_is_suspended_at_the_last_row_moves_past_it": (
+        make_query("DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY id")
+        + make_parse("", "FETCH ALL FROM c") + make_bind("", "") + make_execute("", 2) + SYNC
+        + make_extended_query("FETCH PRIOR FROM c") + SYNC,
+        "C(DECLARE CURSOR) Z(I) 1 2 D(1) D(2) s Z(I) 1 2 D(2) C(FETCH 1) Z(I)",
+    ),
+    "fetch_resumes_after_its_cursor_is_closed": (
+        make_query("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id")
+        + make_parse("", "FETCH 1 FROM c") + make_bind("p", "") + make_execute("p", 1)
+        + make_extended_query("CLOSE c") + make_execute("p") + SYNC,
+        "C(BEGIN) C(DECLARE CURSOR) Z(T) 1 2 D(1) s 1 2 C(CLOSE CURSOR) C(FETCH 0) Z(T)",
+    ),
     "call_with_a_row_limit": (
         make_parse("", "CALL get_total(NULL)") + make_bind("", "") + make_execute("", 1) + SYNC,
         "1 2 D(30) s Z(I)",
@@ -109,3 +128,13 @@ def test_second_bound_portal_does_not_forbid_a_rerun(database_url, level):
         writer.commit()
         assert (client.exchange(make_execute("p") + make_execute("q") + SYNC)
                 == "D(11) D(21) C(SELECT 2) D(2) C(SELECT 1) Z(T)")
+
+
+def test_first_fetch_with_a_row_limit_is_rerun(database_url):
+    with contextlib.closing(WireClient(database_url)) as client, psycopg.connect(database_url) as writer:
+        client.exchange(make_query(SETUP))
+        writer.execute("UPDATE t SET v = 21 WHERE id = 2")
+        client.exchange(make_query("BEGIN; DECLARE c CURSOR FOR SELECT v FROM t ORDER BY id FOR UPDATE"))
+        writer.commit()
+        fetch = make_parse("", "FETCH ALL FROM c") + make_bind("p", "") + make_execute("p", 1)
+        assert client.exchange(fetch + make_execute("p") + SYNC) == "1 2 D(10) s D(21) C(FETCH 1) Z(T)"

@@ -102,6 +102,20 @@ void PlanFetch(const ast::FetchStatement& statement, Portal& fetch, Portal& curs
   }
 }
 
+// As in PostgreSQL, the cursor moves by the whole count even if the client never resumes `fetch`.
+void StoreFetchedRows(ActiveSession& session, Portal& fetch, Portal& cursor) {
+  Database& database = session.data.database;
+  fetch.stored_rows =
+      std::make_unique<StoredRows>(database.GetSpillSpace(), database.GetAccountant(), fetch.columns.size());
+  while (const Value* row = FetchRow(fetch, cursor)) {
+    fetch.stored_rows->Append(row);
+    ++fetch.produced_count;
+    session.context.CheckInterrupts();
+  }
+  ForbidCursorRerun(cursor);
+  DetachFetch(fetch);
+}
+
 }  // namespace
 
 void DeclareCursor(ActiveSession& session, Portal& portal) {
@@ -177,6 +191,15 @@ void StartFetch(ActiveSession& session, Portal& portal) {
   portal.SetOwnColumns({cursor.columns.begin(), cursor.columns.end()});
   portal.returns_rows = portal.counts_rows = true;
   if (portal.describes_rows && cursor.is_declared) portal.formats = cursor.formats;
+  if (&portal == session.running_portal && session.row_limit != 0 &&
+      session.row_limit < portal.remaining_fetch_count) {
+    StoreFetchedRows(session, portal, cursor);
+  }
+}
+
+void DetachFetch(Portal& fetch) {
+  fetch.source = Portal::Source::kRows;
+  fetch.is_exhausted = true;
 }
 
 void CloseCursor(ActiveSession& session, std::string_view name) {

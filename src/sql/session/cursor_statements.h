@@ -25,6 +25,8 @@ Portal& GetCursor(ActiveSession& session, std::string_view name);
 Portal& ResumeFetchedCursor(ActiveSession& session, Portal& fetch);
 // Returns the next row of a FETCH, or null at its end.
 const Value* FetchRow(Portal& fetch, Portal& cursor);
+// For a FETCH that has read all its rows: a later Execute reads only `fetch.stored_rows`, if any.
+void DetachFetch(Portal& fetch);
 
 // Whether `portal` is a query that Bind has made, and that has not started.
 bool IsUnstartedQuery(const Portal& portal);

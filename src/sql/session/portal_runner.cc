@@ -164,12 +164,16 @@ Progress SendRows(ActiveSession& session, Portal& portal, size_t output_mark) {
         SpillRowsBeforeOutput(session, *cursor,
                               std::min(portal.remaining_fetch_count, CountRequestedRows(session)));
         ForbidCursorRerun(*cursor);
+        if (is_at_limit) DetachFetch(portal);  // StartFetch stores the rows if the count exceeds the limit.
       }
       return is_at_limit ? Progress::kDone : Progress::kOutputFull;
     }
     if (portal.stored_rows != nullptr || cursor != nullptr) session.context.CheckInterrupts();
   }
-  if (cursor != nullptr) ForbidCursorRerun(*cursor);
+  if (cursor != nullptr) {
+    ForbidCursorRerun(*cursor);
+    DetachFetch(portal);
+  }
   if (portal.returns_rows && portal.counts_rows) portal.row_count = session.sent_row_count;
   portal.state = Portal::State::kDone;
   return Progress::kDone;
