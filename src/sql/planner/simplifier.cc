@@ -145,6 +145,24 @@ class Simplifier {
         oid::kBool, operand.arguments);
   }
 
+  // Returns a copy of `query` without the clauses that cannot change whether it has a row, so that their
+  // functions are not called. Returns `query` itself where PostgreSQL evaluates those clauses.
+  BoundQuery& SimplifyExistsQuery(BoundQuery& query) {
+    if (!query.aggregates.empty() || query.having != nullptr || !query.windows.empty() ||
+        !query.set_calls.empty() || query.offset != nullptr || query.has_row_locks ||
+        query.has_locking_clause || (query.is_grouped && query.group_keys.empty()) ||
+        (query.limit != nullptr && !context_.IsKnown(*query.limit))) {
+      return query;
+    }
+    BoundQuery& copy = *context_.arena.New<BoundQuery>(query);
+    copy.outputs = {};
+    copy.group_keys = {};
+    copy.order_by = {};
+    copy.visible_count = copy.distinct_on_count = 0;
+    copy.is_grouped = copy.is_distinct = copy.with_ties = false;
+    return copy;
+  }
+
   // The result points to a copy of the query's header, with the outer columns that its plan really reads.
   BoundExpression* VisitSubquery(const BoundExpression& expression, const ExpressionList& arguments) {
     BoundExpression* result = CopyWithArguments(context_.arena, expression, arguments);
@@ -157,16 +175,15 @@ class Simplifier {
     result->subquery = context_.arena.New<BoundQuery>(*expression.subquery);
     result->subquery->outer_columns =
         context_.CopyArray(GetOuterColumns(context_, *expression.subquery).ToVector());
-    const bool is_volatile = IsVolatile(*expression.subquery);
-    const QueryPlan plan = expression.kind == ExpressionKind::kExists
-                               ? PlanQuery(context_, *expression.subquery, 1)
-                               : PlanQuery(context_, *expression.subquery);
+    const bool is_exists = expression.kind == ExpressionKind::kExists;
+    BoundQuery& query = is_exists ? SimplifyExistsQuery(*expression.subquery) : *expression.subquery;
+    const bool is_volatile = IsVolatile(query);
+    const QueryPlan plan = is_exists ? PlanQuery(context_, query, 1) : PlanQuery(context_, query);
     result->index = context_.subplans.size();
     context_.subplans.push_back(context_.arena.New<SubqueryPlan>(
         SubqueryPlan{.expression = result,
                      .root = plan.root,
-                     .outputs = expression.kind == ExpressionKind::kExists ? ColumnList()
-                                                                           : context_.CopyArray(plan.outputs),
+                     .outputs = is_exists ? ColumnList() : context_.CopyArray(plan.outputs),
                      .is_volatile = is_volatile}));
     context_.planned_subqueries[expression.subquery] = result;
     context_.planned_subqueries[result->subquery] = result;

@@ -1,0 +1,34 @@
+CREATE SEQUENCE calls;
+CREATE TABLE item (id int PRIMARY KEY, divisor int);
+INSERT INTO item VALUES (1, 0), (2, 0), (3, 1);
+-- EXISTS does not evaluate its select list, DISTINCT, GROUP BY or ORDER BY.
+SELECT EXISTS (SELECT nextval('calls'));
+SELECT EXISTS (SELECT id / divisor FROM item), EXISTS (SELECT FROM item ORDER BY id / divisor);
+SELECT id FROM item a WHERE EXISTS (SELECT nextval('calls') FROM item b WHERE b.divisor = a.id);
+SELECT id FROM item a WHERE NOT EXISTS (SELECT nextval('calls') FROM item b WHERE b.divisor = a.id);
+SELECT id, EXISTS (SELECT a.id, (SELECT id FROM item)) FROM item a;
+SELECT EXISTS (SELECT DISTINCT nextval('calls') FROM item), EXISTS (SELECT DISTINCT ON (nextval('calls')) id FROM item);
+SELECT EXISTS (SELECT FROM item GROUP BY nextval('calls')), EXISTS (SELECT divisor FROM item WHERE id > 3 GROUP BY divisor);
+SELECT EXISTS (SELECT nextval('calls') FROM item LIMIT 1);
+SELECT EXISTS (SELECT nextval('calls') FROM item LIMIT 0);
+SELECT EXISTS (SELECT nextval('calls') FROM item LIMIT ALL);
+SELECT EXISTS (SELECT nextval('calls') FROM item ORDER BY divisor FETCH FIRST 1 ROW WITH TIES);
+SELECT EXISTS (WITH numbered AS (SELECT nextval('calls')) SELECT (TABLE numbered));
+SELECT divisor, EXISTS (SELECT sum(a.id) FROM item b WHERE b.id = a.divisor) FROM item a GROUP BY divisor;
+CREATE VIEW has_item AS SELECT EXISTS (SELECT nextval('calls') FROM item);
+TABLE has_item;
+DROP SEQUENCE calls;
+SELECT nextval('calls');
+-- Each of these evaluates it.
+SELECT EXISTS (SELECT nextval('calls') OFFSET 0), currval('calls');
+SELECT EXISTS (SELECT nextval('calls'), count(*) FROM item WHERE id > 3), currval('calls');
+SELECT EXISTS (SELECT nextval('calls') FROM item GROUP BY divisor HAVING divisor = 1), currval('calls');
+SELECT EXISTS (SELECT nextval('calls'), rank() OVER () FROM item), currval('calls');
+SELECT EXISTS (SELECT nextval('calls'), generate_series(1, 1)), currval('calls');
+SELECT EXISTS (SELECT nextval('calls') FROM item FOR UPDATE), currval('calls');
+SELECT EXISTS (SELECT nextval('calls') LIMIT (SELECT 1)), currval('calls');
+SELECT EXISTS (SELECT nextval('calls') UNION SELECT 0), currval('calls');
+SELECT EXISTS (SELECT nextval('calls') UNION ALL SELECT 0), currval('calls');
+SELECT EXISTS (SELECT * FROM (SELECT nextval('calls')) numbered), currval('calls');
+SELECT EXISTS (VALUES (nextval('calls'))), currval('calls');
+SELECT EXISTS (SELECT generate_series(1, 0)), EXISTS (SELECT DISTINCT divisor FROM item OFFSET 2), EXISTS (SELECT 1 EXCEPT SELECT id FROM item);
