@@ -73,3 +73,11 @@ def test_function_does_not_read_an_unfinished_index(child_connection):
         with child_connection.transaction(force_rollback=True):
             child_connection.execute(schema_change)
             assert child_connection.execute("SELECT id FROM child WHERE parent_id = 1").fetchone() == (1,)
+
+
+def test_set_default_computes_a_retyped_generated_column(connection):
+    connection.execute("""CREATE TABLE product (price numeric, gross int GENERATED ALWAYS AS (price) STORED);
+        INSERT INTO product VALUES (1.25);
+        ALTER TABLE product ALTER gross TYPE float8""")
+    assert connection.execute("SELECT gross FROM product").fetchall() == [(1,)]
+    assert connection.execute("UPDATE product SET gross = DEFAULT RETURNING gross").fetchall() == [(1.25,)]

@@ -281,7 +281,7 @@ std::span<BoundAssignment> ModificationBinder::BindAssignments(std::span<const a
         (column.identity == IdentityKind::kAlways || !column.generation_expression.empty())) {
       ThrowError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT", column.name);
     }
-    if (!column.generation_expression.empty()) continue;
+    // The default of a generated column is NULL here. The assignment makes the table's writer compute it.
     auto earlier = std::find_if(bound.begin(), bound.end(),
                                 [&](const auto& other) { return other.column_index == index; });
     if (earlier == bound.end()) {

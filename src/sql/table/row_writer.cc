@@ -46,6 +46,7 @@ void RowWriter::Open(ExecutionContext& context, const Table& table, ConstraintEv
   row_ids_.Reset();
   failed_row_number_.reset();
   postpones_parent_checks_ = false;
+  conflict_index_ = nullptr;
   old_values_.resize(table.columns.size());
   if (parent_lookups_.size() < program_->foreign_keys.size()) {
     parent_lookups_.resize(program_->foreign_keys.size());
@@ -71,11 +72,14 @@ EvaluationState RowWriter::MakeState(std::span<const Value> row) {
 }
 
 // Computes the generated columns, and checks the constraints that need no other row.
-void RowWriter::CompleteRow(std::span<Value> row) {
+// With `update`, computes only those that it assigns: a stored value may differ from the expression's after a
+// change of type or function.
+void RowWriter::CompleteRow(std::span<Value> row, const TriggerEvent* update) {
   arena_.Reset();
   EvaluationState state = MakeState(row);
   for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
-    row[generated.column_index] = generated.expression->Evaluate(state);
+    if (update == nullptr || IsAssigned(*program_, *update, generated.column_index))
+      row[generated.column_index] = generated.expression->Evaluate(state);
   }
   for (const int column : program_->not_null_columns) {
     if (row[column].IsNull()) ThrowNotNullViolation(*context_, program_->table, column, row);
@@ -374,13 +378,15 @@ void RowWriter::CompleteUpdatedRow(RowView old_row, std::span<Value> new_row,
                                    std::span<const int> assigned_columns) {
   program_->DecodeRow(old_row, old_values_);
   is_changed_.assign(old_values_.size(), 0);
-  for (const int column : assigned_columns) {
+  for (const int column : triggers_ != nullptr ? program_->trigger_assigned_columns : assigned_columns) {
     is_changed_[column] = !IsIdentical(new_row[column], old_values_[column]);
   }
   for (size_t column = 0; column < old_values_.size(); ++column) {
     if (is_changed_[column] == 0) new_row[column] = old_values_[column];
   }
-  CompleteRow(new_row);
+  const TriggerEvent update{trigger_type::kUpdate, assigned_columns};
+  // As in PostgreSQL 15, ON CONFLICT DO UPDATE computes every generated column.
+  CompleteRow(new_row, conflict_index_ == nullptr ? &update : nullptr);
   for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
     const int column = generated.column_index;
     is_changed_[column] = !IsIdentical(new_row[column], old_values_[column]);
@@ -424,8 +430,7 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
   const TriggerEvent event{trigger_type::kUpdate, assigned_columns};
   const uint32_t start_command = transaction.GetCommand();
   if (triggers_ != nullptr && !FireBeforeUpdate(event, old_row, new_row)) return false;
-  CompleteUpdatedRow(old_row, new_row,
-                     triggers_ != nullptr ? program_->trigger_assigned_columns : assigned_columns);
+  CompleteUpdatedRow(old_row, new_row, assigned_columns);
   RequireCurrentVersion(key, old_row, start_command);
   // A column that stays missing does not look changed to a transaction that wants to advance its snapshot.
   size_t column_count = new_row.size();

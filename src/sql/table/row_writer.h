@@ -47,7 +47,7 @@ class RowWriter {
 
  private:
   EvaluationState MakeState(std::span<const Value> row);
-  void CompleteRow(std::span<Value> row);
+  void CompleteRow(std::span<Value> row, const TriggerEvent* update = nullptr);
   void CompleteUpdatedRow(transaction::RowView old_row, std::span<Value> new_row,
                           std::span<const int> assigned_columns);
   bool FireBeforeUpdate(const TriggerEvent& event, transaction::RowView old_row, std::span<Value> new_row);

@@ -27,20 +27,6 @@ std::string EncodeCall(const TriggerCall& call, uint64_t end_count = 0) {
                            get_bytes(call.new_row), end_count});
 }
 
-// A generated column counts as assigned if one of its inputs is, or if a trigger may assign one.
-bool IsAssigned(const WriteProgram& program, const TriggerEvent& event, int column_index) {
-  const auto is_listed = [&](int column) { return std::ranges::count(event.assigned_columns, column) > 0; };
-  const auto is_before_row_update = [](const Trigger& trigger) {
-    constexpr int kBeforeRowUpdate = kBefore | kRow | trigger_type::kUpdate;
-    return (trigger.type & kBeforeRowUpdate) == kBeforeRowUpdate;
-  };
-  const auto generated = std::ranges::find(program.generated_columns, column_index,
-                                           &WriteProgram::GeneratedColumn::column_index);
-  return is_listed(column_index) || (generated != program.generated_columns.end() &&
-                                     (std::ranges::any_of(generated->input_columns, is_listed) ||
-                                      std::ranges::any_of(program.table.triggers, is_before_row_update)));
-}
-
 // `timing` is a combination of kBefore and kRow.
 bool DoesFire(const WriteProgram& program, const Trigger& trigger, uint8_t timing,
               const TriggerEvent& event) {
@@ -79,6 +65,19 @@ void UnpackRow(const Table& table, Value record, std::span<Value> row) {
 }
 
 }  // namespace
+
+bool IsAssigned(const WriteProgram& program, const TriggerEvent& event, int column_index) {
+  const auto is_listed = [&](int column) { return std::ranges::count(event.assigned_columns, column) > 0; };
+  const auto is_before_row_update = [](const Trigger& trigger) {
+    constexpr int kBeforeRowUpdate = kBefore | kRow | trigger_type::kUpdate;
+    return (trigger.type & kBeforeRowUpdate) == kBeforeRowUpdate;
+  };
+  const auto generated = std::ranges::find(program.generated_columns, column_index,
+                                           &WriteProgram::GeneratedColumn::column_index);
+  return is_listed(column_index) || (generated != program.generated_columns.end() &&
+                                     (std::ranges::any_of(generated->input_columns, is_listed) ||
+                                      std::ranges::any_of(program.table.triggers, is_before_row_update)));
+}
 
 TriggerRunner::TriggerRunner(ExecutionContext& context)
     : context_(context),

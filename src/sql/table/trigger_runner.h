@@ -18,6 +18,9 @@ struct TriggerEvent {
   std::span<const int> assigned_columns;  // For UPDATE OF.
 };
 
+// A generated column counts as assigned if one of its inputs is, or if a trigger may assign one.
+bool IsAssigned(const WriteProgram& program, const TriggerEvent& event, int column_index);
+
 // A row has one value for each column of the table, or is empty if the event has no such row.
 class TriggerRunner {
  public:

@@ -39,3 +39,22 @@ CREATE TABLE account (id int PRIMARY KEY, email text, pending_email text, email_
 INSERT INTO account VALUES (1, 'Old@Example.com');
 INSERT INTO account VALUES (1, 'New.Address@Example.org') ON CONFLICT (id) DO UPDATE SET pending_email = excluded.email_key RETURNING *;
 TABLE account;
+-- A retyped column keeps its converted values until an update assigns it or one of its inputs.
+CREATE TABLE product (id int PRIMARY KEY, price numeric, note text, gross numeric(5, 1) NOT NULL UNIQUE GENERATED ALWAYS AS (price * 1.5) STORED);
+INSERT INTO product SELECT id, id + 0.11 FROM generate_series(1, 6) id;
+ALTER TABLE product ALTER gross TYPE numeric(8, 3);
+UPDATE product SET note = 'a' RETURNING *;
+INSERT INTO product VALUES (1, 9) ON CONFLICT (id) DO UPDATE SET note = 'b' RETURNING *;
+UPDATE product SET price = price WHERE id = 2 RETURNING *;
+UPDATE product SET gross = DEFAULT WHERE id = 2 RETURNING *;
+INSERT INTO product VALUES (3, 9) ON CONFLICT (id) DO UPDATE SET gross = DEFAULT RETURNING *;
+UPDATE product SET gross = DEFAULT, gross = DEFAULT;
+CREATE TRIGGER after_row AFTER UPDATE OF gross ON product FOR EACH ROW EXECUTE FUNCTION record_call();
+UPDATE product SET id = id + 10 RETURNING *;
+DELETE FROM fired RETURNING name;
+UPDATE product SET (note, gross) = ('c', DEFAULT) WHERE id = 12 RETURNING *;
+DELETE FROM fired RETURNING name;
+-- A BEFORE trigger could assign an input.
+CREATE TRIGGER before_row BEFORE UPDATE ON product FOR EACH ROW EXECUTE FUNCTION keep_row();
+UPDATE product SET note = 'd' WHERE id = 15 RETURNING *;
+SELECT id FROM product WHERE gross IN (3.165, 6.2, 7.665);
