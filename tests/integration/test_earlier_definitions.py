@@ -11,6 +11,8 @@ CREATE TABLE lease (term interval DEFAULT 'P+1D'::interval CHECK (term <= 'P+30D
   start_time time CHECK (start_time >= '08:00 America/New_York'::time without time zone),
   price int, doubled int GENERATED ALWAYS AS (2 * price) STORED, is_changed bool);
 CREATE INDEX ON lease (price) WHERE term = ANY ('{PT+24H}'::interval[]);
+CREATE INDEX ON lease ((ARRAY[ROW(price, term)]::text));
+ALTER TABLE lease ADD label text GENERATED ALWAYS AS (ARRAY[ROW(price, term)]::text) STORED;
 CREATE VIEW short_lease AS SELECT price, is_changed FROM lease WHERE term < 'P+2D'::interval;
 CREATE FUNCTION get_term() RETURNS interval LANGUAGE plpgsql
   AS $$DECLARE term interval := 'P+1D'; BEGIN RETURN term + interval 'PT+1H'; END$$;
@@ -35,6 +37,7 @@ def test_earlier_definitions_work_and_restore(cluster, connection, database_url)
     with psycopg.connect(copy_url, autocommit=True) as copy:
         copy.execute("UPDATE lease SET price = 2")
         assert copy.execute("TABLE short_lease").fetchall() == [(2, True)]
+        assert copy.execute("SELECT label FROM lease").fetchall() == [('{"(2,\\"1 day\\")"}',)]
         for assignment in ["duration = '31 days'", "start_time = '07:00'"]:
             with pytest.raises(psycopg.errors.CheckViolation):
                 copy.execute(f"UPDATE lease SET {assignment}")

@@ -16,6 +16,11 @@ bool IsMutableNode(const BoundExpression& node) {
   return cast && is_mutable(cast->conversion);
 }
 
+bool FormatsRecordArray(const BoundExpression& node) {
+  return node.kind == ExpressionKind::kCast && GetTypeCategory(node.type.oid) == 'S' &&
+         GetElementType(node.arguments[0]->type.oid) == oid::kRecord;
+}
+
 // PostgreSQL refuses these casts here, but tables of version 0.1 can have them.
 void PinIntervalStyle(BoundExpression& node) {
   io::CheckStackDepth();
@@ -33,6 +38,9 @@ void PinIntervalStyle(BoundExpression& node) {
 void StatementBinder::CheckImmutable(BoundExpression& expression, std::string_view construct) const {
   PinIntervalStyle(expression);
   const auto is_refused = [&](const BoundExpression& node) {
+    // Its result depends on the output settings, but definitions and dumps of earlier releases can have it.
+    if (FormatsRecordArray(node))
+      return !is_stored_ && context_.bindings == nullptr && !context_.functions.IsRestoringDump();
     return IsMutableNode(node) &&
            !(is_stored_ && node.function != nullptr && node.function->routine != nullptr);
   };

@@ -31,13 +31,15 @@ bool IsNullConstant(const BoundExpression* expression) {
 }
 
 // The text of a float depends on extra_float_digits, which differs among the sessions that share a plan.
-bool MayFormatFloat(const BoundExpression& expression) {
+// That of a record depends on every output setting, but FindCast calls the cast of an array of them
+// immutable.
+bool MayFormatFloatOrRecord(const BoundExpression& expression) {
   const auto get_scalar_type = [](Oid type) { return IsArrayType(type) ? GetElementType(type) : type; };
   const Oid result_type = get_scalar_type(expression.type.oid);
   return (GetTypeCategory(result_type) == 'S' || result_type == oid::kJson || result_type == oid::kJsonb) &&
          std::ranges::any_of(expression.arguments, [&](const BoundExpression* argument) {
            const Oid type = get_scalar_type(argument->type.oid);
-           return type == oid::kFloat4 || type == oid::kFloat8;
+           return type == oid::kFloat4 || type == oid::kFloat8 || type == oid::kRecord;
          });
 }
 
@@ -45,7 +47,7 @@ bool IsFoldable(const BoundExpression& expression) {
   for (const BoundExpression* argument : expression.arguments) {
     if (argument->kind != ExpressionKind::kConstant) return false;
   }
-  if (MayFormatFloat(expression)) return false;
+  if (MayFormatFloatOrRecord(expression)) return false;
   // A recursive routine would be planned again while it is being planned.
   if (expression.function != nullptr && expression.function->routine != nullptr) return false;
   if (expression.kind != ExpressionKind::kCast) return IsImmutable(expression.function);
