@@ -9,6 +9,6 @@ Found by the independent test of clients and SQL. ce991b7 has it too.
 - **Rejected without trying.** Waiting in Parse: only Execute can wait without a stack, and 20,000 waiting sessions must fit at 2 units. The same error for a named statement: its retry
   would use the old types again.
 - **Open.** A named statement that is prepared during the migration behaves like one prepared before it, and so does a query inside a utility statement. The 40001 is needless, as are the
-  0A000, 42804 and 42703 of the same cause. Test: `tests/known_issues/test_parse_beside_migration.py`.
+  0A000, 42804 and 42703 of the same cause. [Since fixed](bug-prepare-does-not-wait-for-migration.md).
 - **Cost.** Three comparisons for each execution, and one more description after a schema change. Not measured.
 - **Test.** `tests/isolation/test_parameter_types_beside_migration.py`.

@@ -153,6 +153,8 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       }
       ReportError(*error);
     }
+    // A Parse that waits for a lock stays in the input, and runs again after the wait.
+    if (message[0] == 'P' && mode_ == Mode::kPaused) consumed_bytes -= size_bytes;
     io::YieldIfNeeded();
   }
   should_flush_ |= has_pending_reply;
@@ -347,9 +349,12 @@ void ProtocolSession::HandleParse(MessageReader& body) {
   absl::InlinedVector<sql::Oid, 16> parameter_types(body.ReadUint16());
   for (sql::Oid& type : parameter_types) type = body.ReadInt32();
   body.ExpectEnd();
-  if (std::optional<Error> error = CatchError([&] { session_.Parse(name, text, parameter_types); })) {
+  sql::Progress progress = sql::Progress::kDone;
+  if (std::optional<Error> error =
+          CatchError([&] { progress = session_.Parse(name, text, parameter_types); })) {
     return ReportError(*error, text);
   }
+  if (progress != sql::Progress::kDone) return HandleProgress(progress);
   SendEmptyMessage('1');
 }
 

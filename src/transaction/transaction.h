@@ -338,6 +338,9 @@ class Transaction {
   // `is_explicit` is for LOCK TABLE. `table_id` is any number that names the object.
   bool LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy = WaitPolicy::kWait,
                  bool is_explicit = false);
+  // False only if no transaction holds or requests kShare or a higher mode, and the commits of those that
+  // held one are durable. Needs no statement, and never parks.
+  bool MayHaveStrongTableLock(uint32_t table_id) const;
   // Waits for the transactions that now hold a lock that conflicts with `mode`, without blocking new ones.
   // First waits until the session's commits are durable, so that new ones see them. For CREATE INDEX
   // CONCURRENTLY.

@@ -40,6 +40,10 @@ bool Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wa
   return true;
 }
 
+bool Transaction::MayHaveStrongTableLock(uint32_t table_id) const {
+  return core_.table_locks.MayHaveStrongLock(table_id, core_.volume.GetCommitPoint());
+}
+
 void Transaction::RequireTableWritersVisible(uint32_t table_id, TreeId tree) {
   const Lsn stamp =
       core_.table_locks.GetStamps(table_id, TableLockMode::kShare, /*is_explicit=*/true, GetSnapshotLsn())

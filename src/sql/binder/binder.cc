@@ -103,7 +103,12 @@ Oid FindTypeOid(const ast::QualifiedName& name, const BindContext& context) {
 std::unique_ptr<BoundStatement> BindQuery(const ast::Query& query, const BindContext& context,
                                           const BindOptions& options) {
   std::unique_ptr<BoundStatement> statement = NewStatement(context);
-  StatementBinder(context, options, *statement).BindStatement(query);
+  try {
+    StatementBinder(context, options, *statement).BindStatement(query);
+  } catch (const Error&) {
+    if (options.relations_on_error != nullptr) *options.relations_on_error = std::move(statement->relations);
+    throw;
+  }
   return statement;
 }
 

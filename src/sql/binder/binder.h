@@ -49,6 +49,8 @@ struct BindOptions {
   // From an earlier binding of the same text. Those literals keep these values.
   std::span<const SessionConstant> session_constants;
   std::span<const SessionConstant> enum_constants;
+  // If binding throws, this receives the relations that it has resolved, unless null.
+  std::vector<BoundRelation>* relations_on_error = nullptr;
 };
 
 // Binds SELECT, VALUES, INSERT, UPDATE or DELETE.

@@ -86,6 +86,7 @@ void ActiveSession::CloseFailedPortals() {
     } catch (const Error&) {
       // The statement is ending with another error.
     }
+    if (running_portal->is_used_by_parse) ClosePortal(*running_portal);
   }
   VisitOpenPortals(*this, [this](Portal& portal) {
     if (portal.is_producing || &portal == running_portal) ClosePortal(portal);

@@ -97,7 +97,8 @@ struct Portal {
   bool is_declared : 1 = false;  // Made by DECLARE.
   bool is_exhausted = false;     // produced_count is final.
   bool is_fetching_backward : 1 = false;
-  int text_offset = 0;  // Of `text` in the query string.
+  bool is_used_by_parse : 1 = false;  // See Session::LockTablesForParse.
+  int text_offset = 0;                // Of `text` in the query string.
   ChangeMark change_mark;
   // The number of savepoints that its transaction had made before it. -1 once that transaction has committed.
   int64_t savepoint_serial = 0;

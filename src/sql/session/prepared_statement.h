@@ -48,6 +48,14 @@ struct PreparedConstants {
   TUSKER_FIELDS(values, definition_hash)
 };
 
+struct TableLockRequest {
+  bool operator==(const TableLockRequest&) const = default;
+
+  Oid table_oid = 0;
+  int lock_mode = 1;  // As in BoundRelation.
+};
+using TableLockList = absl::InlinedVector<TableLockRequest, 2>;
+
 // The text of a statement, what Describe says about it, and its plans. The public fields are immutable once
 // the statement is shared. The methods are thread-safe.
 class PreparedStatement {
@@ -87,6 +95,7 @@ class PreparedStatement {
   // Parallel to parameter_types, with 0 for each type that was inferred. Empty if none was.
   std::vector<Oid> declared_types;
   std::vector<ResultColumn> columns;  // kQuery.
+  TableLockList table_locks;          // Of the relations that the description depends on.
   memory::Arena arena;
   PreparedConstants constants;  // kQuery. Empty unless is_private.
   // kQuery. Its enum literals keep these values through a label's renaming, while the tables that it uses

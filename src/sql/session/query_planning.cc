@@ -105,7 +105,23 @@ uint64_t HashTableLayouts(const BoundStatement& statement) {
   return hash;
 }
 
-void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<const Oid> declared_types) {
+// What a description, or the error in its place, was derived from.
+struct DescriptionSource {
+  uint64_t catalog_version = 0;
+  TableLockList table_locks;
+};
+
+TableLockList ListTableLocks(std::span<const BoundRelation> relations) {
+  TableLockList locks;
+  for (const BoundRelation& relation : relations) {
+    if (relation.table->kind != TableKind::kVirtual)
+      locks.push_back({relation.table->oid, relation.lock_mode});
+  }
+  return locks;
+}
+
+void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<const Oid> declared_types,
+              DescriptionSource& source) {
   memory::Accountant& accountant = session.data.database.GetAccountant();
   const auto statements = ParseStatements(prepared.text, prepared.arena, &accountant);
   if (statements.size() > 1) {
@@ -121,8 +137,19 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
 
   RequireUsableTransaction(session, nullptr);
   const SessionBindContext bind(session);
-  const std::unique_ptr<BoundStatement> bound =
-      BindQuery(*query, bind.context, {.allows_parameters = true, .parameter_types = declared_types});
+  source.catalog_version = bind.context.catalog->GetVersion();
+  std::unique_ptr<BoundStatement> bound;
+  std::vector<BoundRelation> relations;
+  try {
+    bound = BindQuery(
+        *query, bind.context,
+        {.allows_parameters = true, .parameter_types = declared_types, .relations_on_error = &relations});
+  } catch (const Error& error) {
+    if (IsDefinitionError(error)) source.table_locks = ListTableLocks(relations);
+    throw;
+  }
+  prepared.table_locks = ListTableLocks(bound->relations);
+  prepared.reservation.Grow(static_cast<int64_t>(prepared.table_locks.capacity() * sizeof(TableLockRequest)));
   prepared.parameter_types.clear();
   for (const Type type : bound->parameter_types) prepared.parameter_types.push_back(type.oid);
   if (!std::ranges::equal(declared_types, prepared.parameter_types)) {
@@ -354,23 +381,29 @@ SessionBindContext::SessionBindContext(ActiveSession& session)
   context.search_path = search_path;
 }
 
-std::shared_ptr<PreparedStatement> PrepareStatement(ActiveSession& session, std::string_view text,
-                                                    std::span<const Oid> declared_types) {
+static std::shared_ptr<PreparedStatement> FindOrDescribeStatement(ActiveSession& session,
+                                                                  std::string_view text,
+                                                                  std::span<const Oid> declared_types,
+                                                                  DescriptionSource& source) {
   PlanCache& cache = session.data.database.GetPlanCache();
   const bool is_shareable = text.size() + declared_types.size_bytes() <= PlanCache::kMaxSharedTextBytes;
   const std::string key = is_shareable ? MakePreparedKey(session, text, declared_types) : "";
   std::shared_ptr<PreparedStatement> cached = is_shareable ? cache.Find(key) : nullptr;
   if (cached != nullptr) {
     const uint64_t version = cached->described_version.load(std::memory_order_relaxed);
-    if (version == kAnyVersion || version == session.block.GetScope().catalog.GetVersion()) return cached;
+    if (version == kAnyVersion || version == session.block.GetScope().catalog.GetVersion()) {
+      source = {version, cached->table_locks};
+      return cached;
+    }
   }
   ValidateUtf8(text);
   auto prepared = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), text,
                                                       session.data.settings->search_path);
-  Describe(session, *prepared, declared_types);
+  Describe(session, *prepared, declared_types, source);
+  source.table_locks = prepared->table_locks;
   if (!is_shareable || prepared->is_private) return prepared;
   if (cached != nullptr && cached->columns == prepared->columns &&
-      cached->parameter_types == prepared->parameter_types &&
+      cached->parameter_types == prepared->parameter_types && cached->table_locks == prepared->table_locks &&
       cached->enum_constants == prepared->enum_constants) {
     cached->enum_table_hash = prepared->enum_table_hash.load();
     cached->described_version = prepared->described_version.load();
@@ -380,12 +413,14 @@ std::shared_ptr<PreparedStatement> PrepareStatement(ActiveSession& session, std:
   return prepared;
 }
 
-std::shared_ptr<PreparedStatement> PrepareUnnamedStatement(ActiveSession& session, std::string_view text,
-                                                           std::span<const Oid> declared_types) {
+static std::shared_ptr<PreparedStatement> PrepareUnnamedStatement(ActiveSession& session,
+                                                                  std::string_view text,
+                                                                  std::span<const Oid> declared_types,
+                                                                  DescriptionSource& source) {
   ScannedStatement scanned;
   if (!declared_types.empty() || text.find("$1") != std::string_view::npos || !ScanLiterals(text, scanned) ||
       scanned.literals.empty()) {
-    return PrepareStatement(session, text, declared_types);
+    return FindOrDescribeStatement(session, text, declared_types, source);
   }
   ValidateUtf8(text);
   Database& database = session.data.database;
@@ -398,12 +433,57 @@ std::shared_ptr<PreparedStatement> PrepareUnnamedStatement(ActiveSession& sessio
     prepared->kind = PreparedStatement::Kind::kQuery;
     prepared->returns_rows = plan->plan.ReturnsRows();
     prepared->columns = plan->columns;
+    source = {plan->catalog_version, ListTableLocks(plan->plan.GetStatement().relations)};
   } else {
-    Describe(session, *prepared, {});
+    Describe(session, *prepared, {}, source);
+    source.table_locks = prepared->table_locks;
   }
   prepared->uses_template = prepared->kind == PreparedStatement::Kind::kQuery;
   prepared->is_private = true;
   return prepared;
+}
+
+std::shared_ptr<PreparedStatement> PrepareStatement(ActiveSession& session, std::string_view text,
+                                                    std::span<const Oid> declared_types) {
+  DescriptionSource source;
+  return FindOrDescribeStatement(session, text, declared_types, source);
+}
+
+std::shared_ptr<PreparedStatement> PrepareClientStatement(
+    ActiveSession& session, std::string_view text, std::span<const Oid> declared_types, bool is_unnamed,
+    absl::FunctionRef<bool(const TableLockList&)> lock_tables) {
+  while (true) {
+    DescriptionSource source;
+    std::shared_ptr<PreparedStatement> prepared;
+    std::optional<Error> failure;
+    try {
+      prepared = is_unnamed ? PrepareUnnamedStatement(session, text, declared_types, source)
+                            : FindOrDescribeStatement(session, text, declared_types, source);
+    } catch (Error& error) {
+      if (source.table_locks.empty()) throw;
+      failure = std::move(error);
+    }
+    if (source.table_locks.empty()) return prepared;
+    RequireUsableTransaction(session, nullptr);
+    TransactionScope& scope = session.block.GetScope();
+    // RequireCurrentParameterTypes does not cover a utility statement, so the locks keep its types current.
+    const bool needs_locks = (prepared != nullptr && prepared->kind == PreparedStatement::Kind::kUtility &&
+                              !prepared->declared_types.empty()) ||
+                             std::ranges::any_of(source.table_locks, [&](const TableLockRequest& lock) {
+                               return scope.transaction.MayHaveStrongTableLock(lock.table_oid);
+                             });
+    if (needs_locks && !lock_tables(source.table_locks)) return nullptr;
+    if (source.catalog_version == scope.catalog.GetVersion()) {
+      if (failure) throw *std::move(failure);
+      return prepared;
+    }
+    session.context.CheckInterrupts();
+  }
+}
+
+void AcquireTableLocks(transaction::Transaction& transaction, const TableLockList& locks) {
+  for (const TableLockRequest& lock : locks)
+    transaction.LockTable(lock.table_oid, static_cast<transaction::TableLockMode>(lock.lock_mode - 1));
 }
 
 void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& plan) {
@@ -474,7 +554,7 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
 
 std::shared_ptr<const CachedPlan> AcquirePortalPlan(ActiveSession& session, const Portal& portal) {
   std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *portal.prepared, portal.parameters);
-  // Parse takes no lock. A named statement keeps its types through a schema change, as in PostgreSQL.
+  // Parse may hold no lock. A named statement keeps its types through a schema change, as in PostgreSQL.
   if (portal.prepared == session.data.unnamed_statement)
     RequireCurrentParameterTypes(session, *portal.prepared, *plan, portal.parameters);
   return plan;

@@ -1,5 +1,7 @@
 #include "sql/session/session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <mutex>
 
 #include "common/check.h"
@@ -289,15 +291,16 @@ Progress Session::ContinueScript() {
   return Progress::kDone;
 }
 
-void Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types) {
+Progress Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types) {
   ActiveSession& session = Activate();
   const MessageInterruption interruption(data_);
   StartParseTimeout(data_, text);
   const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
   if (name.empty()) data_.unnamed_statement.reset();
-  std::shared_ptr<PreparedStatement> statement = name.empty()
-                                                     ? PrepareUnnamedStatement(session, text, parameter_types)
-                                                     : PrepareStatement(session, text, parameter_types);
+  std::shared_ptr<PreparedStatement> statement =
+      PrepareClientStatement(session, text, parameter_types, /*is_unnamed=*/name.empty(),
+                             [&](const TableLockList& locks) { return LockTablesForParse(text, locks); });
+  if (statement == nullptr) return Progress::kWaitingForLock;
   if (statement->kind != PreparedStatement::Kind::kEmpty)
     RequireUsableTransaction(session, statement->syntax);
   if (name.empty()) {
@@ -305,6 +308,66 @@ void Session::Parse(std::string_view name, std::string_view text, std::span<cons
   } else {
     ValidateUtf8(name);
     data_.AddStatement(name, std::move(statement), /*is_from_sql=*/false);
+  }
+  return Progress::kDone;
+}
+
+// A wait without a stack keeps its state in the unnamed portal, so that it needs no more memory than that of
+// Execute. If the client can still run that portal, Parse waits with its stack, as Bind does.
+bool Session::LockTablesForParse(std::string_view text, const TableLockList& locks) {
+  ActiveSession& session = *data_.active;
+  if (!session.unnamed_portal) sql::ClosePortal(session.CreatePortal(""));
+  Portal& portal = *session.unnamed_portal;
+  const bool is_portal_free =
+      (portal.state == Portal::State::kDone || portal.state == Portal::State::kClosed) &&
+      !portal.statement.IsOpen();
+  transaction::Transaction& transaction = session.block.GetScope().transaction;
+  transaction::Statement local_statement;
+  absl::Cleanup end_locking = [this] { EndParseLocking(); };
+  if (is_portal_free) {
+    portal.parameters.clear();
+    // One more byte lets pg_stat_activity truncate the text at a character boundary.
+    text = portal.parameter_bytes.assign(text.substr(0, kMaxUnchargedBytes + 1));
+    portal.transaction = &transaction;
+    portal.is_used_by_parse = true;
+    session.running_portal = &portal;
+  }
+  {
+    const std::lock_guard lock(data_.activity.lock);
+    session.statement_text = text;
+    data_.SetDeadline(data_.settings->statement_timeout_ns);
+  }
+  transaction.BeginStatement(is_portal_free ? portal.statement : local_statement,
+                             {.lock_timeout_ns = data_.settings->lock_timeout_ns,
+                              .allows_stackless_wait = is_portal_free,
+                              .needs_snapshot = false});
+  do {
+    try {
+      AcquireTableLocks(transaction, locks);
+      return true;
+    } catch (const transaction::RerunStatement&) {
+    }
+  } while (transaction.PrepareRerun());
+  std::move(end_locking).Cancel();
+  portal.is_waiting_for_lock = true;
+  transaction.NotifyWhenLockWaitEnds([&client = data_.client] { client.WakeAfterLockWait(); });
+  return false;
+}
+
+void Session::EndParseLocking() {
+  ActiveSession& session = *data_.active;
+  {
+    const std::lock_guard lock(data_.activity.lock);
+    session.statement_text = {};
+    data_.activity.deadline_ns = 0;
+    if (data_.engine_state.GetInterruption() == transaction::Interruption::kStatementTimeout)
+      data_.engine_state.ClearInterruption();
+  }
+  session.block.NoteParseLocks();
+  if (Portal* portal = std::exchange(session.running_portal, nullptr)) {
+    EndEngineStatement(*portal);
+    portal->is_used_by_parse = portal->is_waiting_for_lock = false;
+    std::string().swap(portal->parameter_bytes);
   }
 }
 
@@ -425,6 +488,11 @@ void Session::Sync() {
 
 Progress Session::Resume() {
   data_.has_read_data = true;
+  if (const Portal* portal = data_.active->running_portal; portal != nullptr && portal->is_used_by_parse) {
+    const absl::Cleanup end_locking = [this] { EndParseLocking(); };
+    portal->transaction->FinishLockWait();
+    return Progress::kDone;
+  }
   // A lock wait has to be finished first, and then reports the interruption itself.
   if (const Portal* portal = data_.active->running_portal; portal == nullptr || !portal->is_waiting_for_lock)
     data_.engine_state.CheckInterruption();
@@ -626,7 +694,8 @@ std::string_view Session::FindStatementText(std::string_view statement_name) con
 }
 
 bool Session::IsLockHolder() const {
-  return data_.active != nullptr ? data_.active->IsLockHolder() : data_.engine_state.HasSessionLocks();
+  return data_.active != nullptr ? data_.active->IsLockHolder() || data_.active->block.HasParseLocks()
+                                 : data_.engine_state.HasSessionLocks();
 }
 
 const std::shared_ptr<PreparedStatement>& Session::GetStatement(std::string_view name) const {

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/session/prepared_statement.h"
 #include "sql/session/session_client.h"
 #include "sql/session/session_data.h"
 #include "sql/session/session_image.h"
@@ -64,7 +65,9 @@ class Session {
   Progress RunQuery(std::string_view text);
 
   // The extended protocol. An empty name is that of the unnamed statement or portal.
-  void Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types);
+  // After Progress::kWaitingForLock, Resume only ends the wait. Then call Parse again with the same
+  // arguments.
+  Progress Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types);
   void Bind(const BindRequest& request);
   // Valid until the next call.
   std::span<const Oid> GetParameterTypes(std::string_view statement_name);
@@ -123,6 +126,9 @@ class Session {
   void Deactivate();
   Progress ContinueScript();
   Progress ContinueExecute();
+  // Returns false if the session has to wait without a stack.
+  bool LockTablesForParse(std::string_view text, const TableLockList& locks);
+  void EndParseLocking();
   void OpenIfUnstartedQuery(Portal& portal);
   void StartStatement(Portal& portal, uint64_t row_limit);
   void EndStatement();

@@ -317,7 +317,7 @@ void TransactionBlock::End(bool is_committed) {
   session_.EndPortals(/*first_serial=*/0, is_committed);
   scope_.reset();
   state_ = State::kNone;
-  has_run_statement_ = false;
+  has_run_statement_ = has_parse_locks_ = false;
   savepoints_.clear();
   savepoint_reservation_.reset();
   memory::AccountScope::EndTransaction();

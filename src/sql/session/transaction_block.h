@@ -60,6 +60,9 @@ class TransactionBlock {
   // True once a statement of this transaction has completed, so that it may hold locks.
   bool HasRunStatement() const { return has_run_statement_; }
   void CountStatement() { has_run_statement_ = state_ != State::kNone; }
+  // True once a Parse message has locked tables in this transaction.
+  bool HasParseLocks() const { return has_parse_locks_; }
+  void NoteParseLocks() { has_parse_locks_ = true; }
   // Null until the transaction uses the engine.
   const TransactionScope* FindScope() const { return scope_ ? &*scope_ : nullptr; }
   int64_t GetSavepointSerial() const { return savepoint_serial_; }
@@ -179,7 +182,8 @@ class TransactionBlock {
   ast::IsolationLevel isolation_level_ = ast::IsolationLevel::kRepeatableRead;
   bool is_read_only_ = false;
   bool is_deferrable_ = false;  // It has no effect below SERIALIZABLE.
-  bool has_run_statement_ = false;
+  bool has_run_statement_ : 1 = false;
+  bool has_parse_locks_ : 1 = false;
   bool has_unreported_commit_ = false;
   uint16_t statement_depth_ = 0;  // The number of NestedStart objects.
   int64_t savepoint_serial_ = 0;

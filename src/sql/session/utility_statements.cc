@@ -192,7 +192,13 @@ void ExecutePrepare(ActiveSession& session, Portal& portal) {
   if (session.script && portal.prepared == nullptr) {
     portal.text_offset = static_cast<int>(statement.query_text.data() - session.script->text.data());
   }
-  std::shared_ptr<PreparedStatement> prepared = PrepareStatement(session, statement.query_text, types);
+  std::shared_ptr<PreparedStatement> prepared = PrepareClientStatement(
+      session, statement.query_text, types, /*is_unnamed=*/false, [&](const TableLockList& locks) {
+        BeginEngineStatement(session, portal, {.needs_snapshot = false});
+        AcquireTableLocks(session.block.GetScope().transaction, locks);
+        return true;
+      });
+  EndEngineStatement(portal);  // A rerun would not undo AddStatement.
   if (prepared->kind != PreparedStatement::Kind::kQuery) ThrowNotSupported("PREPARE of a utility statement");
   session.data.AddStatement(statement.name, std::move(prepared),
                             /*is_from_sql=*/true);

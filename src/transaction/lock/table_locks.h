@@ -38,6 +38,12 @@ class TableLocks {
   void EndRequest(uint32_t table_id, TableLockMode mode);
   void Add(TableLockSet& set, TableLockSet::Hold hold);
 
+  // False only if no lock in a strong mode is held or requested, and none has a stamp above `lsn`.
+  bool MayHaveStrongLock(uint32_t table_id, Lsn lsn) const {
+    const Partition& partition = partitions_[table_id % kPartitionCount];
+    // Release raises the stamp before it lowers the count.
+    return partition.strong_request_count.load() != 0 || partition.newest_stamp.load() > lsn;
+  }
   // Call it with the lock held. May leave out stamps up to `snapshot_lsn`.
   TableStamps GetStamps(uint32_t table_id, TableLockMode mode, bool is_explicit, Lsn snapshot_lsn);
   // Releases the locks with a sequence of at least `first_sequence`. Stamps those of LOCK TABLE with
