@@ -37,9 +37,11 @@ size_t Routine::EstimateMemoryBytes() const {
 
 std::vector<RowField> GetRowFields(const Table& table) {
   std::vector<RowField> fields;
-  for (const Column& column : table.columns) {
-    if (!column.is_dropped)
-      fields.push_back({column.name, column.GetType(), column.collation_oid != 0, table.oid});
+  for (int index = 0; index < std::ssize(table.columns); ++index) {
+    const Column& column = table.columns[index];
+    if (column.is_dropped) continue;
+    fields.push_back({column.name, column.GetType(), column.collation_oid != 0, table.oid});
+    fields.back().column_index = index;
   }
   return fields;
 }
