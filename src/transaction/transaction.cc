@@ -190,9 +190,15 @@ bool Transaction::IsLongWrite() const {
 // Call it for a conflict on a row of `tree`. One conflict alone is not worth the pass.
 void Transaction::RequestLockPass(TreeId tree) {
   Statement& statement = GetStatement();
-  const bool is_rerun = statement.attempt_number_ > 1 || (nested_ != nullptr && nested_->attempt_number_ > 1);
-  if (!is_rerun || !IsLongWrite() || statement.lock_pass_count_ > kMaxLockPassCount) return;
-  statement.contended_tree_ = ++statement.lock_pass_count_ <= kMaxLockPassCount ? tree : 0;
+  const uint64_t attempt_number =
+      std::max<uint64_t>(statement.attempt_number_, nested_ != nullptr ? nested_->attempt_number_ : 0);
+  if (attempt_number <= 1 || !IsLongWrite() || statement.lock_pass_count_ > kMaxLockPassCount) return;
+  // An INSERT runs no pass, and a conflict in a locking subquery interrupts one. Only the limit on repeated
+  // writes applies to those reruns.
+  const bool repeats_request = statement.contended_tree_ != 0 &&
+                               attempt_number * statement.attempt_.write_count < kMaxRepeatedWriteCount;
+  if (!repeats_request) ++statement.lock_pass_count_;
+  statement.contended_tree_ = statement.lock_pass_count_ <= kMaxLockPassCount ? tree : 0;
   if (nested_ != nullptr) nested_->has_run_lock_pass_ = false;
 }
 

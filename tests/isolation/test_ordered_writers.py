@@ -1,5 +1,6 @@
 """A statement that has written many rows keeps their locks while it runs again."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -95,3 +96,24 @@ def test_rows_that_only_an_undone_run_has_written_are_released(connection, datab
         assert call.result().rowcount == 1000
         free_rows = connection.execute("SELECT id FROM seat ORDER BY id FOR UPDATE SKIP LOCKED").fetchall()
         assert free_rows == [(seat_id,) for seat_id in range(1, 2000, 2)]
+
+
+@pytest.mark.parametrize("write", [
+    "UPDATE seat SET sold = sold + 1 FROM locked WHERE seat.id = locked.id",
+    "DELETE FROM seat USING locked WHERE seat.id = locked.id",
+    "INSERT INTO seat SELECT -id FROM locked",
+], ids=["update", "delete", "insert"])
+def test_write_from_a_locking_subquery_succeeds_after_many_conflicts(connection, database_url, write):
+    with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack:
+        holders = [stack.enter_context(psycopg.connect(database_url)) for _ in range(20)]
+        for index, holder in enumerate(holders):
+            holder.execute("UPDATE seat SET sold = 1 WHERE id = %s", [1500 + 20 * index])
+        writer = psycopg.connect(database_url, autocommit=True)
+        call = executor.submit(
+            writer.execute, f"WITH locked AS (SELECT id FROM seat ORDER BY id LIMIT 2000 FOR UPDATE) {write}")
+        for holder in holders:
+            query = f"SELECT {holder.info.backend_pid} = ANY (pg_blocking_pids({writer.info.backend_pid}))"
+            wait_until(lambda: call.done() or connection.execute(query).fetchone()[0])
+            holder.commit()
+        assert call.result().rowcount == 2000
+        writer.close()
