@@ -6,7 +6,7 @@
 
 **Cause.** Both raced with the controller's loop that writes the entries and creates their directory.
 
-**Fix.** A purged database gets its entry from its tombstone. A new one is archived only once it has an entry, or after 3 s. Objects that an archiver writes after its archive has expired are
+**Fix.** A purged database gets its entry from its tombstone. A new one is archived only once it has an entry, or after 3 s ([later changed](bug-slow-catalog-blocks-restores.md)). Objects that an archiver writes after its archive has expired are
 removed. A restore creates the directory if the loop has not run yet.
 
 **Cost.** A new database's archive starts up to a second later.

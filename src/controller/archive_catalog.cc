@@ -87,6 +87,7 @@ absl::StatusOr<std::map<control::DatabaseId, ArchiveCatalog::Entry>> ArchiveCata
 }
 
 absl::Status ArchiveCatalog::SaveChanges(int64_t confirmed_time_us) {
+  progress_time_ns_ = environment_.GetClock().GetMonotonicNs();
   if (const int64_t term = store_.GetTerm(); term != term_) {
     TUSKER_RETURN_IF_ERROR(
         io::GetRemoteDisk(environment_.disk).CreateDirectories(directory_ + "/" + archive::kCatalogPrefix));
@@ -147,6 +148,7 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
       !history.intervals.empty() && history.intervals.front().start_time_us == first_name_time_us;
   TUSKER_RETURN_IF_ERROR(name_histories_.WriteObject(FormatId(id), Encode(history)));
   TUSKER_RETURN_IF_ERROR(objects_.WriteObject(entry->FormatName(), assignment));
+  progress_time_ns_ = environment_.GetClock().GetMonotonicNs();
   const Entry previous = std::exchange(entries_[id], *entry);
   if (previous.id != 0) return objects_.RemoveObject(previous.FormatName());
   added_ids_.push_back(id);

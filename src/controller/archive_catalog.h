@@ -40,6 +40,8 @@ class ArchiveCatalog {
 
   bool HasEntry(control::DatabaseId id) const { return entries_.contains(id); }
   bool IsPurged(control::DatabaseId id) const { return HasEntry(id) && entries_.at(id).expiry_time_us != 0; }
+  // The monotonic time at which SaveChanges last started or saved an entry.
+  int64_t GetProgressTimeNs() const { return progress_time_ns_; }
   // True if the database has been purged, and its archive then deleted. Parks.
   bool HasExpired(control::DatabaseId id) const;
   // Those whose entry was absent when it was written, so that their other objects may be lost too.
@@ -96,6 +98,7 @@ class ArchiveCatalog {
   std::set<control::DatabaseId> checked_tombstone_ids_;
   std::vector<control::DatabaseId> added_ids_;
   int64_t next_probe_time_ns_ = 0;
+  int64_t progress_time_ns_ = 0;
 };
 
 }  // namespace tusker::controller

@@ -36,20 +36,33 @@ ArchiveManager::Archiver ArchiveManager::ChooseArchiver(const control::Assignmen
   return {names[HashInteger(assignment.database_id) % names.size()], now_ns};
 }
 
+bool ArchiveManager::WaitsForEntry(const DatabaseRecord& record) const {
+  const control::DatabaseId id = record.assignment.database_id;
+  if (catalog_.HasEntry(id)) return false;
+  if (std::abs(environment_.GetClock().GetWallTimeUs() - record.create_time_us) < kMaxEntryDelayUs)
+    return true;
+  // The storage nodes may be able to write to an archive that fails or hangs for this controller.
+  return waiting_ids_.contains(id) && catalog_status_.ok() &&
+         environment_.GetClock().GetMonotonicNs() - catalog_.GetProgressTimeNs() < kMaxLagNs;
+}
+
 void ArchiveManager::AssignTasks() {
+  std::set<control::DatabaseId> waiting_ids;
   std::map<control::DatabaseId, Archiver> archivers;
   std::map<std::string, std::vector<storage::ArchiveTask>> tasks;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (!NeedsArchiver(record)) continue;
     archivers[id] = ChooseArchiver(record.assignment);
     // After the loss of the cluster, objects without an entry would make every name ambiguous.
-    if (!catalog_.HasEntry(id) &&
-        std::abs(environment_.GetClock().GetWallTimeUs() - record.create_time_us) < kMaxEntryDelayUs)
+    if (WaitsForEntry(record)) {
+      waiting_ids.insert(id);
       continue;
+    }
     tasks[archivers[id].node_name].push_back(
         {id, record.create_time_us, record.archive_retention_seconds, listing_versions_[id]});
   }
   archivers_ = std::move(archivers);
+  waiting_ids_ = std::move(waiting_ids);
   std::erase_if(listing_versions_, [&](const auto& item) { return !archivers_.contains(item.first); });
 
   std::vector<NodeRecord> nodes;

@@ -50,6 +50,8 @@ class ArchiveManager {
   bool IsAbandoned(control::DatabaseId id, const archive::RestorePoint& latest_point) const;
   // The lower of this controller's wall-clock time and the median of the storage nodes', or zero without any.
   int64_t GetConfirmedTimeUs() const;
+  // A new database is not archived before it has an entry, for as long as the catalog makes progress.
+  bool WaitsForEntry(const DatabaseRecord& record) const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
   absl::StatusOr<ArchiveCatalog::Source> FindDatabase(const std::string& name, int64_t time_us) const;
 
@@ -62,6 +64,7 @@ class ArchiveManager {
   std::map<control::DatabaseId, Archiver> archivers_;
   std::map<control::DatabaseId, storage::ArchiveLag> lags_;
   std::map<control::DatabaseId, uint64_t> listing_versions_;
+  std::set<control::DatabaseId> waiting_ids_;  // See WaitsForEntry.
   uint64_t gap_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 //   host-NAME    "DELAY_SECONDS ADDRESS [ADDRESS]": the result of resolving NAME.
 //   port-PORT    The port to which connections to PORT go instead.
 //   free-bytes   The free space of every file system.
+//   sync-delay   The microseconds that each fsync waits.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <netdb.h>
@@ -59,6 +60,12 @@ int connect(int descriptor, const struct sockaddr* address, socklen_t length) {
   ScanFault("port-", name, "%hu", &port);
   target.sin_port = htons(port);
   return CALL_REAL(connect, descriptor, (const struct sockaddr*)&target, length);
+}
+
+int fsync(int descriptor) {
+  unsigned delay_us = 0;
+  if (ScanFault("sync-delay", "", "%u", &delay_us) == 1) usleep(delay_us);
+  return CALL_REAL(fsync, descriptor);
 }
 
 int statvfs(const char* path, struct statvfs* result) {
