@@ -1,6 +1,7 @@
 #include "buffer/buffer_pool.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <random>
 #include <set>
@@ -178,6 +179,39 @@ TEST(BufferPoolReclaimTest, YieldsHalfOfItsMinimumOnlyToWaiter) {
   statement.Grow(4 * kMiB);
   for (PageId page_id = 1; page_id < 2000; ++page_id) pool.FindPage(page_id);
   EXPECT_EQ(pool.GetStatistics().allocated_bytes, 4 * kMiB);
+}
+
+TEST(BufferPoolGrowthTest, ChunkIsResidentBeforeItsFirstReadCompletes) {
+  constexpr PageId kPageCount = 8 * kMiB / page::kPageBytes;
+  volume::MemoryVolume volume;
+  memory::Accountant accountant;
+  BufferPool pool(volume, accountant);
+  const char* pool_data = pool.FindPage(1).data;
+  for (PageId page_id = 2; page_id <= kPageCount; ++page_id)
+    pool_data = std::min(pool_data, pool.FindPage(page_id).data);
+  ASSERT_EQ(pool.GetStatistics().allocated_bytes, 8 * kMiB);
+  const int64_t chunk_charge_bytes = accountant.GetUsedBytes(memory::Consumer::kBufferPool) / 4;
+
+  volume.SetReadsPaused(true);
+  EXPECT_TRUE(pool.Prefetch(kPageCount + 1, AccessHint::kScan));
+  EXPECT_EQ(accountant.GetUsedBytes(memory::Consumer::kBufferPool), 5 * chunk_charge_bytes);
+  EXPECT_EQ(accountant.GetFaultingBytes(), 0);
+  unsigned char residency = 0;
+  EXPECT_EQ(mincore(const_cast<char*>(pool_data) + 8 * kMiB, 1, &residency), 0);
+  EXPECT_EQ(residency & 1, 1);
+  volume.SetReadsPaused(false);
+}
+
+TEST(BufferPoolGrowthTest, DoesNotGrowIntoReleasedMemoryThatIsStillResident) {
+  volume::MemoryVolume volume;
+  memory::Accountant accountant(52 * kMiB);
+  BufferPool pool(volume, accountant);
+  accountant.SetMeasuredBytes(49 * kMiB);
+  for (PageId page_id = 1; page_id < 2000; ++page_id) pool.FindPage(page_id);
+  EXPECT_EQ(pool.GetStatistics().allocated_bytes, 8 * kMiB);
+  accountant.SetMeasuredBytes(20 * kMiB);
+  for (PageId page_id = 1; page_id < 2000; ++page_id) pool.FindPage(page_id);
+  EXPECT_EQ(pool.GetStatistics().allocated_bytes, 16 * kMiB);
 }
 
 TEST_F(BufferPoolTest, FreedPagesAreReusedAndZeroed) {

@@ -78,11 +78,15 @@ bool FrameAllocator::TryAddChunk() {
     if (chunk_count_ >= kLastResortChunkCount) return false;
     reservation_.ForceGrow(GetChargedChunkBytes());
   }
+  ActivateNextChunk();
+  return true;
+}
+
+void FrameAllocator::ActivateNextChunk() {
   pool_.frames.ActivateChunk(chunk_count_);
   pool_.queues.RaiseBoundary(/*is_new_chunk=*/true);
   ++chunk_count_;
   pool_.accesses.SetFrameCount(pool_.queues.GetBoundary());
-  return true;
 }
 
 bool FrameAllocator::TryAddPopulatedChunk() {
@@ -90,12 +94,33 @@ bool FrameAllocator::TryAddPopulatedChunk() {
   // one of the frames.
   const int64_t chunk_index = chunk_count_;
   memory::Reservation populated(accountant_, memory::Consumer::kBufferPool);
-  if (chunk_index >= max_chunk_count_ || !CanAddChunk() || !populated.TryGrow(GetChunkBytes())) return false;
+  if (chunk_index >= max_chunk_count_ || !CanAddChunk() || !populated.TryGrow(GetChargedChunkBytes()))
+    return false;
+  // The charge may have succeeded only because of a release during or after its measurement.
+  if (accountant_.GetMeasuredBytes() + GetChunkBytes() >
+      accountant_.GetCapBytes() - memory::Accountant::kFixedReserveBytes) {
+    return false;
+  }
+  accountant_.AddFaultingBytes(GetChunkBytes());
   pool_.frames.PopulateChunk(chunk_index);
-  populated.Shrink(GetChunkBytes());
-  const bool is_added = chunk_count_ > chunk_index || TryAddChunk();
+  accountant_.AddFaultingBytes(-GetChunkBytes());
+  const bool is_added = TryActivatePopulatedChunk(chunk_index, populated) || chunk_count_ > chunk_index;
   pool_.frames.ReleaseChunkIfInactive(chunk_index);
   return is_added;
+}
+
+bool FrameAllocator::TryActivatePopulatedChunk(int64_t chunk_index, memory::Reservation& charge) {
+  std::unique_lock lock(resize_mutex_, std::defer_lock);
+  // Another thread may be activating the same chunk, whose memory must then not be released.
+  for (int attempt = 0; !lock.try_lock(); ++attempt) {
+    if (attempt == kMaxGrowthAttempts || is_shrinking_) return false;
+    _mm_pause();
+  }
+  if (chunk_count_ != chunk_index || chunk_index >= limit_chunk_count_ || accountant_.GetWaitingBytes() > 0)
+    return false;
+  reservation_.TakeBytesFrom(charge);
+  ActivateNextChunk();
+  return true;
 }
 
 bool FrameAllocator::NeedsSpareChunk() const {
@@ -150,7 +175,8 @@ Frame* FrameAllocator::TryAcquireUnusedFrame() {
   // An attempt fails while another thread adds a chunk, which takes microseconds.
   for (int attempt = 0; frame == nullptr && attempt < kMaxGrowthAttempts && CanAddChunk() && !is_shrinking_;
        ++attempt) {
-    if (!TryAddChunk()) _mm_pause();
+    if (!(pool_.frames.IsInSmallPageRange(chunk_count_) ? TryAddChunk() : TryAddPopulatedChunk()))
+      _mm_pause();
     frame = pool_.queues.PopFreeFrame();
   }
   if (frame != nullptr) AddSpareChunksInBackground();

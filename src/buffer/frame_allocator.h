@@ -52,6 +52,10 @@ class FrameAllocator final : public memory::Reclaimer {
   bool CanAddChunk() const;
   bool TryAddChunk();
   bool TryAddPopulatedChunk();
+  // On success, `charge` has moved to reservation_.
+  bool TryActivatePopulatedChunk(int64_t chunk_index, memory::Reservation& charge);
+  // Requires resize_mutex_, and the chunk's charge in reservation_.
+  void ActivateNextChunk();
   Frame* TryAcquireUnusedFrame();
   Frame* TryEvictFrame();
   bool NeedsSpareChunk() const;

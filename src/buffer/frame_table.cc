@@ -39,10 +39,13 @@ void FrameTable::ActivateChunk(size_t chunk_index) {
   active_chunk_count_ = chunk_index + 1;
 }
 
+bool FrameTable::IsInSmallPageRange(size_t chunk_index) const {
+  return chunk_index * frames_per_chunk_ * page::kPageBytes < kSmallPageRangeBytes;
+}
+
 void FrameTable::PopulateChunk(size_t chunk_index) {
   const size_t chunk_bytes = frames_per_chunk_ * page::kPageBytes;
-  if (chunk_index * chunk_bytes >= kSmallPageRangeBytes)
-    pages_.Populate(chunk_index * chunk_bytes, chunk_bytes);
+  if (!IsInSmallPageRange(chunk_index)) pages_.Populate(chunk_index * chunk_bytes, chunk_bytes);
 }
 
 void FrameTable::ReleaseChunkIfInactive(size_t chunk_index) {

@@ -27,6 +27,8 @@ class FrameTable {
   // Faults in a chunk that has huge pages, active or not. ReleaseChunkIfInactive must follow. Neither needs
   // serialization.
   void PopulateChunk(size_t chunk_index);
+  // Such a chunk becomes resident frame by frame, and PopulateChunk skips it.
+  bool IsInSmallPageRange(size_t chunk_index) const;
   void ReleaseChunkIfInactive(size_t chunk_index);
   // Requires that no frame of the chunk holds a page or is in use.
   void ReleaseChunk(size_t chunk_index);

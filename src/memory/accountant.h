@@ -63,6 +63,8 @@ class Reservation {
   // as those of a lock holder that is committing.
   void ForceGrow(int64_t bytes);
   void Shrink(int64_t bytes);
+  // `source` must have the same accountant and consumer, and must not count toward a statement.
+  void TakeBytesFrom(Reservation& source) { bytes_ += std::exchange(source.bytes_, 0); }
 
   int64_t GetBytes() const { return bytes_; }
 
@@ -199,6 +201,14 @@ class Accountant {
   }
   // Counts toward the next measurement, as a charge does. Returns true if it has measured.
   bool CountAllocation(int64_t bytes);
+  // Charged memory whose page fault is in progress. A measurement adds it to the resident memory, because the
+  // charge would otherwise hide as much unreserved memory until the fault ends.
+  void AddFaultingBytes(int64_t change_bytes) { faulting_bytes_ += change_bytes; }
+  int64_t GetFaultingBytes() const { return faulting_bytes_; }
+  // The last measurement of the process, or zero. Unlike GetUsedBytes, it does not fall when another thread
+  // releases memory that stays resident.
+  void SetMeasuredBytes(int64_t bytes) { measured_bytes_ = bytes; }
+  int64_t GetMeasuredBytes() const { return measured_bytes_; }
 
  private:
   friend class AccountScope;
@@ -254,6 +264,8 @@ class Accountant {
   std::atomic<int64_t> target_cap_bytes_{kUnlimited};
   std::atomic<int64_t> admission_cap_bytes_{kUnlimited};
   std::atomic<int64_t> protected_pool_bytes_{0};
+  std::atomic<int64_t> faulting_bytes_{0};
+  std::atomic<int64_t> measured_bytes_{0};
   RecentMaximum new_work_bytes_;
   RecentMaximum stack_shortage_;
   RecentMaximum entitled_cap_bytes_;

@@ -87,7 +87,8 @@ void internal::CheckAllocations(size_t size_bytes) {
       std::min(accountant->GetCapBytes() - memory::Accountant::kFixedReserveBytes * 3 / 4,
                accountant->GetGrantBytes() + kMiB);
   if (!has_measured && accountant->GetFreeBytes() >= 0) return;
-  if (MeasureProcessMemoryBytes() + bytes <= limit_bytes) return;
+  const int64_t faulting_bytes = accountant->GetFaultingBytes();
+  if (MeasureProcessMemoryBytes() + faulting_bytes + bytes <= limit_bytes) return;
   if (!CanUnwindTo(scope)) return scope->CountUnrefusedAllocation(bytes);
   scope->CoverAllocation(bytes);
 }

@@ -89,13 +89,19 @@ MemoryMonitor::MemoryMonitor(memory::Accountant& accountant)
   });
 }
 
-MemoryMonitor::~MemoryMonitor() { accountant_.SetMeasureHandler(nullptr); }
+MemoryMonitor::~MemoryMonitor() {
+  accountant_.SetMeasureHandler(nullptr);
+  accountant_.SetMeasuredBytes(0);
+}
 
 void MemoryMonitor::UpdateResidual(int64_t pending_bytes) {
   // Reservations change during the measurement. The larger sum belongs to memory that was just freed or
   // touched.
   const int64_t used_bytes_before = accountant_.GetUsedBytes();
-  const int64_t process_bytes = MeasureProcessMemoryBytes();
+  const int64_t faulting_bytes_before = accountant_.GetFaultingBytes();
+  const int64_t resident_bytes = MeasureProcessMemoryBytes();
+  const int64_t process_bytes =
+      resident_bytes + std::max(faulting_bytes_before, accountant_.GetFaultingBytes());
   const int64_t reserved_bytes =
       std::max(used_bytes_before, accountant_.GetUsedBytes()) - residual_.GetBytes();
   // Reserved memory that is not yet touched hides as much of the allocator's slack, until it is touched.
@@ -112,10 +118,11 @@ void MemoryMonitor::UpdateResidual(int64_t pending_bytes) {
     residual_.Shrink(-change_bytes);
   }
   purged_residual_bytes_ = std::min(purged_residual_bytes_, residual_.GetBytes());
-  accountant_.SetMeasureInterval(std::max((std::min(accountant_.GetCapBytes(), accountant_.GetGrantBytes()) -
-                                           (may_hide_slack ? accountant_.GetUsedBytes() : process_bytes)) /
-                                              2,
-                                          kMinMeasureIntervalBytes));
+  accountant_.SetMeasuredBytes(process_bytes);
+  const int64_t occupied_bytes = std::max(process_bytes, may_hide_slack ? accountant_.GetUsedBytes() : 0);
+  accountant_.SetMeasureInterval(
+      std::max((std::min(accountant_.GetCapBytes(), accountant_.GetGrantBytes()) - occupied_bytes) / 2,
+               kMinMeasureIntervalBytes));
 }
 
 void MemoryMonitor::Measure(int64_t pending_bytes) {
