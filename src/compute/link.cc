@@ -303,14 +303,22 @@ void Link::SendLocked(pgwire::LinkRecord record) {
   // After a pause, the gateway takes partial records for parts of a handover.
   const bool is_split = record.kind == pgwire::RecordKind::kData && !has_sent_pause_ &&
                         record.payload.size() > kMaxRecordPayloadBytes;
-  if (is_split) batch_.reserve(batch_.size() + record.payload.size() * 65 / 64);
   for (; is_split && record.payload.size() > kMaxRecordPayloadBytes;
        record.payload.remove_prefix(kMaxRecordPayloadBytes)) {
-    pgwire::AppendRecord(batch_, {pgwire::RecordKind::kPartialData, record.session_id, 0,
-                                  record.payload.substr(0, kMaxRecordPayloadBytes)});
+    AppendRecordLocked({pgwire::RecordKind::kPartialData, record.session_id, 0,
+                        record.payload.substr(0, kMaxRecordPayloadBytes)});
+  }
+  AppendRecordLocked(record);
+  ScheduleServiceLocked();
+}
+
+void Link::AppendRecordLocked(const pgwire::LinkRecord& record) {
+  // A single string would double under the lock, where the allocation guard cannot wait.
+  if (batch_.size() >= kMaxRecordPayloadBytes) {
+    batch_parts_.total_bytes += batch_.size();
+    batch_parts_.messages.push_back(std::exchange(batch_, {}));
   }
   pgwire::AppendRecord(batch_, record);
-  ScheduleServiceLocked();
 }
 
 void Link::HoldOutputLocked(Connection& connection) {
@@ -391,7 +399,10 @@ void Link::Service() {
   if (!early_connections_.empty() && early_timer_ == io::TimerId())
     early_timer_ = loop_->RunAfter(kEarlyReplyDelayNs, [this] { SendEarlyReplies(); });
   const bool is_continuation = !sending_batch_.empty();
-  if (!is_continuation) sending_batch_.swap(batch_);
+  if (!is_continuation) {
+    sending_batch_.swap(batch_);
+    std::swap(sending_parts_, batch_parts_);
+  }
   const bool has_large_output = !unsent_reservations_.empty();
   lock.unlock();
   if (needs_read_lease && !volume.HasReadLease()) volume.RequestReadLease();
@@ -419,28 +430,26 @@ void Link::RetryHeldOutputsLocked() {
 }
 
 void Link::WriteBatch(bool ignores_backlog) {
-  std::string_view rest = std::string_view(sending_batch_).substr(written_bytes_);
-  while (rest.size() > 2 * kMaxRecordPayloadBytes) {
+  for (; !sending_parts_.messages.empty(); sending_parts_.messages.pop_front()) {
     channel_->Flush();
     if (!ignores_backlog && channel_->GetUnsentBytes() > 0) return;
-    ByteReader reader(rest);
-    while (rest.size() - reader.GetRemaining().size() < kMaxRecordPayloadBytes) pgwire::ReadRecord(reader);
-    const size_t part_bytes = rest.size() - reader.GetRemaining().size();
-    channel_->Send(pgwire::kLinkBatch, rest.substr(0, part_bytes));
-    written_bytes_ += part_bytes;
-    rest.remove_prefix(part_bytes);
+    channel_->Send(pgwire::kLinkBatch, sending_parts_.messages.front());
   }
-  if (!rest.empty()) channel_->Send(pgwire::kLinkBatch, rest);
+  // The stream's buffer is a single string too.
+  if (!ignores_backlog && channel_->GetUnsentBytes() > kCongestionBytes) return channel_->Flush();
+  channel_->Send(pgwire::kLinkBatch, sending_batch_);
   channel_->Flush();
   sending_batch_.clear();
-  written_bytes_ = 0;
+  sending_parts_.total_bytes = 0;
   if (sending_batch_.capacity() > kMaxRetainedBatchBytes) sending_batch_.shrink_to_fit();
 }
 
 void Link::UpdateCongestion() {
   size_t unsent_bytes = channel_->GetUnsentBytes();
   const std::lock_guard lock(lock_);
-  if (!sending_batch_.empty()) unsent_bytes += sending_batch_.size() + batch_.size();
+  if (!sending_batch_.empty())
+    unsent_bytes +=
+        sending_parts_.total_bytes + sending_batch_.size() + batch_parts_.total_bytes + batch_.size();
   // Otherwise the channel calls this again when it has drained.
   if (sending_batch_.empty() ? !batch_.empty() : channel_->GetUnsentBytes() == 0) ScheduleServiceLocked();
   if (unsent_bytes == 0 && batch_.empty()) unsent_reservations_.clear();

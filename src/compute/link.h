@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -126,6 +127,12 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
     int admission_wait_count = 0;
   };
 
+  // The start of a long batch. The string that holds its end is never empty.
+  struct BatchParts {
+    std::list<std::string> messages;
+    size_t total_bytes = 0;  // Includes the messages that have been written.
+  };
+
   RecallQueue& GetRecallQueueLocked(RecallClass recall_class) {
     if (recall_class.is_urgent) return urgent_recall_queue_;
     auto& queues = recall_class.has_long_message ? long_recall_queues_ : recall_queues_;
@@ -139,6 +146,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool HandleRecordLocked(const pgwire::LinkRecord& record);
   void SignalSessions();
   void Close();
+  void AppendRecordLocked(const pgwire::LinkRecord& record);
   void ScheduleServiceLocked();
   bool HasSessionsLocked() const { return !is_closed_ && (!connections_.empty() || has_detached_sessions_); }
   void RemoveIfUnused(std::unique_lock<SpinLock>& lock);
@@ -162,7 +170,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool has_hello_ = false;
   bool can_return_input_ = false;
   std::string sending_batch_;
-  size_t written_bytes_ = 0;  // Of sending_batch_.
+  BatchParts sending_parts_;  // They precede sending_batch_.
   io::TimerId hold_timer_;
   io::TimerId gate_timer_;
   io::TimerId early_timer_;
@@ -200,6 +208,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Of the queued requests that have a statement_timeout.
   absl::flat_hash_map<pgwire::SessionId, int64_t> request_deadlines_ns_;
   std::string batch_;
+  BatchParts batch_parts_;  // They precede batch_.
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;
   std::vector<memory::Reservation> unsent_reservations_;
   int uncredited_count_ = 0;
