@@ -1,4 +1,4 @@
-"""Open bugs of statements that insert rows and run again."""
+"""Open bugs of statements that write rows and run again."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -38,3 +38,25 @@ def test_upserts_in_one_order_do_not_deadlock(connection, database_url):
         holder.close()
         for call in calls:
             call.result()
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,
+                   reason="a rerun keeps the locks of later rows, and an earlier row has begun to match")
+def test_conditional_updates_in_one_order_do_not_deadlock(connection, database_url):
+    def wait_until_blocked_by(blocker):
+        query = f"SELECT {blocker.info.backend_pid} = ANY (pg_blocking_pids({seller.info.backend_pid}))"
+        wait_until(lambda: connection.execute(query).fetchone()[0])
+
+    connection.execute(
+        "CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 0), (2, 1)")
+    with psycopg.connect(database_url, autocommit=True) as seller, ThreadPoolExecutor(1) as executor:
+        with psycopg.connect(database_url) as holder, psycopg.connect(database_url) as supplier:
+            holder.execute("UPDATE stock SET n = 2 WHERE id = 2")
+            call = executor.submit(seller.execute, "UPDATE stock SET n = n - 1 WHERE n > 0")
+            wait_until_blocked_by(holder)
+            connection.execute("UPDATE stock SET n = 1 WHERE id = 1")
+            supplier.execute("UPDATE stock SET n = 5 WHERE id = 1")
+            holder.commit()
+            wait_until_blocked_by(supplier)
+            supplier.execute("UPDATE stock SET n = 5 WHERE id = 2")
+        assert call.result().rowcount == 2

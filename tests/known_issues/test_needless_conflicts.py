@@ -1,0 +1,44 @@
+"""Open bugs of the snapshot advance."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+
+@pytest.fixture(autouse=True)
+def create_tables(connection):
+    connection.execute("CREATE TABLE event (id int PRIMARY KEY, sold int); INSERT INTO event VALUES (1, 0)")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
+                   reason="an undone range of inserts counts as a read up to the end of its tree")
+def test_increment_succeeds_after_a_bulk_insert_is_rolled_back(connection, database_url):
+    connection.execute("""CREATE TABLE ticket (id serial PRIMARY KEY, price int);
+        INSERT INTO ticket (price) SELECT generate_series(1, 20000)""")
+    with psycopg.connect(database_url) as writer:
+        writer.execute(
+            "SAVEPOINT s; INSERT INTO ticket (price) SELECT generate_series(1, 5000); ROLLBACK TO s")
+        connection.execute("INSERT INTO ticket DEFAULT VALUES; UPDATE event SET sold = sold + 1")
+        assert writer.execute("UPDATE event SET sold = sold + 1 WHERE id = 1").rowcount == 1
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
+                   reason="a session's next snapshot can be older than the stamp that it has left")
+def test_lock_that_only_one_session_takes_causes_no_conflict(connection, database_url):
+    stop_event = threading.Event()
+
+    def run_increments():
+        with psycopg.connect(database_url, autocommit=True) as writer:
+            while not stop_event.is_set():
+                writer.execute("UPDATE event SET sold = sold + 1 WHERE id = 1")
+
+    with ThreadPoolExecutor(4) as executor:
+        calls = [executor.submit(run_increments) for _ in range(4)]
+        query = "SELECT sold FROM event; SELECT pg_advisory_xact_lock(1)"
+        try:
+            while connection.execute(query).fetchone()[0] < 5000:
+                assert not any(call.done() for call in calls)
+        finally:
+            stop_event.set()
