@@ -164,7 +164,6 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
                                                          const ast::FromItem* from_item) {
   const Routine& routine = *candidate.routine;
   std::vector<BoundExpression*> arguments;
-  std::vector<RowShape> argument_fields;
   std::vector<int> output_indexes;
   std::string_view output_name;
   for (size_t index = 0; index < routine.parameters.size(); ++index) {
@@ -183,10 +182,6 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
     if (!IsInputMode(parameter.mode)) continue;
     const Oid type = SubstitutePolymorphicType(parameter.type.oid, candidate.signature->argument_types,
                                                resolved.argument_types);
-    if (const Table* table = context_.catalog->FindTable(parameter.type.table_oid)) {
-      argument_fields.resize(arguments.size());
-      argument_fields.push_back(CopyRowShape(GetRowFields(*table), arena_));
-    }
     if (values.empty()) {
       arguments.push_back(binder_.BindStored(parameter.default_expression,
                                              {.usage = ExpressionUsage::kDefault, .target_type = type}));
@@ -199,7 +194,6 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   const RowShape fields =
       CopyRowShape(GetResultFields(routine, resolved, written_arguments, from_item), arena_);
   candidate.signature->result_fields = fields;
-  candidate.signature->argument_fields = CopyArray(argument_fields);
   candidate.signature->has_ascii_collation =
       GetCharacterLocale() != CharacterLocale::kAscii && HasAsciiCollation(statement_, written_arguments);
   candidate.signature->ignores_collations = context_.ignores_routine_collations;

@@ -37,11 +37,9 @@ size_t Routine::EstimateMemoryBytes() const {
 
 std::vector<RowField> GetRowFields(const Table& table) {
   std::vector<RowField> fields;
-  for (int index = 0; index < std::ssize(table.columns); ++index) {
-    const Column& column = table.columns[index];
-    if (column.is_dropped) continue;
-    fields.push_back({column.name, column.GetType(), column.collation_oid != 0, table.oid});
-    fields.back().column_index = index;
+  for (const Column& column : table.columns) {
+    if (!column.is_dropped)
+      fields.push_back({column.name, column.GetType(), column.collation_oid != 0, table.oid});
   }
   return fields;
 }

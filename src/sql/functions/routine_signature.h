@@ -18,13 +18,11 @@ struct RowField {
   // The fields of a field that is itself a record, if they are known.
   const RowField* nested_fields = nullptr;
   size_t nested_count = 0;
-  int column_index = 0;  // With `table_oid`: an index into Table::columns, which no schema change moves.
 
   std::span<const RowField> GetNestedFields() const { return {nested_fields, nested_count}; }
   bool operator==(const RowField& other) const {
     return name == other.name && type == other.type && has_ascii_collation == other.has_ascii_collation &&
-           table_oid == other.table_oid && column_index == other.column_index &&
-           std::ranges::equal(GetNestedFields(), other.GetNestedFields());
+           table_oid == other.table_oid && std::ranges::equal(GetNestedFields(), other.GetNestedFields());
   }
 };
 
@@ -58,8 +56,6 @@ struct RoutineSignature {
   std::span<const int> output_argument_indexes;
   bool has_ascii_collation = false;  // Of the arguments together. Parameters and variables inherit it.
   bool ignores_collations = false;   // See BindContext::ignores_routine_collations.
-  // By input parameter, up to the last of a table's row type: that table's columns when the call was bound.
-  std::span<const RowShape> argument_fields;
 };
 
 }  // namespace tusker::sql

@@ -34,15 +34,12 @@ Variable CopyType(const Names& names, const ProgramBuilder& builder) {
             .fields = source.fields,
             .is_dynamic = source.is_dynamic,
             .is_cursor = source.is_cursor,
-            .has_ascii_collation = source.has_ascii_collation,
-            .type_source = source.type_source};
+            .has_ascii_collation = source.has_ascii_collation};
   }
   if (names.size() == 1) ThrowError(sqlstate::kSyntaxError, "variable \"{}\" does not exist", names[0]);
   const Table& table = GetTable(std::span(names).first(names.size() - 1), builder.GetContext());
   const Column& column = table.columns[table.GetColumnIndex(names.back())];
-  return {.type = column.GetType(),
-          .has_ascii_collation = column.collation_oid != 0,
-          .type_source = builder.MakeTypeSource(table, column.name)};
+  return {.type = column.GetType(), .has_ascii_collation = column.collation_oid != 0};
 }
 
 // The result has no name.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/catalog/routine.h"
 #include "sql/plpgsql/extra_checks.h"
 #include "sql/types/array.h"
 #include "sql/types/format.h"
@@ -54,55 +53,9 @@ void Frame::CheckFieldCount(size_t target_count, const Row& row) {
                    "number of source and target fields in assignment does not match");
 }
 
-// As in PostgreSQL, the name counts only after the table has been dropped.
-const Table* Frame::FindSourceTable(Slot slot) {
-  const TypeSource* source = program_.variables[slot].type_source;
-  if (source == nullptr) return nullptr;
-  CatalogTransaction& transaction = functions_.GetCatalogTransaction();
-  if (!has_changed_types_ && transaction.GetVersion() == program_.catalog_version) return nullptr;
-  const CatalogSnapshot& catalog = *transaction.GetSnapshot();
-  const Table* table = catalog.FindTable(source->table_oid);
-  return table != nullptr ? table : catalog.FindTable(source->schema_name, source->table_name, {});
-}
-
-RowShape Frame::GetCurrentFields(Slot slot) {
-  const Table* table = states_[slot].type.oid == oid::kRecord ? FindSourceTable(slot) : nullptr;
-  if (table == nullptr || !program_.variables[slot].type_source->column_name.empty())
-    return states_[slot].fields;
-  const std::vector<RowField> fields = GetRowFields(*table);
-  if (std::ranges::equal(fields, states_[slot].fields)) return states_[slot].fields;
-  has_changed_types_ = true;
-  return InternShape(fields);
-}
-
-Type Frame::GetCurrentColumnType(Slot slot, std::string_view column_name, Type previous_type) {
-  const Table* table = FindSourceTable(slot);
-  const int index = table != nullptr ? table->FindColumn(column_name) : -1;
-  if (index < 0 || table->columns[index].GetType() == previous_type) return previous_type;
-  // A block that retypes the column itself may still need the variable for the old values.
-  for (const CatalogChange& change : functions_.GetCatalogTransaction().GetChanges()) {
-    if (change.kind == CatalogChange::Kind::kTable && change.oid == table->oid) return previous_type;
-  }
-  has_changed_types_ = true;
-  return table->columns[index].GetType();
-}
-
-Value Frame::GetOutputValue(Slot slot) {
-  const VariableState& state = states_[slot];
-  return ProjectTableRow({state.value.Get(), state.type, state.fields}, program_.variables[slot].fields,
-                         scratch_)
-      .value;
-}
-
-RowShape Frame::ReplaceField(RowShape fields, size_t index, const RowField& field) {
-  const std::span<RowField> copy = scratch_.NewArray<RowField>(fields.size());
-  std::ranges::copy(fields, copy.begin());
-  copy[index] = field;
-  return InternShape(copy);
-}
-
-void Frame::AssignRecord(Slot slot, const Row& row, RowShape table_fields) {
-  const RowShape fields = program_.variables[slot].is_dynamic ? InternShape(row.fields) : table_fields;
+void Frame::AssignRecord(Slot slot, const Row& row) {
+  const RowShape fields =
+      program_.variables[slot].is_dynamic ? InternShape(row.fields) : states_[slot].fields;
   CheckFieldCount(fields.size(), row);
   const std::span<Value> values = scratch_.NewArray<Value>(fields.size());
   for (size_t index = 0; index < std::min(fields.size(), row.fields.size()); ++index)
@@ -137,22 +90,10 @@ Value Frame::ConvertForTarget(const Target& target, TypedValue current, TypedVal
                          scratch_);
 }
 
-void Frame::AssignScalar(const Target& target, TypedValue source) {
-  TypedValue current = GetVariable(target.slot);
-  if (const TypeSource* type_source = program_.variables[target.slot].type_source) {
-    const Type type = GetCurrentColumnType(target.slot, type_source->column_name, current.type);
-    if (!target.subscripts.empty()) current.value = ConvertValue(current, type, functions_, scratch_);
-    current.type = type;
-  }
-  Store(target.slot, ConvertForTarget(target, current, source));
-  states_[target.slot].type = current.type;
-}
-
 void Frame::Assign(const Target& target, TypedValue source) {
   const Variable& variable = program_.variables[target.slot];
   VariableState& state = states_[target.slot];
   if (!target.field.empty()) {
-    if (state.value.Get().IsNull()) state.fields = GetCurrentFields(target.slot);
     if (state.fields.empty())
       ThrowError(sqlstate::kObjectNotInPrerequisiteState, "record \"{}\" is not assigned yet", variable.name);
     const auto field = std::find_if(state.fields.begin(), state.fields.end(), [&](const RowField& candidate) {
@@ -171,40 +112,30 @@ void Frame::Assign(const Target& target, TypedValue source) {
                                 target.subscripts.empty();
     if (replaces_shape) {
       const RowShape nested = UnpackRecord(source.value, scratch_).fields;
-      RowField replaced = *field;
+      const std::span<RowField> fields = scratch_.NewArray<RowField>(state.fields.size());
+      std::ranges::copy(state.fields, fields.begin());
+      RowField& replaced = fields[field - state.fields.begin()];
       replaced.nested_fields = nested.data();
       replaced.nested_count = nested.size();
       value = source.value;
-      const RowShape shape = ReplaceField(state.fields, field - state.fields.begin(), replaced);
+      const RowShape shape = InternShape(fields);
       Store(target.slot, PackRecord(shape, values.data(), scratch_));
       state.fields = shape;
       return;
     }
-    RowField assigned = *field;
-    assigned.type = GetCurrentColumnType(target.slot, field->name, field->type);
-    if (target.subscripts.empty()) {
-      value = ConvertField(source, assigned, functions_, scratch_);
-    } else {
-      value = ConvertValue({value, field->type}, assigned.type, functions_, scratch_);
-      value = ConvertForTarget(target, {value, assigned.type}, source);
-    }
-    const RowShape shape = assigned.type == field->type
-                               ? state.fields
-                               : ReplaceField(state.fields, field - state.fields.begin(), assigned);
-    Store(target.slot, PackRecord(shape, values.data(), scratch_));
-    state.fields = shape;
+    value = target.subscripts.empty() ? ConvertField(source, *field, functions_, scratch_)
+                                      : ConvertForTarget(target, {value, field->type}, source);
+    Store(target.slot, PackRecord(state.fields, values.data(), scratch_));
   } else if ((variable.type.oid != oid::kRecord && !variable.is_dynamic) || !target.subscripts.empty()) {
-    AssignScalar(target, source);
+    Store(target.slot, ConvertForTarget(target, GetVariable(target.slot), source));
   } else if (source.type.oid == oid::kRecord && !source.value.IsNull()) {
-    const RowShape table_fields = variable.is_dynamic ? RowShape() : GetCurrentFields(target.slot);
-    source = ProjectTableRow(source, table_fields, scratch_);
     Row row = UnpackRecord(source.value, scratch_);
     if (std::ranges::equal(row.fields, source.fields, [](const RowField& actual, const RowField& known) {
           return actual.name == known.name && actual.type.oid == known.type.oid;
         })) {
       row.fields = source.fields;
     }
-    AssignRecord(target.slot, row, table_fields);
+    AssignRecord(target.slot, row);
   } else if (variable.type.oid == oid::kRecord && !source.value.IsNull()) {
     ThrowError(sqlstate::kDatatypeMismatch, "cannot assign a non-composite value to record variable \"{}\"",
                variable.name);
@@ -214,25 +145,10 @@ void Frame::Assign(const Target& target, TypedValue source) {
   }
 }
 
-void Frame::AssignArgument(Slot slot, Value value, RowShape bound_fields) {
-  if (bound_fields.empty() || value.IsNull()) return Assign({slot}, {value, program_.variables[slot].type});
-  const RowShape fields = GetCurrentFields(slot);
-  const TypedValue row = ProjectTableRow({value, oid::kRecord, bound_fields}, fields, scratch_);
-  AssignRecord(slot, UnpackRecord(row.value, scratch_), fields);
-}
-
-void Frame::AssignRow(std::span<const Target> targets, const Row& row, RowShape table_fields) {
+void Frame::AssignRow(std::span<const Target> targets, const Row& row) {
   if (targets.size() == 1 && targets[0].field.empty() &&
-      program_.variables[targets[0].slot].type.oid == oid::kRecord) {
-    const Slot slot = targets[0].slot;
-    if (table_fields.empty()) table_fields = GetCurrentFields(slot);
-    // A query that holds no lock on the table may have computed the row before the table changed.
-    for (const RowShape fields : {table_fields, states_[slot].fields, program_.variables[slot].fields}) {
-      if (has_changed_types_ && std::ranges::equal(fields, row.fields, {}, &RowField::name, &RowField::name))
-        return AssignRecord(slot, row, fields);
-    }
-    return AssignRecord(slot, row, table_fields);
-  }
+      program_.variables[targets[0].slot].type.oid == oid::kRecord)
+    return AssignRecord(targets[0].slot, row);
   CheckFieldCount(targets.size(), row);
   for (size_t index = 0; index < targets.size(); ++index) {
     Assign(targets[index], index < row.fields.size() ? TypedValue{row.values[index], row.fields[index].type}
@@ -240,18 +156,7 @@ void Frame::AssignRow(std::span<const Target> targets, const Row& row, RowShape 
   }
 }
 
-std::span<StatementVariable> Frame::GatherVariables(const Fragment& fragment) {
-  const std::span<StatementVariable> variables = scratch_.NewArray<StatementVariable>(fragment.slots.size());
-  for (size_t index = 0; index < variables.size(); ++index) {
-    const VariableState& state = states_[fragment.slots[index]];
-    variables[index] = fragment.variables[index];
-    variables[index].type = state.type;
-    variables[index].fields = state.fields;
-  }
-  return variables;
-}
-
-std::span<Value> Frame::GatherValues(const Fragment& fragment) {
+std::span<const Value> Frame::GatherValues(const Fragment& fragment) {
   const std::span<Value> values = scratch_.NewArray<Value>(fragment.slots.size());
   for (size_t index = 0; index < values.size(); ++index)
     values[index] = states_[fragment.slots[index]].value.Get();
@@ -259,7 +164,7 @@ std::span<Value> Frame::GatherValues(const Fragment& fragment) {
 }
 
 TypedValue Frame::Evaluate(const Fragment& expression) {
-  if (expression.compiled != nullptr && !has_changed_types_ &&
+  if (expression.compiled != nullptr &&
       functions_.GetCatalogTransaction().GetVersion() == program_.catalog_version &&
       functions_.GetSearchPathSetting() == program_.search_path_setting) {
     EvaluationState state{functions_, &scratch_, nullptr, GatherValues(expression).data()};
@@ -285,46 +190,21 @@ std::optional<std::string> Frame::EvaluateAsText(const Fragment& expression) {
 StatementResult Frame::Execute(const Query& query, RowSink& sink) {
   if (query.is_dynamic) return ExecuteDynamic(query, sink);
   const Fragment& fragment = *query.fragment;
-  while (!fragment.whole_row_slots.empty()) {
-    if (const StatementResult result = ExecuteWithCurrentRows(fragment, sink); !result.is_skipped)
-      return result;
-    functions_.CheckInterrupts();
-  }
   StatementRequest request{fragment.text,
                            {fragment.variables, program_.conflict, program_.is_standard_body},
                            GatherValues(fragment)};
-  if (fragment.has_dynamic_variables || has_changed_types_)
-    request.variables.variables = GatherVariables(fragment);
-  return host_.Execute(request, sink);
-}
-
-// A whole row is consumed by position, so it needs the columns that its table has after the statement's lock
-// waits.
-StatementResult Frame::ExecuteWithCurrentRows(const Fragment& fragment, RowSink& sink) {
-  const std::span<StatementVariable> variables = GatherVariables(fragment);
-  const std::span<Value> values = GatherValues(fragment);
-  absl::InlinedVector<std::pair<Slot, RowShape>, 2> used_shapes;
-  for (size_t index = 0; index < variables.size(); ++index) {
-    const Slot slot = fragment.slots[index];
-    if (std::ranges::count(fragment.whole_row_slots, slot) == 0) continue;
-    const RowShape fields = used_shapes.emplace_back(slot, GetCurrentFields(slot)).second;
-    if (fields.data() == variables[index].fields.data()) continue;
-    const TypedValue row =
-        ProjectRow({values[index], oid::kRecord, variables[index].fields}, fields, scratch_);
-    values[index] = row.value;
-    variables[index].fields = row.fields;
+  if (fragment.has_dynamic_variables) {
+    const std::span<StatementVariable> variables =
+        scratch_.NewArray<StatementVariable>(fragment.slots.size());
+    for (size_t index = 0; index < variables.size(); ++index) {
+      const VariableState& state = states_[fragment.slots[index]];
+      variables[index] = fragment.variables[index];
+      variables[index].type = state.type;
+      variables[index].fields = state.fields;
+    }
+    request.variables.variables = variables;
   }
-  const auto are_variables_outdated = [&] {
-    return std::ranges::any_of(used_shapes, [&](const auto& used) {
-      const RowShape fields = GetCurrentFields(used.first);
-      return fields.data() != used.second.data() && !std::ranges::equal(fields, used.second);
-    });
-  };
-  return host_.Execute({.text = fragment.text,
-                        .variables = {variables, program_.conflict, program_.is_standard_body},
-                        .values = values,
-                        .are_variables_outdated = are_variables_outdated},
-                       sink);
+  return host_.Execute(request, sink);
 }
 
 StatementResult Frame::ExecuteDynamic(const Query& query, RowSink& sink) {

@@ -22,15 +22,8 @@ class Frame {
   // At the start of the variable's block.
   void Initialize(Slot slot);
   void Assign(const Target& target, TypedValue source);
-  // `bound_fields` are those that the caller gave a row of a table.
-  void AssignArgument(Slot slot, Value value, RowShape bound_fields);
-  // A single record takes the whole row. Targets past the row's end become NULL. A variable of a table's row
-  // type gets `table_fields`, or without them the table's current columns.
-  void AssignRow(std::span<const Target> targets, const Row& row, RowShape table_fields = {});
-  // For a variable of a table's row type, the columns that the table has now. Otherwise its fields.
-  RowShape GetCurrentFields(Slot slot);
-  // The variable's value, with the columns that its table had when the program was compiled.
-  Value GetOutputValue(Slot slot);
+  // A single record takes the whole row. Targets past the row's end become NULL.
+  void AssignRow(std::span<const Target> targets, const Row& row);
 
   TypedValue Evaluate(const Fragment& expression);
   Value EvaluateAs(const Fragment& expression, Type type) {
@@ -48,17 +41,10 @@ class Frame {
   };
 
   StatementResult ExecuteDynamic(const Query& query, RowSink& sink);
-  std::span<Value> GatherValues(const Fragment& fragment);
+  std::span<const Value> GatherValues(const Fragment& fragment);
   void Store(Slot slot, Value value);
   void CheckFieldCount(size_t target_count, const Row& row);
-  void AssignRecord(Slot slot, const Row& row, RowShape table_fields);
-  void AssignScalar(const Target& target, TypedValue source);
-  // Null if the variable has no TypeSource, if the catalog is still the program's, or if the table is gone.
-  const Table* FindSourceTable(Slot slot);
-  Type GetCurrentColumnType(Slot slot, std::string_view column_name, Type previous_type);
-  RowShape ReplaceField(RowShape fields, size_t index, const RowField& field);
-  StatementResult ExecuteWithCurrentRows(const Fragment& fragment, RowSink& sink);
-  std::span<StatementVariable> GatherVariables(const Fragment& fragment);
+  void AssignRecord(Slot slot, const Row& row);
   Value ConvertForTarget(const Target& target, TypedValue current, TypedValue source);
   RowShape InternShape(RowShape fields);
 
@@ -69,7 +55,6 @@ class Frame {
   memory::Arena& scratch_;
   std::span<VariableState> states_;          // By slot.
   absl::InlinedVector<RowShape, 4> shapes_;  // In arena_. A loop that alternates between shapes reuses them.
-  bool has_changed_types_ = false;           // A variable with a TypeSource may differ from its declaration.
 };
 
 }  // namespace tusker::sql::plpgsql

@@ -33,8 +33,6 @@ struct StatementRequest {
   std::span<const Value> values;  // Parallel to the variables.
   bool is_dynamic = false;        // `text` may have any number of statements, and may never occur again.
   bool allows_transaction_control = true;  // False for EXECUTE.
-  // If set, a query calls it after locking its tables, and does not run if it returns true.
-  std::optional<absl::FunctionRef<bool()>> are_variables_outdated;
 };
 
 struct StatementResult {
@@ -42,7 +40,6 @@ struct StatementResult {
   bool returns_rows = false;
   bool is_query = false;  // SELECT, INSERT, UPDATE or DELETE.
   bool is_modification = false;
-  bool is_skipped = false;  // See StatementRequest::are_variables_outdated.
 };
 
 // One for each call of a routine.

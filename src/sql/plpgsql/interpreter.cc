@@ -31,9 +31,8 @@ class Interpreter {
   Value Run() {
     try {
       for (size_t index = 0; index < program_.input_slots.size(); ++index) {
-        const std::span<const RowShape> shapes = invocation_.argument_fields;
-        frame_.AssignArgument(program_.input_slots[index], invocation_.arguments[index],
-                              index < shapes.size() ? shapes[index] : RowShape());
+        const Slot slot = program_.input_slots[index];
+        frame_.Assign({slot}, {invocation_.arguments[index], program_.variables[slot].type});
       }
       const Flow flow = RunStatement(*program_.block);
       current_ = nullptr;
@@ -46,33 +45,14 @@ class Interpreter {
   }
 
  private:
-  // The caller was bound to `fields` without a lock on their table, and takes the result by position.
-  void RequireExistingColumns(RowShape fields) {
-    if (fields.empty() || fields[0].table_oid == 0) {
-      for (const RowField& field : fields) RequireExistingColumns(field.GetNestedFields());
-      return;
-    }
-    const Table* table = host_.GetContext().catalog.GetSnapshot()->FindTable(fields[0].table_oid);
-    if (table == nullptr) return;
-    for (const RowField& field : fields) {
-      if (field.column_index < std::ssize(table->columns) && !table->columns[field.column_index].is_dropped)
-        continue;
-      throw Error(sqlstate::kDatatypeMismatch, "returned row does not match the function's result type")
-          .WithDetail(fmt::format("Column \"{}\" of table \"{}\" was dropped during the statement.",
-                                  field.name, table->name));
-    }
-  }
-
   Row GetOutputParameters() {
-    RequireExistingColumns(invocation_.result_fields);
     memory::Arena& arena = frame_.GetScratchArena();
     const std::span<RowField> fields = arena.NewArray<RowField>(program_.output_slots.size());
     const std::span<Value> values = arena.NewArray<Value>(fields.size());
     for (size_t index = 0; index < fields.size(); ++index) {
-      const Slot slot = program_.output_slots[index];
-      RequireExistingColumns(program_.variables[slot].fields);
-      fields[index].type = frame_.GetVariable(slot).type;
-      values[index] = frame_.GetOutputValue(slot);
+      const TypedValue variable = frame_.GetVariable(program_.output_slots[index]);
+      fields[index].type = variable.type;
+      values[index] = variable.value;
     }
     return {fields, values};
   }
@@ -80,8 +60,7 @@ class Interpreter {
   // The value of RETURN or RETURN NEXT, as a row of one column.
   Row EvaluateResult(const Fragment& expression) {
     memory::Arena& arena = frame_.GetScratchArena();
-    const TypedValue result = ProjectTableRow(frame_.Evaluate(expression), invocation_.result_fields, arena);
-    RequireExistingColumns(invocation_.result_fields);
+    const TypedValue result = frame_.Evaluate(expression);
     if (program_.result_type.oid == oid::kRecord && result.type.oid != oid::kRecord && !result.value.IsNull())
       ThrowError(sqlstate::kDatatypeMismatch,
                  "cannot return non-composite value from function returning composite type");
@@ -175,13 +154,11 @@ class Interpreter {
       }
       case Kind::kReturnQuery:
         queries_.AddRows(statement.query, *invocation_.result_set);
-        RequireExistingColumns(invocation_.result_fields);
         break;
       case Kind::kReturnFirstRow: {
         const bool has_row = queries_.ReadFirstRow(statement.query, result_);
         const RowField single_field{"", program_.result_type};
         const RowShape fields = invocation_.result_fields;
-        RequireExistingColumns(fields);
         RequireAssignableColumns(result_.fields, fields.empty() ? RowShape(&single_field, 1) : fields);
         return has_row ? Flow::kReturn : Flow::kNext;
       }
@@ -284,12 +261,10 @@ class Interpreter {
       host_.is_in_modifying_loop = was_set;
     };
     host_.is_in_modifying_loop |= rows->is_from_modification;
-    // The body may commit, after which the table can differ from the stored rows.
-    const RowShape table_fields = frame_.GetCurrentFields(loop.targets[0].slot);
     return RunLoop(loop, [&] {
       // Without any row, the targets become NULL.
       if (rows->position < std::max<int64_t>(rows->GetRowCount(), 1))
-        frame_.AssignRow(loop.targets, rows->ReadRow(rows->position), table_fields);
+        frame_.AssignRow(loop.targets, rows->ReadRow(rows->position));
       return rows->position++ < rows->GetRowCount();
     });
   }

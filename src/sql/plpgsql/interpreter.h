@@ -8,10 +8,9 @@
 namespace tusker::sql::plpgsql {
 
 struct Invocation {
-  const Value* arguments = nullptr;           // One for each of Program::input_slots.
-  RowShape result_fields;                     // Unless empty, a result that is a record has exactly these.
-  ResultSet* result_set = nullptr;            // Required if the program returns a set.
-  std::span<const RowShape> argument_fields;  // See RoutineSignature.
+  const Value* arguments = nullptr;  // One for each of Program::input_slots.
+  RowShape result_fields;            // Unless empty, a result that is a record has exactly these.
+  ResultSet* result_set = nullptr;   // Required if the program returns a set.
 };
 
 // The result is in the host's arenas. It is NULL for a set.

@@ -20,7 +20,6 @@ struct Fragment {
   std::string_view text;
   std::span<const StatementVariable> variables;  // With their declared types.
   std::span<const Slot> slots;                   // Parallel to `variables`.
-  std::span<const Slot> whole_row_slots;         // Those of a table's row type that occur without a field.
   bool has_dynamic_variables = false;
   // Set for an expression that needs no plan. Its parameters are `variables`.
   const CompiledExpression* compiled = nullptr;
@@ -29,14 +28,6 @@ struct Fragment {
 };
 
 using FragmentList = std::span<const Fragment* const>;
-
-// The table or column whose type a variable has. A call does not lock it, so it may change during the call.
-struct TypeSource {
-  Oid table_oid = 0;
-  std::string_view schema_name;
-  std::string_view table_name;
-  std::string_view column_name;  // Empty for the row type.
-};
 
 struct Variable {
   std::string_view name;
@@ -50,7 +41,6 @@ struct Variable {
   const Fragment* initializer = nullptr;
   const Fragment* cursor_query = nullptr;  // Of a bound cursor.
   std::span<const Slot> cursor_parameters;
-  const TypeSource* type_source = nullptr;
 };
 
 // variable[.field][[subscript]...]

@@ -99,17 +99,7 @@ Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Ta
             .type = type,
             .is_dynamic = type.oid == oid::kRecord,
             .has_ascii_collation = program_.has_ascii_collation};
-  return {.name = name,
-          .type = oid::kRecord,
-          .fields = CopyRowShape(GetRowFields(*table), arena_),
-          .type_source = MakeTypeSource(*table, "")};
-}
-
-const TypeSource* ProgramBuilder::MakeTypeSource(const Table& table, std::string_view column_name) const {
-  const Schema* schema = context_.catalog->FindSchema(table.schema_oid);
-  if (schema == nullptr) return nullptr;
-  return arena_.New<TypeSource>(
-      TypeSource{table.oid, arena_.Copy(schema->name), arena_.Copy(table.name), arena_.Copy(column_name)});
+  return {.name = name, .type = oid::kRecord, .fields = CopyRowShape(GetRowFields(*table), arena_)};
 }
 
 // Only the binder can tell a variable from a column or an alias, so this lists every name that may be one.
@@ -117,13 +107,8 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
   auto* fragment = arena_.New<Fragment>(Fragment{.text = arena_.Copy(text)});
   std::vector<StatementVariable> variables;
   std::vector<Slot> slots;
-  std::vector<Slot> whole_row_slots;
-  TokenStream tokens(text);
   const auto add_variable = [&](std::string_view label, std::string_view name) {
     const Slot slot = FindVariable(label, name);
-    if (slot != kNoSlot && !variables_[slot].fields.empty() && (!tokens.IsAt(".") || tokens.IsNextAt("*")) &&
-        std::ranges::count(whole_row_slots, slot) == 0)
-      whole_row_slots.push_back(slot);
     if (slot == kNoSlot ||
         std::any_of(variables.begin(), variables.end(), [&](const StatementVariable& added) {
           return added.label == label && added.name == name;
@@ -137,7 +122,7 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
     slots.push_back(slot);
     fragment->has_dynamic_variables |= variables_[slot].is_dynamic;
   };
-  while (!tokens.IsAtEnd()) {
+  for (TokenStream tokens(text); !tokens.IsAtEnd();) {
     if (!tokens.IsAtName()) {
       tokens.Advance();
       continue;
@@ -149,7 +134,6 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
   }
   fragment->variables = CopyArray(variables);
   fragment->slots = CopyArray(slots);
-  fragment->whole_row_slots = CopyArray(whole_row_slots);
   return fragment;
 }
 

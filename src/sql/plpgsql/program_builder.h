@@ -47,7 +47,6 @@ class ProgramBuilder {
   const Variable& GetVariable(Slot slot) const { return variables_[slot]; }
   // A variable of `type`, or of the row type of `table` unless that is null.
   Variable MakeVariable(std::string_view name, Type type, const Table* table) const;
-  const TypeSource* MakeTypeSource(const Table& table, std::string_view column_name) const;
 
   // Both check the syntax. `syntax` receives the tree, unless it is null.
   const Fragment* MakeStatement(std::string_view text, const ast::Statement** syntax = nullptr);

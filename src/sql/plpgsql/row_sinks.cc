@@ -33,10 +33,6 @@ bool IsExpandedRecord(RowShape columns, RowShape expected) {
   return !expected[0].name.empty() && !is_other_row_type;
 }
 
-bool IsSameColumn(const RowField& left, const RowField& right) {
-  return left.table_oid == right.table_oid && left.column_index == right.column_index;
-}
-
 [[noreturn]] void ThrowResultMismatch(std::string detail) {
   throw Error(sqlstate::kDatatypeMismatch, "returned row does not match the function's result type")
       .WithDetail(std::move(detail));
@@ -61,35 +57,6 @@ Value PackRecord(RowShape fields, const Value* values, memory::Arena& arena) {
   for (size_t index = 0; index < fields.size(); ++index)
     record[index] = {fields[index].name, fields[index].type.oid, values[index]};
   return MakeRecord(record, arena);
-}
-
-TypedValue ProjectRow(TypedValue source, RowShape table_fields, memory::Arena& arena) {
-  if (source.value.IsNull()) return {source.value, source.type, table_fields};
-  const Row row = UnpackRecord(source.value, arena);
-  if (row.values.size() != source.fields.size()) return source;
-  const std::span<RowField> fields = arena.NewArray<RowField>(table_fields.size());
-  const std::span<Value> values = arena.NewArray<Value>(fields.size());
-  for (size_t index = 0; index < fields.size(); ++index) {
-    RowField& field = fields[index] = table_fields[index];
-    auto match =
-        std::ranges::find_if(source.fields, [&](const RowField& each) { return IsSameColumn(each, field); });
-    if (match == source.fields.end()) match = std::ranges::find(source.fields, field.name, &RowField::name);
-    if (match == source.fields.end()) continue;
-    const size_t source_index = match - source.fields.begin();
-    values[index] = row.values[source_index];
-    const Type value_type = row.fields[source_index].type;
-    if (!values[index].IsNull() && (field.type != match->type || field.type.oid != value_type.oid))
-      field.type = value_type;
-  }
-  return {PackRecord(fields, values.data(), arena), source.type, fields};
-}
-
-TypedValue ProjectTableRow(TypedValue source, RowShape table_fields, memory::Arena& arena) {
-  if (source.fields.empty() || table_fields.empty() || table_fields[0].table_oid == 0 ||
-      source.fields[0].table_oid != table_fields[0].table_oid ||
-      std::ranges::equal(source.fields, table_fields, IsSameColumn))
-    return source;
-  return ProjectRow(source, table_fields, arena);
 }
 
 Value ConvertValue(TypedValue source, Type target, FunctionContext& context, memory::Arena& arena) {

@@ -23,11 +23,6 @@ struct Row {
 // `record` is not NULL. The result points into it and into `arena`.
 Row UnpackRecord(Value record, memory::Arena& arena);
 Value PackRecord(RowShape fields, const Value* values, memory::Arena& arena);
-// Rearranges a row of another version of a table as `table_fields`, matching by column and else by name.
-// Values keep their types, and a field without a match is NULL.
-TypedValue ProjectRow(TypedValue source, RowShape table_fields, memory::Arena& arena);
-// Likewise, but returns `source` unless it is a row of the same table with other columns.
-TypedValue ProjectTableRow(TypedValue source, RowShape table_fields, memory::Arena& arena);
 
 // Applies the assignment cast, or converts through text if there is none.
 Value ConvertValue(TypedValue source, Type target, FunctionContext& context, memory::Arena& arena);

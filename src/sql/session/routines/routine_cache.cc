@@ -20,7 +20,6 @@ void AppendRowShape(std::string& key, RowShape fields) {
     Append<Type>(key, field.type);
     key.push_back(static_cast<char>(field.has_ascii_collation));
     AppendVarint(key, field.table_oid);
-    AppendVarint(key, field.column_index);
     AppendRowShape(key, field.GetNestedFields());
   }
 }

@@ -68,7 +68,6 @@ RoutineCall::~RoutineCall() {
 const plpgsql::Program& RoutineCall::LoadProgram(const RoutineSignature& signature,
                                                  std::span<const Type> argument_types) {
   ignores_collations_ = signature.ignores_collations;
-  argument_fields_ = signature.argument_fields;
   program_entry_ = AcquireProgram(session_, signature.oid,
                                   {.argument_types = argument_types,
                                    .has_ascii_collation = signature.has_ascii_collation,
@@ -106,9 +105,7 @@ Value RoutineCall::Run(const plpgsql::Program& program, const plpgsql::Invocatio
       block.EditRoutineSettingNames().push_back(ToLowerCase(name));
     }
     const uint32_t body_version = GetContext().session_version;
-    const Value result = plpgsql::RunProgram(
-        program, *this,
-        {invocation.arguments, invocation.result_fields, invocation.result_set, argument_fields_});
+    const Value result = plpgsql::RunProgram(program, *this, invocation);
     if (!has_own_settings) return result;
     const bool has_body_changed_session = GetContext().session_version != body_version;
     RestoreOwnSettings(program, first_name_index);
@@ -178,7 +175,7 @@ StatementResult RoutineCall::Execute(const plpgsql::StatementRequest& request, p
   own_request.variables.ignores_collations = ignores_collations_;
   for (const auto& statement : PrepareRoutineStatements(session_, own_request, workspace_->scanned.key)) {
     if (statement->syntax == nullptr) {
-      result = RunQuery(*statement, request, sink);
+      result = RunQuery(*statement, request.values, sink);
       continue;
     }
     if (statement->syntax->kind != Kind::kUnsupported) RequireVolatile(statement->syntax->command_tag);
@@ -186,7 +183,7 @@ StatementResult RoutineCall::Execute(const plpgsql::StatementRequest& request, p
       RunAnonymousBlock(session_, statement->syntax->As<ast::DoStatement>(), allows_transaction_control_);
       result = {};
     } else if (statement->syntax->kind == Kind::kCall) {
-      result = RunProcedure(*statement, request, sink);
+      result = RunProcedure(*statement, request.values, sink);
     } else {
       result = RunUtility(statement, request.values, sink);
     }
@@ -194,14 +191,12 @@ StatementResult RoutineCall::Execute(const plpgsql::StatementRequest& request, p
   return result;
 }
 
-StatementResult RoutineCall::RunQuery(PreparedStatement& statement, const plpgsql::StatementRequest& request,
+StatementResult RoutineCall::RunQuery(PreparedStatement& statement, std::span<const Value> values,
                                       plpgsql::RowSink& sink) {
   StatementResult result{.is_query = true};
   RequireSnapshot();
   RunAsStatement(/*allows_stackless_wait=*/true, [&] {
-    plan_ = AcquirePreparedPlan(session_, statement, request.values);
-    result.is_skipped = request.are_variables_outdated.has_value() && (*request.are_variables_outdated)();
-    if (result.is_skipped) return;
+    plan_ = AcquirePreparedPlan(session_, statement, values);
     const BoundStatement& bound = plan_->plan.GetStatement();
     if (bound.has_modification || bound.has_row_locks)
       RequireVolatile("a statement that changes or locks rows");
@@ -209,7 +204,7 @@ StatementResult RoutineCall::RunQuery(PreparedStatement& statement, const plpgsq
     result.returns_rows = plan_->plan.ReturnsRows();
     result.is_modification = bound.query->modification != nullptr;
     if (result.returns_rows) sink.Start(bound.result_fields);
-    Execution& execution = workspace_->execution.emplace(plan_->plan, GetContext(), request.values);
+    Execution& execution = workspace_->execution.emplace(plan_->plan, GetContext(), values);
     const absl::Cleanup end_execution = [this] { workspace_->execution.reset(); };
     while (const Value* row = execution.Next()) {
       if (!sink.AddRow(row) && !bound.has_modification) break;
@@ -219,11 +214,11 @@ StatementResult RoutineCall::RunQuery(PreparedStatement& statement, const plpgsq
   return result;
 }
 
-StatementResult RoutineCall::RunProcedure(PreparedStatement& statement,
-                                          const plpgsql::StatementRequest& request, plpgsql::RowSink& sink) {
+StatementResult RoutineCall::RunProcedure(PreparedStatement& statement, std::span<const Value> values,
+                                          plpgsql::RowSink& sink) {
   memory::Arena& arena = GetScratchArena();
   plpgsql::FirstRowSink argument_sink(arena, 2);
-  if (RunQuery(statement, request, argument_sink).is_skipped) return {.is_skipped = true};
+  RunQuery(statement, values, argument_sink);
   const Function* procedure = plan_->plan.GetStatement().procedure;
   if (argument_sink.GetRowCount() != 1) ThrowNotSupported("a set-returning function in an argument of CALL");
   const plpgsql::Row arguments = plpgsql::UnpackRecord(argument_sink.GetRow().values[0], arena);

@@ -41,10 +41,10 @@ class RoutineCall final : public plpgsql::Host {
 
  private:
   void RunAsStatement(bool allows_stackless_wait, absl::FunctionRef<void()> attempt);
-  plpgsql::StatementResult RunQuery(PreparedStatement& statement, const plpgsql::StatementRequest& request,
+  plpgsql::StatementResult RunQuery(PreparedStatement& statement, std::span<const Value> values,
                                     plpgsql::RowSink& sink);
-  plpgsql::StatementResult RunProcedure(PreparedStatement& statement,
-                                        const plpgsql::StatementRequest& request, plpgsql::RowSink& sink);
+  plpgsql::StatementResult RunProcedure(PreparedStatement& statement, std::span<const Value> values,
+                                        plpgsql::RowSink& sink);
   plpgsql::StatementResult RunUtility(const std::shared_ptr<PreparedStatement>& statement,
                                       std::span<const Value> values, plpgsql::RowSink& sink);
   void RequireVolatile(std::string_view command) const;
@@ -65,7 +65,6 @@ class RoutineCall final : public plpgsql::Host {
   bool accepts_earlier_spellings_ = false;
   bool ignores_collations_ = false;
   bool is_changing_schema_ = false;
-  std::span<const RowShape> argument_fields_;
   ObjectPool<Workspace>::Entry* workspace_ = nullptr;
   std::shared_ptr<PreparedStatement> program_entry_;
   std::shared_ptr<PreparedStatement> body_entry_;
