@@ -143,6 +143,8 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       if (mode_ == Mode::kReady && !is_begin_answered_) NoteCompleteReplies();
     }
     UpdateUrgency(message);
+    if (message[0] == 'P' || (message[0] == 'B' && mode_ == Mode::kReady))
+      is_begin_pending_ = mode_ == Mode::kReady && GetControlKind(session_, message) == ControlKind::kBegin;
     const size_t output_bytes = output.size();
     if (std::optional<Error> error = CatchError(
             [&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); })) {
@@ -153,6 +155,8 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       }
       ReportError(*error);
     }
+    if (message[0] == 'E' && is_begin_pending_ && mode_ == Mode::kSkippingToSync) OpenFailedBlock();
+    if (message[0] == 'E' || message[0] == 'S' || message[0] == 'Q') is_begin_pending_ = false;
     // A Parse that waits for a lock stays in the input, and runs again after the wait.
     if (message[0] == 'P' && mode_ == Mode::kPaused) consumed_bytes -= size_bytes;
     io::YieldIfNeeded();
@@ -215,6 +219,16 @@ void ProtocolSession::RunLeadingBegin(std::string_view message, Error& error) {
     session_.HandleError(*failure);
     failure = CatchError([&] { session_.RunQuery(begin); });
   } while (failure && failure->sqlstate == sqlstate::kQueryCanceled);  // Another cancel request has come.
+}
+
+void ProtocolSession::OpenFailedBlock() {
+  constexpr std::string_view kBeginQuery{"Q\0\0\0\12BEGIN\0", 11};
+  std::string discarded_output;
+  std::string* const output = std::exchange(output_, &discarded_output);
+  Error error(sqlstate::kInFailedSqlTransaction, "BEGIN failed");
+  RunLeadingBegin(kBeginQuery, error);
+  session_.HandleError(error);
+  output_ = output;
 }
 
 ProtocolSession::Result ProtocolSession::Terminate(const Error& error, std::string& output) {
@@ -430,6 +444,11 @@ void ProtocolSession::ReportError(Error& error, std::string_view parsed_text) {
   }
   pgwire::AppendErrorMessage(*output_, pgwire::Severity::kError, error,
                              parsed_text.empty() ? session_text : parsed_text);
+  // As in PostgreSQL, an invalid BEGIN opens no block.
+  if (error.sqlstate != sqlstate::kQueryCanceled && error.sqlstate != sqlstate::kOutOfMemory &&
+      error.sqlstate != sqlstate::kSystemError) {
+    is_begin_pending_ = false;
+  }
   should_flush_ = true;
   is_cycle_open_ = false;
   mode_ = ends_with_ready_ ? Mode::kReady : Mode::kSkippingToSync;

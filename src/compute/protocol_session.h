@@ -90,6 +90,8 @@ class ProtocolSession : public ResultEncoder {
   // For a message that fails with `error` before its first statement. If that is a BEGIN, this opens the
   // block that the error then fails. Without it, the client's later requests would autocommit.
   void RunLeadingBegin(std::string_view message, Error& error);
+  // For the Execute of a BEGIN that the server has failed or skips. Sends nothing.
+  void OpenFailedBlock();
   // Outside COPY. Returns false if the message is to be ignored.
   bool BeginMessage(char type);
   void HandleMessage(char type, pgwire::MessageReader body);
@@ -114,6 +116,7 @@ class ProtocolSession : public ResultEncoder {
   bool is_cycle_open_ : 1 = false;  // A message has started since the last ReadyForQuery, and has not failed.
   bool is_only_preparing_ : 1 = false;  // The open cycle began outside a transaction, and has no portal.
   bool has_ignored_sync_ : 1 = false;   // During the current COPY.
+  bool is_begin_pending_ : 1 = false;   // The request has parsed or bound a BEGIN, and not executed it.
   bool is_waiting_for_lock_ : 1 = false;
   bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
 };

@@ -246,13 +246,23 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
       is_commit || savepoints_.empty() ? is_read_only_ : savepoints_.front().settings.is_read_only;
   const bool is_deferrable = is_deferrable_;
   if (is_commit) {
-    if (scope_) {
-      // As in Commit, an error ends the block.
-      state_ = State::kImplicit;
-      savepoints_.clear();
-      FinishHoldableCursors(session_);
+    try {
+      if (scope_) {
+        // As in Commit, an error ends the block.
+        state_ = State::kImplicit;
+        savepoints_.clear();
+        FinishHoldableCursors(session_);
+      }
+      Commit();
+    } catch (const Error& error) {
+      // Fail then leaves a failed block, so that the statements of the chained transaction do not autocommit.
+      if (statement.is_chained &&
+          (error.sqlstate == sqlstate::kSystemError || error.sqlstate == sqlstate::kOutOfMemory ||
+           error.sqlstate == sqlstate::kQueryCanceled)) {
+        state_ = State::kExplicit;
+      }
+      throw;
     }
-    Commit();
   } else {
     Rollback();
   }
