@@ -11,7 +11,8 @@ from wire_client import WireClient, make_query
 def test_write_that_fails_at_once_restores_the_session(start_cluster):
     cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--commit-timeout-ms=2000")
     with contextlib.closing(WireClient(cluster.create_database("shop"))) as client:
-        client.exchange(make_query("CREATE TABLE log (id int PRIMARY KEY); CREATE TABLE item (id int PRIMARY KEY)"))
+        for table in ("log", "item"):
+            client.exchange(make_query(f"CREATE TABLE {table} (id int PRIMARY KEY)"))
         with pause_quorum(cluster):
             client.exchange(make_query("INSERT INTO log VALUES (1)"))
             request = make_query("PREPARE added AS SELECT 1; INSERT INTO item VALUES (1)")
