@@ -135,6 +135,7 @@ bool Connection::RetryHeldOutputLocked() {
     SendOutputLocked();
   } else {
     has_hold_expired_ = is_urgent_ = true;
+    buffers_->should_end_admission_wait = true;
   }
   ScheduleLocked();
   return true;
@@ -353,6 +354,7 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   }
   if (has_hold_expired_) {
     has_hold_expired_ = false;
+    buffers.should_end_admission_wait = false;
     return Work::kReplaceOutput;
   }
   if (status_ == Status::kClosed ||
@@ -444,7 +446,8 @@ Connection::Result Connection::RefuseFirstMessage(Error& error) {
 bool Connection::IsAdmissionInterrupted(ConnectionBuffers& buffers) {
   if (io::GetMonotonicNs() >= buffers.admission_deadline_ns)
     buffers.interruption = transaction::Interruption::kStatementTimeout;
-  return buffers.interruption != transaction::Interruption::kNone || GetSession().GetTerminationError();
+  return buffers.interruption != transaction::Interruption::kNone || buffers.should_end_admission_wait ||
+         GetSession().GetTerminationError();
 }
 
 size_t Connection::AdmitNextMessage(memory::AccountScope& account_scope, Result& result) {

@@ -52,6 +52,8 @@ struct ConnectionBuffers {
 
   // Why the first request in `input` must fail. While it waits for admission, any thread may set this.
   std::atomic<transaction::Interruption> interruption{transaction::Interruption::kNone};
+  // Ends the wait for admission, so that expired output is replaced. The request then waits again.
+  std::atomic<bool> should_end_admission_wait{false};
   bool is_awaiting_admission = false;
   bool is_turn_urgent = false;
   bool should_refuse_write = false;  // The turn fails the first request with 58000.
@@ -129,7 +131,10 @@ class Connection final : public ProtocolSession, public Job {
   // The mark stays until the open transaction ends.
   void MarkOpenTransactionLocked() { is_transaction_marked_ = !is_between_transactions_; }
   bool IsTransactionMarkedLocked() const { return is_transaction_marked_; }
-  bool HasExpiredLocked() const { return has_hold_expired_; }
+  // The hold has expired, and the output can be replaced only after the wait of a statement has ended.
+  bool ShouldInterruptStatementLocked() const {
+    return has_hold_expired_ && IsWaitingForLockLocked() && !buffers_->is_awaiting_admission;
+  }
   const OutputGate& GetGateLocked() const { return buffers_->gate; }
 
   void Run() override;

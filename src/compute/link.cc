@@ -6,6 +6,8 @@
 #include "common/log.h"
 #include "compute/link_server.h"
 #include "io/fiber.h"
+#include "sql/session/session_data.h"
+#include "transaction/engine.h"
 
 namespace tusker::compute {
 namespace {
@@ -126,6 +128,23 @@ void Link::SignalSessions() {
   for (const pgwire::SessionId id : std::exchange(sessions_to_terminate_, {})) database.TerminateSession(id);
   if (!abandoned_sessions_.empty()) {
     server_.TerminateSessionsAfter(kAbandonedSessionTimeoutNs, std::exchange(abandoned_sessions_, {}));
+  }
+}
+
+void Link::InterruptExpiredStatements() {
+  sql::Database& database = server_.GetDatabase();
+  const auto should_interrupt = [this](pgwire::SessionId id) {
+    const std::lock_guard lock(lock_);
+    const auto entry = connections_.find(id);
+    return entry != connections_.end() && entry->second->ShouldInterruptStatementLocked();
+  };
+  for (const pgwire::SessionId id : std::exchange(expired_sessions_, {})) {
+    database.VisitSession(id, [&](sql::SessionData& session) {
+      // The wait may end by itself at any time, but the statement cannot end while this lock is held.
+      const std::lock_guard lock(session.activity.lock);
+      if (should_interrupt(id))
+        database.GetEngine().Interrupt(session.engine_state, transaction::Interruption::kCancel);
+    });
   }
 }
 
@@ -406,7 +425,7 @@ void Link::Service() {
   const bool has_large_output = !unsent_reservations_.empty();
   lock.unlock();
   if (needs_read_lease && !volume.HasReadLease()) volume.RequestReadLease();
-  if (!sessions_to_cancel_.empty()) SignalSessions();
+  if (!expired_sessions_.empty()) InterruptExpiredStatements();
   if (sending_batch_.empty()) return;
   WriteBatch();
   if (has_large_output || is_continuation || !sending_batch_.empty() ||
@@ -421,9 +440,7 @@ void Link::RetryHeldOutputsLocked() {
       lowest_lsn = std::min(lowest_lsn, connection->GetGateLocked().GetDependencyLsn());
       return false;
     }
-    if (connection->HasExpiredLocked() && connection->IsWaitingForLockLocked()) {
-      sessions_to_cancel_.push_back(connection->GetId());
-    }
+    if (connection->ShouldInterruptStatementLocked()) expired_sessions_.push_back(connection->GetId());
     return true;
   });
   lowest_held_lsn_.exchange(lowest_lsn);

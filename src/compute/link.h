@@ -145,6 +145,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void HandleMessage(const rpc::Message& message);
   bool HandleRecordLocked(const pgwire::LinkRecord& record);
   void SignalSessions();
+  // Ends the waits of expired_sessions_. Unlike a cancel request, it never reaches a later request.
+  void InterruptExpiredStatements();
   void Close();
   void AppendRecordLocked(const pgwire::LinkRecord& record);
   void ScheduleServiceLocked();
@@ -177,6 +179,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   std::vector<pgwire::SessionId> sessions_to_cancel_;
   std::vector<pgwire::SessionId> sessions_to_terminate_;
   std::vector<pgwire::SessionId> abandoned_sessions_;
+  std::vector<pgwire::SessionId> expired_sessions_;  // See Connection::ShouldInterruptStatementLocked.
 
   // The lowest LSN that held output waits for, or the maximum.
   std::atomic<page::Lsn> lowest_held_lsn_{UINT64_MAX};

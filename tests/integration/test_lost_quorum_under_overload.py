@@ -1,8 +1,9 @@
-"""The errors of a lost quorum do not queue behind the reads that overload the CPU."""
+"""The errors of a lost quorum, on a compute that is short of CPU or memory."""
 
 import contextlib
 import select
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from test_memory_progress import connect, open_sessions
@@ -58,3 +59,26 @@ def test_writes_fail_while_earlier_reads_are_queued(start_cluster):
             finally:
                 for name in names:
                     cluster.signal_node(name, signal.SIGCONT)
+
+
+def test_expired_reply_does_not_cancel_request_that_awaits_admission(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--commit-timeout-ms=3000")
+    url = cluster.create_database("shop", 1, 1)
+    short_request = make_extended_query("INSERT INTO sale VALUES (1)") + SYNC
+    # One unit admits only a few of these at a time.
+    long_request = make_extended_query(f"INSERT INTO sale VALUES (length('{'x' * 150_000}'))") + SYNC
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(connect(url)).execute("CREATE TABLE sale (id int)")
+        writers = [stack.enter_context(contextlib.closing(WireClient(url))) for _ in range(80)]
+        names = [node["name"] for node in cluster.get_nodes("storage")][:3]
+        try:
+            for name in names:
+                cluster.signal_node(name, signal.SIGSTOP)
+            with ThreadPoolExecutor(len(writers)) as executor:
+                replies = list(executor.map(
+                    lambda writer: writer.exchange(short_request + long_request, count=2), writers))
+        finally:
+            for name in names:
+                cluster.signal_node(name, signal.SIGCONT)
+    for reply in replies:
+        assert reply.count("E(08007)") + reply.count("E(58000)") == 2, reply
