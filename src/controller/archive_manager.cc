@@ -42,34 +42,38 @@ bool ArchiveManager::WaitsForEntry(const DatabaseRecord& record) const {
   if (std::abs(environment_.GetClock().GetWallTimeUs() - record.create_time_us) < kMaxEntryDelayUs)
     return true;
   // The storage nodes may be able to write to an archive that fails or hangs for this controller.
-  return waiting_ids_.contains(id) && catalog_status_.ok() &&
+  return entry_wait_times_ns_.contains(id) && catalog_status_.ok() &&
          environment_.GetClock().GetMonotonicNs() - catalog_.GetProgressTimeNs() < kMaxLagNs;
 }
 
 void ArchiveManager::AssignTasks() {
-  std::set<control::DatabaseId> waiting_ids;
+  const int64_t now_ns = environment_.GetClock().GetMonotonicNs();
+  std::map<control::DatabaseId, std::optional<int64_t>> entry_wait_times_ns;
+  std::map<control::DatabaseId, storage::ArchiveLag> lags;
   std::map<control::DatabaseId, Archiver> archivers;
   std::map<std::string, std::vector<storage::ArchiveTask>> tasks;
   for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state == DatabaseState::kCreating) entry_wait_times_ns[id] = std::nullopt;
     if (!NeedsArchiver(record)) continue;
     archivers[id] = ChooseArchiver(record.assignment);
     // After the loss of the cluster, objects without an entry would make every name ambiguous.
     if (WaitsForEntry(record)) {
-      waiting_ids.insert(id);
+      const int64_t start_time_ns = entry_wait_times_ns_[id].value_or(now_ns);
+      entry_wait_times_ns[id] = start_time_ns;
+      lags[id] = {.volume_id = id, .lag_ns = now_ns - start_time_ns};
       continue;
     }
     tasks[archivers[id].node_name].push_back(
         {id, record.create_time_us, record.archive_retention_seconds, listing_versions_[id]});
   }
   archivers_ = std::move(archivers);
-  waiting_ids_ = std::move(waiting_ids);
+  entry_wait_times_ns_ = std::move(entry_wait_times_ns);
   std::erase_if(listing_versions_, [&](const auto& item) { return !archivers_.contains(item.first); });
 
   std::vector<NodeRecord> nodes;
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role == control::NodeRole::kStorage) nodes.push_back(node);
   }
-  std::map<control::DatabaseId, storage::ArchiveLag> lags;
   io::ForEachConcurrently(nodes.size(), nodes.size(), [&](size_t index) {
     const NodeRecord& node = nodes[index];
     const storage::AssignArchiveTasksRequest request{directory_, std::move(tasks[node.name])};

@@ -64,7 +64,8 @@ class ArchiveManager {
   std::map<control::DatabaseId, Archiver> archivers_;
   std::map<control::DatabaseId, storage::ArchiveLag> lags_;
   std::map<control::DatabaseId, uint64_t> listing_versions_;
-  std::set<control::DatabaseId> waiting_ids_;  // See WaitsForEntry.
+  // When each database began to wait for its entry, or no time while it is being created.
+  std::map<control::DatabaseId, std::optional<int64_t>> entry_wait_times_ns_;
   uint64_t gap_count_ = 0;
 };
 
