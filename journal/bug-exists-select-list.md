@@ -7,7 +7,7 @@
 **Cause.** Only an `EXISTS` that became a semi join lost its select list. One that is uncorrelated, volatile or not a conjunct of a condition was planned as a whole query.
 
 **Fix.** The planner drops the select list, `DISTINCT`, `GROUP BY` and `ORDER BY` from a copy of the subquery. As PostgreSQL does, it keeps them with an aggregate, `HAVING`, a
-window, a set-returning function, `OFFSET`, a locking clause, or a `LIMIT` that is unknown before the execution. The binder is unchanged, so privileges, dependencies and
+window, a set-returning function, `OFFSET`, a locking clause, or a `LIMIT` that is not a constant. (The first version accepted a parameter there, which its independent test found.) The binder is unchanged, so privileges, dependencies and
 stored texts are too.
 
 **Cost.** A query that relied on the call needs `OFFSET 0`. Time was not measured.

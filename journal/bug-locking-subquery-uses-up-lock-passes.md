@@ -5,5 +5,6 @@ Found by the independent test of the fix for a rerun's row locks.
 - **Symptom.** `WITH l AS (SELECT ... LIMIT 3000 FOR UPDATE) UPDATE ... FROM l`, and likewise a `DELETE` or an `INSERT`, failed after it had waited for 20 other writers in turn.
 - **Cause.** Each conflict of a long write counted as one of its eight lock passes, although none had run: an `INSERT` has no pass, and the subquery's next conflict interrupted the others'.
 - **Fix.** A request that repeats an unfinished one is not counted, until the statement has repeated ten million writes.
-- **Cost.** Such a statement runs once for each conflict, up to that limit, instead of failing.
+- **Cost.** Such a statement runs once for each conflict, up to that limit, instead of failing. An `INSERT` of 300,000 rows beside 8 busy writers still reaches the limit, and now holds its
+  locks for 17 to 19 s instead of about 1 s before its 40001 (three runs each).
 - **Test.** `test_write_from_a_locking_subquery_succeeds_after_many_conflicts`. Its `INSERT` fails without the fix.

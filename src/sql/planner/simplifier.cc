@@ -147,13 +147,21 @@ class Simplifier {
         oid::kBool, operand.arguments);
   }
 
+  // A literal counts, although it is bound as a parameter.
+  bool IsConstantInText(const BoundExpression& expression) const {
+    return context_.IsKnown(expression) && !ContainsExpression(expression, [](const BoundExpression& node) {
+             return (node.kind == ExpressionKind::kParameter && !node.is_literal) ||
+                    (node.function != nullptr && !IsImmutable(node.function));
+           });
+  }
+
   // Returns a copy of `query` without the clauses that cannot change whether it has a row, so that their
   // functions are not called. Returns `query` itself where PostgreSQL evaluates those clauses.
   BoundQuery& SimplifyExistsQuery(BoundQuery& query) {
     if (!query.aggregates.empty() || query.having != nullptr || !query.windows.empty() ||
         !query.set_calls.empty() || query.offset != nullptr || query.has_row_locks ||
         query.has_locking_clause || (query.is_grouped && query.group_keys.empty()) ||
-        (query.limit != nullptr && !context_.IsKnown(*query.limit))) {
+        (query.limit != nullptr && !IsConstantInText(*query.limit))) {
       return query;
     }
     BoundQuery& copy = *context_.arena.New<BoundQuery>(query);

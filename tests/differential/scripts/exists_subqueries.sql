@@ -32,3 +32,6 @@ SELECT EXISTS (SELECT nextval('calls') UNION ALL SELECT 0), currval('calls');
 SELECT EXISTS (SELECT * FROM (SELECT nextval('calls')) numbered), currval('calls');
 SELECT EXISTS (VALUES (nextval('calls'))), currval('calls');
 SELECT EXISTS (SELECT generate_series(1, 0)), EXISTS (SELECT DISTINCT divisor FROM item OFFSET 2), EXISTS (SELECT 1 EXCEPT SELECT id FROM item);
+SELECT EXISTS (SELECT nextval('calls') LIMIT length(current_setting('DateStyle'))), currval('calls');
+CREATE FUNCTION has_row(row_limit int) RETURNS bool LANGUAGE sql AS $$ SELECT EXISTS (SELECT nextval('calls') LIMIT row_limit) $$;
+SELECT has_row(1), currval('calls');
