@@ -34,7 +34,8 @@ Variable CopyType(const Names& names, const ProgramBuilder& builder) {
             .fields = source.fields,
             .is_dynamic = source.is_dynamic,
             .is_cursor = source.is_cursor,
-            .has_ascii_collation = source.has_ascii_collation};
+            .has_ascii_collation = source.has_ascii_collation,
+            .column_indexes = source.column_indexes};
   }
   if (names.size() == 1) ThrowError(sqlstate::kSyntaxError, "variable \"{}\" does not exist", names[0]);
   const Table& table = GetTable(std::span(names).first(names.size() - 1), builder.GetContext());

@@ -7,6 +7,39 @@
 #include "sql/types/format.h"
 
 namespace tusker::sql::plpgsql {
+namespace {
+
+// Whether `row` may have the current columns of `table`, and a DROP COLUMN has moved one of them to the
+// position of another field of `variable`.
+bool IsRowShifted(const Variable& variable, const Table& table, const Row& row) {
+  const size_t assigned_count = std::min(variable.fields.size(), row.fields.size());
+  size_t column_count = 0;
+  bool is_shifted = false;
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    if (table.columns[index].is_dropped) continue;
+    const size_t position = column_count++;
+    is_shifted |= position < assigned_count && variable.column_indexes[position] != index &&
+                  variable.fields[position].name != row.fields[position].name;
+  }
+  return is_shifted && (row.fields.size() == column_count || row.fields.size() != variable.fields.size());
+}
+
+// Instead of assigning a shifted row, reruns the outermost statement, which compiles the routine again.
+void RequireAlignedRow(const Variable& variable, const Row& row, Host& host) {
+  CatalogTransaction& catalog = host.GetContext().catalog;
+  const Table* table = catalog.GetSnapshot()->FindTable(variable.fields[0].table_oid);
+  if (table == nullptr || !IsRowShifted(variable, *table, row)) return;
+  // A rerun or a client's retry would repeat the transaction's own change.
+  const bool is_own_change = std::ranges::any_of(catalog.GetChanges(), [&](const auto& change) {
+    return change.kind == CatalogChange::Kind::kTable && change.oid == table->oid;
+  });
+  if (!is_own_change) host.TryRerunOutermost();
+  ThrowError(is_own_change ? sqlstate::kFeatureNotSupported : sqlstate::kSerializationFailure,
+             "cannot assign to variable \"{}\": a column of table \"{}\" was dropped during the call",
+             variable.name, table->name);
+}
+
+}  // namespace
 
 Frame::Frame(const Program& program, Host& host)
     : program_(program),
@@ -54,6 +87,9 @@ void Frame::CheckFieldCount(size_t target_count, const Row& row) {
 }
 
 void Frame::AssignRecord(Slot slot, const Row& row) {
+  if (!program_.variables[slot].column_indexes.empty() &&
+      functions_.GetCatalogTransaction().GetVersion() != program_.catalog_version)
+    RequireAlignedRow(program_.variables[slot], row, host_);
   const RowShape fields =
       program_.variables[slot].is_dynamic ? InternShape(row.fields) : states_[slot].fields;
   CheckFieldCount(fields.size(), row);

@@ -38,6 +38,7 @@ struct Variable {
   bool is_not_null = false;
   bool is_cursor = false;
   bool has_ascii_collation = false;
+  std::span<const size_t> column_indexes;  // Into Table::columns, for each of `fields` of a table's row type.
   const Fragment* initializer = nullptr;
   const Fragment* cursor_query = nullptr;  // Of a bound cursor.
   std::span<const Slot> cursor_parameters;

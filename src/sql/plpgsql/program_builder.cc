@@ -99,7 +99,12 @@ Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Ta
             .type = type,
             .is_dynamic = type.oid == oid::kRecord,
             .has_ascii_collation = program_.has_ascii_collation};
-  return {.name = name, .type = oid::kRecord, .fields = CopyRowShape(GetRowFields(*table), arena_)};
+  const RowShape fields = CopyRowShape(GetRowFields(*table), arena_);
+  const std::span<size_t> column_indexes = arena_.NewArray<size_t>(fields.size());
+  for (size_t index = 0, field_index = 0; index < table->columns.size(); ++index) {
+    if (!table->columns[index].is_dropped) column_indexes[field_index++] = index;
+  }
+  return {.name = name, .type = oid::kRecord, .fields = fields, .column_indexes = column_indexes};
 }
 
 // Only the binder can tell a variable from a column or an alias, so this lists every name that may be one.

@@ -160,6 +160,12 @@ void RoutineCall::RunAsStatement(bool allows_stackless_wait, absl::FunctionRef<v
   }
 }
 
+void RoutineCall::TryRerunOutermost() {
+  transaction::Transaction& transaction = GetContext().transaction;
+  const Portal* portal = session_.running_portal;
+  if (portal != nullptr && transaction.CanPreempt(portal->statement)) transaction.Preempt();
+}
+
 void RoutineCall::RequireVolatile(std::string_view command) const {
   if (!is_volatile_)
     ThrowError(sqlstate::kFeatureNotSupported, "{} is not allowed in a non-volatile function", command);
