@@ -33,8 +33,8 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
       session_reservation_(GetAccountant(), memory::Consumer::kSessions),
       notification_hub_(std::make_unique<NotificationHub>(GetEngine(), GetAccountant(), timer_loop)),
       timeout_service_(*this, timer_loop),
-      temporary_schema_reaper_(std::make_unique<TemporarySchemaReaper>(*this, timer_loop)),
-      outdated_index_rebuilder_(std::make_unique<OutdatedIndexRebuilder>(*this)) {
+      outdated_index_rebuilder_(std::make_unique<OutdatedIndexRebuilder>(*this)),
+      temporary_schema_reaper_(std::make_unique<TemporarySchemaReaper>(*this, timer_loop)) {
   RegisterFunctions(GetNotificationFunctions());
   RegisterSessionTables(catalog);
   RegisterMonitoringTables(catalog);

@@ -96,8 +96,9 @@ class Database {
   // Last, so that their fibers and timers stop first.
   const std::unique_ptr<NotificationHub> notification_hub_;
   TimeoutService timeout_service_;
-  const std::unique_ptr<TemporarySchemaReaper> temporary_schema_reaper_;
+  // Stopped by the destructor, but destroyed after the reaper, whose statements call it.
   const std::unique_ptr<OutdatedIndexRebuilder> outdated_index_rebuilder_;
+  const std::unique_ptr<TemporarySchemaReaper> temporary_schema_reaper_;
 };
 
 }  // namespace tusker::sql
