@@ -1,7 +1,7 @@
 """Writes a cluster directory with the stored definitions of two earlier releases.
 
 From tests/: python3 -m formats.make_definitions_archive BIN_DIRECTORY_OF_CFBB598 BIN_DIRECTORY_OF_CE991B7
-With only the second directory, it writes ROUTINE_INDEXES_ARCHIVE and CALLER_SETTINGS_ARCHIVE.
+With only the second directory, it writes the other archives, which have its indexes.
 """
 
 import sys
@@ -15,6 +15,7 @@ from support.cluster import Cluster
 ARCHIVE = DIRECTORY / "definitions.tar.xz"
 ROUTINE_INDEXES_ARCHIVE = DIRECTORY / "routine_indexes.tar.xz"
 CALLER_SETTINGS_ARCHIVE = DIRECTORY / "caller_settings.tar.xz"
+EXPRESSION_COLLATIONS_ARCHIVE = DIRECTORY / "expression_collations.tar.xz"
 
 
 def make_archive(bin_directories: list[Path], script_names: list[str], archive: Path) -> None:
@@ -39,5 +40,6 @@ if __name__ == "__main__":
     if len(directories) == 1:
         make_archive(directories, ["routine_indexes.sql"], ROUTINE_INDEXES_ARCHIVE)
         make_archive(directories, ["caller_settings.sql"], CALLER_SETTINGS_ARCHIVE)
+        make_archive(directories, ["expression_collations.sql"], EXPRESSION_COLLATIONS_ARCHIVE)
     else:
         make_archive(directories, ["definitions_1.sql", "definitions_2.sql"], ARCHIVE)

@@ -1,10 +1,10 @@
-"""An upgrade keeps the indexes right whose routines depend on their callers' settings."""
+"""An upgrade keeps the indexes right whose routines depend on their callers' settings, or whose collations change."""
 
 import psycopg
 import pytest
 
 from formats.make_archive import DATABASE_NAME, reserve_ports
-from formats.make_definitions_archive import CALLER_SETTINGS_ARCHIVE
+from formats.make_definitions_archive import CALLER_SETTINGS_ARCHIVE, EXPRESSION_COLLATIONS_ARCHIVE
 from support.cluster import Cluster, wait_until
 
 CALLER_SETTINGS = "SET search_path = util, public; SET TimeZone = 'Asia/Tokyo'; SET shop.salt = '!'"
@@ -62,3 +62,27 @@ def test_indexes_keep_their_callers_settings() -> None:
             check_index_with_nested_collation(connection, "buyer", "get_name_key")
             check_index_with_nested_collation(connection, "seller", "get_variable_key")
             check_unverifiable_index(connection)
+
+
+def check_rebuilt_index(connection: psycopg.Connection, table: str, condition: str) -> None:
+    wait_until(lambda: is_index_used(connection, table, condition, 500))
+    check_duplicate_is_refused(connection, table)
+    assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []
+
+
+def test_indexes_with_name_constants_or_record_fields_are_rebuilt() -> None:
+    conditions = {
+        "account": "lower(coalesce(login, 'guest'::name)) = 'Émile'",
+        "buyer": "lower(coalesce(login, name('guest'))) = 'Émile'",
+        "seller": "get_key(login) = 'Émile'",
+        "guest": "id = 500 AND lower(coalesce(login, name 'guest')) <> 'émile'",
+        "member": """lower((CASE WHEN id > 0 THEN ROW(login COLLATE "C") END).f1) = 'Émile'""",
+    }
+    with Cluster(ports=reserve_ports(), archive=EXPRESSION_COLLATIONS_ARCHIVE) as cluster:
+        url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute("SET enable_seqscan = off")
+            for table in conditions:
+                check_duplicate_is_refused(connection, table)
+            for table, condition in conditions.items():
+                check_rebuilt_index(connection, table, condition)

@@ -421,7 +421,8 @@ BoundExpression* NameResolver::MakeField(BoundExpression* record, const BoundExp
   BoundExpression* field = MakeNode(Kind::kFunction, shape.arguments[index]->type,
                                     {record, MakeInteger(oid::kInt4, static_cast<int64_t>(index))});
   field->function = &kSelectField;
-  if (HasAsciiCollation(statement_, shape.arguments.subspan(index, 1)))
+  if (!context_.ignores_routine_collations &&
+      HasAsciiCollation(statement_, shape.arguments.subspan(index, 1)))
     field->collate_clause = CollationKind::kImplicitAscii;
   return field;
 }

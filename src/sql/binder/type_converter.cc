@@ -184,7 +184,8 @@ BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type tar
       cast->typmod_coercion == nullptr) {
     BoundExpression* constant = CopyNode(*expression);
     constant->type = target;
-    if (expression->type.oid == oid::kName && constant->collate_clause == CollationKind::kDefault)
+    if (expression->type.oid == oid::kName && constant->collate_clause == CollationKind::kDefault &&
+        !context_.ignores_routine_collations)
       constant->collate_clause = CollationKind::kImplicitAscii;
     return constant;
   }

@@ -17,13 +17,22 @@ bool IsChangedFunction(const ast::Expression& node) {
   return node.names.back().starts_with("regexp_") || std::ranges::count(kNames, node.names.back()) > 0;
 }
 
-bool CallsChangedFunction(const std::string& text) {
+// Whether `node` selects a record's field, or may be a constant of type name.
+bool MayHaveChangedCollation(const ast::Expression& node) {
+  using Kind = ast::ExpressionKind;
+  if (node.kind == Kind::kField) return true;
+  const bool is_cast_to_name = (node.kind == Kind::kCast && node.type->name.name == "name") ||
+                               (node.kind == Kind::kCall && node.names.back() == "name");
+  return is_cast_to_name && node.arguments.size() == 1 && node.arguments[0]->kind != Kind::kColumn;
+}
+
+bool ContainsNode(const std::string& text, bool (*is_match)(const ast::Expression&)) {
   if (text.empty()) return false;
   memory::Arena arena;
-  bool is_called = false;
+  bool is_found = false;
   VisitExpression(*ParseExpression(text, arena),
-                  [&](const ast::Expression& node) { is_called |= IsChangedFunction(node); });
-  return is_called;
+                  [&](const ast::Expression& node) { is_found |= is_match(node); });
+  return is_found;
 }
 
 }  // namespace
@@ -48,9 +57,9 @@ bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index) {
     return true;
   if (index.has_current_functions) return false;
   const auto has_changed = [&](const std::string& text) {
-    // Only the databases that 0.1.0 created have this locale.
-    return calls_routine(text) ||
-           (GetCharacterLocale() == CharacterLocale::kAscii && CallsChangedFunction(text));
+    // Only the databases that 0.1.0 created have this locale, in which all collations are the same.
+    const bool is_ascii = GetCharacterLocale() == CharacterLocale::kAscii;
+    return calls_routine(text) || ContainsNode(text, is_ascii ? IsChangedFunction : MayHaveChangedCollation);
   };
   return has_changed(index.predicate) || std::ranges::any_of(index.keys, has_changed, &IndexKey::expression);
 }
