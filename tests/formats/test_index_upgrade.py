@@ -1,4 +1,4 @@
-"""An upgrade keeps the indexes right whose routines depend on their callers' settings, or whose collations change."""
+"""An upgrade keeps the indexes right that depend on settings or on changed collations."""
 
 import psycopg
 import pytest

@@ -71,7 +71,7 @@ def test_aligned_row_needs_no_rerun(connection, run_during_migration, migration,
 
 
 def test_shifted_row_fails_after_commit(run_during_migration):
-    with pytest.raises(psycopg.errors.SerializationFailure):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="dropped during the call"):
         run_during_migration(DROP, "DO " + make_body(f"COMMIT; {READ}"))
 
 

@@ -29,12 +29,13 @@ void RequireAlignedRow(const Variable& variable, const Row& row, Host& host) {
   CatalogTransaction& catalog = host.GetContext().catalog;
   const Table* table = catalog.GetSnapshot()->FindTable(variable.fields[0].table_oid);
   if (table == nullptr || !IsRowShifted(variable, *table, row)) return;
-  // A rerun or a client's retry would repeat the transaction's own change.
+  // A rerun would repeat the transaction's own change.
   const bool is_own_change = std::ranges::any_of(catalog.GetChanges(), [&](const auto& change) {
     return change.kind == CatalogChange::Kind::kTable && change.oid == table->oid;
   });
   if (!is_own_change) host.TryRerunOutermost();
-  ThrowError(is_own_change ? sqlstate::kFeatureNotSupported : sqlstate::kSerializationFailure,
+  // Not 40001, because a client's retry would repeat what the call has committed.
+  ThrowError(sqlstate::kFeatureNotSupported,
              "cannot assign to variable \"{}\": a column of table \"{}\" was dropped during the call",
              variable.name, table->name);
 }
