@@ -49,7 +49,7 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
   if (!input.empty() && !is_peer_closed_) {
     input_credit_bytes_ -= input.size();
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
-    NoteArrivalLocked(input);
+    RecordArrivalLocked(input);
     if (ShouldReturnInputLocked()) {
       ReturnInputLocked(input);
     } else {
@@ -146,8 +146,9 @@ void Connection::ScheduleLocked() {
   if (!IsRunnableLocked()) return ReleaseBuffersIfEmptyLocked();
   is_scheduled_ = true;
   if (has_transaction_slot_) {
-    link_->GetTransactionQueueLocked().NoteProgress();
-  } else if (is_between_transactions_ && !is_lock_holder_ && !has_hold_expired_ && !OnlyEndsLocked()) {
+    link_->GetTransactionQueueLocked().CountTurn();
+  } else if (is_between_transactions_ && !has_scheduling_priority_ && !has_hold_expired_ &&
+             !OnlyEndsLocked()) {
     has_transaction_slot_ = is_starting_transaction_ = true;
     return link_->SubmitNewTransactionLocked(*this);
   }
@@ -160,8 +161,8 @@ bool Connection::OnlyEndsLocked() const {
 
 void Connection::SubmitLocked() {
   if (returned_input_bytes_ > 0)
-    return link_->EnqueueRecallLocked(*this, {is_urgent_, is_lock_holder_, has_long_message_});
-  link_->SubmitLocked(*this, is_lock_holder_ || status_ == Status::kWaitingForLock, is_urgent_);
+    return link_->EnqueueRecallLocked(*this, {is_urgent_, has_scheduling_priority_, has_long_message_});
+  link_->SubmitLocked(*this, has_scheduling_priority_ || status_ == Status::kWaitingForLock, is_urgent_);
 }
 
 int64_t Connection::GetStalledBytesLocked(int64_t now_ns) const {
@@ -291,17 +292,17 @@ void Connection::Run() {
       if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;
       break;
     case Work::kProcess:
-      if (buffers.should_spill) account_scope->NoteSpill();
+      if (buffers.should_spill) account_scope->RecordSpill();
       result = ProcessInput();
-      EndEarlyReplies();
-      if (buffers.should_spill) account_scope->NoteSpill();
+      EndCompletedReplies();
+      if (buffers.should_spill) account_scope->RecordSpill();
       break;
   }
   // The link releases this once it is sent. Left in the statement's count, it would add up over all rows.
   if (const int64_t output_bytes = get_large_output_bytes() - earlier_output_bytes; output_bytes > 0)
     account_scope->Subtract(output_bytes);
   if (result.status == Status::kWaitingForLock) {
-    account_scope->NoteLockWait();
+    account_scope->RecordLockWait();
     // An undone statement has discarded its rows.
     if (buffers.output.capacity() > buffers.output.size() + kMaxIdleOutputBytes)
       buffers.output.shrink_to_fit();
@@ -344,9 +345,9 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   is_write_refused_ = is_write_kind_known_ = false;
   FinishRecallLocked();
   if (std::exchange(buffers.is_awaiting_admission, false))
-    link_->CountAdmissionWaitLocked(is_lock_holder_, -1);
+    link_->CountAdmissionWaitLocked(has_scheduling_priority_, -1);
   has_long_message_ = has_only_begin_ = is_queued_ = is_canceled_ = has_timed_out_ = false;
-  if (is_starting_transaction_) link_->GetTransactionQueueLocked().NoteStart();
+  if (is_starting_transaction_) link_->GetTransactionQueueLocked().RecordStart();
   is_urgent_ = is_starting_transaction_ = is_pause_exempt_ = false;
   if (is_opening_) {
     is_opening_ = false;
@@ -519,7 +520,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
       IsBetweenTransactions() && (result.should_flush || buffers_->output.empty());
   const std::lock_guard lock(link_->GetLock());
   is_scheduled_ = is_running_ = false;
-  is_lock_holder_ = is_lock_holder;
+  has_scheduling_priority_ = is_lock_holder;
   is_between_transactions_ = is_between_transactions;
   if (is_between_transactions) is_transaction_marked_ = false;
   if (is_between_transactions && buffers_->input.empty()) ReleaseTransactionSlotLocked();
@@ -528,7 +529,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   status_ = result.status;
   if (status_ == Status::kWaitingForLock && buffers_->admission_deadline_ns != 0) {
     buffers_->is_awaiting_admission = true;
-    link_->CountAdmissionWaitLocked(is_lock_holder_, 1);
+    link_->CountAdmissionWaitLocked(has_scheduling_priority_, 1);
     if (is_interrupted_ && IsCopyingIn()) buffers_->interruption = transaction::Interruption::kCancel;
   }
   if (std::exchange(buffers_->should_spill, false)) {

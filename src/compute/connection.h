@@ -24,7 +24,7 @@ class Link;
 
 // The replies to the finished requests of a turn. They stay in its output too, where the running statement
 // has a mark, until the turn ends.
-struct EarlyReplies {
+struct CompletedReplies {
   // Guarded by the link's lock while the link knows the connection as having early replies.
   std::string unsent_bytes;
   OutputGate gate;
@@ -43,9 +43,9 @@ struct ConnectionBuffers {
   std::string input;  // Starts at a message.
   std::string output;
   OutputGate gate;
-  sql::SessionUndoPointer undo;         // For `output`.
-  size_t charged_bytes = 0;             // Of the link's reservation.
-  std::unique_ptr<EarlyReplies> early;  // Only during a turn.
+  sql::SessionUndoPointer undo;             // For `output`.
+  size_t charged_bytes = 0;                 // Of the link's reservation.
+  std::unique_ptr<CompletedReplies> early;  // Only during a turn.
   memory::Account account;
   std::optional<memory::Reservation> large_input;
   std::optional<memory::Reservation> large_output;
@@ -100,7 +100,7 @@ class Connection final : public ProtocolSession, public Job {
   // Returns false while the output stays held.
   bool RetryHeldOutputLocked();
   // Returns false, and adds their requirements to `held_replies`, while they stay held.
-  bool TrySendEarlyRepliesLocked(OutputGate& held_replies);
+  bool TrySendCompletedRepliesLocked(OutputGate& held_replies);
   // Submits the job if it has something to do.
   void ScheduleLocked();
   // The next steps of a scheduled job: after the transaction gate, and after the queue for recalls.
@@ -154,9 +154,9 @@ class Connection final : public ProtocolSession, public Job {
   enum class Work : uint8_t { kNone, kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
 
   void ReserveLargeOutput(size_t size_bytes) override;
-  void NoteCompleteReplies() override;
+  void MarkRepliesComplete() override;
   // Removes the replies that have left from the output, and puts the others back under its gate and undo.
-  void EndEarlyReplies();
+  void EndCompletedReplies();
 
   ConnectionBuffers& GetBuffersLocked();
   bool IsRunnableLocked() const;
@@ -172,7 +172,7 @@ class Connection final : public ProtocolSession, public Job {
   WriteKind GetWriteKindLocked();
   void ClassifyRequestLocked(std::string_view input);
   // Before `input` is stored or returned.
-  void NoteArrivalLocked(std::string_view input);
+  void RecordArrivalLocked(std::string_view input);
   bool ShouldReturnInputLocked() const;
   void ReturnInputLocked(std::string_view input);
   // If memory is short.
@@ -233,7 +233,7 @@ class Connection final : public ProtocolSession, public Job {
   bool has_uncredited_input_ : 1 = false;
   bool has_notification_ : 1 = false;
   bool is_peer_closed_ : 1 = false;
-  bool is_lock_holder_ : 1 = false;
+  bool has_scheduling_priority_ : 1 = false;
   bool is_between_transactions_ : 1 = false;
   bool is_transaction_marked_ : 1 = false;
   bool has_transaction_slot_ : 1 = false;     // Or waits for one.

@@ -44,7 +44,7 @@ bool IsOneOf(char type, std::string_view types) { return types.find(type) != std
 
 }  // namespace
 
-void Connection::NoteArrivalLocked(std::string_view input) {
+void Connection::RecordArrivalLocked(std::string_view input) {
   if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
   if (returned_input_bytes_ == 0) is_write_kind_known_ = false;
   if (has_only_begin_) is_canceled_ = false;  // It was not meant for the statement that arrives now.
@@ -82,7 +82,8 @@ bool Connection::ReturnToGateIfFullLocked() {
 }
 
 void Connection::FinishRecallLocked() {
-  if (is_recalled_) link_->FinishRecallLocked({is_recalled_urgently_, is_lock_holder_, has_long_message_});
+  if (is_recalled_)
+    link_->FinishRecallLocked({is_recalled_urgently_, has_scheduling_priority_, has_long_message_});
   is_recalled_ = false;
 }
 

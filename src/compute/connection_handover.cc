@@ -93,7 +93,7 @@ void Connection::ReplaceWith(Connection& detached) {
     detached.GetSession().RestartIdleTimeout();
     ConnectionBuffers& buffers = detached.GetBuffersLocked();
     buffers.arrived = std::move(buffers_->arrived);
-    detached.is_lock_holder_ = is_lock_holder || buffers.large_input.has_value();
+    detached.has_scheduling_priority_ = is_lock_holder || buffers.large_input.has_value();
     // Makes the next turn look at the input that came with the session.
     if (!buffers.input.empty()) detached.status_ = Status::kOutputFull;
     link.ReplaceConnectionLocked(detached, *buffers_);

@@ -348,18 +348,18 @@ void Link::HoldOutputLocked(Connection& connection) {
   if (!is_hold_timer_set_ || server_.GetVolume().GetCommitPoint() >= lsn) ScheduleServiceLocked();
 }
 
-void Link::AddEarlyRepliesLocked(Connection& connection) {
+void Link::AddCompletedRepliesLocked(Connection& connection) {
   early_connections_.push_back(&connection);
   ScheduleServiceLocked();
 }
 
-void Link::SendEarlyReplies() {
+void Link::SendCompletedReplies() {
   early_timer_ = {};
   OutputGate held_replies;
   {
     const std::lock_guard lock(lock_);
     std::erase_if(early_connections_, [&](Connection* connection) {
-      return connection->TrySendEarlyRepliesLocked(held_replies);
+      return connection->TrySendCompletedRepliesLocked(held_replies);
     });
     if (!early_connections_.empty()) ScheduleServiceLocked();
   }
@@ -416,7 +416,7 @@ void Link::Service() {
   }
   if (HasQueuedRequestsLocked() && gate_timer_ == io::TimerId()) AdmitWaitingTransactionsLocked();
   if (!early_connections_.empty() && early_timer_ == io::TimerId())
-    early_timer_ = loop_->RunAfter(kEarlyReplyDelayNs, [this] { SendEarlyReplies(); });
+    early_timer_ = loop_->RunAfter(kEarlyReplyDelayNs, [this] { SendCompletedReplies(); });
   const bool is_continuation = !sending_batch_.empty();
   if (!is_continuation) {
     sending_batch_.swap(batch_);

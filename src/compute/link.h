@@ -102,9 +102,9 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // The connections that hold input of a kUncreditedData record.
   int& GetUncreditedCountLocked() { return uncredited_count_; }
   void HoldOutputLocked(Connection& connection);
-  // Until it is removed, calls the running connection's TrySendEarlyRepliesLocked every few milliseconds.
-  void AddEarlyRepliesLocked(Connection& connection);
-  void RemoveEarlyRepliesLocked(Connection& connection) { std::erase(early_connections_, &connection); }
+  // Until it is removed, calls the running connection's TrySendCompletedRepliesLocked every few milliseconds.
+  void AddCompletedRepliesLocked(Connection& connection);
+  void RemoveCompletedRepliesLocked(Connection& connection) { std::erase(early_connections_, &connection); }
   void KeepUntilSentLocked(memory::Reservation reservation) {
     unsent_reservations_.push_back(std::move(reservation));
   }
@@ -156,7 +156,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Releases held output and writes the batch.
   void Service();
   void RetryHeldOutputsLocked();
-  void SendEarlyReplies();
+  void SendCompletedReplies();
   void AdmitWaitingTransactionsLocked();
   // Unless `ignores_backlog`, leaves the rest of a long batch for later when the channel has not taken a
   // part.

@@ -139,8 +139,8 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
     consumed_bytes += size_bytes;
     if (std::exchange(should_flush_, false)) {
       has_pending_reply = true;
-      memory::AccountScope::NotePendingReply();
-      if (mode_ == Mode::kReady && !is_begin_answered_) NoteCompleteReplies();
+      memory::AccountScope::MarkPendingReply();
+      if (mode_ == Mode::kReady && !is_begin_answered_) MarkRepliesComplete();
     }
     UpdateUrgency(message);
     if (message[0] == 'P' || (message[0] == 'B' && mode_ == Mode::kReady))

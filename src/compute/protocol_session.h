@@ -69,7 +69,7 @@ class ProtocolSession : public ResultEncoder {
   ~ProtocolSession() = default;
 
   // The client has asked for all output so far, and Process is about to run a further message.
-  virtual void NoteCompleteReplies() {}
+  virtual void MarkRepliesComplete() {}
 
  private:
   enum class Mode : uint8_t {

@@ -109,7 +109,7 @@ bool TransactionQueue::EnqueueAgainIfFull(Job& job) {
 }
 
 void TransactionQueue::Release() {
-  NoteProgress();
+  CountTurn();
   if (++released_slot_count_ == TransactionGate::kBatchSlotCount)
     gate_.slot_count_ -= std::exchange(released_slot_count_, 0);
 }

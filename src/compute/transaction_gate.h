@@ -57,9 +57,9 @@ class TransactionQueue {
   // memory, this takes the slot back, queues the job and returns true.
   bool EnqueueAgainIfFull(Job& job);
   // The first turn of a job that has a slot begins.
-  void NoteStart() { --unstarted_count_; }
+  void RecordStart() { --unstarted_count_; }
   // A transaction that was already open has run a turn.
-  void NoteProgress() { ++turn_count_; }
+  void CountTurn() { ++turn_count_; }
 
   bool HasWaitingJobs() const { return !waiting_jobs_.IsEmpty(); }
   // Returns the waiting jobs that now have a slot. Call it every few milliseconds while some wait.

@@ -91,7 +91,7 @@ bool AccountScope::ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting
   return true;
 }
 
-void AccountScope::NotePendingReply() {
+void AccountScope::MarkPendingReply() {
   if (AccountScope* scope = io::GetAccountScope()) scope->has_pending_reply_ = true;
 }
 
@@ -132,14 +132,14 @@ bool AccountScope::AdmitResumption(absl::FunctionRef<WaitCallbacks()> make_callb
   return !scope->is_preempted_;
 }
 
-void AccountScope::NoteLockWait() {
+void AccountScope::RecordLockWait() {
   if (is_preempted_ || !HasClaim()) return;
   // Thousands may wait for one lock, whose holder may need a budget too.
   is_awaiting_lock_ = true;
   ReturnUnusedBudget();
 }
 
-void AccountScope::NoteSpill() { accountant_.GetArbiter().NoteSpill(); }
+void AccountScope::RecordSpill() { accountant_.GetArbiter().RecordSpill(); }
 
 void AccountScope::ReturnUnusedBudget() {
   if (!HasClaim()) return;

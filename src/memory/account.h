@@ -73,7 +73,7 @@ class AccountScope {
   static bool ShouldReleaseForLockWait(absl::FunctionRef<bool()> is_waiting);
   // The fiber holds the reply to an earlier request, which leaves only when the scope ends. The lock's holder
   // may be waiting for that reply, so ShouldReleaseForLockWait is true from now on.
-  static void NotePendingReply();
+  static void MarkPendingReply();
 
   // While `is_urgent`, the fiber begins or ends a transaction. What it reserves up to kMaxSmallBytes then
   // draws on the fixed reserve instead of waiting.
@@ -94,15 +94,15 @@ class AccountScope {
 
   // The statement has been undone, and waits outside any scope. Unless that wait is for memory, this returns
   // the unused budget.
-  void NoteLockWait();
+  void RecordLockWait();
 
   // A paused statement begins or ends to free its memory, so statements that do not fit yet go on waiting.
-  void NoteSpill();
+  void RecordSpill();
   // The statement waits for its client, and has released what it can.
   void ReturnUnusedBudget();
   // What it has reserved, or its largest allocation in this scope if that is more.
   int64_t EstimateHeldBytes() const { return std::max(held_bytes_, largest_allocation_bytes_); }
-  void NoteAllocation(int64_t bytes) {
+  void RecordAllocation(int64_t bytes) {
     largest_allocation_bytes_ = std::max(largest_allocation_bytes_, bytes);
   }
 

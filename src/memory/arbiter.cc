@@ -179,7 +179,7 @@ void Arbiter::Trim(Claim& claim, int64_t budget_bytes) {
   Dispatch(kMaxWaitersPerEvent);
 }
 
-void Arbiter::NoteSpill() { last_spill_ns_ = io::GetMonotonicNs(); }
+void Arbiter::RecordSpill() { last_spill_ns_ = io::GetMonotonicNs(); }
 
 void Arbiter::Review() {
   const Lock lock(*this);

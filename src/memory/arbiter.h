@@ -112,7 +112,7 @@ class Arbiter {
   // `callbacks`, if that is granted at once.
   bool Admit(Claim& claim, BudgetRequest request, WaitCallbacks callbacks);
   void Trim(Claim& claim, int64_t budget_bytes);
-  void NoteSpill();
+  void RecordSpill();
   // Call it when a limit has changed.
   void Review();
 

@@ -71,7 +71,7 @@ void internal::CheckAllocations(size_t size_bytes) {
 
   memory::AccountScope* const scope = io::GetAccountScope();
   if (scope == nullptr) return;
-  scope->NoteAllocation(bytes);
+  scope->RecordAllocation(bytes);
   if (size_bytes < kMinRefusableBytes || !io::InterruptionScope::IsInterruptible() ||
       IsHashTableSize(size_bytes) || std::uncaught_exceptions() > 0) {
     return scope->CountUnrefusedAllocation(std::max(growth_bytes, bytes));

@@ -17,7 +17,7 @@ constexpr int64_t kShortageHoldNs = kSecond;
 
 }  // namespace
 
-void GrantTrimmer::NoteShortage(int64_t now_ns) { shortage_end_ns_ = now_ns + kShortageLifetimeNs; }
+void GrantTrimmer::RecordShortage(int64_t now_ns) { shortage_end_ns_ = now_ns + kShortageLifetimeNs; }
 
 void GrantTrimmer::Review(int64_t now_ns, int64_t last_busy_ns, int minimum_units) {
   const int64_t grant_bytes = accountant_.GetGrantBytes();

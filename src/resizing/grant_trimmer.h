@@ -16,7 +16,7 @@ class GrantTrimmer {
       : accountant_(accountant), monitor_(monitor), host_(host) {}
 
   // While the host is short, the grant falls sooner, and an idle database also drops its caches.
-  void NoteShortage(int64_t now_ns);
+  void RecordShortage(int64_t now_ns);
   // `minimum_units` is the current size if that is the database's minimum, and otherwise zero.
   void Review(int64_t now_ns, int64_t last_busy_ns, int minimum_units);
   // False while a later Review may lower the grant.

@@ -139,7 +139,7 @@ void SizeController::ReadMailbox() {
   loading_units_ = mailbox_.loading_units;
   if (std::exchange(mailbox_.is_host_short, false)) {
     is_host_short_ = true;
-    grant_trimmer_.NoteShortage(GetNowNs());
+    grant_trimmer_.RecordShortage(GetNowNs());
     host_max_units_ = mailbox_.host_max_units;
     host_max_expiry_ns_ = host_max_units_ > 0 ? GetNowNs() + kHostMaxLifetimeNs : 0;
   }

@@ -15,7 +15,7 @@ constexpr int64_t kVolumesPerDelay = 1000;
 void Maintenance::Start() {
   is_review_scheduled_ = false;
   RequestReview();
-  NoteActivity();
+  RecordActivity();
   if (context_.options.scrub_interval_ns > 0) context_.fibers.Start([this] { ScrubPeriodically(); });
 }
 
@@ -32,7 +32,7 @@ void Maintenance::RequestReview() {
   });
 }
 
-void Maintenance::NoteActivity() {
+void Maintenance::RecordActivity() {
   if (std::exchange(is_sweeping_, true)) return;
   context_.fibers.Start([this] {
     while (context_.fibers.Sleep(context_.options.idle_timeout_ns) && SweepIdleVolumes())

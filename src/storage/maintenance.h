@@ -19,7 +19,7 @@ class Maintenance {
   void Start();
   // See NodeContext.
   void RequestReview();
-  void NoteActivity();
+  void RecordActivity();
 
  private:
   void ReclaimRedoMemory();

@@ -34,7 +34,7 @@ class RunningNode final : public StorageNode {
   RunningNode(const io::Environment& environment, StorageNodeOptions options)
       : context_(environment, std::move(options)) {
     context_.request_maintenance = [this] { maintenance_.RequestReview(); };
-    context_.note_activity = [this] { maintenance_.NoteActivity(); };
+    context_.note_activity = [this] { maintenance_.RecordActivity(); };
     context_.start_repair = [this](VolumeId volume_id) {
       if (const std::shared_ptr<Replica> replica = volumes_.Find(volume_id)) replica->StartRepair();
     };

@@ -402,7 +402,7 @@ void Transaction::UndoAttempt() {
 
 // A release need not be undone if a rerun of the outermost statement acquires the lock again. Otherwise
 // PrepareRerun takes the lock back, unless another session has used it.
-void Transaction::NoteSessionLockRelease(const AdvisoryLock& lock, Lsn stamp) {
+void Transaction::RecordSessionLockRelease(const AdvisoryLock& lock, Lsn stamp) {
   const auto erase_acquisition = [&](Statement::Attempt& attempt) {
     const auto acquisition = std::ranges::find(attempt.session_locks, lock);
     if (acquisition == attempt.session_locks.end()) return false;
@@ -453,7 +453,7 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   failed_undo_command_ = UINT32_MAX;
   // Not earlier, because other increments may then write on top of the row's newest version.
   if (increments_ != nullptr) increments_->UndoOverwrites(first_command);
-  if (has_undone) locks_.NoteUndoneWrites();
+  if (has_undone) locks_.MarkUndoneWrites();
 }
 
 Savepoint Transaction::CreateSavepoint() {

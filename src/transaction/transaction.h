@@ -126,7 +126,7 @@ class Statement {
   std::unique_ptr<std::vector<ReleasedLock>> released_locks_;  // Null until there is one.
   TreeId contended_tree_ = 0;                                  // See Transaction::NeedsLockPass.
   uint8_t lock_pass_count_ = 0;
-  bool has_sent_rows_ = false;  // See Transaction::NoteSentRows.
+  bool has_sent_rows_ = false;  // See Transaction::MarkRowsSent.
 };
 
 // Not thread-safe, but may move between threads between calls. Everything may park, except where noted.
@@ -167,7 +167,7 @@ class Transaction {
   // Makes a suspended portal's statement current again.
   void ResumeStatement(Statement& statement);
   // For a resumed statement that has not yet done anything: undoes the effect that its suspension had on
-  // reruns. For one that is being replayed, undoes NoteSentRows.
+  // reruns. For one that is being replayed, undoes MarkRowsSent.
   void AllowRerun() {
     GetStatement().options_.is_rerunnable = true;
     GetStatement().has_sent_rows_ = false;
@@ -177,8 +177,8 @@ class Transaction {
   // The current statement has sent rows, or has had another effect that a rerun would repeat.
   void ForbidRerun();
   // As ForbidRerun, for a caller that can check whether a second run begins with the same rows.
-  void NoteSentRows() { GetStatement().has_sent_rows_ = true; }
-  // Whether only NoteSentRows keeps `statement` from being preempted. Preempt may then be called nonetheless.
+  void MarkRowsSent() { GetStatement().has_sent_rows_ = true; }
+  // Whether only MarkRowsSent keeps `statement` from being preempted. Preempt may then be called nonetheless.
   bool CanReplay(const Statement& statement) const;
   // The outermost statement has had an effect that a rerun may fail to undo. So it reruns only for a
   // conflict, and not to wait for a lock or for memory.
@@ -381,12 +381,12 @@ class Transaction {
   void RequestLockPass(TreeId tree);
   bool CanRunLockPass() const;
   bool CanRerunOutermost() const;
-  bool CanUndoOutermost() const;  // Ignores NoteSentRows.
+  bool CanUndoOutermost() const;  // Ignores MarkRowsSent.
   bool CanRerunFirstNested() const;
   bool HasSuspendedReader() const;
   uint32_t GetFirstLockSequence() const;  // Of the innermost statement.
   void UndoAttempt();
-  void NoteSessionLockRelease(const AdvisoryLock& lock, Lsn stamp);
+  void RecordSessionLockRelease(const AdvisoryLock& lock, Lsn stamp);
   MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);
   void AdvanceSnapshot(Lsn min_lsn, bool can_recheck = false);
   void HonorStamp(Lsn stamp, bool is_required);

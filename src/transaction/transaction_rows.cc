@@ -199,7 +199,7 @@ WriteResult Transaction::WriteNewEntry(WriteRequest request, bool needs_record) 
   request.is_covered = !needs_record && GetStatement().attempt_.write_count >= kMinCoveringWriteCount &&
                        request.key >= CoverRange(request.tree);
   const WriteResult result = Write(request);
-  core_.dead_ranges.NoteInserts(request.tree, request.key, request.key);
+  core_.dead_ranges.RecordInserts(request.tree, request.key, request.key);
   return result;
 }
 
@@ -277,7 +277,7 @@ void Transaction::Update(TreeId tree, std::string_view key, RowView row, bool ch
   if (locks_.HoldsRecentUpdateLock(tree, key) && !IsMutationEnabled("version_omits_update_lock"))
     flags |= VersionHeader::kLockedForUpdate;
   Write({WriteRequest::Kind::kPut, tree, key, row.GetBytes(), flags, /*is_locked=*/true});
-  if (increments_ != nullptr) increments_->NoteOverwrite(tree, key, command_);
+  if (increments_ != nullptr) increments_->RecordOverwrite(tree, key, command_);
   locks_.MarkRowWritten(tree, key, changes_unique_column ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate);
 }
 
@@ -291,7 +291,7 @@ bool Transaction::Move(TreeId tree, std::string_view key, std::string_view new_k
 void Transaction::WriteDelete(TreeId tree, std::string_view key, uint8_t flags) {
   flags |= VersionHeader::kChangesKey;
   Write({WriteRequest::Kind::kDelete, tree, key, {}, flags});
-  if (increments_ != nullptr) increments_->NoteOverwrite(tree, key, command_);
+  if (increments_ != nullptr) increments_->RecordOverwrite(tree, key, command_);
   locks_.MarkRowWritten(tree, key, RowLockMode::kUpdate);
 }
 
@@ -313,7 +313,7 @@ size_t Transaction::InsertSorted(TreeId tree, std::span<const Entry> entries) {
       inserted_count = core_.writer.InsertCovered(GetWriteOrigin(), tree, entries.subspan(index));
       AddSaturating(statement_->attempt_.write_count, inserted_count);
       if (inserted_count != 0)
-        core_.dead_ranges.NoteInserts(tree, entries[index].key, entries[index + inserted_count - 1].key);
+        core_.dead_ranges.RecordInserts(tree, entries[index].key, entries[index + inserted_count - 1].key);
       io::YieldIfNeeded();
     }
     if (inserted_count == 0 && !Insert(tree, entries[index].key, entries[index].row)) break;

@@ -198,7 +198,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   // Sends the log that has waited a whole interval for a flush request. Stops after an interval without
   // appends.
   void ScheduleLazyFlush() {
-    replicator_.NoteActivity();
+    replicator_.RecordActivity();
     loop_.RunAfter(options_.lazy_flush_ns, lifetime_.Guard([this, end_lsn = GetAppendedLsn()] {
       RequestFlush(end_lsn);
       if (GetAppendedLsn() != end_lsn) return ScheduleLazyFlush();

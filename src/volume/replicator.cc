@@ -73,7 +73,7 @@ void Replicator::CloseLinks() {
 }
 
 void Replicator::Release(Lsn lsn) {
-  NoteActivity();
+  RecordActivity();
   if (lsn <= stream_.released_lsn) return;
   if (stream_.released_lsn == stream_.commit_point) progress_time_ns_ = stream_.GetNowNs();
   stream_.released_lsn = lsn;
@@ -95,7 +95,7 @@ storage::AttachRequest Replicator::MakeAttachRequest(uint64_t boot_id, bool crea
 }
 
 void Replicator::OnLinkChange(NodeLink& link) {
-  NoteActivity();
+  RecordActivity();
   if (link.GetSession().is_attached && !link.IsTrusted() && !link.GetSession().is_admission_sent) {
     RequestFreshReplies();
   }
@@ -195,7 +195,7 @@ void Replicator::DiscardSentLog() {
 }
 
 void Replicator::RequestFreshReplies() {
-  NoteActivity();
+  RecordActivity();
   stream_.required_token = stream_.TakeToken();
   for (const auto& link : links_) link->SendLog();
 }
@@ -266,7 +266,7 @@ void Replicator::ChangeMembers(std::vector<Member> members) {
   const auto& final_members = configuration_.IsJoint() ? configuration_.next_members : configuration_.members;
   desired_members_ = HaveSameNames(members, final_members) ? std::vector<Member>() : std::move(members);
   UpdateLinks();
-  NoteActivity();
+  RecordActivity();
 }
 
 void Replicator::RecordAbsentMembersReturn() {
@@ -356,7 +356,7 @@ void Replicator::AdvanceMembership() {
   AppendConfiguration(IsMutationEnabled("swap_members_directly") ? Configuration{joint.next_members} : joint);
 }
 
-void Replicator::NoteActivity() {
+void Replicator::RecordActivity() {
   was_active_ = true;
   if (lifetime_.HasEnded() || std::exchange(is_monitoring_, true)) return;
   monitor_time_ns_ = stream_.GetNowNs() + options_.monitor_interval_ns;
@@ -398,7 +398,7 @@ void Replicator::RunMonitor() {
   is_monitoring_ = false;
   if (!is_quiet || !is_committed || is_awaiting_reply || renewal_token_.has_value() || IsAdmissionPending() ||
       IsMembershipChanging() || state_ == QuorumState::kStalled) {
-    NoteActivity();
+    RecordActivity();
     was_active_ = false;
   }
 }

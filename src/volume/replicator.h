@@ -48,7 +48,7 @@ class Replicator final : private NodeLink::Owner {
   void ChangeMembers(std::vector<storage::Member> members);
   void PublishAddress(std::string address);
   // Starts the monitor, which runs until the volume is idle.
-  void NoteActivity();
+  void RecordActivity();
 
  private:
   storage::AttachRequest MakeAttachRequest(uint64_t boot_id, bool creates_copy) override;

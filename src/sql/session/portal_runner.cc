@@ -124,7 +124,7 @@ void PrepareToPause(const ActiveSession& session, Portal& portal, size_t output_
         /*defers_error=*/!portal.plan->plan.GetStatement().has_modification);
     EndEngineStatement(portal);
   } else if (RecordSentRows(session, portal, output_mark)) {
-    portal.transaction->NoteSentRows();
+    portal.transaction->MarkRowsSent();
   } else {
     portal.transaction->ForbidRerun();
   }

@@ -182,7 +182,7 @@ bool Session::DeliverNotifications() {
     return false;
   }
   const auto delivered = data_.database.GetNotificationHub().Deliver(data_);
-  if (!delivered.empty()) SessionUndo::NoteDelivered(data_, delivered);
+  if (!delivered.empty()) SessionUndo::RecordDelivery(data_, delivered);
   return !delivered.empty();
 }
 
@@ -363,7 +363,7 @@ void Session::EndParseLocking() {
     if (data_.engine_state.GetInterruption() == transaction::Interruption::kStatementTimeout)
       data_.engine_state.ClearInterruption();
   }
-  session.block.NoteParseLocks();
+  session.block.MarkParseLocks();
   if (Portal* portal = std::exchange(session.running_portal, nullptr)) {
     EndEngineStatement(*portal);
     portal->is_used_by_parse = portal->is_waiting_for_lock = false;
@@ -460,7 +460,7 @@ Progress Session::ContinueExecute() {
   } else {
     data_.client.SendCommandComplete(portal.command_tag, portal.row_count);
   }
-  if (data_.active->block.GetState() == BlockState::kNone) data_.active->block.NoteCommitsReported();
+  if (data_.active->block.GetState() == BlockState::kNone) data_.active->block.MarkCommitsReported();
   RecordStatistics(*data_.active, portal);
   EndStatement();
   return Progress::kDone;
@@ -588,7 +588,7 @@ std::string_view Session::HandleError(Error& error) {
 char Session::BecomeReady() {
   ActivityState state = ActivityState::kIdle;
   if (ActiveSession* session = data_.active) {
-    session->block.NoteCommitsReported();
+    session->block.MarkCommitsReported();
     if (session->script) {
       session->unnamed_portal.reset();
       session->script.reset();

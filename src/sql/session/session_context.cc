@@ -191,7 +191,7 @@ bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode m
                                        !mode.is_transaction_level};
   const bool is_acquired = session_.block.GetScope().transaction.LockAdvisory(
       lock, should_wait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip);
-  if (is_acquired && lock.is_session_level) SessionUndo::NoteLockAcquired(session_.data, lock);
+  if (is_acquired && lock.is_session_level) SessionUndo::RecordLockAcquisition(session_.data, lock);
   return is_acquired;
 }
 
@@ -199,7 +199,7 @@ bool SessionContext::ReleaseAdvisoryLock(AdvisoryLockKey key, bool is_shared) {
   transaction::Transaction& transaction = session_.block.GetScope().transaction;
   const transaction::AdvisoryLock lock{static_cast<uint64_t>(key.key), key.is_pair, is_shared, true};
   if (transaction.UnlockAdvisory(lock)) {
-    SessionUndo::NoteLockReleased(session_.data, lock);
+    SessionUndo::RecordLockRelease(session_.data, lock);
     return true;
   }
   session_.SendWarning(sqlstate::kWarning, fmt::format("you don't own a lock of type {}",

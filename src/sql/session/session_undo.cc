@@ -43,13 +43,13 @@ void SessionUndo::SaveChannels(const SessionData& session) {
     undo->channels_ = session.database.GetNotificationHub().GetChannels(session);
 }
 
-void SessionUndo::NoteDelivered(const SessionData& session,
-                                const std::vector<NotificationHub::QueuedBatch>& delivered) {
+void SessionUndo::RecordDelivery(const SessionData& session,
+                                 const std::vector<NotificationHub::QueuedBatch>& delivered) {
   if (SessionUndo* undo = FindOrCreate(session))
     std::ranges::copy(delivered, std::back_inserter(undo->delivered_));
 }
 
-void SessionUndo::NoteLockAcquired(SessionData& session, const AdvisoryLock& lock) {
+void SessionUndo::RecordLockAcquisition(SessionData& session, const AdvisoryLock& lock) {
   SessionUndo* undo = FindOrCreate(session);
   if (undo == nullptr) return;
   // Counts, unlike a list of acquisitions, stay right when a statement is rerun.
@@ -59,7 +59,7 @@ void SessionUndo::NoteLockAcquired(SessionData& session, const AdvisoryLock& loc
   saved_count = std::min(saved_count, previous_count);
 }
 
-void SessionUndo::NoteLockReleased(SessionData& session, const AdvisoryLock& lock) {
+void SessionUndo::RecordLockRelease(SessionData& session, const AdvisoryLock& lock) {
   SessionUndo* undo = FindOrCreate(session);
   if (undo == nullptr) return;
   const auto saved = undo->hold_counts_.find(lock);

@@ -27,13 +27,13 @@ class SessionUndo {
   static void SaveChannels(const SessionData& session);
 
   // Discarded notifications are sent again.
-  static void NoteDelivered(const SessionData& session,
-                            const std::vector<NotificationHub::QueuedBatch>& delivered);
+  static void RecordDelivery(const SessionData& session,
+                             const std::vector<NotificationHub::QueuedBatch>& delivered);
 
   // Call these after the change of a session-level lock. A release is never undone, because another session
   // may have taken the lock.
-  static void NoteLockAcquired(SessionData& session, const transaction::AdvisoryLock& lock);
-  static void NoteLockReleased(SessionData& session, const transaction::AdvisoryLock& lock);
+  static void RecordLockAcquisition(SessionData& session, const transaction::AdvisoryLock& lock);
+  static void RecordLockRelease(SessionData& session, const transaction::AdvisoryLock& lock);
 
   // Makes `earlier` also undo `later`, which began where `earlier` ended. Either may be null.
   static void Merge(SessionUndoPointer& earlier, SessionUndoPointer later);

@@ -62,7 +62,7 @@ class TransactionBlock {
   void CountStatement() { has_run_statement_ = state_ != State::kNone; }
   // True once a Parse message has locked tables in this transaction.
   bool HasParseLocks() const { return has_parse_locks_; }
-  void NoteParseLocks() { has_parse_locks_ = true; }
+  void MarkParseLocks() { has_parse_locks_ = true; }
   // Null until the transaction uses the engine.
   const TransactionScope* FindScope() const { return scope_ ? &*scope_ : nullptr; }
   int64_t GetSavepointSerial() const { return savepoint_serial_; }
@@ -109,7 +109,7 @@ class TransactionBlock {
 
   // True from a commit that has saved something until the client has been told of it in a reply of its own.
   bool HasUnreportedCommit() const { return has_unreported_commit_; }
-  void NoteCommitsReported() { has_unreported_commit_ = false; }
+  void MarkCommitsReported() { has_unreported_commit_ = false; }
 
   // BEGIN, COMMIT, ROLLBACK and the savepoint statements. Returns the command tag.
   std::string_view Execute(const ast::TransactionStatement& statement);

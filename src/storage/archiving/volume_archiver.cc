@@ -272,7 +272,7 @@ absl::Status VolumeArchiver::WritePages(Replica& replica, PendingImage& image) {
     FetchPagesReply leaf;
     for (request.end_page_id = (page_id | (kMapFanout - 1)) + 1; page_id < request.end_page_id;) {
       if (&image != image_.get()) return absl::CancelledError("the image was abandoned");
-      replica.NoteActivity();
+      replica.RecordActivity();
       request.first_page_id = page_id;
       TUSKER_RETURN_IF_ERROR(CallWorker([&]() -> absl::Status {
         TUSKER_ASSIGN_OR_RETURN(

@@ -285,7 +285,7 @@ bool CopyPages(Replica& replica, std::vector<Source> sources) {
   replica.SetCopyingPages(false);
   if (!status.ok()) replica.GetSpool().Stop();
   if (!status.ok() && !IsRecoverableStoreError(status)) replica.GetContext().fail(status);
-  replica.NoteActivity();
+  replica.RecordActivity();
   replica.GetContext().request_maintenance();
   replica.Advance();
   if (absl::IsResourceExhausted(status)) replica.HandleFullDisk();
@@ -520,7 +520,7 @@ void RepairDamagedPages(Replica& replica) {
       SleepAfterFailure(context, failure_count);
     }
   }
-  replica.NoteActivity();
+  replica.RecordActivity();
   replica.StartCheckpoint();
 }
 

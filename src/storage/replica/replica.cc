@@ -298,7 +298,7 @@ void Replica::AppendFrame(std::string frame) {
   // The predecessor must match, as far as the writer's history still covers it.
   TUSKER_CHECK(log.GetEndLsn() <= writer_history_.front().start_lsn ||
                GetEpochAt(log.GetHistory(), log.GetEndLsn()) == GetEpochAt(writer_history_, log.GetEndLsn()));
-  NoteActivity();
+  RecordActivity();
   stored_.AppendFrame(SharedBytes::Take(std::move(frame)));
 }
 
@@ -532,7 +532,7 @@ bool Replica::IsArchiveBehind() const {
          context_.fibers.GetNowNs() < archive_deadline_ns_;
 }
 
-void Replica::NoteActivity() {
+void Replica::RecordActivity() {
   if (!std::exchange(was_active_, true)) context_.note_activity();
 }
 

@@ -94,7 +94,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
     const bool was_read = stored_.GetPages().TakeReadFlag();
     return std::exchange(was_active_, false) || was_read;
   }
-  void NoteActivity();
+  void RecordActivity();
   bool IsWaitingForMemory() const {
     const Lsn end_lsn = stored_.GetLog().GetEndLsn();
     return GetGapEnd() <= end_lsn ? !early_frames_.IsEmpty() : has_dropped_frames_;

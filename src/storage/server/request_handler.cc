@@ -228,7 +228,7 @@ absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchPagesRequest& r
                                                       rpc::Channel& /*channel*/) {
   const auto replica = FindReplica(request.credentials.volume_id);
   if (!replica.ok()) return replica.status();
-  (*replica)->NoteActivity();
+  (*replica)->RecordActivity();
   return ServeFetchPages(context_, (*replica)->GetStored(), request);
 }
 
@@ -309,7 +309,7 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
                                                  rpc::Channel& /*channel*/) {
   const auto replica = FindReplica(request.volume_id);
   if (!replica.ok()) return replica.status();
-  (*replica)->NoteActivity();
+  (*replica)->RecordActivity();
   // Such a copy lacks pages without being behind by their LSNs.
   if ((*replica)->GetTrust() == Trust::kEmpty) return absl::DataLossError("the copy is being rebuilt");
   // The hashes would otherwise rest on cached blocks of the map. A full disk only postpones their repair.

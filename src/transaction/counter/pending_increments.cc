@@ -39,7 +39,7 @@ std::vector<const EscrowAccount::RowName*> PendingIncrements::ListUnwrittenRows(
   return names;
 }
 
-void PendingIncrements::NoteOverwrite(TreeId tree, std::string_view key, CommandId command) {
+void PendingIncrements::RecordOverwrite(TreeId tree, std::string_view key, CommandId command) {
   for (Increment& increment : increments_) {
     if (increment.overwriting_command != Visibility::kAllCommands || !increment.IsOfRow(tree, key)) continue;
     increment.overwriting_command = command;

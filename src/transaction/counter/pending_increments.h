@@ -30,7 +30,7 @@ class PendingIncrements {
   std::vector<const EscrowAccount::RowName*> ListUnwrittenRows() const;
 
   // `command` has written a version of the row that includes the increments so far.
-  void NoteOverwrite(TreeId tree, std::string_view key, CommandId command);
+  void RecordOverwrite(TreeId tree, std::string_view key, CommandId command);
   // These take back the increments, and the overwrites, from `first_command` on.
   void Undo(CommandId first_command);
   void UndoOverwrites(CommandId first_command);

@@ -228,7 +228,7 @@ void LockOwner::MarkRowWritten(TreeId tree, std::string_view key, RowLockMode im
   });
 }
 
-void LockOwner::NoteUndoneWrites() {
+void LockOwner::MarkUndoneWrites() {
   for (LockRequest* request = requests_; request != nullptr; request = request->owner_next) {
     request->is_written = request->is_implicit = false;
   }
@@ -284,7 +284,7 @@ bool LockOwner::UnlockAdvisory(const AdvisoryLock& lock) {
   LockRequest* request = FindSessionLock(GetCore(), GetSession(), lock);
   if (request == nullptr || request->use_count == 0) return false;
   const Lsn stamp = GetCore().GetNewestCommitLsn();
-  transaction_.NoteSessionLockRelease(lock, stamp);
+  transaction_.RecordSessionLockRelease(lock, stamp);
   if (--request->use_count == 0) ReleaseRequest(request, stamp);
   return true;
 }

@@ -88,7 +88,7 @@ class LockOwner {
   void SpillImplicitLock(const UndoRecord& record);
   void ReleaseUnclaimedRequestsFrom(uint32_t first_sequence);
   void EndStatement();
-  void NoteUndoneWrites();
+  void MarkUndoneWrites();
   void RollBackTo(uint32_t first_sequence);
   void ReleaseAll(Lsn commit_lsn);  // Zero unless the transaction has committed writes.
 

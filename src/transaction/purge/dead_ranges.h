@@ -35,7 +35,7 @@ class DeadRanges {
 
   // Call it after making entries from `first_key` through `last_key` live. One load unless the tree has a
   // range.
-  void NoteInserts(TreeId tree, std::string_view first_key, std::string_view last_key) {
+  void RecordInserts(TreeId tree, std::string_view first_key, std::string_view last_key) {
     Slot& slot = GetSlot(tree);
     if (slot.has_ranges.load()) ShrinkRanges(slot, tree, first_key, last_key);
   }

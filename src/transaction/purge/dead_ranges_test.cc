@@ -42,13 +42,13 @@ TEST(DeadRangesCacheTest, InsertDuringScanLimitsTheRange) {
   const Snapshot snapshot{10, 10};
   DeadRun run{.entry_count = 1000};
   EXPECT_EQ(ranges.Advance(1, "b", snapshot, run), std::nullopt);
-  ranges.NoteInserts(1, "m", "m");
+  ranges.RecordInserts(1, "m", "m");
   run.oldest_reader = snapshot;
   ranges.Advance(1, "x", snapshot, run);
   DeadRun later_run;
   EXPECT_EQ(ranges.Advance(1, "c", snapshot, later_run), "m");
   EXPECT_EQ(ranges.Advance(1, "c", {9, 10}, later_run), std::nullopt);
-  ranges.NoteInserts(1, "a", "z");
+  ranges.RecordInserts(1, "a", "z");
   EXPECT_EQ(ranges.Advance(1, "c", snapshot, later_run), std::nullopt);
 }
 
@@ -59,7 +59,7 @@ TEST(DeadRangesCacheTest, KeyThatIsInsertedBetweenItsReadAndItsReportStaysOutsid
   ranges.Advance(1, "b", snapshot, run);
   ranges.Advance(1, "x", snapshot, run);
   DeadRun overtaken_run;
-  ranges.NoteInserts(1, "m", "m");
+  ranges.RecordInserts(1, "m", "m");
   ranges.Advance(1, "m", snapshot, overtaken_run);
   ranges.Advance(1, "t", snapshot, overtaken_run);
   DeadRun later_run;
@@ -87,7 +87,7 @@ TEST(DeadRangesCacheTest, NoInterleavingHidesALiveKey) {
         const int number = random() % kKeyCount;
         State& state = states[number];
         if (state == State::kWritten) {
-          ranges.NoteInserts(1, MakeNumberKey(number), MakeNumberKey(number));
+          ranges.RecordInserts(1, MakeNumberKey(number), MakeNumberKey(number));
           state = State::kLive;
         } else {
           state = state == State::kDead && random() % 8 == 0 ? State::kWritten : State::kDead;

@@ -9,10 +9,10 @@
 
 namespace tusker::compute {
 
-void Connection::NoteCompleteReplies() {
+void Connection::MarkRepliesComplete() {
   ConnectionBuffers& buffers = *buffers_;
-  if (buffers.early == nullptr) buffers.early = std::make_unique<EarlyReplies>();
-  EarlyReplies& early = *buffers.early;
+  if (buffers.early == nullptr) buffers.early = std::make_unique<CompletedReplies>();
+  CompletedReplies& early = *buffers.early;
   const std::string_view replies = std::string_view(buffers.output).substr(early.copied_bytes);
   if (replies.empty()) return;
   const sql::OutputRequirements requirements = GetSession().TakeOutputRequirements();
@@ -21,7 +21,7 @@ void Connection::NoteCompleteReplies() {
   // The link must not release the earlier replies while their undo takes in that of the later ones.
   std::unique_lock lock(link_->GetLock());
   std::string unsent_bytes = std::exchange(early.unsent_bytes, {});
-  if (!unsent_bytes.empty()) link_->RemoveEarlyRepliesLocked(*this);
+  if (!unsent_bytes.empty()) link_->RemoveCompletedRepliesLocked(*this);
   lock.unlock();
   if (unsent_bytes.empty()) early.undo = nullptr;
   {
@@ -33,12 +33,12 @@ void Connection::NoteCompleteReplies() {
   lock.lock();
   early.gate.AddRequirements(std::exchange(buffers.gate, {}));
   early.unsent_bytes = std::move(unsent_bytes);
-  link_->AddEarlyRepliesLocked(*this);
+  link_->AddCompletedRepliesLocked(*this);
 }
 
-bool Connection::TrySendEarlyRepliesLocked(OutputGate& held_replies) {
+bool Connection::TrySendCompletedRepliesLocked(OutputGate& held_replies) {
   if (is_peer_closed_) return true;
-  EarlyReplies& early = *buffers_->early;
+  CompletedReplies& early = *buffers_->early;
   LinkServer& server = link_->GetServer();
   // A copy, because commit_timeout begins only with the end of the turn.
   if (OutputGate(early.gate).Decide(server.GetVolume(), server.GetCommitTimeoutNs()) !=
@@ -52,14 +52,14 @@ bool Connection::TrySendEarlyRepliesLocked(OutputGate& held_replies) {
   return true;
 }
 
-void Connection::EndEarlyReplies() {
+void Connection::EndCompletedReplies() {
   ConnectionBuffers& buffers = *buffers_;
   if (buffers.early == nullptr) return;
   {
     const std::lock_guard lock(link_->GetLock());
-    link_->RemoveEarlyRepliesLocked(*this);
+    link_->RemoveCompletedRepliesLocked(*this);
   }
-  const std::unique_ptr<EarlyReplies> early = std::move(buffers.early);
+  const std::unique_ptr<CompletedReplies> early = std::move(buffers.early);
   buffers.output.erase(0, early->copied_bytes - early->unsent_bytes.size());
   if (early->unsent_bytes.empty()) return;
   buffers.gate.AddRequirements(early->gate);
