@@ -10,16 +10,16 @@
 namespace tusker::controller {
 namespace {
 
-using storage::ReplicaState;
+using storage::CopyState;
 using LogPosition = std::pair<storage::Epoch, storage::Lsn>;
 
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
 constexpr int64_t kPlanTimeoutNs = 10 * kSecond;
 constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
 
-std::vector<ReplicaState> InspectCopies(NodeRegistry& nodes, const std::vector<storage::Member>& members,
-                                        storage::VolumeId volume_id) {
-  std::vector<ReplicaState> states;
+std::vector<CopyState> InspectCopies(NodeRegistry& nodes, const std::vector<storage::Member>& members,
+                                     storage::VolumeId volume_id) {
+  std::vector<CopyState> states;
   io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
     const storage::Member& member = members[index];
     if (!nodes.IsUp(member.name)) return;
@@ -32,24 +32,23 @@ std::vector<ReplicaState> InspectCopies(NodeRegistry& nodes, const std::vector<s
 
 // The nodes hear of a commit after its client does, so their commit points are too low. But the highest log
 // of sufficient copies has every commit. Returns nothing if `states` are not sufficient.
-std::optional<LogPosition> FindHighestLogEnd(const std::vector<ReplicaState>& states,
-                                             int max_rollback_nodes) {
+std::optional<LogPosition> FindHighestLogEnd(const std::vector<CopyState>& states, int max_rollback_nodes) {
   if (states.empty()) return std::nullopt;
-  const auto get_end = [](const ReplicaState& state) {
+  const auto get_end = [](const CopyState& state) {
     return LogPosition(state.log.GetLastEpoch(), state.log.end_lsn);
   };
-  const ReplicaState& highest = *std::ranges::max_element(states, {}, get_end);
+  const CopyState& highest = *std::ranges::max_element(states, {}, get_end);
   const storage::Configuration& configuration = highest.log.configuration;
   storage::Votes votes;
-  for (const ReplicaState& state : states)
+  for (const CopyState& state : states)
     votes.push_back({storage::GetSetMask(configuration, state.node_name), state.trust, 1});
   if (storage::FindSufficientValue(configuration, votes, max_rollback_nodes) == 0) return std::nullopt;
   return get_end(highest);
 }
 
 // A later writer may have cut the required tail, but only a part that was never acknowledged.
-const ReplicaState* FindCommittedCopy(const std::vector<ReplicaState>& states, const LogPosition& required) {
-  const auto copy = std::ranges::find_if(states, [&](const ReplicaState& state) {
+const CopyState* FindCommittedCopy(const std::vector<CopyState>& states, const LogPosition& required) {
+  const auto copy = std::ranges::find_if(states, [&](const CopyState& state) {
     return LogPosition(storage::GetEpochAt(state.log.history, state.commit_point), state.commit_point) >=
            required;
   });
@@ -62,16 +61,16 @@ uint64_t FetchStoredBytes(NodeRegistry& nodes, const storage::Member& member, st
   return status.ok() && !status->volumes.empty() ? status->volumes[0].stored_bytes : 0;
 }
 
-absl::StatusOr<ReplicaState> WaitForCurrentCopy(NodeRegistry& nodes, const DatabaseRecord& source) {
+absl::StatusOr<CopyState> WaitForCurrentCopy(NodeRegistry& nodes, const DatabaseRecord& source) {
   const storage::VolumeId volume_id = source.assignment.database_id;
   const std::vector<storage::Member> members = source.ListAllMembers();
   std::optional<LogPosition> required;
   for (const int64_t deadline_ns = io::GetMonotonicNs() + kPlanTimeoutNs; io::GetMonotonicNs() < deadline_ns;
        io::SleepFor(kPollIntervalNs)) {
-    const std::vector<ReplicaState> states = InspectCopies(nodes, members, volume_id);
+    const std::vector<CopyState> states = InspectCopies(nodes, members, volume_id);
     if (!required.has_value()) required = FindHighestLogEnd(states, source.assignment.max_rollback_nodes);
     if (!required.has_value()) continue;
-    if (const ReplicaState* state = FindCommittedCopy(states, *required)) return *state;
+    if (const CopyState* state = FindCommittedCopy(states, *required)) return *state;
   }
   return absl::FailedPreconditionError(
       fmt::format("the last commit of database \"{}\" is unknown: {}", source.assignment.database_name,
@@ -82,16 +81,16 @@ absl::StatusOr<ReplicaState> WaitForCurrentCopy(NodeRegistry& nodes, const Datab
 }  // namespace
 
 absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source) {
-  TUSKER_ASSIGN_OR_RETURN(const ReplicaState state, WaitForCurrentCopy(nodes, source));
+  TUSKER_ASSIGN_OR_RETURN(const CopyState state, WaitForCurrentCopy(nodes, source));
   return archive::GetPosition(state.log.history, state.commit_point);
 }
 
 absl::StatusOr<archive::Position> ReadVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source) {
-  const std::vector<ReplicaState> states =
+  const std::vector<CopyState> states =
       InspectCopies(nodes, source.ListAllMembers(), source.assignment.database_id);
   const std::optional<LogPosition> required = FindHighestLogEnd(states, source.assignment.max_rollback_nodes);
   if (!required.has_value()) return absl::UnavailableError("too few of its storage nodes answer");
-  const ReplicaState* const state = FindCommittedCopy(states, *required);
+  const CopyState* const state = FindCommittedCopy(states, *required);
   if (state == nullptr) return absl::FailedPreconditionError("its storage nodes do not know the last commit");
   return archive::GetPosition(state->log.history, state->commit_point);
 }
@@ -100,7 +99,7 @@ bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,
                          const archive::Position& position) {
   return std::ranges::any_of(
       InspectCopies(nodes, source.ListAllMembers(), source.assignment.database_id),
-      [&](const ReplicaState& state) { return archive::IsAbandoned(position, state.log.history); });
+      [&](const CopyState& state) { return archive::IsAbandoned(position, state.log.history); });
 }
 
 size_t CountPossibleCopies(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source) {
@@ -114,7 +113,7 @@ size_t CountPossibleCopies(const StateStore& store, NodeRegistry& nodes, const D
 }
 
 absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source) {
-  TUSKER_ASSIGN_OR_RETURN(const ReplicaState state, WaitForCurrentCopy(nodes, source));
+  TUSKER_ASSIGN_OR_RETURN(const CopyState state, WaitForCurrentCopy(nodes, source));
   storage::SeedOrigin origin{source.assignment.database_id, state.identity.lineage_id,
                              storage::FindRedoVersion(state.log.history), state.commit_point,
                              source.ListAllMembers()};

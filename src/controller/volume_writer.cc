@@ -21,7 +21,7 @@ VolumeWriter FindVolumeWriter(NodeRegistry& nodes, const control::Assignment& as
   progress->pending_count = assignment.members.size();
   const auto record_reply = [progress](absl::StatusOr<std::string_view> reply) {
     VolumeWriter& writer = progress->writer;
-    if (const auto state = reply.ok() ? Decode<storage::ReplicaState>(*reply) : std::nullopt;
+    if (const auto state = reply.ok() ? Decode<storage::CopyState>(*reply) : std::nullopt;
         state && state->trust != storage::Trust::kEmpty) {
       if (std::tie(state->promised_epoch, state->writer_address) > std::tie(writer.epoch, writer.address)) {
         writer.epoch = state->promised_epoch;

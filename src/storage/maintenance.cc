@@ -23,7 +23,8 @@ void Maintenance::RequestReview() {
   if (std::exchange(is_review_scheduled_, true)) return;
   context_.fibers.Start([this] {
     // A review visits every volume.
-    const int64_t delay_ns = context_.options.retry_delay_ns * (1 + std::ssize(replicas_) / kVolumesPerDelay);
+    const int64_t delay_ns =
+        context_.options.retry_delay_ns * (1 + std::ssize(volume_copies_) / kVolumesPerDelay);
     if (!context_.fibers.Sleep(delay_ns)) return;
     is_review_scheduled_ = false;
     ReclaimRedoMemory();
@@ -44,12 +45,12 @@ void Maintenance::RecordActivity() {
 void Maintenance::ReclaimRedoMemory() {
   std::vector<std::pair<int64_t, VolumeId>> candidates;
   int64_t excess_bytes = context_.redo_bytes - context_.options.redo_memory_bytes / 2;
-  for (const auto& [volume_id, replica] : replicas_) {
-    if (replica->IsWaitingForMemory()) replica->Advance();
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    if (volume_copy->IsWaitingForMemory()) volume_copy->Advance();
     if (excess_bytes <= 0) continue;
-    replica->StartSettlingTail();
-    const StoredVolume& stored = replica->GetStored();
-    if (replica->IsCheckpointing()) {
+    volume_copy->StartSettlingTail();
+    const StoredVolume& stored = volume_copy->GetStored();
+    if (volume_copy->IsCheckpointing()) {
       excess_bytes -= stored.GetRedoBytes();
     } else if (stored.NeedsCheckpoint()) {
       candidates.emplace_back(stored.GetRedoBytes(), volume_id);
@@ -59,20 +60,20 @@ void Maintenance::ReclaimRedoMemory() {
   for (const auto& [redo_bytes, volume_id] : candidates) {
     if (excess_bytes <= 0) return;
     CountRarePath("checkpoint_for_memory");
-    Replica& replica = *replicas_.at(volume_id);
-    replica.StartCheckpoint();
-    if (replica.IsCheckpointing()) excess_bytes -= redo_bytes;
+    VolumeCopy& volume_copy = *volume_copies_.at(volume_id);
+    volume_copy.StartCheckpoint();
+    if (volume_copy.IsCheckpointing()) excess_bytes -= redo_bytes;
   }
 }
 
 void Maintenance::ReclaimJournalSpace() {
   Journal& journal = *context_.journal;
   uint64_t oldest_batch_number = UINT64_MAX;
-  for (const auto& [volume_id, replica] : replicas_) {
-    oldest_batch_number = std::min(oldest_batch_number, replica->GetStored().GetOldestBatchNumber());
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    oldest_batch_number = std::min(oldest_batch_number, volume_copy->GetStored().GetOldestBatchNumber());
   }
   journal.Release(oldest_batch_number);
-  for (const auto& [volume_id, replica] : replicas_) replica->HandleJournalRelease();
+  for (const auto& [volume_id, volume_copy] : volume_copies_) volume_copy->HandleJournalRelease();
 
   const JournalOptions& options = context_.options.journal;
   context_.is_journal_over_target = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
@@ -81,9 +82,9 @@ void Maintenance::ReclaimJournalSpace() {
   // What no checkpoint can release raises the limit. Otherwise each copy would cause the next one. After a
   // restart every volume has a tail that is not known to be committed, until its writer returns.
   int64_t pinned_bytes = 0;
-  for (const auto& [volume_id, replica] : replicas_) {
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
     // The tail of a volume that is checkpointing is about to commit, and is not copied.
-    if (!replica->IsCheckpointing()) pinned_bytes += replica->GetStored().GetPinnedJournalBytes();
+    if (!volume_copy->IsCheckpointing()) pinned_bytes += volume_copy->GetStored().GetPinnedJournalBytes();
   }
   const int64_t limit_bytes =
       std::max({options.target_bytes * 3 / 4, 3 * last_copied_bytes_, 3 * pinned_bytes});
@@ -91,14 +92,14 @@ void Maintenance::ReclaimJournalSpace() {
 
   const uint64_t last_batch_to_release = journal.FindLastBatchBeyond(limit_bytes / 2);
   const uint64_t copied_bytes_before = context_.counters.copied_forward_bytes;
-  for (const auto& [volume_id, replica] : replicas_) {
-    StoredVolume& stored = replica->GetStored();
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    StoredVolume& stored = volume_copy->GetStored();
     if (stored.GetOldestBatchNumber() > last_batch_to_release) continue;
     // A checkpoint that fails for a damaged page must not hold the journal for good.
     if (stored.GetCheckpointableBytes() >= context_.options.copy_forward_bytes &&
         stored.GetPages().GetDamagedPages().GetDamagedCount() == 0) {
-      replica->StartCheckpoint();
-      if (replica->IsCheckpointing()) continue;
+      volume_copy->StartCheckpoint();
+      if (volume_copy->IsCheckpointing()) continue;
     }
     stored.CopyForward();
   }
@@ -110,21 +111,21 @@ void Maintenance::ReclaimJournalSpace() {
 void Maintenance::StartTrimmingRetainedLogs() {
   if (std::exchange(is_trimming_, true)) return;
   context_.fibers.Start([this] {
-    while (const std::shared_ptr<Replica> replica = FindLargestRetainedLog())
-      replica->GetStored().GetRetainedLog().RemoveOldestFile(0);
+    while (const std::shared_ptr<VolumeCopy> volume_copy = FindLargestRetainedLog())
+      volume_copy->GetStored().GetRetainedLog().RemoveOldestFile(0);
     is_trimming_ = false;
   });
 }
 
 // The largest log gives way, so that a bulk load does not displace the log of its neighbors.
-std::shared_ptr<Replica> Maintenance::FindLargestRetainedLog() const {
+std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog() const {
   if (context_.retention.file_bytes <= context_.options.retention.max_bytes) return nullptr;
-  std::shared_ptr<Replica> largest;
+  std::shared_ptr<VolumeCopy> largest;
   int64_t largest_bytes = 0;
-  for (const auto& [volume_id, replica] : replicas_) {
-    const RetainedLog& log = replica->GetStored().GetRetainedLog();
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    const RetainedLog& log = volume_copy->GetStored().GetRetainedLog();
     if (log.GetFileBytes() <= largest_bytes || !log.CanRemoveOldestFile(0)) continue;
-    largest = replica;
+    largest = volume_copy;
     largest_bytes = log.GetFileBytes();
   }
   return largest;
@@ -133,32 +134,33 @@ std::shared_ptr<Replica> Maintenance::FindLargestRetainedLog() const {
 void Maintenance::RemoveExpiredLogFiles() {
   // The margin lets a busy volume recycle its files instead.
   const int64_t min_age_ns = context_.options.retention.max_age_ns + context_.options.idle_timeout_ns;
-  VisitReplicas([&](Replica& replica) {
-    while (replica.GetStored().GetRetainedLog().RemoveOldestFile(min_age_ns)) {
+  VisitVolumeCopies([&](VolumeCopy& volume_copy) {
+    while (volume_copy.GetStored().GetRetainedLog().RemoveOldestFile(min_age_ns)) {
     }
   });
 }
 
-void Maintenance::VisitReplicas(absl::FunctionRef<void(Replica&)> visit) {
-  for (auto position = replicas_.begin(); position != replicas_.end() && !context_.fibers.IsStopping();) {
-    const auto [volume_id, replica] = *position;
-    visit(*replica);
-    position = replicas_.upper_bound(volume_id);
+void Maintenance::VisitVolumeCopies(absl::FunctionRef<void(VolumeCopy&)> visit) {
+  for (auto position = volume_copies_.begin();
+       position != volume_copies_.end() && !context_.fibers.IsStopping();) {
+    const auto [volume_id, volume_copy] = *position;
+    visit(*volume_copy);
+    position = volume_copies_.upper_bound(volume_id);
   }
 }
 
 bool Maintenance::SweepIdleVolumes() {
   bool has_more_work = context_.retention.file_bytes > 0;
-  for (const auto& [volume_id, replica] : replicas_) {
-    StoredVolume& stored = replica->GetStored();
-    if (replica->TakeActivityFlag() || replica->IsCheckpointing() || replica->IsPunchingHoles()) {
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    StoredVolume& stored = volume_copy->GetStored();
+    if (volume_copy->TakeActivityFlag() || volume_copy->IsCheckpointing() || volume_copy->IsPunchingHoles()) {
       has_more_work = true;
     } else if (stored.NeedsCheckpoint()) {
-      replica->StartCheckpoint();
+      volume_copy->StartCheckpoint();
       has_more_work = true;
     } else {
-      replica->StartPunchingHoles(context_.options.idle_free_space_bytes);
-      if (replica->IsPunchingHoles() || !stored.HoldsIdleResources()) continue;
+      volume_copy->StartPunchingHoles(context_.options.idle_free_space_bytes);
+      if (volume_copy->IsPunchingHoles() || !stored.HoldsIdleResources()) continue;
       CountRarePath("idle_volume_unloaded");
       stored.ReleaseIdleResources();
       has_more_work = has_more_work || stored.HoldsIdleResources();
@@ -172,7 +174,7 @@ void Maintenance::ScrubPeriodically() {
   // A random start keeps the nodes apart, and lets a node that restarts often still scrub.
   int64_t delay_ns = static_cast<int64_t>(context_.environment.random.GenerateUint64() % interval_ns);
   for (; context_.fibers.Sleep(delay_ns); delay_ns = interval_ns)
-    VisitReplicas([](Replica& replica) { replica.Scrub(); });
+    VisitVolumeCopies([](VolumeCopy& volume_copy) { volume_copy.Scrub(); });
 }
 
 }  // namespace tusker::storage

@@ -6,15 +6,16 @@
 
 #include <memory>
 
-#include "storage/replica/replica.h"
+#include "storage/copy/volume_copy.h"
 
 namespace tusker::storage {
 
-using Replicas = absl::btree_map<VolumeId, std::shared_ptr<Replica>>;
+using VolumeCopies = absl::btree_map<VolumeId, std::shared_ptr<VolumeCopy>>;
 
 class Maintenance {
  public:
-  Maintenance(NodeContext& context, const Replicas& replicas) : context_(context), replicas_(replicas) {}
+  Maintenance(NodeContext& context, const VolumeCopies& volume_copies)
+      : context_(context), volume_copies_(volume_copies) {}
 
   void Start();
   // See NodeContext.
@@ -27,16 +28,16 @@ class Maintenance {
   // Removes the files of retained log that exceed the node's limit.
   void StartTrimmingRetainedLogs();
   // Returns null if no file needs to be removed.
-  std::shared_ptr<Replica> FindLargestRetainedLog() const;
+  std::shared_ptr<VolumeCopy> FindLargestRetainedLog() const;
   void RemoveExpiredLogFiles();
   // Returns true if a later sweep may find work.
   bool SweepIdleVolumes();
   void ScrubPeriodically();
   // `visit` may park.
-  void VisitReplicas(absl::FunctionRef<void(Replica&)> visit);
+  void VisitVolumeCopies(absl::FunctionRef<void(VolumeCopy&)> visit);
 
   NodeContext& context_;
-  const Replicas& replicas_;
+  const VolumeCopies& volume_copies_;
   bool is_review_scheduled_ = true;  // Holds reviews off until Start, which follows the recovery.
   bool is_sweeping_ = false;
   bool is_trimming_ = false;

@@ -6,11 +6,11 @@
 #include <memory>
 
 #include "io/environment.h"
+#include "storage/copy/peer_pool.h"
 #include "storage/format/data_directory.h"
 #include "storage/journal/journal.h"
 #include "storage/log/retained_log.h"
 #include "storage/pages/page_store.h"
-#include "storage/replica/peer_pool.h"
 #include "storage/scheduling/checkpoint_queue.h"
 #include "storage/scheduling/disk_reserve.h"
 #include "storage/scheduling/rate_limiter.h"

@@ -36,7 +36,8 @@ class RunningNode final : public StorageNode {
     context_.request_maintenance = [this] { maintenance_.RequestReview(); };
     context_.note_activity = [this] { maintenance_.RecordActivity(); };
     context_.start_repair = [this](VolumeId volume_id) {
-      if (const std::shared_ptr<Replica> replica = volumes_.Find(volume_id)) replica->StartRepair();
+      if (const std::shared_ptr<VolumeCopy> volume_copy = volumes_.Find(volume_id))
+        volume_copy->StartRepair();
     };
     context_.fail = [this](const absl::Status& error) { Fail(error); };
   }
@@ -69,8 +70,8 @@ class RunningNode final : public StorageNode {
   // An idle writer does not poll. The peers pass this on to it, so that it readmits this node.
   void AnnounceRestart() {
     absl::btree_set<std::string> addresses;
-    for (const auto& [volume_id, replica] : volumes_.GetReplicas()) {
-      for (const Member& peer : replica->GetPeers()) addresses.insert(peer.address);
+    for (const auto& [volume_id, volume_copy] : volumes_.GetVolumeCopies()) {
+      for (const Member& peer : volume_copy->GetPeers()) addresses.insert(peer.address);
     }
     for (const std::string& address : addresses) {
       context_.peers.Send(address, NodeRestartedMessage{context_.options.name});
@@ -82,7 +83,8 @@ class RunningNode final : public StorageNode {
     listener_ = nullptr;
     connections_.CloseAll();
     context_.peers.Close();
-    for (const auto& [volume_id, replica] : volumes_.GetReplicas()) replica->GetStored().Interrupt();
+    for (const auto& [volume_id, volume_copy] : volumes_.GetVolumeCopies())
+      volume_copy->GetStored().Interrupt();
   }
 
   void Fail(const absl::Status& error) {
@@ -95,7 +97,7 @@ class RunningNode final : public StorageNode {
 
   NodeContext context_;
   VolumeTable volumes_{context_};
-  Maintenance maintenance_{context_, volumes_.GetReplicas()};
+  Maintenance maintenance_{context_, volumes_.GetVolumeCopies()};
   RequestHandler handler_{context_, volumes_};
   ConnectionSet connections_{context_, volumes_, handler_};
   std::unique_ptr<io::Listener> listener_;

@@ -63,14 +63,14 @@ absl::Status VolumeTable::Recover() {
     if (is_damaged) record.is_empty = true;
     record.is_root_current = !record.is_empty || (record.is_root_current && !may_lack_records);
     const bool has_two_records = replayed.earlier_copy_batch_number != 0;
-    const auto replica = std::make_shared<Replica>(context_, volume_id, std::move(replayed), false);
-    if (incomplete_ids.contains(volume_id)) replica->SetLacksPageFile();
-    AddReplica(replica);
+    const auto volume_copy = std::make_shared<VolumeCopy>(context_, volume_id, std::move(replayed), false);
+    if (incomplete_ids.contains(volume_id)) volume_copy->SetLacksPageFile();
+    AddVolumeCopy(volume_copy);
     // Once every volume has been copied forward, the next recovery starts after the damage.
     if (is_damaged) {
-      replica->GetStored().CopyForward();
+      volume_copy->GetStored().CopyForward();
     } else if (!has_two_records) {
-      replica->GetStored().SaveRecord();
+      volume_copy->GetStored().SaveRecord();
     }
   }
   RemoveOrphanedPageFiles();
@@ -168,8 +168,8 @@ absl::Status VolumeTable::AdoptLogFiles() {
   io::Disk& disk = context_.environment.disk;
   TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume volumes, ListLogFiles(disk, context_.retention.directory));
   for (const auto& [volume_id, files] : volumes) {
-    if (const std::shared_ptr<Replica> replica = Find(volume_id)) {
-      replica->GetStored().GetRetainedLog().AdoptFiles(files);
+    if (const std::shared_ptr<VolumeCopy> volume_copy = Find(volume_id)) {
+      volume_copy->GetStored().GetRetainedLog().AdoptFiles(files);
     } else {
       RetainedLog orphaned_log(context_.retention, volume_id);
       orphaned_log.AdoptFiles(files);
@@ -184,7 +184,7 @@ void VolumeTable::RemoveOrphanedPageFiles() {
   io::Disk& disk = context_.environment.disk;
   const std::string& directory = context_.store_resources.directory;
   absl::btree_set<std::string> used_names;
-  for (const auto& [volume_id, replica] : replicas_) used_names.insert(GetPageFileName(volume_id));
+  for (const auto& [volume_id, volume_copy] : volume_copies_) used_names.insert(GetPageFileName(volume_id));
   for (const std::string& name : disk.ListDirectory(directory).value_or(std::vector<std::string>())) {
     if (used_names.contains(name) || !name.ends_with(".pages")) continue;
     CountRarePath("orphaned_page_file_removed");
@@ -192,29 +192,30 @@ void VolumeTable::RemoveOrphanedPageFiles() {
   }
 }
 
-void VolumeTable::AddReplica(const std::shared_ptr<Replica>& replica) {
+void VolumeTable::AddVolumeCopy(const std::shared_ptr<VolumeCopy>& volume_copy) {
   const std::lock_guard lock(mutex_);
-  replicas_.emplace(replica->GetStored().GetId(), replica);
+  volume_copies_.emplace(volume_copy->GetStored().GetId(), volume_copy);
 }
 
 std::shared_ptr<PageService> VolumeTable::FindPageService(VolumeId volume_id) const {
   const std::lock_guard lock(mutex_);
-  const auto position = replicas_.find(volume_id);
-  return position != replicas_.end() ? position->second->GetStored().GetPages().shared_from_this() : nullptr;
+  const auto position = volume_copies_.find(volume_id);
+  return position != volume_copies_.end() ? position->second->GetStored().GetPages().shared_from_this()
+                                          : nullptr;
 }
 
-std::shared_ptr<Replica> VolumeTable::Find(VolumeId volume_id) const {
-  const auto position = replicas_.find(volume_id);
-  if (position == replicas_.end() || position->second->GetStored().IsDeleted()) return nullptr;
+std::shared_ptr<VolumeCopy> VolumeTable::Find(VolumeId volume_id) const {
+  const auto position = volume_copies_.find(volume_id);
+  if (position == volume_copies_.end() || position->second->GetStored().IsDeleted()) return nullptr;
   return position->second;
 }
 
-absl::StatusOr<std::shared_ptr<Replica>> VolumeTable::FindOrCreate(VolumeId volume_id,
-                                                                   const VolumeIdentity& identity,
-                                                                   bool is_empty) {
-  if (auto replica = Find(volume_id)) return replica;
+absl::StatusOr<std::shared_ptr<VolumeCopy>> VolumeTable::FindOrCreate(VolumeId volume_id,
+                                                                      const VolumeIdentity& identity,
+                                                                      bool is_empty) {
+  if (auto volume_copy = Find(volume_id)) return volume_copy;
   if (volume_id == 0) return absl::InvalidArgumentError("the volume id must not be zero");
-  if (replicas_.contains(volume_id)) {
+  if (volume_copies_.contains(volume_id)) {
     return absl::UnavailableError(fmt::format("volume {} is being deleted", volume_id));
   }
   // The volume's writer has started without this copy.
@@ -223,28 +224,28 @@ absl::StatusOr<std::shared_ptr<Replica>> VolumeTable::FindOrCreate(VolumeId volu
   if (is_empty) CountRarePath("empty_copy_created");
   VolumeRecord record{.identity = identity, .is_empty = is_empty, .is_root_current = true};
   record.checkpoint.configuration.members = identity.first_members;
-  return CreateReplica(volume_id, std::move(record));
+  return CreateVolumeCopy(volume_id, std::move(record));
 }
 
-std::shared_ptr<Replica> VolumeTable::CreateReplica(VolumeId volume_id, VolumeRecord record) {
+std::shared_ptr<VolumeCopy> VolumeTable::CreateVolumeCopy(VolumeId volume_id, VolumeRecord record) {
   const bool is_empty = record.is_empty;
-  auto replica =
-      std::make_shared<Replica>(context_, volume_id, ReplayedVolume{.record = std::move(record)}, !is_empty);
-  replica->GetStored().SaveRecord();
-  AddReplica(replica);
-  return replica;
+  auto volume_copy = std::make_shared<VolumeCopy>(context_, volume_id,
+                                                  ReplayedVolume{.record = std::move(record)}, !is_empty);
+  volume_copy->GetStored().SaveRecord();
+  AddVolumeCopy(volume_copy);
+  return volume_copy;
 }
 
 absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& request) {
   const VolumeId volume_id = request.volume.volume_id;
   if (const auto position = seedings_.find(volume_id); position != seedings_.end())
     return position->second->PollProgress(request.end_lsn);
-  if (const auto replica = Find(volume_id);
-      replica != nullptr && replica->GetTrust() != Trust::kEmpty &&
-      replica->GetStored().GetRecord().checkpoint.end_lsn == request.end_lsn) {
+  if (const auto volume_copy = Find(volume_id);
+      volume_copy != nullptr && volume_copy->GetTrust() != Trust::kEmpty &&
+      volume_copy->GetStored().GetRecord().checkpoint.end_lsn == request.end_lsn) {
     return SeedProgress{SeedStage::kComplete};
   }
-  if (request.end_lsn.has_value() || replicas_.contains(volume_id))
+  if (request.end_lsn.has_value() || volume_copies_.contains(volume_id))
     return absl::AbortedError("the seeding was interrupted");
   if (volume_id == 0 || request.origin.members.empty() == request.origin.archive_directory.empty())
     return absl::InvalidArgumentError("a seeding needs a volume id and either members or an archive");
@@ -274,7 +275,7 @@ void VolumeTable::RunSeeding(VolumeId volume_id, Seeding& seeding) {
   if (!record.ok()) {
     LogWarning("volume {} was not seeded: {}", volume_id, GetStatusMessage(record.status()));
   } else if (!context_.fibers.IsStopping()) {
-    CreateReplica(volume_id, *std::move(record));
+    CreateVolumeCopy(volume_id, *std::move(record));
   }
   while (seeding.HasUnreportedError() && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
   }
@@ -291,16 +292,18 @@ bool VolumeTable::CancelSeeding(VolumeId volume_id) {
 void VolumeTable::Delete(VolumeId volume_id) {
   while (CancelSeeding(volume_id) && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
   }
-  if (const std::shared_ptr<Replica> replica = Find(volume_id)) {
-    replica->GetStored().Delete();
+  if (const std::shared_ptr<VolumeCopy> volume_copy = Find(volume_id)) {
+    volume_copy->GetStored().Delete();
     if (context_.fibers.IsStopping()) return;
     {
       const std::lock_guard lock(mutex_);
-      replicas_.erase(volume_id);
+      volume_copies_.erase(volume_id);
     }
     context_.request_maintenance();
   }
-  const auto is_being_deleted = [&] { return replicas_.contains(volume_id) && Find(volume_id) == nullptr; };
+  const auto is_being_deleted = [&] {
+    return volume_copies_.contains(volume_id) && Find(volume_id) == nullptr;
+  };
   while (is_being_deleted() && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
   }
 }

@@ -17,15 +17,15 @@ class VolumeTable {
   // Opens the data directory and the journal, and restores every volume as suspect or empty. Parks.
   absl::Status Recover();
 
-  const Replicas& GetReplicas() const { return replicas_; }
+  const VolumeCopies& GetVolumeCopies() const { return volume_copies_; }
   // Returns null for a volume that is unknown or being deleted.
-  std::shared_ptr<Replica> Find(VolumeId volume_id) const;
+  std::shared_ptr<VolumeCopy> Find(VolumeId volume_id) const;
   // Returns null for an unknown volume.
   std::shared_ptr<PageService> FindPageService(VolumeId volume_id) const;
 
   // Returns the existing copy, or a new one whose record is on its way to the journal.
-  absl::StatusOr<std::shared_ptr<Replica>> FindOrCreate(VolumeId volume_id, const VolumeIdentity& identity,
-                                                        bool is_empty);
+  absl::StatusOr<std::shared_ptr<VolumeCopy>> FindOrCreate(VolumeId volume_id, const VolumeIdentity& identity,
+                                                           bool is_empty);
   // This node must be one of the request's members. In stage kComplete, the volume's record is on its way to
   // the journal. A failure of the seeding is kAborted.
   absl::StatusOr<SeedProgress> SeedVolume(const SeedVolumeRequest& request);
@@ -37,8 +37,8 @@ class VolumeTable {
   // Those whose page file is missing, or too short for their root.
   absl::StatusOr<absl::btree_set<VolumeId>> ListVolumesWithoutPages(const ReplayedVolumes& volumes) const;
   absl::Status RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> write);
-  void AddReplica(const std::shared_ptr<Replica>& replica);
-  std::shared_ptr<Replica> CreateReplica(VolumeId volume_id, VolumeRecord record);
+  void AddVolumeCopy(const std::shared_ptr<VolumeCopy>& volume_copy);
+  std::shared_ptr<VolumeCopy> CreateVolumeCopy(VolumeId volume_id, VolumeRecord record);
   void RunSeeding(VolumeId volume_id, Seeding& seeding);
   // Returns true if the volume has a seeding, which still owns its files.
   bool CancelSeeding(VolumeId volume_id);
@@ -47,8 +47,8 @@ class VolumeTable {
 
   NodeContext& context_;
   mutable std::mutex mutex_;  // The log thread holds it to change `replicas_`, and other threads to read it.
-  Replicas replicas_;
-  absl::btree_map<VolumeId, std::shared_ptr<Seeding>> seedings_;  // Of volumes that have no replica.
+  VolumeCopies volume_copies_;
+  absl::btree_map<VolumeId, std::shared_ptr<Seeding>> seedings_;  // Of volumes that have no copy.
 };
 
 }  // namespace tusker::storage

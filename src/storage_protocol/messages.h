@@ -19,7 +19,7 @@ struct VolumeIdentity {
 };
 
 // A node's durable state of one volume.
-struct ReplicaState {
+struct CopyState {
   std::string node_name;
   uint64_t boot_id = 0;
   bool exists = false;
@@ -36,7 +36,7 @@ struct ReplicaState {
 
 struct InspectRequest {
   static constexpr uint16_t kType = 10;
-  using Reply = ReplicaState;
+  using Reply = CopyState;
 
   VolumeId volume_id = 0;
   // If not zero, the reply has a `writer_address` only if that writer answers a ping within this time.
@@ -47,7 +47,7 @@ struct InspectRequest {
 // Raises the promise durably. The reply shows a higher promise if there is one.
 struct FenceRequest {
   static constexpr uint16_t kType = 11;
-  using Reply = ReplicaState;
+  using Reply = CopyState;
 
   VolumeId volume_id = 0;
   Epoch epoch;
@@ -61,7 +61,7 @@ struct FenceRequest {
 // Repeating it cuts nothing more.
 struct AttachRequest {
   static constexpr uint16_t kType = 12;
-  using Reply = ReplicaState;
+  using Reply = CopyState;
 
   FenceRequest fence;
   History history;  // Ends with the writer's own epoch.

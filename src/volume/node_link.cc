@@ -6,7 +6,7 @@
 
 namespace tusker::volume {
 
-using storage::ReplicaState;
+using storage::CopyState;
 
 constexpr int64_t kChunksPerResend = 4;
 
@@ -81,7 +81,7 @@ void NodeLink::Close() {
 }
 
 template <typename Request>
-void NodeLink::CallForState(const Request& request, void (NodeLink::*on_state)(const ReplicaState&)) {
+void NodeLink::CallForState(const Request& request, void (NodeLink::*on_state)(const CopyState&)) {
   channel_->StartCall(
       Request::kType, Encode(request), stream_.options.GetCallTimeoutNs(timeout_count_),
       lifetime_.Guard([this, on_state, number = connection_number_](absl::StatusOr<std::string_view> reply) {
@@ -91,7 +91,7 @@ void NodeLink::CallForState(const Request& request, void (NodeLink::*on_state)(c
           // A longer timeout helps only a node that is overloaded.
           if (!is_unreachable_) ++timeout_count_;
         }
-        const std::optional<ReplicaState> state = reply.ok() ? Decode<ReplicaState>(*reply) : std::nullopt;
+        const std::optional<CopyState> state = reply.ok() ? Decode<CopyState>(*reply) : std::nullopt;
         if (!state.has_value() || state->node_name != member_.name) {
           LogDebug("storage node {}: {}", member_.name,
                    reply.ok() ? "wrong identity" : reply.status().ToString());
@@ -102,12 +102,12 @@ void NodeLink::CallForState(const Request& request, void (NodeLink::*on_state)(c
       }));
 }
 
-void NodeLink::OnInspected(const ReplicaState& state) {
+void NodeLink::OnInspected(const CopyState& state) {
   needs_peers_ = false;
   CallForState(owner_.MakeAttachRequest(state.boot_id, !state.exists), &NodeLink::OnAttached);
 }
 
-void NodeLink::OnAttached(const ReplicaState& state) {
+void NodeLink::OnAttached(const CopyState& state) {
   if (state.promised_epoch != stream_.epoch || state.log.end_lsn > stream_.released_lsn) return Disconnect();
   session_ = {.is_attached = true,
               .boot_id = state.boot_id,

@@ -101,9 +101,9 @@ class NodeLink final : public ReadLink {
 
  private:
   template <typename Request>
-  void CallForState(const Request& request, void (NodeLink::*on_state)(const storage::ReplicaState&));
-  void OnInspected(const storage::ReplicaState& state);
-  void OnAttached(const storage::ReplicaState& state);
+  void CallForState(const Request& request, void (NodeLink::*on_state)(const storage::CopyState&));
+  void OnInspected(const storage::CopyState& state);
+  void OnAttached(const storage::CopyState& state);
   void OnMessage(const rpc::Message& message);
   void OnAcknowledgement(const storage::AcknowledgementMessage& message);
   void UpdateReadTarget();

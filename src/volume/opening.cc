@@ -15,16 +15,16 @@ namespace tusker::volume {
 namespace {
 
 using storage::Configuration;
+using storage::CopyState;
 using storage::Epoch;
 using storage::Member;
-using storage::ReplicaState;
 using storage::Trust;
 
 // The lease wait allows for clocks whose rates differ by this fraction.
 constexpr int64_t kClockRateMarginDivisor = 10;
 constexpr int64_t kMaxRetryIntervals = 10;
 
-bool IsHigherLog(const ReplicaState& left, const ReplicaState& right) {
+bool IsHigherLog(const CopyState& left, const CopyState& right) {
   if (IsMutationEnabled("longest_log_wins")) return left.log.end_lsn > right.log.end_lsn;
   return std::pair(left.log.GetLastEpoch(), left.log.end_lsn) >
          std::pair(right.log.GetLastEpoch(), right.log.end_lsn);
@@ -39,12 +39,12 @@ struct Contact {
   int64_t retry_time_ns = 0;
   int64_t reply_time_ns = 0;
 
-  std::optional<ReplicaState> state;    // The latest reply, on the current connection.
-  std::optional<ReplicaState> promise;  // The reply that promised the epoch.
-  bool is_in_round = false;             // It had promised when the current read round began.
-  std::optional<ReplicaState> read;     // Its reply in that round.
+  std::optional<CopyState> state;    // The latest reply, on the current connection.
+  std::optional<CopyState> promise;  // The reply that promised the epoch.
+  bool is_in_round = false;          // It had promised when the current read round began.
+  std::optional<CopyState> read;     // Its reply in that round.
 };
-using Reply = std::optional<ReplicaState> Contact::*;
+using Reply = std::optional<CopyState> Contact::*;
 
 class Opener {
  public:
@@ -76,7 +76,7 @@ class Opener {
   const Contact* FindHighestLog(Reply reply) const {
     const Contact* best = nullptr;
     for (const auto& [name, contact] : contacts_) {
-      const std::optional<ReplicaState>& state = contact.*reply;
+      const std::optional<CopyState>& state = contact.*reply;
       if (!state.has_value() || state->trust == Trust::kEmpty) continue;
       if (best == nullptr || IsHigherLog(*state, *(best->*reply))) best = &contact;
     }
@@ -86,7 +86,7 @@ class Opener {
   storage::Votes CollectVotes(const Configuration& configuration, Reply reply) const {
     storage::Votes votes;
     for (const auto& [name, contact] : contacts_) {
-      const std::optional<ReplicaState>& state = contact.*reply;
+      const std::optional<CopyState>& state = contact.*reply;
       if (state.has_value()) votes.push_back({storage::GetSetMask(configuration, name), state->trust, 1});
     }
     return votes;
@@ -203,7 +203,7 @@ class Opener {
           contact.is_calling = false;
           contact.reply_time_ns = GetNowNs();
           if (absl::IsDeadlineExceeded(reply.status())) ++contact.timeout_count;
-          contact.state = reply.ok() ? Decode<ReplicaState>(*reply) : std::nullopt;
+          contact.state = reply.ok() ? Decode<CopyState>(*reply) : std::nullopt;
           if (contact.state.has_value() && contact.state->node_name == contact.member.name) {
             on_state();
           } else {
@@ -257,7 +257,7 @@ class Opener {
     const Reply reply = IsMutationEnabled("merge_fence_and_read") ? &Contact::promise : &Contact::read;
     const Contact* best = FindHighestLog(reply);
     if (best == nullptr) return std::nullopt;
-    const ReplicaState& state = *(best->*reply);
+    const CopyState& state = *(best->*reply);
     const Configuration& configuration = state.log.configuration;
     const int max_rollback_nodes = FindMaxRollbackNodes(state.log, reply);
     if (!HasQuorum(configuration, reply) ||
@@ -282,7 +282,7 @@ class Opener {
     storage::Votes copies;
     storage::Lsn commit_point = 0;
     for (const auto& [name, contact] : contacts_) {
-      const std::optional<ReplicaState>& state = contact.*reply;
+      const std::optional<CopyState>& state = contact.*reply;
       if (!state.has_value()) continue;
       commit_point = std::max(commit_point, state->commit_point);
       copies.push_back(
@@ -297,7 +297,7 @@ class Opener {
   std::string DescribeWait() const {
     std::string nodes;
     for (const auto& [name, contact] : contacts_) {
-      const std::optional<ReplicaState>& state = contact.state;
+      const std::optional<CopyState>& state = contact.state;
       const char* condition = !state.has_value()                ? "is unreachable"
                               : !state->exists                  ? "does not know the volume"
                               : state->trust == Trust::kEmpty   ? "is empty"

@@ -13,7 +13,7 @@ namespace {
 template <typename Message>
 void Use(const Message& /*message*/) {}
 
-void Use(const ReplicaState& state) {
+void Use(const CopyState& state) {
   TUSKER_CHECK(FindCommonPrefix(state.log.history, state.log.end_lsn, state.log.history) <=
                state.log.end_lsn);
   state.log.GetLastEpoch();
@@ -50,9 +50,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size == 0) return 0;
   CheckMessage<CreateVolumeRequest, DeleteVolumeRequest, NodeStatusRequest, NodeStatus, ChangeMembersRequest,
                ScrubRequest, PageHashesRequest, PageHashes, InspectRequest, FenceRequest, AttachRequest,
-               ReplicaState, AcknowledgementMessage, FencedMessage, AdmitMessage, GetPageRequest,
-               RetireMessage, NodeRestartedMessage, FetchLogRequest, FetchLogReply, FetchPagesRequest,
-               SeedVolumeRequest, SeedProgress, AssignArchiveTasksRequest, ArchiveReport, FetchPagesReply>(
+               CopyState, AcknowledgementMessage, FencedMessage, AdmitMessage, GetPageRequest, RetireMessage,
+               NodeRestartedMessage, FetchLogRequest, FetchLogReply, FetchPagesRequest, SeedVolumeRequest,
+               SeedProgress, AssignArchiveTasksRequest, ArchiveReport, FetchPagesReply>(
       data[0], {reinterpret_cast<const char*>(data) + 1, size - 1});
   return 0;
 }

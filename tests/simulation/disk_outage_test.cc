@@ -1,7 +1,7 @@
 // Faults that pass without changing a byte, on every node at once, as when the nodes share a disk.
 #include <gtest/gtest.h>
 
-#include "storage/replica/peer_service.h"
+#include "storage/copy/peer_service.h"
 #include "storage_protocol/admin.h"
 #include "tests/simulation/page_workload.h"
 #include "tests/simulation/report.h"

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "storage/replica/replica.h"
+#include "storage/copy/volume_copy.h"
 
 namespace tusker::storage {
 
@@ -15,12 +15,12 @@ class CommittedLogReader {
 
   // Returns false if no copy has the log at `start_lsn`. Fails with kUnavailable, for a limited time, while a
   // copy that may have it does not answer.
-  absl::StatusOr<bool> CanReadFrom(Replica& replica, Lsn start_lsn);
+  absl::StatusOr<bool> CanReadFrom(VolumeCopy& volume_copy, Lsn start_lsn);
   // Whole entries from `start_lsn`, and none past `end_lsn`, which must have committed.
-  absl::StatusOr<std::vector<SharedBytes>> Read(Replica& replica, Lsn start_lsn, Lsn end_lsn);
+  absl::StatusOr<std::vector<SharedBytes>> Read(VolumeCopy& volume_copy, Lsn start_lsn, Lsn end_lsn);
 
  private:
-  absl::StatusOr<std::string> FetchFromPeers(Replica& replica, Lsn start_lsn);
+  absl::StatusOr<std::string> FetchFromPeers(VolumeCopy& volume_copy, Lsn start_lsn);
 
   NodeContext& context_;
   size_t peer_index_ = 0;

@@ -2,7 +2,7 @@
 
 #include "common/log.h"
 #include "io/fiber.h"
-#include "storage/replica/peer_service.h"
+#include "storage/copy/peer_service.h"
 
 namespace tusker::storage {
 namespace {
@@ -45,18 +45,18 @@ ArchiveLag VolumeArchiver::GetLag() const {
           GetStatusMessage(log_status_.ok() ? image_status_ : log_status_)};
 }
 
-void VolumeArchiver::Advance(const std::shared_ptr<Replica>& replica) {
+void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
   if (is_running_) return;
   const int64_t now_ns = context_.fibers.GetNowNs();
   if (!unarchived_since_ns_.has_value()) unarchived_since_ns_ = now_ns;
-  if (replica == nullptr || replica->GetTrust() == Trust::kEmpty) {
+  if (volume_copy == nullptr || volume_copy->GetTrust() == Trust::kEmpty) {
     log_status_ = absl::UnavailableError("the archiving node has no copy of the volume");
     return;
   }
   // A copy is replaced if its history was abandoned, and then the log does not continue its pages.
-  if (std::exchange(replica_, replica).lock() != replica) image_ = nullptr;
-  const Position committed = GetCommittedEnd(replica->GetStored());
-  if (end_.has_value() && log_status_.ok()) replica->RecordArchiveProgress(end_->lsn);
+  if (std::exchange(volume_copy_, volume_copy).lock() != volume_copy) image_ = nullptr;
+  const Position committed = GetCommittedEnd(volume_copy->GetStored());
+  if (end_.has_value() && log_status_.ok()) volume_copy->RecordArchiveProgress(end_->lsn);
   const bool has_image_work = image_ != nullptr ? image_->has_all_pages : unrestorable_since_ns_.has_value();
   const bool has_other_work = has_image_work || (needs_listing_ && committed.lsn > 0);
   if (!has_other_work && committed <= end_.value_or(Position())) {
@@ -69,16 +69,16 @@ void VolumeArchiver::Advance(const std::shared_ptr<Replica>& replica) {
     return;
   }
   is_running_ = true;
-  context_.fibers.StartDeferred([this, self = shared_from_this(), replica] {
+  context_.fibers.StartDeferred([this, self = shared_from_this(), volume_copy] {
     const std::lock_guard lock(resources_.log_slots);
-    const absl::Status status = ArchiveLog(replica);
+    const absl::Status status = ArchiveLog(volume_copy);
     if (std::exchange(log_status_, status).ok() && !status.ok())
       LogWarning("volume {} cannot be archived: {}", task_.volume_id, GetStatusMessage(status));
     is_running_ = false;
     // A bulk load would outrun an archiver that waited for the next poll.
-    if (status.ok() && !is_cancelled_ && GetCommittedEnd(replica->GetStored()) > *end_ &&
-        replica->GetStored().GetPages().GetEndLsn() >= end_->lsn + kLogObjectBytes) {
-      Advance(replica);
+    if (status.ok() && !is_cancelled_ && GetCommittedEnd(volume_copy->GetStored()) > *end_ &&
+        volume_copy->GetStored().GetPages().GetEndLsn() >= end_->lsn + kLogObjectBytes) {
+      Advance(volume_copy);
     }
   });
 }
@@ -125,8 +125,8 @@ void VolumeArchiver::ReportGap(const std::string& description) {
   ++resources_.new_gap_count;
 }
 
-absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica) {
-  StoredVolume& stored = replica->GetStored();
+absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<VolumeCopy>& volume_copy) {
+  StoredVolume& stored = volume_copy->GetStored();
   absl::Status listing_status;
   if (IsListingDue()) {
     needs_listing_ = false;
@@ -138,7 +138,7 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica)
   if (GetCommittedEnd(stored) < *end_) return listing_status;
   bool can_continue = archive::GetPosition(stored.GetLog().GetHistory(), end_->lsn) == end_;
   if (can_continue) {
-    TUSKER_ASSIGN_OR_RETURN(can_continue, log_reader_.CanReadFrom(*replica, end_->lsn));
+    TUSKER_ASSIGN_OR_RETURN(can_continue, log_reader_.CanReadFrom(*volume_copy, end_->lsn));
   }
   const int64_t start_ns = context_.fibers.GetNowNs();
   const Position committed = GetCommittedEnd(stored);
@@ -154,13 +154,13 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica)
   }
   if (!last_image_.has_value() && !unrestorable_since_ns_.has_value())
     unrestorable_since_ns_ = unarchived_since_ns_;
-  if (image_ == nullptr && !is_cancelled_ && IsImageDue(stored)) StartImage(replica);
+  if (image_ == nullptr && !is_cancelled_ && IsImageDue(stored)) StartImage(volume_copy);
   TUSKER_RETURN_IF_ERROR(listing_status);
   TUSKER_RETURN_IF_ERROR(WriteAbandonmentMarker());
   TUSKER_RETURN_IF_ERROR(WriteGapMarker());
   // The empty image precedes the log. A successor that found log without it would start a later image.
   if (image_ != nullptr && image_->has_all_pages && end_->lsn == 0) TUSKER_RETURN_IF_ERROR(PublishImage());
-  while (end_->lsn < committed.lsn) TUSKER_RETURN_IF_ERROR(WriteLogObject(*replica, committed.lsn));
+  while (end_->lsn < committed.lsn) TUSKER_RETURN_IF_ERROR(WriteLogObject(*volume_copy, committed.lsn));
   TUSKER_RETURN_IF_ERROR(WriteEndMarker());
   unarchived_since_ns_ = start_ns;
   const bool is_image_complete =
@@ -168,17 +168,17 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<Replica>& replica)
   return is_image_complete ? PublishImage() : absl::OkStatus();
 }
 
-absl::Status VolumeArchiver::WriteLogObject(Replica& replica, Lsn max_end_lsn) {
+absl::Status VolumeArchiver::WriteLogObject(VolumeCopy& volume_copy, Lsn max_end_lsn) {
   archive::LogObject object{.start = *end_, .nonce = context_.environment.random.GenerateUint64()};
   std::vector<SharedBytes> frames;
   Lsn lsn = object.start.lsn;
   while (lsn < std::min(max_end_lsn, object.start.lsn + kLogObjectBytes)) {
-    TUSKER_ASSIGN_OR_RETURN(std::vector<SharedBytes> parts, log_reader_.Read(replica, lsn, max_end_lsn));
+    TUSKER_ASSIGN_OR_RETURN(std::vector<SharedBytes> parts, log_reader_.Read(volume_copy, lsn, max_end_lsn));
     if (parts.empty()) return absl::CancelledError("the volume was deleted");
     for (SharedBytes& part : parts) lsn += frames.emplace_back(std::move(part)).view.size();
     io::Yield();
   }
-  object.end = archive::GetPosition(replica.GetStored().GetLog().GetHistory(), lsn);
+  object.end = archive::GetPosition(volume_copy.GetStored().GetLog().GetHistory(), lsn);
   TUSKER_RETURN_IF_ERROR(CallWorker([&] {
     std::string contents;
     contents.reserve(lsn - object.start.lsn);
@@ -191,7 +191,7 @@ absl::Status VolumeArchiver::WriteLogObject(Replica& replica, Lsn max_end_lsn) {
   }));
   end_ = object.end;
   last_object_name_ = object.FormatName();
-  replica.RecordArchiveProgress(lsn);
+  volume_copy.RecordArchiveProgress(lsn);
   return absl::OkStatus();
 }
 
@@ -231,8 +231,8 @@ bool VolumeArchiver::IsImageDue(const StoredVolume& stored) const {
          age_us / kMicrosecondsPerSecond >= std::min(kMaxImageIntervalSeconds, task_.retention_seconds / 2);
 }
 
-void VolumeArchiver::StartImage(const std::shared_ptr<Replica>& replica) {
-  const StoredVolume& stored = replica->GetStored();
+void VolumeArchiver::StartImage(const std::shared_ptr<VolumeCopy>& volume_copy) {
+  const StoredVolume& stored = volume_copy->GetStored();
   image_ = std::make_shared<PendingImage>(
       PendingImage{{*end_, end_->lsn, task_.create_time_us, context_.environment.random.GenerateUint64()},
                    last_image_,
@@ -240,10 +240,10 @@ void VolumeArchiver::StartImage(const std::shared_ptr<Replica>& replica) {
   image_->has_all_pages = end_->lsn == 0;  // A volume starts without pages.
   if (image_->has_all_pages) return;
   image_->is_first = end_->generation == 0;
-  context_.fibers.StartDeferred([this, self = shared_from_this(), replica, image = image_] {
+  context_.fibers.StartDeferred([this, self = shared_from_this(), volume_copy, image = image_] {
     std::optional<std::lock_guard<Semaphore>> lock;
     if (!image->is_first) lock.emplace(resources_.image_slots);
-    const absl::Status status = WritePages(*replica, *image);
+    const absl::Status status = WritePages(*volume_copy, *image);
     if (!status.ok()) context_.background_workers.Run([&] { RemovePages(*image); });
     if (image != image_) return;
     image_status_ = status;
@@ -252,8 +252,8 @@ void VolumeArchiver::StartImage(const std::shared_ptr<Replica>& replica) {
   });
 }
 
-absl::Status VolumeArchiver::WritePages(Replica& replica, PendingImage& image) {
-  StoredVolume& stored = replica.GetStored();
+absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& image) {
+  StoredVolume& stored = volume_copy.GetStored();
   archive::Manifest& manifest = image.manifest;
   manifest.stored_bytes = GetStoredBytes(stored);
   FetchPagesRequest request;
@@ -272,7 +272,7 @@ absl::Status VolumeArchiver::WritePages(Replica& replica, PendingImage& image) {
     FetchPagesReply leaf;
     for (request.end_page_id = (page_id | (kMapFanout - 1)) + 1; page_id < request.end_page_id;) {
       if (&image != image_.get()) return absl::CancelledError("the image was abandoned");
-      replica.RecordActivity();
+      volume_copy.RecordActivity();
       request.first_page_id = page_id;
       TUSKER_RETURN_IF_ERROR(CallWorker([&]() -> absl::Status {
         TUSKER_ASSIGN_OR_RETURN(

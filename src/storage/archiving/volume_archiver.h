@@ -4,7 +4,7 @@
 
 #include "archive/volume_index.h"
 #include "storage/archiving/committed_log_reader.h"
-#include "storage/replica/replica.h"
+#include "storage/copy/volume_copy.h"
 #include "storage_protocol/archiving.h"
 
 namespace tusker::storage {
@@ -24,8 +24,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   void SetTask(const ArchiveTask& task) {
     if (std::exchange(task_, task).listing_version != task.listing_version) needs_listing_ = true;
   }
-  // Starts the work that is due. `replica` is null if the node has no copy. Never parks.
-  void Advance(const std::shared_ptr<Replica>& replica);
+  // Starts the work that is due. `volume_copy` is null if the node has no copy. Never parks.
+  void Advance(const std::shared_ptr<VolumeCopy>& volume_copy);
   void Cancel() {
     is_cancelled_ = true;
     image_ = nullptr;
@@ -50,19 +50,19 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   auto CallWorker(Body body) {
     return context_.background_workers.Call(body);
   }
-  absl::Status ArchiveLog(const std::shared_ptr<Replica>& replica);
+  absl::Status ArchiveLog(const std::shared_ptr<VolumeCopy>& volume_copy);
   bool IsListingDue();
   // Finds the archive's end and the image before it, unless the archive still has all that led to `end_`.
   absl::Status ListArchive();
   absl::StatusOr<bool> HasWholeImage(const archive::VolumeIndex& index, const archive::ImageObject& image);
   void ReportGap(const std::string& description);
-  absl::Status WriteLogObject(Replica& replica, Lsn max_end_lsn);
+  absl::Status WriteLogObject(VolumeCopy& volume_copy, Lsn max_end_lsn);
   absl::Status WriteAbandonmentMarker();
   absl::Status WriteGapMarker();
   absl::Status WriteEndMarker();
   bool IsImageDue(const StoredVolume& stored) const;
-  void StartImage(const std::shared_ptr<Replica>& replica);
-  absl::Status WritePages(Replica& replica, PendingImage& image);
+  void StartImage(const std::shared_ptr<VolumeCopy>& volume_copy);
+  absl::Status WritePages(VolumeCopy& volume_copy, PendingImage& image);
   void RemovePages(const PendingImage& image);
   absl::Status PublishImage();
 
@@ -78,7 +78,7 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   std::vector<archive::EndMarker> end_markers_;
   std::optional<archive::Position> unmarked_gap_start_;
   std::optional<archive::Position> unmarked_abandoned_end_;
-  std::weak_ptr<Replica> replica_;  // The copy that `image_` was read from.
+  std::weak_ptr<VolumeCopy> volume_copy_;  // The copy that `image_` was read from.
   bool needs_listing_ = true;
   int64_t next_listing_ns_ = 0;
   std::optional<int64_t> unarchived_since_ns_;

@@ -4,7 +4,7 @@
 
 #include "archive/volume_index.h"
 #include "io/parallel.h"
-#include "storage/replica/catch_up.h"
+#include "storage/copy/catch_up.h"
 
 namespace tusker::storage {
 namespace {

@@ -5,8 +5,8 @@
 #include "common/checksum.h"
 #include "common/status.h"
 #include "io/parallel.h"
-#include "storage/replica/catch_up.h"
-#include "storage/replica/peer_service.h"
+#include "storage/copy/catch_up.h"
+#include "storage/copy/peer_service.h"
 
 namespace tusker::storage {
 namespace {

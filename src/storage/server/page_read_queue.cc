@@ -57,9 +57,9 @@ absl::StatusOr<BlockPointer> PageReadQueue::ReadPage(const GetPageRequest& reque
   if (request.min_lsn <= pages->GetEndLsn()) return pages->ServePage(request, request.min_lsn, {});
 
   CountRarePath("page_read_needs_log_tail");
-  const absl::StatusOr<Replica::LogTail> tail = context_.fibers.CallOnLogThread([&] {
-    const std::shared_ptr<Replica> replica = volumes_.Find(request.volume_id);
-    return replica != nullptr ? replica->GetLogTail(request) : MakeCannotServeError();
+  const absl::StatusOr<VolumeCopy::LogTail> tail = context_.fibers.CallOnLogThread([&] {
+    const std::shared_ptr<VolumeCopy> volume_copy = volumes_.Find(request.volume_id);
+    return volume_copy != nullptr ? volume_copy->GetLogTail(request) : MakeCannotServeError();
   });
   TUSKER_RETURN_IF_ERROR(tail.status());
   return pages->ServePage(request, tail->start_lsn, tail->frames);

@@ -7,8 +7,8 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "io/parallel.h"
+#include "storage/copy/peer_service.h"
 #include "storage/pages/page_verification.h"
-#include "storage/replica/peer_service.h"
 #include "storage_protocol/quorum.h"
 
 namespace tusker::storage {
@@ -44,7 +44,7 @@ bool CanPeersRebuildCopy(NodeContext& context, const AttachRequest& request) {
 bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
   switch (message.type) {
     case AppendMessage::kType:
-      // A replica keeps the channel of an Append or an Attach, and uses it on the log thread.
+      // A copy keeps the channel of an Append or an Attach, and uses it on the log thread.
       return IsLogThread() && HandleAppend(channel, message.payload);
     case AdmitMessage::kType:
       return HandleNotice<AdmitMessage>(message);
@@ -118,67 +118,68 @@ bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payloa
       !IsWellFormedFrame(message.start_lsn, frame)) {
     return false;
   }
-  if (const auto replica = volumes_.Find(message.volume_id)) replica->Append(message, frame, channel);
+  if (const auto volume_copy = volumes_.Find(message.volume_id)) volume_copy->Append(message, frame, channel);
   return true;
 }
 
 void RequestHandler::Handle(const AdmitMessage& message) {
-  if (const auto replica = volumes_.Find(message.volume_id)) replica->Admit(message);
+  if (const auto volume_copy = volumes_.Find(message.volume_id)) volume_copy->Admit(message);
 }
 
 void RequestHandler::Handle(const RetireMessage& message) {
-  const auto replica = volumes_.Find(message.volume_id);
-  if (replica == nullptr || replica->GetPromisedEpoch() != message.epoch) return;
+  const auto volume_copy = volumes_.Find(message.volume_id);
+  if (volume_copy == nullptr || volume_copy->GetPromisedEpoch() != message.epoch) return;
   CountRarePath("copy_retired");
   context_.fibers.Start([this, volume_id = message.volume_id] { volumes_.Delete(volume_id); });
 }
 
 void RequestHandler::Handle(const NodeRestartedMessage& message) {
   context_.fibers.Start([this, message] {
-    const Replicas& replicas = volumes_.GetReplicas();
+    const VolumeCopies& volume_copies = volumes_.GetVolumeCopies();
     int notified_count = 0;
-    for (auto position = replicas.begin(); position != replicas.end();) {
-      const auto [volume_id, replica] = *position;
-      const auto channel = replica->GetWriterChannel();
-      if (channel != nullptr && FindMember(replica->GetPeers(), message.node_name) != nullptr) {
+    for (auto position = volume_copies.begin(); position != volume_copies.end();) {
+      const auto [volume_id, volume_copy] = *position;
+      const auto channel = volume_copy->GetWriterChannel();
+      if (channel != nullptr && FindMember(volume_copy->GetPeers(), message.node_name) != nullptr) {
         channel->Send(message);
         if (++notified_count % kWritersPerNotice == 0 &&
             !context_.fibers.Sleep(context_.options.retry_delay_ns))
           return;
       }
-      position = replicas.upper_bound(volume_id);
+      position = volume_copies.upper_bound(volume_id);
     }
   });
 }
 
-absl::StatusOr<std::shared_ptr<Replica>> RequestHandler::FindReplica(VolumeId volume_id) const {
-  if (auto replica = volumes_.Find(volume_id)) return replica;
+absl::StatusOr<std::shared_ptr<VolumeCopy>> RequestHandler::FindVolumeCopy(VolumeId volume_id) const {
+  if (auto volume_copy = volumes_.Find(volume_id)) return volume_copy;
   return absl::NotFoundError(fmt::format("node {} has no volume {}", context_.options.name, volume_id));
 }
 
-absl::StatusOr<std::shared_ptr<Replica>> RequestHandler::FindReplicaToFence(const FenceRequest& request) {
+absl::StatusOr<std::shared_ptr<VolumeCopy>> RequestHandler::FindVolumeCopyToFence(
+    const FenceRequest& request) {
   if (request.boot_id != context_.boot_id) return absl::FailedPreconditionError("the node has restarted");
-  if (!request.empty_copy.has_value()) return FindReplica(request.volume_id);
+  if (!request.empty_copy.has_value()) return FindVolumeCopy(request.volume_id);
   return volumes_.FindOrCreate(request.volume_id, *request.empty_copy, true);
 }
 
-absl::StatusOr<ReplicaState> RequestHandler::GetDurableState(const std::shared_ptr<Replica>& replica) {
-  ReplicaState state{.node_name = context_.options.name, .boot_id = context_.boot_id};
-  if (replica == nullptr) return state;
-  StoredVolume& stored = replica->GetStored();
+absl::StatusOr<CopyState> RequestHandler::GetDurableState(const std::shared_ptr<VolumeCopy>& volume_copy) {
+  CopyState state{.node_name = context_.options.name, .boot_id = context_.boot_id};
+  if (volume_copy == nullptr) return state;
+  StoredVolume& stored = volume_copy->GetStored();
   if (!stored.WaitForMetadata(context_.fibers.GetNowNs() + context_.options.peer_timeout_ns) ||
       stored.IsDeleted()) {
     return absl::UnavailableError("the node cannot write its journal");
   }
-  replica->DescribeState(state);
+  volume_copy->DescribeState(state);
   return state;
 }
 
-absl::StatusOr<ReplicaState> RequestHandler::Serve(const InspectRequest& request, rpc::Channel& /*channel*/) {
-  const std::shared_ptr<Replica> replica = volumes_.Find(request.volume_id);
-  TUSKER_ASSIGN_OR_RETURN(ReplicaState state, GetDurableState(replica));
+absl::StatusOr<CopyState> RequestHandler::Serve(const InspectRequest& request, rpc::Channel& /*channel*/) {
+  const std::shared_ptr<VolumeCopy> volume_copy = volumes_.Find(request.volume_id);
+  TUSKER_ASSIGN_OR_RETURN(CopyState state, GetDurableState(volume_copy));
   if (request.writer_ping_timeout_ns == 0 || state.writer_address.empty()) return state;
-  const std::shared_ptr<rpc::Channel> writer = replica->GetWriterChannel();
+  const std::shared_ptr<rpc::Channel> writer = volume_copy->GetWriterChannel();
   writer->SendPing();
   const int64_t deadline_ns = context_.fibers.GetNowNs() + request.writer_ping_timeout_ns;
   while (!writer->IsClosed() && writer->HasUnansweredPing() && context_.fibers.GetNowNs() < deadline_ns &&
@@ -188,48 +189,49 @@ absl::StatusOr<ReplicaState> RequestHandler::Serve(const InspectRequest& request
   return state;
 }
 
-absl::StatusOr<ReplicaState> RequestHandler::Serve(const FenceRequest& request, rpc::Channel& /*channel*/) {
-  const auto replica = FindReplicaToFence(request);
-  if (!replica.ok()) return replica.status();
-  (*replica)->Fence(request.epoch);
-  return GetDurableState(*replica);
+absl::StatusOr<CopyState> RequestHandler::Serve(const FenceRequest& request, rpc::Channel& /*channel*/) {
+  const auto volume_copy = FindVolumeCopyToFence(request);
+  if (!volume_copy.ok()) return volume_copy.status();
+  (*volume_copy)->Fence(request.epoch);
+  return GetDurableState(*volume_copy);
 }
 
-absl::StatusOr<ReplicaState> RequestHandler::Serve(const AttachRequest& request, rpc::Channel& channel) {
-  const auto replica = FindReplicaToFence(request.fence);
-  if (!replica.ok()) return replica.status();
-  if ((*replica)->LacksPageFile() && request.fence.epoch >= (*replica)->GetPromisedEpoch() &&
+absl::StatusOr<CopyState> RequestHandler::Serve(const AttachRequest& request, rpc::Channel& channel) {
+  const auto volume_copy = FindVolumeCopyToFence(request.fence);
+  if (!volume_copy.ok()) return volume_copy.status();
+  if ((*volume_copy)->LacksPageFile() && request.fence.epoch >= (*volume_copy)->GetPromisedEpoch() &&
       !CanPeersRebuildCopy(context_, request)) {
     return absl::UnavailableError(
         "the page file is missing, and too few peers have the volume to rebuild it");
   }
   const bool lacks_page_file =
-      (*replica)->LacksPageFile() && request.fence.epoch >= (*replica)->GetPromisedEpoch();
-  if ((lacks_page_file || (*replica)->HoldsAbandonedCommits(request)) && !(*replica)->IsShuttingDown()) {
+      (*volume_copy)->LacksPageFile() && request.fence.epoch >= (*volume_copy)->GetPromisedEpoch();
+  if ((lacks_page_file || (*volume_copy)->HoldsAbandonedCommits(request)) &&
+      !(*volume_copy)->IsShuttingDown()) {
     CountRarePath(lacks_page_file ? "incomplete_copy_deleted" : "diverged_copy_deleted");
     LogError("volume {}: this copy {}, and will be rebuilt", request.fence.volume_id,
              lacks_page_file ? "lacks its pages" : "holds commits that a recovery has abandoned");
     volumes_.Delete(request.fence.volume_id);
   }
   // The writer's next attempt creates an empty copy.
-  if ((*replica)->IsShuttingDown()) return absl::UnavailableError("the copy has been deleted");
-  if (absl::Status status = (*replica)->Attach(request, channel); !status.ok()) return status;
-  return GetDurableState(*replica);
+  if ((*volume_copy)->IsShuttingDown()) return absl::UnavailableError("the copy has been deleted");
+  if (absl::Status status = (*volume_copy)->Attach(request, channel); !status.ok()) return status;
+  return GetDurableState(*volume_copy);
 }
 
 absl::StatusOr<FetchLogReply> RequestHandler::Serve(const FetchLogRequest& request,
                                                     rpc::Channel& /*channel*/) {
-  const auto replica = FindReplica(request.credentials.volume_id);
-  if (!replica.ok()) return replica.status();
-  return ServeFetchLog(context_, (*replica)->GetStored(), request);
+  const auto volume_copy = FindVolumeCopy(request.credentials.volume_id);
+  if (!volume_copy.ok()) return volume_copy.status();
+  return ServeFetchLog(context_, (*volume_copy)->GetStored(), request);
 }
 
 absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchPagesRequest& request,
                                                       rpc::Channel& /*channel*/) {
-  const auto replica = FindReplica(request.credentials.volume_id);
-  if (!replica.ok()) return replica.status();
-  (*replica)->RecordActivity();
-  return ServeFetchPages(context_, (*replica)->GetStored(), request);
+  const auto volume_copy = FindVolumeCopy(request.credentials.volume_id);
+  if (!volume_copy.ok()) return volume_copy.status();
+  (*volume_copy)->RecordActivity();
+  return ServeFetchPages(context_, (*volume_copy)->GetStored(), request);
 }
 
 absl::StatusOr<ArchiveReport> RequestHandler::Serve(const AssignArchiveTasksRequest& request,
@@ -261,9 +263,9 @@ absl::StatusOr<EmptyReply> RequestHandler::Serve(const CreateVolumeRequest& requ
                                                  rpc::Channel& /*channel*/) {
   TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request));
   const VolumeIdentity identity{request.database_name, HashInteger(request.volume_id), request.members};
-  const auto replica = volumes_.FindOrCreate(request.volume_id, identity, false);
-  if (!replica.ok()) return replica.status();
-  const auto state = GetDurableState(*replica);
+  const auto volume_copy = volumes_.FindOrCreate(request.volume_id, identity, false);
+  if (!volume_copy.ok()) return volume_copy.status();
+  const auto state = GetDurableState(*volume_copy);
   if (!state.ok()) return state.status();
   if (state->identity.database_name != request.database_name) {
     return absl::AlreadyExistsError(fmt::format("volume {} belongs to database \"{}\"", request.volume_id,
@@ -280,45 +282,45 @@ absl::StatusOr<EmptyReply> RequestHandler::Serve(const DeleteVolumeRequest& requ
 
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const SaveCatalogEntryRequest& request,
                                                  rpc::Channel& /*channel*/) {
-  const auto replica = FindReplica(request.volume_id);
-  if (!replica.ok()) return replica.status();
-  (*replica)->GetStored().SaveCatalogEntry(request.entry);
-  if (const auto state = GetDurableState(*replica); !state.ok()) return state.status();
+  const auto volume_copy = FindVolumeCopy(request.volume_id);
+  if (!volume_copy.ok()) return volume_copy.status();
+  (*volume_copy)->GetStored().SaveCatalogEntry(request.entry);
+  if (const auto state = GetDurableState(*volume_copy); !state.ok()) return state.status();
   return EmptyReply{};
 }
 
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const ChangeMembersRequest& request,
                                                  rpc::Channel& /*channel*/) {
   if (absl::Status status = ValidateMembers(request.members); !status.ok()) return status;
-  const auto replica = FindReplica(request.volume_id);
-  if (!replica.ok()) return replica.status();
-  const auto writer_channel = (*replica)->GetWriterChannel();
+  const auto volume_copy = FindVolumeCopy(request.volume_id);
+  if (!volume_copy.ok()) return volume_copy.status();
+  const auto writer_channel = (*volume_copy)->GetWriterChannel();
   if (writer_channel == nullptr) return absl::UnavailableError("no writer is attached to this node");
   writer_channel->Send(request);
   return EmptyReply{};
 }
 
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const ScrubRequest& request, rpc::Channel& /*channel*/) {
-  const auto replica = FindReplica(request.volume_id);
-  if (!replica.ok()) return replica.status();
-  (*replica)->StartScrub();
+  const auto volume_copy = FindVolumeCopy(request.volume_id);
+  if (!volume_copy.ok()) return volume_copy.status();
+  (*volume_copy)->StartScrub();
   return EmptyReply{};
 }
 
 absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& request,
                                                  rpc::Channel& /*channel*/) {
-  const auto replica = FindReplica(request.volume_id);
-  if (!replica.ok()) return replica.status();
-  (*replica)->RecordActivity();
+  const auto volume_copy = FindVolumeCopy(request.volume_id);
+  if (!volume_copy.ok()) return volume_copy.status();
+  (*volume_copy)->RecordActivity();
   // Such a copy lacks pages without being behind by their LSNs.
-  if ((*replica)->GetTrust() == Trust::kEmpty) return absl::DataLossError("the copy is being rebuilt");
+  if ((*volume_copy)->GetTrust() == Trust::kEmpty) return absl::DataLossError("the copy is being rebuilt");
   // The hashes would otherwise rest on cached blocks of the map. A full disk only postpones their repair.
   if (request.first_page_id == 0) {
-    const absl::Status status = (*replica)->GetStored().VerifyMap();
+    const absl::Status status = (*volume_copy)->GetStored().VerifyMap();
     if (!absl::IsResourceExhausted(status)) TUSKER_RETURN_IF_ERROR(status);
   }
   return context_.background_workers.Call(
-      [&] { return HashPages(context_, (*replica)->GetStored().GetPages(), request.first_page_id); });
+      [&] { return HashPages(context_, (*volume_copy)->GetStored().GetPages(), request.first_page_id); });
 }
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,
@@ -337,25 +339,25 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
   NodeStatus status{.name = context_.options.name, .boot_id = context_.boot_id};
   status.journal_bytes = journal.GetFileBytes();
   status.is_disk_full = journal.IsDiskFull();
-  for (const auto& [volume_id, replica] : volumes_.GetReplicas()) {
+  for (const auto& [volume_id, volume_copy] : volumes_.GetVolumeCopies()) {
     ++status.volume_count;
-    status.is_disk_full = status.is_disk_full || replica->IsWaitingForDiskSpace();
-    status.trusted_volume_count += replica->GetTrust() == Trust::kTrusted ? 1 : 0;
-    status.empty_volume_count += replica->GetTrust() == Trust::kEmpty ? 1 : 0;
+    status.is_disk_full = status.is_disk_full || volume_copy->IsWaitingForDiskSpace();
+    status.trusted_volume_count += volume_copy->GetTrust() == Trust::kTrusted ? 1 : 0;
+    status.empty_volume_count += volume_copy->GetTrust() == Trust::kEmpty ? 1 : 0;
     status.max_promised_generation =
-        std::max(status.max_promised_generation, replica->GetPromisedEpoch().generation);
-    status.stored_bytes += replica->GetStored().GetRecord().root.block_count * page::kPageBytes;
-    const LaggingCopy copy{volume_id, replica->GetLagBytes(), replica->IsLagging(),
-                           replica->GetWriterChannel() != nullptr};
+        std::max(status.max_promised_generation, volume_copy->GetPromisedEpoch().generation);
+    status.stored_bytes += volume_copy->GetStored().GetRecord().root.block_count * page::kPageBytes;
+    const LaggingCopy copy{volume_id, volume_copy->GetLagBytes(), volume_copy->IsLagging(),
+                           volume_copy->GetWriterChannel() != nullptr};
     if (request.volume_ids.empty() && (copy.is_lagging || !copy.has_writer))
       status.lagging_copies.push_back(copy);
-    if (request.includes_all_volumes) status.volumes.push_back(replica->GetStatus());
+    if (request.includes_all_volumes) status.volumes.push_back(volume_copy->GetStatus());
   }
   for (const VolumeId volume_id : request.volume_ids) {
-    const auto replica = volumes_.Find(volume_id);
-    if (replica == nullptr || request.includes_all_volumes) continue;
-    status.volumes.push_back(replica->GetStatus());
-    status.volumes.back().catalog_entry = replica->GetStored().GetRecord().catalog_entry;
+    const auto volume_copy = volumes_.Find(volume_id);
+    if (volume_copy == nullptr || request.includes_all_volumes) continue;
+    status.volumes.push_back(volume_copy->GetStatus());
+    status.volumes.back().catalog_entry = volume_copy->GetStored().GetRecord().catalog_entry;
   }
   const NodeCounters& counters = context_.counters;
   status.counters = {{"appended_log_bytes_total", counters.appended_log_bytes},

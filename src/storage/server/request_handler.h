@@ -35,9 +35,9 @@ class RequestHandler {
   absl::StatusOr<EmptyReply> Serve(const ChangeMembersRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const ScrubRequest& request, rpc::Channel& channel);
   absl::StatusOr<PageHashes> Serve(const PageHashesRequest& request, rpc::Channel& channel);
-  absl::StatusOr<ReplicaState> Serve(const InspectRequest& request, rpc::Channel& channel);
-  absl::StatusOr<ReplicaState> Serve(const FenceRequest& request, rpc::Channel& channel);
-  absl::StatusOr<ReplicaState> Serve(const AttachRequest& request, rpc::Channel& channel);
+  absl::StatusOr<CopyState> Serve(const InspectRequest& request, rpc::Channel& channel);
+  absl::StatusOr<CopyState> Serve(const FenceRequest& request, rpc::Channel& channel);
+  absl::StatusOr<CopyState> Serve(const AttachRequest& request, rpc::Channel& channel);
   absl::StatusOr<FetchLogReply> Serve(const FetchLogRequest& request, rpc::Channel& channel);
   absl::StatusOr<FetchPagesReply> Serve(const FetchPagesRequest& request, rpc::Channel& channel);
   void Handle(const AdmitMessage& message);
@@ -48,10 +48,10 @@ class RequestHandler {
   bool HandleAppend(rpc::Channel& channel, std::string_view payload);
 
   absl::Status ValidateNewVolume(const CreateVolumeRequest& request) const;
-  absl::StatusOr<std::shared_ptr<Replica>> FindReplica(VolumeId volume_id) const;
-  absl::StatusOr<std::shared_ptr<Replica>> FindReplicaToFence(const FenceRequest& request);
-  // Waits until what it reports is durable. `replica` may be null.
-  absl::StatusOr<ReplicaState> GetDurableState(const std::shared_ptr<Replica>& replica);
+  absl::StatusOr<std::shared_ptr<VolumeCopy>> FindVolumeCopy(VolumeId volume_id) const;
+  absl::StatusOr<std::shared_ptr<VolumeCopy>> FindVolumeCopyToFence(const FenceRequest& request);
+  // Waits until what it reports is durable. `volume_copy` may be null.
+  absl::StatusOr<CopyState> GetDurableState(const std::shared_ptr<VolumeCopy>& volume_copy);
 
   NodeContext& context_;
   VolumeTable& volumes_;

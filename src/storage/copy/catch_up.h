@@ -1,4 +1,4 @@
-// Copies what a replica lacks from its peers. Each function parks, and returns when nothing is left to do or
+// Copies what a copy lacks from its peers. Each function parks, and returns when nothing is left to do or
 // no peer can help.
 #pragma once
 
@@ -6,24 +6,24 @@
 
 namespace tusker::storage {
 
-class Replica;
+class VolumeCopy;
 
-// Fills the gap between the replica's log and its writer's stream: from a peer's log or, once the peers have
+// Fills the gap between the copy's log and its writer's stream: from a peer's log or, once the peers have
 // recycled that, from the committed images of the pages that changed.
-void CatchUp(Replica& replica);
+void CatchUp(VolumeCopy& volume_copy);
 
-// Fills the replica's LogSpool.
-void SpoolLog(Replica& replica);
+// Fills the copy's LogSpool.
+void SpoolLog(VolumeCopy& volume_copy);
 
-void RepairDamagedPages(Replica& replica);
+void RepairDamagedPages(VolumeCopy& volume_copy);
 
 // For a copy without a writer: asks the peers how much of its tail has committed, so that it can leave
 // memory.
-void FetchCommitPoint(Replica& replica);
+void FetchCommitPoint(VolumeCopy& volume_copy);
 
 // For a copy whose disk is full, and which therefore cannot reach the log that frees its pages. Once a peer's
 // copy is the smaller one, it takes only the freed pages from there.
-void FetchFreedPages(Replica& replica);
+void FetchFreedPages(VolumeCopy& volume_copy);
 
 // Returns nothing if the reply is malformed, or a page fails its checksum. Never parks.
 std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesRequest& request,

@@ -1,4 +1,4 @@
-#include "storage/replica/log_spool.h"
+#include "storage/copy/log_spool.h"
 
 namespace tusker::storage {
 

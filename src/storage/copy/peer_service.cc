@@ -1,4 +1,4 @@
-#include "storage/replica/peer_service.h"
+#include "storage/copy/peer_service.h"
 
 #include "common/checksum.h"
 #include "common/status.h"

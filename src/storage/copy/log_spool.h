@@ -6,8 +6,8 @@
 #include <functional>
 #include <optional>
 
+#include "storage/copy/stored_volume.h"
 #include "storage/log/early_frames.h"
-#include "storage/replica/stored_volume.h"
 
 namespace tusker::storage {
 

@@ -8,23 +8,23 @@
 
 #include "common/token_bucket.h"
 #include "rpc/channel.h"
-#include "storage/replica/log_spool.h"
-#include "storage/replica/stored_volume.h"
+#include "storage/copy/log_spool.h"
+#include "storage/copy/stored_volume.h"
 
 namespace tusker::storage {
 
 // Each background fiber holds a reference.
-class Replica : public std::enable_shared_from_this<Replica> {
+class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
  public:
   // `is_admitted` is true only for a volume that has just been created.
-  Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, bool is_admitted);
+  VolumeCopy(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, bool is_admitted);
 
   NodeContext& GetContext() { return context_; }
   StoredVolume& GetStored() { return stored_; }
   Trust GetTrust() const;
   const Epoch& GetPromisedEpoch() const { return stored_.GetRecord().promised_epoch; }
   // Fills in the fields that describe the volume.
-  void DescribeState(ReplicaState& state) const;
+  void DescribeState(CopyState& state) const;
   VolumeStatus GetStatus() const;
   // See VolumeStatus.
   uint64_t GetLagBytes() const;
@@ -104,7 +104,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
  private:
   // Runs `body` on a fiber unless `is_running` says that it already does.
-  void StartBackgroundTask(bool& is_running, void (*body)(Replica&));
+  void StartBackgroundTask(bool& is_running, void (*body)(VolumeCopy&));
   void DropExcessEarlyFrames();
   bool IsNextFrameRequired() const;
   // True if the volume needs journal batches so old that its appends wait for a checkpoint.

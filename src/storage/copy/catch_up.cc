@@ -1,17 +1,17 @@
-#include "storage/replica/catch_up.h"
+#include "storage/copy/catch_up.h"
 
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "io/parallel.h"
+#include "storage/copy/volume_copy.h"
 #include "storage/pages/page_verification.h"
-#include "storage/replica/replica.h"
 
 namespace tusker::storage {
 namespace {
 
-// After this many failures in a row, a replica gives up until its writer or a reader prompts it again.
+// After this many failures in a row, a copy gives up until its writer or a reader prompts it again.
 constexpr int kMaxFailureCount = 8;
 constexpr int kMaxBackoffShift = 4;
 constexpr int kMaxRoomBackoffShift = 7;
@@ -40,16 +40,16 @@ struct Source {
 
 // Asks all peers what they have, and returns those that can supply something after `lsn`. It does not wait
 // long for a peer that is paused or cut off.
-std::vector<Source> FindSources(Replica& replica, Lsn lsn) {
+std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn) {
   struct Survey {
     std::vector<Source> sources;
     size_t pending_count = 0;
     io::ConditionVariable changed;
   };
-  NodeContext& context = replica.GetContext();
+  NodeContext& context = volume_copy.GetContext();
   const auto survey = std::make_shared<Survey>();
-  const FetchLogRequest request{replica.MakePeerCredentials(), lsn, 0};
-  for (const Member& peer : replica.GetPeers()) {
+  const FetchLogRequest request{volume_copy.MakePeerCredentials(), lsn, 0};
+  for (const Member& peer : volume_copy.GetPeers()) {
     ++survey->pending_count;
     context.fibers.Start([&context, survey, peer, request, lsn] {
       auto reply = context.peers.Call(peer.address, request);
@@ -69,15 +69,16 @@ std::vector<Source> FindSources(Replica& replica, Lsn lsn) {
   return survey->sources;
 }
 
-bool NeedsLog(Replica& replica) {
-  return !replica.IsShuttingDown() && replica.GetGapEnd() > replica.GetStored().GetLog().GetEndLsn();
+bool NeedsLog(VolumeCopy& volume_copy) {
+  return !volume_copy.IsShuttingDown() &&
+         volume_copy.GetGapEnd() > volume_copy.GetStored().GetLog().GetEndLsn();
 }
 
 // Returns false if the gap has closed meanwhile.
-bool WaitForRoom(Replica& replica) {
-  NodeContext& context = replica.GetContext();
-  for (int wait_count = 0; NeedsLog(replica); ++wait_count) {
-    if (replica.HasRoomForFrames()) return true;
+bool WaitForRoom(VolumeCopy& volume_copy) {
+  NodeContext& context = volume_copy.GetContext();
+  for (int wait_count = 0; NeedsLog(volume_copy); ++wait_count) {
+    if (volume_copy.HasRoomForFrames()) return true;
     context.request_maintenance();
     // Thousands of volumes can wait for memory at once.
     context.fibers.Sleep(context.options.retry_delay_ns / 8
@@ -87,19 +88,21 @@ bool WaitForRoom(Replica& replica) {
 }
 
 // Returns verified entries of the current writer's log, or an empty string.
-std::string FetchLog(Replica& replica, const Member& peer, Lsn start_lsn, int64_t max_bytes) {
-  NodeContext& context = replica.GetContext();
-  const FetchLogRequest request{replica.MakePeerCredentials(), start_lsn, static_cast<uint32_t>(max_bytes)};
+std::string FetchLog(VolumeCopy& volume_copy, const Member& peer, Lsn start_lsn, int64_t max_bytes) {
+  NodeContext& context = volume_copy.GetContext();
+  const FetchLogRequest request{volume_copy.MakePeerCredentials(), start_lsn,
+                                static_cast<uint32_t>(max_bytes)};
   auto reply = CallPeer(context, peer, request);
   const bool is_valid = reply.ok() && context.background_workers.Call([&] {
     return ComputeChecksum(reply->frame, start_lsn) == reply->checksum &&
            IsWellFormedFrame(start_lsn, reply->frame);
   });
-  if (!is_valid || replica.IsShuttingDown() || request.credentials.epoch != replica.GetPromisedEpoch())
+  if (!is_valid || volume_copy.IsShuttingDown() ||
+      request.credentials.epoch != volume_copy.GetPromisedEpoch())
     return {};
   CountRarePath("log_fetched_from_peer");
   context.counters.fetched_log_bytes += reply->frame.size();
-  replica.GetStored().RaiseCommitPoint(reply->committed.end_lsn);
+  volume_copy.GetStored().RaiseCommitPoint(reply->committed.end_lsn);
   return std::move(reply->frame);
 }
 
@@ -109,12 +112,12 @@ using ReadLogFunction = absl::FunctionRef<std::string(Lsn start_lsn, int64_t max
 // the frames that they yield keep their size.
 class LogReadAhead {
  public:
-  LogReadAhead(Replica& replica, ReadLogFunction read) : replica_(replica), read_(read) {}
+  LogReadAhead(VolumeCopy& volume_copy, ReadLogFunction read) : volume_copy_(volume_copy), read_(read) {}
 
   // Returns an empty string if the source has no log at `start_lsn`. Parks.
   std::string TakeFrame(Lsn start_lsn) {
     // Another writer's log need not include what has been read.
-    if (remainder_.empty() || start_lsn != next_lsn_ || epoch_ != replica_.GetPromisedEpoch())
+    if (remainder_.empty() || start_lsn != next_lsn_ || epoch_ != volume_copy_.GetPromisedEpoch())
       Read(start_lsn);
     FrameReader reader(start_lsn, remainder_);
     next_lsn_ = start_lsn;
@@ -128,17 +131,17 @@ class LogReadAhead {
 
  private:
   void Read(Lsn start_lsn) {
-    epoch_ = replica_.GetPromisedEpoch();
-    const Lsn commit_point = replica_.GetStored().GetKnownCommitPoint();
+    epoch_ = volume_copy_.GetPromisedEpoch();
+    const Lsn commit_point = volume_copy_.GetStored().GetKnownCommitPoint();
     remainder_ = entries_ = read_(start_lsn, read_bytes_);
-    const Lsn committed_bytes = replica_.GetStored().GetKnownCommitPoint() - commit_point;
+    const Lsn committed_bytes = volume_copy_.GetStored().GetKnownCommitPoint() - commit_point;
     if (4 * committed_bytes > entries_.size())
       read_bytes_ = std::min(2 * read_bytes_, kMaxFramesPerRead * frame_bytes_);
   }
 
-  Replica& replica_;
+  VolumeCopy& volume_copy_;
   const ReadLogFunction read_;
-  const int64_t frame_bytes_ = replica_.GetContext().options.fetch_log_bytes;
+  const int64_t frame_bytes_ = volume_copy_.GetContext().options.fetch_log_bytes;
   int64_t read_bytes_ = frame_bytes_;
   Epoch epoch_;
   std::string entries_;
@@ -147,52 +150,52 @@ class LogReadAhead {
 };
 
 // Appends what `read` returns for the log's end, until that is empty. Returns true if the log grew.
-bool ExtendLog(Replica& replica, ReadLogFunction read) {
-  LogReadAhead read_ahead(replica, read);
-  StoredVolume& stored = replica.GetStored();
+bool ExtendLog(VolumeCopy& volume_copy, ReadLogFunction read) {
+  LogReadAhead read_ahead(volume_copy, read);
+  StoredVolume& stored = volume_copy.GetStored();
   bool has_progressed = false;
   // The rate limit applies to the closing of the gap. The writer's own rate comes on top, or a copy could
   // never catch up with a writer that is faster than the limit.
   Lsn exempt_bytes = 0;
   Lsn commit_point = stored.GetKnownCommitPoint();
-  while (WaitForRoom(replica)) {
+  while (WaitForRoom(volume_copy)) {
     const Lsn start_lsn = stored.GetLog().GetEndLsn();
     std::string frame = read_ahead.TakeFrame(start_lsn);
-    if (frame.empty() || !NeedsLog(replica)) break;
+    if (frame.empty() || !NeedsLog(volume_copy)) break;
     if (start_lsn != stored.GetLog().GetEndLsn()) return true;  // The writer resent it meanwhile.
     const Lsn frame_bytes = frame.size();
-    replica.AppendFrame(std::move(frame));
-    replica.Advance();
+    volume_copy.AppendFrame(std::move(frame));
+    volume_copy.Advance();
     has_progressed = true;
 
     exempt_bytes += stored.GetKnownCommitPoint() - std::exchange(commit_point, stored.GetKnownCommitPoint());
     const Lsn unpaced_bytes = std::min(exempt_bytes, frame_bytes);
     exempt_bytes -= unpaced_bytes;
-    replica.GetContext().repair_rate.Pace(static_cast<int64_t>(frame_bytes - unpaced_bytes));
+    volume_copy.GetContext().repair_rate.Pace(static_cast<int64_t>(frame_bytes - unpaced_bytes));
   }
   return has_progressed;
 }
 
 // Returns nothing if the peer fails, or its reply does not verify.
-std::optional<std::vector<PageImage>> FetchPages(Replica& replica, const Member& peer,
+std::optional<std::vector<PageImage>> FetchPages(VolumeCopy& volume_copy, const Member& peer,
                                                  const FetchPagesRequest& request, uint64_t& next_page_id) {
-  const auto reply = CallPeer(replica.GetContext(), peer, request);
+  const auto reply = CallPeer(volume_copy.GetContext(), peer, request);
   if (!reply.ok()) return std::nullopt;
-  const uint64_t lineage_id = replica.GetStored().GetRecord().identity.lineage_id;
-  auto images =
-      replica.GetContext().background_workers.Call([&] { return VerifyImages(request, *reply, lineage_id); });
+  const uint64_t lineage_id = volume_copy.GetStored().GetRecord().identity.lineage_id;
+  auto images = volume_copy.GetContext().background_workers.Call(
+      [&] { return VerifyImages(request, *reply, lineage_id); });
   if (images.has_value()) next_page_id = reply->next_page_id;
   return images;
 }
 
-// Copies the pages that changed after the replica's checkpoint, each as of `target_lsn` or later. Redo after
+// Copies the pages that changed after the copy's checkpoint, each as of `target_lsn` or later. Redo after
 // that LSN which an image already includes is skipped when it arrives. Several fibers each take the next
 // stripe of page ids, and ask the sources in turn.
 class PageCopy {
  public:
-  PageCopy(Replica& replica, std::vector<Source> sources, Lsn target_lsn)
-      : replica_(replica),
-        context_(replica.GetContext()),
+  PageCopy(VolumeCopy& volume_copy, std::vector<Source> sources, Lsn target_lsn)
+      : volume_copy_(volume_copy),
+        context_(volume_copy.GetContext()),
         sources_(std::move(sources)),
         target_lsn_(target_lsn) {}
 
@@ -206,7 +209,7 @@ class PageCopy {
 
  private:
   void CopyNextStripe() {
-    StoredVolume& stored = replica_.GetStored();
+    StoredVolume& stored = volume_copy_.GetStored();
     uint64_t page_id = next_stripe_start_;
     // The store takes concurrent updates of different leaves.
     const uint64_t end_page_id = (page_id | (kMapFanout - 1)) + 1;
@@ -217,10 +220,10 @@ class PageCopy {
         CountRarePath("page_copy_abandoned");
         return status_.Update(absl::CancelledError("no peer supplies the pages"));
       }
-      const FetchPagesRequest request{replica_.MakePeerCredentials(), target_lsn_,
+      const FetchPagesRequest request{volume_copy_.MakePeerCredentials(), target_lsn_,
                                       static_cast<page::PageId>(page_id),
                                       stored.GetRecord().checkpoint.end_lsn, end_page_id};
-      const auto images = FetchPages(replica_, *peer, request, page_id);
+      const auto images = FetchPages(volume_copy_, *peer, request, page_id);
       if (!images.has_value()) {
         ++failure_count;
         std::erase_if(sources_, [&](const Source& source) { return source.peer.name == peer->name; });
@@ -235,18 +238,18 @@ class PageCopy {
   // Returns nothing if the copy has failed, or no peer answers.
   std::optional<Member> ChoosePeer() {
     std::lock_guard lock(survey_mutex_);
-    for (int failure_count = 1; status_.ok() && !replica_.IsShuttingDown(); ++failure_count) {
+    for (int failure_count = 1; status_.ok() && !volume_copy_.IsShuttingDown(); ++failure_count) {
       if (!sources_.empty()) return sources_[turn_++ % sources_.size()].peer;
       if (failure_count > kMaxFailureCount) break;
       SleepAfterFailure(context_, failure_count);
-      sources_ = FindSources(replica_, replica_.GetStored().GetLog().GetEndLsn());
+      sources_ = FindSources(volume_copy_, volume_copy_.GetStored().GetLog().GetEndLsn());
     }
     return std::nullopt;
   }
 
   void StoreImages(const std::vector<PageImage>& images) {
     if (!status_.ok()) return;
-    PageService& pages = replica_.GetStored().GetPages();
+    PageService& pages = volume_copy_.GetStored().GetPages();
     const absl::Status status =
         context_.background_workers.Call([&] { return pages.StorePeerImages(images, target_lsn_); });
     if (!status.ok() && (status_.ok() || IsRecoverableStoreError(status_))) status_ = status;
@@ -254,7 +257,7 @@ class PageCopy {
     context_.repair_rate.Pace(images.size() * page::kPageBytes);
   }
 
-  Replica& replica_;
+  VolumeCopy& volume_copy_;
   NodeContext& context_;
   std::vector<Source> sources_;
   const Lsn target_lsn_;
@@ -265,69 +268,71 @@ class PageCopy {
 };
 
 // Returns true if the log moved forward.
-bool CopyPages(Replica& replica, std::vector<Source> sources) {
-  StoredVolume& stored = replica.GetStored();
+bool CopyPages(VolumeCopy& volume_copy, std::vector<Source> sources) {
+  StoredVolume& stored = volume_copy.GetStored();
   const LogSummary target =
       std::max_element(sources.begin(), sources.end(), [](const Source& left, const Source& right) {
         return left.range.committed.end_lsn < right.range.committed.end_lsn;
       })->range.committed;
   std::lock_guard store_lock(stored.GetStoreMutex());
-  if (!NeedsLog(replica) || target.end_lsn <= stored.GetLog().GetEndLsn()) return false;
+  if (!NeedsLog(volume_copy) || target.end_lsn <= stored.GetLog().GetEndLsn()) return false;
 
   CountRarePath("pages_fetched_from_peer");
   LogInfo("volume {}: copying the pages that changed between LSN {} and {}", stored.GetId(),
           stored.GetRecord().checkpoint.end_lsn, target.end_lsn);
   stored.RaiseCommitPoint(target.end_lsn);
-  replica.SetCopyingPages(true);
-  replica.GetSpool().Start(target.end_lsn);
-  absl::Status status = PageCopy(replica, std::move(sources), target.end_lsn).Run();
+  volume_copy.SetCopyingPages(true);
+  volume_copy.GetSpool().Start(target.end_lsn);
+  absl::Status status = PageCopy(volume_copy, std::move(sources), target.end_lsn).Run();
   if (status.ok()) status = stored.SkipTo(target);
-  replica.SetCopyingPages(false);
-  if (!status.ok()) replica.GetSpool().Stop();
-  if (!status.ok() && !IsRecoverableStoreError(status)) replica.GetContext().fail(status);
-  replica.RecordActivity();
-  replica.GetContext().request_maintenance();
-  replica.Advance();
-  if (absl::IsResourceExhausted(status)) replica.HandleFullDisk();
-  if (status.ok()) replica.HandlePublication();
+  volume_copy.SetCopyingPages(false);
+  if (!status.ok()) volume_copy.GetSpool().Stop();
+  if (!status.ok() && !IsRecoverableStoreError(status)) volume_copy.GetContext().fail(status);
+  volume_copy.RecordActivity();
+  volume_copy.GetContext().request_maintenance();
+  volume_copy.Advance();
+  if (absl::IsResourceExhausted(status)) volume_copy.HandleFullDisk();
+  if (status.ok()) volume_copy.HandlePublication();
   return status.ok();
 }
 
 // An attached copy's log is a prefix of its writer's, so committed log always continues it.
-bool ReplaySpooledLog(Replica& replica) {
-  RetainedLog& retained_log = replica.GetStored().GetRetainedLog();
-  if (!retained_log.GetRange().Contains(replica.GetStored().GetLog().GetEndLsn())) return false;
+bool ReplaySpooledLog(VolumeCopy& volume_copy) {
+  RetainedLog& retained_log = volume_copy.GetStored().GetRetainedLog();
+  if (!retained_log.GetRange().Contains(volume_copy.GetStored().GetLog().GetEndLsn())) return false;
   CountRarePath("spooled_log_replayed");
-  return ExtendLog(
-      replica, [&](Lsn lsn, int64_t max_bytes) { return retained_log.Read(lsn, max_bytes).value_or(""); });
+  return ExtendLog(volume_copy, [&](Lsn lsn, int64_t max_bytes) {
+    return retained_log.Read(lsn, max_bytes).value_or("");
+  });
 }
 
-bool FillGap(Replica& replica) {
-  if (ReplaySpooledLog(replica) || !NeedsLog(replica)) return true;
-  replica.GetSpool().Stop();
-  const Epoch epoch = replica.GetPromisedEpoch();
-  const Lsn end_lsn = replica.GetStored().GetLog().GetEndLsn();
-  std::vector<Source> sources = FindSources(replica, end_lsn);
-  if (epoch != replica.GetPromisedEpoch() || end_lsn != replica.GetStored().GetLog().GetEndLsn()) return true;
+bool FillGap(VolumeCopy& volume_copy) {
+  if (ReplaySpooledLog(volume_copy) || !NeedsLog(volume_copy)) return true;
+  volume_copy.GetSpool().Stop();
+  const Epoch epoch = volume_copy.GetPromisedEpoch();
+  const Lsn end_lsn = volume_copy.GetStored().GetLog().GetEndLsn();
+  std::vector<Source> sources = FindSources(volume_copy, end_lsn);
+  if (epoch != volume_copy.GetPromisedEpoch() || end_lsn != volume_copy.GetStored().GetLog().GetEndLsn())
+    return true;
   for (const Source& source : sources) {
     if (source.HasLogAt(end_lsn))
-      return ExtendLog(replica, [&](Lsn lsn, int64_t max_bytes) {
-        return FetchLog(replica, source.peer, lsn, max_bytes);
+      return ExtendLog(volume_copy, [&](Lsn lsn, int64_t max_bytes) {
+        return FetchLog(volume_copy, source.peer, lsn, max_bytes);
       });
   }
   // A page copy that is bound to fail would keep the peers from becoming idle, and so from returning their
   // space.
-  if (replica.IsOutOfSpace() && !replica.GetContext().reserve.HasFreeSpace(1)) {
-    replica.HandleFullDisk();
+  if (volume_copy.IsOutOfSpace() && !volume_copy.GetContext().reserve.HasFreeSpace(1)) {
+    volume_copy.HandleFullDisk();
     return false;
   }
-  return !sources.empty() && CopyPages(replica, std::move(sources));
+  return !sources.empty() && CopyPages(volume_copy, std::move(sources));
 }
 
 // Needs the store's writer role.
-absl::Status StoreFreedPages(Replica& replica, const Source& source) {
-  StoredVolume& stored = replica.GetStored();
-  NodeContext& context = replica.GetContext();
+absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
+  StoredVolume& stored = volume_copy.GetStored();
+  NodeContext& context = volume_copy.GetContext();
   FetchPagesRequest request{.min_lsn = source.range.committed.end_lsn,
                             .changed_after_lsn = stored.GetRecord().checkpoint.end_lsn};
   // Each leaf of the map takes up to two new slots until the next publication.
@@ -337,10 +342,10 @@ absl::Status StoreFreedPages(Replica& replica, const Source& source) {
   for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
     std::vector<PageImage> freed_pages;
     for (request.end_page_id = (page_id | (kMapFanout - 1)) + 1; page_id < request.end_page_id;) {
-      request.credentials = replica.MakePeerCredentials();
+      request.credentials = volume_copy.MakePeerCredentials();
       request.first_page_id = page_id;
-      const auto images = FetchPages(replica, source.peer, request, page_id);
-      if (!images.has_value() || replica.IsShuttingDown())
+      const auto images = FetchPages(volume_copy, source.peer, request, page_id);
+      if (!images.has_value() || volume_copy.IsShuttingDown())
         return absl::CancelledError("the peer does not supply the pages");
       std::ranges::copy_if(*images, std::back_inserter(freed_pages),
                            [](const PageImage& image) { return IsBlank(*image.block); });
@@ -356,17 +361,17 @@ absl::Status StoreFreedPages(Replica& replica, const Source& source) {
 }
 
 // Repairs the start of `range`, as much as one reply covers. Returns false if no peer has its first page.
-bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& preferred_peer_index) {
-  DamagedPages& damaged_pages = replica.GetStored().GetPages().GetDamagedPages();
+bool RepairRange(VolumeCopy& volume_copy, const DamagedPages::Range& range, size_t& preferred_peer_index) {
+  DamagedPages& damaged_pages = volume_copy.GetStored().GetPages().GetDamagedPages();
   FetchPagesRequest request{
       .min_lsn = range.min_lsn, .first_page_id = range.first_page_id, .end_page_id = range.end_page_id};
-  const std::vector<Member> peers = replica.GetPeers();
+  const std::vector<Member> peers = volume_copy.GetPeers();
   const size_t first_peer_index = preferred_peer_index;
-  for (size_t attempt = 0; attempt < peers.size() && !replica.IsShuttingDown(); ++attempt) {
+  for (size_t attempt = 0; attempt < peers.size() && !volume_copy.IsShuttingDown(); ++attempt) {
     const size_t peer_index = (first_peer_index + attempt) % peers.size();
-    request.credentials = replica.MakePeerCredentials();
+    request.credentials = volume_copy.MakePeerCredentials();
     uint64_t next_page_id = 0;
-    const auto images = FetchPages(replica, peers[peer_index], request, next_page_id);
+    const auto images = FetchPages(volume_copy, peers[peer_index], request, next_page_id);
     if (!images.has_value()) continue;
     preferred_peer_index = peer_index;
     auto image = images->begin();
@@ -375,10 +380,10 @@ bool RepairRange(Replica& replica, const DamagedPages::Range& range, size_t& pre
       const bool is_written = image != images->end() && image->page_id == page_id;
       if (!damaged_pages.Replace(page_id, is_written ? image++->block : GetZeroBlock(), range.min_lsn))
         continue;
-      ++replica.GetContext().counters.repaired_page_count;
+      ++volume_copy.GetContext().counters.repaired_page_count;
       if (is_written) CountRarePath("page_repaired");
     }
-    replica.GetContext().repair_rate.Pace(images->size() * page::kPageBytes);
+    volume_copy.GetContext().repair_rate.Pace(images->size() * page::kPageBytes);
     return true;
   }
   return false;
@@ -414,45 +419,46 @@ std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesRequest& requ
   return images;
 }
 
-void CatchUp(Replica& replica) {
-  for (int failure_count = 0; NeedsLog(replica);) {
-    if (FillGap(replica)) {
+void CatchUp(VolumeCopy& volume_copy) {
+  for (int failure_count = 0; NeedsLog(volume_copy);) {
+    if (FillGap(volume_copy)) {
       failure_count = 0;
-    } else if (++failure_count > kMaxFailureCount && replica.GetWriterChannel() == nullptr) {
+    } else if (++failure_count > kMaxFailureCount && volume_copy.GetWriterChannel() == nullptr) {
       return;
     } else if (failure_count > kMaxFailureCount) {
       // No peer has the log, so the writer must resend it. Thousands of volumes can be in this state at once.
-      replica.GetContext().fibers.Sleep(replica.GetContext().options.peer_timeout_ns);
+      volume_copy.GetContext().fibers.Sleep(volume_copy.GetContext().options.peer_timeout_ns);
     } else {
-      SleepAfterFailure(replica.GetContext(), failure_count);
+      SleepAfterFailure(volume_copy.GetContext(), failure_count);
     }
   }
 }
 
-void SpoolLog(Replica& replica) {
-  replica.GetSpool().WriteChunks([&](Lsn lsn) {
-    for (const Source& source : FindSources(replica, lsn)) {
-      if (!source.HasLogAt(lsn) || !replica.IsAttached()) continue;
-      std::string frame = FetchLog(replica, source.peer, lsn, replica.GetContext().options.fetch_log_bytes);
-      frame.resize(std::min<size_t>(frame.size(), replica.GetStored().GetKnownCommitPoint() - lsn));
+void SpoolLog(VolumeCopy& volume_copy) {
+  volume_copy.GetSpool().WriteChunks([&](Lsn lsn) {
+    for (const Source& source : FindSources(volume_copy, lsn)) {
+      if (!source.HasLogAt(lsn) || !volume_copy.IsAttached()) continue;
+      std::string frame =
+          FetchLog(volume_copy, source.peer, lsn, volume_copy.GetContext().options.fetch_log_bytes);
+      frame.resize(std::min<size_t>(frame.size(), volume_copy.GetStored().GetKnownCommitPoint() - lsn));
       return frame;
     }
     return std::string();
   });
 }
 
-void FetchFreedPages(Replica& replica) {
-  StoredVolume& stored = replica.GetStored();
-  NodeContext& context = replica.GetContext();
-  const std::vector<Source> sources = FindSources(replica, stored.GetRecord().checkpoint.end_lsn);
+void FetchFreedPages(VolumeCopy& volume_copy) {
+  StoredVolume& stored = volume_copy.GetStored();
+  NodeContext& context = volume_copy.GetContext();
+  const std::vector<Source> sources = FindSources(volume_copy, stored.GetRecord().checkpoint.end_lsn);
   const auto smaller = std::ranges::find_if(sources, [&](const Source& source) {
     return source.range.stored_bytes.has_value() &&
            *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
   });
-  if (smaller != sources.end() && replica.IsAttached() && !replica.IsShuttingDown()) {
+  if (smaller != sources.end() && volume_copy.IsAttached() && !volume_copy.IsShuttingDown()) {
     CountRarePath("freed_pages_fetched");
     std::unique_lock store_lock(stored.GetStoreMutex());
-    const absl::Status status = StoreFreedPages(replica, *smaller);
+    const absl::Status status = StoreFreedPages(volume_copy, *smaller);
     store_lock.unlock();
     if (!status.ok() && !IsRecoverableStoreError(status)) return context.fail(status);
     if (status.ok()) stored.PunchHoles();
@@ -460,12 +466,12 @@ void FetchFreedPages(Replica& replica) {
   context.fibers.Sleep(context.options.peer_timeout_ns);
 }
 
-void FetchCommitPoint(Replica& replica) {
-  StoredVolume& stored = replica.GetStored();
-  const Epoch epoch = replica.GetPromisedEpoch();
-  const std::vector<Source> sources = FindSources(replica, stored.GetCommitPoint());
-  if (replica.IsShuttingDown() || epoch != replica.GetPromisedEpoch() ||
-      replica.GetWriterChannel() != nullptr)
+void FetchCommitPoint(VolumeCopy& volume_copy) {
+  StoredVolume& stored = volume_copy.GetStored();
+  const Epoch epoch = volume_copy.GetPromisedEpoch();
+  const std::vector<Source> sources = FindSources(volume_copy, stored.GetCommitPoint());
+  if (volume_copy.IsShuttingDown() || epoch != volume_copy.GetPromisedEpoch() ||
+      volume_copy.GetWriterChannel() != nullptr)
     return;
   const FrameLog& log = stored.GetLog();
   for (const Source& source : sources) {
@@ -475,19 +481,19 @@ void FetchCommitPoint(Replica& replica) {
     if (lsn > stored.GetCommitPoint()) CountRarePath("commit_point_fetched");
     stored.RaiseCommitPoint(lsn);
   }
-  replica.Advance();
-  replica.GetContext().fibers.Sleep(kCommitPointIntervalFactor *
-                                    replica.GetContext().options.peer_timeout_ns);
+  volume_copy.Advance();
+  volume_copy.GetContext().fibers.Sleep(kCommitPointIntervalFactor *
+                                        volume_copy.GetContext().options.peer_timeout_ns);
 }
 
-void RepairDamagedPages(Replica& replica) {
-  NodeContext& context = replica.GetContext();
-  PageService& pages = replica.GetStored().GetPages();
+void RepairDamagedPages(VolumeCopy& volume_copy) {
+  NodeContext& context = volume_copy.GetContext();
+  PageService& pages = volume_copy.GetStored().GetPages();
   size_t preferred_peer_index = 0;
   uint64_t next_lost_page_id = 0;
   // Going round keeps one page that no peer has from blocking the others.
   uint64_t next_damaged_page_id = 0;
-  for (int failure_count = 0; !replica.IsShuttingDown();) {
+  for (int failure_count = 0; !volume_copy.IsShuttingDown();) {
     const std::vector<DamagedPages::Range> ranges = ListDamagedRanges(
         pages.GetDamagedPages(), next_damaged_page_id, context.options.page_fetches_per_volume);
     if (ranges.empty()) {
@@ -500,28 +506,28 @@ void RepairDamagedPages(Replica& replica) {
     const uint64_t earlier_count = context.counters.repaired_page_count;
     bool has_progressed = false;
     io::ForEachConcurrently(ranges.size(), ranges.size(), [&](size_t index) {
-      if (RepairRange(replica, ranges[index], preferred_peer_index)) has_progressed = true;
+      if (RepairRange(volume_copy, ranges[index], preferred_peer_index)) has_progressed = true;
     });
     if (has_progressed) {
       failure_count = 0;
       // The repaired images wait in memory for a checkpoint.
-      replica.Advance();
-      if (context.redo_bytes >= context.options.redo_memory_bytes && replica.IsCheckpointing()) {
+      volume_copy.Advance();
+      if (context.redo_bytes >= context.options.redo_memory_bytes && volume_copy.IsCheckpointing()) {
         const auto page_count = static_cast<int64_t>(context.counters.repaired_page_count - earlier_count);
         const int64_t max_count = std::ssize(ranges) * context.options.pages_per_transfer;
         context.fibers.Sleep(context.options.retry_delay_ns * std::min(page_count, max_count) /
                              context.options.pages_per_transfer);
       }
     } else if (++failure_count > kMaxFailureCount) {
-      LogError("volume {}: no peer has an intact copy of page {}", replica.GetStored().GetId(), page_id);
+      LogError("volume {}: no peer has an intact copy of page {}", volume_copy.GetStored().GetId(), page_id);
       break;
     } else {
       next_damaged_page_id = uint64_t{page_id} + 1;
       SleepAfterFailure(context, failure_count);
     }
   }
-  replica.RecordActivity();
-  replica.StartCheckpoint();
+  volume_copy.RecordActivity();
+  volume_copy.StartCheckpoint();
 }
 
 }  // namespace tusker::storage

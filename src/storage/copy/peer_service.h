@@ -2,7 +2,7 @@
 // only log that matches the requester's history, and page images that are committed.
 #pragma once
 
-#include "storage/replica/stored_volume.h"
+#include "storage/copy/stored_volume.h"
 
 namespace tusker::storage {
 

@@ -1,10 +1,10 @@
-#include "storage/replica/replica.h"
+#include "storage/copy/volume_copy.h"
 
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "storage/copy/catch_up.h"
 #include "storage/pages/page_verification.h"
-#include "storage/replica/catch_up.h"
 
 namespace tusker::storage {
 namespace {
@@ -36,7 +36,7 @@ constexpr int64_t kArchiveProgressTimeoutNs = 3 * kSecond;
 
 }  // namespace
 
-Replica::Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, bool is_admitted)
+VolumeCopy::VolumeCopy(NodeContext& context, VolumeId volume_id, ReplayedVolume replayed, bool is_admitted)
     : context_(context),
       stored_(context, volume_id, std::move(replayed), [this] { Advance(); }),
       is_admitted_(is_admitted),
@@ -47,13 +47,13 @@ Replica::Replica(NodeContext& context, VolumeId volume_id, ReplayedVolume replay
   ChooseCheckpointThreshold();
 }
 
-Trust Replica::GetTrust() const {
+Trust VolumeCopy::GetTrust() const {
   if (is_admitted_) return Trust::kTrusted;
   if (stored_.GetRecord().is_empty || lacks_page_file_) return Trust::kEmpty;
   return IsMutationEnabled("trust_restarted_disk") ? Trust::kTrusted : Trust::kSuspect;
 }
 
-void Replica::DescribeState(ReplicaState& state) const {
+void VolumeCopy::DescribeState(CopyState& state) const {
   state.exists = true;
   state.trust = GetTrust();
   state.promised_epoch = GetPromisedEpoch();
@@ -63,7 +63,7 @@ void Replica::DescribeState(ReplicaState& state) const {
   if (GetWriterChannel() != nullptr) state.writer_address = writer_address_;
 }
 
-VolumeStatus Replica::GetStatus() const {
+VolumeStatus VolumeCopy::GetStatus() const {
   const LogSummary log = stored_.GetLog().Summarize(stored_.GetLog().GetEndLsn());
   return {.volume_id = stored_.GetId(),
           .database_name = stored_.GetRecord().identity.database_name,
@@ -84,24 +84,24 @@ VolumeStatus Replica::GetStatus() const {
           .has_writer = GetWriterChannel() != nullptr};
 }
 
-uint64_t Replica::GetLagBytes() const {
+uint64_t VolumeCopy::GetLagBytes() const {
   const Lsn flushed_lsn = stored_.GetLog().GetFlushedLsn();
   return std::max(stored_.GetKnownCommitPoint(), flushed_lsn) - flushed_lsn;
 }
 
 // The two slowest of six copies always trail the commit point by the batches that they are writing.
-bool Replica::IsLagging() const {
+bool VolumeCopy::IsLagging() const {
   return GetTrust() != Trust::kTrusted || is_catching_up_ || context_.journal->IsDiskFull() ||
          context_.journal->IsStalled() || IsWaitingForDiskSpace() ||
          std::cmp_greater(GetLagBytes(), kMaxUnflushedBatches * context_.options.journal.max_batch_bytes);
 }
 
-std::shared_ptr<rpc::Channel> Replica::GetWriterChannel() const {
+std::shared_ptr<rpc::Channel> VolumeCopy::GetWriterChannel() const {
   std::shared_ptr<rpc::Channel> channel = IsAttached() ? writer_channel_.lock() : nullptr;
   return channel != nullptr && !channel->IsClosed() ? channel : nullptr;
 }
 
-void Replica::Fence(const Epoch& epoch) {
+void VolumeCopy::Fence(const Epoch& epoch) {
   if (epoch <= GetPromisedEpoch()) return;
   if (const auto channel = GetWriterChannel()) channel->Send(FencedMessage{epoch});
   stored_.Promise(epoch);
@@ -112,7 +112,7 @@ void Replica::Fence(const Epoch& epoch) {
   token_ = 0;
 }
 
-bool Replica::HoldsAbandonedCommits(const AttachRequest& request) {
+bool VolumeCopy::HoldsAbandonedCommits(const AttachRequest& request) {
   const History& history = request.history;
   const FrameLog& log = stored_.GetLog();
   const std::vector<ForcedOpening> forced_openings = ListForcedOpenings(history);
@@ -129,7 +129,7 @@ bool Replica::HoldsAbandonedCommits(const AttachRequest& request) {
          (history.size() > 1 && history.end()[-2].epoch > GetEpochAt(log.GetHistory(), log.GetEndLsn()));
 }
 
-absl::Status Replica::Attach(const AttachRequest& request, rpc::Channel& channel) {
+absl::Status VolumeCopy::Attach(const AttachRequest& request, rpc::Channel& channel) {
   const Epoch& epoch = request.fence.epoch;
   if (request.history.empty() || request.history.back().epoch != epoch) {
     return absl::InvalidArgumentError("the history does not end with the writer's epoch");
@@ -164,7 +164,7 @@ absl::Status Replica::Attach(const AttachRequest& request, rpc::Channel& channel
   return absl::OkStatus();
 }
 
-void Replica::Append(const AppendMessage& message, std::string_view frame, rpc::Channel& channel) {
+void VolumeCopy::Append(const AppendMessage& message, std::string_view frame, rpc::Channel& channel) {
   if (message.epoch < GetPromisedEpoch()) return channel.Send(FencedMessage{GetPromisedEpoch()});
   if (!IsAttached() || message.epoch != attached_epoch_) return;
   // A delayed Attach may have named a connection that the writer has abandoned.
@@ -190,7 +190,7 @@ void Replica::Append(const AppendMessage& message, std::string_view frame, rpc::
 
 // A peer can supply a committed frame again. If all six nodes dropped an uncommitted one, commits would stall
 // until the writer resends it. So those get more room; each writer's send window bounds them too.
-void Replica::DropExcessEarlyFrames() {
+void VolumeCopy::DropExcessEarlyFrames() {
   while (!early_frames_.IsEmpty()) {
     const bool is_committed = early_frames_.GetFirstEndLsn() <= stored_.GetKnownCommitPoint();
     const int64_t limit_bytes =
@@ -206,19 +206,19 @@ void Replica::DropExcessEarlyFrames() {
   }
 }
 
-void Replica::Admit(const AdmitMessage& message) {
+void VolumeCopy::Admit(const AdmitMessage& message) {
   if (!IsAttached() || message.epoch != attached_epoch_ || message.boot_id != context_.boot_id) return;
   if (is_admitted_) return ScheduleAcknowledgement();
   if (!admission_lsn_.has_value()) admission_lsn_ = message.required_lsn;
   Advance();
 }
 
-void Replica::UpdateReaderEpoch() {
+void VolumeCopy::UpdateReaderEpoch() {
   const bool can_serve = IsAttached() && GetTrust() == Trust::kTrusted;
   stored_.GetPages().SetReaderEpoch(can_serve ? std::optional(attached_epoch_) : std::nullopt);
 }
 
-absl::StatusOr<Replica::LogTail> Replica::GetLogTail(const GetPageRequest& request) const {
+absl::StatusOr<VolumeCopy::LogTail> VolumeCopy::GetLogTail(const GetPageRequest& request) const {
   const FrameLog& log = stored_.GetLog();
   if (!IsAttached() || request.epoch != attached_epoch_ || request.min_lsn > log.GetEndLsn())
     return MakeCannotServeError();
@@ -226,23 +226,23 @@ absl::StatusOr<Replica::LogTail> Replica::GetLogTail(const GetPageRequest& reque
   return LogTail{start_lsn, log.Read(start_lsn, request.min_lsn, SIZE_MAX)};
 }
 
-Lsn Replica::GetGapEnd() const {
+Lsn VolumeCopy::GetGapEnd() const {
   if (!IsAttached()) return 0;
   return early_frames_.IsEmpty() ? stream_end_lsn_ : early_frames_.GetFirstLsn();
 }
 
-std::vector<Member> Replica::GetPeers() const {
+std::vector<Member> VolumeCopy::GetPeers() const {
   std::vector<Member> peers = IsAttached() ? peers_ : stored_.GetLog().GetConfiguration().GetAllMembers();
   std::erase_if(peers, [&](const Member& peer) { return peer.name == context_.options.name; });
   return peers;
 }
 
-PeerCredentials Replica::MakePeerCredentials() const {
+PeerCredentials VolumeCopy::MakePeerCredentials() const {
   if (IsAttached()) return {stored_.GetId(), attached_epoch_, writer_history_, stored_.GetKnownCommitPoint()};
   return {stored_.GetId(), GetPromisedEpoch(), stored_.GetLog().GetHistory(), stored_.GetCommitPoint()};
 }
 
-bool Replica::HasRoomForFrames() const {
+bool VolumeCopy::HasRoomForFrames() const {
   const StorageNodeOptions& options = context_.options;
   const FrameLog& log = stored_.GetLog();
   const auto unflushed_bytes = static_cast<int64_t>(log.GetEndLsn() - log.GetFlushedLsn());
@@ -253,7 +253,7 @@ bool Replica::HasRoomForFrames() const {
 }
 
 // A tail that is not committed cannot be folded. Beyond the limits, it grows only as far as commits need.
-bool Replica::IsNextFrameRequired() const {
+bool VolumeCopy::IsNextFrameRequired() const {
   if (!IsAttached()) return false;
   const Lsn end_lsn = stored_.GetLog().GetEndLsn();
   const Lsn commit_point = stored_.GetKnownCommitPoint();
@@ -262,21 +262,21 @@ bool Replica::IsNextFrameRequired() const {
 }
 
 // A checkpoint that a damaged page holds up releases nothing. Such a volume is copied forward instead.
-bool Replica::IsPinningJournal() const {
+bool VolumeCopy::IsPinningJournal() const {
   const int64_t max_bytes = context_.options.journal.target_bytes * kMaxJournalPercent / 100;
   return context_.journal->GetLiveBytes() > max_bytes && !HasDamagedPages() &&
          stored_.GetOldestBatchNumber() <= context_.journal->FindLastBatchBeyond(max_bytes);
 }
 
-void Replica::HandleJournalRelease() {
+void VolumeCopy::HandleJournalRelease() {
   if (std::exchange(is_waiting_for_journal_, false) || IsPinningJournal()) Advance();
 }
 
-bool Replica::NeedsResend() const {
+bool VolumeCopy::NeedsResend() const {
   return GetGapEnd() > stored_.GetLog().GetEndLsn() && !is_copying_pages_ && HasRoomForFrames();
 }
 
-int64_t Replica::GetRedoLimitBytes() const {
+int64_t VolumeCopy::GetRedoLimitBytes() const {
   const int64_t node_limit_bytes = context_.options.redo_memory_bytes;
   const int64_t free_bytes = node_limit_bytes - context_.redo_bytes;
   if (free_bytes < -node_limit_bytes / 4) return 0;
@@ -284,16 +284,16 @@ int64_t Replica::GetRedoLimitBytes() const {
 }
 
 // A checkpoint must end before the volume reaches its limit.
-bool Replica::IsCheckpointDue() const {
+bool VolumeCopy::IsCheckpointDue() const {
   return stored_.GetRedoBytes() >= std::min(checkpoint_threshold_bytes_, GetRedoLimitBytes() / 2) ||
          IsPinningJournal();
 }
 
-bool Replica::IsCheckpointSmall() const {
+bool VolumeCopy::IsCheckpointSmall() const {
   return stored_.GetRedoBytes() < context_.options.redo_memory_bytes / kSmallCheckpointDivisor;
 }
 
-void Replica::AppendFrame(std::string frame) {
+void VolumeCopy::AppendFrame(std::string frame) {
   const FrameLog& log = stored_.GetLog();
   // The predecessor must match, as far as the writer's history still covers it.
   TUSKER_CHECK(log.GetEndLsn() <= writer_history_.front().start_lsn ||
@@ -302,7 +302,7 @@ void Replica::AppendFrame(std::string frame) {
   stored_.AppendFrame(SharedBytes::Take(std::move(frame)));
 }
 
-void Replica::Advance() {
+void VolumeCopy::Advance() {
   if (IsShuttingDown()) return;
   if (IsPinningJournal()) is_waiting_for_journal_ = true;
   AppendEarlyFrames();
@@ -319,7 +319,7 @@ void Replica::Advance() {
   if (context_.IsUnderMemoryPressure()) context_.request_maintenance();
 }
 
-void Replica::AppendEarlyFrames() {
+void VolumeCopy::AppendEarlyFrames() {
   while (!early_frames_.IsEmpty() && !is_copying_pages_) {
     const Lsn end_lsn = stored_.GetLog().GetEndLsn();
     if (early_frames_.GetFirstLsn() > end_lsn || !HasRoomForFrames() || ThrottleNextFrame()) return;
@@ -328,7 +328,7 @@ void Replica::AppendEarlyFrames() {
   }
 }
 
-bool Replica::ThrottleNextFrame() {
+bool VolumeCopy::ThrottleNextFrame() {
   const int64_t now_ns = context_.fibers.GetNowNs();
   const StorageNodeOptions& options = context_.options;
   const int64_t bytes_per_second =
@@ -347,16 +347,16 @@ bool Replica::ThrottleNextFrame() {
   }
   if (std::exchange(is_throttled_, true)) return true;
   CountRarePath("log_throttled");
-  context_.environment.loop.RunAt(log_rate_.GetReadyTimeNs(), [weak_replica = weak_from_this()] {
-    const auto replica = weak_replica.lock();
-    if (replica == nullptr) return;
-    replica->is_throttled_ = false;
-    replica->Advance();
+  context_.environment.loop.RunAt(log_rate_.GetReadyTimeNs(), [weak_copy = weak_from_this()] {
+    const auto volume_copy = weak_copy.lock();
+    if (volume_copy == nullptr) return;
+    volume_copy->is_throttled_ = false;
+    volume_copy->Advance();
   });
   return true;
 }
 
-void Replica::CompleteAdmission() {
+void VolumeCopy::CompleteAdmission() {
   if (!admission_lsn_.has_value() || stored_.GetLog().GetFlushedLsn() < *admission_lsn_ || needs_scrub_)
     return;
   if (stored_.GetRecord().is_empty) {
@@ -372,14 +372,14 @@ void Replica::CompleteAdmission() {
   ScheduleAcknowledgement();
 }
 
-void Replica::ScheduleAcknowledgement() {
+void VolumeCopy::ScheduleAcknowledgement() {
   if (!IsAttached() || std::exchange(is_acknowledgement_scheduled_, true)) return;
-  context_.environment.loop.Defer([weak_replica = weak_from_this()] {
-    if (const auto replica = weak_replica.lock()) replica->SendAcknowledgement();
+  context_.environment.loop.Defer([weak_copy = weak_from_this()] {
+    if (const auto volume_copy = weak_copy.lock()) volume_copy->SendAcknowledgement();
   });
 }
 
-void Replica::SendAcknowledgement() {
+void VolumeCopy::SendAcknowledgement() {
   is_acknowledgement_scheduled_ = false;
   const std::shared_ptr<rpc::Channel> channel = GetWriterChannel();
   if (channel == nullptr || IsShuttingDown()) return;
@@ -398,41 +398,41 @@ void Replica::SendAcknowledgement() {
   channel->Flush();
 }
 
-void Replica::StartBackgroundTask(bool& is_running, void (*body)(Replica&)) {
+void VolumeCopy::StartBackgroundTask(bool& is_running, void (*body)(VolumeCopy&)) {
   if (IsShuttingDown() || std::exchange(is_running, true)) return;
-  context_.fibers.StartDeferred([replica = shared_from_this(), &is_running, body] {
-    body(*replica);
+  context_.fibers.StartDeferred([volume_copy = shared_from_this(), &is_running, body] {
+    body(*volume_copy);
     is_running = false;
   });
 }
 
-void Replica::StartRepair() { StartBackgroundTask(is_repairing_, RepairDamagedPages); }
+void VolumeCopy::StartRepair() { StartBackgroundTask(is_repairing_, RepairDamagedPages); }
 
-void Replica::StartSettlingTail() {
+void VolumeCopy::StartSettlingTail() {
   const auto tail_bytes = static_cast<int64_t>(stored_.GetLog().GetEndLsn() - stored_.GetCommitPoint());
   if (tail_bytes > context_.options.redo_memory_bytes / kGuaranteedShareDivisor &&
       GetWriterChannel() == nullptr)
     StartBackgroundTask(is_fetching_commit_point_, FetchCommitPoint);
 }
 
-void Replica::StartCheckpoint() {
+void VolumeCopy::StartCheckpoint() {
   if (is_checkpointing_ || is_copying_pages_ || lacks_page_file_ || !stored_.NeedsCheckpoint()) return;
-  StartBackgroundTask(is_checkpointing_, [](Replica& replica) { replica.RunCheckpoint(); });
+  StartBackgroundTask(is_checkpointing_, [](VolumeCopy& volume_copy) { volume_copy.RunCheckpoint(); });
 }
 
-void Replica::HandlePublication() {
+void VolumeCopy::HandlePublication() {
   is_out_of_space_ = false;
   if (std::cmp_greater(stored_.GetStoredBytes(), 2 * context_.options.reserve_bytes))
     context_.reserve.Allocate();
 }
 
-void Replica::HandleFullDisk() {
+void VolumeCopy::HandleFullDisk() {
   is_out_of_space_ = true;
   if (std::cmp_greater(stored_.GetStoredBytes(), context_.options.reserve_bytes))
     StartBackgroundTask(is_fetching_freed_pages_, FetchFreedPages);
 }
 
-void Replica::RunCheckpoint() {
+void VolumeCopy::RunCheckpoint() {
   absl::Status status;
   {
     std::lock_guard store_lock(stored_.GetStoreMutex());
@@ -464,14 +464,14 @@ void Replica::RunCheckpoint() {
 }
 
 // The six copies of a volume receive the same log. Without jitter they would all checkpoint at once.
-void Replica::ChooseCheckpointThreshold() {
+void VolumeCopy::ChooseCheckpointThreshold() {
   const int64_t mean_bytes = context_.options.checkpoint_bytes;
   checkpoint_threshold_bytes_ =
       mean_bytes * 3 / 4 +
       static_cast<int64_t>(context_.environment.random.GenerateUint64() % (mean_bytes / 2 + 1));
 }
 
-void Replica::StartPunchingHoles(int64_t kept_bytes) {
+void VolumeCopy::StartPunchingHoles(int64_t kept_bytes) {
   if (lacks_page_file_) return;
   const uint64_t stored_bytes = stored_.GetStoredBytes();
   const uint64_t margin_bytes = stored_bytes / kKeptFreeSpaceDivisor;
@@ -482,19 +482,19 @@ void Replica::StartPunchingHoles(int64_t kept_bytes) {
                                                         kept_bytes + margin_bytes))
     return;
   punched_stored_bytes_ = stored_bytes;
-  StartBackgroundTask(is_punching_holes_, [](Replica& replica) {
+  StartBackgroundTask(is_punching_holes_, [](VolumeCopy& volume_copy) {
     CountRarePath("holes_punched");
-    replica.stored_.PunchHoles();
-    replica.context_.note_activity();
+    volume_copy.stored_.PunchHoles();
+    volume_copy.context_.note_activity();
   });
 }
 
-void Replica::StartScrub() {
+void VolumeCopy::StartScrub() {
   if (is_scrubbing_ || IsShuttingDown()) return;
-  context_.fibers.Start([replica = shared_from_this()] { replica->Scrub(); });
+  context_.fibers.Start([volume_copy = shared_from_this()] { volume_copy->Scrub(); });
 }
 
-void Replica::Scrub() {
+void VolumeCopy::Scrub() {
   if (IsShuttingDown() || lacks_page_file_ || std::exchange(is_scrubbing_, true)) return;
   PageService& pages = stored_.GetPages();
   WorkerPool& workers = context_.background_workers;
@@ -520,19 +520,19 @@ void Replica::Scrub() {
   if (!needs_scrub_ || GetWriterChannel() != nullptr) Advance();
 }
 
-void Replica::RecordArchiveProgress(Lsn archived_lsn) {
+void VolumeCopy::RecordArchiveProgress(Lsn archived_lsn) {
   archived_lsn_ = archived_lsn;
   archive_deadline_ns_ = context_.fibers.GetNowNs() + kArchiveProgressTimeoutNs;
 }
 
-bool Replica::IsArchiveBehind() const {
+bool VolumeCopy::IsArchiveBehind() const {
   const Lsn max_bytes =
       std::max(context_.options.retention.max_bytes / kArchiveBacklogDivisor, kMinArchiveBacklogBytes);
   return archive_deadline_ns_ != 0 && stored_.GetCommitPoint() > archived_lsn_ + max_bytes &&
          context_.fibers.GetNowNs() < archive_deadline_ns_;
 }
 
-void Replica::RecordActivity() {
+void VolumeCopy::RecordActivity() {
   if (!std::exchange(was_active_, true)) context_.note_activity();
 }
 

@@ -1,4 +1,4 @@
-#include "storage/replica/stored_volume.h"
+#include "storage/copy/stored_volume.h"
 
 #include "common/check.h"
 #include "common/fault_injection.h"
