@@ -14,4 +14,4 @@ under their lock. The audit of the other callers and of the `tusker_*` functions
 
 **Cost.** Not measured: two lookups for each relation of a schema change.
 
-**Tests.** `tests/integration/test_authorization.py`, `tests/differential/scripts/temporary_privileges.sql`.
+**Tests.** `tests/integration/sql/test_authorization.py`, `tests/differential/scripts/temporary_privileges.sql`.

@@ -24,5 +24,5 @@ nothing and starts its counts again, so a gateway that stalls that often cannot 
 
 **Cost.** Each gateway pings each agent four times a second, if there are several. Not measured.
 
-**Tests.** `tests/integration/test_host_failures.py`, which also covers the restart of a compute with a stuck worker; the scenarios `host_without_gateways` and
+**Tests.** `tests/integration/control_plane/test_host_failures.py`, which also covers the restart of a compute with a stuck worker; the scenarios `host_without_gateways` and
 `silent_host_without_failover`; `test_gateways_keep_their_indexes_when_etcd_is_lost`.

@@ -14,4 +14,4 @@ Keeping it always would put it into the first value of a spreadsheet's tab-separ
 
 **Cost.** Not measured: one comparison for each field that is written.
 
-**Test.** `tests/integration/test_copy_byte_order_mark.py`.
+**Test.** `tests/integration/protocol/test_copy_byte_order_mark.py`.

@@ -7,4 +7,4 @@ Found by comparing rollbacks with PostgreSQL's.
 - **Fix.** They carry the missing names over with empty values. A rerun does not, so that it sees what the first run saw. Names stop being carried at half of the
   limit of a session's settings, about 1,700 of them: otherwise a pooled session could fill the limit for good.
 - **Cost.** Not measured: one lookup for each setting at the end of a transaction that has changed any.
-- **Tests.** `tests/differential/scripts/custom_settings.sql` and `tests/integration/test_session_statements.py`.
+- **Tests.** `tests/differential/scripts/custom_settings.sql` and `tests/integration/protocol/test_session_statements.py`.

@@ -17,4 +17,4 @@ The id is part of the name, not a parameter, because an older controller would i
 
 **Cost.** Some purges need `NAME.ID`. A tombstone is one small etcd key for 7 days; the cost to a leader's start was not measured.
 
-**Test.** `tests/integration/test_database_identity.py`. The race with `node remove` has no test.
+**Test.** `tests/integration/control_plane/test_database_identity.py`. The race with `node remove` has no test.

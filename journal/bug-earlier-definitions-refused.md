@@ -12,4 +12,4 @@ statements still get PostgreSQL's errors. The other new errors concern clauses t
 
 **Cost.** None.
 
-**Test.** `tests/integration/test_earlier_definitions.py`.
+**Test.** `tests/integration/sql/test_earlier_definitions.py`.

@@ -6,4 +6,4 @@ Found by reading the changelog against the rule that stored definitions keep wor
 - **Cause.** Those spellings became errors, as in PostgreSQL. Only views, defaults, checks and restores were exempt.
 - **Fix.** A routine records that this release created it outside a restore. Any other accepts the earlier spellings while it runs, since PL/pgSQL converts many literals only then.
 - **Cost.** `Routine` has one more stored field.
-- **Test.** `tests/integration/test_earlier_definitions.py`.
+- **Test.** `tests/integration/sql/test_earlier_definitions.py`.

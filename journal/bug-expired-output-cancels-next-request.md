@@ -19,5 +19,5 @@ sent only the first 2,000 bytes of the long message all had their 08007 after 2.
 
 **Cost.** The message enters the arbiter's queue again. One more lock acquisition for each expired output whose statement waits.
 
-**Test.** `test_expired_reply_does_not_cancel_request_that_awaits_admission` in `tests/integration/test_lost_quorum_under_overload.py` fails without the fix.
+**Test.** `test_expired_reply_does_not_cancel_request_that_awaits_admission` in `tests/integration/protocol/test_lost_quorum_under_overload.py` fails without the fix.
 The original case now gives 80 times 08007 and 80 times 58000, at 1 and at 32 units.

@@ -15,4 +15,4 @@ remains: in a failed block, Execute of an earlier portal gives 34000, and 25P02 
 **Cost.** The first row of `FETCH ALL` with a row limit, over 1,000,000 rows of 100 bytes, took 264 to 293 ms instead of at most 1 ms, in three alternating runs on a busy
 machine. The rows need spill space.
 
-**Test.** The three `fetch_` exchanges and `test_first_fetch_with_a_row_limit_is_rerun` in `tests/integration/test_portals.py`.
+**Test.** The three `fetch_` exchanges and `test_first_fetch_with_a_row_limit_is_rerun` in `tests/integration/protocol/test_portals.py`.

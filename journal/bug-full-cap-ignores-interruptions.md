@@ -19,4 +19,4 @@ At first that also dropped an unnamed portal that was bound to `ROLLBACK`, which
 
 **Cost.** Each Query, Parse and Bind reads its statement's first word, and each transaction checks the capacity once more. Speed was not measured.
 
-**Tests.** `tests/integration/test_exhausted_memory.py`, and the test above without its mark.
+**Tests.** `tests/integration/memory/test_exhausted_memory.py`, and the test above without its mark.

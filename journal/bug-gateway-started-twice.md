@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** That test, in `tests/integration/test_handover.py`. It shows the race only now and then.
+**Test.** That test, in `tests/integration/moves/test_handover.py`. It shows the race only now and then.

@@ -16,4 +16,4 @@ minimum size, when it chooses and checks the destination.
 
 **Cost.** A move asks the compute for its status once more. [A later fix](bug-move-without-room-for-sessions.md) covers state that does not fit after all.
 
-**Test.** `test_statements_stay_shared_after_their_columns_have_changed` and `test_a_move_to_a_host_without_room_for_the_sessions_is_refused` in `tests/integration/test_handover.py`. `LoadDropsSessionsWithoutMemoryAfterOneShortWait` in `link_test.cc` covers the shorter waits.
+**Test.** `test_statements_stay_shared_after_their_columns_have_changed` and `test_a_move_to_a_host_without_room_for_the_sessions_is_refused` in `tests/integration/moves/test_handover.py`. `LoadDropsSessionsWithoutMemoryAfterOneShortWait` in `link_test.cc` covers the shorter waits.

@@ -30,4 +30,4 @@ The first check of etcd stored the unchanged record, and passed with a full etcd
 the archive. A move takes two more durable writes and one more write to etcd, and a resumed session one more round trip; the pause was not measured. The sessions of a gateway that
 crashes during a handover keep their locks for 60 s. A compute of the previous release still sends images, with their old limits.
 
-**Tests.** `tests/integration/test_handover.py`, and the image test in `session_test.cc`.
+**Tests.** `tests/integration/moves/test_handover.py`, and the image test in `session_test.cc`.

@@ -17,4 +17,4 @@
 
 **Cost.** Each field is hashed once more; not measured. A custom setting of `postgresql.conf` that only the application reads cannot be found.
 
-**Test.** `tests/integration/test_import_fidelity.py`.
+**Test.** `tests/integration/tools/test_import_fidelity.py`.

@@ -15,4 +15,4 @@ A third test found that a query string with a leading `BEGIN` could also be inte
 
 **Cost.** A client whose lone `BEGIN` is interrupted has to send `ROLLBACK`.
 
-**Tests.** The first three of `tests/integration/test_exhausted_memory.py`, and `LeadingBeginTest`.
+**Tests.** The first three of `tests/integration/memory/test_exhausted_memory.py`, and `LeadingBeginTest`.

@@ -19,4 +19,4 @@ paused made a creation outlast the command's 30 s. Each attempt now has the shor
 
 **Cost.** One more file write in each creation. Not measured.
 
-**Test.** `tests/integration/test_interrupted_creation.py`.
+**Test.** `tests/integration/control_plane/test_interrupted_creation.py`.

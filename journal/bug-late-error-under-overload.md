@@ -20,4 +20,4 @@ Behind the 1,000 reads, five kinds of write then failed within 0.05 s.
 **Cost.** During an outage and under overload, a queued modification gets 58000 even if it would have changed no row, or had an error of its own. A write that only a view's function makes queues like a read, and
 so does a routine's call while it waits at the transaction gate. Outside an outage, the cost is one load after each time slice of backlog, and lexing the input that goes back to the gateway.
 
-**Test.** `tests/integration/test_lost_quorum_under_overload.py`.
+**Test.** `tests/integration/protocol/test_lost_quorum_under_overload.py`.

@@ -8,4 +8,4 @@ First recorded with [the effects that forbid a rerun](bug-effects-that-forbid-a-
   stays in force, and each large nested statement on the table makes one pass. The function ran 4 times in each of three calls.
 - **Rejected.** Naming the statement by its index among the attempt's modifications. The rerun may take another path.
 - **Cost.** A pass repeats 1,024 more writes, and the function's other large writes of that table make one too. The calls took 2.3, 1.8 and 1.7 s, against 27.1, 2.7 and 2.0 s.
-- **Test.** `after_a_small_update` and `after_a_large_update` in `tests/integration/test_long_reruns.py`.
+- **Test.** `after_a_small_update` and `after_a_large_update` in `tests/integration/sql/test_long_reruns.py`.

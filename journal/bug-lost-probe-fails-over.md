@@ -10,4 +10,4 @@
 
 **Cost.** A host that only its storage nodes reach fails over 2.5 s later. A dead host does not.
 
-**Test.** `tests/integration/test_lost_probes.py`.
+**Test.** `tests/integration/control_plane/test_lost_probes.py`.

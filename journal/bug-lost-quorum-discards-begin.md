@@ -19,4 +19,4 @@ The fix's independent test found two more, which `tests/known_issues/test_interr
 
 **Cost.** The first token of a named statement is read at each Parse and Bind, which was not measured. The client has to send `ROLLBACK`.
 
-**Test.** `tests/integration/test_discarded_begin.py`. It does not cover 57014 and 53200.
+**Test.** `tests/integration/protocol/test_discarded_begin.py`. It does not cover 57014 and 53200.

@@ -17,4 +17,4 @@ statement. After 3 s it is reported as a fault, and moves to a host with room. T
 **Cost.** The estimate is cautious: at `max_units` 1, moves are refused from about 122,000 locks on. If the destination fills up during the move and no other host may take the
 database, such as the draining one that it came from, the load still waits for its neighbors.
 
-**Tests.** `tests/integration/test_move_memory.py`.
+**Tests.** `tests/integration/moves/test_move_memory.py`.

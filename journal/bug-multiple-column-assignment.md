@@ -13,4 +13,4 @@ Sharing one scalar subquery among the assignments would not do: a correlated one
 
 **Cost.** Not measured. The subquery runs less often.
 
-**Tests.** `tests/integration/test_statement_consistency.py` and `tests/differential/scripts/single_evaluation.sql`.
+**Tests.** `tests/integration/sql/test_statement_consistency.py` and `tests/differential/scripts/single_evaluation.sql`.

@@ -24,4 +24,4 @@ Beside eight clients that increment random rows, or insert a row and update it, 
 **Cost.** A contended large write now takes longer instead of failing: 0.5 to 3.2 s above. Its lock pass writes the locks to pages, and stamps the table.
 After `setval` or such a release, a statement keeps its stack during a lock wait. The cost of logging `nextval` was not measured.
 
-**Tests.** `tests/integration/test_long_reruns.py`, and the last six cases of `tests/isolation/scripts/reruns.txt`.
+**Tests.** `tests/integration/sql/test_long_reruns.py`, and the last six cases of `tests/isolation/scripts/reruns.txt`.

@@ -11,4 +11,4 @@ then stopped one of those, and the database needed `db recover`; four must now r
 
 **Cost.** With three nodes down, the operator has to delete a lost disk's directory before `node replace` accepts it.
 
-**Test.** `tests/integration/test_node_commands.py`.
+**Test.** `tests/integration/control_plane/test_node_commands.py`.

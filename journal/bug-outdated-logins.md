@@ -23,4 +23,4 @@ password's version. A ticket with a link was never taken back.
 
 **Cost.** An application gateway logs in once more after a move; not measured. Removing a URL no longer closes its sessions.
 
-**Tests.** `tests/integration/test_outdated_logins.py`.
+**Tests.** `tests/integration/protocol/test_outdated_logins.py`.

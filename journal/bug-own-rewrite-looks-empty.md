@@ -14,4 +14,4 @@ rows, but no plan can read it once the catalog has the new one.
 
 **Cost.** PostgreSQL answers such a query after `ADD PRIMARY KEY`, and gives no rows after its own rewrites. Close the cursor before the change.
 
-**Test.** `tests/integration/test_statement_consistency.py`.
+**Test.** `tests/integration/sql/test_statement_consistency.py`.

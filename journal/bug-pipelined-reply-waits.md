@@ -17,4 +17,4 @@ beyond its window (`UncreditedRecordsMayOverlapWithinALimit`).
 
 **Cost.** A copy of the replies, and two more locks of the link, for each pipelined request; not measured.
 
-**Tests.** `tests/integration/test_pipelines_behind_long_statements.py`.
+**Tests.** `tests/integration/protocol/test_pipelines_behind_long_statements.py`.

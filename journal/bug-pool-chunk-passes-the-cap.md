@@ -1,6 +1,6 @@
 # A new chunk of the buffer pool took the compute past its cap
 
-Found by `tests/integration/test_memory_mix.py::test_random_mix[3]`, which passed the cap by 176 KiB in one of six runs of the whole suite.
+Found by `tests/integration/memory/test_memory_mix.py::test_random_mix[3]`, which passed the cap by 176 KiB in one of six runs of the whole suite.
 
 **How it showed.** A temporary thread in the compute sampled `/proc` and each consumer's charge every 0.5 ms, with five copies of the test on a busy
 machine. In the worst runs the resident memory rose by 2,048 KiB between two samples, with no new charge. That is one huge page, and the whole fixed reserve.

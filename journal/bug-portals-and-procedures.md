@@ -17,4 +17,4 @@ unable to rerun, and barred every advance. A portal that has not started now doe
 
 **Cost.** The Bind of a named query waits for table locks with a stack.
 
-**Tests.** `tests/integration/test_portals.py`, `tests/differential/scripts/rolled_back_state.sql`.
+**Tests.** `tests/integration/protocol/test_portals.py`, `tests/differential/scripts/rolled_back_state.sql`.

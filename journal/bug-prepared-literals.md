@@ -8,4 +8,4 @@ Found by the independent test of the SQL fixes, and by reading the code of moves
 - **Fix.** The statement keeps the values with a hash of its resolved search path and of its tables' stored descriptors and statistics. A new plan with another
   hash reads them again. Both are in the image; the hash is the same on every compute, which a catalog version is not.
 - **Cost.** One more field in the image, which is absent in one from an earlier release. Such a statement is planned at each execution under another path, as before.
-- **Tests.** `tests/differential/scripts/prepared_literals.sql` and `tests/integration/test_session_statements.py`.
+- **Tests.** `tests/differential/scripts/prepared_literals.sql` and `tests/integration/protocol/test_session_statements.py`.

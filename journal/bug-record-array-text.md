@@ -14,4 +14,4 @@ the writing session's settings. That was checked on a generated column, two inde
 
 **Cost.** Each execution formats the constant. Not measured.
 
-**Test.** `tests/differential/scripts/record_array_text.sql`. `tests/integration/test_earlier_definitions.py` guards the earlier definitions.
+**Test.** `tests/differential/scripts/record_array_text.sql`. `tests/integration/sql/test_earlier_definitions.py` guards the earlier definitions.

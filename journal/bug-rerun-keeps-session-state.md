@@ -27,4 +27,4 @@ the place in the queue for which the statement was undone.
 **Cost.** Two small allocations for a statement that calls `nextval` or changes a setting; not measured. A conflict after one of those
 two calls now gives 40001.
 
-**Tests.** `tests/isolation/scripts/reruns.txt`, `tests/differential/scripts/rolled_back_state.sql`, `tests/integration/test_portals.py`.
+**Tests.** `tests/isolation/scripts/reruns.txt`, `tests/differential/scripts/rolled_back_state.sql`, `tests/integration/protocol/test_portals.py`.

@@ -11,4 +11,4 @@ it would keep the link open, and the link's closing is what confirms the tokens.
 
 **Cost.** None.
 
-**Test.** `test_a_client_that_is_reset_before_its_token_arrives_releases_its_lock` in `tests/integration/test_handover.py`.
+**Test.** `test_a_client_that_is_reset_before_its_token_arrives_releases_its_lock` in `tests/integration/moves/test_handover.py`.

@@ -12,4 +12,4 @@ PostgreSQL, so it fails with 55006. Refusing reads too would have refused defaul
 
 **Cost.** Two more copies of the descriptor. Not measured.
 
-**Tests.** `tests/differential/scripts/rewrites_with_functions.sql` and `tests/integration/test_statement_consistency.py`.
+**Tests.** `tests/differential/scripts/rewrites_with_functions.sql` and `tests/integration/sql/test_statement_consistency.py`.

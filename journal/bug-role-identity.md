@@ -16,5 +16,5 @@ be refused while a session of the role has a temporary table.
 **Cost.** One appended field in a table's descriptor, and two entries in a session's image. Older releases ignore both. A temporary table
 that an older release created stays open to every role of its session.
 
-**Tests.** `tests/integration/test_authorization.py`, `tests/differential/scripts/temporary_privileges.sql`,
+**Tests.** `tests/integration/sql/test_authorization.py`, `tests/differential/scripts/temporary_privileges.sql`,
 `tests/upgrade/test_role_upgrade.py`.

@@ -1,6 +1,6 @@
 # Two differences from PostgreSQL's roles
 
-Found by the independent test of clients, by reading the code. `tests/integration/test_role_boundaries.py` shows both.
+Found by the independent test of clients, by reading the code. `tests/integration/sql/test_role_boundaries.py` shows both.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

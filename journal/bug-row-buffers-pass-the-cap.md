@@ -15,4 +15,4 @@ makes a reservation at its next scan, subquery or check for interruption, and so
 
 **Cost.** A statement that reads rows of about 50 KB or more is now a large one, and takes turns while memory is short. One load of a shared counter for each check. Speed was not measured.
 
-**Test.** `tests/integration/test_row_buffers.py`.
+**Test.** `tests/integration/memory/test_row_buffers.py`.

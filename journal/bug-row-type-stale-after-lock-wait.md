@@ -13,4 +13,4 @@ Found by the independent test of clients and SQL. ce991b7 has it too.
 - **Its independent test** found that the first version's 40001 made a retrying client repeat a procedure's committed part, hence 0A000. It also found that the error meets routines that read
   only fields before the dropped column. Assigning by column instead would silently shift a later `seat.*`, so the error stays.
 - **Remains.** A table swap, `RETURN QUERY`, an earlier row that is expanded after the change (`USING seat`), and `%TYPE` beside a change of type.
-- **Tests.** `tests/integration/test_row_type_beside_dropped_column.py`. What remains is in `tests/known_issues/test_row_type_beside_migration.py`, expected to fail.
+- **Tests.** `tests/integration/sql/test_row_type_beside_dropped_column.py`. What remains is in `tests/known_issues/test_row_type_beside_migration.py`, expected to fail.

@@ -9,4 +9,4 @@ Found by the independent test of the fix in `bug-rewrite-reads-own-table-as-empt
   and cannot write to the table. `CREATE INDEX CONCURRENTLY`, whose index writers maintain, fails only if the routine changes the row that it is called for.
 - **Rejected.** Applying the action to the copies, which are in a sorter by then.
 - **Cost.** PostgreSQL accepts these statements, and leaves the orphans. Not measured.
-- **Test.** `tests/integration/test_schema_change_functions.py`.
+- **Test.** `tests/integration/sql/test_schema_change_functions.py`.

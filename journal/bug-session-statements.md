@@ -14,4 +14,4 @@ Found by the comparison with PostgreSQL and its regression scripts; the first ro
 
 **Cost.** One more stored counter, which older releases ignore.
 
-**Tests.** `tests/differential/scripts/session_state.sql`, `tests/integration/test_database_settings.py`.
+**Tests.** `tests/differential/scripts/session_state.sql`, `tests/integration/sql/test_database_settings.py`.

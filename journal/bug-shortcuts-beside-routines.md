@@ -18,4 +18,4 @@ expression, which runs between a row's table entry and its index entries.
 **Cost.** Bulk loads into tables with such triggers or routines insert row by row; not measured.
 
 **Tests.** `tests/differential/scripts/nested_statements.sql`, `tests/isolation/scripts/reruns.txt`, `tests/isolation/test_quorum_loss.py`,
-and `tests/integration/test_copy_with_routines.py`.
+and `tests/integration/sql/test_copy_with_routines.py`.

@@ -12,4 +12,4 @@ Found by a run of the reproductions on a busy machine, and explained by the inde
   10 s without progress or a change of leader, archiving starts anyway. If the cluster is then lost, the restore needs `NAME.ID`, as its error says.
 - **Cost.** On a slow archive, a new database becomes restorable later, and its purge takes longer, by the length of the backlog: 91 to over 243 s, instead of at most 10 s,
   behind 60 to 300 new databases with delayed syncs.
-- **Test.** `tests/integration/test_slow_archive.py`.
+- **Test.** `tests/integration/backups/test_slow_archive.py`.

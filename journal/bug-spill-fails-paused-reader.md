@@ -15,4 +15,4 @@ inside a row, so it now reads ahead only if no row needs a search: from a finish
 
 **Cost.** Other cursors keep their operators' memory, as they do between two `FETCH` statements. A result that does not fit keeps its memory, so large statements wait for its client, as in the last release. Speed was not measured.
 
-**Tests.** `tests/integration/test_paused_readers.py`.
+**Tests.** `tests/integration/memory/test_paused_readers.py`.

@@ -14,4 +14,4 @@ bound with 8 and 24 MiB of redo memory too. The manual now states that constant.
 
 **Cost.** Page faults while a node is at its bound. Not measured.
 
-**Test.** `tests/integration/test_storage_node_memory.py`.
+**Test.** `tests/integration/memory/test_storage_node_memory.py`.

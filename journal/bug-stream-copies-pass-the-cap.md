@@ -11,4 +11,4 @@ and the socket's buffer copied that again, while only two copies are reserved. T
 
 **Cost.** With emulated delays, a small compute sends less in each round trip: about 170 KiB to each node at 1 unit, and 2.6 MiB at 64. Records are split at 128 KiB instead of 1 MiB, which older gateways accept. Speed was not measured.
 
-**Test.** `tests/integration/test_memory_cap_with_network_delays.py`.
+**Test.** `tests/integration/memory/test_memory_cap_with_network_delays.py`.

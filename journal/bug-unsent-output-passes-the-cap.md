@@ -33,4 +33,4 @@ charge bounds nothing.
 
 **Cost.** One allocation for each part of a batch above 128 KiB. The link's protocol is unchanged. Speed was not measured.
 
-**Test.** `tests/integration/test_paused_gateway_memory.py`.
+**Test.** `tests/integration/memory/test_paused_gateway_memory.py`.

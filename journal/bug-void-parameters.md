@@ -5,4 +5,4 @@ of the function.
 
 **Fix.** As in PostgreSQL, a function call drops such parameters, and `CALL` infers their type.
 
-**Cost.** None. **Test.** `tests/integration/test_void_parameters.py`.
+**Cost.** None. **Test.** `tests/integration/protocol/test_void_parameters.py`.

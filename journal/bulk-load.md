@@ -49,7 +49,7 @@ Prefetching further ahead in the sorter's output, which is the largest item of a
 
 ## 4 GB at 2 units
 
-`TUSKER_BULK_LOAD_MIB=4096 pytest -s tests/integration/test_bulk_load.py` loads 16.8 million rows in one transaction,
+`TUSKER_BULK_LOAD_MIB=4096 pytest -s tests/integration/sql/test_bulk_load.py` loads 16.8 million rows in one transaction,
 with half a core. It ran once, on the same busy machine. Memory was sampled from `/proc` every 10 ms; the cap is 56 MiB.
 
 | Step | Time | Peak so far |

@@ -19,7 +19,7 @@ at most 256 KiB each.
 
 ## Result
 
-`tests/integration/test_large_values.py` runs 15 expressions under the cap monitor. At 1 MiB they succeed at 2 units, and at
+`tests/integration/sql/test_large_values.py` runs 15 expressions under the cap monitor. At 1 MiB they succeed at 2 units, and at
 16 MiB when the database may grow. At 16 MiB and a fixed 2 units the cap held for all 15, but they took 71 s together:
 a statement that waits for memory which its own arena holds is refused only after 10 s. I did not run the test before
 the change.

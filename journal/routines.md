@@ -11,7 +11,7 @@ Snapshot advance reruns a statement, and a stackless lock wait unwinds it. Both 
 
 To an inner statement, the function's earlier reads are those of earlier statements. If one has changed, a client's transaction would
 fail with 40001. But no client has seen these reads, so the outermost statement is rerun instead. In
-`tests/integration/test_routine_load.py`, 16 sessions read and then update one row 1,500 times without an abort.
+`tests/integration/sql/test_routine_load.py`, 16 sessions read and then update one row 1,500 times without an abort.
 
 A stackless wait unwinds the whole call, because the interpreter's state is on the fiber's stack. The call keeps its locks and runs again.
 

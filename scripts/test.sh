@@ -12,8 +12,8 @@ python=/usr/bin/python3
 # Each worker runs a cluster of some twenty processes.
 worker_count=$((($(nproc) + 3) / 4))
 # These drive real clusters under sanitizers too. The others bound memory or time, which sanitizers inflate.
-sanitized_tests=(tests/isolation tests/integration/test_protocol.py tests/integration/test_copy.py
-  tests/integration/test_control_plane.py)
+sanitized_tests=(tests/isolation tests/integration/protocol/test_protocol.py tests/integration/protocol/test_copy.py
+  tests/integration/control_plane/test_control_plane.py)
 
 list_files() {
   local pattern

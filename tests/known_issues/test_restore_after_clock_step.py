@@ -15,7 +15,7 @@ from support.cluster import wait_until
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step forward looks like an idle period")
 def test_a_time_after_a_corrected_step_of_the_clock_can_be_restored(start_cluster, tmp_path):
     shim_path = tmp_path / "clock_shim.so"
-    source_path = Path(__file__).parents[1] / "integration/clock_shim.c"
+    source_path = Path(__file__).parents[1] / "integration/backups/clock_shim.c"
     compiler_flags = ["-shared", "-fPIC", "-DOFFSET_SECONDS=3600"]
     subprocess.run(["cc", *compiler_flags, "-o", shim_path, source_path], check=True)
     (tmp_path / "archive").mkdir()
