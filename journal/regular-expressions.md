@@ -28,7 +28,7 @@ A match may yield, and it changes the program's cache. So a program leaves the t
 
 The first 30,000 statements of `tests/differential/patterns.py` gave 25 differences. 21 were edges of templates, such as the
 hour `012` of a negative interval. In the other four PostgreSQL finds no match although there is one: if a pattern has a back
-reference, it can skip an empty match at the very end of the text. Tusker [skips it too](bug-values-at-the-edges.md).
+reference, it can skip an empty match at the very end of the text. Tusker [skips it too](bugs/sql/values-at-the-edges.md).
 
 Two million more gave 24 differences, of which 10 had one cause: `{1,1}` on a group passes its preference to the rest of the
 sequence, unless the group is last. After those fixes a million statements gave no different value.

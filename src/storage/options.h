@@ -93,7 +93,7 @@ struct StorageNodeOptions {
   int64_t repair_bytes_per_second = 256 * kMiB;
   int64_t scrub_bytes_per_second = 64 * kMiB;
   // Removed files of retained log and of the journal are freed at this rate. See
-  // journal/bug-log-expiry-stalls-commits.md.
+  // journal/bugs/storage/log-expiry-stalls-commits.md.
   int64_t reclaim_bytes_per_second = 32 * kMiB;
   int64_t reclaim_step_bytes = 512 * kKiB;
   int64_t reserve_bytes = 16 * kMiB;  // See DiskReserve. A node has one once a volume is twice this large.
