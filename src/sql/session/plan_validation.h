@@ -1,0 +1,29 @@
+// Locks the tables of a statement, and checks that its description and its plan fit the locked schema.
+#pragma once
+
+#include <span>
+
+#include "sql/session/active_session.h"
+
+namespace tusker::sql {
+
+TableLockList ListTableLocks(std::span<const BoundRelation> relations);
+// These three require a current statement in the transaction.
+void AcquireTableLocks(transaction::Transaction& transaction, const TableLockList& locks);
+void LockRelations(transaction::Transaction& transaction, const BoundStatement& statement);
+// Returns false if `plan` cannot run under its locks.
+bool LockAndValidate(ActiveSession& session, const CachedPlan& plan);
+
+// Covers the changes after which PostgreSQL analyzes a prepared statement again.
+uint64_t HashDefinitions(ActiveSession& session, const BoundStatement& statement);
+// Leaves out the stored expressions, which the renaming of an enum's label rewrites.
+uint64_t HashTableLayouts(const BoundStatement& statement);
+
+// Throws 0A000 if the plan's result columns are not those that were described.
+void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& plan);
+// Throws 40001 if the schema that `plan` has locked gives an undeclared parameter another type than the one
+// as which its value in `parameters` was read, unless both types read it alike.
+void RequireCurrentParameterTypes(ActiveSession& session, const PreparedStatement& statement,
+                                  const CachedPlan& plan, std::span<const Value> parameters);
+
+}  // namespace tusker::sql
