@@ -1,0 +1,281 @@
+// Session: the extended query protocol.
+#include <absl/cleanup/cleanup.h>
+
+#include <mutex>
+
+#include "sql/session/cursor_statements.h"
+#include "sql/session/database.h"
+#include "sql/session/portal_runner.h"
+#include "sql/session/query_planning.h"
+#include "sql/session/session.h"
+#include "sql/session/session_message.h"
+#include "sql/session/utility_statements.h"
+#include "sql/types/format.h"
+#include "sql/types/scratch_memory.h"
+
+namespace tusker::sql {
+namespace {
+
+using BlockState = TransactionBlock::State;
+
+Value ParseParameter(ActiveSession& session, Portal& portal, Oid type, bool is_binary,
+                     std::string_view bytes) {
+  if (type == oid::kInvalid) type = oid::kText;
+  if (is_binary) return ParseBinary(type, bytes, session.context, portal.arena);
+  ValidateUtf8(bytes);
+  return ParseText(type, bytes, session.context, portal.arena);
+}
+
+// Makes the values that point into the Bind message independent of it.
+void RetainParameters(Portal& portal) {
+  size_t total_bytes = 0;
+  for (const Value value : portal.parameters) total_bytes += value.GetExternalSize();
+  if (total_bytes == 0) return;
+  if (total_bytes <= kMaxUnchargedBytes) portal.parameter_bytes.resize(total_bytes);
+  char* destination =
+      total_bytes <= kMaxUnchargedBytes ? portal.parameter_bytes.data() : portal.arena.Allocate(total_bytes);
+  for (Value& value : portal.parameters) {
+    if (value.GetExternalSize() == 0) continue;
+    std::memcpy(destination, value.GetBytes().data(), value.GetExternalSize());
+    value = value.WithAddress(destination);
+    destination += value.GetExternalSize();
+  }
+}
+
+bool Describe(ActiveSession& session, const PreparedStatement& statement, Formats formats) {
+  std::optional<std::vector<ResultColumn>> utility_columns;
+  if (statement.syntax != nullptr) utility_columns = DescribeUtilityStatement(session, *statement.syntax);
+  if (!statement.returns_rows && !utility_columns) return false;
+  RequireUsableTransaction(session, nullptr);
+  const ResultShape shape{utility_columns ? *utility_columns : statement.columns, formats};
+  ValidateFormatCount(formats, shape.columns.size());
+  session.data.client.SendRowDescription(shape);
+  return true;
+}
+
+}  // namespace
+
+Progress Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types) {
+  ActiveSession& session = Activate();
+  const MessageInterruption interruption(data_);
+  StartParseTimeout(data_, text);
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
+  if (name.empty()) data_.unnamed_statement.reset();
+  std::shared_ptr<PreparedStatement> statement =
+      PrepareClientStatement(session, text, parameter_types, /*is_unnamed=*/name.empty(),
+                             [&](const TableLockList& locks) { return LockTablesForParse(text, locks); });
+  if (statement == nullptr) return Progress::kWaitingForLock;
+  if (statement->kind != PreparedStatement::Kind::kEmpty)
+    RequireUsableTransaction(session, statement->syntax);
+  if (name.empty()) {
+    data_.unnamed_statement = std::move(statement);
+  } else {
+    ValidateUtf8(name);
+    data_.AddStatement(name, std::move(statement), /*is_from_sql=*/false);
+  }
+  return Progress::kDone;
+}
+
+// A wait without a stack keeps its state in the unnamed portal, so that it needs no more memory than that of
+// Execute. If the client can still run that portal, Parse waits with its stack, as Bind does.
+bool Session::LockTablesForParse(std::string_view text, const TableLockList& locks) {
+  ActiveSession& session = *data_.active;
+  if (!session.unnamed_portal) sql::ClosePortal(session.CreatePortal(""));
+  Portal& portal = *session.unnamed_portal;
+  const bool is_portal_free =
+      (portal.state == Portal::State::kDone || portal.state == Portal::State::kClosed) &&
+      !portal.statement.IsOpen();
+  transaction::Transaction& transaction = session.block.GetScope().transaction;
+  transaction::Statement local_statement;
+  absl::Cleanup end_locking = [this] { EndParseLocking(); };
+  if (is_portal_free) {
+    portal.parameters.clear();
+    // One more byte lets pg_stat_activity truncate the text at a character boundary.
+    text = portal.parameter_bytes.assign(text.substr(0, kMaxUnchargedBytes + 1));
+    portal.transaction = &transaction;
+    portal.is_used_by_parse = true;
+    session.running_portal = &portal;
+  }
+  {
+    const std::lock_guard lock(data_.activity.lock);
+    session.statement_text = text;
+    data_.SetDeadline(data_.settings->statement_timeout_ns);
+  }
+  transaction.BeginStatement(is_portal_free ? portal.statement : local_statement,
+                             {.lock_timeout_ns = data_.settings->lock_timeout_ns,
+                              .allows_stackless_wait = is_portal_free,
+                              .needs_snapshot = false});
+  do {
+    try {
+      AcquireTableLocks(transaction, locks);
+      return true;
+    } catch (const transaction::RerunStatement&) {
+    }
+  } while (transaction.PrepareRerun());
+  std::move(end_locking).Cancel();
+  portal.is_waiting_for_lock = true;
+  transaction.NotifyWhenLockWaitEnds([&client = data_.client] { client.WakeAfterLockWait(); });
+  return false;
+}
+
+void Session::EndParseLocking() {
+  ActiveSession& session = *data_.active;
+  {
+    const std::lock_guard lock(data_.activity.lock);
+    session.statement_text = {};
+    data_.activity.deadline_ns = 0;
+    if (data_.engine_state.GetInterruption() == transaction::Interruption::kStatementTimeout)
+      data_.engine_state.ClearInterruption();
+  }
+  session.block.MarkParseLocks();
+  if (Portal* portal = std::exchange(session.running_portal, nullptr)) {
+    EndEngineStatement(*portal);
+    portal->is_used_by_parse = portal->is_waiting_for_lock = false;
+    std::string().swap(portal->parameter_bytes);
+  }
+}
+
+void Session::Bind(const BindRequest& request) {
+  ActiveSession& session = Activate();
+  const MessageInterruption interruption(data_);
+  const std::shared_ptr<PreparedStatement>& statement = GetStatement(request.statement_name);
+  const size_t parameter_count = request.parameters.size();
+  if (request.parameter_formats.codes.size() > 1 &&
+      request.parameter_formats.codes.size() != parameter_count) {
+    ThrowError(sqlstate::kProtocolViolation, "bind message has {} parameter formats but {} parameters",
+               request.parameter_formats.codes.size(), parameter_count);
+  }
+  if (parameter_count != statement->parameter_types.size()) {
+    ThrowError(sqlstate::kProtocolViolation,
+               "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+               parameter_count, request.statement_name, statement->parameter_types.size());
+  }
+  RequireUsableTransaction(session, statement->syntax);
+  if (statement->returns_rows) ValidateFormatCount(request.result_formats, statement->columns.size());
+  if (!request.portal_name.empty()) ValidateUtf8(request.portal_name);
+
+  Portal& portal = session.CreatePortal(request.portal_name);
+  portal.prepared = request.statement_name.empty()
+                        ? statement
+                        : data_.database.GetPlanCache().GetThreadCache().Localize(statement);
+  portal.syntax = statement->syntax;
+  portal.text = statement->text;
+  portal.formats.assign(request.result_formats.codes.begin(), request.result_formats.codes.end());
+  portal.parameters.resize(parameter_count);
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
+  for (size_t index = 0; index < parameter_count; ++index) {
+    if (request.parameters[index].IsNull()) continue;
+    portal.parameters[index] =
+        ParseParameter(session, portal, statement->parameter_types[index],
+                       request.parameter_formats.IsBinary(index), request.parameters[index].GetBytes());
+  }
+  RetainParameters(portal);
+  // Execute nearly always follows the Bind of the unnamed portal at once, and can wait for locks without a
+  // stack.
+  if (!request.portal_name.empty()) OpenIfUnstartedQuery(portal);
+}
+
+void Session::OpenIfUnstartedQuery(Portal& portal) {
+  if (!IsUnstartedQuery(portal) || data_.active->block.GetState() == BlockState::kFailed) return;
+  const io::InterruptionScope interruption(&data_.engine_state);
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
+  StartStatement(portal, 0);
+  OpenBoundQuery(*data_.active, portal);
+  EndStatement();
+}
+
+std::span<const Oid> Session::GetParameterTypes(std::string_view statement_name) {
+  Activate();
+  return GetStatement(statement_name)->parameter_types;
+}
+
+bool Session::DescribeStatement(std::string_view name) {
+  return Describe(Activate(), *GetStatement(name), {});
+}
+
+bool Session::DescribePortal(std::string_view name) {
+  const Portal& portal = GetPortal(name);
+  if (portal.prepared != nullptr) return Describe(*data_.active, *portal.prepared, {portal.formats});
+  RequireUsableTransaction(*data_.active, nullptr);
+  if (portal.returns_rows) data_.client.SendRowDescription(portal.GetShape());
+  return portal.returns_rows;
+}
+
+Progress Session::Execute(std::string_view portal_name, uint64_t row_limit) {
+  Portal& portal = GetPortal(portal_name);
+  if (portal.prepared != nullptr && portal.prepared->kind == PreparedStatement::Kind::kEmpty) {
+    data_.client.SendEmptyQueryResponse();
+    return Progress::kDone;
+  }
+  if (portal.state == Portal::State::kDone && !portal.returns_rows) {
+    ThrowError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", portal_name);
+  }
+  if (!portal_name.empty() && data_.active->unnamed_portal)
+    OpenIfUnstartedQuery(*data_.active->unnamed_portal);
+  StartStatement(portal, row_limit);
+  return ContinueExecute();
+}
+
+Progress Session::ContinueExecute() {
+  const Portal& portal = *data_.active->running_portal;
+  if (const Progress progress = RunPortal(*data_.active); progress != Progress::kDone) return progress;
+  if (portal.state == Portal::State::kRunning) {
+    data_.client.SendPortalSuspended();
+  } else {
+    data_.client.SendCommandComplete(portal.command_tag, portal.row_count);
+  }
+  if (data_.active->block.GetState() == BlockState::kNone) data_.active->block.MarkCommitsReported();
+  RecordStatistics(*data_.active, portal);
+  EndStatement();
+  return Progress::kDone;
+}
+
+void Session::CloseStatement(std::string_view name) {
+  if (name.empty()) {
+    data_.unnamed_statement.reset();
+  } else {
+    data_.RemoveStatement(name);
+  }
+}
+
+void Session::ClosePortal(std::string_view name) {
+  if (Portal* portal = data_.active != nullptr ? data_.active->FindPortal(name) : nullptr) {
+    sql::ClosePortal(*portal);
+    data_.active->RemoveClosedPortals();
+  }
+}
+
+void Session::Sync() {
+  if (data_.active != nullptr && data_.active->block.GetState() == BlockState::kImplicit)
+    data_.active->block.Commit();
+}
+
+std::string_view Session::FindPortalText(std::string_view portal_name) const {
+  const Portal* portal = data_.active != nullptr ? data_.active->FindPortal(portal_name) : nullptr;
+  return portal != nullptr && portal->prepared != nullptr ? portal->prepared->text : std::string_view();
+}
+
+std::string_view Session::FindStatementText(std::string_view statement_name) const {
+  const PreparedStatement* statement = data_.unnamed_statement.get();
+  if (!statement_name.empty()) {
+    const NamedStatement* named = data_.statements.Find(statement_name);
+    statement = named != nullptr ? named->statement.get() : nullptr;
+  }
+  return statement != nullptr ? statement->text : std::string_view();
+}
+
+const std::shared_ptr<PreparedStatement>& Session::GetStatement(std::string_view name) const {
+  if (!name.empty()) return data_.statements.Get(name).statement;
+  if (data_.unnamed_statement == nullptr) {
+    ThrowError(sqlstate::kInvalidSqlStatementName, "unnamed prepared statement does not exist");
+  }
+  return data_.unnamed_statement;
+}
+
+Portal& Session::GetPortal(std::string_view name) {
+  Portal* portal = Activate().FindPortal(name);
+  if (portal == nullptr) ThrowError(sqlstate::kInvalidCursorName, "portal \"{}\" does not exist", name);
+  return *portal;
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,111 @@
+// Session: the start, resumption and end of a statement in either protocol.
+#include <absl/cleanup/cleanup.h>
+
+#include <mutex>
+
+#include "common/log.h"
+#include "common/units.h"
+#include "memory/account.h"
+#include "sql/parser/parser.h"
+#include "sql/session/database.h"
+#include "sql/session/session.h"
+#include "sql/session/session_message.h"
+#include "sql/session/session_roles.h"
+#include "sql/types/scratch_memory.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr size_t kMaxLoggedTextBytes = 1024;
+
+}  // namespace
+
+void StartParseTimeout(SessionData& data, std::string_view text) {
+  if (text.size() <= kMaxUnchargedBytes) return;
+  const std::lock_guard lock(data.activity.lock);
+  data.SetDeadline(data.settings->statement_timeout_ns);
+}
+
+void RecordStatistics(ActiveSession& session, const Portal& portal) {
+  Database& database = session.data.database;
+  if (!database.GetCatalog().HasStatementStatistics()) return;
+  const int64_t duration_us = io::GetSystemClock().GetWallTimeUs() - session.statement_start_us;
+  database.GetStatementStatistics().Record(portal.text, std::max<int64_t>(duration_us, 0),
+                                           portal.row_count.value_or(session.sent_row_count));
+}
+
+Progress Session::Resume() {
+  data_.has_read_data = true;
+  if (const Portal* portal = data_.active->running_portal; portal != nullptr && portal->is_used_by_parse) {
+    const absl::Cleanup end_locking = [this] { EndParseLocking(); };
+    portal->transaction->FinishLockWait();
+    return Progress::kDone;
+  }
+  // A lock wait has to be finished first, and then reports the interruption itself.
+  if (const Portal* portal = data_.active->running_portal; portal == nullptr || !portal->is_waiting_for_lock)
+    data_.engine_state.CheckInterruption();
+  return data_.active->script ? ContinueScript() : ContinueExecute();
+}
+
+void Session::WriteCopyData(std::string_view data) {
+  data_.engine_state.CheckInterruption();
+  const io::InterruptionScope interruption(&data_.engine_state);
+  const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
+  data_.active->running_portal->copy_in->Write(data);
+}
+
+Progress Session::FinishCopy() {
+  data_.engine_state.CheckInterruption();
+  Portal& portal = *data_.active->running_portal;
+  {
+    const io::InterruptionScope interruption(&data_.engine_state);
+    const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
+    portal.row_count = portal.copy_in->Finish();
+  }
+  portal.source = Portal::Source::kNone;
+  return Resume();
+}
+
+void Session::StartStatement(Portal& portal, uint64_t row_limit) {
+  ActiveSession& session = *data_.active;
+  RequireUsableTransaction(session, portal.syntax);
+  session.running_portal = &portal;
+  session.row_limit = row_limit;
+  session.sent_row_count = 0;
+  session.last_statement_id = portal.prepared != nullptr ? portal.prepared->id : 0;
+  data_.has_read_data |= portal.syntax == nullptr || portal.syntax->kind != ast::StatementKind::kTransaction;
+  const std::lock_guard lock(data_.activity.lock);
+  if (session.is_statement_time_used) session.statement_start_us = io::GetSystemClock().GetWallTimeUs();
+  session.is_statement_time_used = true;
+  session.statement_text = portal.text;
+  data_.SetDeadline(data_.settings->statement_timeout_ns);
+}
+
+void Session::EndStatement() {
+  ActiveSession& session = *data_.active;
+  if (const int64_t threshold_ns = data_.settings->log_min_duration_ns; threshold_ns >= 0) {
+    const int64_t duration_ns =
+        (io::GetSystemClock().GetWallTimeUs() - session.statement_start_us) * kMicrosecond;
+    if (duration_ns >= threshold_ns) {
+      LogInfo("slow statement: pid={} duration_ms={:.3f} statement={:?}", GetProcessId(),
+              static_cast<double>(duration_ns) / kMillisecond,
+              RedactPasswords(session.statement_text).substr(0, kMaxLoggedTextBytes));
+    }
+  }
+  {
+    const std::lock_guard lock(data_.activity.lock);
+    session.statement_text = {};
+    data_.activity.statement_id = session.last_statement_id;
+    data_.activity.deadline_ns = 0;
+    if (data_.engine_state.GetInterruption() == transaction::Interruption::kStatementTimeout) {
+      data_.engine_state.ClearInterruption();
+    }
+  }
+  if (session.running_portal->transaction != nullptr) session.block.CountStatement();
+  session.running_portal = nullptr;
+  session.RemoveClosedPortals();
+  if (session.named_portals.empty()) session.context.ReleaseSnapshots();
+  memory::AccountScope::EndStatement();
+}
+
+}  // namespace tusker::sql
