@@ -30,6 +30,7 @@ struct DatabaseSettings {
 };
 
 absl::Status ValidateDatabaseName(const std::string& name);
+absl::Status MakeNotFoundError(const std::string& name);
 
 // The operations on databases. Each parks the calling fiber. Those on one name run one at a time. An
 // operation stores its receipt with the write that makes it take effect.
@@ -141,6 +142,9 @@ class Fleet {
   std::string DescribeStall(const DatabaseRecord& record) const;
 
  private:
+  static constexpr int kMaxUnits = 1024;
+  static constexpr int64_t kStorageCallTimeoutNs = 10 * kSecond;
+
   // Of a dropped database.
   struct PendingPurge {
     int64_t drop_time_us = 0;     // Identifies the drop.
@@ -152,6 +156,7 @@ class Fleet {
     int64_t next_warning_ns = 0;
   };
 
+  static absl::Status ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record);
   // For how long the purge of a dropped database has been due under this leader. Negative before that.
   int64_t GetPurgeWaitTimeUs(const DatabaseRecord& record) const;
   void MeasureGracePeriod(const DatabaseRecord& record);
