@@ -122,6 +122,15 @@ std::optional<PurgeMarker> PurgeMarker::ParseName(const std::string& name) {
   return CheckName(name, PurgeMarker{{numbers[0], numbers[1], numbers[2]}, static_cast<int64_t>(numbers[3])});
 }
 
+std::string ClockMarker::FormatName() const {
+  return fmt::format("clock-{}-{}-marker", FormatPosition(end), time_us);
+}
+
+std::optional<ClockMarker> ClockMarker::ParseName(const std::string& name) {
+  const Numbers numbers = ParseNumbers(name);
+  return CheckName(name, ClockMarker{{numbers[0], numbers[1], numbers[2]}, static_cast<int64_t>(numbers[3])});
+}
+
 // The redo of transaction::StatusLog::WriteCommitRecord, which is part of the stored format: on one page, a
 // write of the time right after the header, and a write of one byte.
 std::optional<int64_t> ParseCommitTimeUs(const storage::LogEntry& entry) {

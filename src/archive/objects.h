@@ -3,11 +3,15 @@
 
 #include <optional>
 
+#include "common/units.h"
 #include "storage_protocol/log_format.h"
 
 namespace tusker::archive {
 
 using storage::Lsn;
+
+// Concurrent commits read the clock in another order than they reach the log, and the hosts' clocks differ.
+inline constexpr int64_t kMaxClockSkewUs = 5 * kSecond / kMicrosecond;
 
 // The end of a log entry, with the epoch of its writer. Later entries compare higher.
 struct Position {
@@ -28,7 +32,10 @@ struct LogObject {
   Position end;
   int64_t max_commit_time_us = 0;  // Zero if no transaction commits in it.
   uint64_t nonce = 0;
+  std::optional<int64_t> marker_time_us;  // Of its ClockMarker. Not part of the name.
 
+  // A time by which all of its transactions had committed, or zero without any.
+  int64_t GetEndTimeUs() const { return marker_time_us.value_or(max_commit_time_us); }
   std::string FormatName() const;
   static std::optional<LogObject> ParseName(const std::string& name);
 };
@@ -91,6 +98,16 @@ struct PurgeMarker {
 
   std::string FormatName() const;
   static std::optional<PurgeMarker> ParseName(const std::string& name);
+};
+
+// Is empty, and precedes the log object that ends at `end`. It shows that the writer's clock was ahead: that
+// log had been committed by `time_us` on the clocks of both the archiver and the controller.
+struct ClockMarker {
+  Position end;
+  int64_t time_us = 0;
+
+  std::string FormatName() const;
+  static std::optional<ClockMarker> ParseName(const std::string& name);
 };
 
 struct Manifest {

@@ -137,8 +137,28 @@ TEST_F(RestorePointTest, RefusesATimeThatTheClockPassedTwice) {
   WriteImage(MakePosition(0), 0, 0);
   WriteLog(MakePosition(0), {10, 500});
   WriteLog(MakePosition(2), {30});
-  EXPECT_EQ(DescribePoint(20 * kMinuteUs), "0-1");
+  EXPECT_EQ(DescribePoint(10 * kMinuteUs), "0-1");
+  EXPECT_EQ(DescribePoint(20 * kMinuteUs), "FAILED_PRECONDITION");
   EXPECT_EQ(DescribePoint(40 * kMinuteUs), "FAILED_PRECONDITION");
+}
+
+TEST_F(RestorePointTest, NoticesAStepBackWithinOneObject) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 500, 30});
+  EXPECT_EQ(DescribePoint(40 * kMinuteUs), "FAILED_PRECONDITION");
+}
+
+TEST_F(RestorePointTest, AClockMarkerBoundsTheTimeOfItsCommits) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteObject(ClockMarker{MakePosition(2), 21 * kMinuteUs}.FormatName(), "");
+  WriteLog(MakePosition(0), {10, 500});
+  EXPECT_EQ(DescribePoint(10 * kMinuteUs), "0-1");
+  EXPECT_EQ(DescribePoint(20 * kMinuteUs), "FAILED_PRECONDITION");
+  EXPECT_EQ(DescribePoint(21 * kMinuteUs), "0-2");
+  EXPECT_EQ(DescribePoint(25 * kMinuteUs, MakePosition(2)), "0-2");
+  WriteLog(MakePosition(2), {30, 50});
+  EXPECT_EQ(DescribePoint(25 * kMinuteUs), "0-2");
+  EXPECT_EQ(DescribePoint(40 * kMinuteUs), "0-3");
 }
 
 TEST(ObjectFormatTest, DetectsEveryDamagedByteAndAWrongName) {

@@ -10,10 +10,10 @@ namespace tusker::archive {
 VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(names)) {
   std::ranges::sort(names_);
   std::vector<LogObject> logs;
+  std::map<Position, int64_t> marker_times_us;
   for (const std::string& name : names_) {
     if (const auto log = LogObject::ParseName(name)) {
       logs.push_back(*log);
-      if (log->max_commit_time_us != 0) commit_times_us_[log->end] = log->max_commit_time_us;
       end_ = std::max(end_, log->end);
     } else if (const auto image = ImageObject::ParseName(name)) {
       images_.push_back(*image);
@@ -24,6 +24,8 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
       last_gap_start_ = std::max(last_gap_start_.value_or(Position()), gap->start);
     } else if (const auto abandonment = AbandonmentMarker::ParseName(name)) {
       abandoned_end_ = std::max(abandoned_end_, abandonment->end);
+    } else if (const auto clock = ClockMarker::ParseName(name)) {
+      marker_times_us.emplace(clock->end, clock->time_us);
     } else if (const auto purge = PurgeMarker::ParseName(name)) {
       if (!last_purge_marker_.has_value() || last_purge_marker_->time_us < purge->time_us)
         last_purge_marker_ = purge;
@@ -32,10 +34,14 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
   std::ranges::sort(images_, {},
                     [](const ImageObject& image) { return std::pair(image.start, image.time_us); });
   std::ranges::sort(logs, std::greater(), &LogObject::start);
-  for (const LogObject& log : logs) {
-    LogRun run{log, log.end, log.max_commit_time_us};
+  for (LogObject& log : logs) {
+    if (const auto marker = marker_times_us.find(log.end);
+        marker != marker_times_us.end() && marker->second < log.max_commit_time_us)
+      log.marker_time_us = marker->second;
+    if (log.GetEndTimeUs() != 0) commit_times_us_[log.end] = log.GetEndTimeUs();
+    LogRun run{log, log.end, log.GetEndTimeUs()};
     if (const auto next = runs_.find(log.end); next != runs_.end())
-      run = {log, next->second.end, std::max(log.max_commit_time_us, next->second.max_commit_time_us)};
+      run = {log, next->second.end, std::max(log.GetEndTimeUs(), next->second.max_commit_time_us)};
     if (LogRun& longest = runs_[log.start]; longest.end < run.end) longest = run;
   }
 }
@@ -132,7 +138,9 @@ absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t 
     const auto pages = PagesObject::ParseName(stem);
     const auto gap = GapMarker::ParseName(stem);
     const auto abandonment = AbandonmentMarker::ParseName(stem);
-    if ((abandonment.has_value() && abandonment->end < first_needed) ||
+    const auto clock = ClockMarker::ParseName(stem);
+    if ((clock.has_value() && clock->end <= first_needed) ||
+        (abandonment.has_value() && abandonment->end < first_needed) ||
         (log.has_value() && log->end <= first_needed) || (gap.has_value() && HasImageAfter(gap->start)) ||
         (pages.has_value() && pages->start < first_needed && !used_names.contains(name))) {
       TUSKER_RETURN_IF_ERROR(store.RemoveObject(name));

@@ -76,7 +76,8 @@ void ArchiveManager::AssignTasks() {
   }
   io::ForEachConcurrently(nodes.size(), nodes.size(), [&](size_t index) {
     const NodeRecord& node = nodes[index];
-    const storage::AssignArchiveTasksRequest request{directory_, std::move(tasks[node.name])};
+    const storage::AssignArchiveTasksRequest request{directory_, std::move(tasks[node.name]),
+                                                     environment_.GetClock().GetWallTimeUs()};
     absl::StatusOr<storage::ArchiveReport> report;
     if (nodes_.IsUp(node.name)) report = nodes_.GetChannels().Call(node.address, request, kCallTimeoutNs);
     if (!report.ok()) {

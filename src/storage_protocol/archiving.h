@@ -33,7 +33,8 @@ struct AssignArchiveTasksRequest {
 
   std::string directory;
   std::vector<ArchiveTask> tasks;
-  TUSKER_FIELDS(directory, tasks)
+  int64_t wall_time_us = 0;  // The controller's. Zero from an earlier release.
+  TUSKER_FIELDS(directory, tasks, wall_time_us)
 };
 
 }  // namespace tusker::storage

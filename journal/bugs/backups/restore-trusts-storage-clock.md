@@ -6,8 +6,7 @@
 
 **Fix.** An image is skipped if the last archived commit before it is later than the requested time.
 
-**Open.** If the compute's own clock was ahead and was set back, a time between the two readings is refused. The archive cannot tell a step forward from an idle period that a wrong step
-back follows, so either choice could restore another moment. Telling them apart needs the archiver's time in each log object. `tests/known_issues/test_restore_after_clock_step.py` shows it.
+A compute's clock that is ahead is [another bug](restore-trusts-compute-clock.md).
 
 **Cost.** None.
 

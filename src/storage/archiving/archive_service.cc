@@ -9,6 +9,9 @@ constexpr int64_t kFirstImagePollTimeoutNs = 15 * kSecond;
 
 ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& request) {
   ArchiveReport report{.new_gap_count = std::exchange(resources_.new_gap_count, 0)};
+  if (request.wall_time_us != 0)
+    resources_.controller_clock_offset_us =
+        request.wall_time_us - resources_.context.fibers.GetNowNs() / kMicrosecond;
   auto old_archivers = std::exchange(archivers_, {});
   const bool is_same_directory = std::exchange(directory_, request.directory) == request.directory;
   for (const ArchiveTask& task : request.tasks) {

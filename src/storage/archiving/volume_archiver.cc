@@ -168,6 +168,12 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<VolumeCopy>& volum
   return is_image_complete ? PublishImage() : absl::OkStatus();
 }
 
+int64_t VolumeArchiver::GetMaxWallTimeUs() const {
+  if (!resources_.controller_clock_offset_us.has_value()) return INT64_MAX;
+  return std::max(context_.environment.GetClock().GetWallTimeUs(),
+                  context_.fibers.GetNowNs() / kMicrosecond + *resources_.controller_clock_offset_us);
+}
+
 absl::Status VolumeArchiver::WriteLogObject(VolumeCopy& volume_copy, Lsn max_end_lsn) {
   archive::LogObject object{.start = *end_, .nonce = context_.environment.random.GenerateUint64()};
   std::vector<SharedBytes> frames;
@@ -179,7 +185,8 @@ absl::Status VolumeArchiver::WriteLogObject(VolumeCopy& volume_copy, Lsn max_end
     io::Yield();
   }
   object.end = archive::GetPosition(volume_copy.GetStored().GetLog().GetHistory(), lsn);
-  TUSKER_RETURN_IF_ERROR(CallWorker([&] {
+  const archive::ClockMarker marker{object.end, GetMaxWallTimeUs()};
+  TUSKER_RETURN_IF_ERROR(CallWorker([&]() -> absl::Status {
     std::string contents;
     contents.reserve(lsn - object.start.lsn);
     for (const SharedBytes& frame : std::exchange(frames, {})) contents += frame.view;
@@ -187,6 +194,8 @@ absl::Status VolumeArchiver::WriteLogObject(VolumeCopy& volume_copy, Lsn max_end
     for (LogEntry entry; reader.ReadEntry(entry);)
       object.max_commit_time_us =
           std::max(object.max_commit_time_us, archive::ParseCommitTimeUs(entry).value_or(0));
+    if (object.max_commit_time_us - archive::kMaxClockSkewUs > marker.time_us)
+      TUSKER_RETURN_IF_ERROR(store_.WriteObject(marker.FormatName(), ""));
     return store_.WriteObject(object.FormatName(), contents);
   }));
   end_ = object.end;

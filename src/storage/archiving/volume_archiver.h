@@ -15,6 +15,8 @@ struct ArchiveResources {
   Semaphore log_slots{16};
   Semaphore image_slots{2};
   uint64_t new_gap_count = 0;
+  // The controller's wall-clock time minus this node's monotonic time.
+  std::optional<int64_t> controller_clock_offset_us;
 };
 
 class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
@@ -56,6 +58,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   absl::Status ListArchive();
   absl::StatusOr<bool> HasWholeImage(const archive::VolumeIndex& index, const archive::ImageObject& image);
   void ReportGap(const std::string& description);
+  // The later of this node's and the controller's wall-clock times, or INT64_MAX if the second is unknown.
+  int64_t GetMaxWallTimeUs() const;
   absl::Status WriteLogObject(VolumeCopy& volume_copy, Lsn max_end_lsn);
   absl::Status WriteAbandonmentMarker();
   absl::Status WriteGapMarker();
