@@ -51,7 +51,8 @@ ordered_json DescribeSecond(const Second& second) {
           {"page_misses", server.page_miss_count},
           {"resize_state", server.resize_state},
           {"resize_reason", server.resize_reason},
-          {"cpu_cores", DescribeCpu(server)}};
+{"stolen_cpu_seconds", RoundFigure(server.stolen_cpu_seconds)},
+{"cpu_cores", DescribeCpu(server)}};
 }
 
 // The highest ratio of the compute's CPU time to what its units allow, over any window.
@@ -74,6 +75,16 @@ void WriteFile(const std::filesystem::path& path, const std::string& contents) {
 }  // namespace
 
 double RoundFigure(double value) { return std::round(value * 1000) / 1000; }
+
+ordered_json DescribeTransactionCost(const LoadResult& result, int first_second, int end_second) {
+  const Second sum = result.Merge(first_second, end_second);
+  const auto count = static_cast<double>(std::max<uint64_t>(sum.completed_count, 1));
+  ordered_json cost = {{"page_misses", RoundFigure(static_cast<double>(sum.server.page_miss_count) / count)}};
+  for (const auto& [tier, cores] : sum.server.cpu_cores)
+    cost[tier + "_cpu_us"] = RoundFigure(cores * (end_second - first_second) * 1e6 / count);
+  for (const auto& [name, value] : sum.server.io) cost[name] = RoundFigure(value / count);
+  return cost;
+}
 
 Report::Report(const std::string& scenario_name)
     : document_{{"scenario", scenario_name},
@@ -98,6 +109,8 @@ void Report::AddLoad(const LoadResult& result) {
   const auto [worst_p99_ms, worst_second] = result.FindWorstWindow(kWindowSeconds);
   AddFigure("worst_window_p99_ms", worst_p99_ms);
   AddFigure("worst_window_start_second", worst_second);
+  AddFigure("worst_window_stolen_cpu_seconds", result.Merge(worst_second, worst_second + kWindowSeconds).server.stolen_cpu_seconds);
+  AddFigure("stolen_cpu_seconds", total.server.stolen_cpu_seconds);
   AddLatencies("reads", total.reads);
   AddLatencies("writes", total.writes);
   AddLatencies("client_delays", total.dispatch_delays);
@@ -158,7 +171,7 @@ std::string Report::FormatText() const {
   std::string text;
   for (const auto& [name, value] : document_.at("figures").items()) {
     for (const ordered_json& line : value.is_array() ? value : ordered_json::array({value})) {
-      text += fmt::format("{:<34}{}\n", name,
+      text += fmt::format("{:<33} {}\n", name,
                           absl::StrReplaceAll(line.dump(), {{"\"", ""}, {",", ", "}, {":", " "}}));
     }
   }

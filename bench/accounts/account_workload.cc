@@ -83,7 +83,7 @@ void AccountWorkload::RunTransaction(TransactionContext& context) {
   const AccessPattern pattern = get_pattern_(context.time_seconds);
   context.is_write = context.DrawChance(pattern.write_share);
   const int64_t id = DrawAccount(context, pattern);
-  int32_t known_balance = acknowledged_balances_[id];
+  const int32_t known_balance = acknowledged_balances_[id];
   const QueryResult result =
       context.connection.ExecutePrepared(context.is_write ? "increment" : "read", {std::to_string(id)});
   if (context.is_write) ++increment_count_[0];
@@ -95,9 +95,7 @@ void AccountWorkload::RunTransaction(TransactionContext& context) {
     throw WrongAnswer(
         fmt::format("account {} has balance {} after {} was acknowledged", id, balance, known_balance));
   }
-  while (known_balance < balance &&
-         !acknowledged_balances_[id].compare_exchange_weak(known_balance, balance)) {
-  }
+  RaiseToAtLeast(acknowledged_balances_[id], balance);
 }
 
 void AccountWorkload::CheckResults(const std::string& url, Report& report) const {

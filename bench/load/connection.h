@@ -22,6 +22,9 @@ class SqlError : public std::runtime_error {
   SqlError(std::string code, const std::string& message)
       : std::runtime_error(message), sqlstate(std::move(code)) {}
 
+  // Whether a commit that failed with this error may have taken effect.
+  bool IsOutcomeUnknown() const { return sqlstate.starts_with("08") || sqlstate.starts_with("57P"); }
+
   std::string sqlstate;
 };
 

@@ -190,6 +190,8 @@ Second LoadResult::Merge(int first_second, int end_second) const {
     server.max_cap_fraction = std::max(server.max_cap_fraction, second.server.max_cap_fraction);
     server.max_gateway_memory_bytes =
         std::max(server.max_gateway_memory_bytes, second.server.max_gateway_memory_bytes);
+    server.stolen_cpu_seconds += second.server.stolen_cpu_seconds;
+    for (const auto& [name, value] : second.server.io) server.io[name] += value;
     for (const auto& [tier, cores] : second.server.cpu_cores)
       server.cpu_cores[tier] += cores / (end_second - first_second);
   }

@@ -118,7 +118,15 @@ ServerSecond Monitor::TakeSecond() {
   const int64_t now_ns = io::GetMonotonicNs();
   const double interval_seconds =
       static_cast<double>(now_ns - std::exchange(last_take_ns_, now_ns)) / kSecond;
+  const double stolen_cpu_seconds = ReadStolenCpuSeconds();
+  second.stolen_cpu_seconds = stolen_cpu_seconds - std::exchange(last_stolen_cpu_seconds_, stolen_cpu_seconds);
+  const auto add_increments = [&](const SystemCounters& counters, SystemCounters& last_counters) {
+    for (const auto& [name, value] : counters)
+      second.io[name] += value - std::exchange(last_counters.try_emplace(name, value).first->second, value);
+  };
+  add_increments(ReadDiskCounters(), last_disk_counters_);
   for (const auto& [role, pid] : pids) {
+    if (role == "storage") add_increments(ReadStorageCounters(pid), last_storage_counters_[pid]);
     const std::optional<admin::ProcessInfo> process = admin::ReadProcessInfo(pid);
     if (!process) continue;
     const bool is_control = role == "etcd" || role == "controller" || role == "agent";

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bench/load/connection.h"
+#include "bench/load/system_counters.h"
 #include "bench/target.h"
 
 namespace tusker::bench {
@@ -28,6 +29,8 @@ struct ServerSecond {
   double max_cap_fraction = 0;   // Of a sample, over the largest cap between the polls around it.
   int64_t max_gateway_memory_bytes = 0;
   std::map<std::string, double> cpu_cores;  // By tier.
+  double stolen_cpu_seconds = 0;  // Of this machine, for any server.
+  SystemCounters io;  // See ReadDiskCounters and ReadStorageCounters.
 };
 
 // Watches a database from outside, on threads of its own.
@@ -54,6 +57,9 @@ class Monitor {
   std::atomic<bool> is_stopping_{false};
   std::atomic<int> compute_pid_{0};
   std::map<int, double> last_cpu_seconds_;
+  std::map<int, SystemCounters> last_storage_counters_;  // By pid.
+  SystemCounters last_disk_counters_;
+  double last_stolen_cpu_seconds_ = 0;
   int64_t last_take_ns_ = 0;
   std::array<Poll, 2> polls_;  // The last two. Used only by status_thread_.
 

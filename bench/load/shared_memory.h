@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <atomic>
 #include <cstddef>
 #include <new>
 
@@ -30,5 +31,11 @@ class SharedArray {
   const size_t size_;
   T* const elements_;
 };
+
+// Stores `value` unless `maximum` is already higher.
+inline void RaiseToAtLeast(std::atomic<int>& maximum, int value) {
+  for (int current = maximum; current < value && !maximum.compare_exchange_weak(current, value);) {
+  }
+}
 
 }  // namespace tusker::bench

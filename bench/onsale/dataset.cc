@@ -207,6 +207,8 @@ void DeclareCounter(Connection& connection, bool is_counter) {
 }  // namespace
 
 DatasetShape DatasetShape::ForScale(bool is_full_scale, int64_t data_bytes) {
+  if (data_bytes != 0 && data_bytes < 768 * kMiB)
+    throw std::runtime_error("--data-mib must be at least 768, except with --style random-keys");
   const auto scale = [&](int64_t count) {
     return data_bytes == 0 ? count : count * data_bytes / (4 * kGiB) / kSectionsPerEvent * kSectionsPerEvent;
   };
@@ -215,6 +217,8 @@ DatasetShape DatasetShape::ForScale(bool is_full_scale, int64_t data_bytes) {
 }
 
 DatasetShape DatasetShape::ForOptions(const BenchOptions& options) {
+  if (options.style == "random-keys")
+    throw std::runtime_error("only the scenario onsale has --style random-keys");
   DatasetShape shape = ForScale(options.is_full_scale, options.data_bytes);
   shape.has_surrogate_keys = options.style == "surrogate-keys";
   shape.declares_counter = options.declares_counter;

@@ -29,11 +29,12 @@ void KillZone(const Target& target, const std::atomic<bool>& is_stopping, Report
 void KillCompute(const Target& target, const std::atomic<bool>& is_stopping, Report& report) {
   const int pid = target.GetComputePid();
   if (pid == 0) throw std::runtime_error("the database has no compute to kill");
+  Connection(target.GetUrl()).Execute("CREATE TABLE IF NOT EXISTS onsale_probes (value int)");
   const int64_t kill_ns = io::GetMonotonicNs();
   kill(pid, SIGKILL);
   for (; !is_stopping; io::SleepFor(kPollIntervalNs)) {
     try {
-      Connection(target.GetUrl()).Execute("UPDATE venues SET city = 'City ' || txid_current() WHERE id = 1");
+      Connection(target.GetUrl()).Execute("INSERT INTO onsale_probes VALUES (1)");
       return report.AddFigure("first_commit_after_fault_ms", (io::GetMonotonicNs() - kill_ns) / kMillisecond);
     } catch (const SqlError&) {
       // The new compute is still starting.

@@ -200,7 +200,7 @@ void OnSaleWorkload::CheckOut(TransactionContext& context) {
     });
   } catch (const SqlError& error) {
     if (checkout.is_commit_sent)
-      record_order(error.sqlstate.starts_with("08") || error.sqlstate.starts_with("57P") ? kUnknown
+      record_order(error.IsOutcomeUnknown() ? kUnknown
                                                                                          : kRefused);
     throw;
   }

@@ -8,11 +8,12 @@
 #include "bench/onsale/application.h"
 #include "bench/onsale/dataset.h"
 #include "bench/onsale/onsale_records.h"
+#include "bench/onsale/sale_workload.h"
 
 namespace tusker::bench {
 
 // 60% seat maps, 15% order lookups, 15% holds and 10% checkouts.
-class OnSaleWorkload final : public Workload {
+class OnSaleWorkload final : public SaleWorkload {
  public:
   // `style` is one of kApplicationStyles.
   OnSaleWorkload(const Dataset& dataset, double transaction_count,
@@ -21,8 +22,8 @@ class OnSaleWorkload final : public Workload {
   const Dataset& GetDataset() const { return dataset_; }
   const std::string& GetStyle() const { return style_; }
 
-  // Before the load, on one machine: creates what the style needs, and probes the floor of the idle database.
-  void PrepareDatabase(const std::string& url);
+  // Creates what the style needs, and probes the floor of the idle database.
+  void PrepareDatabase(const std::string& url) override;
   void SetMachine(int machine_index, int machine_count);
 
   NamedStatements ListStatements() const override;
@@ -33,10 +34,9 @@ class OnSaleWorkload final : public Workload {
   // After the load. The records include those of AddMachine.
   OnSaleRecords CollectRecords() const;
   void AddMachine(const OnSaleRecords& records) { other_machines_.Merge(records); }
-  // The latency of each statement from its sending to its result, the floor, and the time above it.
-  void AddLatencyFigures(const LoadResult& result, Report& report) const;
-  // Compares the database with what the clients were told.
-  void CheckResults(const std::string& url, Report& report) const;
+  // Also adds the floor, and the time above it.
+  void AddLatencyFigures(const LoadResult& result, Report& report) const override;
+  void CheckResults(const std::string& url, Report& report) const override;
 
  private:
   enum class TransactionKind : uint8_t { kSeatMap, kOrderLookup, kHold, kCheckout };

@@ -18,8 +18,9 @@ constexpr int64_t kOverloadQueueDelayNs = 100 * kMillisecond;
 
 LoadPlan MakePlan(const BenchOptions& options) {
   const bool is_full = options.is_full_scale;
-  const double rate = options.rate > 0 ? options.rate : is_full ? 40000 : 4000;
-  const int session_count = options.session_count > 0 ? options.session_count : is_full ? 20000 : 1000;
+  const SaleParameters parameters(options);
+  const double rate = parameters.rate;
+  const int session_count = parameters.session_count;
   const int idle_session_count = std::min(session_count, 20);
   const auto scale = [&](int full_seconds, int small_seconds) {
     return std::max(1, static_cast<int>((is_full ? full_seconds : small_seconds) * options.time_scale));
@@ -58,6 +59,11 @@ LoadPlan MakePlan(const BenchOptions& options) {
     plan.max_queue_delay_ns = kOverloadQueueDelayNs;
   }
   return plan;
+}
+
+int64_t ReadLogPosition(const std::string& url) {
+  const std::string lsn = Connection(url).Execute("SELECT pg_current_wal_lsn()").GetText();
+  return (std::stoll(lsn, nullptr, 16) << 32) + std::stoll(lsn.substr(lsn.find('/') + 1), nullptr, 16);
 }
 
 void WaitUntilStartTime(const BenchOptions& options) {
@@ -125,12 +131,10 @@ Report MeasureThroughputBySize(const BenchOptions& options) {
                         ChooseProcessCount(options, session_count, rate),
                         kOverloadQueueDelayNs};
     target.SetBounds(max_units, max_units, /*waits=*/true);
-    const Dataset dataset = PrepareDataset(target.GetUrl(), DatasetShape::ForOptions(options),
-                                           plan.GetExpectedTransactionCount());
+const auto workload = PrepareSale(target.GetUrl(), options, plan.GetExpectedTransactionCount());
     target.SetBounds(units, units, /*waits=*/true);
-    OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.style);
-    workload.PrepareDatabase(target.GetUrl());
-    LoadResult result = RunLoad(target, plan, workload);
+workload->PrepareDatabase(target.GetUrl());
+    LoadResult result = RunLoad(target, plan, *workload);
     Second peak = result.Merge(step_seconds, INT32_MAX);
     rows.push_back({{"units", units},
                     {"offered_per_second", rate},
@@ -149,13 +153,14 @@ Report MeasureThroughputBySize(const BenchOptions& options) {
 }  // namespace
 
 Report RunOnSale(const BenchOptions& options) {
+  if (options.style == "random-keys" && (options.machine_count > 1 || options.declares_counter || options.variant == "long-report"))
+    throw std::runtime_error("--style random-keys excludes --machines, --counter and --variant long-report");
   if (options.variant == "sizes") return MeasureThroughputBySize(options);
   const LoadPlan plan = MakePlan(options);
   const Target target(options);
   if (options.variant.starts_with("kill-") || options.variant == "slow-node") target.GetLocalCluster();
   if (target.IsManaged()) target.SetBounds(1, 64, /*waits=*/false);
-  const Dataset dataset =
-      PrepareDataset(target.GetUrl(), DatasetShape::ForOptions(options), plan.GetExpectedTransactionCount());
+const auto workload = PrepareSale(target.GetUrl(), options, plan.GetExpectedTransactionCount());
   Report report("onsale");
   report.AddFigure(
       "database_mib",
@@ -164,7 +169,8 @@ Report RunOnSale(const BenchOptions& options) {
   if (target.IsManaged()) {
     // The sale starts from a database that has long been idle, not from what the load left in its cache.
     target.SetBounds(1, kIdleUnits, /*waits=*/true);
-    target.SetBounds(std::max(1, options.fixed_units), options.fixed_units > 0 ? options.fixed_units : 64,
+    const SaleParameters parameters(options);
+target.SetBounds(parameters.min_units, parameters.max_units,
                      /*waits=*/true);
   }
 
@@ -180,15 +186,19 @@ Report RunOnSale(const BenchOptions& options) {
     return options.is_full_scale || plan.machine_count > 1 || index < plan.GetStartSecond("after") + 2 ||
            !is_settled;
   };
-  OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount(), options.style);
-  workload.PrepareDatabase(target.GetUrl());
+  workload->PrepareDatabase(target.GetUrl());
   WaitUntilStartTime(options);
-  LoadResult result = plan.machine_count > 1 ? LeadOnSale(target, plan, workload, observe_second)
-                                             : RunLoad(target, plan, workload, observe_second);
+  const int64_t start_log_position = ReadLogPosition(target.GetUrl());
+  LoadResult result = plan.machine_count > 1 ? LeadOnSale(target, plan, dynamic_cast<OnSaleWorkload&>(*workload), observe_second)
+                                             : RunLoad(target, plan, *workload, observe_second);
   if (fault) fault->Join();
 
   report.AddLoad(result);
-  workload.AddLatencyFigures(result, report);
+  workload->AddLatencyFigures(result, report);
+  const int peak_start_second = plan.GetStartSecond("peak");
+nlohmann::ordered_json cost = DescribeTransactionCost(result, peak_start_second, peak_start_second + peak_seconds);
+cost["log_bytes"] = (ReadLogPosition(target.GetUrl()) - start_log_position) / std::max<uint64_t>(result.Merge(0, INT32_MAX).completed_count, 1);
+report.AddFigure("per_transaction", cost);
   AddSizeFigures(plan, result, report);
   if (disturbance != nullptr) {
     report.AddFigure("worst_window_p99_ms_before_fault",
@@ -212,7 +222,7 @@ Report RunOnSale(const BenchOptions& options) {
     result.errors.erase("not_started");
   }
   if (options.variant != "kill-compute") report.CheckNoFailures(result);
-  workload.CheckResults(target.GetUrl(), report);
+  workload->CheckResults(target.GetUrl(), report);
   return report;
 }
 

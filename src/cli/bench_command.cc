@@ -1,13 +1,17 @@
 // tusker bench.
 #include <absl/time/clock.h>
+#include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 
+#include "bench/compare/postgresql_peer.h"
 #include "bench/onsale/application.h"
 #include "bench/scenarios/scenarios.h"
 #include "cli/context.h"
 #include "cli/time_flags.h"
 #include "common/units.h"
+#include "io/fiber.h"
 
 namespace tusker::cli {
 namespace {
@@ -44,8 +48,8 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
   command
       ->add_option_function<int64_t>(
           "--data-mib", [=](int64_t data_mib) { options->data_bytes = data_mib * kMiB; },
-          "The size of the data at full scale (4096), for a machine with less disk")
-      ->check(CLI::Range(768, 1 << 15));
+          "The size of the data at full scale (4096, at least 768), or of --style random-keys (2048)")
+      ->check(CLI::Range(64, 1 << 15));
   command->add_option("--ramp-seconds", options->ramp_seconds, "The length of the ramp of onsale")
       ->check(CLI::Range(1, 86400));
   command->add_option("--style", options->style, "How the application of onsale writes its transactions")
@@ -87,12 +91,36 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
   });
 }
 
+void AddPeerCommand(CLI::App& group) {
+  struct Flags {
+    int port = 0;
+    std::string compute_cpus;
+    std::string storage_cpus;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App* const command = group.add_subcommand(
+      "peer", "Start PostgreSQL with four of six copies and print its URL. SIGINT or SIGTERM deletes it");
+  command->add_option("--port", flags->port, "On loopback")->required()->check(CLI::Range(1, 65535));
+  command->add_option("--compute-cpus", flags->compute_cpus, "The CPUs of the server");
+  command->add_option("--storage-cpus", flags->storage_cpus, "The CPUs of the five other copies");
+  command->callback([flags] {
+    static std::atomic<bool> is_stopping{false};
+    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, [](int) { is_stopping = true; });
+    bench::PostgreSqlPeer peer(flags->port, flags->compute_cpus, flags->storage_cpus);
+    peer.SetReplicated(true);
+    fmt::print("{}\n", peer.GetUrl());
+    std::fflush(stdout);
+    while (!is_stopping) io::SleepFor(100 * kMillisecond);
+  });
+}
+
 }  // namespace
 
 void AddBenchCommand(CLI::App& app, Context& context) {
   CLI::App* const group =
       app.add_subcommand("bench", "Run a benchmark scenario, and check its answers")->require_subcommand(1);
   for (const bench::Scenario& scenario : bench::ListScenarios()) AddScenario(*group, context, scenario);
+  AddPeerCommand(*group);
 }
 
 }  // namespace tusker::cli
