@@ -51,8 +51,8 @@ ordered_json DescribeSecond(const Second& second) {
           {"page_misses", server.page_miss_count},
           {"resize_state", server.resize_state},
           {"resize_reason", server.resize_reason},
-{"stolen_cpu_seconds", RoundFigure(server.stolen_cpu_seconds)},
-{"cpu_cores", DescribeCpu(server)}};
+          {"stolen_cpu_seconds", RoundFigure(server.stolen_cpu_seconds)},
+          {"cpu_cores", DescribeCpu(server)}};
 }
 
 // The highest ratio of the compute's CPU time to what its units allow, over any window.
@@ -109,7 +109,8 @@ void Report::AddLoad(const LoadResult& result) {
   const auto [worst_p99_ms, worst_second] = result.FindWorstWindow(kWindowSeconds);
   AddFigure("worst_window_p99_ms", worst_p99_ms);
   AddFigure("worst_window_start_second", worst_second);
-  AddFigure("worst_window_stolen_cpu_seconds", result.Merge(worst_second, worst_second + kWindowSeconds).server.stolen_cpu_seconds);
+  AddFigure("worst_window_stolen_cpu_seconds",
+            result.Merge(worst_second, worst_second + kWindowSeconds).server.stolen_cpu_seconds);
   AddFigure("stolen_cpu_seconds", total.server.stolen_cpu_seconds);
   AddLatencies("reads", total.reads);
   AddLatencies("writes", total.writes);

@@ -10,7 +10,8 @@ namespace tusker::bench {
 // To three decimals.
 double RoundFigure(double value);
 
-// The CPU time of each tier, the page misses and the disk traffic for each transaction that completed in a range of seconds.
+// The CPU time of each tier, the page misses and the disk traffic for each transaction that completed in a
+// range of seconds.
 nlohmann::ordered_json DescribeTransactionCost(const LoadResult& result, int first_second, int end_second);
 
 // What a scenario found: figures, checks and a timeline.

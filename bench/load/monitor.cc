@@ -119,7 +119,8 @@ ServerSecond Monitor::TakeSecond() {
   const double interval_seconds =
       static_cast<double>(now_ns - std::exchange(last_take_ns_, now_ns)) / kSecond;
   const double stolen_cpu_seconds = ReadStolenCpuSeconds();
-  second.stolen_cpu_seconds = stolen_cpu_seconds - std::exchange(last_stolen_cpu_seconds_, stolen_cpu_seconds);
+  second.stolen_cpu_seconds =
+      stolen_cpu_seconds - std::exchange(last_stolen_cpu_seconds_, stolen_cpu_seconds);
   const auto add_increments = [&](const SystemCounters& counters, SystemCounters& last_counters) {
     for (const auto& [name, value] : counters)
       second.io[name] += value - std::exchange(last_counters.try_emplace(name, value).first->second, value);

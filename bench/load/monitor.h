@@ -29,8 +29,8 @@ struct ServerSecond {
   double max_cap_fraction = 0;   // Of a sample, over the largest cap between the polls around it.
   int64_t max_gateway_memory_bytes = 0;
   std::map<std::string, double> cpu_cores;  // By tier.
-  double stolen_cpu_seconds = 0;  // Of this machine, for any server.
-  SystemCounters io;  // See ReadDiskCounters and ReadStorageCounters.
+  double stolen_cpu_seconds = 0;            // Of this machine, for any server.
+  SystemCounters io;                        // See ReadDiskCounters and ReadStorageCounters.
 };
 
 // Watches a database from outside, on threads of its own.

@@ -199,9 +199,7 @@ void OnSaleWorkload::CheckOut(TransactionContext& context) {
       return checkout.order_id;
     });
   } catch (const SqlError& error) {
-    if (checkout.is_commit_sent)
-      record_order(error.IsOutcomeUnknown() ? kUnknown
-                                                                                         : kRefused);
+    if (checkout.is_commit_sent) record_order(error.IsOutcomeUnknown() ? kUnknown : kRefused);
     throw;
   }
   if (checkout.ticket_count > 0) unread_orders_[context.session_index] = record_order(kAcknowledged);

@@ -13,13 +13,14 @@ using std::to_string;
 
 constexpr int kDocumentBytes = 500;
 // A row and its five index entries, with the free space of their pages.
-constexpr int64_t kPageBytesPerRow = 1150;
+constexpr int64_t kPageBytesPerRow = 1264;
 constexpr int kSampledRowCount = 200;
 
 // A row's first four keys follow from its number. The other two, and its document, follow from the seed that
 // its last write stored.
 enum KeyColumn : uint8_t { kId, kSeatId, kOrderId, kPaymentId, kCustomerId, kBarcode, kKeyColumnCount };
-constexpr const char* kKeyColumnNames[] = {"id", "seat_id", "order_id", "payment_id", "customer_id", "barcode"};
+constexpr const char* kKeyColumnNames[] = {"id",         "seat_id",     "order_id",
+                                           "payment_id", "customer_id", "barcode"};
 constexpr const char* kLookupNames[] = {"lookup_by_id", "lookup_by_seat_id"};
 
 constexpr char kSchema[] = R"(
@@ -59,13 +60,14 @@ void LoadBookings(Connection& connection, int64_t row_count) {
   // The second pass inserts a random 30% of the rows between those of the first. That splits the pages, and
   // leaves them about 70% full, as inserts in random order do.
   for (const bool is_second_pass : {false, true}) {
-    connection.CopyRows("COPY bookings FROM STDIN", 0, row_count - 1, [&](int64_t number, std::string& output) {
-      if ((HashInteger(~number) % 10 < 3) != is_second_pass) return;
-      output += MakeId(number, row_count);
-      for (const KeyColumn column : {kSeatId, kOrderId, kPaymentId, kCustomerId, kBarcode})
-        output += '\t' + MakeKey(column, number);
-      output += fmt::format("\t{0}\t{0}\t0\t\\{1}\n", number, MakeDocument(number));
-    });
+    connection.CopyRows(
+        "COPY bookings FROM STDIN", 0, row_count - 1, [&](int64_t number, std::string& output) {
+          if ((HashInteger(~number) % 10 < 3) != is_second_pass) return;
+          output += MakeId(number, row_count);
+          for (const KeyColumn column : {kSeatId, kOrderId, kPaymentId, kCustomerId, kBarcode})
+            output += '\t' + MakeKey(column, number);
+          output += fmt::format("\t{0}\t{0}\t0\t\\{1}\n", number, MakeDocument(number));
+        });
   }
   for (int column = kSeatId; column < kKeyColumnCount; ++column)
     connection.Execute(fmt::format("CREATE INDEX ON bookings ({})", kKeyColumnNames[column]));
@@ -121,10 +123,10 @@ class RandomKeyWorkload final : public SaleWorkload {
     Connection connection(url);
     const TableTotals totals(connection);
     const auto check_count = [&](const char* name, int64_t stored_count, const WriteCounts& counts) {
-      report.AddCheck(name,
-                      stored_count >= counts.acknowledged && stored_count <= counts.acknowledged + counts.unknown,
-                      fmt::format("{} stored, {} acknowledged, {} unknown", stored_count,
-                                  counts.acknowledged.load(), counts.unknown.load()));
+      report.AddCheck(
+          name, stored_count >= counts.acknowledged && stored_count <= counts.acknowledged + counts.unknown,
+          fmt::format("{} stored, {} acknowledged, {} unknown", stored_count, counts.acknowledged.load(),
+                      counts.unknown.load()));
     };
     check_count("the stored inserts are the acknowledged ones", totals.row_count - initial_totals_.row_count,
                 counters_->inserts);
@@ -160,7 +162,8 @@ class RandomKeyWorkload final : public SaleWorkload {
   // Returns the version of the one row of `result`.
   static int CheckBooking(const QueryResult& result, int64_t number, int min_version) {
     if (result.GetRowCount() != 1 || result.GetInteger() != number)
-      throw WrongAnswer(fmt::format("the {} rows of a result are not booking {}", result.GetRowCount(), number));
+      throw WrongAnswer(
+          fmt::format("the {} rows of a result are not booking {}", result.GetRowCount(), number));
     const auto version = static_cast<int>(result.GetInteger(0, 1));
     if (version < min_version)
       throw WrongAnswer(fmt::format("booking {} has version {}, below {}", number, version, min_version));
@@ -169,8 +172,9 @@ class RandomKeyWorkload final : public SaleWorkload {
 
   void LookUpBooking(TransactionContext& context, int64_t number, KeyColumn column) {
     const int min_version = acknowledged_versions_[number];
-    const QueryResult booking = ExecutePrepared(
-        context, kLookupNames[column], {column == kId ? MakeId(number, loaded_row_count_) : MakeKey(column, number)});
+    const QueryResult booking =
+        ExecutePrepared(context, kLookupNames[column],
+                        {column == kId ? MakeId(number, loaded_row_count_) : MakeKey(column, number)});
     CheckBooking(booking, number, min_version);
     if (booking.GetText(0, 3) != MakeDocument(booking.GetInteger(0, 2)))
       throw WrongAnswer(fmt::format("the document of booking {} does not match its seed", number));
@@ -218,12 +222,13 @@ class RandomKeyWorkload final : public SaleWorkload {
     for (int64_t number = 0; number < loaded_row_count_ && numbers.size() < kSampledRowCount / 2; ++number) {
       if (acknowledged_versions_[number] > 0) numbers.push_back(number);
     }
-    for (int64_t offset = counters_->new_number_count; offset > 0 && numbers.size() < kSampledRowCount; --offset)
+    for (int64_t offset = counters_->new_number_count; offset > 0 && numbers.size() < kSampledRowCount;
+         --offset)
       numbers.push_back(initial_totals_.last_number + offset);
     int mismatch_count = 0;
     for (const int64_t number : numbers) {
-      const QueryResult booking =
-          connection.ExecuteUnnamed("SELECT * FROM bookings WHERE id = $1", {MakeId(number, loaded_row_count_)});
+      const QueryResult booking = connection.ExecuteUnnamed("SELECT * FROM bookings WHERE id = $1",
+                                                            {MakeId(number, loaded_row_count_)});
       // The row of a failed insert is absent.
       for (int column = kSeatId; column < kKeyColumnCount && booking.GetRowCount() > 0; ++column) {
         const QueryResult found = connection.ExecuteUnnamed(

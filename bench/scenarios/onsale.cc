@@ -131,9 +131,9 @@ Report MeasureThroughputBySize(const BenchOptions& options) {
                         ChooseProcessCount(options, session_count, rate),
                         kOverloadQueueDelayNs};
     target.SetBounds(max_units, max_units, /*waits=*/true);
-const auto workload = PrepareSale(target.GetUrl(), options, plan.GetExpectedTransactionCount());
+    const auto workload = PrepareSale(target.GetUrl(), options, plan.GetExpectedTransactionCount());
     target.SetBounds(units, units, /*waits=*/true);
-workload->PrepareDatabase(target.GetUrl());
+    workload->PrepareDatabase(target.GetUrl());
     LoadResult result = RunLoad(target, plan, *workload);
     Second peak = result.Merge(step_seconds, INT32_MAX);
     rows.push_back({{"units", units},
@@ -153,14 +153,15 @@ workload->PrepareDatabase(target.GetUrl());
 }  // namespace
 
 Report RunOnSale(const BenchOptions& options) {
-  if (options.style == "random-keys" && (options.machine_count > 1 || options.declares_counter || options.variant == "long-report"))
+  if (options.style == "random-keys" &&
+      (options.machine_count > 1 || options.declares_counter || options.variant == "long-report"))
     throw std::runtime_error("--style random-keys excludes --machines, --counter and --variant long-report");
   if (options.variant == "sizes") return MeasureThroughputBySize(options);
   const LoadPlan plan = MakePlan(options);
   const Target target(options);
   if (options.variant.starts_with("kill-") || options.variant == "slow-node") target.GetLocalCluster();
   if (target.IsManaged()) target.SetBounds(1, 64, /*waits=*/false);
-const auto workload = PrepareSale(target.GetUrl(), options, plan.GetExpectedTransactionCount());
+  const auto workload = PrepareSale(target.GetUrl(), options, plan.GetExpectedTransactionCount());
   Report report("onsale");
   report.AddFigure(
       "database_mib",
@@ -170,7 +171,7 @@ const auto workload = PrepareSale(target.GetUrl(), options, plan.GetExpectedTran
     // The sale starts from a database that has long been idle, not from what the load left in its cache.
     target.SetBounds(1, kIdleUnits, /*waits=*/true);
     const SaleParameters parameters(options);
-target.SetBounds(parameters.min_units, parameters.max_units,
+    target.SetBounds(parameters.min_units, parameters.max_units,
                      /*waits=*/true);
   }
 
@@ -189,16 +190,19 @@ target.SetBounds(parameters.min_units, parameters.max_units,
   workload->PrepareDatabase(target.GetUrl());
   WaitUntilStartTime(options);
   const int64_t start_log_position = ReadLogPosition(target.GetUrl());
-  LoadResult result = plan.machine_count > 1 ? LeadOnSale(target, plan, dynamic_cast<OnSaleWorkload&>(*workload), observe_second)
-                                             : RunLoad(target, plan, *workload, observe_second);
+  LoadResult result = plan.machine_count > 1
+                          ? LeadOnSale(target, plan, dynamic_cast<OnSaleWorkload&>(*workload), observe_second)
+                          : RunLoad(target, plan, *workload, observe_second);
   if (fault) fault->Join();
 
   report.AddLoad(result);
   workload->AddLatencyFigures(result, report);
   const int peak_start_second = plan.GetStartSecond("peak");
-nlohmann::ordered_json cost = DescribeTransactionCost(result, peak_start_second, peak_start_second + peak_seconds);
-cost["log_bytes"] = (ReadLogPosition(target.GetUrl()) - start_log_position) / std::max<uint64_t>(result.Merge(0, INT32_MAX).completed_count, 1);
-report.AddFigure("per_transaction", cost);
+  nlohmann::ordered_json cost =
+      DescribeTransactionCost(result, peak_start_second, peak_start_second + peak_seconds);
+  cost["log_bytes"] = (ReadLogPosition(target.GetUrl()) - start_log_position) /
+                      std::max<uint64_t>(result.Merge(0, INT32_MAX).completed_count, 1);
+  report.AddFigure("per_transaction", cost);
   AddSizeFigures(plan, result, report);
   if (disturbance != nullptr) {
     report.AddFigure("worst_window_p99_ms_before_fault",

@@ -105,7 +105,8 @@ void AddPeerCommand(CLI::App& group) {
   command->add_option("--storage-cpus", flags->storage_cpus, "The CPUs of the five other copies");
   command->callback([flags] {
     static std::atomic<bool> is_stopping{false};
-    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, [](int) { is_stopping = true; });
+    for (const int signal_number : {SIGINT, SIGTERM})
+      std::signal(signal_number, [](int) { is_stopping = true; });
     bench::PostgreSqlPeer peer(flags->port, flags->compute_cpus, flags->storage_cpus);
     peer.SetReplicated(true);
     fmt::print("{}\n", peer.GetUrl());
