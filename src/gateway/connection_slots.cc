@@ -10,7 +10,8 @@ constexpr size_t kExtraHandshakeCount = 256;
 // A fixed share would be too small for an on-sale or too large for 3,000 databases. With this ratio, one
 // database gets 8/9 of the slots, the next 8/9 of the rest, and so on.
 constexpr size_t kMaxSessionsPerFreeSlot = 8;
-constexpr int64_t kFailedLoginQueriesPerSecond = 200;
+// With the 20 shared queries, a compute gets at most 200 a second.
+constexpr int64_t kFailedLoginQueriesPerSecond = 180;
 
 }  // namespace
 

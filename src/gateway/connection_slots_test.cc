@@ -26,7 +26,7 @@ TEST(ConnectionSlotsTest, OnlyFailedLoginsCountTowardTheLimitOfLoginQueries) {
     return count;
   };
   EXPECT_EQ(count_admitted_queries(0), 1257);
-  EXPECT_EQ(count_admitted_queries(kSecond), 200);
+  EXPECT_EQ(count_admitted_queries(kSecond), 180);
 }
 
 TEST(ConnectionSlotsTest, LoginsPastTheLimitShareTwentyQueriesASecond) {

@@ -1,5 +1,7 @@
 #include "tests/simulation/transaction_workload.h"
 
+#include <utility>
+
 #include "common/fault_injection.h"
 #include "tests/simulation/report.h"
 
@@ -145,7 +147,8 @@ bool TransactionWorkload::RunTransaction(CheckedTransaction& transaction,
   Generator& generator = cluster_.GetGenerator();
   if (record_.commits.size() == 1 && !generator.DrawOneIn(8)) {
     transaction.Load(0, options_.database.row_count);
-    if (is_commit_expected_) {
+    // The first load after the faults still goes on to random statements, which may abandon it.
+    if (is_commit_expected_ && std::exchange(has_loaded_after_faults_, true)) {
       transaction.Commit();
       return true;
     }

@@ -42,6 +42,7 @@ class TransactionWorkload final : public Workload {
 
   const TransactionWorkloadOptions options_;
   DatabaseRecord record_;
+  bool has_loaded_after_faults_ = false;
   // By writer index.
   std::map<size_t, std::set<transaction::TransactionId>> earlier_transaction_ids_;
   std::map<size_t, Database> databases_;

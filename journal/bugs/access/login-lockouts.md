@@ -11,6 +11,9 @@ Found by the independent test of clients and roles.
 **Fix.** Past that limit, logins wait for a shared lookup of all roles' verifiers, of which there are at most 20 a second. A login uses
 only a lookup that began after it arrived, so a replaced password is never accepted.
 
+The shared lookups first raised a compute's bound from 200 to 220 a second. The limit of single lookups is now 180, which restores it. The test reads the count from the gateway's
+metric, because a client can no longer count refusals: a reply that showed whether a lookup ran would be the lockout again.
+
 | Rejected | Why |
 | --- | --- |
 | A limit for each name, or a queue | Random names fill either. |

@@ -17,6 +17,9 @@ reproduced, not a proof that it had no other.
 **Fix.** The 5 s count from the reply. A last reading is always taken after them; before, a schedule that began after the last
 sample passed unchecked. The product is unchanged.
 
+**Why the earlier check is not restored.** To meet it while etcd is slow, a host would have to take units from other databases for a schedule that is not stored yet, and that a
+failed write or a change of leader can still discard.
+
 **Wrong guesses.** A schedule lasts 48 hours, so it does not end early. Page reads in flight did not delay a shrink: with 64 readers
 and a round trip of 100 ms to storage, a neighbor gave up two units within 0.3 s.
 

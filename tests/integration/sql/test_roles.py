@@ -184,4 +184,4 @@ def test_unauthenticated_logins_cause_a_bounded_number_of_lookups(start_cluster)
     metrics = urllib.request.urlopen(f"http://{address}/metrics").read().decode()
     lookup_count = float(re.search(r"^tusker_gateway_role_lookups_total\S* (\S+)", metrics, re.MULTILINE)[1])
     successful_count = 7
-    assert 300 <= lookup_count <= 301 + successful_count + (200 + 20) * (time.monotonic() - start_time)
+    assert 300 <= lookup_count <= 301 + successful_count + 200 * (time.monotonic() - start_time)
