@@ -9,6 +9,7 @@ source "$(dirname "$0")/common.sh"
 
 # Debian's Python, which has the packages of packages.txt.
 python=/usr/bin/python3
+cache_directory=${XDG_CACHE_HOME:-$HOME/.cache}/tusker
 # Each worker runs a cluster of some twenty processes.
 worker_count=$((($(nproc) + 3) / 4))
 # These drive real clusters under sanitizers too. The others bound memory or time, which sanitizers inflate.
@@ -37,19 +38,25 @@ install_node_driver() {
   fi
 }
 
-# tests/upgrade starts from the previous release, if the history has its commit.
-build_previous_release() {
-  local commit=ce991b7
-  local directory=$PWD/build/release-$commit
-  if [[ -v TUSKER_OLD_BIN_DIR ]] || ! git cat-file -e "$commit" 2>/dev/null; then return; fi
-  mkdir -p "$directory"
-  git archive "$commit" | tar -x -C "$directory"
-  (cd "$directory" && build_variant release programs -DTUSKER_BUILD_TESTS=OFF)
-  export TUSKER_OLD_BIN_DIR=$directory/build/release/bin
+# build_earlier_release VARIABLE COMMIT: exports the directory of that release's programs, if the history has it.
+build_earlier_release() {
+  local variable=$1 commit=$2
+  local directory=$cache_directory/releases/$commit source_directory=$PWD/build/release-$commit
+  if [[ -v $variable ]] || ! git cat-file -e "$commit" 2>/dev/null; then return; fi
+  if [[ ! -f $directory/complete ]]; then
+    mkdir -p "$source_directory" "$directory"
+    git archive "$commit" | tar -x -C "$source_directory"
+    (cd "$source_directory" && build_variant release programs -DTUSKER_BUILD_TESTS=OFF)
+    cp "$source_directory"/build/release/bin/tusker* "$directory"
+    touch "$directory/complete"
+    rm -rf "$source_directory"
+  fi
+  export "$variable=$directory"
 }
 
 run_release() {
-  build_previous_release
+  build_earlier_release TUSKER_OLD_BIN_DIR c96bea4
+  build_earlier_release TUSKER_FORMAT_2_BIN_DIR ce991b7
   install_node_driver
   scripts/install_clients.sh
   build_variant release all -DTUSKER_BUILD_TESTS=ON
@@ -63,8 +70,8 @@ run_lint() {
   MYPYPATH=tests "$python" -m mypy --explicit-package-bases --exclude '/test_' tests/support tests/history tests/formats
   "$python" scripts/check_layers.py
   "$python" -m mypy scripts
-  list_files '*.cc' | xargs -P "$(get_job_count)" -n 1 nice -n 19 clang-tidy-16 -p build/release --quiet \
-    --extra-arg=-Wno-unknown-warning-option --extra-arg=-Wno-error 2> >(grep -v ' generated\.$' >&2)
+  nice -n 19 "$python" scripts/run_clang_tidy.py --cache-directory "$cache_directory/clang-tidy" \
+    --jobs "$(get_job_count)" $(list_files '*.cc')
 }
 
 run_asan() {

@@ -1,4 +1,4 @@
-"""The previous release recorded only the current name of a database."""
+"""ce991b7 recorded only the current name of a database."""
 
 import datetime
 
@@ -11,17 +11,23 @@ from support.clients import run_psql
 from support.cluster import BIN_DIRECTORY, wait_until
 from upgrade.test_rolling_upgrade import (  # noqa: F401
     DATABASE_NAME,
+    FORMAT_2_DIRECTORY,
+    OLD_DIRECTORY,
     MixedCluster,
-    is_first_release,
     pytestmark,
 )
 
 
+@pytest.fixture(params=[FORMAT_2_DIRECTORY, OLD_DIRECTORY], ids=["format_2", "previous"])
+def old_directory(request):
+    return request.param
+
+
 @pytest.mark.parametrize("is_renamed_before_upgrade", [False, True])
-def test_restore_does_not_select_a_clone_that_took_the_name_later(tmp_path, is_renamed_before_upgrade):
-    if is_first_release():
-        pytest.skip("the previous release has no archive")
-    with MixedCluster("--gateways", "1", "--archive-dir", tmp_path) as cluster:
+def test_restore_does_not_select_a_clone_that_took_the_name_later(
+    tmp_path, old_directory, is_renamed_before_upgrade
+):
+    with MixedCluster("--gateways", "1", "--archive-dir", tmp_path, bin_directory=old_directory) as cluster:
         database_id = cluster.get_database_status(DATABASE_NAME)["id"]
         run_psql(cluster.url, "CREATE TABLE seat AS SELECT 1 AS id")
         cluster.run("db", "clone", DATABASE_NAME, "copy")
@@ -63,10 +69,8 @@ def restore_ids(cluster, reference, restore_time, expected_reference):
     return ids
 
 
-def test_restore_does_not_guess_after_a_swap_of_names_by_the_previous_release(tmp_path):
-    if is_first_release():
-        pytest.skip("the previous release has no archive")
-    with MixedCluster("--gateways", "1", "--archive-dir", tmp_path) as cluster:
+def test_restore_does_not_guess_after_a_swap_of_names_by_the_previous_release(tmp_path, old_directory):
+    with MixedCluster("--gateways", "1", "--archive-dir", tmp_path, bin_directory=old_directory) as cluster:
         reference = f"original.{cluster.get_database_status(DATABASE_NAME)['id']}"
         run_psql(cluster.url, "CREATE TABLE seat AS SELECT 1 AS id")
         cluster.run("db", "clone", DATABASE_NAME, "copy")
@@ -89,10 +93,10 @@ def test_restore_does_not_guess_after_a_swap_of_names_by_the_previous_release(tm
         assert restore_ids(cluster, DATABASE_NAME, swapped_time, "no error") == [1]
 
 
-def test_restore_ignores_a_restored_record_of_a_database_that_the_previous_release_purged(tmp_path):
-    if is_first_release():
-        pytest.skip("the previous release has no archive")
-    with MixedCluster("--gateways", "1", "--archive-dir", tmp_path) as cluster:
+def test_restore_ignores_a_restored_record_of_a_database_that_the_previous_release_purged(
+    tmp_path, old_directory
+):
+    with MixedCluster("--gateways", "1", "--archive-dir", tmp_path, bin_directory=old_directory) as cluster:
         for row_id in (1, 2):
             url = cluster.create_database("source")
             run_psql(url, f"CREATE TABLE seat AS SELECT {row_id} AS id; CREATE TABLE t (id int)")

@@ -19,19 +19,17 @@ from support.cluster import BIN_DIRECTORY, Cluster, wait_until
 from upgrade.installation import install_programs, replace_compute
 
 pytestmark = pytest.mark.skipif(
-    "TUSKER_OLD_BIN_DIR" not in os.environ, reason="TUSKER_OLD_BIN_DIR does not name the previous release"
+    not {"TUSKER_OLD_BIN_DIR", "TUSKER_FORMAT_2_BIN_DIR"} <= os.environ.keys(),
+    reason="TUSKER_OLD_BIN_DIR and TUSKER_FORMAT_2_BIN_DIR do not name the earlier releases",
 )
 
 OLD_DIRECTORY = Path(os.environ.get("TUSKER_OLD_BIN_DIR", "")).resolve()
+# ce991b7, whose computes have an earlier transaction format.
+FORMAT_2_DIRECTORY = Path(os.environ.get("TUSKER_FORMAT_2_BIN_DIR", "")).resolve()
 ONSALE_RATE = float(os.environ.get("TUSKER_ONSALE_RATE", 1500))
 ONSALE_SESSION_COUNT = int(os.environ.get("TUSKER_ONSALE_SESSIONS", 500))
 ONSALE_SECONDS = float(os.environ.get("TUSKER_ONSALE_SECONDS", 60))
 DATABASE_NAME = "tickets"
-
-
-def is_first_release():
-    """Release 0.1.0 has no `db clone`, and its databases have the C locale."""
-    return "clone" not in subprocess.check_output([OLD_DIRECTORY / "tusker", "db", "--help"], text=True)
 
 
 class MixedCluster(Cluster):
@@ -155,7 +153,7 @@ def query_upper_case(url):
 
 
 def test_database_of_an_upgraded_host_never_goes_to_an_old_one():
-    with MixedCluster("--compute-hosts", "2", "--gateways", "2") as cluster:
+    with MixedCluster("--compute-hosts", "2", "--gateways", "2", bin_directory=FORMAT_2_DIRECTORY) as cluster:
         with psycopg.connect(cluster.url) as connection:  # An empty database would take the new locale.
             connection.execute("CREATE TABLE t (name text)")
         cluster.run("db", "move", DATABASE_NAME, "--host", "agent-2")
@@ -179,7 +177,7 @@ def test_database_of_an_upgraded_host_never_goes_to_an_old_one():
         assert list_hosts() == {"agent-1"}
         cluster.restart_node("agent-2")
         wait_until(lambda: list_hosts() == {"agent-2"})
-        assert query_upper_case(cluster.url) == ("é" if is_first_release() else "É")
+        assert query_upper_case(cluster.url) == "É"
         assert [query_upper_case(url) for url in new_urls] == ["É"] * 3
 
 
@@ -189,7 +187,7 @@ def test_old_compute_refuses_a_database_that_a_new_one_has_opened(tmp_path):
         cluster.control.refresh()
         cluster.control.kill([COMPUTE])
 
-    install_programs(OLD_DIRECTORY, tmp_path)
+    install_programs(FORMAT_2_DIRECTORY, tmp_path)
     with MixedCluster("--gateways", "1", bin_directory=tmp_path) as cluster:
         with contextlib.closing(psycopg.connect(cluster.url)) as connection:
             connection.execute("CREATE TABLE t AS SELECT 1 AS n FROM generate_series(1, 10000)")
@@ -200,7 +198,7 @@ def test_old_compute_refuses_a_database_that_a_new_one_has_opened(tmp_path):
             install_compute(BIN_DIRECTORY)
         with psycopg.connect(cluster.url) as connection:
             connection.execute("ALTER TABLE t ALTER n SET (counter = true)")
-        install_compute(OLD_DIRECTORY)
+        install_compute(FORMAT_2_DIRECTORY)
         (log_path,) = cluster.data_directory.glob("nodes/*/data/computes/*/log")
         wait_until(lambda: "transaction format version 3" in log_path.read_text())
         with pytest.raises(psycopg.OperationalError):

@@ -1,15 +1,13 @@
-"""An earlier release registered each spelling of a zone as a zone of its own."""
+"""ce991b7 registered each spelling of a zone as a zone of its own."""
 
 import collections
 
-import pytest
-
 from support.cluster import BIN_DIRECTORY, Cluster, wait_until
-from upgrade.test_rolling_upgrade import OLD_DIRECTORY, pytestmark  # noqa: F401
+from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY, pytestmark  # noqa: F401
 
 
 def test_copies_leave_a_zone_that_has_two_spellings():
-    with Cluster("--gateways", "1", "--storage-nodes", "12", bin_directory=OLD_DIRECTORY) as cluster:
+    with Cluster("--gateways", "1", "--storage-nodes", "12", bin_directory=FORMAT_2_DIRECTORY) as cluster:
         nodes = {node["name"]: node for node in cluster.get_nodes("storage")}
 
         def add_nodes(zone, spelling):
@@ -24,8 +22,7 @@ def test_copies_leave_a_zone_that_has_two_spellings():
         add_nodes("a", "A")
         for name in [name for name, node in nodes.items() if node["zone"] == "c"]:
             cluster.run("node", "remove", name)
-        if cluster.run("db", "create", "shop", check=False).returncode != 0:
-            pytest.skip("the previous release merges the spellings")
+        cluster.run("db", "create", "shop")
         assert count_copies_by_zone()["a"] == 4
         cluster.run("node", "stop", "controller-1")
         cluster.bin_directory = BIN_DIRECTORY
