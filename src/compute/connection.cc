@@ -286,8 +286,9 @@ void Connection::Run() {
       return ReplaceWith(*detached);
     }
     case Work::kReplaceOutput:
-      result = ReplaceOutput(std::exchange(buffers.gate, {}).MakeTimeoutError(),
-                             link_->GetServer().GetVolume().GetCommitPoint(), buffers.output);
+      result = FailRequest({.error = std::exchange(buffers.gate, {}).MakeTimeoutError(),
+                            .commit_point = link_->GetServer().GetVolume().GetCommitPoint()},
+                           buffers.output);
       // Makes the next turn look at input that is already buffered.
       if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;
       break;
@@ -434,8 +435,8 @@ Connection::Result Connection::RefuseFirstMessage(Error& error) {
   ConnectionBuffers& buffers = *buffers_;
   const size_t arrived_bytes =
       std::min(buffers.input.size(), pgwire::GetMessageSize(buffers.input, SIZE_MAX));
-  const Result result =
-      RefuseMessage(std::string_view(buffers.input).substr(0, arrived_bytes), error, buffers.output);
+  const Result result = FailRequest(
+      {std::move(error), std::string_view(buffers.input).substr(0, arrived_bytes)}, buffers.output);
   buffers.input.erase(0, arrived_bytes);
   buffers.input.shrink_to_fit();
   buffers.large_input.reset();
@@ -502,6 +503,20 @@ void Connection::ReserveLargeOutput(size_t size_bytes) {
   if (!reservation) reservation.emplace(link_->GetServer().GetAccountant(), memory::Consumer::kLinks);
   // Two of the connection's buffer, the link's batch and the stream's buffer hold the value at a time.
   reservation->Grow(static_cast<int64_t>(2 * size_bytes));
+}
+
+void Connection::StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) {
+  const std::lock_guard lock(link_->GetLock());
+  if (messages == nullptr) {
+    link_->GetDiscardedMessagesLocked().erase(GetId());
+  } else {
+    link_->GetDiscardedMessagesLocked()[GetId()] = std::move(messages);
+  }
+}
+
+DiscardedMessages& Connection::FindDiscardedMessages() {
+  const std::lock_guard lock(link_->GetLock());
+  return *link_->GetDiscardedMessagesLocked().at(GetId());
 }
 
 void Connection::DiscardOutput(size_t mark) {

@@ -155,6 +155,8 @@ class Connection final : public ProtocolSession, public Job {
 
   void ReserveLargeOutput(size_t size_bytes) override;
   void MarkRepliesComplete() override;
+  void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) override;
+  DiscardedMessages& FindDiscardedMessages() override;
   // Removes the replies that have left from the output, and puts the others back under its gate and undo.
   void EndCompletedReplies();
 

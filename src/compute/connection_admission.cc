@@ -12,8 +12,6 @@ namespace {
 using transaction::Interruption;
 
 constexpr size_t kBaseWindowBytes = pgwire::kInitialInputCreditBytes;
-// Stands for the next message of a request, whatever that is.
-constexpr std::string_view kFlushMessage{"H\0\0\0\4", pgwire::kMessageHeaderBytes};
 
 // Of the message at the start of `input`. Zero if its header is incomplete or invalid.
 size_t PeekMessageSize(std::string_view input) {
@@ -170,7 +168,7 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
                         (is_control && IsOneOf(type, "QPBDE")))) {
       result = ProcessMessages(size_bytes);
       if (type == 'E' && fails_begin && error && result.status == Status::kNeedsInput) {
-        result = RefuseMessage(kFlushMessage, *error, buffers.output);
+        result = FailRequest({std::move(*error)}, buffers.output);
         error.reset();
       }
     } else if (error && IsOneOf(type, "QPBDEFd")) {

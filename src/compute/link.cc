@@ -252,6 +252,7 @@ void Link::RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBu
   UnchargeBuffersLocked(*buffers);
   SendLocked({pgwire::RecordKind::kClose, connection.GetId()});
   connections_.erase(connection.GetId());
+  discarded_messages_.erase(connection.GetId());
   RemoveIfUnused(lock);
 }
 
@@ -514,6 +515,7 @@ void Link::ReleaseIdleMemory() {
   batch_.shrink_to_fit();
   held_connections_.shrink_to_fit();
   request_deadlines_ns_.rehash(0);
+  discarded_messages_.rehash(0);
   SpillPausedStatementLocked();
 }
 

@@ -101,6 +101,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void SendLocked(pgwire::LinkRecord record);
   // The connections that hold input of a kUncreditedData record.
   int& GetUncreditedCountLocked() { return uncredited_count_; }
+  auto& GetDiscardedMessagesLocked() { return discarded_messages_; }
   void HoldOutputLocked(Connection& connection);
   // Until it is removed, calls the running connection's TrySendCompletedRepliesLocked every few milliseconds.
   void AddCompletedRepliesLocked(Connection& connection);
@@ -210,6 +211,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   int64_t last_interruption_check_ns_ = 0;
   // Of the queued requests that have a statement_timeout.
   absl::flat_hash_map<pgwire::SessionId, int64_t> request_deadlines_ns_;
+  // Of the failed requests whose end has yet to arrive.
+  absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<DiscardedMessages>> discarded_messages_;
   std::string batch_;
   BatchParts batch_parts_;  // They precede batch_.
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;

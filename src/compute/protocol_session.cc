@@ -2,10 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <new>
 #include <optional>
 
-#include "common/log.h"
+#include "compute/catch_error.h"
 #include "compute/transaction_control.h"
 #include "io/fiber.h"
 #include "memory/account.h"
@@ -38,22 +37,6 @@ std::string_view ReadLastString(MessageReader& body) {
   const std::string_view text = body.ReadString();
   body.ExpectEnd();
   return text;
-}
-
-// Returns the error that `step` throws, so that the caller handles it outside a catch block and may park.
-template <typename Step>
-std::optional<Error> CatchError(const Step& step) {
-  try {
-    step();
-    return std::nullopt;
-  } catch (Error& error) {
-    return std::move(error);
-  } catch (const std::bad_alloc&) {
-    return Error(sqlstate::kOutOfMemory, "out of memory");
-  } catch (const std::exception& exception) {
-    LogError("a statement failed with an internal error: {}", exception.what());
-    return Error(sqlstate::kInternalError, exception.what());
-  }
 }
 
 }  // namespace
@@ -124,9 +107,10 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   is_waiting_for_lock_ = false;
   if (const auto error = session_.GetTerminationError()) return Terminate(*error, output);
   if (mode_ == Mode::kReady && !is_cycle_open_) should_flush_ |= session_.DeliverNotifications();
-  if (mode_ == Mode::kPaused) RunStep([&] { HandleProgress(session_.Resume()); });
-  size_t consumed_bytes = std::min<size_t>(refused_bytes_, input.size());
-  refused_bytes_ -= consumed_bytes;
+  if (mode_ == Mode::kPaused) {
+    if (auto error = CatchError([&] { HandleProgress(session_.Resume()); })) FailRequest({std::move(*error)});
+  }
+  size_t consumed_bytes = IsDiscardingMessage() ? DiscardRestOfMessage(input) : 0;
   bool has_pending_reply = false;
   while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() &&
          consumed_bytes < input.size()) {
@@ -143,92 +127,17 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       if (mode_ == Mode::kReady && !is_begin_answered_) MarkRepliesComplete();
     }
     UpdateUrgency(message);
-    if (message[0] == 'P' || (message[0] == 'B' && mode_ == Mode::kReady))
-      is_begin_pending_ = mode_ == Mode::kReady && GetControlKind(session_, message) == ControlKind::kBegin;
-    const size_t output_bytes = output.size();
+    if (mode_ == Mode::kSkippingToSync && is_classifying_) FindDiscardedMessages().AddMessage(message);
     if (std::optional<Error> error = CatchError(
             [&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); })) {
-      // Without output, no statement of the message has completed.
-      if (output.size() == output_bytes &&
-          (error->sqlstate == sqlstate::kQueryCanceled || error->sqlstate == sqlstate::kOutOfMemory)) {
-        RunLeadingBegin(message, *error);
-      }
-      ReportError(*error);
+      FailRequest({std::move(*error), message});
     }
-    if (message[0] == 'E' && is_begin_pending_ && mode_ == Mode::kSkippingToSync) OpenFailedBlock();
-    if (message[0] == 'E' || message[0] == 'S' || message[0] == 'Q') is_begin_pending_ = false;
     // A Parse that waits for a lock stays in the input, and runs again after the wait.
     if (message[0] == 'P' && mode_ == Mode::kPaused) consumed_bytes -= size_bytes;
     io::YieldIfNeeded();
   }
   should_flush_ |= has_pending_reply;
   return MakeResult(consumed_bytes);
-}
-
-ProtocolSession::Result ProtocolSession::ReplaceOutput(const Error& error, uint64_t commit_point,
-                                                       std::string& output) {
-  output_ = &output;
-  is_waiting_for_lock_ = is_begin_answered_ = false;
-  size_t ready_count = 0;
-  bool ends_inside_cycle = false;
-  for (std::string_view rest = output; !rest.empty();
-       rest.remove_prefix(pgwire::GetMessageSize(rest, SIZE_MAX))) {
-    // A client that never learns of its COPY waits for the answer to that Sync.
-    if (rest[0] == 'G' && mode_ == Mode::kCopyIn && has_ignored_sync_) ends_with_ready_ = true;
-    ends_inside_cycle = rest[0] != 'Z';
-    ready_count += ends_inside_cycle ? 0 : 1;
-  }
-  output.clear();
-  if (mode_ == Mode::kClosed) return Terminate(error, output);
-
-  const bool needs_final_error = ends_inside_cycle || is_cycle_open_;
-  const bool stays_skipping = mode_ == Mode::kSkippingToSync;
-  Error unused_position = error;
-  session_.HandleError(unused_position);
-  session_.AbandonOutput(commit_point);
-  if (needs_final_error && ends_with_ready_) ++ready_count;
-  for (size_t index = 0; index < ready_count; ++index) {
-    pgwire::AppendErrorMessage(output, pgwire::Severity::kError, error);
-    SendReadyForQuery();
-  }
-  if (needs_final_error && !ends_with_ready_)
-    pgwire::AppendErrorMessage(output, pgwire::Severity::kError, error);
-  mode_ = stays_skipping || (needs_final_error && !ends_with_ready_) ? Mode::kSkippingToSync : Mode::kReady;
-  is_cycle_open_ = false;
-  should_flush_ = true;
-  return MakeResult(0);
-}
-
-ProtocolSession::Result ProtocolSession::RefuseMessage(std::string_view input, Error& error,
-                                                       std::string& output) {
-  output_ = &output;
-  refused_bytes_ = pgwire::GetMessageSize(input, SIZE_MAX) - input.size();
-  if (mode_ != Mode::kCopyIn && !BeginMessage(input[0])) return MakeResult(0);
-  RunLeadingBegin(input, error);
-  ReportError(error);
-  return MakeResult(0);
-}
-
-void ProtocolSession::RunLeadingBegin(std::string_view message, Error& error) {
-  const std::string_view begin = FindLeadingBegin(message);
-  if (begin.empty() || mode_ == Mode::kCopyIn || is_begin_answered_) return;
-  error.query_offset = -1;
-  memory::AccountScope::SetUrgent(true);
-  std::optional<Error> failure = error;
-  do {
-    session_.HandleError(*failure);
-    failure = CatchError([&] { session_.RunQuery(begin); });
-  } while (failure && failure->sqlstate == sqlstate::kQueryCanceled);  // Another cancel request has come.
-}
-
-void ProtocolSession::OpenFailedBlock() {
-  constexpr std::string_view kBeginQuery{"Q\0\0\0\12BEGIN\0", 11};
-  std::string discarded_output;
-  std::string* const output = std::exchange(output_, &discarded_output);
-  Error error(sqlstate::kInFailedSqlTransaction, "BEGIN failed");
-  RunLeadingBegin(kBeginQuery, error);
-  session_.HandleError(error);
-  output_ = output;
 }
 
 ProtocolSession::Result ProtocolSession::Terminate(const Error& error, std::string& output) {
@@ -264,11 +173,6 @@ size_t ProtocolSession::FindMessage(std::string_view input) {
   }
   const size_t size_bytes = pgwire::GetMessageSize(input, max_size_bytes);
   return size_bytes <= input.size() ? size_bytes : 0;
-}
-
-template <typename Step>
-void ProtocolSession::RunStep(const Step& step) {
-  if (std::optional<Error> error = CatchError(step)) ReportError(*error);
 }
 
 void ProtocolSession::UpdateUrgency(std::string_view message) {
@@ -363,11 +267,7 @@ void ProtocolSession::HandleParse(MessageReader& body) {
   absl::InlinedVector<sql::Oid, 16> parameter_types(body.ReadUint16());
   for (sql::Oid& type : parameter_types) type = body.ReadInt32();
   body.ExpectEnd();
-  sql::Progress progress = sql::Progress::kDone;
-  if (std::optional<Error> error =
-          CatchError([&] { progress = session_.Parse(name, text, parameter_types); })) {
-    return ReportError(*error, text);
-  }
+  const sql::Progress progress = session_.Parse(name, text, parameter_types);
   if (progress != sql::Progress::kDone) return HandleProgress(progress);
   SendEmptyMessage('1');
 }
@@ -434,27 +334,6 @@ void ProtocolSession::HandleProgress(sql::Progress progress) {
   }
 }
 
-void ProtocolSession::ReportError(Error& error, std::string_view parsed_text) {
-  const std::string_view session_text = session_.HandleError(error);
-  const std::optional<Error> fatal_error = session_.GetTerminationError();
-  // A client that was told of a transaction must not have its next statements commit one by one.
-  if (fatal_error || is_begin_answered_ || error.sqlstate == sqlstate::kCrashShutdown) {
-    Terminate(fatal_error ? *fatal_error : error, *output_);
-    return;
-  }
-  pgwire::AppendErrorMessage(*output_, pgwire::Severity::kError, error,
-                             parsed_text.empty() ? session_text : parsed_text);
-  // As in PostgreSQL, an invalid BEGIN opens no block.
-  if (error.sqlstate != sqlstate::kQueryCanceled && error.sqlstate != sqlstate::kOutOfMemory &&
-      error.sqlstate != sqlstate::kSystemError) {
-    is_begin_pending_ = false;
-  }
-  should_flush_ = true;
-  is_cycle_open_ = false;
-  mode_ = ends_with_ready_ ? Mode::kReady : Mode::kSkippingToSync;
-  if (ends_with_ready_) SendReadyForQuery();
-}
-
 void ProtocolSession::FinishAnsweredBegin() {
   if (session_.BecomeReady() != 'T')
     ThrowError(sqlstate::kProtocolViolation, "the statement that the gateway answered was not BEGIN");
@@ -472,8 +351,10 @@ void ProtocolSession::FinishAnsweredBegin() {
 
 void ProtocolSession::SendReadyForQuery() {
   if (is_begin_answered_) return FinishAnsweredBegin();
+  if (is_classifying_) FinishClassifying();
   const char message[] = {'Z', 0, 0, 0, 5, session_.BecomeReady()};
   output_->append(message, sizeof message);
+  has_server_failed_block_ &= message[pgwire::kMessageHeaderBytes] == 'E';
   is_cycle_open_ = false;
   should_flush_ = true;
 }

@@ -4,9 +4,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "compute/discarded_messages.h"
 #include "compute/result_encoder.h"
 #include "pgwire/link.h"
 #include "pgwire/message.h"
@@ -33,6 +36,15 @@ class ProtocolSession : public ResultEncoder {
     bool should_flush = false;
   };
 
+  struct Failure {
+    Error error;
+    // What has arrived of the message that fails, from its header on. Empty if there is none.
+    std::string_view message;
+    // If set, the output so far must not reach the client, and each request that it answers fails too. This
+    // is what the session may depend on from now on.
+    std::optional<uint64_t> commit_point;
+  };
+
   ProtocolSession(sql::Database& database, pgwire::SessionId id) : session_(database, *this, id) {}
 
   // `admit` runs first, and may refuse the session by throwing.
@@ -47,12 +59,8 @@ class ProtocolSession : public ResultEncoder {
                  std::string& output);
   // Continues a paused statement, and then runs the complete messages at the start of `input`.
   Result Process(std::string_view input, std::string& output);
-  // Replaces `output`, which must not reach the client, with `error` in the place of each of its results, and
-  // fails the transaction. `commit_point` is what the session may depend on from now on.
-  Result ReplaceOutput(const Error& error, uint64_t commit_point, std::string& output);
-  // Fails the incomplete message whose beginning is `input`, as if it had run. Process discards the rest of
-  // it.
-  Result RefuseMessage(std::string_view input, Error& error, std::string& output);
+  // Fails the open request, or the one that failure.message begins. Process discards the rest of it.
+  Result FailRequest(Failure failure, std::string& output);
   // Sends a FATAL error and closes the session.
   Result Terminate(const Error& error, std::string& output);
 
@@ -70,28 +78,38 @@ class ProtocolSession : public ResultEncoder {
 
   // The client has asked for all output so far, and Process is about to run a further message.
   virtual void MarkRepliesComplete() {}
+  // Storage for the state of a failed request, for which an idle session has no room. Null removes it.
+  virtual void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) = 0;
+  virtual DiscardedMessages& FindDiscardedMessages() = 0;
 
  private:
   enum class Mode : uint8_t {
     kReady,
     kPaused,  // A statement continues with Session::Resume.
     kCopyIn,
-    kSkippingToSync,  // After an error in the extended protocol.
+    kSkippingToSync,  // After an error. With ends_with_ready_, only to the end of the refused Query.
     kClosed,
   };
 
   // Returns the size of the message at the start of `input`, or 0 if it is incomplete.
   static size_t FindMessage(std::string_view input);
-  // Runs `step`, and reports its error.
-  template <typename Step>
-  void RunStep(const Step& step);
   // Lets the messages of transaction control go on without free memory.
   void UpdateUrgency(std::string_view message);
-  // For a message that fails with `error` before its first statement. If that is a BEGIN, this opens the
-  // block that the error then fails. Without it, the client's later requests would autocommit.
+  // The only way in which a request fails: restores the session, sets the block's status, and sends the
+  // replies that are due.
+  void FailRequest(Failure failure);
+  // Clears the output, and returns the number of requests that it answered. Sets `is_unanswered` if the
+  // client also misses replies to the open request.
+  size_t DiscardReplies(bool& is_unanswered);
+  // False for an error that the client's own statements have caused. After that, as in PostgreSQL, a skipped
+  // BEGIN opens no block.
+  bool IsServerFailure(const Error& error) const;
+  void StartClassifying(Failure& failure);
+  void FinishClassifying();
+  // For a query string that fails before its first statement. As in PostgreSQL, a BEGIN there succeeds.
   void RunLeadingBegin(std::string_view message, Error& error);
-  // For the Execute of a BEGIN that the server has failed or skips. Sends nothing.
-  void OpenFailedBlock();
+  // Returns how many bytes of `input` belong to the refused message.
+  size_t DiscardRestOfMessage(std::string_view input);
   // Outside COPY. Returns false if the message is to be ignored.
   bool BeginMessage(char type);
   void HandleMessage(char type, pgwire::MessageReader body);
@@ -101,8 +119,6 @@ class ProtocolSession : public ResultEncoder {
   void HandleDescribe(pgwire::MessageReader& body);
   void HandleClose(pgwire::MessageReader& body);
   void HandleProgress(sql::Progress progress);
-  // `parsed_text` is that of a failed Parse message.
-  void ReportError(Error& error, std::string_view parsed_text = {});
   void SendReadyForQuery();
   void FinishAnsweredBegin();
   void Close();
@@ -116,7 +132,8 @@ class ProtocolSession : public ResultEncoder {
   bool is_cycle_open_ : 1 = false;  // A message has started since the last ReadyForQuery, and has not failed.
   bool is_only_preparing_ : 1 = false;  // The open cycle began outside a transaction, and has no portal.
   bool has_ignored_sync_ : 1 = false;   // During the current COPY.
-  bool is_begin_pending_ : 1 = false;   // The request has parsed or bound a BEGIN, and not executed it.
+  bool is_classifying_ : 1 = false;     // The failed request has stored DiscardedMessages.
+  bool has_server_failed_block_ : 1 = false;
   bool is_waiting_for_lock_ : 1 = false;
   bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
 };

@@ -85,7 +85,7 @@ TEST_F(ProtocolSessionTest, ReplacedOutputKeepsTheProtocolInStep) {
   session_.Process(
       MakeQuery("SELECT 1") + MakeExtendedQuery("SELECT 2") + sync_ + MakeExtendedQuery("DELETE FROM t"),
       output);
-  session_.ReplaceOutput({sqlstate::kSystemError, "timeout"}, UINT64_MAX, output);
+  session_.FailRequest({.error = {sqlstate::kSystemError, "timeout"}, .commit_point = UINT64_MAX}, output);
   EXPECT_EQ(SummarizeMessages(output), "E(58000) Z(I) E(58000) Z(I) E(58000)");
   EXPECT_EQ(Exchange(MakeExtendedQuery("SELECT 3") + sync_ + MakeQuery("SELECT count(*) FROM t")),
             "Z(I) T D(3) C(SELECT 1) Z(I)");

@@ -98,6 +98,7 @@ const std::string& DirectSession::Exchange(std::string_view input) {
     TUSKER_CHECK(result.status != Status::kWaitingForLock);
     input.remove_prefix(result.consumed_bytes);
     whole_output_ += turn_output_;
+    undo_ = nullptr;
     is_closed_ = result.status == Status::kClosed;
     if (result.status == Status::kNeedsInput) break;
   }

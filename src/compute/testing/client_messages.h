@@ -35,7 +35,14 @@ class DirectSession final : public ProtocolSession {
  private:
   void WakeAfterLockWait() override {}
   void WakeForTermination() override {}
+  sql::SessionUndoPointer* GetUndoSlot() override { return &undo_; }
+  void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) override {
+    discarded_messages_ = std::move(messages);
+  }
+  DiscardedMessages& FindDiscardedMessages() override { return *discarded_messages_; }
 
+  sql::SessionUndoPointer undo_;
+  std::unique_ptr<DiscardedMessages> discarded_messages_;
   std::string turn_output_;
   std::string whole_output_;
   bool is_closed_ = false;

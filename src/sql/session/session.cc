@@ -79,7 +79,8 @@ bool Session::DeliverNotifications() {
 }
 
 void Session::Close(bool is_moving) {
-  if (!std::exchange(data_.is_registered, false)) return;
+  if (!data_.is_registered) return;
+  data_.is_registered = false;
   data_.database.RemoveSession(data_);
   if (ActiveSession* session = data_.active) {
     session->CloseFailedPortals();
@@ -115,6 +116,28 @@ ActiveSession& Session::Activate() {
   session->statement_start_us = now_us;
   session->is_statement_time_used = false;
   return *session;
+}
+
+bool Session::IsInBlock() const {
+  return data_.active != nullptr ? data_.active->block.IsExplicit() : data_.activity.failed_block.is_open;
+}
+
+void Session::OpenFailedBlock(const ast::TransactionModes& modes) {
+  if (IsInBlock()) return;
+  const Settings& settings = *data_.settings;
+  const auto choose = [](ast::Choice choice, bool is_default) {
+    return choice == ast::Choice::kUnspecified ? is_default : choice == ast::Choice::kYes;
+  };
+  // ReopenFailedBlock must not throw, and BEGIN refuses SERIALIZABLE.
+  const bool has_level = modes.isolation != ast::IsolationLevel::kUnspecified &&
+                         modes.isolation != ast::IsolationLevel::kSerializable;
+  const FailedBlock block{
+      .is_open = true,
+      .isolation_level = static_cast<uint8_t>(has_level ? modes.isolation : settings.default_isolation),
+      .is_read_only = choose(modes.read_only, settings.is_default_read_only),
+      .is_deferrable = choose(modes.deferrable, settings.is_default_deferrable)};
+  if (data_.active != nullptr) return ReopenFailedBlock(data_.active->block, block);
+  data_.activity.failed_block = block;
 }
 
 void Session::Deactivate() {
@@ -178,10 +201,12 @@ char Session::BecomeReady() {
 
 OutputRequirements Session::TakeOutputRequirements() {
   const TransactionScope* scope = data_.active != nullptr ? data_.active->block.FindScope() : nullptr;
-  return {scope != nullptr ? scope->transaction.GetOutputLsn() : data_.engine_state.GetDependencyLsn(),
-          std::exchange(data_.has_read_data, false),
-          std::exchange(data_.has_committed,
-                        data_.active != nullptr && data_.active->block.HasUnreportedCommit())};
+  const OutputRequirements requirements{
+      scope != nullptr ? scope->transaction.GetOutputLsn() : data_.engine_state.GetDependencyLsn(),
+      data_.has_read_data, data_.has_committed};
+  data_.has_read_data = false;
+  data_.has_committed = data_.active != nullptr && data_.active->block.HasUnreportedCommit();
+  return requirements;
 }
 
 bool Session::IsLockHolder() const {

@@ -2,6 +2,8 @@
 // messages of the PostgreSQL protocol, but know nothing of its encoding.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -100,6 +102,17 @@ class Session {
   // The output that the client has not sent yet has been discarded. Undoes its effects on the session and
   // aborts the transaction, so that nothing depends on the log above `commit_point`. Call HandleError first.
   void AbandonOutput(uint64_t commit_point);
+  // Before HandleError: the statements of the running query string that have not completed. Empty if it has
+  // not been parsed.
+  std::string_view GetUnfinishedScript() const;
+  // Between BEGIN and the end of its block.
+  bool IsInBlock() const;
+  // After HandleError, for a BEGIN that the server has discarded. Needs no memory. Does nothing in a block.
+  void OpenFailedBlock(const ast::TransactionModes& modes);
+  // The server has discarded the Parse message of `name`. See LostStatements.
+  void RecordLostStatement(std::string_view name, bool is_begin);
+  bool HasLostStatement() const { return !data_.lost_statements.IsEmpty(); }
+  bool IsLostBegin(std::string_view name) const;
   // The FATAL error with which the session has to end, if any. Thread-safe.
   std::optional<Error> GetTerminationError() const;
 
@@ -115,6 +128,7 @@ class Session {
   std::string_view FindStatementText(std::string_view statement_name) const;
   // Empty unless `portal_name` is that of a portal that Bind has made.
   std::string_view FindPortalText(std::string_view portal_name) const;
+  void VisitPortalTexts(absl::FunctionRef<void(std::string_view name, std::string_view text)> visit) const;
 
   uint32_t GetProcessId() const { return data_.engine_state.GetSessionId(); }
   Database& GetDatabase() const { return data_.database; }
@@ -132,6 +146,9 @@ class Session {
   void OpenIfUnstartedQuery(Portal& portal);
   void StartStatement(Portal& portal, uint64_t row_limit);
   void EndStatement();
+  // Restores the state that a rollback does not, as it was when the client last got output.
+  void UndoUnreportedEffects();
+  const PreparedStatement* FindStatement(std::string_view name) const;
   const std::shared_ptr<PreparedStatement>& GetStatement(std::string_view name) const;
   Portal& GetPortal(std::string_view name);
   void ReportSettings(const Settings* reported);

@@ -84,6 +84,9 @@ class SessionClient {
   virtual bool IsOutputFull() = 0;
   // True if a paused statement is resumed only to free its memory, because its client does not read.
   virtual bool ShouldSpillResult() { return false; }
+  // How long the request has waited in the server's queues, which counts toward the statement_timeout of its
+  // first statement. Zero on further calls.
+  virtual int64_t TakeQueueTimeNs() { return 0; }
 
   // On any thread. False while a request or a reply waits for the server, so that no idle timeout applies.
   // Call Session::RestartIdleTimeout when such a wait ends.

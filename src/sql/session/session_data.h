@@ -8,6 +8,7 @@
 
 #include "common/codec.h"
 #include "common/spin_lock.h"
+#include "sql/session/lost_statements.h"
 #include "sql/session/session_client.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_table.h"
@@ -85,11 +86,12 @@ struct SessionData {
   ActiveSession* active = nullptr;
   Activity activity;
   uint32_t charged_bytes = 0;  // This session's part of the database's reservation for sessions.
-  bool is_registered = false;  // In the database.
-  bool is_listening = false;   // The NotificationHub has its channels.
+  LostStatements lost_statements;
+  bool is_listening = false;       // The NotificationHub has its channels.
+  bool is_registered : 1 = false;  // In the database.
   // Since the last Session::TakeOutputRequirements.
-  bool has_committed = false;
-  bool has_read_data = false;
+  bool has_committed : 1 = false;
+  bool has_read_data : 1 = false;
 };
 
 }  // namespace tusker::sql

@@ -1,10 +1,21 @@
 // Session: failed statements, discarded output and termination.
+#include "io/fiber.h"
 #include "sql/session/active_session.h"
 #include "sql/session/cursor_statements.h"
+#include "sql/session/database.h"
 #include "sql/session/session.h"
 #include "sql/session/session_undo.h"
 
 namespace tusker::sql {
+namespace {
+
+bool IsBegin(const PreparedStatement* statement) {
+  const ast::Statement* syntax = statement != nullptr ? statement->syntax : nullptr;
+  return syntax != nullptr && syntax->kind == ast::StatementKind::kTransaction &&
+         syntax->As<ast::TransactionStatement>().action == ast::TransactionStatement::Action::kBegin;
+}
+
+}  // namespace
 
 std::string_view Session::HandleError(Error& error) {
   data_.has_read_data = true;
@@ -39,10 +50,46 @@ void Session::AbandonOutput(uint64_t commit_point) {
     CloseCursor(*session, "");
   }
   const SettingsPointer discarded_settings = data_.settings;
-  SessionUndo::Apply(data_);
+  UndoUnreportedEffects();
   ReportSettings(discarded_settings.get());
   data_.engine_state.ResetDependencyLsn(commit_point);
   data_.has_read_data = data_.has_committed = false;
+}
+
+void Session::UndoUnreportedEffects() {
+  const io::InterruptionScope no_interruption;
+  std::vector<std::string> begin_names;
+  for (const NamedStatement* named : data_.statements.GetAll()) {
+    if (IsBegin(named->statement.get())) begin_names.emplace_back(named->name);
+  }
+  data_.lost_statements.AddUnknown();
+  SessionUndo::Apply(data_);
+  for (const std::string& name : begin_names) RecordLostStatement(name, /*is_begin=*/true);
+}
+
+std::string_view Session::GetUnfinishedScript() const {
+  if (data_.active == nullptr || !data_.active->script || data_.active->script->statements.empty()) return {};
+  const Script& script = *data_.active->script;
+  const size_t index = script.next_index - (data_.active->running_portal != nullptr ? 1 : 0);
+  if (index == 0) return script.text;
+  if (index >= script.statements.size()) return {};
+  return script.text.substr(script.statements[index]->text.data() - script.text.data());
+}
+
+void Session::RecordLostStatement(std::string_view name, bool is_begin) {
+  // A pipelined Bind must not find the statement that the discarded messages would have replaced.
+  if (name.empty()) {
+    data_.unnamed_statement.reset();
+  } else if (is_begin) {
+    if (IsBegin(FindStatement(name))) return;
+    data_.statements.Remove(data_.database.GetPlanCache(), name);
+  }
+  data_.lost_statements.Add(name.substr(0, StatementTable::kMaxNameBytes), is_begin);
+}
+
+bool Session::IsLostBegin(std::string_view name) const {
+  return FindStatement(name) == nullptr &&
+         data_.lost_statements.MayBeBegin(name.substr(0, StatementTable::kMaxNameBytes));
 }
 
 std::optional<Error> Session::GetTerminationError() const {

@@ -255,13 +255,24 @@ std::string_view Session::FindPortalText(std::string_view portal_name) const {
   return portal != nullptr && portal->prepared != nullptr ? portal->prepared->text : std::string_view();
 }
 
-std::string_view Session::FindStatementText(std::string_view statement_name) const {
-  const PreparedStatement* statement = data_.unnamed_statement.get();
-  if (!statement_name.empty()) {
-    const NamedStatement* named = data_.statements.Find(statement_name);
-    statement = named != nullptr ? named->statement.get() : nullptr;
+void Session::VisitPortalTexts(absl::FunctionRef<void(std::string_view, std::string_view)> visit) const {
+  if (data_.active == nullptr) return;
+  visit("", FindPortalText(""));
+  for (const auto& portal : data_.active->named_portals) {
+    if (portal->state != Portal::State::kClosed && portal->prepared != nullptr)
+      visit(portal->name, portal->prepared->text);
   }
+}
+
+std::string_view Session::FindStatementText(std::string_view statement_name) const {
+  const PreparedStatement* statement = FindStatement(statement_name);
   return statement != nullptr ? statement->text : std::string_view();
+}
+
+const PreparedStatement* Session::FindStatement(std::string_view name) const {
+  if (name.empty()) return data_.unnamed_statement.get();
+  const NamedStatement* named = data_.statements.Find(name);
+  return named != nullptr ? named->statement.get() : nullptr;
 }
 
 const std::shared_ptr<PreparedStatement>& Session::GetStatement(std::string_view name) const {
@@ -274,8 +285,9 @@ const std::shared_ptr<PreparedStatement>& Session::GetStatement(std::string_view
 
 Portal& Session::GetPortal(std::string_view name) {
   Portal* portal = Activate().FindPortal(name);
-  if (portal == nullptr) ThrowError(sqlstate::kInvalidCursorName, "portal \"{}\" does not exist", name);
-  return *portal;
+  if (portal != nullptr) return *portal;
+  RequireUsableTransaction(*data_.active, nullptr);  // The failure of a block has closed its portals.
+  ThrowError(sqlstate::kInvalidCursorName, "portal \"{}\" does not exist", name);
 }
 
 }  // namespace tusker::sql

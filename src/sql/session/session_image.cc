@@ -91,6 +91,7 @@ SessionImage CaptureSessionImage(const SessionData& session) {
   TUSKER_CHECK(session.active == nullptr);
   SessionImage image{session.settings->GetResetValues(), session.settings->GetValues()};
   image.sequence_values = session.sequence_values;
+  image.lost_statements = session.lost_statements;
   transaction::Engine::VisitSessionLocks(
       session.engine_state, [&](const transaction::AdvisoryLock& lock, uint32_t hold_count) {
         image.advisory_locks.push_back({lock.key, lock.is_key_pair, lock.is_shared, hold_count});
@@ -105,6 +106,7 @@ void RestoreSessionImage(ActiveSession& session, const SessionImage& image) {
   for (const SessionImage::Statement& statement : image.statements)
     AddRestoredStatement(data, statement.name, RestoreStatement(session, statement), statement.is_from_sql);
   data.sequence_values = image.sequence_values;
+  data.lost_statements = image.lost_statements;
   if (!image.advisory_locks.empty()) RestoreAdvisoryLocks(session, image);
 }
 

@@ -48,8 +48,9 @@ struct SessionImage {
   int64_t backend_start_us = 0;
   std::vector<std::string> channels;
   std::vector<Notification> undelivered_notifications;
+  LostStatements lost_statements;
   TUSKER_FIELDS(reset_settings, settings, statements, sequence_values, advisory_locks, backend_start_us,
-                channels, undelivered_notifications)
+                channels, undelivered_notifications, lost_statements)
 
   // True if no other session may run on the new compute before this one is restored: it could take one of the
   // locks, or send a notification that this one would miss.

@@ -1,0 +1,124 @@
+#include "compute/discarded_messages.h"
+
+#include "io/fiber.h"
+#include "pgwire/message.h"
+
+namespace tusker::compute {
+namespace {
+
+constexpr size_t kScanStepBytes = 256;
+
+}  // namespace
+
+DiscardedMessages::DiscardedMessages(sql::Session& session) : session_(session) {
+  session.VisitPortalTexts([this](std::string_view name, std::string_view text) {
+    BindPortal(!name.empty(), ClassifyStatement(text));
+  });
+  field_ = Field::kNone;
+}
+
+void DiscardedMessages::AddMessage(std::string_view message) {
+  const char type = message[0];
+  BeginField(type == 'Q'   ? Field::kQueryText
+             : type == 'P' ? Field::kParsedName
+             : type == 'B' ? Field::kBoundPortal
+             : type == 'E' ? Field::kExecutedPortal
+                           : Field::kNone);
+  ContinueMessage(message.substr(pgwire::kMessageHeaderBytes));
+}
+
+void DiscardedMessages::ContinueMessage(std::string_view bytes) {
+  while (field_ != Field::kNone) {
+    const size_t length = bytes.find('\0');
+    ReadField(bytes.substr(0, length));
+    if (length == std::string_view::npos) return;
+    bytes.remove_prefix(length + 1);
+    BeginField(EndField());
+  }
+}
+
+void DiscardedMessages::AddStatements(std::string_view text) {
+  BeginField(Field::kQueryText);
+  ReadField(text);
+  BeginField(EndField());
+}
+
+std::optional<sql::ast::TransactionModes> DiscardedMessages::GetOpenBlock() const {
+  return executed_.effect == BlockEffect::kOpens ? std::optional(executed_.modes) : std::nullopt;
+}
+
+void DiscardedMessages::BeginField(Field field) {
+  field_ = field;
+  scanner_ = {};
+  if (field != Field::kParsedText) name_.clear();
+}
+
+void DiscardedMessages::ReadField(std::string_view bytes) {
+  if (field_ != Field::kQueryText && field_ != Field::kParsedText) {
+    name_.append(bytes.substr(0, sql::StatementTable::kMaxNameBytes - name_.size()));
+    return;
+  }
+  for (size_t offset = 0; offset < bytes.size(); offset += kScanStepBytes) {
+    if (field_ == Field::kParsedText && scanner_.IsInOrdinaryStatement()) return;  // No other may follow.
+    scanner_.Scan(bytes.substr(offset, kScanStepBytes));
+    io::YieldIfNeeded();
+  }
+}
+
+DiscardedMessages::Field DiscardedMessages::EndField() {
+  Control executed;
+  switch (field_) {
+    case Field::kNone:
+      break;
+    case Field::kQueryText:
+      session_.CloseStatement("");
+      executed = FinishScan();
+      break;
+    case Field::kParsedName:
+      return Field::kParsedText;
+    case Field::kParsedText: {
+      const Control control = FinishScan();
+      session_.RecordLostStatement(name_, /*is_begin=*/control.effect == BlockEffect::kOpens);
+      if (name_.empty()) unnamed_statement_ = control;
+      break;
+    }
+    case Field::kBoundPortal:
+      is_portal_named_ = !name_.empty();
+      return Field::kBoundStatement;
+    case Field::kBoundStatement:
+      BindPortal(is_portal_named_, FindStatement(name_));
+      break;
+    case Field::kExecutedPortal:
+      executed = name_.empty() ? unnamed_portal_ : named_portals_;
+      break;
+  }
+  if (executed.effect != BlockEffect::kNone) executed_ = executed;
+  return Field::kNone;
+}
+
+DiscardedMessages::Control DiscardedMessages::FinishScan() {
+  scanner_.Scan({"\0", 1});
+  return {scanner_.GetEffect(), scanner_.GetModes()};
+}
+
+DiscardedMessages::Control DiscardedMessages::ClassifyStatement(std::string_view text) {
+  BeginField(Field::kParsedText);
+  ReadField(text);
+  return FinishScan();
+}
+
+DiscardedMessages::Control DiscardedMessages::FindStatement(std::string_view name) {
+  if (name.empty() && unnamed_statement_) return *unnamed_statement_;
+  if (session_.IsLostBegin(name)) return {BlockEffect::kOpens};
+  return ClassifyStatement(session_.FindStatementText(name));
+}
+
+void DiscardedMessages::BindPortal(bool is_named, Control control) {
+  if (!is_named) {
+    unnamed_portal_ = control;
+  } else if (control.effect == BlockEffect::kOpens) {
+    named_portals_ = control;
+  }
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,143 @@
+#include <gtest/gtest.h>
+
+#include "compute/testing/client_messages.h"
+#include "sql/session/testing/test_database.h"
+
+namespace tusker::compute {
+namespace {
+
+TEST(BlockScannerTest, FindsTheLastEffect) {
+  using enum BlockEffect;
+  const std::pair<std::string, BlockEffect> cases[] = {
+      {"begin", kOpens},
+      {"/* a /* ; */ commit; */ -- end\n;START TRANSACTION -- x", kOpens},
+      {"SELECT 4/2-1; BEGIN; SELECT 1", kOpens},
+      {"BEGIN; SELECT ';commit', \";commit\", E'\\';commit''\\';end', $$;commit$$, $a$$$;end$b$$a$", kOpens},
+      {"SELECT '\\', $1, a$b$, $$$$, $a$a$ $a$; BEGIN", kOpens},
+      {"BEGIN; ROLLBACK WORK TO s; COMMIT AND CHAIN", kOpens},
+      {"BEGIN; CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT 1; END", kOpens},
+      {"BEGIN; CREATE PROCEDURE p() BEGIN ATOMIC END; END", kCloses},
+      {"BEGIN; COMMIT AND NO CHAIN;", kCloses},
+      {"BEGIN;/**/ABORT", kCloses},
+      {"beginning; SELECT begin; DO $$; BEGIN END $$ /*/;begin*/", kNone},
+  };
+  for (const auto& [text, expected] : cases) {
+    BlockScanner scanner;
+    scanner.Scan(text + '\0');
+    EXPECT_EQ(scanner.GetEffect(), expected) << text;
+  }
+}
+
+class FailedRequestTest : public testing::Test {
+ protected:
+  // Refuses the first message of `input` when `arrived_bytes` of it have arrived, and then sends the rest.
+  static std::string Refuse(DirectSession& session, std::string_view input, size_t arrived_bytes) {
+    std::string output;
+    session.FailRequest({{sqlstate::kQueryCanceled, "canceled"}, input.substr(0, arrived_bytes)}, output);
+    return SummarizeMessages(output + session.Exchange(input.substr(arrived_bytes)));
+  }
+
+  // Discards the replies to `earlier_input`, and then sends `later_input`.
+  static std::string DiscardReplies(DirectSession& session, const std::string& earlier_input,
+                                    std::string_view later_input) {
+    std::string output;
+    session.Process(earlier_input, output);
+    session.FailRequest({.error = {sqlstate::kSystemError, "timeout"}, .commit_point = UINT64_MAX}, output);
+    return SummarizeMessages(output + session.Exchange(later_input));
+  }
+
+  std::string Exchange(const std::string& input) { return SummarizeMessages(session_.Exchange(input)); }
+
+  const std::string sync_ = MakeMessage('S');
+  sql::TestDatabase database_;
+  DirectSession session_{database_.GetDatabase()};
+};
+
+TEST_F(FailedRequestTest, BlockIsOpenAfterAFailureAtAnyByte) {
+  const std::string select = MakeExtendedQuery("SELECT 1");
+  const auto run = [&](std::string_view name) { return MakeBind("", name) + MakeExecute("") + sync_; };
+  const std::pair<std::string, bool> cases[] = {
+      {MakeQuery("/* comment */ BEGIN"), true},
+      {MakeQuery("SELECT 1; BEGIN; SELECT 2"), true},
+      {select + MakeExtendedQuery("/* comment */ BEGIN") + select + sync_, true},
+      {MakeParse("b", "BEGIN") + sync_ + run("b"), true},
+      {select + sync_ + MakeParse("", "BEGIN") + sync_ + MakeDescribe('S', "") + run(""), true},
+      {MakeParse("b", "BEGIN") + MakeBind("p", "b") + select + MakeExecute("p") + sync_, true},
+      {MakeParse("s", "SELECT 1") + sync_ + MakeBind("", "s") + MakeExtendedQuery("BEGIN") + sync_, true},
+      {MakeMessage('C', {"Sone\0", 5}) + MakeParse("one", "BEGIN") + sync_ + run("one"), true},
+      {select + run("begin"), true},
+      {MakeQuery("SELECT '; BEGIN' AS begin"), false},
+      {MakeParse("b", "BEGIN") + run("one"), false},
+      {MakeBind("", "begin") + select + sync_, false},
+      {MakeParse("", "BEGIN") + sync_ + MakeParse("", "SELECT 1") + sync_ + run(""), false},
+  };
+  for (const auto& [input, opens_block] : cases) {
+    for (size_t offset = 0, size_bytes = 0; offset < input.size(); offset += size_bytes) {
+      const std::string rest = input.substr(offset);
+      size_bytes = pgwire::GetMessageSize(rest, SIZE_MAX);
+      // The last iteration discards replies instead.
+      for (size_t arrived_bytes = pgwire::kMessageHeaderBytes; arrived_bytes <= size_bytes + 1;
+           ++arrived_bytes) {
+        DirectSession session(database_.GetDatabase());
+        session.Exchange(MakeParse("one", "SELECT 1") + MakeParse("begin", "BEGIN") + sync_);
+        std::string replies;
+        if (arrived_bytes <= size_bytes) {
+          session.Exchange(input.substr(0, offset));
+          replies = Refuse(session, rest, arrived_bytes);
+        } else {
+          replies = DiscardReplies(session, input.substr(0, offset + size_bytes), rest.substr(size_bytes));
+        }
+        ASSERT_EQ(replies.ends_with("Z(I)"), !opens_block)
+            << testing::PrintToString(input) << " at " << offset << " + " << arrived_bytes << ": " << replies;
+        ASSERT_EQ(replies.substr(replies.size() - 4, 2), "Z(");
+      }
+    }
+  }
+}
+
+TEST_F(FailedRequestTest, DiscardedWholeTransactionLeavesNoBlock) {
+  EXPECT_EQ(Refuse(session_, MakeQuery("SELECT 1; BEGIN; COMMIT"), 5), "E(57014) Z(I)");
+  EXPECT_EQ(Refuse(session_, MakeExtendedQuery("BEGIN") + MakeExtendedQuery("END") + sync_, 5),
+            "E(57014) Z(I)");
+}
+
+TEST_F(FailedRequestTest, FailedBlockHasTheModesOfItsDiscardedBegin) {
+  EXPECT_EQ(Refuse(session_, MakeQuery("BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY"), 11),
+            "E(57014) Z(E)");
+  EXPECT_EQ(Exchange(MakeQuery("ROLLBACK AND CHAIN; SHOW transaction_isolation; SHOW transaction_read_only")),
+            "C(ROLLBACK) T D(read committed) C(SHOW) T D(on) C(SHOW) Z(T)");
+}
+
+TEST_F(FailedRequestTest, UnfinishedStatementsOfAQueryStringAreClassified) {
+  EXPECT_EQ(DiscardReplies(session_, MakeQuery("BEGIN; END; SELECT generate_series(1, 20000)"), ""),
+            "E(58000) Z(I)");
+  EXPECT_EQ(DiscardReplies(session_, MakeQuery("SELECT 1; SELECT generate_series(1, 20000); BEGIN"), ""),
+            "E(58000) Z(E)");
+}
+
+TEST_F(FailedRequestTest, ClientErrorBeforeBeginOpensNoBlock) {
+  EXPECT_EQ(Exchange(MakeQuery("SELECT missing; BEGIN")), "E(42703) Z(I)");
+  EXPECT_EQ(Exchange(MakeBind("", "missing") + MakeExtendedQuery("BEGIN") + sync_), "E(26000) Z(I)");
+}
+
+TEST_F(FailedRequestTest, BeginIsLostIfItIsPreparedInABlockThatTheServerHasFailed) {
+  const std::string later_requests =
+      MakeParse("b", "BEGIN") + sync_ + MakeQuery("END") + MakeBind("", "b") + MakeExecute("") + sync_;
+  EXPECT_TRUE(Exchange(MakeQuery("BEGIN; SELECT missing") + later_requests).ends_with("E(26000) Z(I)"));
+  EXPECT_TRUE(Refuse(session_, MakeQuery("BEGIN") + later_requests, 5).ends_with("E(26000) Z(E)"));
+}
+
+TEST_F(FailedRequestTest, RefusedParseDoesNotLeaveThePreviousUnnamedStatement) {
+  Exchange(MakeParse("", "SELECT 1") + sync_);
+  EXPECT_EQ(
+      Refuse(session_, MakeParse("", "SELECT 2") + sync_ + MakeBind("", "") + MakeExecute("") + sync_, 5),
+      "E(57014) Z(I) E(26000) Z(I)");
+}
+
+TEST_F(FailedRequestTest, PortalOfAFailedBlockReportsTheBlock) {
+  Exchange(MakeQuery("BEGIN") + MakeParse("", "SELECT 1") + MakeBind("p", "") + sync_ + MakeQuery("SELEC"));
+  EXPECT_EQ(Exchange(MakeExecute("p") + sync_), "E(25P02) Z(E)");
+}
+
+}  // namespace
+}  // namespace tusker::compute

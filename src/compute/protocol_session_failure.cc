@@ -1,0 +1,144 @@
+// How a ProtocolSession fails a request, whether a statement has thrown, a message is refused, or held output
+// has expired.
+#include <algorithm>
+
+#include "compute/catch_error.h"
+#include "compute/protocol_session.h"
+#include "compute/transaction_control.h"
+#include "memory/account.h"
+
+namespace tusker::compute {
+
+bool ProtocolSession::IsServerFailure(const Error& error) const {
+  if (error.sqlstate == sqlstate::kInvalidSqlStatementName) return session_.HasLostStatement();
+  if (error.sqlstate == sqlstate::kInFailedSqlTransaction) return has_server_failed_block_;
+  const std::string_view error_class = error.sqlstate.GetCode().substr(0, 2);
+  return error_class == "53" || error_class == "54" || error_class == "57" || error_class == "58" ||
+         error.sqlstate == sqlstate::kTransactionResolutionUnknown;
+}
+
+ProtocolSession::Result ProtocolSession::FailRequest(Failure failure, std::string& output) {
+  output_ = &output;
+  is_waiting_for_lock_ = false;
+  if (const std::string_view message = failure.message; !message.empty()) {
+    refused_bytes_ = pgwire::GetMessageSize(message, SIZE_MAX) - message.size();
+    if (mode_ != Mode::kCopyIn && !BeginMessage(message[0])) {
+      // Its request has already failed.
+      if (is_classifying_) FindDiscardedMessages().AddMessage(message);
+      return MakeResult(0);
+    }
+  }
+  FailRequest(std::move(failure));
+  return MakeResult(0);
+}
+
+void ProtocolSession::FailRequest(Failure failure) {
+  Error& error = failure.error;
+  const bool was_skipping = mode_ == Mode::kSkippingToSync;
+  bool is_unanswered = true;
+  const size_t answered_count = failure.commit_point ? DiscardReplies(is_unanswered) : 0;
+  if (mode_ == Mode::kClosed) {
+    Terminate(error, *output_);
+    return;
+  }
+  const bool is_request_open = is_unanswered || was_skipping;
+  const bool is_server_failure = IsServerFailure(error);
+  has_server_failed_block_ |= is_server_failure && (is_request_open || session_.IsInBlock());
+  if (is_server_failure && is_request_open && !is_classifying_ && !is_begin_answered_)
+    StartClassifying(failure);
+
+  // The output's own error says whether any of its requests has committed.
+  const std::optional<Error> output_error = failure.commit_point ? std::optional(error) : std::nullopt;
+  std::string_view text = session_.HandleError(error);
+  if (failure.message.starts_with('P')) text = GetStatementText(session_, failure.message);
+  if (failure.commit_point) {
+    error = *output_error;
+    session_.AbandonOutput(*failure.commit_point);
+  }
+  const std::optional<Error> fatal_error =
+      failure.commit_point ? std::nullopt : session_.GetTerminationError();
+  // A client that was told of a transaction must not have its next statements commit one by one.
+  if (fatal_error || is_begin_answered_ || error.sqlstate == sqlstate::kCrashShutdown) {
+    Terminate(fatal_error ? *fatal_error : error, *output_);
+    return;
+  }
+
+  for (size_t index = 0; index < answered_count; ++index) {
+    pgwire::AppendErrorMessage(*output_, pgwire::Severity::kError, error);
+    const char status = session_.BecomeReady();
+    pgwire::MessageWriter(*output_, 'Z').AddByte(status);
+  }
+  if (is_unanswered) pgwire::AppendErrorMessage(*output_, pgwire::Severity::kError, error, text);
+  should_flush_ = true;
+  is_cycle_open_ = false;
+  // The rest of a query string may have a BEGIN, which its ReadyForQuery must report.
+  const bool awaits_text = IsDiscardingMessage() && failure.message.starts_with('Q') && !session_.IsInBlock();
+  const bool has_ended = ends_with_ready_ && !was_skipping && !awaits_text;
+  mode_ = is_request_open && !has_ended ? Mode::kSkippingToSync : Mode::kReady;
+  if (is_request_open && has_ended) SendReadyForQuery();
+}
+
+size_t ProtocolSession::DiscardReplies(bool& is_unanswered) {
+  size_t answered_count = 0;
+  bool ends_inside_request = false;
+  for (std::string_view rest = *output_; !rest.empty();
+       rest.remove_prefix(pgwire::GetMessageSize(rest, SIZE_MAX))) {
+    if (rest[0] == 'A') continue;  // A notification answers no request.
+    // A client that never learns of its COPY waits for the answer to that Sync.
+    if (rest[0] == 'G' && mode_ == Mode::kCopyIn && has_ignored_sync_) ends_with_ready_ = true;
+    ends_inside_request = rest[0] != 'Z';
+    answered_count += ends_inside_request ? 0 : 1;
+  }
+  output_->clear();
+  is_unanswered = ends_inside_request || is_cycle_open_;
+  return answered_count;
+}
+
+void ProtocolSession::StartClassifying(Failure& failure) {
+  auto messages = std::make_unique<DiscardedMessages>(session_);
+  const std::string_view script = session_.GetUnfinishedScript();
+  const std::string_view message = failure.message;
+  const bool is_query = message.starts_with('Q') && mode_ != Mode::kCopyIn;
+  if (!script.empty()) {
+    messages->AddStatements(script);
+  } else if (!message.empty()) {
+    messages->AddMessage(message);
+  }
+  if (is_query && !session_.IsInBlock() &&
+      (script.empty() || script.size() == GetStatementText(session_, message).size())) {
+    RunLeadingBegin(message, failure.error);
+  }
+  StoreDiscardedMessages(std::move(messages));
+  is_classifying_ = true;
+}
+
+void ProtocolSession::FinishClassifying() {
+  if (const auto modes = FindDiscardedMessages().GetOpenBlock()) session_.OpenFailedBlock(*modes);
+  StoreDiscardedMessages(nullptr);
+  is_classifying_ = false;
+}
+
+void ProtocolSession::RunLeadingBegin(std::string_view message, Error& error) {
+  const std::string_view begin = FindLeadingBegin(message);
+  if (begin.empty() || (IsDiscardingMessage() && !begin.ends_with(';'))) return;
+  error.query_offset = -1;
+  memory::AccountScope::SetUrgent(true);
+  std::optional<Error> failure = error;
+  do {
+    session_.HandleError(*failure);
+    failure = CatchError([&] { session_.RunQuery(begin); });
+  } while (failure && failure->sqlstate == sqlstate::kQueryCanceled);  // Another cancel request has come.
+}
+
+size_t ProtocolSession::DiscardRestOfMessage(std::string_view input) {
+  input = input.substr(0, refused_bytes_);
+  refused_bytes_ -= input.size();
+  if (is_classifying_) FindDiscardedMessages().ContinueMessage(input);
+  if (!IsDiscardingMessage() && mode_ == Mode::kSkippingToSync && ends_with_ready_) {
+    mode_ = Mode::kReady;
+    SendReadyForQuery();
+  }
+  return input.size();
+}
+
+}  // namespace tusker::compute
