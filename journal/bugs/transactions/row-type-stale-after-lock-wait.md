@@ -1,16 +1,33 @@
-# A `%ROWTYPE` variable gets shifted columns after a wait for `DROP COLUMN` (partly fixed)
+# Row variables, `%TYPE` variables and results kept outdated columns
 
-Found by the independent test of clients and SQL. ce991b7 has it too.
+Found by the independent test of clients and SQL. ce991b7 and c96bea4 have it.
 
-- **Symptom.** A routine whose `SELECT * INTO seat` waited for a migration read the next column's value as `seat.price`.
-- **Cause.** The program copies the table's fields when it is compiled, without a lock. Its query is planned for the new schema, and `INTO` assigns by position.
-- **Failed attempt.** In 1c21616 a variable took its table's current type when it was assigned, and earlier rows were rearranged by column. Its independent test found new wrong values beside
-  more common migrations: NULL for a renamed column, NULL instead of an added column's default, and a `%TYPE` constant that changed its type within a call. It was withdrawn.
-- **Not tried.** Adding the table to the program's `dependency_oids`, so that a call locks it and compiles again. A procedure would lose that lock at `COMMIT`.
-- **Fix.** A variable keeps its type, and records its fields' column indexes. An assignment that a dropped column would shift reruns the outermost statement, or fails with 0A000.
-  After the transaction's own change a rerun would repeat forever, so that fails too. A row with the variable's field names, or with only its old field count, is assigned as before.
-- **Cost.** A comparison of catalog versions for each assignment of a whole row to such a variable. Not timed.
-- **Its independent test** found that the first version's 40001 made a retrying client repeat a procedure's committed part, hence 0A000. It also found that the error meets routines that read
-  only fields before the dropped column. Assigning by column instead would silently shift a later `seat.*`, so the error stays.
-- **Remains.** A table swap, `RETURN QUERY`, an earlier row that is expanded after the change (`USING seat`), and `%TYPE` beside a change of type.
-- **Tests.** `tests/integration/sql/test_row_type_beside_dropped_column.py`. What remains is in `tests/known_issues/test_row_type_beside_migration.py`, expected to fail.
+**Symptoms.** A routine that waited for a migration, ran beside one after `COMMIT`, or altered the table itself stored wrong values. Beside `ADD COLUMN` an archived row lost the
+new value. Beside `RENAME COLUMN`, `DROP COLUMN` or a table swap it read another column. A retyped column was rounded. Results of a table's row type shifted too.
+
+**Cause.** A program copies a table's fields when it is compiled, and a calling statement copies those of the result, both without a lock. The queries inside are planned for the
+new schema, and rows are assigned by position.
+
+| Option | Outcome |
+| --- | --- |
+| Take the current type at each assignment, and rearrange earlier rows by column (1c21616) | Withdrawn. It gave NULL for a renamed column, NULL instead of an added column's default, and a `%TYPE` constant that changed its type within a call. |
+| Rerun or fail only if a `DROP COLUMN` shifts an assigned row (c96bea4) | It left every other migration and every read. Its first version failed with 40001, which made a retrying client repeat a procedure's committed part. |
+| Lock the tables when the call starts, and the result's table in the calling statement | Rejected without building it. Two calls that declare `t%ROWTYPE` and begin with `LOCK TABLE t` would deadlock on the upgrade. A function that returns `SETOF t` could no longer truncate `t`, because its caller would count as using it. `COMMIT` and the call's own DDL need a comparison anyway. |
+| Fail at each assignment of a row after a change | Rejected. A batch procedure would fail beside `ADD COLUMN`, which PostgreSQL 18 runs correctly. |
+| Compare at each new catalog version, and lock late | Chosen. |
+
+**Fix.** `TableTypes` compares the copied types after each SQL statement and before each assignment, if the catalog version is new. Another transaction's change reruns the outermost
+statement. The comparison is with the compiled fields, so a change that the call made and rolled back cannot rerun it forever.
+
+Without a rerun, a variable takes the new columns only when its whole value is replaced or is NULL. Nothing is rearranged and `%TYPE` never changes, which avoids the three faults of
+the withdrawn attempt. An earlier row can be read by field, and fails with 0A000 when it is used whole. A statement that uses a whole row locks the table before that check, because the
+statement itself might wait for a migration. By then the routine has usually read the table, so the lock is rarely new.
+
+**Compared with PostgreSQL 18.** It gives the same rows for an assignment after adding, dropping, renaming or retyping a column. It does not follow a table swap, and it rounds a `%TYPE` variable.
+A rerun gives exactly the result of a call after the migration. So `seat := ROW(0, 100, 5)` fills the new columns, as in every later call of both systems, whereas
+PostgreSQL's one waiting call fills the old ones. Locking at the start would do the same as a rerun. The test of that case therefore assigns the fields by name.
+
+**Cost.** Routines with such types compare one catalog version for each statement and assignment. Each whole row in a statement, and each call with a table's result type, adds
+one table lock. `NEW` and `OLD` add nothing. MEASURE
+
+**Tests.** `test_table_types_during_call.py` and `test_row_type_beside_migration.py` in `tests/integration/sql`.

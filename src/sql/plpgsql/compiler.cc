@@ -44,7 +44,7 @@ void DeclareParameters(const Routine& routine, std::span<const Type> argument_ty
     const Oid table_oid = parameter.type.table_oid;
     const Slot slot = builder.AddVariable(builder.MakeVariable(
         parameter.name, SubstitutePolymorphicType(parameter.type.oid, declared_oids, argument_oids),
-        table_oid != 0 ? builder.GetContext().catalog->FindTable(table_oid) : nullptr));
+        table_oid != 0 ? builder.GetContext().catalog->FindTable(table_oid) : nullptr, /*is_named=*/false));
     builder.AddName(fmt::format("${}", ++position), slot);
     if (!parameter.name.empty()) builder.AddName(parameter.name, slot);
     if (is_input) input_slots.push_back(slot);
@@ -62,9 +62,12 @@ void DeclareParameters(const Routine& routine, std::span<const Type> argument_ty
 void DeclareTriggerInputs(const Table* table, ProgramBuilder& builder) {
   std::vector<Slot> slots;
   for (const RowField& input : kTriggerInputs) {
-    slots.push_back(builder.DeclareVariable(
-        builder.MakeVariable(input.name, input.type, input.type.oid == oid::kRecord ? table : nullptr)));
+    Variable variable =
+        builder.MakeVariable(input.name, input.type, input.type.oid == oid::kRecord ? table : nullptr);
+    variable.source = nullptr;
+    slots.push_back(builder.DeclareVariable(variable));
   }
+  builder.GetProgram().is_trigger = true;
   builder.GetProgram().input_slots = builder.CopyArray(slots);
   builder.GetProgram().result_type = oid::kRecord;
 }

@@ -35,12 +35,14 @@ Variable CopyType(const Names& names, const ProgramBuilder& builder) {
             .is_dynamic = source.is_dynamic,
             .is_cursor = source.is_cursor,
             .has_ascii_collation = source.has_ascii_collation,
-            .column_indexes = source.column_indexes};
+            .source = source.source};
   }
   if (names.size() == 1) ThrowError(sqlstate::kSyntaxError, "variable \"{}\" does not exist", names[0]);
   const Table& table = GetTable(std::span(names).first(names.size() - 1), builder.GetContext());
   const Column& column = table.columns[table.GetColumnIndex(names.back())];
-  return {.type = column.GetType(), .has_ascii_collation = column.collation_oid != 0};
+  return {.type = column.GetType(),
+          .has_ascii_collation = column.collation_oid != 0,
+          .source = builder.MakeTypeSource(table, column.name)};
 }
 
 // The result has no name.

@@ -7,44 +7,11 @@
 #include "sql/types/format.h"
 
 namespace tusker::sql::plpgsql {
-namespace {
 
-// Whether `row` may have the current columns of `table`, and a DROP COLUMN has moved one of them to the
-// position of another field of `variable`.
-bool IsRowShifted(const Variable& variable, const Table& table, const Row& row) {
-  const size_t assigned_count = std::min(variable.fields.size(), row.fields.size());
-  size_t column_count = 0;
-  bool is_shifted = false;
-  for (size_t index = 0; index < table.columns.size(); ++index) {
-    if (table.columns[index].is_dropped) continue;
-    const size_t position = column_count++;
-    is_shifted |= position < assigned_count && variable.column_indexes[position] != index &&
-                  variable.fields[position].name != row.fields[position].name;
-  }
-  return is_shifted && (row.fields.size() == column_count || row.fields.size() != variable.fields.size());
-}
-
-// Instead of assigning a shifted row, reruns the outermost statement, which compiles the routine again.
-void RequireAlignedRow(const Variable& variable, const Row& row, Host& host) {
-  CatalogTransaction& catalog = host.GetContext().catalog;
-  const Table* table = catalog.GetSnapshot()->FindTable(variable.fields[0].table_oid);
-  if (table == nullptr || !IsRowShifted(variable, *table, row)) return;
-  // A rerun would repeat the transaction's own change.
-  const bool is_own_change = std::ranges::any_of(catalog.GetChanges(), [&](const auto& change) {
-    return change.kind == CatalogChange::Kind::kTable && change.oid == table->oid;
-  });
-  if (!is_own_change) host.TryRerunOutermost();
-  // Not 40001, because a client's retry would repeat what the call has committed.
-  ThrowError(sqlstate::kFeatureNotSupported,
-             "cannot assign to variable \"{}\": a column of table \"{}\" was dropped during the call",
-             variable.name, table->name);
-}
-
-}  // namespace
-
-Frame::Frame(const Program& program, Host& host)
+Frame::Frame(const Program& program, Host& host, TableTypes& table_types)
     : program_(program),
       host_(host),
+      table_types_(table_types),
       functions_(host.GetContext().functions),
       arena_(host.GetVariableArena()),
       scratch_(host.GetScratchArena()),
@@ -87,17 +54,25 @@ void Frame::CheckFieldCount(size_t target_count, const Row& row) {
                    "number of source and target fields in assignment does not match");
 }
 
+// `column` is a field of the variable, or the column from which it has its type.
+Value Frame::ConvertForColumn(Slot slot, const RowField& column, TypedValue source, bool is_element) {
+  const Value converted = ConvertValue(source, column.type, functions_, scratch_);
+  if (table_types_.HasChanges()) table_types_.RequireNoLoss(slot, column, source, converted, is_element);
+  return converted;
+}
+
+void Frame::UpdateFieldsIfNull(Slot slot) {
+  if (program_.variables[slot].HasTableRowType() && states_[slot].value.Get().IsNull())
+    states_[slot].fields = table_types_.ChooseNullFields(slot, states_[slot].fields);
+}
+
 void Frame::AssignRecord(Slot slot, const Row& row) {
-  if (!program_.variables[slot].column_indexes.empty() &&
-      functions_.GetCatalogTransaction().GetVersion() != program_.catalog_version)
-    RequireAlignedRow(program_.variables[slot], row, host_);
-  const RowShape fields =
-      program_.variables[slot].is_dynamic ? InternShape(row.fields) : states_[slot].fields;
+  RowShape fields = program_.variables[slot].is_dynamic ? InternShape(row.fields) : states_[slot].fields;
+  if (table_types_.DetectChanges()) fields = table_types_.ChooseAssignedFields(slot, fields, row.fields);
   CheckFieldCount(fields.size(), row);
   const std::span<Value> values = scratch_.NewArray<Value>(fields.size());
   for (size_t index = 0; index < std::min(fields.size(), row.fields.size()); ++index)
-    values[index] =
-        ConvertValue({row.values[index], row.fields[index].type}, fields[index].type, functions_, scratch_);
+    values[index] = ConvertForColumn(slot, fields[index], {row.values[index], row.fields[index].type});
   Store(slot, PackRecord(fields, values.data(), scratch_));
   states_[slot].type = oid::kRecord;
   states_[slot].fields = fields;
@@ -105,7 +80,10 @@ void Frame::AssignRecord(Slot slot, const Row& row) {
 
 // `current` is the variable or field that `target` names. Returns its new value.
 Value Frame::ConvertForTarget(const Target& target, TypedValue current, TypedValue source) {
-  if (target.subscripts.empty()) return ConvertValue(source, current.type, functions_, scratch_);
+  const TypeSource* type_source = program_.variables[target.slot].source;
+  const std::string_view column_name =
+      target.field.empty() && type_source != nullptr ? type_source->column_name : target.field;
+  if (target.subscripts.empty()) return ConvertForColumn(target.slot, {column_name, current.type}, source);
   const Oid element_type = GetElementType(current.type.oid);
   if (element_type == oid::kInvalid) {
     if (current.type.oid == oid::kJsonb) ThrowNotSupported("assignment to a subscript of jsonb");
@@ -122,14 +100,15 @@ Value Frame::ConvertForTarget(const Target& target, TypedValue current, TypedVal
   if (subscripts.size() > kMaxArrayDimensions)
     ThrowError(sqlstate::kProgramLimitExceeded, "an array can have at most {} dimensions",
                kMaxArrayDimensions);
+  const RowField element{column_name, {element_type, current.type.typmod}};
   return SetArrayElement(element_type, current.value, subscripts,
-                         ConvertValue(source, {element_type, current.type.typmod}, functions_, scratch_),
-                         scratch_);
+                         ConvertForColumn(target.slot, element, source, /*is_element=*/true), scratch_);
 }
 
 void Frame::Assign(const Target& target, TypedValue source) {
   const Variable& variable = program_.variables[target.slot];
   VariableState& state = states_[target.slot];
+  if (variable.source != nullptr && table_types_.DetectChanges()) UpdateFieldsIfNull(target.slot);
   if (!target.field.empty()) {
     if (state.fields.empty())
       ThrowError(sqlstate::kObjectNotInPrerequisiteState, "record \"{}\" is not assigned yet", variable.name);
@@ -160,8 +139,9 @@ void Frame::Assign(const Target& target, TypedValue source) {
       state.fields = shape;
       return;
     }
-    value = target.subscripts.empty() ? ConvertField(source, *field, functions_, scratch_)
-                                      : ConvertForTarget(target, {value, field->type}, source);
+    value = target.subscripts.empty() && field->nested_count != 0
+                ? ConvertField(source, *field, functions_, scratch_)
+                : ConvertForTarget(target, {value, field->type}, source);
     Store(target.slot, PackRecord(state.fields, values.data(), scratch_));
   } else if ((variable.type.oid != oid::kRecord && !variable.is_dynamic) || !target.subscripts.empty()) {
     Store(target.slot, ConvertForTarget(target, GetVariable(target.slot), source));
@@ -201,7 +181,7 @@ std::span<const Value> Frame::GatherValues(const Fragment& fragment) {
 }
 
 TypedValue Frame::Evaluate(const Fragment& expression) {
-  if (expression.compiled != nullptr &&
+  if (expression.compiled != nullptr && !table_types_.HasChanges() &&
       functions_.GetCatalogTransaction().GetVersion() == program_.catalog_version &&
       functions_.GetSearchPathSetting() == program_.search_path_setting) {
     EvaluationState state{functions_, &scratch_, nullptr, GatherValues(expression).data()};
@@ -224,13 +204,39 @@ std::optional<std::string> Frame::EvaluateAsText(const Fragment& expression) {
   return text;
 }
 
+// The statement may wait for a migration, after which a whole row would no longer fit its table.
+void Frame::PrepareRowVariables(const Fragment& fragment) {
+  for (const Slot slot : fragment.whole_row_slots) table_types_.LockVariableTable(slot);
+  if (!table_types_.DetectChanges()) return;
+  for (const Slot slot : fragment.slots) UpdateFieldsIfNull(slot);
+  for (const Slot slot : fragment.whole_row_slots)
+    table_types_.RequireCurrentFields(slot, states_[slot].fields);
+}
+
+StatementResult Frame::ExecuteRequest(const StatementRequest& request, RowSink& sink) {
+  if (!table_types_.IsActive()) return host_.Execute(request, sink);
+  StatementResult result;
+  try {
+    result = host_.Execute(request, sink);
+  } catch (const Error& error) {
+    // An outdated type can cause a data exception, a constraint violation or a mismatch of types.
+    const std::string_view code = error.sqlstate.GetCode();
+    if (code.starts_with("22") || code.starts_with("23") || code.starts_with("42"))
+      table_types_.DetectChanges();
+    throw;
+  }
+  table_types_.DetectChanges();
+  return result;
+}
+
 StatementResult Frame::Execute(const Query& query, RowSink& sink) {
   if (query.is_dynamic) return ExecuteDynamic(query, sink);
   const Fragment& fragment = *query.fragment;
+  PrepareRowVariables(fragment);
   StatementRequest request{fragment.text,
                            {fragment.variables, program_.conflict, program_.is_standard_body},
                            GatherValues(fragment)};
-  if (fragment.has_dynamic_variables) {
+  if (fragment.has_dynamic_variables || table_types_.HasChanges()) {
     const std::span<StatementVariable> variables =
         scratch_.NewArray<StatementVariable>(fragment.slots.size());
     for (size_t index = 0; index < variables.size(); ++index) {
@@ -241,7 +247,7 @@ StatementResult Frame::Execute(const Query& query, RowSink& sink) {
     }
     request.variables.variables = variables;
   }
-  return host_.Execute(request, sink);
+  return ExecuteRequest(request, sink);
 }
 
 StatementResult Frame::ExecuteDynamic(const Query& query, RowSink& sink) {
@@ -250,13 +256,14 @@ StatementResult Frame::ExecuteDynamic(const Query& query, RowSink& sink) {
   const std::span<StatementVariable> variables = scratch_.NewArray<StatementVariable>(query.arguments.size());
   const std::span<Value> values = scratch_.NewArray<Value>(variables.size());
   for (size_t index = 0; index < variables.size(); ++index) {
+    PrepareRowVariables(*query.arguments[index]);
     const TypedValue argument = Evaluate(*query.arguments[index]);
     values[index] = argument.value;
     variables[index] = {.name = scratch_.Copy(fmt::format("${}", index + 1)), .type = argument.type};
     if (argument.type.oid == oid::kRecord && !argument.value.IsNull())
       variables[index].fields = UnpackRecord(argument.value, scratch_).fields;
   }
-  return host_.Execute(
+  return ExecuteRequest(
       {text.GetBytes(), {variables}, values, /*is_dynamic=*/true, /*allows_transaction_control=*/false},
       sink);
 }

@@ -6,18 +6,20 @@
 #include "sql/functions/owned_value.h"
 #include "sql/plpgsql/program.h"
 #include "sql/plpgsql/row_sinks.h"
+#include "sql/plpgsql/table_types.h"
 
 namespace tusker::sql::plpgsql {
 
 // A value that a method returns is valid until the scratch arena is reset or a variable is assigned.
 class Frame {
  public:
-  Frame(const Program& program, Host& host);
+  Frame(const Program& program, Host& host, TableTypes& table_types);
 
   memory::Arena& GetScratchArena() const { return scratch_; }
   FunctionContext& GetFunctions() const { return functions_; }
 
   TypedValue GetVariable(Slot slot) const { return {states_[slot].value.Get(), states_[slot].type}; }
+  RowShape GetFields(Slot slot) const { return states_[slot].fields; }
   void SetFound(bool is_found) { states_[kFoundSlot].value.Assign(Value::FromBool(is_found), arena_); }
   // At the start of the variable's block.
   void Initialize(Slot slot);
@@ -41,15 +43,20 @@ class Frame {
   };
 
   StatementResult ExecuteDynamic(const Query& query, RowSink& sink);
+  StatementResult ExecuteRequest(const StatementRequest& request, RowSink& sink);
+  void PrepareRowVariables(const Fragment& fragment);
+  void UpdateFieldsIfNull(Slot slot);
   std::span<const Value> GatherValues(const Fragment& fragment);
   void Store(Slot slot, Value value);
   void CheckFieldCount(size_t target_count, const Row& row);
   void AssignRecord(Slot slot, const Row& row);
   Value ConvertForTarget(const Target& target, TypedValue current, TypedValue source);
+  Value ConvertForColumn(Slot slot, const RowField& column, TypedValue source, bool is_element = false);
   RowShape InternShape(RowShape fields);
 
   const Program& program_;
   Host& host_;
+  TableTypes& table_types_;
   CatalogFunctionContext& functions_;
   memory::Arena& arena_;
   memory::Arena& scratch_;

@@ -56,6 +56,8 @@ class Host {
   virtual const Program& LoadBody(const Program& program) = 0;
   // Reruns the statement where a snapshot advance needs that.
   virtual StatementResult Execute(const StatementRequest& request, RowSink& sink) = 0;
+  // Takes ACCESS SHARE on the table, so that its columns stay as they are.
+  virtual void LockRowType(Oid table_oid) = 0;
   // Throws RerunStatement for the outermost statement. Returns if that cannot be rerun.
   virtual void TryRerunOutermost() = 0;
   // If `body` throws an error that `is_handled` accepts, rolls back what it has done and returns the error.

@@ -25,11 +25,13 @@ class Interpreter {
       : program_(program),
         host_(host),
         invocation_(invocation),
-        frame_(program, host),
+        table_types_(program, host, invocation.result_fields),
+        frame_(program, host, table_types_),
         queries_(program, host, frame_) {}
 
   Value Run() {
     try {
+      table_types_.DetectChanges();
       for (size_t index = 0; index < program_.input_slots.size(); ++index) {
         const Slot slot = program_.input_slots[index];
         frame_.Assign({slot}, {invocation_.arguments[index], program_.variables[slot].type});
@@ -50,7 +52,10 @@ class Interpreter {
     const std::span<RowField> fields = arena.NewArray<RowField>(program_.output_slots.size());
     const std::span<Value> values = arena.NewArray<Value>(fields.size());
     for (size_t index = 0; index < fields.size(); ++index) {
-      const TypedValue variable = frame_.GetVariable(program_.output_slots[index]);
+      const Slot slot = program_.output_slots[index];
+      const TypedValue variable = frame_.GetVariable(slot);
+      if (!variable.value.IsNull() && table_types_.DetectChanges())
+        table_types_.RequireCurrentFields(slot, frame_.GetFields(slot));
       fields[index].type = variable.type;
       values[index] = variable.value;
     }
@@ -78,6 +83,7 @@ class Interpreter {
   }
 
   Value MakeResult(Flow flow) {
+    if (!program_.returns_set || !invocation_.result_set->IsEmpty()) table_types_.LockResultTables();
     if (program_.returns_set) return Value::Null();
     if (program_.result_type.oid == oid::kVoid) return program_.is_sql ? Value::Null() : Value::FromBytes("");
     if (!program_.output_slots.empty()) {
@@ -338,6 +344,7 @@ class Interpreter {
   const Program& program_;
   Host& host_;
   const Invocation& invocation_;
+  TableTypes table_types_;
   Frame frame_;
   QueryRunner queries_;
   const Statement* current_ = nullptr;

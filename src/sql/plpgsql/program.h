@@ -20,6 +20,8 @@ struct Fragment {
   std::string_view text;
   std::span<const StatementVariable> variables;  // With their declared types.
   std::span<const Slot> slots;                   // Parallel to `variables`.
+  // The variables of a table's row type that it may use whole, as in r.* or f(r), and not only as r.field.
+  std::span<const Slot> whole_row_slots;
   bool has_dynamic_variables = false;
   // Set for an expression that needs no plan. Its parameters are `variables`.
   const CompiledExpression* compiled = nullptr;
@@ -29,7 +31,18 @@ struct Fragment {
 
 using FragmentList = std::span<const Fragment* const>;
 
+// The table from which a variable's type was copied.
+struct TypeSource {
+  Oid table_oid = 0;
+  std::string_view schema_name;
+  std::string_view table_name;
+  std::string_view column_name;  // Empty for the row type.
+  bool is_named = false;         // The body has the table's name, whereas a parameter has its OID.
+};
+
 struct Variable {
+  bool HasTableRowType() const { return source != nullptr && source->column_name.empty(); }
+
   std::string_view name;
   Type type;
   RowShape fields;          // Of a table's row type.
@@ -38,7 +51,7 @@ struct Variable {
   bool is_not_null = false;
   bool is_cursor = false;
   bool has_ascii_collation = false;
-  std::span<const size_t> column_indexes;  // Into Table::columns, for each of `fields` of a table's row type.
+  const TypeSource* source = nullptr;  // Also null for NEW and OLD, whose table cannot change in a trigger.
   const Fragment* initializer = nullptr;
   const Fragment* cursor_query = nullptr;  // Of a bound cursor.
   std::span<const Slot> cursor_parameters;
@@ -130,6 +143,8 @@ struct Statement {
 struct Program {
   std::string_view description;  // For the context of errors: PL/pgSQL function f(integer).
   bool is_sql = false;
+  bool is_trigger = false;
+  bool has_table_types = false;   // A variable has a `source`.
   bool is_standard_body = false;  // See StatementVariables.
   std::span<const Variable> variables;
   std::span<const Slot> input_slots;

@@ -60,6 +60,7 @@ Slot ProgramBuilder::AddVariable(Variable variable) {
   if (variables_.size() == kMaxVariableCount)
     ThrowError(sqlstate::kProgramLimitExceeded, "a routine can have at most {} variables", kMaxVariableCount);
   variable.name = arena_.Copy(variable.name);
+  program_.has_table_types |= variable.source != nullptr;
   variables_.push_back(variable);
   return static_cast<Slot>(variables_.size() - 1);
 }
@@ -93,18 +94,25 @@ Slot ProgramBuilder::FindVariable(std::string_view label, std::string_view name)
   return !program_.is_sql && label.empty() && name == "found" ? kFoundSlot : kNoSlot;
 }
 
-Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Table* table) const {
+Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Table* table,
+                                      bool is_named) const {
   if (table == nullptr)
     return {.name = name,
             .type = type,
             .is_dynamic = type.oid == oid::kRecord,
             .has_ascii_collation = program_.has_ascii_collation};
-  const RowShape fields = CopyRowShape(GetRowFields(*table), arena_);
-  const std::span<size_t> column_indexes = arena_.NewArray<size_t>(fields.size());
-  for (size_t index = 0, field_index = 0; index < table->columns.size(); ++index) {
-    if (!table->columns[index].is_dropped) column_indexes[field_index++] = index;
-  }
-  return {.name = name, .type = oid::kRecord, .fields = fields, .column_indexes = column_indexes};
+  return {.name = name,
+          .type = oid::kRecord,
+          .fields = CopyRowShape(GetRowFields(*table), arena_),
+          .source = MakeTypeSource(*table, "", is_named)};
+}
+
+const TypeSource* ProgramBuilder::MakeTypeSource(const Table& table, std::string_view column_name,
+                                                 bool is_named) const {
+  if (table.oid < kFirstUserObjectOid || table.kind == TableKind::kVirtual) return nullptr;
+  return arena_.New<TypeSource>(TypeSource{table.oid,
+                                           arena_.Copy(context_.catalog->FindSchema(table.schema_oid)->name),
+                                           arena_.Copy(table.name), arena_.Copy(column_name), is_named});
 }
 
 // Only the binder can tell a variable from a column or an alias, so this lists every name that may be one.
@@ -112,10 +120,15 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
   auto* fragment = arena_.New<Fragment>(Fragment{.text = arena_.Copy(text)});
   std::vector<StatementVariable> variables;
   std::vector<Slot> slots;
+  std::vector<Slot> whole_row_slots;
+  TokenStream tokens(text);
   const auto add_variable = [&](std::string_view label, std::string_view name) {
     const Slot slot = FindVariable(label, name);
-    if (slot == kNoSlot ||
-        std::any_of(variables.begin(), variables.end(), [&](const StatementVariable& added) {
+    if (slot == kNoSlot) return;
+    if (variables_[slot].HasTableRowType() && (!tokens.IsAt(".") || tokens.IsNextAt("*")) &&
+        std::ranges::count(whole_row_slots, slot) == 0)
+      whole_row_slots.push_back(slot);
+    if (std::any_of(variables.begin(), variables.end(), [&](const StatementVariable& added) {
           return added.label == label && added.name == name;
         })) {
       return;
@@ -127,7 +140,7 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
     slots.push_back(slot);
     fragment->has_dynamic_variables |= variables_[slot].is_dynamic;
   };
-  for (TokenStream tokens(text); !tokens.IsAtEnd();) {
+  while (!tokens.IsAtEnd()) {
     if (!tokens.IsAtName()) {
       tokens.Advance();
       continue;
@@ -139,6 +152,7 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
   }
   fragment->variables = CopyArray(variables);
   fragment->slots = CopyArray(slots);
+  fragment->whole_row_slots = CopyArray(whole_row_slots);
   return fragment;
 }
 

@@ -98,6 +98,7 @@ class ResultSet final : public RowSink, public RowGenerator {
   // `fields` outlives it. If it is empty, each row is one value of `result_type`.
   ResultSet(ExecutionContext& context, RowShape fields, Type result_type);
 
+  bool IsEmpty() const { return store_.GetRecordCount() == 0; }
   // For RETURN NEXT.
   void AddResult(RowShape fields, const Value* values);
   // Call it before the set is the sink of a statement.

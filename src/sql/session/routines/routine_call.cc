@@ -160,6 +160,14 @@ void RoutineCall::RunAsStatement(bool allows_stackless_wait, absl::FunctionRef<v
   }
 }
 
+void RoutineCall::LockRowType(Oid table_oid) {
+  if (table_oid < kFirstUserObjectOid) return;
+  RequireSnapshot();
+  RunAsStatement(/*allows_stackless_wait=*/true, [&] {
+    GetContext().transaction.LockTable(table_oid, transaction::TableLockMode::kAccessShare);
+  });
+}
+
 void RoutineCall::TryRerunOutermost() {
   transaction::Transaction& transaction = GetContext().transaction;
   const Portal* portal = session_.running_portal;

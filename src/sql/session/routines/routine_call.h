@@ -36,6 +36,7 @@ class RoutineCall final : public plpgsql::Host {
   plpgsql::StatementResult Execute(const plpgsql::StatementRequest& request, plpgsql::RowSink& sink) override;
   std::optional<Error> RunSubtransaction(absl::FunctionRef<void()> body,
                                          absl::FunctionRef<bool(SqlState)> is_handled) override;
+  void LockRowType(Oid table_oid) override;
   void TryRerunOutermost() override;
   void EndTransaction(bool is_commit, bool is_chained) override;
   void SendNotice(std::string_view severity, const Error& notice) override;

@@ -8,11 +8,10 @@ import pytest
 from support.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the variable keeps the old columns")
 @pytest.mark.parametrize("migration, body, expected", [
     ("""CREATE TABLE copied AS SELECT price, fee FROM seats; ALTER TABLE seats RENAME TO archived;
         ALTER TABLE copied RENAME TO seats""", "SELECT * INTO seat FROM seats; RETURN seat.price", "100"),
-    ("ALTER TABLE seats DROP legacy, ADD tax int", """seat := ROW(0, 100, 5);
+    ("ALTER TABLE seats DROP legacy, ADD tax int", """seat.price := 100; seat.fee := 5;
         EXECUTE 'INSERT INTO seats SELECT ($1).* RETURNING price' INTO amount USING seat;
         RETURN amount""", "100"),
     ("ALTER TABLE seats ALTER price TYPE numeric USING price + 0.25",

@@ -1,0 +1,197 @@
+#include "sql/plpgsql/table_types.h"
+
+#include <algorithm>
+
+#include "sql/catalog/routine.h"
+#include "sql/types/format.h"
+
+namespace tusker::sql::plpgsql {
+namespace {
+
+bool HaveSameNames(RowShape left, RowShape right) {
+  return std::ranges::equal(left, right, {}, &RowField::name, &RowField::name);
+}
+
+bool HaveSameColumns(RowShape left, RowShape right) {
+  return HaveSameNames(left, right) && std::ranges::equal(left, right, {}, &RowField::type, &RowField::type);
+}
+
+bool HasColumns(const Table& table, RowShape fields) {
+  auto field = fields.begin();
+  for (const Column& column : table.columns) {
+    if (column.is_dropped) continue;
+    if (field == fields.end() || field->name != column.name || field->type != column.GetType()) return false;
+    ++field;
+  }
+  return field == fields.end();
+}
+
+// The table that compiling the declaration again would find, or else the renamed one. Null if it is dropped.
+const Table* FindCurrentTable(const TypeSource& source, const CatalogSnapshot& catalog) {
+  const Table* named =
+      source.is_named ? catalog.FindTable(source.schema_name, source.table_name, {}) : nullptr;
+  return named != nullptr ? named : catalog.FindTable(source.table_oid);
+}
+
+bool IsOutdated(const Variable& variable, const Table& table) {
+  if (variable.source->column_name.empty()) return !HasColumns(table, variable.fields);
+  return std::ranges::any_of(table.columns, [&](const Column& column) {
+    return !column.is_dropped && column.name == variable.source->column_name &&
+           column.GetType() != variable.type;
+  });
+}
+
+// Visits the result itself if it has a table's row type, or else each output parameter that has one.
+void VisitRowTypes(RowShape fields, absl::FunctionRef<void(RowShape)> visit) {
+  if (!fields.empty() && fields[0].table_oid != 0) return visit(fields);
+  for (const RowField& field : fields) {
+    if (field.nested_count > 0 && field.nested_fields[0].table_oid != 0) visit(field.GetNestedFields());
+  }
+}
+
+}  // namespace
+
+TableTypes::TableTypes(const Program& program, Host& host, RowShape result_fields)
+    : program_(program),
+      host_(host),
+      functions_(host.GetContext().functions),
+      result_fields_(program.is_trigger ? RowShape() : result_fields) {
+  VisitRowTypes(result_fields_, [this](RowShape) { has_result_table_ = true; });
+  // The caller's plan may be older than the program.
+  if (!has_result_table_) compared_version_ = program.catalog_version;
+}
+
+void TableTypes::CompareWithCatalog() {
+  const std::shared_ptr<const CatalogSnapshot> catalog = functions_.GetCatalogTransaction().GetSnapshot();
+  outdated_result_table_.clear();
+  VisitRowTypes(result_fields_, [&](RowShape fields) { CompareResult(fields, *catalog); });
+  if (catalog->GetVersion() != program_.catalog_version || HasChanges()) {
+    for (Slot slot = 0; slot < std::ssize(program_.variables); ++slot) {
+      if (program_.variables[slot].source != nullptr) CompareVariable(slot, *catalog);
+    }
+  }
+  compared_version_ = catalog->GetVersion();
+}
+
+void TableTypes::CompareResult(RowShape fields, const CatalogSnapshot& catalog) {
+  const Table* table = catalog.FindTable(fields[0].table_oid);
+  if (table == nullptr || HasColumns(*table, fields)) return;
+  TryRerun(table->oid, table->oid);
+  outdated_result_table_ = table->name;
+}
+
+void TableTypes::CompareVariable(Slot slot, const CatalogSnapshot& catalog) {
+  const Variable& variable = program_.variables[slot];
+  const Oid declared_oid = variable.source->table_oid;
+  const Table* table = FindCurrentTable(*variable.source, catalog);
+  if (table != nullptr && IsOutdated(variable, *table)) {
+    TryRerun(declared_oid, table->oid);
+  } else if (!changes_.contains(slot)) {
+    return;
+  }
+  Change& change = changes_.try_emplace(slot, Change{.history = {variable.fields}}).first->second;
+  const std::vector<RowField> fields = table != nullptr ? GetRowFields(*table) : std::vector<RowField>();
+  const auto seen = std::ranges::find_if(change.history,
+                                         [&](RowShape earlier) { return HaveSameColumns(earlier, fields); });
+  change.current_fields = seen != change.history.end()
+                              ? *seen
+                              : change.history.emplace_back(CopyRowShape(fields, host_.GetVariableArena()));
+  change.is_swapped =
+      table != nullptr && table->oid != declared_oid && catalog.FindTable(declared_oid) != nullptr;
+}
+
+// A rerun would repeat the transaction's own change.
+void TableTypes::TryRerun(Oid declared_table_oid, Oid current_table_oid) {
+  const auto is_cause = [&](const CatalogChange& change) {
+    return change.kind == CatalogChange::Kind::kSchema ||
+           (change.kind == CatalogChange::Kind::kTable &&
+            (change.oid == declared_table_oid || change.oid == current_table_oid));
+  };
+  if (std::ranges::none_of(functions_.GetCatalogTransaction().GetChanges(), is_cause))
+    host_.TryRerunOutermost();
+}
+
+void TableTypes::LockVariableTable(Slot slot) {
+  // The wait may end with another table under the name.
+  for (Oid locked_oid = 0;;) {
+    const Table* table =
+        FindCurrentTable(*program_.variables[slot].source, *functions_.GetCatalogTransaction().GetSnapshot());
+    if (table == nullptr || table->oid == locked_oid) return;
+    locked_oid = table->oid;
+    host_.LockRowType(locked_oid);
+  }
+}
+
+void TableTypes::LockResultTables() {
+  if (!has_result_table_) return;
+  VisitRowTypes(result_fields_, [this](RowShape fields) { host_.LockRowType(fields[0].table_oid); });
+  DetectChanges();
+  if (outdated_result_table_.empty()) return;
+  ThrowError(sqlstate::kFeatureNotSupported,
+             "cannot return a row of table \"{}\": its columns have changed during the call",
+             outdated_result_table_);
+}
+
+const TableTypes::Change* TableTypes::FindChange(Slot slot) const {
+  const auto entry = changes_.find(slot);
+  return entry == changes_.end() || entry->second.current_fields.empty() ? nullptr : &entry->second;
+}
+
+RowShape TableTypes::ChooseNullFields(Slot slot, RowShape fields) const {
+  const Change* change = FindChange(slot);
+  return change == nullptr || change->is_swapped ? fields : change->current_fields;
+}
+
+// A row that was read before the change, as by a loop, must keep its fields, or its values would shift.
+RowShape TableTypes::ChooseAssignedFields(Slot slot, RowShape fields, RowShape row_fields) const {
+  const Change* change = FindChange(slot);
+  if (change == nullptr) return fields;
+  for (const RowShape seen : change->history) {
+    if (HaveSameColumns(row_fields, seen)) return seen;
+  }
+  if (HaveSameNames(row_fields, change->current_fields)) return change->current_fields;
+  for (const RowShape seen : change->history) {
+    if (HaveSameNames(row_fields, seen) ||
+        (row_fields.size() == seen.size() && seen.size() > change->current_fields.size()))
+      return seen;
+  }
+  if (change->is_swapped) ThrowOutdatedVariable(slot);  // The row could be meant for either table.
+  return change->current_fields;
+}
+
+void TableTypes::RequireCurrentFields(Slot slot, RowShape fields) const {
+  const Change* change = FindChange(slot);
+  if (change != nullptr && !HaveSameColumns(fields, change->current_fields)) ThrowOutdatedVariable(slot);
+}
+
+void TableTypes::RequireNoLoss(Slot slot, const RowField& target, TypedValue source, Value converted,
+                               bool is_element) const {
+  const Change* change = FindChange(slot);
+  if (change == nullptr || source.value.IsNull() || source.type == target.type) return;
+  const auto column = std::ranges::find(change->current_fields, target.name, &RowField::name);
+  if (column == change->current_fields.end()) return;
+  Type current_type = column->type;
+  if (is_element && IsArrayType(current_type.oid)) current_type.oid = GetElementType(current_type.oid);
+  if (current_type == target.type) return;
+  const auto format_as = [&](TypedValue value, Type type) {
+    std::string text;
+    const Value result = ConvertValue(value, type, functions_, host_.GetScratchArena());
+    if (!result.IsNull()) FormatText(type.oid, result, functions_, text);
+    return text;
+  };
+  const auto differs_as = [&](Type type) {
+    return format_as(source, type) != format_as({converted, target.type}, type);
+  };
+  if (differs_as(oid::kText) && differs_as(current_type)) ThrowOutdatedVariable(slot);
+}
+
+void TableTypes::ThrowOutdatedVariable(Slot slot) const {
+  const Variable& variable = program_.variables[slot];
+  throw Error(
+      sqlstate::kFeatureNotSupported,
+      fmt::format("variable \"{}\" is outdated: the columns of table \"{}\" have changed during the call",
+                  variable.name, variable.source->table_name))
+      .WithHint("Read the row again after the change, or make the change before the call.");
+}
+
+}  // namespace tusker::sql::plpgsql

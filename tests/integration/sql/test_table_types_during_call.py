@@ -1,0 +1,196 @@
+"""Variables and results that have a table's types, when that table's columns change during the call."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.cluster import wait_until
+
+DROP = "ALTER TABLE seats DROP legacy"
+ADD = "ALTER TABLE seats ADD tax int DEFAULT 19"
+RETYPE = "ALTER TABLE seats ALTER price TYPE numeric USING price + 0.25"
+RENAME = "ALTER TABLE seats RENAME price TO cost; ALTER TABLE seats RENAME fee TO price"
+COPY = "CREATE TABLE copied AS SELECT price, fee, legacy FROM seats"
+SWAP = f"{COPY}; ALTER TABLE seats RENAME TO old_seats; ALTER TABLE copied RENAME TO seats"
+REPLACE = f"{COPY}; DROP TABLE seats; ALTER TABLE copied RENAME TO seats"
+MIGRATIONS = [ADD, f"{DROP}, ADD tax int", RETYPE, RENAME, SWAP, REPLACE]
+READ = "SELECT * INTO seat FROM seats"
+
+
+@pytest.fixture(autouse=True)
+def create_tables(connection):
+    connection.execute("""CREATE TABLE seats AS SELECT 0 AS legacy, 100 AS price, 5 AS fee;
+        CREATE TABLE archived AS TABLE seats; CREATE TABLE results (price numeric);
+        CREATE TABLE audit (document jsonb)""")
+
+
+@pytest.fixture
+def run_during_migration(connection, database_url):
+    def run_statement(migration, statement):
+        with ThreadPoolExecutor(1) as executor, psycopg.connect(database_url) as migrator:
+            migrator.execute(migration)
+            call = executor.submit(connection.execute, statement)
+            wait_until(lambda: call.done()
+                       or migrator.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchall())
+        return call.result()
+    return run_statement
+
+
+def make_body(statements):
+    return f"$$ DECLARE seat seats%ROWTYPE; BEGIN {statements}; INSERT INTO results SELECT seat.price; END $$"
+
+
+@pytest.mark.parametrize("migration", [DROP, f"{DROP}, ADD tax int"])
+@pytest.mark.parametrize("statements", [
+    READ,
+    "EXECUTE 'TABLE seats' INTO seat",
+    "UPDATE seats SET fee = 6 RETURNING * INTO seat",
+    "FOR seat IN TABLE seats LOOP END LOOP",
+    "DECLARE c CURSOR FOR TABLE seats; BEGIN OPEN c; FETCH c INTO seat; END",
+    "seat := (SELECT seats FROM seats)",
+    f"BEGIN {READ}; EXCEPTION WHEN OTHERS THEN END",
+])
+def test_function_reads_the_remaining_columns(connection, run_during_migration, migration, statements):
+    connection.execute(f"CREATE FUNCTION run_body() RETURNS void LANGUAGE plpgsql AS {make_body(statements)}")
+    run_during_migration(migration, "SELECT run_body()")
+    assert connection.execute("TABLE results").fetchall() == [(100,)]
+
+
+@pytest.mark.parametrize("statement", ["DO {}", "CALL run_body()", "DO $$ BEGIN CALL run_body(); END $$"])
+def test_rerun_undoes_earlier_writes(connection, run_during_migration, statement):
+    body = make_body(f"INSERT INTO results VALUES (1); {READ}")
+    connection.execute(f"CREATE PROCEDURE run_body() LANGUAGE plpgsql AS {body}")
+    run_during_migration(DROP, statement.format(body))
+    assert connection.execute("TABLE results ORDER BY 1").fetchall() == [(1,), (100,)]
+
+
+@pytest.mark.parametrize("migration, statements", [
+    ("ALTER TABLE seats RENAME fee TO cost", READ),
+    ("ALTER TABLE seats ADD tax int", READ),
+    ("ALTER TABLE seats DROP fee", READ),
+    ("ALTER TABLE seats ALTER price TYPE bigint", READ),
+    (DROP, "PERFORM FROM seats; seat := ROW(0, 100, 5)"),
+    (f"{DROP}, ADD tax int", "PERFORM FROM seats; SELECT * INTO seat FROM archived"),
+])
+def test_aligned_row_needs_no_rerun(connection, run_during_migration, migration, statements):
+    run_during_migration(migration, "DO " + make_body(f"COMMIT; {statements}"))
+    assert connection.execute("TABLE results").fetchall() == [(100,)]
+
+
+@pytest.fixture(params=["waiting", "after_commit", "own_change"])
+def run_beside_migration(request, connection, run_during_migration):
+    def run_block(migration, statements):
+        if request.param == "own_change":
+            return connection.execute("DO " + make_body(f"{migration}; {statements}"))
+        prefix = "COMMIT; " if request.param == "after_commit" else ""
+        return run_during_migration(migration, "DO " + make_body(prefix + statements))
+    return run_block
+
+
+@pytest.mark.parametrize("migration", MIGRATIONS)
+def test_assigned_row_has_the_new_columns(connection, run_beside_migration, migration):
+    run_beside_migration(migration, f"{READ}; INSERT INTO audit VALUES (to_jsonb(seat))")
+    assert (connection.execute("SELECT * FROM audit, results").fetchall()
+            == connection.execute("SELECT to_jsonb(seats), price FROM seats").fetchall())
+
+
+def test_null_variable_has_the_new_columns(connection, run_beside_migration):
+    run_beside_migration(f"{RETYPE}, DROP legacy, ADD tax int", """DELETE FROM seats;
+        seat.price := 1.25; seat.tax := 7; INSERT INTO seats VALUES (seat.*)""")
+    assert connection.execute("TABLE seats").fetchall() == [(1.25, None, 7)]
+
+
+WHOLE_ROW_USES = [
+    "INSERT INTO seats VALUES (seat.*)",
+    "INSERT INTO seats SELECT (seat).*",
+    "EXECUTE 'INSERT INTO seats SELECT ($1).*' USING seat",
+]
+
+
+@pytest.mark.parametrize("statement", WHOLE_ROW_USES)
+def test_earlier_row_is_built_again(connection, run_during_migration, statement):
+    run_during_migration(f"{DROP}, ADD tax int", "DO " + make_body(f"seat.price := 80; {statement}"))
+    assert connection.execute("TABLE seats ORDER BY 1").fetchall() == [(80, None, None), (100, 5, None)]
+
+
+@pytest.mark.parametrize("statement", WHOLE_ROW_USES)
+def test_earlier_row_fails_after_commit(run_during_migration, statement):
+    body = make_body(f"seat.price := 80; COMMIT; {statement}")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="changed during the call"):
+        run_during_migration(f"{DROP}, ADD tax int", "DO " + body)
+
+
+@pytest.mark.parametrize("migration", MIGRATIONS)
+def test_earlier_row_fails_after_own_change(connection, migration):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="changed during the call"):
+        connection.execute("DO " + make_body(f"{READ}; {migration}; PERFORM to_jsonb(seat)"))
+
+
+def test_loop_keeps_the_columns_that_it_has_read(connection):
+    connection.execute("INSERT INTO seats VALUES (1, 200, 6)")
+    connection.execute("DO " + make_body(f"""FOR seat IN TABLE seats ORDER BY 1 LOOP
+        IF seat.legacy = 0 THEN COMMIT; {DROP}, ADD tax int; {READ}; END IF; END LOOP"""))
+    assert connection.execute("TABLE results").fetchall() == [(200,)]
+
+
+def test_variable_follows_a_rolled_back_change(connection):
+    connection.execute("DO " + make_body(f"""
+        BEGIN {DROP}; {READ}; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;
+        ASSERT seat.price = 100; {READ}; INSERT INTO archived VALUES (seat.*)"""))
+    assert connection.execute("TABLE archived").fetchall() == [(0, 100, 5)] * 2
+
+
+@pytest.mark.parametrize("statement", [
+    "DECLARE amount seats.price%TYPE; BEGIN SELECT price INTO amount FROM seats; END",
+    "seat.price := (SELECT price FROM seats)",
+])
+def test_outdated_type_fails_only_if_it_loses_digits(connection, statement):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="changed during the call"):
+        connection.execute("DO " + make_body(f"{READ}; {RETYPE}; {statement}"))
+    connection.execute("DO " + make_body(f"{READ}; ALTER TABLE seats ALTER price TYPE bigint; {statement}"))
+    assert connection.execute("TABLE results").fetchall() == [(100,)]
+
+
+def test_constant_is_converted_again(connection, run_during_migration):
+    run_during_migration(RETYPE, """DO $$ DECLARE amount CONSTANT seats.price%TYPE := 1.25;
+        BEGIN UPDATE seats SET price = amount; END $$""")
+    assert connection.execute("SELECT price FROM seats").fetchall() == [(1.25,)]
+
+
+def test_trigger_variable_has_the_new_columns(connection, run_during_migration):
+    connection.execute(f"""CREATE FUNCTION describe_seat() RETURNS trigger LANGUAGE plpgsql AS $$
+        DECLARE seat seats; BEGIN {READ}; NEW.document := to_jsonb(seat); RETURN NEW; END $$;
+        CREATE TRIGGER describe_seat BEFORE INSERT ON audit FOR EACH ROW EXECUTE FUNCTION describe_seat()""")
+    run_during_migration(ADD, "BEGIN; INSERT INTO results VALUES (1); INSERT INTO audit VALUES (NULL); END")
+    assert connection.execute("SELECT document -> 'tax' FROM audit").fetchall() == [(19,)]
+
+
+@pytest.mark.parametrize("migration", [f"{DROP}, ADD tax int", ADD, RETYPE])
+@pytest.mark.parametrize("definition, price", [
+    ("() RETURNS SETOF seats LANGUAGE sql AS 'TABLE seats'", "price"),
+    ("() RETURNS SETOF seats LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE seats; END'", "price"),
+    (f"() RETURNS seats STABLE LANGUAGE plpgsql AS 'DECLARE seat record; BEGIN {READ}; RETURN seat; END'",
+     "price"),
+    (f"(OUT id int, OUT seat seats) LANGUAGE plpgsql AS 'BEGIN {READ}; END'", "(seat).price"),
+])
+def test_result_has_the_new_columns(connection, run_during_migration, migration, definition, price):
+    connection.execute("CREATE FUNCTION get_seat" + definition)
+    prices = run_during_migration(migration, f"SELECT {price} FROM get_seat()").fetchall()
+    assert prices == connection.execute("SELECT price FROM seats").fetchall()
+
+
+def test_result_fails_after_own_change(connection):
+    connection.execute(f"""CREATE FUNCTION list_seats() RETURNS SETOF seats LANGUAGE plpgsql AS
+        'BEGIN {DROP}, ADD tax int; RETURN QUERY TABLE seats; END'""")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="changed during the call"):
+        connection.execute("SELECT price FROM list_seats()")
+
+
+def test_declaration_takes_no_lock(connection):
+    """Two calls that begin with LOCK TABLE would deadlock if each already held a weaker lock."""
+    connection.execute(f"""CREATE FUNCTION take_seat() RETURNS seats LANGUAGE plpgsql AS $$
+        DECLARE seat seats%ROWTYPE; BEGIN
+        ASSERT NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'seats'::regclass);
+        LOCK TABLE seats; {READ}; TRUNCATE seats; RETURN seat; END $$""")
+    assert connection.execute("SELECT price FROM take_seat()").fetchall() == [(100,)]
