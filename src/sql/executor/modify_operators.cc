@@ -97,11 +97,14 @@ class LockRowsOperator final : public Operator {
       LoadFields(target.loads, GetRow(index), slots_);
     }
     if (!has_changed) return true;
-    OperatorArena arena(state_);
+    OperatorArena& arena = changed_row_arena_.emplace(state_);
     for (const OuterJoinRecheck& join : locks_.outer_joins) {
       if (!state_.Test(join.condition, arena)) SetToNull(join.columns, slots_);
     }
-    return state_.Test(locks_.recheck, arena);
+    if (!state_.Test(locks_.recheck, arena)) return false;
+    for (const Projection& projection : locks_.recomputed_columns)
+      slots_[projection.column] = state_.Evaluate(projection.expression, arena);
+    return true;
   }
 
   bool HaveJoinColumnsChanged(size_t target_index) {
@@ -119,6 +122,7 @@ class LockRowsOperator final : public Operator {
       has_single_read_;  // Otherwise a recorded read of the row is that of another part of the statement.
   Operator* const input_;
   SlotBackup input_row_;
+  std::optional<OperatorArena> changed_row_arena_;
   absl::InlinedVector<transaction::RowBuffer, 1> rows_;  // Parallel to locks_.targets.
   absl::InlinedVector<std::string, 1> new_keys_;         // Likewise. Empty unless the row has moved.
 };

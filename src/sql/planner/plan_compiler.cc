@@ -454,7 +454,10 @@ class PlanCompiler {
   // SHARE does not keep them from changing, so there the input's read must be recorded.
   Footprint VisitLockedInput(PlanNode& node, RowLocks& locks, const ColumnSet& needed, ColumnSet& used) {
     CompileExpression(locks.recheck, used, false);
+    for (Projection& projection : locks.recomputed_columns)
+      CompileExpression(projection.expression, used, false);
     ColumnSet target_columns = CompileOuterJoinRechecks(locks, needed, used);
+    for (const Projection& projection : locks.recomputed_columns) target_columns.Add(projection.column);
     const ColumnSet loaded = Unite(needed, used);
     ColumnSet input_columns = loaded;
     for (LockTarget& target : locks.targets) {

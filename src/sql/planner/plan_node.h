@@ -394,6 +394,7 @@ struct RowLocks {
   std::span<OuterJoinRecheck> outer_joins;  // Applied in this order, and before `recheck`.
   // Under READ COMMITTED, what a row that has changed since the snapshot must still satisfy.
   PlanExpression recheck;
+  std::span<Projection> recomputed_columns;  // Of the input. They are computed again for such a row.
   // Compiled. The input is one lookup whose result nothing keeps, so the recheck also serves a snapshot
   // advance.
   bool is_single_lookup = false;

@@ -238,9 +238,13 @@ class ClausePlanner {
     node->locks = MakeRowLocks(context_, group, group.locked_tables);
     node->estimate.total_cost += node->estimate.row_count * cost::kLookup;
     node_ = node;
+    // A volatile sort key must be the returned value, unless the row has changed.
+    std::vector<Projection> recomputed_columns;
     for (size_t index = 0; index < outputs_.size(); ++index) {
       if (!IsVolatile(*outputs_[index])) slots_[index] = kNoColumn;
+      if (slots_[index] != kNoColumn) recomputed_columns.push_back({slots_[index], {outputs_[index]}});
     }
+    node->locks.recomputed_columns = context_.CopyArray(recomputed_columns);
   }
 
   PlanningContext& context_;
