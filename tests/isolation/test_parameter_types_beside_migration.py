@@ -77,6 +77,22 @@ def test_type_change_after_unnamed_parse(connection, database_url, old_type, new
     assert connection.execute("SELECT value::text FROM item").fetchall() == ([(value,)] if is_stored else [])
 
 
+@pytest.mark.parametrize("new_type, expected_state", [("text", b"40001"), ("bigint", None)])
+@pytest.mark.parametrize("text", [
+    b"EXPLAIN ANALYZE INSERT INTO item VALUES ($1)",
+    b"CREATE TABLE copied AS WITH added AS (INSERT INTO item VALUES ($1) RETURNING *) TABLE added",
+    b"DECLARE items CURSOR WITH HOLD FOR SELECT coalesce(value, $1) FROM item",
+])
+def test_type_change_after_parse_of_utility_statement(connection, database_url, text, new_type,
+                                                      expected_state):
+    connection.execute("CREATE TABLE item (value int)")
+    with psycopg.connect(database_url) as writer:
+        writer.pgconn.prepare(b"", text)
+        connection.execute(f"ALTER TABLE item ALTER value TYPE {new_type}")
+        result = writer.pgconn.exec_prepared(b"", [b"007"])
+    assert result.error_field(pq.DiagnosticField.SQLSTATE) == expected_state
+
+
 @pytest.mark.parametrize("text, parameters", [
     (INSERT, ["00123"]),
     ("INSERT INTO item (value, note) VALUES (%s, 'new column')", ["00123"]),

@@ -10,5 +10,7 @@ Found by the independent test of clients and SQL. ce991b7 has it too.
   would use the old types again.
 - **Open.** A named statement that is prepared during the migration behaves like one prepared before it, and so does a query inside a utility statement. The 40001 is needless, as are the
   0A000, 42804 and 42703 of the same cause. [Since fixed](prepare-does-not-wait-for-migration.md).
+- **Utility statements.** `EXPLAIN ANALYZE`, `DECLARE`, `CREATE TABLE AS` and `CALL` relied on locks that their Parse always takes. A Sync between Parse and Bind releases those, so an
+  `INSERT` inside one still stored `007` as `7`. They now lock their tables and make the same check when they start.
 - **Cost.** Three comparisons for each execution, and one more description after a schema change. Not measured.
 - **Test.** `tests/isolation/test_parameter_types_beside_migration.py`.

@@ -124,6 +124,7 @@ void DeclareCursor(ActiveSession& session, Portal& portal) {
     ThrowError(sqlstate::kNoActiveSqlTransaction, "DECLARE CURSOR can only be used in transaction blocks");
   }
   BeginEngineStatement(session, portal);
+  RequireCurrentUtilityParameterTypes(session, portal);
   std::shared_ptr<const CachedPlan> plan =
       BuildPlan(session, *statement.query, GetInnerBindOptions(portal), portal.parameters);
   if (plan->plan.GetStatement().has_modification)

@@ -22,6 +22,19 @@ bool PreservesInput(Oid source, Oid target) {
          (target == oid::kText || target == oid::kVarchar);
 }
 
+void RequireEquivalentParameters(ActiveSession& session, const PreparedStatement& statement,
+                                 const PreparedStatement& current, std::span<const Value> parameters) {
+  for (size_t index = 0; index < parameters.size(); ++index) {
+    if (parameters[index].IsNull() ||
+        PreservesInput(statement.parameter_types[index], current.parameter_types[index]))
+      continue;
+    throw Error(sqlstate::kSerializationFailure,
+                fmt::format("a concurrent schema change has changed the type of parameter ${} to {}",
+                            index + 1, FormatTypeName(current.parameter_types[index], &session.context)))
+        .WithHint("Retry the transaction.");
+  }
+}
+
 }  // namespace
 
 TableLockList ListTableLocks(std::span<const BoundRelation> relations) {
@@ -100,15 +113,22 @@ void RequireCurrentParameterTypes(ActiveSession& session, const PreparedStatemen
       statement.described_version.load(std::memory_order_relaxed) == plan.catalog_version)
     return;
   const auto current = PrepareStatement(session, statement.text, statement.declared_types);
-  for (size_t index = 0; index < parameters.size(); ++index) {
-    if (parameters[index].IsNull() ||
-        PreservesInput(statement.parameter_types[index], current->parameter_types[index]))
-      continue;
-    throw Error(sqlstate::kSerializationFailure,
-                fmt::format("a concurrent schema change has changed the type of parameter ${} to {}",
-                            index + 1, FormatTypeName(current->parameter_types[index], &session.context)))
-        .WithHint("Retry the transaction.");
+  RequireEquivalentParameters(session, statement, *current, parameters);
+}
+
+void RequireCurrentUtilityParameterTypes(ActiveSession& session, const Portal& portal) {
+  if (portal.prepared == nullptr || portal.prepared != session.data.unnamed_statement) return;
+  const PreparedStatement& statement = *portal.prepared;
+  if (statement.declared_types.empty()) return;
+  TransactionScope& scope = session.block.GetScope();
+  std::shared_ptr<const PreparedStatement> current = portal.prepared;
+  for (uint64_t version = statement.described_version;;) {
+    AcquireTableLocks(scope.transaction, current->table_locks);
+    const uint64_t locked_version = scope.catalog.GetVersion();
+    if (std::exchange(version, locked_version) == locked_version) break;
+    current = PrepareStatement(session, statement.text, statement.declared_types);
   }
+  RequireEquivalentParameters(session, statement, *current, portal.parameters);
 }
 
 }  // namespace tusker::sql

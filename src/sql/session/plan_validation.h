@@ -25,5 +25,8 @@ void RequireSameColumns(const PreparedStatement& statement, const CachedPlan& pl
 // as which its value in `parameters` was read, unless both types read it alike.
 void RequireCurrentParameterTypes(ActiveSession& session, const PreparedStatement& statement,
                                   const CachedPlan& plan, std::span<const Value> parameters);
+// The same for an unnamed EXPLAIN, DECLARE, CREATE TABLE AS or CALL, whose tables it locks. Requires a
+// current statement. A Sync may have released the locks of its Parse.
+void RequireCurrentUtilityParameterTypes(ActiveSession& session, const Portal& portal);
 
 }  // namespace tusker::sql

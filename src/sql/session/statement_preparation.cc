@@ -213,7 +213,7 @@ std::shared_ptr<PreparedStatement> PrepareClientStatement(
     if (source.table_locks.empty()) return prepared;
     RequireUsableTransaction(session, nullptr);
     TransactionScope& scope = session.block.GetScope();
-    // RequireCurrentParameterTypes does not cover a utility statement, so the locks keep its types current.
+    // The locks keep the inferred types of a utility statement current until the transaction ends.
     const bool needs_locks = (prepared != nullptr && prepared->kind == PreparedStatement::Kind::kUtility &&
                               !prepared->declared_types.empty()) ||
                              std::ranges::any_of(source.table_locks, [&](const TableLockRequest& lock) {

@@ -273,6 +273,7 @@ void StartExplain(ActiveSession& session, Portal& portal) {
   const auto& statement = portal.syntax->As<ast::ExplainStatement>();
   const ExplainOptions options = ParseExplainOptions(statement);
   BeginEngineStatement(session, portal);
+  RequireCurrentUtilityParameterTypes(session, portal);
   PlanWithParameters explained;
   if (statement.statement->kind == Kind::kQuery) {
     explained = {BuildPlan(session, *statement.statement->As<ast::QueryStatement>().query,
@@ -322,6 +323,7 @@ void ExecuteSchemaChange(ActiveSession& session, Portal& portal) {
   const bool needs_snapshot = NeedsSnapshot(kind);
   if (needs_snapshot && kind != Kind::kVacuum) session.block.RequireWritable(portal.syntax->command_tag);
   BeginEngineStatement(session, portal, {.allows_stackless_wait = false, .needs_snapshot = needs_snapshot});
+  RequireCurrentUtilityParameterTypes(session, portal);
   SchemaChangeSession ddl_session(session, portal);
   portal.command_tag =
       portal.arena.Copy(ExecuteDdl(session.block.GetScope().context, ddl_session, *portal.syntax));

@@ -34,6 +34,7 @@ std::vector<ResultColumn> DescribeRowFields(RowShape fields) {
 // Runs as the only statement of a routine whose variables are the portal's parameters.
 void StartCall(ActiveSession& session, Portal& portal) {
   BeginEngineStatement(session, portal);
+  RequireCurrentUtilityParameterTypes(session, portal);
   RoutineCall caller(session, session.AllowsTransactionControl());
   memory::Arena& arena = caller.GetVariableArena();
   const std::span<StatementVariable> parameters = arena.NewArray<StatementVariable>(portal.parameters.size());
