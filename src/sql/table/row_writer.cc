@@ -385,8 +385,7 @@ void RowWriter::CompleteUpdatedRow(RowView old_row, std::span<Value> new_row,
     if (is_changed_[column] == 0) new_row[column] = old_values_[column];
   }
   const TriggerEvent update{trigger_type::kUpdate, assigned_columns};
-  // As in PostgreSQL 15, ON CONFLICT DO UPDATE computes every generated column.
-  CompleteRow(new_row, conflict_index_ == nullptr ? &update : nullptr);
+  CompleteRow(new_row, &update);
   for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
     const int column = generated.column_index;
     is_changed_[column] = !IsIdentical(new_row[column], old_values_[column]);

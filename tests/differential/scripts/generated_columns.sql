@@ -44,7 +44,7 @@ CREATE TABLE product (id int PRIMARY KEY, price numeric, note text, gross numeri
 INSERT INTO product SELECT id, id + 0.11 FROM generate_series(1, 6) id;
 ALTER TABLE product ALTER gross TYPE numeric(8, 3);
 UPDATE product SET note = 'a' RETURNING *;
-INSERT INTO product VALUES (1, 9) ON CONFLICT (id) DO UPDATE SET note = 'b' RETURNING *;
+INSERT INTO product VALUES (1, 9) ON CONFLICT (id) DO UPDATE SET note = 'b', price = product.price RETURNING *;
 UPDATE product SET price = price WHERE id = 2 RETURNING *;
 UPDATE product SET gross = DEFAULT WHERE id = 2 RETURNING *;
 INSERT INTO product VALUES (3, 9) ON CONFLICT (id) DO UPDATE SET gross = DEFAULT RETURNING *;

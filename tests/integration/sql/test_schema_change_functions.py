@@ -75,6 +75,22 @@ def test_function_does_not_read_an_unfinished_index(child_connection):
             assert child_connection.execute("SELECT id FROM child WHERE parent_id = 1").fetchone() == (1,)
 
 
+@pytest.mark.parametrize("column, expected", [("note", (10, 0)), ("price", (20, 1))])
+def test_upsert_computes_a_generated_column_only_with_its_trigger(connection, column, expected):
+    """PostgreSQL 18 gives these values. Version 15 computes the column in both cases."""
+    connection.execute(f"""CREATE FUNCTION get_fee(price int) RETURNS int IMMUTABLE RETURN price / 10;
+        CREATE TABLE seat (id int PRIMARY KEY, note text, price int,
+                           fee int GENERATED ALWAYS AS (get_fee(price)) STORED);
+        INSERT INTO seat VALUES (1, '', 100);
+        CREATE TABLE fired (fee int);
+        CREATE FUNCTION record_fee() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN INSERT INTO fired VALUES (NEW.fee); RETURN NULL; END';
+        CREATE TRIGGER record_fee AFTER UPDATE OF fee ON seat FOR EACH ROW EXECUTE FUNCTION record_fee();
+        CREATE OR REPLACE FUNCTION get_fee(price int) RETURNS int IMMUTABLE RETURN price / 5;
+        INSERT INTO seat (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET {column} = seat.{column}""")
+    assert connection.execute("SELECT fee, (SELECT count(*) FROM fired) FROM seat").fetchone() == expected
+
+
 def test_set_default_computes_a_retyped_generated_column(connection):
     connection.execute("""CREATE TABLE product (price numeric, gross int GENERATED ALWAYS AS (price) STORED);
         INSERT INTO product VALUES (1.25);
