@@ -42,6 +42,8 @@ void AddImportFlags(CLI::App& command, ImportOptions& options) {
   command.add_flag("--check", options.only_checks, "Only list what is not supported");
   command.add_flag("--skip-unsupported", options.skips_unsupported,
                    "Leave out those objects, unless one is a table");
+  command.add_flag("--allow-live-source", options.allows_live_source,
+                   "For a rehearsal: keep the copy although it lacks the source's later writes");
 }
 
 class DatabaseCommands {

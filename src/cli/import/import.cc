@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 
 #include "cli/import/schema_dump.h"
+#include "cli/import/source_changes.h"
+#include "cli/import/source_privileges.h"
 #include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
 #include "common/crypto.h"
@@ -92,6 +94,15 @@ void RequireKnownFailures(std::vector<std::string> failures, const std::vector<s
   if (!failures.empty()) throw std::runtime_error(absl::StrJoin(failures, "\n"));
 }
 
+void RequireUnchangedSource(SourceChangeDetector& detector, const SchemaDump& schema) {
+  if (const std::optional<std::string> change = detector.FindChange(schema)) {
+    throw std::runtime_error(
+        fmt::format("nothing was imported, because the source is still in use: {}. Stop its writers and "
+                    "import again, or pass --allow-live-source for a rehearsal",
+                    *change));
+  }
+}
+
 }  // namespace
 
 std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const ImportOptions& options) {
@@ -108,7 +119,13 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   const std::unique_ptr<Connection> source = OpenImportSession(options.source_url);
   const std::string snapshot = BeginSnapshot(*source);
   CheckSource(*source, problems);
-  SchemaDump schema = DumpSchema(options.source_url, snapshot);
+  const std::vector<SchemaObject> restrictions = ReadRestrictions(*source);
+  AppendTo(problems, ListEscalatingRoutines(*source));
+  std::optional<SourceChangeDetector> change_detector;
+  if (!options.only_checks && !options.allows_live_source)
+    change_detector.emplace(*source, options.source_url, restrictions);
+  const SchemaDump source_schema = DumpSchema(options.source_url, snapshot);
+  SchemaDump schema = source_schema;
   std::vector<SchemaObject> defaults;
   {
     Connection unchanged_session(options.source_url);
@@ -133,6 +150,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     const std::unique_ptr<Connection> target = OpenImportSession(trial.GetUrl());
     target->Execute("SET default_transaction_read_only = off");
     AppendTo(problems, ListUnsupportedObjects(*target, schema));
+    AppendTo(problems, ApplyRestrictions(*target, restrictions));
   } while (RemovePlaceholderViews(schema, problems));
   if (!problems.empty()) {
     fmt::print(stderr, "Not supported:\n  {}\n", absl::StrJoin(problems, "\n  "));
@@ -151,8 +169,10 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
         CopyTables(*source, {options.source_url, snapshot, staging.GetUrl(), options.job_count});
     CopySequences(*source, *target);
     RequireKnownFailures(CreateObjects(*target, schema.after_data), problems);
+    RequireKnownFailures(ApplyRestrictions(*target, restrictions), problems);
     target->Execute("ANALYZE");
     RequireKnownFailures(ApplyDefaults(*target, defaults), problems);
+    if (change_detector) RequireUnchangedSource(*change_detector, source_schema);
     fmt::print(stderr, "Imported {} rows of {} tables. The default isolation level is {}.\n",
                totals.row_count, totals.table_count, settings.value("isolation", "repeatable read"));
   }

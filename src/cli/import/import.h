@@ -10,6 +10,7 @@ struct ImportOptions {
   int job_count = 4;
   bool only_checks = false;
   bool skips_unsupported = false;
+  bool allows_live_source = false;  // For a rehearsal: keeps a copy that lacks the source's later writes.
 };
 
 // `settings` is the body of the request that creates the database. The import fills a database of another

@@ -89,7 +89,8 @@ std::vector<SchemaObject> ReadDefaults(bench::Connection& source, const SchemaDu
             'TimeZone', 'DateStyle', 'IntervalStyle', 'bytea_output', 'extra_float_digits', 'timezone_abbreviations',
             'standard_conforming_strings', 'backslash_quote', 'array_nulls', 'transform_null_equals', 'quote_all_identifiers',
             'session_replication_role', 'statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout',
-            'idle_session_timeout', 'default_transaction_read_only', 'default_transaction_deferrable') OR name = 'search_path')
+            'idle_session_timeout', 'transaction_timeout',
+            'default_transaction_read_only', 'default_transaction_deferrable') OR name = 'search_path')
         UNION SELECT name, reset_val FROM pg_settings JOIN custom USING (name) WHERE name = 'client_encoding'
         UNION SELECT lower(name), current_setting(name, true) FROM custom
         WHERE name LIKE '%.%' AND current_setting(name, true) IS NOT NULL) settings

@@ -20,20 +20,16 @@ using bench::Connection;
 constexpr char kByteOrderMark[] = "\xef\xbb\xbf";
 constexpr char kEscapedByteOrderMark[] = R"(\357\273\277)";
 
-// The relations that pg_dump creates.
-constexpr char kUserRelations[] = R"(
-    pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-    WHERE n.nspname !~ '^pg_' AND n.nspname <> 'information_schema' AND NOT EXISTS (
-      SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))";
-
 // The largest first.
-std::vector<std::string> ListTables(Connection& source) {
+std::vector<std::string> ListRelations(Connection& source, char kind) {
   const bench::QueryResult rows = source.Execute(fmt::format(
-      "SELECT c.oid::regclass FROM {} AND c.relkind = 'r' ORDER BY c.relpages DESC", kUserRelations));
-  std::vector<std::string> tables(rows.GetRowCount());
-  for (int row = 0; row < rows.GetRowCount(); ++row) tables[row] = rows.GetText(row);
-  return tables;
+      "SELECT c.oid::regclass FROM {} AND c.relkind = '{}' ORDER BY c.relpages DESC", kUserRelations, kind));
+  std::vector<std::string> names(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row) names[row] = rows.GetText(row);
+  return names;
 }
+
+std::vector<std::string> ListTables(Connection& source) { return ListRelations(source, 'r'); }
 
 // Independent of the order of the rows.
 struct Digest {
@@ -145,10 +141,13 @@ int64_t CopyTable(Connection& source, Connection& target, const std::string& tab
 
 std::unique_ptr<Connection> OpenImportSession(const std::string& url) {
   auto connection = std::make_unique<Connection>(url);
+  // Older servers lack some of the timeouts.
   connection->Execute(R"(
+      SET statement_timeout = 0; SET lock_timeout = 0;
+      SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings
+      WHERE name IN ('transaction_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout');
       SET client_encoding = 'UTF8'; SET standard_conforming_strings = on; SET DateStyle = 'ISO, MDY';
       SET IntervalStyle = postgres; SET TimeZone = 'UTC'; SET extra_float_digits = 3; SET bytea_output = hex;
-      SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
       SET row_security = off; SET check_function_bodies = off; SET client_min_messages = warning;
       SELECT pg_catalog.set_config('search_path', '', false))");
   return connection;
@@ -193,11 +192,10 @@ CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
   return {table_count, row_count};
 }
 
+std::vector<std::string> ListSequences(Connection& source) { return ListRelations(source, 'S'); }
+
 void CopySequences(Connection& source, Connection& target) {
-  const bench::QueryResult sequences =
-      source.Execute(fmt::format("SELECT c.oid::regclass FROM {} AND c.relkind = 'S'", kUserRelations));
-  for (int index = 0; index < sequences.GetRowCount(); ++index) {
-    const std::string name = sequences.GetText(index);
+  for (const std::string& name : ListSequences(source)) {
     const bench::QueryResult state = source.Execute("SELECT last_value, is_called FROM " + name);
     target.ExecuteUnnamed("SELECT setval($1::regclass, $2, $3)",
                           {name, state.GetText(0, 0), state.GetText(0, 1)});

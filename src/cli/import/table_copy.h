@@ -8,6 +8,12 @@
 
 namespace tusker::cli {
 
+// The relations that pg_dump creates.
+inline constexpr char kUserRelations[] = R"(
+    pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+    WHERE n.nspname !~ '^pg_' AND n.nspname <> 'information_schema' AND NOT EXISTS (
+      SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))";
+
 // A session in which both servers print values alike and exactly, and which no timeout ends.
 std::unique_ptr<bench::Connection> OpenImportSession(const std::string& url);
 
@@ -28,6 +34,7 @@ struct CopyOptions {
 std::string BeginSnapshot(bench::Connection& source);
 // Copies every table, and then reads it back and compares the number of its rows and a digest of them.
 CopyTotals CopyTables(bench::Connection& source, const CopyOptions& options);
+std::vector<std::string> ListSequences(bench::Connection& source);
 void CopySequences(bench::Connection& source, bench::Connection& target);
 
 }  // namespace tusker::cli

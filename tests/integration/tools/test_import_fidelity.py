@@ -175,3 +175,121 @@ def test_custom_settings_of_the_server_are_copied_or_reported(run_import):
         assert "server-wide custom setting" in run_import(reader_url, "--check").stderr
         queries = (f"SELECT current_setting('app.{name}', true)" for name in ("region", "tenant"))
         check_equal_copy(run_import, url + "?options=-c%20app.tenant%3Dseven", *queries)
+
+
+def list_sqlstates_of_new_role(url, role, statements):
+    run_psql(url, f"CREATE USER {role} PASSWORD 'secret'")
+    sqlstates = []
+    for sql in statements:
+        try:
+            with psycopg.connect(url, user=role, password="secret", autocommit=True) as connection:
+                connection.execute(sql)
+            sqlstates.append(None)
+        except psycopg.Error as error:
+            sqlstates.append("42501" if "permission denied" in str(error) else str(error))
+    return sqlstates
+
+
+@pytest.mark.parametrize("revocation", [
+    'REVOKE ALL ON FUNCTION "Get; value"(int[], mood) FROM PUBLIC',
+    "REVOKE ALL ON PROCEDURE refund FROM PUBLIC",
+    "REVOKE ALL ON SCHEMA public FROM PUBLIC",
+    "REVOKE ALL ON SCHEMA information_schema, pg_catalog FROM PUBLIC",
+    "REVOKE CONNECT ON DATABASE {name} FROM PUBLIC",
+    "REVOKE TEMPORARY ON DATABASE {name} FROM PUBLIC",
+    "ALTER DEFAULT PRIVILEGES REVOKE ALL ON FUNCTIONS FROM PUBLIC",
+])
+def test_a_role_without_grants_can_do_the_same_in_the_copy(run_import, reference_url, revocation):
+    name = get_database_name(reference_url)
+    run_psql(reference_url, """
+        CREATE TYPE mood AS ENUM ('calm');
+        CREATE FUNCTION "Get; value"(int[], mood) RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT 1';
+        CREATE FUNCTION "Get; value"() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT 2';
+        CREATE PROCEDURE refund(id int, OUT total int) LANGUAGE plpgsql AS 'BEGIN total = id; END';
+        """ + revocation.format(name=name))
+    result = run_import(reference_url)
+    assert result.returncode == 0, result.stderr
+    statements = ('SELECT public."Get; value"(NULL, NULL)', 'SELECT public."Get; value"()',
+                  "CALL public.refund(1, NULL)", "CREATE TEMP TABLE t (id text)", "SELECT public.later()",
+                  "TABLE information_schema.tables", "TABLE pg_catalog.pg_class")
+    sqlstates = []
+    for url in (reference_url, result.stdout.strip()):
+        run_psql(url, "CREATE FUNCTION later() RETURNS int LANGUAGE sql AS 'SELECT 3'")
+        sqlstates.append(list_sqlstates_of_new_role(url, f"user_{name}", statements))
+    assert "42501" in sqlstates[0] and sqlstates[1] == sqlstates[0]
+
+
+@pytest.mark.parametrize("sql, expected_problem", [
+    ("CREATE ROLE owner_{name}; ALTER FUNCTION get_email OWNER TO owner_{name}", "public.get_email()"),
+    ("REVOKE ALL ON FUNCTION pg_sleep FROM PUBLIC", "ROUTINE pg_sleep"),
+    ("REVOKE ALL ON pg_proc FROM PUBLIC", "TABLE pg_proc"),
+    ("REVOKE ALL ON information_schema.routines FROM PUBLIC", "information_schema.routines"),
+    ("CREATE TYPE mood AS ENUM (); REVOKE ALL ON TYPE mood FROM PUBLIC", "TYPE public.mood"),
+])
+def test_a_restriction_that_cannot_be_copied_opens_nothing(run_import, reference_url, sql, expected_problem):
+    run_psql(reference_url, """
+        CREATE TABLE customer (email text);
+        CREATE FUNCTION get_email() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'TABLE public.customer';
+        """ + sql.format(name=get_database_name(reference_url)))
+    result = run_import(reference_url)
+    assert result.returncode == 1 and expected_problem in result.stderr
+    url = run_import(reference_url, "--skip-unsupported").stdout.strip()
+    assert list_sqlstates_of_new_role(url, "scanner", ["SELECT get_email()"]) == ["42501"]
+
+
+@pytest.fixture
+def run_after_snapshot(tmp_path, monkeypatch):
+    """Has the next import run a psql command once it has dumped the schema."""
+    def install_wrapper(url, sql):
+        (tmp_path / "script.sql").write_text(sql)
+        (tmp_path / "pg_dump").write_text(f"""#!/bin/sh -e
+            {shutil.which("pg_dump")} "$@"
+            case "$*" in *post-data*)
+              psql -v ON_ERROR_STOP=1 -f {tmp_path}/script.sql {url}; : > {tmp_path}/script.sql
+            esac
+            """)
+        (tmp_path / "pg_dump").chmod(0o755)
+        monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+
+    return install_wrapper
+
+
+SALE_SCHEMA = "CREATE TABLE sale (id serial PRIMARY KEY, price int); INSERT INTO sale (price) VALUES (1), (2)"
+
+
+@pytest.mark.parametrize("sql, expected_change", [
+    ("INSERT INTO sale VALUES (9, 9)", "rows of TABLE public.sale"),
+    ("UPDATE sale SET price = 3 - price", "rows of TABLE public.sale"),
+    ("DELETE FROM sale WHERE id = 1", "rows of TABLE public.sale"),
+    ("CREATE TABLE refund AS SELECT 1 AS id", "TABLE public.refund"),
+    ("CREATE UNIQUE INDEX ON sale (price)", "INDEX public.sale_price_idx"),
+    ("REVOKE ALL ON SCHEMA public FROM PUBLIC", "PRIVILEGES ON SCHEMA public"),
+    ("SELECT nextval('sale_id_seq')", "SEQUENCE public.sale_id_seq"),
+    ("SELECT lo_create(0)", "has changed"),
+    ('ALTER DATABASE :"DBNAME" SET lock_timeout = 9000', "a default setting"),
+])
+def test_a_write_after_the_snapshot_fails_the_import(
+    run_import, reference_url, run_after_snapshot, sql, expected_change
+):
+    run_psql(reference_url, SALE_SCHEMA)
+    run_after_snapshot(reference_url, sql)
+    result = run_import(reference_url)
+    assert result.returncode == 1 and expected_change in result.stderr.partition("still in use")[2]
+
+
+def test_an_open_write_fails_the_import_unless_it_is_a_rehearsal(run_import, reference_url):
+    run_psql(reference_url, SALE_SCHEMA)
+    with psycopg.connect(reference_url) as connection:
+        connection.execute("DELETE FROM sale")
+        result = run_import(reference_url)
+        assert result.returncode == 1 and "open transaction writes to TABLE public.sale" in result.stderr
+        url = run_import(reference_url, "--allow-live-source").stdout.strip()
+    assert query_value(url, "SELECT count(*) FROM sale") == 2
+
+
+def test_writes_that_change_no_data_do_not_fail_the_import(run_import, reference_url, run_after_snapshot):
+    run_psql(reference_url, SALE_SCHEMA)
+    run_after_snapshot(reference_url, """
+        BEGIN; UPDATE sale SET price = 0; ROLLBACK;
+        VACUUM (FREEZE, ANALYZE) sale; CREATE TEMP TABLE report AS TABLE sale""")
+    check_equal_copy(run_import, reference_url, "SELECT sum(price) FROM sale")

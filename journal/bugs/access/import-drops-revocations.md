@@ -1,0 +1,14 @@
+# An import opened what the source had revoked
+
+**Symptom.** In the copy, a role without grants called a revoked `SECURITY DEFINER` function. `pg_dump --no-privileges` drops `REVOKE` too.
+
+**Other cases.** `PUBLIC` also starts with `USAGE` on `public` and on types, `CONNECT` and `TEMPORARY`, the system catalogs and functions, and `EXECUTE` on future routines.
+And a `SECURITY DEFINER` routine of an unprivileged owner gained everything, because the copy has one owner.
+
+**Fix.** The import asks the source which of those `PUBLIC` lacks, and revokes them. A failure closes instead of opening: a schema's routines are revoked together and granted singly, and
+a revocation that is skipped takes `CONNECT` from `PUBLIC`.
+
+**Rejected.** Running the dump's ACL sections: they name roles that the copy lacks, a section fails as a whole, and the database's own privileges are not there. Copying the roles: only a superuser can read
+their passwords. Refusing a source with a revoked system function even under `--skip-unsupported`: the only way forward would be to loosen the source.
+
+**Tests.** `test_a_role_without_grants_can_do_the_same_in_the_copy` and `test_a_restriction_that_cannot_be_copied_opens_nothing`.

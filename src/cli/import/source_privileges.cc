@@ -1,0 +1,105 @@
+#include "cli/import/source_privileges.h"
+
+#include <fmt/core.h>
+
+namespace tusker::cli {
+namespace {
+
+// The `sql` of such a restriction is only the privilege, because the database's name varies.
+constexpr char kDatabaseDescription[] = "PRIVILEGES ON DATABASE";
+
+// OIDs below 16384 belong to initdb.
+constexpr char kUserRoutines[] = R"(
+    extension_member AS (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
+    dumped_routine AS (
+      SELECT oid, pronamespace, proowner, prosecdef FROM pg_proc
+      WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^pg_'
+        AND (tableoid, oid) NOT IN (TABLE extension_member)),
+    object_owner AS (
+      SELECT proowner AS oid FROM dumped_routine
+      UNION SELECT relowner FROM pg_class
+      WHERE oid >= 16384 AND relkind IN ('r', 'v', 'S') AND relpersistence <> 't'
+        AND (tableoid, oid) NOT IN (TABLE extension_member)),
+    user_routine AS (
+      SELECT *, prosecdef AND EXISTS (
+        SELECT FROM object_owner o WHERE NOT pg_has_role(proowner, o.oid, 'USAGE')) AS is_escalating
+      FROM dumped_routine))";
+
+// A schema's routines are revoked together and granted singly, so a statement that fails opens nothing.
+// `object` has each other privilege that PUBLIC holds unless pg_init_privs says otherwise.
+constexpr char kRestrictions[] = R"(
+    routine_access AS (
+      SELECT *, has_function_privilege('public', oid, 'EXECUTE') AND NOT is_escalating AS is_public
+      FROM user_routine),
+    restricted_schema AS (SELECT DISTINCT pronamespace AS oid FROM routine_access WHERE NOT is_public),
+    object (class_oid, oid, name, privilege, is_public) AS (
+      SELECT tableoid, oid, 'ROUTINE ' || oid::regprocedure, 'EXECUTE', has_function_privilege('public', oid, 'EXECUTE')
+      FROM pg_proc WHERE proacl IS NOT NULL AND oid NOT IN (SELECT oid FROM user_routine)
+        AND NOT pg_is_other_temp_schema(pronamespace)
+      UNION ALL SELECT tableoid, oid, 'TABLE ' || oid::regclass, 'SELECT', has_table_privilege('public', oid, 'SELECT')
+      FROM pg_class WHERE relacl IS NOT NULL AND (relnamespace::regnamespace::text = 'information_schema'
+        OR (tableoid, oid, 0) IN (SELECT classoid, objoid, objsubid FROM pg_init_privs))
+      UNION ALL SELECT tableoid, oid, 'TYPE ' || oid::regtype, 'USAGE', has_type_privilege('public', oid, 'USAGE')
+      FROM pg_type WHERE typacl IS NOT NULL AND NOT pg_is_other_temp_schema(typnamespace)
+      UNION ALL SELECT 0, 0, 'SCHEMA ' || name, 'USAGE', has_schema_privilege('public', n.oid, 'USAGE')
+      FROM unnest(ARRAY['public', 'pg_catalog', 'information_schema']) name
+        LEFT JOIN pg_namespace n ON nspname = name)
+    SELECT 1, 'ROUTINES IN SCHEMA ' || oid::regnamespace,
+      format('REVOKE EXECUTE ON ALL ROUTINES IN SCHEMA %s FROM PUBLIC', oid::regnamespace)
+    FROM restricted_schema
+    UNION SELECT 2, 'ROUTINE ' || oid::regprocedure, format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', oid::regprocedure)
+    FROM routine_access WHERE is_public AND pronamespace IN (TABLE restricted_schema)
+    UNION SELECT 3, name, format('REVOKE %s ON %s FROM PUBLIC', privilege, name)
+    FROM object o LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class_oid, o.oid, 0)
+    WHERE is_public IS NOT TRUE AND (initprivs IS NULL
+      OR EXISTS (SELECT FROM aclexplode(initprivs) WHERE grantee = 0 AND privilege_type = privilege))
+    UNION SELECT 4, 'FUTURE ' || kind, format('ALTER DEFAULT PRIVILEGES REVOKE ALL ON %s FROM PUBLIC', kind)
+    FROM pg_default_acl JOIN (VALUES ('f', 'FUNCTIONS'), ('T', 'TYPES')) kinds (code, kind) ON code = defaclobjtype::text
+    WHERE defaclnamespace = 0 AND NOT EXISTS (SELECT FROM unnest(defaclacl) item WHERE item::text LIKE '=%')
+    UNION SELECT 5, 'DATABASE', privilege FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
+    WHERE NOT has_database_privilege('public', current_database(), privilege)
+    ORDER BY 1, 2, 3)";
+
+std::string FormatDatabaseRevocation(bench::Connection& target, std::string_view privilege) {
+  return fmt::format("REVOKE {} ON DATABASE \"{}\" FROM PUBLIC", privilege, PQdb(target.GetHandle()));
+}
+
+}  // namespace
+
+std::vector<SchemaObject> ReadRestrictions(bench::Connection& source) {
+  const bench::QueryResult rows = source.Execute(fmt::format("WITH {}, {}", kUserRoutines, kRestrictions));
+  std::vector<SchemaObject> restrictions(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row)
+    restrictions[row] = {fmt::format("PRIVILEGES ON {}", rows.GetText(row, 1)), rows.GetText(row, 2)};
+  return restrictions;
+}
+
+std::vector<std::string> ListEscalatingRoutines(bench::Connection& source) {
+  const bench::QueryResult rows = source.Execute(fmt::format(
+      "WITH {} SELECT oid::regprocedure, proowner::regrole FROM user_routine WHERE is_escalating ORDER BY 1",
+      kUserRoutines));
+  std::vector<std::string> lines(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row) {
+    lines[row] = fmt::format(
+        "OWNER {} of SECURITY DEFINER routine {}: it would run as the database's owner, so PUBLIC loses "
+        "EXECUTE",
+        rows.GetText(row, 1), rows.GetText(row, 0));
+  }
+  return lines;
+}
+
+std::vector<std::string> ApplyRestrictions(bench::Connection& target,
+                                           std::vector<SchemaObject> restrictions) {
+  for (SchemaObject& restriction : restrictions) {
+    if (restriction.description == kDatabaseDescription)
+      restriction.sql = FormatDatabaseRevocation(target, restriction.sql);
+  }
+  std::vector<std::string> failures = CreateObjects(target, restrictions);
+  if (!failures.empty()) {
+    target.Execute(FormatDatabaseRevocation(target, "CONNECT"));
+    failures.emplace_back("CONNECT for PUBLIC: without the privileges above, each role needs GRANT CONNECT");
+  }
+  return failures;
+}
+
+}  // namespace tusker::cli

@@ -1,0 +1,20 @@
+// The restrictions that keep a role without grants from doing more in the copy than on the source. Grants are
+// not copied, so only what PUBLIC has by default matters. Failures throw std::runtime_error.
+#pragma once
+
+#include "cli/import/schema_dump.h"
+
+namespace tusker::cli {
+
+// Returns the statements for ApplyRestrictions.
+std::vector<SchemaObject> ReadRestrictions(bench::Connection& source);
+
+// Returns a line for each SECURITY DEFINER routine that would gain privileges from the copy's single owner.
+// ReadRestrictions revokes those from PUBLIC.
+std::vector<std::string> ListEscalatingRoutines(bench::Connection& source);
+
+// Call it after creating the schema. Returns a line for each restriction that failed. If there is one, PUBLIC
+// loses CONNECT on `target` instead.
+std::vector<std::string> ApplyRestrictions(bench::Connection& target, std::vector<SchemaObject> restrictions);
+
+}  // namespace tusker::cli
