@@ -5,6 +5,7 @@
 #include "agent/agent.h"
 #include "agent/host_limits.h"
 #include "control/state_file.h"
+#include "io/watchdog_timer.h"
 #include "service/program.h"
 #include "service/signals.h"
 
@@ -80,6 +81,7 @@ int main(int argument_count, char** arguments) {
   service::ExitOnError(control::LockFile(options.data_directory + "/lock"));
 
   io::SystemLoop loop;
+  io::WatchdogTimer watchdog(loop, options.address);  // See AgentClient::HandleAgentPause.
   agent::SystemProcessLauncher launcher(loop);
   agent::Agent agent(io::MakeSystemEnvironment(loop), launcher, options);
   const service::SignalWatcher signals(loop, {SIGTERM, SIGINT}, [&](int) {

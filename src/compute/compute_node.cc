@@ -97,6 +97,10 @@ absl::Status ComputeNode::Start() {
 
 void ComputeNode::ConnectToAgent() {
   control::AgentClient::Handlers handlers;
+  handlers.on_connect = [this] {
+    agent_watchdog_.emplace(volume_thread_.GetLoop(), config_.agent_address,
+                            [this] { agent_->HandleAgentPause(); });
+  };
   handlers.on_assignment = [this](const control::Assignment& assignment) { ApplyAssignment(assignment); };
   handlers.on_grant = [this](int units, const std::string& shortage) {
     if (ready_resizer_ != nullptr) return ready_resizer_->SetGrant(units, shortage);

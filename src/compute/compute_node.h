@@ -15,6 +15,7 @@
 #include "control/agent_client.h"
 #include "control/assignment.h"
 #include "io/system_loop.h"
+#include "io/watchdog_timer.h"
 #include "resizing/resizer.h"
 #include "sql/session/database.h"
 #include "sql/table/spill_file.h"
@@ -68,6 +69,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   resizing::Resizer* ready_resizer_ = nullptr;
   std::optional<control::Assignment> pending_assignment_;
   std::optional<int> pending_grant_units_;
+  std::optional<io::WatchdogObserver> agent_watchdog_;
   int64_t worker_probe_time_ns_ = 0;
   int64_t worker_stall_ns_ = 0;
   std::weak_ptr<void> worker_probe_;

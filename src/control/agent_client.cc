@@ -36,7 +36,11 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
                          OnMessage(channel, message);
                          RecordAgentContact();
                        },
-                   .on_ready = [this](rpc::Channel&) { SendReport(); },
+                   .on_ready =
+                       [this](rpc::Channel&) {
+                         if (handlers_.on_connect) handlers_.on_connect();
+                         SendReport();
+                       },
                    .on_close =
                        [this](rpc::Channel&, const absl::Status&) {
                          GrantCpuSlot();
@@ -168,7 +172,7 @@ void AgentClient::AccumulateUnitSeconds() {
   report_.unit_seconds += report_.held_units * static_cast<double>(elapsed_ns) / kSecond;
 }
 
-// A paused agent keeps its connection, so only its missing checks show the pause.
+// A paused agent keeps its connection, so only its watchdog timer and its missing checks show the pause.
 void AgentClient::RecordAgentContact() {
   // The agent extrapolates from the time at which it reads a report, and may have read the last one late.
   if (std::exchange(is_agent_silent_, false)) SendReport();

@@ -18,6 +18,7 @@ class AgentClient {
  public:
   // Each is optional.
   struct Handlers {
+    std::function<void()> on_connect;
     std::function<void(const Assignment&)> on_assignment;
     // The compute may now use `units`. `shortage` says why that is less than it requested.
     std::function<void(int units, const std::string& shortage)> on_grant;
@@ -61,6 +62,10 @@ class AgentClient {
   // on_cpu_slot answers, also if the agent does not.
   void RequestCpuSlot();
   void ReleaseCpuSlot();
+
+  // Loop thread only. Call it when the agent's watchdog timer expires. An idle compute is checked so rarely
+  // that it could otherwise end before it has saved its usage.
+  void HandleAgentPause() { ScheduleUsageSave(0); }
 
   // Parks the calling fiber, which may be on any loop. See QuorumVolumeOptions::confirm_generation.
   bool ConfirmGeneration();

@@ -1,5 +1,6 @@
 #include "controller/usage_ledger.h"
 
+#include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include <cmath>
@@ -15,6 +16,9 @@ namespace {
 constexpr uint32_t kShardCount = 16;
 constexpr uint64_t kStorageMeterId = 0;
 constexpr int64_t kHoursPerRead = 24;
+// A UsageRecord without entries. The hours before it have been deleted, even if the retention was raised
+// later.
+constexpr char kFirstKeptHourKey[] = "/tusker/first-usage-hour";
 
 struct UsageRecord {
   int64_t hour = 0;
@@ -50,11 +54,39 @@ absl::Status UsageLedger::RecordStoredBytes(const std::vector<UsageEntry>& entri
 
   // Only when the hour advances by one, so that a brief jump of the clock does not erase the ledger.
   if (std::exchange(last_cleanup_hour_, hour) != hour - 1) return absl::OkStatus();
-  for (uint32_t shard = 0; shard < kShardCount; ++shard) {
-    TUSKER_RETURN_IF_ERROR(
-        etcd_.DeleteRange(GetKey(shard, 0), GetKey(shard, std::max<int64_t>(hour - retention_hours_, 0))));
+  return DeleteExpiredHours(hour);
+}
+
+absl::Status UsageLedger::DeleteExpiredHours(int64_t current_hour) {
+  TUSKER_ASSIGN_OR_RETURN(const int64_t first_kept_hour, ReadFirstKeptHour(current_hour));
+  absl::Status status =
+      etcd_.ApplyIfUnchanged({}, {{kFirstKeptHourKey, control::EncodeState(UsageRecord{first_kept_hour})}})
+          .status();
+  // A full etcd needs the deletion.
+  if (!status.ok() && !absl::IsResourceExhausted(status)) return status;
+  const int64_t end_hour = std::max<int64_t>(current_hour - retention_hours_, 0);
+  for (uint32_t shard = 0; shard < kShardCount; ++shard)
+    TUSKER_RETURN_IF_ERROR(etcd_.DeleteRange(GetKey(shard, 0), GetKey(shard, end_hour)));
+  return status;
+}
+
+absl::StatusOr<int64_t> UsageLedger::ReadFirstKeptHour(int64_t current_hour) {
+  TUSKER_ASSIGN_OR_RETURN(const auto stored, etcd_.ReadRange(kFirstKeptHourKey, ""));
+  UsageRecord record;
+  if (!stored.empty()) {
+    TUSKER_ASSIGN_OR_RETURN(record, control::DecodeState<UsageRecord>(stored[0].value));
   }
-  return absl::OkStatus();
+  return std::clamp(record.hour, current_hour - retention_hours_, current_hour);
+}
+
+absl::Status UsageLedger::CheckHourIsKept(int64_t hour) {
+  TUSKER_ASSIGN_OR_RETURN(const int64_t first_kept_hour, ReadFirstKeptHour(GetCurrentHour()));
+  if (hour >= first_kept_hour) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "start_time must not be before {}, because earlier usage is not kept (--usage-retention-days is {})",
+      absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::UnixEpoch() + absl::Hours(first_kept_hour),
+                       absl::UTCTimeZone()),
+      retention_hours_ / 24));
 }
 
 absl::Status UsageLedger::MergeEntries(const EntriesByKey& entries_by_key) {
@@ -97,7 +129,7 @@ absl::Status UsageLedger::MergeIntoKey(const Key& key, const std::vector<UsageEn
 
 absl::Status UsageLedger::ReadUsage(const std::string& database_name, int64_t first_hour, int64_t end_hour,
                                     const Visitor& visit) {
-  first_hour = std::max(first_hour, GetCurrentHour() - retention_hours_);
+  TUSKER_RETURN_IF_ERROR(CheckHourIsKept(first_hour));
   // An agent's clock may be ahead.
   end_hour = std::min(end_hour, GetCurrentHour() + kHoursPerRead);
   const auto visit_if_selected = [&](int64_t hour, const UsageEntry& entry) {
@@ -109,7 +141,7 @@ absl::Status UsageLedger::ReadUsage(const std::string& database_name, int64_t fi
     for (int64_t hour = first_hour; hour < end_hour && status.ok(); hour += kHoursPerRead)
       status.Update(ReadHours(shard, hour, std::min(hour + kHoursPerRead, end_hour), visit_if_selected));
   });
-  return status;
+  return status.ok() ? CheckHourIsKept(first_hour) : status;  // It may have expired meanwhile.
 }
 
 absl::Status UsageLedger::ReadHours(uint32_t shard, int64_t first_hour, int64_t end_hour,

@@ -37,7 +37,8 @@ class UsageLedger {
   absl::Status RecordStoredBytes(const std::vector<UsageEntry>& entries);
 
   // Visits the sum of all meters for each database and each hour from `first_hour` to before `end_hour`. The
-  // hours of one name come in order. An empty `database_name` selects every database.
+  // hours of one name come in order. An empty `database_name` selects every database. Fails with
+  // kInvalidArgument if `first_hour` is no longer kept.
   absl::Status ReadUsage(const std::string& database_name, int64_t first_hour, int64_t end_hour,
                          const Visitor& visit);
 
@@ -45,6 +46,9 @@ class UsageLedger {
   using Key = std::tuple<uint32_t, int64_t, uint64_t>;  // The shard, the hour and the meter.
   using EntriesByKey = std::map<Key, std::vector<UsageEntry>>;
 
+  absl::StatusOr<int64_t> ReadFirstKeptHour(int64_t current_hour);
+  absl::Status CheckHourIsKept(int64_t hour);
+  absl::Status DeleteExpiredHours(int64_t current_hour);
   absl::Status MergeEntries(const EntriesByKey& entries_by_key);
   absl::Status MergeIntoKey(const Key& key, const std::vector<UsageEntry>& entries);
   absl::Status ReadHours(uint32_t shard, int64_t first_hour, int64_t end_hour, const Visitor& visit);

@@ -154,6 +154,7 @@ bool Maintenance::SweepIdleVolumes() {
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
     StoredVolume& stored = volume_copy->GetStored();
     if (volume_copy->TakeActivityFlag() || volume_copy->IsCheckpointing() || volume_copy->IsPunchingHoles()) {
+      volume_copy->StartCheckpointIfRedoIsOld();
       has_more_work = true;
     } else if (stored.NeedsCheckpoint()) {
       volume_copy->StartCheckpoint();

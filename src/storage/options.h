@@ -76,6 +76,9 @@ struct StorageNodeOptions {
   int64_t max_delta_bytes = 4000;  // Two fit in a block.
   // A volume is checkpointed at about this much redo memory.
   int64_t checkpoint_bytes = 128 * kMiB;
+  // A volume that is never idle is checkpointed when its redo has about this age, because its billed size is
+  // that of its last checkpoint. It is checked once in each idle_timeout_ns.
+  int64_t checkpoint_age_ns = 45 * kSecond;
   // Checkpoints write at this rate while memory is plentiful, and faster as it fills.
   int64_t checkpoint_bytes_per_second = 32 * kMiB;
   // A volume that pins old journal is copied forward below this much committed log, and checkpointed above.

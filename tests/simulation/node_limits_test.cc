@@ -200,6 +200,31 @@ TEST(NodeLimitsTest, ABusyVolumeReturnsTheSpaceOfADropThatSpansCheckpoints) {
   EXPECT_EQ(FindFailure(1, body), "");
 }
 
+TEST(NodeLimitsTest, TheStoredSizeOfAVolumeThatIsNeverIdleFollowsItsPages) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.SetRedoMemory(64 * kMiB);
+    options.node.journal.target_bytes = 64 * kMiB;
+    options.node.checkpoint_age_ns = kSecond;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    const auto require_page_count = [&](uint64_t min_count, uint64_t max_count) {
+      for (int count = 0; count < 40; ++count) {
+        CommitPages(cluster, writer, 1, 1, 'b');
+        cluster.GetScheduler().RunFor(options.node.idle_timeout_ns / 4);
+      }
+      const uint64_t page_count = Cluster::GetStatus(cluster.GetNode('A'))->stored_bytes / page::kPageBytes;
+      if (page_count < min_count || page_count > max_count)
+        FailRun("{} pages are counted, expected {} to {}", page_count, min_count, max_count);
+    };
+    CommitPages(cluster, writer, 2, 200, 'a', 100);
+    require_page_count(200, 250);
+    CommitPages(cluster, writer, 2, 200, '\0', 1);
+    require_page_count(1, 32);
+  };
+  EXPECT_EQ(FindFailure(1, body), "");
+}
+
 TEST(NodeLimitsTest, RetriesOfACheckpointTakeNoFurtherSpace) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);

@@ -420,7 +420,19 @@ void VolumeCopy::StartCheckpoint() {
   StartBackgroundTask(is_checkpointing_, [](VolumeCopy& volume_copy) { volume_copy.RunCheckpoint(); });
 }
 
+void VolumeCopy::StartCheckpointIfRedoIsOld() {
+  if (is_checkpointing_ || !stored_.NeedsCheckpoint()) return;
+  const StorageNodeOptions& options = context_.options;
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  // With the jitter of the threshold.
+  const int64_t age_percent = 100 * checkpoint_threshold_bytes_ / options.checkpoint_bytes;
+  checkpoint_deadline_ns_ =
+      std::min(checkpoint_deadline_ns_, now_ns + options.checkpoint_age_ns / 100 * age_percent);
+  if (now_ns >= checkpoint_deadline_ns_) StartCheckpoint();
+}
+
 void VolumeCopy::HandlePublication() {
+  checkpoint_deadline_ns_ = io::kNoDeadline;
   is_out_of_space_ = false;
   if (std::cmp_greater(stored_.GetStoredBytes(), 2 * context_.options.reserve_bytes))
     context_.reserve.Allocate();

@@ -76,6 +76,8 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   void Advance();
   // Does nothing if one is running or unnecessary.
   void StartCheckpoint();
+  // Called periodically. The age of the redo counts from the first call that finds some.
+  void StartCheckpointIfRedoIsOld();
   bool IsCheckpointing() const { return is_checkpointing_; }
   void StartRepair();
   // Does nothing unless the copy has no writer, and a large tail that it does not know to be committed.
@@ -154,6 +156,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   Lsn acknowledged_lsn_ = 0;
   bool is_acknowledgement_scheduled_ = false;
   int64_t checkpoint_threshold_bytes_ = 0;
+  int64_t checkpoint_deadline_ns_ = io::kNoDeadline;
   uint64_t punched_stored_bytes_ = 0;  // The size of the stored pages when holes were last punched.
   bool was_active_ = false;
   bool is_out_of_space_ = false;  // The disk refused the latest checkpoint or page copy.

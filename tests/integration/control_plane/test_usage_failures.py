@@ -119,3 +119,31 @@ def test_an_agent_that_resumes_bills_what_was_served_during_its_pause(start_clus
     max_seconds = time.monotonic() - start_time - outage_seconds
     wait_until(lambda: not cluster.get_node("agent-1").get("has_unreported_usage", True))
     assert served_seconds - 3 < get_billed_seconds(cluster) < max_seconds + 1
+
+
+@pytest.mark.parametrize("is_agent_killed", [True, False])
+def test_an_idle_compute_that_ends_early_in_a_pause_of_its_agent_is_billed(start_cluster, is_agent_killed):
+    cluster = start_cluster("--gateways", "1")
+    with psycopg.connect(cluster.create_database("shop", 1, 1), autocommit=True) as connection:
+        if is_agent_killed:  # The compute must also watch an agent that has adopted it.
+            signal_all(list_host_pids(cluster)[:1])
+            start_nodes(cluster, "agent-1")
+            wait_until(lambda: cluster.get_database_status("shop").get("units"))
+        agent_pid, compute_pid = list_host_pids(cluster)
+        signal_all([agent_pid], signal.SIGSTOP)
+        time.sleep(4.5)
+        served_seconds = UNITS * get_served_seconds(connection)
+        signal_all([compute_pid])
+    signal_all([agent_pid], signal.SIGKILL if is_agent_killed else signal.SIGCONT)
+    cluster.run("db", "drop", "shop")
+    if is_agent_killed:
+        cluster.run("node", "start", "agent-1")
+    wait_until(lambda: not cluster.get_node("agent-1").get("has_unreported_usage", True))
+    assert UNITS * get_billed_seconds(cluster) > served_seconds - 2.5
+
+
+def test_a_period_that_starts_before_the_retained_hours_is_refused(cluster):
+    assert "usage" in cluster.run_json("usage", "--from=-34d")
+    for arguments in ([], ["shop"]):
+        result = cluster.run("usage", *arguments, "--from=-36d", check=False)
+        assert result.returncode == 1 and "--usage-retention-days is 35" in result.stderr
