@@ -92,6 +92,13 @@ void Transaction::ResumeStatement(Statement& statement) {
   statement_ = &statement;
 }
 
+void Transaction::SetLockTimeout(int64_t timeout_ns) {
+  for (Statement* statement = open_statements_; statement != nullptr; statement = statement->next_open_)
+    statement->options_.lock_timeout_ns = timeout_ns;
+  for (NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_)
+    nested->saved_options_.lock_timeout_ns = timeout_ns;
+}
+
 // Afterwards no statement is current.
 void Transaction::LeaveStatement() {
   if (statement_ == nullptr) return;

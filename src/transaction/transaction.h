@@ -87,6 +87,8 @@ class Transaction {
   void BeginStatement(Statement& statement, const StatementOptions& options = {});
   // Makes a suspended portal's statement current again.
   void ResumeStatement(Statement& statement);
+  // Replaces StatementOptions::lock_timeout_ns of every open statement, nested or not.
+  void SetLockTimeout(int64_t timeout_ns);
   // For a resumed statement that has not yet done anything: undoes the effect that its suspension had on
   // reruns. For one that is being replayed, undoes MarkRowsSent.
   void AllowRerun() {

@@ -119,8 +119,15 @@ void TransactionBlock::ChangeSettings(absl::FunctionRef<SettingsPointer(const Se
   SettingsPointer& after_commit = changes.settings_after_commit;
   if (changes.settings_at_start == nullptr) changes.settings_at_start = after_commit = current;
   if (!is_local) after_commit = after_commit == current ? changed : change(*after_commit);
-  session_.ReplaceSettings(std::move(changed));
-  if (scope_) ++scope_->context.session_version;
+  ReplaceSettings(std::move(changed));
+}
+
+void TransactionBlock::ReplaceSettings(SettingsPointer settings) {
+  const bool changes_lock_timeout = settings->lock_timeout_ns != session_.data.settings->lock_timeout_ns;
+  session_.ReplaceSettings(std::move(settings));
+  if (!scope_) return;
+  ++scope_->context.session_version;
+  if (changes_lock_timeout) scope_->transaction.SetLockTimeout(session_.data.settings->lock_timeout_ns);
 }
 
 std::vector<SequenceValue>& TransactionBlock::EditSequenceValues() {
@@ -154,9 +161,7 @@ void TransactionBlock::RestoreSettings(const SettingsState& state) {
   changes_->routine_setting_names = state.routine_setting_names;
   if (changes_->settings_at_start == nullptr) return;
   changes_->settings_after_commit = state.after_commit;
-  if (session_.data.settings == state.current) return;
-  session_.ReplaceSettings(state.current);
-  ++scope_->context.session_version;
+  if (session_.data.settings != state.current) ReplaceSettings(state.current);
 }
 
 TransactionBlock::SessionChanges& TransactionBlock::PrepareSessionChange() {

@@ -170,6 +170,7 @@ class TransactionBlock {
   void CreateSavepoint(std::string_view name);
   size_t FindSavepoint(std::string_view name) const;
   void RestoreSavepoint(const Savepoint& savepoint);
+  void ReplaceSettings(SettingsPointer settings);
   SettingsState CaptureSettings() const;
   void RestoreSettings(const SettingsState& state);
   // Call it before each change of what StatementState holds.
