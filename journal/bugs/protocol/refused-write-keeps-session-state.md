@@ -1,12 +1,12 @@
-# A write that fails at once with 58000 does not restore the session
+# A write that fails at once with 58000 keeps the session's state
 
-Open. Found by the independent test of the core. ce991b7 has it too.
+Found by the independent test of the core. The behavior is PostgreSQL's, and the manual was ambiguous.
 
 **Symptom.** After `commit_timeout`, a query string took an advisory lock, replaced a prepared statement and called `nextval`. Its `INSERT` got 58000, and all three changes stayed.
-PostgreSQL keeps them after any error, but the manual promises to restore them.
 
-**Cause.** Only `Session::AbandonOutput` applies `SessionUndo`. The volume's refusal is an ordinary statement error.
+**Cause.** The volume's refusal is an ordinary statement error. Only a request whose replies are discarded restores the session.
 
-**No fix was attempted.** The undo covers all output that has not been sent, which can include successful requests of the same pipeline. A fix needs an undo for each request.
+**Decision.** The state stays. The client has received the replies to the statements before the `INSERT`. Undoing them would release a lock that it was
+told it holds, and drop a statement that its driver has cached after `ParseComplete`. PostgreSQL keeps the same state after any error, also that of the failing statement.
 
-**Test.** `tests/known_issues/test_refused_write_session_state.py`, which is expected to fail.
+**Test.** `test_refused_write_keeps_the_session_state_that_postgresql_keeps` compares the state with PostgreSQL's after the same request has failed there.
