@@ -4,6 +4,7 @@ info:
   version: "1"
   description: >
     Bodies and replies are JSON objects. Only the leading controller answers; the others reply 503.
+    A field or query parameter that an operation does not list, or that is repeated, gets 400 and changes nothing.
 
     Send every request that changes something with an `Idempotency-Key` header that has a new random value, and
     repeat it with the same value, on any controller, after a 503 or a lost reply. For at least an hour, the change

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
@@ -147,11 +148,58 @@ absl::StatusOr<json> MakeHandoverReply(const absl::Status& status) {
   return MakeEmptyReply(status);
 }
 
+// Appends the fields that ParseSettings reads.
+std::string AddSettingFields(const std::string& fields) {
+  return fields + " min_units max_units storage_quota_mib hold_seconds cpu_percent archive_retention_seconds";
+}
+
 DatabaseSettings ParseSettings(const json& body) {
   return {
       GetOptionalInteger(body, "min_units"),         GetOptionalInteger(body, "max_units"),
       GetOptionalInteger(body, "storage_quota_mib"), GetOptionalInteger(body, "hold_seconds"),
       GetOptionalInteger(body, "cpu_percent"),       GetOptionalInteger(body, "archive_retention_seconds")};
+}
+
+// `accepted_names` is separated by spaces.
+absl::Status CheckKeys(const json& object, const std::string& accepted_names, const char* kind) {
+  const std::vector<std::string> names = absl::StrSplit(accepted_names, ' ', absl::SkipEmpty());
+  for (const auto& item : object.items()) {
+    if (std::ranges::count(names, item.key()) > 0) continue;
+    return absl::InvalidArgumentError(fmt::format("unknown {} \"{}\"; this request takes {}", kind,
+                                                  item.key(),
+                                                  names.empty() ? "none" : absl::StrJoin(names, ", ")));
+  }
+  return absl::OkStatus();
+}
+
+json ParseQuery(const std::string& text) {
+  json query = json::object();
+  for (const auto parameter : absl::StrSplit(text, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    if (!query.emplace(parts.first, service::DecodePercentEscapes(parts.second)).second)
+      throw std::invalid_argument(fmt::format("query parameter \"{}\" is repeated", parts.first));
+  }
+  return query;
+}
+
+json ParseBody(const std::string& text) {
+  std::set<std::string> keys;
+  json body = json::parse(text.empty() ? "{}" : text, [&](int depth, json::parse_event_t event, json& value) {
+    if (depth > kMaxJsonDepth) throw std::invalid_argument("the body is nested too deeply");
+    if (event == json::parse_event_t::key && depth == 1 && !keys.insert(value.get<std::string>()).second)
+      throw std::invalid_argument(fmt::format("field {} is repeated", value.dump()));
+    return true;
+  });
+  if (body.is_null()) return json::object();
+  if (!body.is_object()) throw std::invalid_argument("the body must be a JSON object");
+  return body;
+}
+
+bool GetBooleanParameter(const json& query, const char* name) {
+  const std::string text = absl::AsciiStrToLower(query.value(name, "false"));
+  if (text != "true" && text != "false")
+    throw std::invalid_argument(fmt::format("{} must be true or false", name));
+  return text == "true";
 }
 
 absl::Status MakeUnknownNodeError(const std::string& name) {
@@ -183,37 +231,40 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
     const char* pattern;
     Result (Api::*handle)(const Call&);
     bool has_reply = false;  // The handler of a change runs for a repeated request too, to build its reply.
+    // The names that the handler reads, separated by spaces. Any other is refused.
+    std::string body_fields;
+    std::string query_parameters;
   };
-  static constexpr Route kRoutes[] = {
+  static const Route kRoutes[] = {
       {"GET", "/v1/leader", &Api::ConfirmLeader},
       {"GET", "/v1/nodes", &Api::ListNodes},
-      {"POST", "/v1/nodes", &Api::AddStorageNode},
-      {"PATCH", "/v1/nodes/*", &Api::DrainNode},
+      {"POST", "/v1/nodes", &Api::AddStorageNode, false, "name zone address"},
+      {"PATCH", "/v1/nodes/*", &Api::DrainNode, false, "is_draining"},
       {"DELETE", "/v1/nodes/*", &Api::RemoveNode},
       {"GET", "/v1/nodes/*/erasure", &Api::CheckErasure},
-      {"GET", "/v1/databases", &Api::ListDatabases},
-      {"POST", "/v1/databases", &Api::CreateDatabase, true},
+      {"GET", "/v1/databases", &Api::ListDatabases, false, "", "status"},
+      {"POST", "/v1/databases", &Api::CreateDatabase, true, AddSettingFields("name isolation")},
       {"GET", "/v1/databases/*", &Api::GetDatabase},
-      {"PATCH", "/v1/databases/*", &Api::ResizeDatabase, true},
-      {"DELETE", "/v1/databases/*", &Api::DropDatabase, true},
+      {"PATCH", "/v1/databases/*", &Api::ResizeDatabase, true, AddSettingFields("")},
+      {"DELETE", "/v1/databases/*", &Api::DropDatabase, true, "", "purge accept_data_loss"},
       {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase, true},
-      {"POST", "/v1/databases/*/move", &Api::MoveDatabase},
-      {"POST", "/v1/databases/*/rename", &Api::RenameDatabase},
-      {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true},
-      {"POST", "/v1/databases/*/restore", &Api::RestoreDatabase, true},
+      {"POST", "/v1/databases/*/move", &Api::MoveDatabase, false, "host"},
+      {"POST", "/v1/databases/*/rename", &Api::RenameDatabase, false, "name"},
+      {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true, AddSettingFields("name")},
+      {"POST", "/v1/databases/*/restore", &Api::RestoreDatabase, true, AddSettingFields("name time")},
       {"GET", "/v1/databases/*/archive", &Api::GetArchive},
       {"GET", "/v1/creations/*", &Api::GetCreation},
       {"POST", "/v1/databases/*/upgrade", &Api::UpgradeCompute},
-      {"GET", "/v1/databases/*/log", &Api::GetLog},
-      {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase},
+      {"GET", "/v1/databases/*/log", &Api::GetLog, false, "", "lines"},
+      {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase, false, "max_rollback_nodes"},
       {"POST", "/v1/databases/*/rebuild", &Api::RebuildDatabase},
-      {"GET", "/v1/databases/*/usage", &Api::GetHourlyUsage},
-      {"GET", "/v1/usage", &Api::GetTotalUsage},
+      {"GET", "/v1/databases/*/usage", &Api::GetHourlyUsage, false, "", "start_time end_time"},
+      {"GET", "/v1/usage", &Api::GetTotalUsage, false, "", "start_time end_time"},
       {"POST", "/v1/databases/*/password", &Api::RotatePassword, true},
       {"GET", "/v1/databases/*/comparison", &Api::CompareCopies},
       {"GET", "/v1/databases/*/history", &Api::GetHistory},
       {"GET", "/v1/databases/*/schedules", &Api::ListSchedules},
-      {"POST", "/v1/databases/*/schedules", &Api::AddSchedule, true},
+      {"POST", "/v1/databases/*/schedules", &Api::AddSchedule, true, "start_time end_time units prewarm_sql"},
       {"DELETE", "/v1/databases/*/schedules/*", &Api::RemoveSchedule},
   };
   if (!AreSecretsEqual(request.bearer_token, token_)) {
@@ -223,18 +274,12 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
   if (!store_.IsLeader()) return store_.GetElection().GetStandbyReason();
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   Call call;
-  call.query = json::object();
-  for (const auto parameter : absl::StrSplit(target.second, '&', absl::SkipEmpty())) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
-    call.query[parts.first] = service::DecodePercentEscapes(parts.second);
-  }
-  call.body =
-      json::parse(request.body.empty() ? "{}" : request.body, [](int depth, json::parse_event_t, json&) {
-        if (depth > kMaxJsonDepth) throw std::invalid_argument("the body is nested too deeply");
-        return true;
-      });
+  call.query = ParseQuery(target.second);
+  call.body = ParseBody(request.body);
   for (const Route& route : kRoutes) {
     if (request.method != route.method || !MatchPath(route.pattern, target.first, call.arguments)) continue;
+    TUSKER_RETURN_IF_ERROR(CheckKeys(call.body, route.body_fields, "field"));
+    TUSKER_RETURN_IF_ERROR(CheckKeys(call.query, route.query_parameters, "query parameter"));
     // A move names the state that it is to reach, so repeating it changes nothing.
     if (request.method == "GET" || route.handle == &Api::MoveDatabase) return (this->*route.handle)(call);
     // A repeated request waits for an earlier attempt that is still running.
@@ -427,9 +472,10 @@ Api::Result Api::ListDatabases(const Call& call) {
   std::sort(records.begin(), records.end(), [](const auto& left, const auto& right) {
     return left.assignment.database_name < right.assignment.database_name;
   });
+  const bool includes_status = GetBooleanParameter(call.query, "status");
   std::vector<json> databases(records.size());
   io::ForEachConcurrently(records.size(), kMaxFiberCount, [&](size_t index) {
-    databases[index] = DescribeDatabase(records[index], call.query.value("status", "") == "true");
+    databases[index] = DescribeDatabase(records[index], includes_status);
   });
   return json{{"databases", databases}};
 }
@@ -470,9 +516,11 @@ Api::Result Api::ResizeDatabase(const Call& call) {
 Api::Result Api::DropDatabase(const Call& call) {
   if (call.is_applied) return MakeIdReply(call.receipt.database_id);
   const DatabaseReference reference = DatabaseReference::Parse(call.arguments[0]);
-  const bool purges = call.query.value("purge", "") == "true";
-  if (purges && call.query.value("accept_data_loss", "") == "true")
+  const bool purges = GetBooleanParameter(call.query, "purge");
+  if (GetBooleanParameter(call.query, "accept_data_loss")) {
+    if (!purges) return absl::InvalidArgumentError("accept_data_loss needs purge=true");
     return MakeIdReply(fleet_.ForcePurge(reference, call.receipt));
+  }
   const auto id = fleet_.DropDatabase(reference, purges, call.receipt);
   TUSKER_ASSIGN_OR_RETURN(json reply, MakeIdReply(id));
   if (!fleet_.WaitUntilFenced(*id))

@@ -58,7 +58,7 @@ def make_api_caller(cluster):
     headers = {"Authorization": f"Bearer {(cluster.data_directory / 'token').read_text().strip()}"}
 
     def call_leader(method, path, body=None):
-        data = json.dumps(body or {}).encode()
+        data = body if isinstance(body, bytes) else json.dumps(body or {}).encode()
         request = urllib.request.Request(f"http://{address}{path}", data, headers, method=method)
         return json.load(urllib.request.urlopen(request, timeout=60))
 

@@ -5,9 +5,17 @@ import json
 import os
 import socket
 import subprocess
+import urllib.error
 
 import pytest
-from control_plane_support import call_api, create_with_row, query_value, start_nodes, stop_nodes
+from control_plane_support import (
+    call_api,
+    create_with_row,
+    make_api_caller,
+    query_value,
+    start_nodes,
+    stop_nodes,
+)
 from fault_support import FaultShim, Proxy
 
 from support.cluster import BIN_DIRECTORY
@@ -53,6 +61,32 @@ def test_a_purge_keeps_the_saved_url_of_a_dropped_namesake(cluster, database):
     cluster.drop_database(name)
     cluster.run("db", "undrop", name)
     assert cluster.run("db", "url", name).stdout.strip() == url
+
+
+def test_input_that_a_request_would_ignore_is_refused(cluster, database_name):
+    call_leader = make_api_caller(cluster)
+    path = f"/v1/databases/{database_name}"
+    period = {"start_time": "2100-01-01T00:00:00Z", "end_time": "2100-01-02T00:00:00Z"}
+    for method, target, body, expected_error in [
+        ("PATCH", path, {"max_units": 7, "minimum": 2}, '"minimum"; this request takes min_units, max_units'),
+        ("PATCH", path, {"isolation": "read committed"}, 'unknown field "isolation"'),
+        ("PATCH", path + "?max_units=7", None, '"max_units"; this request takes none'),
+        ("PATCH", path, [{"max_units": 7}], "must be a JSON object"),
+        ("PATCH", path, b'{"max_units": 7, "max_units": 8}', '"max_units" is repeated'),
+        ("POST", path + "/clone", {"name": "copy", "time": "latest"}, 'unknown field "time"'),
+        ("POST", path + "/password", {"password": "secret"}, 'unknown field "password"'),
+        ("POST", path + "/schedules", period | {"units": 2, "prewarm": "TABLE t"}, 'unknown field "prewarm"'),
+        ("GET", path + "/usage?from=2100-01-01T00:00:00Z", None, 'unknown query parameter "from"'),
+        ("GET", "/v1/databases?status=1", None, "status must be true or false"),
+        ("DELETE", path, {"purge": True}, 'unknown field "purge"'),
+        ("DELETE", path + "?purge", None, "purge must be true or false"),
+        ("DELETE", path + "?purge=false&purge=true", None, '"purge" is repeated'),
+        ("DELETE", path + "?accept_data_loss=true", None, "needs purge=true"),
+    ]:
+        with pytest.raises(urllib.error.HTTPError) as error:
+            call_leader(method, target, body)
+        assert error.value.code == 400 and expected_error in json.load(error.value)["error"], target
+    assert call_leader("GET", path)["max_units"] == 64
 
 
 CHUNKED_BODIES = {
