@@ -11,6 +11,7 @@
 #include "io/fiber.h"
 #include "io/parallel.h"
 #include "io/sync.h"
+#include "service/database_url.h"
 
 namespace tusker::admin {
 namespace {
@@ -251,7 +252,8 @@ std::string ApiClient::GetSavedUrl(const std::string& name) {
     throw std::runtime_error(fmt::format(
         "no URL is saved for database \"{}\"; if it exists, \"tusker db password\" makes a new one", name));
   }
-  return ReadTextFile(GetUrlPath(name));
+  return service::RequireTlsOffLoopback(
+      ReadTextFile(GetUrlPath(name)));  // An older release saved no sslmode.
 }
 
 std::string ApiClient::GetDroppedUrlPath(const std::string& name, const json& reply) const {
@@ -296,7 +298,7 @@ void ApiClient::RenameDatabase(const std::string& name, const std::string& new_n
   RepeatUntilHandedOver(GetDatabasePath(name) + "/rename", {{"name", new_name}});
   if (!std::filesystem::exists(GetUrlPath(name))) return;
   const std::string url = ReadTextFile(GetUrlPath(name));
-  WritePrivateFile(GetUrlPath(new_name), url.substr(0, url.rfind('/') + 1) + new_name);
+  WritePrivateFile(GetUrlPath(new_name), service::ReplaceDatabaseName(url, new_name));
   std::filesystem::remove(GetUrlPath(name));
 }
 

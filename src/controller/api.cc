@@ -17,6 +17,7 @@
 #include "controller/copy_health.h"
 #include "controller/erasure_check.h"
 #include "io/parallel.h"
+#include "service/database_url.h"
 #include "storage_protocol/copy_comparison.h"
 
 namespace tusker::controller {
@@ -486,8 +487,10 @@ Api::Result Api::MakeUrlReply(const std::string& name, const std::string& passwo
 }
 
 std::string Api::FormatUrl(const control::Assignment& assignment, const std::string& password) const {
-  return fmt::format("postgresql://{}:{}@{}/{}", assignment.owner_name, password, client_address_,
-                     assignment.database_name);
+  const std::string url = fmt::format("postgresql://{}:{}@{}/{}", assignment.owner_name, password,
+                                      url_options_.address, assignment.database_name);
+  return url_options_.ssl_mode.empty() ? service::RequireTlsOffLoopback(url)
+                                       : url + "?sslmode=" + url_options_.ssl_mode;
 }
 
 Api::Result Api::CreateDatabase(const Call& call) {

@@ -29,8 +29,13 @@ class Api {
     EtcdMembers& etcd_members;
   };
 
-  // `client_address` is the host:port in the URLs of databases.
-  Api(const Components& components, std::string token, std::string client_address, std::string cluster_key,
+  // The parts of the databases' URLs that they all share.
+  struct UrlOptions {
+    std::string address;
+    std::string ssl_mode;  // If empty: "require", unless `address` is on loopback.
+  };
+
+  Api(const Components& components, std::string token, UrlOptions url_options, std::string cluster_key,
       io::Random& random)
       : store_(components.store),
         nodes_(components.nodes),
@@ -43,7 +48,7 @@ class Api {
         archives_(components.archives),
         etcd_members_(components.etcd_members),
         token_(std::move(token)),
-        client_address_(std::move(client_address)),
+        url_options_(std::move(url_options)),
         cluster_key_(std::move(cluster_key)),
         random_(random) {}
 
@@ -105,7 +110,7 @@ class Api {
   ArchiveManager& archives_;
   EtcdMembers& etcd_members_;
   std::string token_;
-  const std::string client_address_;
+  const UrlOptions url_options_;
   const std::string cluster_key_;
   io::Random& random_;
   KeyedMutex request_mutex_;  // By idempotency key.

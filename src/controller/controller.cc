@@ -45,7 +45,8 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       archives_(environment, store_, nodes_, options_.archive_directory),
       api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_, archives_,
             etcd_.GetMembers()},
-           credentials_.api_token, options_.client_address, options_.cluster_key, environment.random) {}
+           credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,
+           environment.random) {}
 
 absl::Status Controller::Start() {
   TUSKER_RETURN_IF_ERROR(nodes_.Listen(

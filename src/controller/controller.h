@@ -24,9 +24,10 @@ struct Credentials {
 
 struct ControllerOptions {
   std::string name;
-  std::string address;         // For agents and gateways.
-  std::string api_address;     // For HTTP.
-  std::string client_address;  // host:port in the URLs of databases.
+  std::string address;          // For agents and gateways.
+  std::string api_address;      // For HTTP.
+  std::string client_address;   // host:port in the URLs of databases.
+  std::string client_ssl_mode;  // See Api::UrlOptions.
   std::vector<std::string> etcd_urls;
   std::string cluster_key;
   FleetOptions fleet;

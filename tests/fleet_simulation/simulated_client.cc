@@ -32,9 +32,9 @@ std::string DeriveClientKey(const std::string& password, const std::string& salt
 SimulatedClient::SimulatedClient(const io::Environment& environment, Scheduler& scheduler,
                                  std::string gateway_address, const std::string& url)
     : environment_(environment), scheduler_(scheduler), gateway_address_(std::move(gateway_address)) {
-  const std::vector<std::string> parts = absl::StrSplit(url, absl::ByAnyChar(":/@"), absl::SkipEmpty());
+  const std::vector<std::string> parts = absl::StrSplit(url, absl::ByAnyChar(":/@?"), absl::SkipEmpty());
   password_ = parts.at(2);
-  database_name_ = parts.back();
+  database_name_ = parts.at(5);
   environment.loop.SpawnFiber([this] {
     for (;; io::SleepFor(kIntervalNs)) RunSession();
   });

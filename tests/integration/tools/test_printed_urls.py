@@ -1,0 +1,48 @@
+"""The URLs that the commands print protect the connection."""
+
+import contextlib
+import socket
+import threading
+
+import psycopg
+import pytest
+from control_plane_support import query_value
+
+
+def start_with_remote_address(start_cluster, *controller_flags):
+    """No test connects to that address: each overrides the URL's host with loopback."""
+    flags = ["--client-address=gateways.invalid:5433", *controller_flags]
+    return start_cluster("--gateways", "1", *(f"--node-flag=controller:{flag}" for flag in flags))
+
+
+def replace_address(url, port):
+    return url.replace("gateways.invalid:5433", f"127.0.0.1:{port}")
+
+
+def refuse_tls(listener):
+    with contextlib.closing(listener.accept()[0]) as peer:
+        peer.recv(8)
+        peer.sendall(b"N")
+        peer.recv(1000)
+
+
+def test_every_url_of_a_remote_address_requires_tls(start_cluster):
+    cluster = start_with_remote_address(start_cluster)
+    commands = [("create", "a"), ("clone", "a", "b"), ("password", "a")]
+    urls = [cluster.run("db", *command).stdout.strip() for command in commands]
+    assert all(url.endswith("?sslmode=require") for url in urls)
+    (cluster.data_directory / "urls/a.url").write_text(urls[2].split("?")[0])  # As an older release saved it.
+    assert cluster.run("db", "url", "a").stdout.strip() == urls[2]
+    assert query_value(replace_address(urls[2], cluster.port), "SELECT current_database()") == "a"
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=refuse_tls, args=[listener], daemon=True).start()
+        with pytest.raises(psycopg.OperationalError, match="SSL was required"):
+            psycopg.connect(replace_address(urls[2], listener.getsockname()[1]), gssencmode="disable")
+
+
+def test_a_rename_keeps_the_configured_sslmode(start_cluster):
+    cluster = start_with_remote_address(start_cluster, "--client-sslmode=verify-full")
+    url = cluster.create_database("a")
+    assert url.endswith("/a?sslmode=verify-full")
+    cluster.run("db", "rename", "a", "renamed")
+    assert cluster.run("db", "url", "renamed").stdout.strip() == url.replace("/a?", "/renamed?")
