@@ -15,6 +15,8 @@
 namespace tusker::cli {
 namespace {
 
+constexpr size_t kMaxDurationBytes = 100;  // std::regex recurses for each character.
+
 // The C library would silently use UTC instead.
 void CheckTimeZoneVariable() {
   const char* const value = std::getenv("TZ");
@@ -49,9 +51,23 @@ std::set<absl::Time> FindLocalTimes(absl::Time utc_time) {
   return times;
 }
 
+void CheckDurationIsUnambiguous(const std::string& text) {
+  // After days or hours, or before seconds, M can only mean minutes.
+  if (std::regex_search(text, std::regex(R"(^[^A-Za-z]*M(?![Ii][Nn])(?![\s.\d]+[Ss]))"))) {
+    throw std::runtime_error(fmt::format(
+        "\"{}\" is ambiguous, because M can mean months or minutes; use days (30d) or minutes (15min)",
+        text));
+  }
+  if (std::regex_search(text, std::regex(R"([.\d]\s+[.\d])")))
+    throw std::runtime_error(fmt::format("\"{}\" has a number without a unit", text));
+}
+
 }  // namespace
 
 absl::Duration ParseDurationFlag(const std::string& text) {
+  if (text.size() > kMaxDurationBytes)
+    throw std::runtime_error(fmt::format("a duration has at most {} bytes", kMaxDurationBytes));
+  CheckDurationIsUnambiguous(text);
   const std::string normalized = absl::StrReplaceAll(absl::AsciiStrToLower(text), {{" ", ""},
                                                                                    {"days", "d"},
                                                                                    {"day", "d"},
@@ -80,12 +96,24 @@ absl::Duration ParseDurationFlag(const std::string& text) {
   return duration;
 }
 
+std::string DescribeDuration(int64_t seconds) {
+  constexpr std::pair<int64_t, const char*> kUnits[] = {
+      {86400, "day"}, {3600, "hour"}, {60, "minute"}, {1, "second"}};
+  std::string text;
+  for (const auto& [unit_seconds, name] : kUnits) {
+    if (const int64_t count = seconds / unit_seconds; count != 0)
+      text += fmt::format("{}{} {}{}", text.empty() ? "" : " ", count, name, count == 1 ? "" : "s");
+    seconds %= unit_seconds;
+  }
+  return text.empty() ? "0 seconds" : text;
+}
+
 absl::Time ParseTimeFlag(const std::string& text, absl::Time now) {
-  const std::string normalized =
-      absl::StrReplaceAll(absl::AsciiStrToUpper(absl::StripAsciiWhitespace(text)), {{"UTC", "Z"}});
+  const std::string stripped(absl::StripAsciiWhitespace(text));
+  const std::string normalized = absl::StrReplaceAll(absl::AsciiStrToUpper(stripped), {{"UTC", "Z"}});
   if (normalized == "NOW") return now;
-  if (normalized.starts_with('+')) return now + ParseDurationFlag(normalized.substr(1));
-  if (normalized.starts_with('-')) return now - ParseDurationFlag(normalized.substr(1));
+  if (normalized.starts_with('+')) return now + ParseDurationFlag(stripped.substr(1));
+  if (normalized.starts_with('-')) return now - ParseDurationFlag(stripped.substr(1));
   if (absl::Time date; absl::ParseTime("%Y-%m-%d", normalized, &date, nullptr)) {
     // A day whose midnight is skipped starts with the change of the offset.
     const std::set<absl::Time> times = FindLocalTimes(date);

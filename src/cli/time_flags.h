@@ -1,4 +1,4 @@
-// Times and durations as people type them. Both functions throw std::runtime_error with the accepted forms.
+// Times and durations as people type them. The parsers throw std::runtime_error with the accepted forms.
 #pragma once
 
 #include <absl/time/time.h>
@@ -11,7 +11,10 @@ namespace tusker::cli {
 // local zone, and must exist exactly once there.
 absl::Time ParseTimeFlag(const std::string& text, absl::Time now);
 
-// Such as "90s", "15m", "1h30m", "2d" or "2 hours".
+// Such as "90s", "15m", "1h30m", "2d" or "2 hours". "1M" is refused, since it may mean a month.
 absl::Duration ParseDurationFlag(const std::string& text);
+
+// Such as "1 day 6 hours".
+std::string DescribeDuration(int64_t seconds);
 
 }  // namespace tusker::cli

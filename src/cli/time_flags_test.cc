@@ -32,6 +32,22 @@ TEST(TimeFlagsTest, AcceptsDatesDaysAndThePast) {
   EXPECT_EQ(ParseDurationFlag("90 seconds"), absl::Seconds(90));
 }
 
+TEST(TimeFlagsTest, RefusesAmbiguousDurations) {
+  for (const std::string text : {"1M", " 6 M ", "1.5M", "1M2H", "3Ms", "1 5m", "1mo", "1 month", "1y"}) {
+    EXPECT_THROW(ParseDurationFlag(text), std::runtime_error) << text;
+    EXPECT_THROW(ParseTimeFlag("-" + text, absl::UnixEpoch()), std::runtime_error) << text;
+  }
+  for (const std::string text : {"90m", "90 MIN", "90 Minutes", "1H30M", "89M60S"}) {
+    EXPECT_EQ(ParseDurationFlag(text), absl::Minutes(90)) << text;
+    EXPECT_EQ(ParseTimeFlag("+" + text, absl::UnixEpoch()), absl::FromUnixSeconds(5400)) << text;
+  }
+}
+
+TEST(TimeFlagsTest, DescribesADurationInWords) {
+  EXPECT_EQ(DescribeDuration(60), "1 minute");
+  EXPECT_EQ(DescribeDuration(30 * 86400 + 3602), "30 days 1 hour 2 seconds");
+}
+
 std::string ConvertToUtc(const char* zone, const char* text) {
   setenv("TZ", zone, 1);
   return absl::FormatTime("%F %R", ParseTimeFlag(text, absl::UnixEpoch()), absl::UTCTimeZone());
