@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/files.h"
+#include "cli/confirmation.h"
 #include "cli/context.h"
 #include "cli/import/import.h"
 #include "cli/time_flags.h"
@@ -34,6 +35,16 @@ int64_t ParseRetentionFlag(const std::string& text) {
   if (absl::StripAsciiWhitespace(text) == "0") return 0;
   return absl::ToInt64Seconds(absl::Ceil(ParseDurationFlag(text), absl::Seconds(1)));
 }
+
+// `database` is the controller's description.
+std::string DescribeBackups(const json& database) {
+  if (!database.contains("archive_retention_seconds")) return "none: the cluster has no archive";
+  const int64_t seconds = database.at("archive_retention_seconds");
+  return seconds == 0 ? "none: the archive retention is 0"
+                      : "the archive retention is " + DescribeDuration(seconds);
+}
+
+void PrintBackups(const json& database) { fmt::print(stderr, "backups: {}\n", DescribeBackups(database)); }
 
 void AddImportFlags(CLI::App& command, ImportOptions& options) {
   command.add_option("--from", options.source_url, "The URL of the source, which is only read")->required();
@@ -112,6 +123,7 @@ class DatabaseCommands {
     drop->add_flag("--accept-data-loss", self->accepts_data_loss_,
                    "Purge a dropped NAME.ID without waiting for the archive")
         ->needs(purge);
+    drop->add_flag("-y,--yes", self->is_confirmed_, "Purge without asking");
     add_command("verify", "Compare the page hashes of a database's six copies", &DatabaseCommands::Verify);
     add_command("undrop", "Bring a dropped database back", &DatabaseCommands::Undrop);
     add_command("move", "Move a database to another host; its sessions stay open", &DatabaseCommands::Move)
@@ -128,9 +140,11 @@ class DatabaseCommands {
                 &DatabaseCommands::Rebuild)
         ->add_flag("--nodes-are-destroyed", self->are_nodes_destroyed_,
                    "The storage nodes that are down will not return");
-    add_bounds(add_command("resize", "Change the bounds of the size; equal bounds fix it",
-                           &DatabaseCommands::Resize))
-        ->add_flag("--wait", self->waits_, "Return when the size is within the bounds");
+    CLI::App* const resize = add_bounds(add_command(
+        "resize", "Change the bounds of the size; equal bounds fix it", &DatabaseCommands::Resize));
+    resize->add_flag("--wait", self->waits_, "Return when the size is within the bounds");
+    resize->add_flag("-y,--yes", self->is_confirmed_,
+                     "Discard history for a shorter retention without asking");
     CLI::App* const schedule =
         add_command("schedule", "Raise the minimum size for a known peak", &DatabaseCommands::Schedule);
     schedule
@@ -166,11 +180,19 @@ class DatabaseCommands {
     fmt::print("{}\n", context_.PrintsJson() ? json{{"url", url}}.dump() : url);
   }
 
-  void WaitUntilServing(int64_t timeout_ns = kServingTimeoutNs) {
-    const json status = GetApi().WaitUntilServing(name_, timeout_ns);
+  // Returns the database's status.
+  json WaitUntilServing(int64_t timeout_ns = kServingTimeoutNs) {
+    json status = GetApi().WaitUntilServing(name_, timeout_ns);
     if (status.contains("waiting_for"))
       throw std::runtime_error("the change is saved, but the database does not serve yet: " +
                                status.value("waiting_for", ""));
+    return status;
+  }
+
+  void FinishCreation(const std::string& url, bool inherits_settings) {
+    PrintUrlText(url);
+    const json status = WaitUntilServing();
+    if (archive_retention_ || inherits_settings) PrintBackups(status);
   }
 
   json GetCreationSettings() const {
@@ -181,20 +203,18 @@ class DatabaseCommands {
   }
 
   void Create() {
-    PrintUrlText(GetApi().CreateDatabase(GetCreationSettings()));
-    WaitUntilServing();
+    FinishCreation(GetApi().CreateDatabase(GetCreationSettings()), /*inherits_settings=*/false);
   }
   void Import() {
     const std::optional<std::string> url = ImportDatabase(GetApi(), GetCreationSettings(), import_options_);
     if (!url) return fmt::print(stderr, "The database can be imported.\n");
-    PrintUrlText(*url);
-    WaitUntilServing();
+    FinishCreation(*url, /*inherits_settings=*/false);
   }
   void SeedDatabase(const std::string& action, json settings) {
     settings["name"] = new_name_;
-    PrintUrlText(GetApi().SeedDatabase(GetPath() + action, settings));
+    const std::string url = GetApi().SeedDatabase(GetPath() + action, settings);
     name_ = new_name_;
-    WaitUntilServing();
+    FinishCreation(url, /*inherits_settings=*/true);
   }
   void Clone() { SeedDatabase("/clone", GetBounds()); }
   void Restore() {
@@ -206,7 +226,10 @@ class DatabaseCommands {
   }
   void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }
   void RotatePassword() { PrintUrlText(GetApi().RotatePassword(name_)); }
-  void Drop() { GetApi().DropDatabase(name_, purges_, accepts_data_loss_); }
+  void Drop() {
+    if (purges_ && !is_confirmed_ && !accepts_data_loss_) ConfirmPurge(GetApi(), name_);
+    GetApi().DropDatabase(name_, purges_, accepts_data_loss_);
+  }
   void Undrop() {
     name_ = GetApi().UndropDatabase(name_);
     WaitUntilServing();
@@ -264,6 +287,7 @@ class DatabaseCommands {
   }
   void PrintStatus() {
     json status = GetApi().Call("GET", GetPath());
+    status["backups"] = DescribeBackups(status);
     try {
       if (status.contains("archive_retention_seconds"))
         status.update(GetApi().Call("GET", GetPath() + "/archive"));
@@ -282,7 +306,10 @@ class DatabaseCommands {
       throw std::runtime_error(
           "give --min-units, --max-units, --hold-seconds, --cpu-percent, --storage-quota-mib, "
           "--archive-retention or --wait");
+    if (archive_retention_ && !is_confirmed_)
+      ConfirmRetention(GetApi(), name_, ParseRetentionFlag(*archive_retention_));
     const json database = GetApi().Call("PATCH", GetPath(), GetBounds());
+    if (archive_retention_) PrintBackups(database);
     if (!waits_) return;
     std::string printed_reason;
     GetApi().WaitUntilWithinBounds(
@@ -327,6 +354,7 @@ class DatabaseCommands {
   std::string new_name_;
   int line_count_ = 100;
   bool purges_ = false;
+  bool is_confirmed_ = false;
   bool waits_ = false;
   bool accepts_data_loss_ = false;
   bool are_nodes_destroyed_ = false;

@@ -156,7 +156,7 @@ class Fleet {
     int64_t next_warning_ns = 0;
   };
 
-  static absl::Status ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record);
+  absl::Status ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record) const;
   // For how long the purge of a dropped database has been due under this leader. Negative before that.
   int64_t GetPurgeWaitTimeUs(const DatabaseRecord& record) const;
   void MeasureGracePeriod(const DatabaseRecord& record);

@@ -13,7 +13,11 @@ constexpr size_t kMaxPrewarmBytes = 256 * kKiB;  // Of all schedules; an etcd va
 
 }  // namespace
 
-absl::Status Fleet::ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record) {
+absl::Status Fleet::ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record) const {
+  if (!options_.has_archive && settings.archive_retention_seconds > 0) {
+    return absl::FailedPreconditionError(
+        "the cluster has no archive, so an archive retention would keep no backups; see --archive-dir");
+  }
   record.archive_retention_seconds =
       settings.archive_retention_seconds.value_or(record.archive_retention_seconds);
   if (record.archive_retention_seconds < 0)

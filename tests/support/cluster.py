@@ -101,7 +101,9 @@ class Cluster:
 
     def drop_database(self, name: str) -> None:
         self._collect_crash_reports()  # The drop deletes the compute's log.
-        self.run("db", "drop", name, "--purge")
+        # The programs may be those of a release that asks for no confirmation.
+        has_yes_flag = "--yes" in self.run("db", "drop", "--help").stdout
+        self.run("db", "drop", name, "--purge", *["--yes"] * has_yes_flag)
 
     def resize_database(self, name: str, min_units: int, max_units: int, wait: bool = True) -> None:
         self.run("db", "resize", name, "--min-units", min_units, "--max-units", max_units, *["--wait"] * wait)

@@ -239,7 +239,7 @@ def test_a_repeated_purge_ends_after_a_restore_of_etcd(start_cluster, tmp_path):
     replace_etcd(cluster, restores_snapshot=True)
     start_nodes(cluster, "storage-6")
     wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
-    cluster.run("db", "drop", "source", "--purge")
+    cluster.run("db", "drop", "source", "--purge", "--yes")
     wait_until(lambda: count_volumes(cluster) == 0 and cluster.get_node("storage-1")["database_count"] == 0)
 
 

@@ -85,7 +85,7 @@ def insert_until_error(url, first_id, step, acknowledged_ids):
             acknowledged_ids.add(row_id)
 
 
-@pytest.mark.parametrize("drop_flags", [[], ["--purge"]])
+@pytest.mark.parametrize("drop_flags", [[], ["--purge", "--yes"]])
 def test_a_drop_under_load_archives_every_commit(start_cluster, tmp_path, drop_flags):
     cluster = start_cluster("--archive-dir", tmp_path)
     url = create_with_row(cluster, "source", -1)

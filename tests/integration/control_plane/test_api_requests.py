@@ -48,7 +48,7 @@ def test_a_command_whose_reply_is_lost_takes_effect_once(start_cluster, tmp_path
         schedules = cluster.run_json("db", "schedules", "shop")["schedules"]
         assert [each["id"] for each in schedules] == [json.loads(schedule)["id"]] == [1]
         run_with_lost_reply("unschedule", "shop", "1")
-        run_with_lost_reply("drop", "shop", "--purge")
+        run_with_lost_reply("drop", "shop", "--purge", "--yes")
         run_with_lost_reply("undrop", "shop")
         run_with_lost_reply("rename", "shop", "shop2")
     assert query_value(first_url + "2", "SELECT id FROM t") == 7

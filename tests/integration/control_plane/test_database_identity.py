@@ -71,9 +71,9 @@ def test_cancelling_an_interrupted_clone_spares_a_dropped_namesake(slow_cluster,
         start_nodes(slow_cluster, "controller-1")
     # Four nodes prove that no client has used the clone. With three, only the operator can delete it.
     if stopped_node_count == 3:
-        slow_cluster.run("db", "drop", "shop", "--purge")
+        slow_cluster.run("db", "drop", "shop", "--purge", "--yes")
     wait_until(lambda: not list_databases(slow_cluster, "creating"))
-    assert "ambiguous" in get_error(slow_cluster, "db", "drop", "shop", "--purge")
+    assert "ambiguous" in get_error(slow_cluster, "db", "drop", "shop", "--purge", "--yes")
     start_nodes(slow_cluster, *node_names)
     slow_cluster.run("db", "undrop", "shop")
     assert query_value(url, IDS_SQL) == [1]
@@ -86,7 +86,7 @@ def test_an_id_chooses_among_dropped_databases(cluster):
         urls.append(create_with_row(cluster, name, value))
         qualified_names.append(get_qualified_name(cluster, name))
         cluster.run("db", "drop", name)
-    error = get_error(cluster, "db", "drop", name, "--purge")
+    error = get_error(cluster, "db", "drop", name, "--purge", "--yes")
     assert all(qualified_name in error for qualified_name in qualified_names)
     for index, reference in ((0, qualified_names[0]), (2, name)):
         cluster.run("db", "undrop", reference)
@@ -168,7 +168,7 @@ def test_a_purge_decides_when_its_archive_expires(start_cluster, tmp_path):
         create_with_row(cluster, name)
     wait_until(lambda: all(list_ranges(cluster, name) for name in names))
     for name in names:
-        cluster.run("db", "resize", name, "--archive-retention", "0")
+        cluster.run("db", "resize", name, "--archive-retention", "0", "--yes")
         cluster.drop_database(name)
     stop_nodes(cluster, "controller-1")
     start_nodes(cluster, "controller-1")

@@ -45,7 +45,7 @@ def try_connect(url):
         return psycopg.connect(url)
 
 
-@pytest.mark.parametrize("flags", [[], ["--purge"]])
+@pytest.mark.parametrize("flags", [[], ["--purge", "--yes"]])
 def test_a_drop_fences_a_compute_whose_agent_is_down(start_cluster, tmp_path, request, flags):
     cluster = start_cluster("--gateways", "1")
     url = create_with_row(cluster, "shop")
