@@ -193,6 +193,7 @@ class DatabaseCommands {
     PrintUrlText(url);
     const json status = WaitUntilServing();
     if (archive_retention_ || inherits_settings) PrintBackups(status);
+    if (inherits_settings) fmt::print(stderr, "not inherited: the owner's password and any schedules\n");
   }
 
   json GetCreationSettings() const {

@@ -563,11 +563,14 @@ Api::Result Api::RenameDatabase(const Call& call) {
 
 Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr<SeedPlan>()> make_plan) {
   // Like the password, the id is the same for every attempt.
-  const Fleet::Creation creation{Load<uint64_t>(ComputeSha256(call.receipt.salt).data()) | 1,
-                                 call.body.at("name"), ParseSettings(call.body), call.password};
+  Fleet::Creation creation{Load<uint64_t>(ComputeSha256(call.receipt.salt).data()) | 1, call.body.at("name"),
+                           ParseSettings(call.body), call.password};
   Receipt receipt = call.receipt;
   if (!call.is_applied) {
     TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan, make_plan());
+    if (std::optional<int>& retention_seconds = creation.settings.archive_retention_seconds;
+        !retention_seconds)
+      retention_seconds = archives_.FindRetentionSeconds(plan.settings.database_id);
     receipt.restored_moment = plan.moment;
     TUSKER_RETURN_IF_ERROR(seeder_.StartSeeding(creation, plan, receipt));
   }

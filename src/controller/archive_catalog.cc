@@ -136,6 +136,7 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
   const std::optional<Entry> entry = record != nullptr ? MakeNewEntry(*record) : std::nullopt;
   if (!entry) return absl::OkStatus();
   const std::string assignment = Encode(record->assignment);
+  const int retention_seconds = record->archive_retention_seconds;
   const int64_t first_name_time_us = record->is_name_history_complete && !record->name_history.empty()
                                          ? record->name_history.front().start_time_us
                                          : -1;
@@ -144,6 +145,7 @@ absl::Status ArchiveCatalog::SaveRecord(control::DatabaseId id) {
       !absl::IsDataLoss(status))
     TUSKER_RETURN_IF_ERROR(status);
   NameHistory history{entry->version, ReadNameHistory(*entry).value_or(std::vector<NameInterval>())};
+  history.retention_seconds = retention_seconds;
   history.is_complete =
       !history.intervals.empty() && history.intervals.front().start_time_us == first_name_time_us;
   TUSKER_RETURN_IF_ERROR(name_histories_.WriteObject(FormatId(id), Encode(history)));
@@ -256,6 +258,12 @@ bool ArchiveCatalog::IsNameHistoryComplete(const Entry& entry) const {
     return record->is_name_history_complete || record->state == DatabaseState::kCreating;
   const auto history = name_histories_.ReadStruct<NameHistory>(FormatId(entry.id));
   return history.ok() && history->version >= entry.version && history->is_complete;
+}
+
+std::optional<int> ArchiveCatalog::FindRetentionSeconds(control::DatabaseId id) const {
+  if (const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id))
+    return record->archive_retention_seconds;
+  return name_histories_.ReadStruct<NameHistory>(FormatId(id)).value_or(NameHistory()).retention_seconds;
 }
 
 NameInterval ArchiveCatalog::EstimateNameInterval(const Entry& entry) const {

@@ -55,14 +55,17 @@ class ArchiveCatalog {
   // The database that had the name at `time_us` or, if none is known to, the only one whose last name it is.
   // Fails, and lists the candidates, rather than guess.
   absl::StatusOr<Source> FindDatabase(const DatabaseReference& reference, int64_t time_us) const;
+  // Parks. No value if only an entry of an older release describes the database.
+  std::optional<int> FindRetentionSeconds(control::DatabaseId id) const;
 
  private:
   // Written before the entry of the same version. An entry of an older release has none.
   struct NameHistory {
     uint64_t version = 0;
     std::vector<NameInterval> intervals;
-    bool is_complete = false;  // The database had no name before the first interval.
-    TUSKER_FIELDS(version, intervals, is_complete)
+    bool is_complete = false;              // The database had no name before the first interval.
+    std::optional<int> retention_seconds;  // The one setting that the entry's assignment lacks.
+    TUSKER_FIELDS(version, intervals, is_complete, retention_seconds)
   };
 
   // Absent if an older release wrote `entry`, and no current record stands in for it.

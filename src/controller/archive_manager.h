@@ -33,6 +33,10 @@ class ArchiveManager {
   absl::Status PreparePurge(const DatabaseRecord& record);
   // `time_us` may be archive::kLatestTimeUs.
   absl::StatusOr<SeedPlan> PlanRestore(const std::string& name, int64_t time_us) const;
+  // Parks. No value if it is unknown, or the cluster has no archive.
+  std::optional<int> FindRetentionSeconds(control::DatabaseId id) const {
+    return IsEnabled() ? catalog_.FindRetentionSeconds(id) : std::nullopt;
+  }
 
  private:
   struct Archiver {
