@@ -63,13 +63,28 @@ size_t Client::OnData(std::string_view input) {
     stream_->SetReading(false);
     return 0;
   }
-  if ((needs_verifier_ || IsOpening()) && !is_closing_) return 0;
+  if ((needs_route_ || needs_verifier_ || IsOpening()) && !is_closing_) return 0;
   if (link_ != nullptr) {
     const size_t forwarded_bytes = ForwardInput(input);
     if (std::exchange(has_unread_request_, false)) SendPendingCancel();
     return forwarded_bytes;
   }
-  if (is_closing_) return input.size();
+  return is_closing_ ? input.size() : HandleHandshakeInput(input);
+}
+
+void Client::ResumeHandshake(bool are_routes_confirmed) {
+  if (!std::exchange(needs_route_, false) || is_closing_) return;
+  if (const std::string& name = handshake_->GetDatabaseName();
+      !are_routes_confirmed && gateway_.FindRoute(name) == nullptr) {
+    return Fail(
+        Error(sqlstate::kCannotConnectNow,
+              fmt::format("this gateway reaches no controller, and has no route to database \"{}\"", name)));
+  }
+  stream_->SetReading(true);
+  HandleHandshakeInput({});
+}
+
+size_t Client::HandleHandshakeInput(std::string_view input) {
   try {
     return ContinueHandshake(input);
   } catch (const Error& error) {
@@ -96,6 +111,10 @@ size_t Client::ContinueHandshake(std::string_view input) {
   } else if (step == Handshake::Step::kCancel) {
     stream_->SetReading(false);
     gateway_.CancelAndClose(handshake_->GetCancelRequest(), id_);
+  } else if (step == Handshake::Step::kNeedsRoute) {
+    needs_route_ = true;
+    stream_->SetReading(false);
+    gateway_.ConfirmRoutes(id_);
   } else if (step == Handshake::Step::kNeedsVerifier) {
     needs_verifier_ = true;
     stream_->SetReading(false);

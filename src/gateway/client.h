@@ -44,6 +44,8 @@ class Client final : private io::StreamHandler {
   // That of the session's last link, if the handover is a token.
   std::optional<IdBlock> GetTokenBlock() const;
 
+  // Ends the wait of Gateway::ConfirmRoutes. May end the client.
+  void ResumeHandshake(bool are_routes_confirmed);
   // Opens the session of an authenticated client, or continues it after a move. May end the client.
   void AttachToLink(Link& link, const control::Route& route);
   // The link has ended, and has already forgotten this client. A session that was opening waits for the
@@ -65,6 +67,8 @@ class Client final : private io::StreamHandler {
   void OnClose(const absl::Status& reason) override;
   void OnDrain() override;
 
+  // Both return the number of consumed bytes. The first turns an error into the client's FATAL message.
+  size_t HandleHandshakeInput(std::string_view input);
   size_t ContinueHandshake(std::string_view input);
   void SendLoginQuery();
   // The compute has not answered kOpen, and has been sent nothing else.
@@ -126,6 +130,7 @@ class Client final : private io::StreamHandler {
   bool is_inside_message_ = false;
   bool has_uncredited_input_ = false;
   bool is_closing_ = false;
+  bool needs_route_ = false;
   bool needs_verifier_ = false;
   bool is_resuming_ = false;
   bool has_enlarged_backlog_ = false;

@@ -29,6 +29,7 @@ constexpr size_t kHandshakeThreadCount = 2;
 // On a busy CPU, handshakes get a tenth of what a gateway's loop or a compute's worker does.
 constexpr int kHandshakeNiceValue = 10;
 constexpr int64_t kCancelTimeoutNs = 2 * kSecond;
+constexpr int64_t kRoutePollIntervalNs = 2 * kMillisecond;
 constexpr int64_t kSaveIntervalNs = 1 * kSecond;
 
 }  // namespace
@@ -159,17 +160,34 @@ std::vector<service::Sample> Gateway::CollectMetrics() const {
            static_cast<double>(counters_.authentication_failure_count)}};
 }
 
+const control::Route* Gateway::FindRoute(const std::string& database_name) const {
+  const auto entry = database_ids_.find(database_name);
+  return entry == database_ids_.end() ? nullptr : &databases_.at(entry->second)->GetRoute();
+}
+
+void Gateway::ConfirmRoutes(pgwire::SessionId id) {
+  if (route_waiters_.empty()) GetLoop().RunAfter(kRoutePollIntervalNs, [this] { PollRouteWaiters(); });
+  route_waiters_.push_back({id, GetLoop().GetClock().GetMonotonicNs()});
+  if (controller_ != nullptr) controller_->SendHeartbeatSoon();
+}
+
+void Gateway::PollRouteWaiters() {
+  const int64_t now_ns = GetLoop().GetClock().GetMonotonicNs();
+  for (; !route_waiters_.empty(); route_waiters_.pop_front()) {
+    const RouteWaiter waiter = route_waiters_.front();
+    const bool is_confirmed = controller_ == nullptr || controller_->GetConfirmedTimeNs() > waiter.arrival_ns;
+    if (!is_confirmed && !MayMissRoutes() && now_ns - waiter.arrival_ns < control::kHeartbeatTimeoutNs) {
+      GetLoop().RunAfter(kRoutePollIntervalNs, [this] { PollRouteWaiters(); });
+      return;
+    }
+    if (Client* client = FindClient(waiter.id)) client->ResumeHandshake(is_confirmed);
+  }
+}
+
 Handshake::Policy Gateway::GetHandshakePolicy(bool is_loopback) {
   return {.offers_tls = certificate_.has_value(),
           .requires_tls = !is_loopback && !options_.allows_remote_plaintext,
-          .find_route = [this](const std::string& name) -> const control::Route* {
-            const auto entry = database_ids_.find(name);
-            if (entry == database_ids_.end() && MayMissRoutes()) {
-              ThrowError(sqlstate::kCannotConnectNow,
-                         "this gateway reaches no controller, and has no route to database \"{}\"", name);
-            }
-            return entry == database_ids_.end() ? nullptr : &databases_.at(entry->second)->GetRoute();
-          },
+          .find_route = [this](const std::string& name) { return FindRoute(name); },
           .cluster_key = options_.cluster_key};
 }
 

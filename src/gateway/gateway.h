@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -74,6 +75,10 @@ class Gateway {
   int& GetEnlargedBacklogCount() { return enlarged_backlog_count_; }
   Counters& GetCounters() { return counters_; }
 
+  const control::Route* FindRoute(const std::string& database_name) const;
+  // Calls the client's ResumeHandshake once every route that the controller has now has arrived, or after a
+  // timeout. A gateway notices a lost controller only late, so a missing route alone proves nothing.
+  void ConfirmRoutes(pgwire::SessionId id);
   Handshake::Policy GetHandshakePolicy(bool is_loopback);
   std::unique_ptr<io::Stream> StartTls(std::unique_ptr<io::Stream> stream, bool is_direct);
   const std::string& GetCertificateHash() const { return certificate_->GetEndPointHash(); }
@@ -93,6 +98,12 @@ class Gateway {
   bool AddQueuedBytes(int64_t byte_count);
 
  private:
+  struct RouteWaiter {
+    pgwire::SessionId id;
+    int64_t arrival_ns;
+  };
+
+  void PollRouteWaiters();
   // Parks until the routes are known.
   absl::Status JoinCluster();
   void AcceptClient(std::unique_ptr<io::Stream> stream);
@@ -124,6 +135,7 @@ class Gateway {
   absl::flat_hash_map<control::DatabaseId, std::shared_ptr<Database>> databases_;
   absl::flat_hash_map<std::string, control::DatabaseId> database_ids_;
   std::set<control::DatabaseId> newly_linked_ids_;  // Since the last heartbeat.
+  std::deque<RouteWaiter> route_waiters_;           // PollRouteWaiters is scheduled while there are any.
   bool are_routes_unsaved_ = false;
   bool is_saving_routes_ = false;
 

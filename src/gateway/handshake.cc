@@ -21,6 +21,7 @@ enum AuthenticationCode : int32_t { kOk = 0, kSasl = 10, kSaslContinue = 11, kSa
 }  // namespace
 
 Handshake::Step Handshake::Advance(std::string_view& input, std::string& output) {
+  if (needs_route_) return StartAuthentication(output);
   if (exchange_) {
     const size_t size_bytes = pgwire::GetMessageSize(input, kMaxPacketBytes);
     if (size_bytes == 0 || input.size() < size_bytes) return Step::kNeedsInput;
@@ -56,8 +57,8 @@ Handshake::Step Handshake::HandleStartupPacket(std::string_view body, bool has_m
     return Step::kCancel;
   }
   if (code != kSslRequestCode && code != kGssRequestCode) {
-    StartAuthentication(code, reader.GetRemaining(), output);
-    if (!session_.owner_name.empty()) return Step::kNeedsVerifier;
+    ParseStartupParameters(code, reader.GetRemaining(), output);
+    if (!StartResumptionLogin()) return StartAuthentication(output);
     OfferMechanisms(output);
     return Step::kContinue;
   }
@@ -75,20 +76,19 @@ Handshake::Step Handshake::HandleStartupPacket(std::string_view body, bool has_m
   return Step::kStartTls;
 }
 
-void Handshake::StartAuthentication(uint32_t version, std::string_view parameters, std::string& output) {
+void Handshake::ParseStartupParameters(uint32_t version, std::string_view parameters, std::string& output) {
   if (version >> 16 != kProtocolVersion >> 16) {
     ThrowError(sqlstate::kFeatureNotSupported, "unsupported frontend protocol {}.{}: server supports 3.0",
                version >> 16, version & 0xffff);
   }
   pgwire::MessageReader reader(parameters);
-  std::string database_name;
   std::vector<std::string_view> unknown_extensions;
   for (std::string_view name; !(name = reader.ReadString()).empty();) {
     const std::string_view value = reader.ReadString();
     if (name == "user") {
       session_.user_name = value;
     } else if (name == "database") {
-      database_name = value;
+      database_name_ = value;
     } else if (name.starts_with("_pq_.")) {
       unknown_extensions.push_back(name);
     } else {
@@ -108,20 +108,28 @@ void Handshake::StartAuthentication(uint32_t version, std::string_view parameter
   if (policy_.requires_tls && !session_.is_encrypted) {
     ThrowError(sqlstate::kInvalidAuthorizationSpecification, "connections from other machines must use TLS");
   }
-  if (StartResumptionLogin()) return;
-  if (database_name.empty()) database_name = session_.user_name;
-  const control::Route* route = policy_.find_route(database_name);
-  if (route == nullptr)
-    ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", database_name);
+  if (database_name_.empty()) database_name_ = session_.user_name;
+}
+
+Handshake::Step Handshake::StartAuthentication(std::string& output) {
+  const control::Route* route = policy_.find_route(database_name_);
+  if (route == nullptr && needs_route_)
+    ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", database_name_);
+  needs_route_ = route == nullptr;
+  if (route == nullptr) return Step::kNeedsRoute;
   database_id_ = route->database_id;
   verifier_ = route->verifier;
   session_.login_version = route->login_version;
-  if (session_.user_name == route->owner_name) return;
+  if (session_.user_name == route->owner_name) {
+    OfferMechanisms(output);
+    return Step::kContinue;
+  }
   session_.owner_name = route->owner_name;
   // An unknown role gets a constant salt too, so that the exchange does not reveal which roles exist.
   verifier_.salt =
       ComputeHmacSha256(verifier_.server_key, "salt " + session_.user_name).substr(0, verifier_.salt.size());
   verifier_.stored_key = random_.GenerateBytes(verifier_.stored_key.size());
+  return Step::kNeedsVerifier;
 }
 
 bool Handshake::StartResumptionLogin() {
@@ -135,6 +143,7 @@ bool Handshake::StartResumptionLogin() {
   const pgwire::ResumptionClaim& claim = *session_.claim;
   session_.session_image = pgwire::kSessionTokenPrefix;
   database_id_ = claim.database_id;
+  database_name_.clear();
   const std::string signature = pgwire::SignHandover(policy_.cluster_key, claim.database_id, claim.session_id,
                                                      {.session_image = claim.token});
   // The password has 256 random bits, so more iterations would only give strangers a way to use the CPU.

@@ -21,6 +21,7 @@ class Handshake {
     kStartTls,
     kStartDirectTls,
     kCancel,
+    kNeedsRoute,
     kNeedsVerifier,
     kAuthenticated
   };
@@ -43,6 +44,9 @@ class Handshake {
   void SetCertificateHash(std::string hash) { certificate_hash_ = std::move(hash); }
   // After kCancel.
   const control::ForwardCancel& GetCancelRequest() const { return cancel_request_; }
+  // The name in the startup packet, or empty for a resumption login. After kNeedsRoute it is unknown: the
+  // next Advance looks it up again, and fails if it still is.
+  const std::string& GetDatabaseName() const { return database_name_; }
   // After kNeedsVerifier. Only the compute knows the passwords of the roles other than the owner. Without a
   // call of SetVerifier, every password is wrong.
   void SetVerifier(std::string_view encoded_verifier);
@@ -57,7 +61,8 @@ class Handshake {
 
  private:
   Step HandleStartupPacket(std::string_view body, bool has_more_input, std::string& output);
-  void StartAuthentication(uint32_t version, std::string_view parameters, std::string& output);
+  void ParseStartupParameters(uint32_t version, std::string_view parameters, std::string& output);
+  Step StartAuthentication(std::string& output);
   // Returns false unless the startup packet has pgwire::kResumptionOption.
   bool StartResumptionLogin();
   Step HandleSaslMessage(std::string_view body, std::string& output);
@@ -66,7 +71,9 @@ class Handshake {
   io::Random& random_;
   std::optional<pgwire::ScramExchange> exchange_;
   std::string certificate_hash_;
+  std::string database_name_;
   pgwire::ScramVerifier verifier_;
+  bool needs_route_ = false;
   bool has_sent_challenge_ = false;
   int negotiation_count_ = 0;
   control::ForwardCancel cancel_request_;

@@ -183,6 +183,25 @@ def test_a_gateway_without_a_controller_does_not_deny_that_a_database_exists(sta
     assert "does not exist" in get_connection_error(url, dbname="absent")
 
 
+def test_a_gateway_that_was_just_cut_off_does_not_deny_that_a_database_exists(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    url = cluster.create_database("old")
+    config_path = cluster.data_directory / "nodes/gateway-1/config.toml"
+    [address] = tomllib.loads(config_path.read_text())["controller"]
+    shim = FaultShim(tmp_path)
+    with Proxy(address) as proxy:
+        shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+        shim.restart_node(cluster, "gateway-1")
+        wait_until(lambda: "does not exist" in get_connection_error(url, dbname="new"))
+        proxy.is_open.clear()
+        # The gateway cannot know whether the database has been created since its last heartbeat.
+        assert "reaches no controller" in get_connection_error(url, dbname="new")
+        new_url = cluster.create_database("new")
+        proxy.is_open.set()
+        wait_until(lambda: "reaches no controller" not in get_connection_error(new_url))
+        assert query_value(new_url, "SELECT current_database()") == "new"
+
+
 def test_a_replaced_password_is_refused_by_a_gateway_that_follows_a_move(two_hosts, tmp_path):
     old_url = create_with_row(two_hosts, "shop")
     config_path = two_hosts.data_directory / "nodes/gateway-1/config.toml"
