@@ -130,6 +130,7 @@ void ComputeNode::ConnectToAgent() {
   handlers.probe_worker = [this] { return ProbeWorker(); };
   handlers.get_status = [this] { return ready_resizer_->GetStatus(); };
   handlers.get_history = [this] { return ready_resizer_->GetHistory(); };
+  handlers.list_former_logins = [this] { return link_server_->GetLoginNames().ListFormerLogins(); };
   agent_.emplace(io::MakeSystemEnvironment(volume_thread_.GetLoop()), config_, std::move(handlers));
   accountant_.SetGrantHandler([this] { agent_->RequestMemory(); });
   if (config_.initial_memory_bytes != control::kWholeCap) accountant_.SetGrant(config_.initial_memory_bytes);

@@ -15,6 +15,7 @@
 #include "common/units.h"
 #include "compute/detached_sessions.h"
 #include "compute/link_grants.h"
+#include "compute/login_names.h"
 #include "compute/scheduler.h"
 #include "compute/transaction_gate.h"
 #include "io/network.h"
@@ -58,6 +59,7 @@ class LinkServer final : private volume::VolumeListener {
   // transaction starts until that many sessions with advisory locks or channels have been restored, or for a
   // few seconds.
   void AwaitLockHolders(int session_count);
+  LoginNames& GetLoginNames() { return login_names_; }
 
   // For links.
   DetachedSessions& GetDetachedSessions() { return *detached_sessions_; }
@@ -116,6 +118,7 @@ class LinkServer final : private volume::VolumeListener {
   std::atomic<int64_t> extra_window_bytes_{0};
   std::atomic<int64_t> spill_start_ns_{0};
   std::optional<DetachedSessions> detached_sessions_;
+  LoginNames login_names_{database_};
 
   // Used only on the first worker.
   std::unique_ptr<io::Listener> listener_;  // Its handler owns the PreambleReader.

@@ -33,7 +33,8 @@ constexpr int64_t kLoadBytesPerRecordByte = 4;
 // The first record of the saved sessions.
 struct FileHeader {
   int units = 0;
-  TUSKER_FIELDS(units)
+  std::vector<control::FormerLogins> logins;
+  TUSKER_FIELDS(units, logins)
 };
 
 // The memory that a successor will need too.
@@ -110,7 +111,7 @@ class LinkServer::Participant final : public HandoverParticipant {
   absl::Status FinishFile() override {
     absl::Status fit;
     TUSKER_RETURN_IF_ERROR(CatchWriteError([&] {
-      file_->Append(Encode(FileHeader{get_units_()}));
+      file_->Append(Encode(FileHeader{get_units_(), server_.login_names_.Save()}));
       fit = server_.CheckSessionsFit(server_.detached_sessions_->Save(*file_));
       if (fit.ok()) file_->Finish(server_.options_.database_id);
     }));
@@ -220,8 +221,13 @@ absl::Status LinkServer::WaitForIdleSessions(std::unique_lock<std::mutex>& lock)
 
 void LinkServer::LoadSessions(absl::FunctionRef<void(int units)> reserve_units) {
   buffer::RecordFileReader file(pool_, buffer::kSavedSessionsRootPage, options_.database_id);
-  if (!file.IsAtEnd()) reserve_units(sql::ReadRecord<FileHeader>(file).units);
+  FileHeader header;
+  if (!file.IsAtEnd()) {
+    header = sql::ReadRecord<FileHeader>(file);
+    reserve_units(header.units);
+  }
   detached_sessions_->Load(file);
+  login_names_.Load(std::move(header.logins));
   if (const size_t session_count = detached_sessions_->GetCount(); session_count > 0)
     LogInfo("loaded {} sessions of the previous compute", session_count);
 }

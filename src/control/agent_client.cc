@@ -258,6 +258,8 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
       if (handlers_.probe_worker) description.worker_stall_ns = handlers_.probe_worker();
       if (request && request->includes_history && handlers_.get_history)
         description.history = handlers_.get_history();
+      if (request && request->includes_former_logins && handlers_.list_former_logins)
+        description.former_logins = handlers_.list_former_logins();
     }
     channel.Reply(message.call_id, Encode(description));
   }

@@ -37,6 +37,7 @@ class AgentClient {
     std::function<int64_t()> probe_worker;  // Returns ComputeDescription::worker_stall_ns.
     std::function<ComputeStatus()> get_status;
     std::function<std::vector<ResizeEvent>()> get_history;
+    std::function<std::vector<FormerLogins>()> list_former_logins;
   };
 
   // Create it before opening the volume, so that status output can say what the compute waits for.

@@ -64,6 +64,14 @@ struct ShrinkRequest {
   TUSKER_FIELDS(max_units)
 };
 
+// The open sessions that may have logged in under a name that the database no longer has.
+struct FormerLogins {
+  std::string database_name;
+  int64_t last_start_time_us = 0;  // They are those whose backend_start is at most this.
+  int64_t session_count = 0;
+  TUSKER_FIELDS(database_name, last_start_time_us, session_count)
+};
+
 struct ComputeDescription {
   int pid = 0;
   std::string waiting_for;  // Not empty if the compute does not serve.
@@ -71,7 +79,9 @@ struct ComputeDescription {
   std::vector<ResizeEvent> history;
   int64_t worker_stall_ns = 0;  // For how long one of its workers is known not to have run a task.
   bool is_outdated = false;  // Set by the agent: the process does not run the program that is installed now.
-  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated)
+  // No value unless it was requested, or if the agent or compute is of an older release.
+  std::optional<std::vector<FormerLogins>> former_logins;
+  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated, former_logins)
 };
 
 // Controller to agent, and agent to compute.
@@ -81,7 +91,8 @@ struct DescribeCompute {
 
   DatabaseId database_id = 0;
   bool includes_history = false;
-  TUSKER_FIELDS(database_id, includes_history)
+  bool includes_former_logins = false;
+  TUSKER_FIELDS(database_id, includes_history, includes_former_logins)
 };
 
 // Compute to agent, and agent to controller. Succeeds only if etcd has this generation now.

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "controller/fleet.h"
+#include "controller/name_reuse.h"
 #include "io/parallel.h"
 
 namespace tusker::controller {
@@ -32,6 +33,7 @@ absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creati
   assignment.min_units = std::clamp(creation.settings.max_units.value_or(kMaxUnits), 1, assignment.min_units);
   TUSKER_RETURN_IF_ERROR(ApplySettings(creation.settings, record));
   TUSKER_RETURN_IF_ERROR(CheckNameIsFree(creation.name));
+  TUSKER_RETURN_IF_ERROR(CheckNameHasNoSessions(store_, nodes_, creation.name, creation.id));
   TUSKER_RETURN_IF_ERROR(AbandonFailedCreations(creation.name));
 
   record.verifier = MakeVerifier(creation.password);

@@ -5,6 +5,7 @@
 #include "common/status.h"
 #include "controller/copy_health.h"
 #include "controller/fleet.h"
+#include "controller/name_reuse.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 
@@ -153,6 +154,7 @@ absl::StatusOr<control::DatabaseId> Fleet::UndropDatabase(const DatabaseReferenc
   if (records.empty()) return absl::NotFoundError(fmt::format("no dropped database is named \"{}\"", name));
   const control::DatabaseId id =
       std::ranges::max(records, {}, &DatabaseRecord::drop_time_us)->assignment.database_id;
+  TUSKER_RETURN_IF_ERROR(CheckNameHasNoSessions(store_, nodes_, name, id));
   TUSKER_RETURN_IF_ERROR(AbandonFailedCreations(name));
   TUSKER_RETURN_IF_ERROR(UpdateLocked(id, {receipt}, [&](DatabaseRecord& restored) -> absl::Status {
     if (std::exchange(restored.state, DatabaseState::kReady) != DatabaseState::kDropped)

@@ -3,6 +3,7 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "controller/name_reuse.h"
 #include "io/fiber.h"
 
 namespace tusker::controller {
@@ -124,6 +125,7 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
   const auto second_lock = fleet_.LockName(std::max(name, new_name));
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetMovableDatabase(name));
   TUSKER_RETURN_IF_ERROR(fleet_.CheckNameIsFree(new_name));
+  TUSKER_RETURN_IF_ERROR(CheckNameHasNoSessions(store_, nodes_, new_name, current.assignment.database_id));
   // Without a quorum the rename waits, as it does for a transaction.
   if (const absl::Status status = PrepareHost(current.host, current.assignment); !status.ok())
     return absl::AbortedError(status.message());

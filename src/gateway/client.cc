@@ -205,6 +205,10 @@ void Client::AttachToLink(Link& link, const control::Route& route) {
   // The compute checks only the login of the link, which may be newer than the client's.
   if (handshake_ != nullptr && gateway_.IsOnApplicationHost() && handshake_->HasOutdatedVerifier(route))
     return Fail(Error(sqlstate::kCannotConnectNow, "the password in the gateway's URL has changed"));
+  // The compute would count the session as a login under the new name, and so release the old one.
+  if (handshake_ != nullptr && !handshake_->GetDatabaseName().empty() &&
+      handshake_->GetDatabaseName() != route.database_name)
+    return Fail(Error(sqlstate::kCannotConnectNow, "the database was renamed during the login"));
   link_ = &link;
   database_id_ = link.GetDatabaseId();
   link_->AddClient(*this);

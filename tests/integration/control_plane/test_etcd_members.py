@@ -89,13 +89,16 @@ def test_a_restore_from_before_a_name_changed_hands_closes_no_session(start_clus
     urls = [cluster.create_database(name) for name in ("shop", "staging")]
     save_snapshot(cluster)
     with contextlib.ExitStack() as stack:
-        connections = [stack.enter_context(psycopg.connect(url, autocommit=True)) for url in urls]
         cluster.run("db", "rename", "shop", "old")
         if swaps_names:
             cluster.run("db", "rename", "staging", "shop")
             cluster.run("db", "rename", "old", "staging")
         else:
             cluster.create_database("shop")
+        connections = [
+            stack.enter_context(psycopg.connect(url, dbname=name, autocommit=True))
+            for url, name in zip(urls, ["staging", "shop"] if swaps_names else ["old", "staging"])
+        ]
         expected_fleet = describe_fleet(cluster)
         # The agent registers before the records are adopted.
         pids = [node["pid"] for node in cluster.get_nodes("storage")]

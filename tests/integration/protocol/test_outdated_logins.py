@@ -64,13 +64,14 @@ def test_sessions_keep_their_user_and_database_when_the_url_changes(two_hosts, t
         role_url = reload_url(gateway, "postgresql://app:secret@" + url.split("@")[1])
         sessions.append(stack.enter_context(psycopg.connect(role_url, autocommit=True)))
         two_hosts.run("db", "rename", "a", "b")
-        namesake_url = reload_url(gateway, two_hosts.create_database("a"))
-        sessions.append(stack.enter_context(psycopg.connect(namesake_url, autocommit=True)))
-        for name in "ab":
+        assert "still has 2 of the sessions" in two_hosts.run("db", "create", "a", check=False).stderr
+        other_url = reload_url(gateway, two_hosts.create_database("c"))
+        sessions.append(stack.enter_context(psycopg.connect(other_url, autocommit=True)))
+        for name in "cb":
             move_database(two_hosts, name)
         identities = [get_value(session, "SELECT current_user || current_database()") for session in sessions]
-        assert identities == ["tuskerb", "appb", "tuskera"]
-        assert query_value(namesake_url, "SELECT current_database()") == "a"
+        assert identities == ["tuskerb", "appb", "tuskerc"]
+        assert query_value(other_url, "SELECT current_database()") == "c"
 
 
 def test_a_resumption_login_needs_the_signature_of_a_session(database_url):

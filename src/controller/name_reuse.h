@@ -1,0 +1,13 @@
+// Clients with one connection string must never commit to two databases.
+#pragma once
+
+#include "controller/node_registry.h"
+
+namespace tusker::controller {
+
+// Parks, under the lock of `name`, before the database `claimant_id` takes that name. Fails while another
+// database, which was renamed, may have a session that logged in under it.
+absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes, const std::string& name,
+                                    control::DatabaseId claimant_id);
+
+}  // namespace tusker::controller
