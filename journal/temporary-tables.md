@@ -11,4 +11,6 @@ The costs are that rows are logged and count toward the storage quota, and that 
 which every session plans again. A transaction that drops all that it creates, as with `ON COMMIT DROP` or Sequelize's temporary
 functions, publishes no version.
 
-A new compute cannot tell a crash from a move. It drops the temporary schemas that no session has adopted within 30 s.
+After a move, a compute drops the temporary schemas that no session has adopted within 30 s. Any other start drops them as soon as it has loaded the saved sessions.
+At first every start waited, so for 30 s a clone refused to drop a table on whose sequence a temporary table of the source depended. A restore and a crash had the
+same fault, which is why the test is for a move and not for a clone's first start.

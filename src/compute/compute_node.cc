@@ -11,6 +11,7 @@
 #include "resizing/allocation_guard.h"
 #include "sql/catalog/reserved_counters.h"
 #include "sql/session/local_session.h"
+#include "sql/session/temporary_schema_reaper.h"
 #include "sql/system/system_catalog.h"
 
 namespace tusker::compute {
@@ -87,6 +88,8 @@ absl::Status ComputeNode::Start() {
     resizer_->SetLoadingUnits(units);
   });
   resizer_->SetLoadingUnits(0);
+  // Only in a move can a gateway bring a session that was not saved in the volume.
+  if (config_.handover.database_id == 0) database_->GetTemporarySchemaReaper().EndAdoption();
   TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
   volume_->PublishAddress(address);
   agent_->ReportServing(address);

@@ -40,6 +40,16 @@ def verify_copies(cluster, name):
     cluster.run("db", "verify", name)
 
 
+def test_a_clone_drops_the_temporary_tables_of_its_source(cluster, database_name, connection):
+    connection.execute("CREATE TABLE seat (id serial); CREATE TEMPORARY TABLE cart (LIKE seat INCLUDING ALL)")
+    clone_url = cluster.run("db", "clone", database_name, f"{database_name}_clone").stdout.strip()
+    # Shorter than the 30 s for which a compute awaits the sessions of a move.
+    wait_until(lambda: query_value(clone_url, "SELECT count(*) = 0 FROM pg_class WHERE relname = 'cart'"), 15)
+    with psycopg.connect(clone_url) as clone:
+        clone.execute("DROP TABLE seat")
+    assert connection.execute("INSERT INTO cart DEFAULT VALUES RETURNING id").fetchall() == [(1,)]
+
+
 def test_a_clone_under_load_is_consistent_and_independent(cluster):
     url = create_source(cluster, "original")
     with TransferLoad(url, ACCOUNT_COUNT) as load, psycopg.connect(url) as uncommitted:
