@@ -36,7 +36,7 @@ last archived commit therefore needs the volume's word, and otherwise the operat
 
 ## What the archive may cost
 
-The archiver does not pin the retained log. A pin would turn an outage of the archive into full disks, and those stop commits. A long
+The archiver first did not pin the retained log ([now it does, while the disk has room](s3-archive.md#holding-the-log)). A pin would turn an outage of the archive into full disks, and those stop commits. A long
 outage leaves a gap instead. So did a bulk load of 454 MiB in 3 s with `--retained-log-mib=200`, also after the archiver stopped waiting
 for its next poll while it has a backlog. With the default, the same load left none.
 

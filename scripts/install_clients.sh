@@ -1,9 +1,19 @@
 #!/usr/bin/env bash
-# Installs the clients of tests/clients: Rails from Debian, and the others in build/clients. Needs npm and micromamba.
+# Installs the clients of tests/clients: Rails from Debian, and the others and an S3 server in build/clients.
+# Needs npm and micromamba.
 source "$(dirname "$0")/common.sh"
 
-conda_packages=(python=3.12 django=5.2 sqlalchemy=2.0 alembic=1 psycopg=3 postgresql=18)
 directory=$PWD/build/clients
+
+# Usage: install_conda_packages PREFIX_NAME PACKAGE...
+install_conda_packages() {
+  local prefix=$directory/$1
+  shift
+  if [[ $(cat "$prefix/installed.txt" 2>/dev/null) != "$*" ]]; then
+    micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge "$@"
+    echo "$*" >"$prefix/installed.txt"
+  fi
+}
 
 install_packages clients
 mkdir -p "$directory/node"
@@ -12,7 +22,5 @@ if ! cmp -s tests/clients/package.json "$directory/node/installed.json"; then
   npm install --silent --no-audit --no-fund --ignore-scripts --prefix "$directory/node"
   cp tests/clients/package.json "$directory/node/installed.json"
 fi
-if [[ $(cat "$directory/conda/installed.txt" 2>/dev/null) != "${conda_packages[*]}" ]]; then
-  micromamba create --quiet --yes --prefix "$directory/conda" --channel conda-forge "${conda_packages[@]}"
-  echo "${conda_packages[*]}" >"$directory/conda/installed.txt"
-fi
+install_conda_packages conda python=3.12 django=5.2 sqlalchemy=2.0 alembic=1 psycopg=3 postgresql=18
+install_conda_packages minio minio-server

@@ -138,6 +138,7 @@ class LayoutBuilder {
                         {"etcd-certificate", root_ + "/etcd.crt"},
                         {"etcd-key", root_ + "/etcd.key"}});
     if (!settings_.archive_directory.empty()) node.config["archive-dir"] = settings_.archive_directory;
+    node.config.update(settings_.s3_flags);
   }
 
   void AddStorageNode(int index) {

@@ -1,1 +1,1 @@
-tusker_library(archive DEPENDS storage_protocol lz4)
+tusker_library(archive DEPENDS storage_protocol service expat lz4)

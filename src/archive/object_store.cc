@@ -5,7 +5,6 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
-#include "common/units.h"
 
 namespace tusker::archive {
 namespace {
@@ -14,9 +13,6 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kHeaderBytes = 3 * sizeof(uint32_t);
 constexpr size_t kMaxCompressionRatio = 255;  // Of LZ4.
 constexpr int kMaxReadAttemptCount = 3;
-// The archive leaves the smaller of these free.
-constexpr uint64_t kReservedDiskBytes = 4 * kGiB;
-constexpr uint64_t kReservedDiskDivisor = 10;
 
 absl::Status MakeObjectError(std::string_view key, std::string_view problem) {
   return absl::DataLossError(fmt::format("archive object {} is {}", key, problem));
@@ -68,49 +64,20 @@ absl::Status ObjectStore::MakeDamageError(const std::string& name) const {
 }
 
 absl::Status ObjectStore::WriteObject(const std::string& name, std::string_view contents) const {
-  TUSKER_ASSIGN_OR_RETURN(const io::DiskSpace space,
-                          disk_.GetSpace(archive_directory_ + "/" + kCatalogPrefix));
-  if (space.free_bytes < std::min(kReservedDiskBytes, space.total_bytes / kReservedDiskDivisor))
-    return absl::ResourceExhaustedError(
-        fmt::format("the archive's disk has only {} MiB free", space.free_bytes / kMiB));
-  const std::string bytes = EncodeObject(GetKey(name), contents);
-  if (absl::Status status = io::ReplaceFile(disk_, GetPath(name), bytes); !absl::IsNotFound(status))
-    return status;
-  // If the archive was unmounted during the write, the directory would be created on another file system.
-  TUSKER_RETURN_IF_ERROR(disk_.GetSpace(archive_directory_ + "/" + kCatalogPrefix).status());
-  TUSKER_RETURN_IF_ERROR(disk_.CreateDirectories(archive_directory_ + "/" + prefix_));
-  TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(archive_directory_));
-  return io::ReplaceFile(disk_, GetPath(name), bytes);
+  return backend_->WriteBytes(GetKey(name), EncodeObject(GetKey(name), contents));
 }
 
 absl::StatusOr<std::string> ObjectStore::ReadObject(const std::string& name) const {
   for (int attempt_count = 1;; ++attempt_count) {
-    const absl::StatusOr<std::string> bytes = io::ReadFile(disk_, GetPath(name));
+    const absl::StatusOr<std::string> bytes = backend_->ReadBytes(GetKey(name));
     if (absl::IsNotFound(bytes.status())) return MakeObjectError(GetKey(name), "missing");
     absl::StatusOr<std::string> contents = bytes.ok() ? DecodeObject(GetKey(name), *bytes) : bytes.status();
     if (contents.ok() || attempt_count == kMaxReadAttemptCount) return contents;
   }
 }
 
-absl::StatusOr<std::vector<std::string>> ObjectStore::ListObjects() const {
-  if (auto names = disk_.ListDirectory(GetPath("")); !absl::IsNotFound(names.status())) return names;
-  TUSKER_RETURN_IF_ERROR(disk_.GetSpace(archive_directory_ + "/" + kCatalogPrefix).status());
-  return std::vector<std::string>();
-}
-
-absl::Status ObjectStore::RemoveObject(const std::string& name) const {
-  const absl::Status status = disk_.Remove(GetPath(name));
-  return absl::IsNotFound(status) ? absl::OkStatus() : status;
-}
-
-absl::Status ObjectStore::RemoveAllObjects() const {
-  TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListObjects());
-  for (const std::string& name : names) TUSKER_RETURN_IF_ERROR(RemoveObject(name));
-  return RemoveObject("");
-}
-
-ObjectStore OpenVolumeStore(io::Disk& disk, const std::string& archive_directory, uint64_t volume_id) {
-  return {disk, archive_directory, fmt::format("{:016x}", volume_id)};
+ObjectStore OpenVolumeStore(std::shared_ptr<Backend> backend, uint64_t volume_id) {
+  return {std::move(backend), fmt::format("{:016x}", volume_id)};
 }
 
 }  // namespace tusker::archive

@@ -1,14 +1,10 @@
-// Compressed, checksummed objects in one subdirectory of the archive.
+// Compressed, checksummed objects under one prefix of the archive.
 #pragma once
 
+#include "archive/backend.h"
 #include "common/codec.h"
-#include "common/status.h"
-#include "io/remote_disk.h"
 
 namespace tusker::archive {
-
-// The controller creates it. A node that does not see it has not mounted the same archive.
-inline constexpr char kCatalogPrefix[] = "databases";
 
 // `key` seeds the checksum, so an object is valid only under its own name.
 std::string EncodeObject(std::string_view key, std::string_view contents);
@@ -17,13 +13,10 @@ absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view 
 // Thread-safe. Every call parks.
 class ObjectStore {
  public:
-  ObjectStore(io::Disk& disk, std::string archive_directory, std::string prefix)
-      : disk_(io::GetRemoteDisk(disk)),
-        archive_directory_(std::move(archive_directory)),
-        prefix_(std::move(prefix)) {}
+  ObjectStore(std::shared_ptr<Backend> backend, std::string prefix)
+      : backend_(std::move(backend)), prefix_(std::move(prefix)) {}
 
-  // Atomic and durable. Fails with kResourceExhausted before the disk, which storage nodes may share, is
-  // full.
+  // Atomic and durable. Fails with kResourceExhausted if the archive is full.
   absl::Status WriteObject(const std::string& name, std::string_view contents) const;
   absl::StatusOr<std::string> ReadObject(const std::string& name) const;
   template <typename Struct>
@@ -32,23 +25,21 @@ class ObjectStore {
     if (std::optional<Struct> value = Decode<Struct>(contents)) return *std::move(value);
     return MakeDamageError(name);
   }
-  bool HasObject(const std::string& name) const { return disk_.Open(GetPath(name), {}).ok(); }
-  absl::StatusOr<std::vector<std::string>> ListObjects() const;
+  bool HasObject(const std::string& name) const { return backend_->HasKey(GetKey(name)); }
+  absl::StatusOr<std::vector<std::string>> ListObjects() const { return backend_->ListNames(GetKey("")); }
   // Both succeed if there is nothing to remove.
-  absl::Status RemoveObject(const std::string& name) const;
-  absl::Status RemoveAllObjects() const;
+  absl::Status RemoveObject(const std::string& name) const { return backend_->RemoveKey(GetKey(name)); }
+  absl::Status RemoveAllObjects() const { return backend_->RemovePrefix(GetKey("")); }
 
   absl::Status MakeDamageError(const std::string& name) const;
 
  private:
   std::string GetKey(const std::string& name) const { return prefix_ + "/" + name; }
-  std::string GetPath(const std::string& name) const { return archive_directory_ + "/" + GetKey(name); }
 
-  io::Disk& disk_;
-  const std::string archive_directory_;
+  const std::shared_ptr<Backend> backend_;
   const std::string prefix_;
 };
 
-ObjectStore OpenVolumeStore(io::Disk& disk, const std::string& archive_directory, uint64_t volume_id);
+ObjectStore OpenVolumeStore(std::shared_ptr<Backend> backend, uint64_t volume_id);
 
 }  // namespace tusker::archive

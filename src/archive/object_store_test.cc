@@ -22,7 +22,7 @@ TEST(ObjectStoreTest, AHungArchiveDoesNotDelayLocalFiles) {
   const int descriptor = open((directory + "/object").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   ASSERT_EQ(fcntl(descriptor, F_SETSIG, SIGURG), 0);
   ASSERT_EQ(fcntl(descriptor, F_SETLEASE, F_WRLCK), 0);
-  const ObjectStore store(io::GetSystemDisk(), directory, "");
+  const ObjectStore store(OpenBackend(io::GetSystemDisk(), {directory}), "");
   io::LoopThread thread("test");
   io::RunOnFiber(thread.GetLoop(), [&] {
     constexpr int kCallCount = 100;

@@ -64,7 +64,7 @@ class RestorePointTest : public testing::Test {
   const uint64_t entry_bytes_ = MakeCommitEntry(0).size();
   const std::string directory_ = testing::TempDir() + "archive-" + std::to_string(getpid());
   io::LoopThread thread_{"test"};
-  const ObjectStore store_ = OpenVolumeStore(io::GetSystemDisk(), directory_, 1);
+  const ObjectStore store_ = OpenVolumeStore(OpenBackend(io::GetSystemDisk(), {directory_}), 1);
 };
 
 TEST_F(RestorePointTest, EndsBeforeTheFirstLaterCommit) {

@@ -48,7 +48,8 @@ TEST(UnmountTest, AWriteCreatesNoDirectory) {
   UnmountingDisk disk(directory);
   io::LoopThread thread("test");
   io::RunOnFiber(thread.GetLoop(), [&] {
-    EXPECT_TRUE(absl::IsNotFound(OpenVolumeStore(disk, directory, 1).WriteObject("name", "contents")));
+    EXPECT_TRUE(
+        absl::IsNotFound(OpenVolumeStore(OpenBackend(disk, {directory}), 1).WriteObject("name", "contents")));
   });
   EXPECT_EQ(std::filesystem::remove_all(directory), 0);
 }

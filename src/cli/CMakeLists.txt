@@ -1,1 +1,1 @@
-tusker_library(cli DEPENDS admin bench PROGRAM tusker)
+tusker_library(cli DEPENDS admin archive bench PROGRAM tusker)

@@ -9,6 +9,8 @@
 #include <filesystem>
 #include <set>
 
+#include "archive/flags.h"
+#include "archive/s3/s3_backend.h"
 #include "cli/context.h"
 #include "io/fiber.h"
 
@@ -55,6 +57,16 @@ std::map<std::string, double> ParseRoundTrips(const std::vector<std::string>& va
   return round_trip_ms;
 }
 
+// Throws if `location` is a bucket that this process cannot use.
+void SetArchive(json& settings, const storage::ArchiveLocation& location) {
+  const bool is_s3 = location.path.starts_with(archive::kS3Scheme);
+  if (const absl::Status status = is_s3 ? archive::CheckS3Access(location) : absl::OkStatus(); !status.ok())
+    throw std::runtime_error(
+        fmt::format("cannot use the archive {}: {}", location.path, GetStatusMessage(status)));
+  settings["archive_directory"] = is_s3 ? "" : location.path;
+  settings["s3_flags"] = is_s3 ? json(archive::FormatLocationFlags(location)) : json::object();
+}
+
 void AddUpCommand(CLI::App& app, Context& context) {
   CLI::App* const command =
       app.add_subcommand("up", "Start a local cluster, or whatever of it is not running");
@@ -80,12 +92,8 @@ void AddUpCommand(CLI::App& app, Context& context) {
   add_integer("--controllers", "controller_count", 1, admin::kMaxControllerCount, "One leads at a time (1)");
   add_integer("--host-units", "host_budget_units", 1, 1 << 20,
               "Each host's budget (what its CPUs and memory can back)");
-  command->add_option_function<std::string>(
-      "--archive-dir",
-      [=](const std::string& path) {
-        (*overrides)["archive_directory"] = path.empty() ? "" : std::filesystem::absolute(path).string();
-      },
-      "Archive the databases there, for db restore");
+  const auto location = std::make_shared<storage::ArchiveLocation>();
+  archive::AddLocationFlags(*command, *location);
   add_text("--compute-cpus", "compute_cpus", "CPUs for gateways and computes, such as 0-15");
   add_text("--storage-cpus", "storage_cpus", "CPUs for the other nodes");
   command
@@ -111,11 +119,13 @@ void AddUpCommand(CLI::App& app, Context& context) {
           "--no-node-flags", [=] { (*overrides)["node_flags"] = json::array(); },
           "Forget the --node-flag values of earlier calls")
       ->excludes("--node-flag");
-  command->callback([&context, overrides] {
+  command->callback([&context, command, overrides, location] {
     const std::string& directory = context.GetDataDirectory();
     const std::optional<LocalSettings> old_settings = LocalCluster::LoadSettings(directory);
     json settings = old_settings.value_or(LocalSettings());
     settings.update(*overrides);
+    if (command->count("--archive-dir") + command->count("--archive-url") > 0)
+      SetArchive(settings, *location);
     LocalCluster cluster = LocalCluster::Configure(directory, settings);
     if (old_settings) {
       if (const auto names = ListOutdatedNodes(cluster, *old_settings, directory); !names.empty()) {

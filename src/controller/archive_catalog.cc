@@ -89,8 +89,7 @@ absl::StatusOr<std::map<control::DatabaseId, ArchiveCatalog::Entry>> ArchiveCata
 absl::Status ArchiveCatalog::SaveChanges(int64_t confirmed_time_us) {
   progress_time_ns_ = environment_.GetClock().GetMonotonicNs();
   if (const int64_t term = store_.GetTerm(); term != term_) {
-    TUSKER_RETURN_IF_ERROR(
-        io::GetRemoteDisk(environment_.disk).CreateDirectories(directory_ + "/" + archive::kCatalogPrefix));
+    TUSKER_RETURN_IF_ERROR(backend_->CreateCatalog());
     TUSKER_ASSIGN_OR_RETURN(entries_, ListEntries());
     term_ = term;
   }
@@ -180,8 +179,7 @@ absl::Status ArchiveCatalog::RemoveExpiredArchive(int64_t confirmed_time_us) {
            entry.monotonic_expiry_time_us <= monotonic_us;
   });
   if (expired == entries_.end()) return absl::OkStatus();
-  TUSKER_RETURN_IF_ERROR(
-      archive::OpenVolumeStore(environment_.disk, directory_, expired->first).RemoveAllObjects());
+  TUSKER_RETURN_IF_ERROR(archive::OpenVolumeStore(backend_, expired->first).RemoveAllObjects());
   TUSKER_RETURN_IF_ERROR(WriteExpiryMarker(expired->first));
   TUSKER_RETURN_IF_ERROR(name_histories_.RemoveObject(FormatId(expired->first)));
   TUSKER_RETURN_IF_ERROR(objects_.RemoveObject(expired->second.FormatName()));
@@ -212,7 +210,7 @@ absl::Status ArchiveCatalog::RemoveOrphanedObjects(int64_t now_us) {
   const control::DatabaseId id = tombstone->first;
   const bool has_expired = !tombstone->second.name_history.empty() && tombstone->second.purge_time_us != 0;
   const bool was_archived = has_expired && tombstone->second.archive_retention_seconds != 0;
-  const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
+  const archive::ObjectStore objects = archive::OpenVolumeStore(backend_, id);
   TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(objects));
   // A database that an older release dropped has no name history either.
   if (has_expired || !index.HasWriterLog()) TUSKER_RETURN_IF_ERROR(objects.RemoveAllObjects());
@@ -223,15 +221,13 @@ absl::Status ArchiveCatalog::RemoveOrphanedObjects(int64_t now_us) {
 
 absl::Status ArchiveCatalog::CheckEveryVolumeIsListed(
     const std::map<control::DatabaseId, Entry>& entries) const {
-  TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                          io::GetRemoteDisk(environment_.disk).ListDirectory(directory_));
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names, backend_->ListNames(""));
   for (const std::string& name : names) {
     control::DatabaseId id = 0;
     if (absl::SimpleHexAtoi(name, &id) && !entries.contains(id) &&
         store_.FindDatabaseOrTombstone(id) == nullptr) {
-      TUSKER_ASSIGN_OR_RETURN(
-          const archive::VolumeIndex index,
-          archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id)));
+      TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
+                              archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, id)));
       if (!index.HasWriterLog()) continue;
       return absl::FailedPreconditionError(fmt::format(
           "the archive object that names database {} is missing; give NAME.ID, or a time instead of "
@@ -322,8 +318,7 @@ std::vector<ArchiveCatalog::Entry> ArchiveCatalog::ListCandidates(
 }
 
 std::string ArchiveCatalog::DescribeCandidate(const Entry& entry) const {
-  const auto index =
-      archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, entry.id));
+  const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, entry.id));
   std::string contents = index.ok() ? "nothing is archived" : GetStatusMessage(index.status());
   if (const auto ranges = index.ok() ? index->ListTimeRanges() : decltype(index->ListTimeRanges())();
       !ranges.empty())
@@ -350,10 +345,7 @@ absl::Status ArchiveCatalog::DescribeAmbiguity(std::vector<Entry> candidates, co
 absl::StatusOr<ArchiveCatalog::Source> ArchiveCatalog::FindDatabase(const DatabaseReference& reference,
                                                                     int64_t time_us) const {
   // SaveChanges may not have run yet.
-  if (term_ == 0)
-    io::GetRemoteDisk(environment_.disk)
-        .CreateDirectories(directory_ + "/" + archive::kCatalogPrefix)
-        .IgnoreError();
+  if (term_ == 0) backend_->CreateCatalog().IgnoreError();
   if (const DatabaseRecord* record = reference.id ? store_.FindDatabase(*reference.id) : nullptr;
       record != nullptr && reference.Matches(*record))
     return Source{record->assignment, record->state == DatabaseState::kPurging};

@@ -30,13 +30,14 @@ class ArchiveCatalog {
     bool is_purged = false;
   };
 
-  ArchiveCatalog(const io::Environment& environment, StateStore& store, const std::string& directory)
+  ArchiveCatalog(const io::Environment& environment, StateStore& store,
+                 const std::shared_ptr<archive::Backend>& backend)
       : environment_(environment),
         store_(store),
-        directory_(directory),
-        objects_(environment.disk, directory, archive::kCatalogPrefix),
-        name_histories_(environment.disk, directory, std::string(archive::kCatalogPrefix) + "/names"),
-        expiry_markers_(environment.disk, directory, std::string(archive::kCatalogPrefix) + "/expired") {}
+        backend_(backend),
+        objects_(backend, archive::kCatalogPrefix),
+        name_histories_(backend, std::string(archive::kCatalogPrefix) + "/names"),
+        expiry_markers_(backend, std::string(archive::kCatalogPrefix) + "/expired") {}
 
   bool HasEntry(control::DatabaseId id) const { return entries_.contains(id); }
   bool IsPurged(control::DatabaseId id) const { return HasEntry(id) && entries_.at(id).expiry_time_us != 0; }
@@ -92,7 +93,7 @@ class ArchiveCatalog {
 
   const io::Environment environment_;
   StateStore& store_;
-  const std::string directory_;
+  const std::shared_ptr<archive::Backend> backend_;
   const archive::ObjectStore objects_;
   const archive::ObjectStore name_histories_;
   const archive::ObjectStore expiry_markers_;  // Empty, and kept for good.

@@ -1,5 +1,6 @@
 #include "controller/archive_manager.h"
 
+#include "archive/s3/s3_client.h"
 #include "common/checksum.h"
 #include "common/log.h"
 #include "controller/clone_plan.h"
@@ -46,7 +47,21 @@ bool ArchiveManager::WaitsForEntry(const DatabaseRecord& record) const {
          environment_.GetClock().GetMonotonicNs() - catalog_.GetProgressTimeNs() < kMaxLagNs;
 }
 
+std::map<std::string, std::vector<storage::LogHold>> ArchiveManager::GroupHoldsByNode() const {
+  std::map<std::string, std::vector<storage::LogHold>> holds_by_node;
+  for (const storage::LogHold& hold : holds_) {
+    if (const DatabaseRecord* const record = store_.FindDatabase(hold.volume_id)) {
+      for (const storage::Member& member : record->ListAllMembers())
+        holds_by_node[member.name].push_back(hold);
+    }
+  }
+  return holds_by_node;
+}
+
 void ArchiveManager::AssignTasks() {
+  auto holds_by_node = GroupHoldsByNode();
+  holds_.clear();
+  const bool keeps_holds = std::exchange(holds_term_, store_.GetTerm()) != store_.GetTerm();
   const int64_t now_ns = environment_.GetClock().GetMonotonicNs();
   std::map<control::DatabaseId, std::optional<int64_t>> entry_wait_times_ns;
   std::map<control::DatabaseId, storage::ArchiveLag> lags;
@@ -54,13 +69,14 @@ void ArchiveManager::AssignTasks() {
   std::map<std::string, std::vector<storage::ArchiveTask>> tasks;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state == DatabaseState::kCreating) entry_wait_times_ns[id] = std::nullopt;
-    if (!NeedsArchiver(record)) continue;
+    if (!IsEnabled() || !NeedsArchiver(record)) continue;
     archivers[id] = ChooseArchiver(record.assignment);
     // After the loss of the cluster, objects without an entry would make every name ambiguous.
     if (WaitsForEntry(record)) {
       const int64_t start_time_ns = entry_wait_times_ns_[id].value_or(now_ns);
       entry_wait_times_ns[id] = start_time_ns;
       lags[id] = {.volume_id = id, .lag_ns = now_ns - start_time_ns};
+      holds_.push_back({id});
       continue;
     }
     tasks[archivers[id].node_name].push_back(
@@ -76,15 +92,19 @@ void ArchiveManager::AssignTasks() {
   }
   io::ForEachConcurrently(nodes.size(), nodes.size(), [&](size_t index) {
     const NodeRecord& node = nodes[index];
-    const storage::AssignArchiveTasksRequest request{directory_, std::move(tasks[node.name]),
-                                                     environment_.GetClock().GetWallTimeUs()};
+    const storage::AssignArchiveTasksRequest request{
+        location_.path, std::move(tasks[node.name]),         environment_.GetClock().GetWallTimeUs(),
+        location_.s3,   std::move(holds_by_node[node.name]), keeps_holds};
     absl::StatusOr<storage::ArchiveReport> report;
     if (nodes_.IsUp(node.name)) report = nodes_.GetChannels().Call(node.address, request, kCallTimeoutNs);
     if (!report.ok()) {
-      for (const storage::ArchiveTask& task : request.tasks)
+      for (const storage::ArchiveTask& task : request.tasks) {
         lags[task.volume_id].error = node.name + " does not answer";
+        holds_.push_back({task.volume_id});
+      }
       return;
     }
+    holds_.insert(holds_.end(), report->holds.begin(), report->holds.end());
     gap_count_ += report->new_gap_count;
     for (const storage::ArchiveLag& lag : report->lags) lags[lag.volume_id] = lag;
   });
@@ -117,11 +137,13 @@ void ArchiveManager::AddSamples(std::vector<service::Sample>& samples) const {
   samples.push_back({"tusker_controller_archives_behind",
                      static_cast<double>(catalog_status_.ok() ? behind_count : std::ssize(archivers_))});
   samples.push_back({"tusker_controller_archive_gaps_total", static_cast<double>(gap_count_)});
+  archive::AddS3Samples(samples);
 }
 
 absl::StatusOr<ArchiveCatalog::Source> ArchiveManager::FindDatabase(const std::string& name,
                                                                     int64_t time_us) const {
-  if (!IsEnabled()) return absl::FailedPreconditionError("the cluster has no archive; see --archive-dir");
+  if (!IsEnabled())
+    return absl::FailedPreconditionError("the cluster has no archive; see --archive-dir and --archive-url");
   return catalog_.FindDatabase(DatabaseReference::Parse(name), time_us);
 }
 
@@ -132,7 +154,7 @@ absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string
   TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source source,
                           FindDatabase(reference, archive::kLatestTimeUs));
   const control::DatabaseId id = source.assignment.database_id;
-  const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id));
+  const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, id));
   storage::ArchiveLag lag = lags_.contains(id) ? lags_.at(id) : storage::ArchiveLag();
   if (lag.error.empty()) lag.error = GetStatusMessage(index.ok() ? catalog_status_ : index.status());
   nlohmann::json description = {{"restorable", nlohmann::json::array()}};
@@ -158,10 +180,8 @@ void ArchiveManager::RequestListing(control::DatabaseId id) {
 
 bool ArchiveManager::CheckObjects(control::DatabaseId id, const archive::VolumeIndex& index) {
   const std::optional<archive::ImageObject> image = index.FindBaseImage();
-  const bool is_whole =
-      image.has_value() &&
-      index.HasWholeImage(archive::OpenVolumeStore(environment_.disk, directory_, id), *image)
-          .value_or(false);
+  const bool is_whole = image.has_value() &&
+                        index.HasWholeImage(archive::OpenVolumeStore(backend_, id), *image).value_or(false);
   // An idle archiver does not notice a loss by itself.
   if (!is_whole || index.GetEnd() < index.GetKnownEnd()) RequestListing(id);
   return is_whole;
@@ -169,7 +189,7 @@ bool ArchiveManager::CheckObjects(control::DatabaseId id, const archive::VolumeI
 
 absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   const control::DatabaseId id = record.assignment.database_id;
-  const archive::ObjectStore objects = archive::OpenVolumeStore(environment_.disk, directory_, id);
+  const archive::ObjectStore objects = archive::OpenVolumeStore(backend_, id);
   const auto index = archive::VolumeIndex::Load(objects);
   if (!index.ok()) return absl::UnavailableError(index.status().message());
   // A restore of etcd can list a purged database again, and a node that missed the purge still has its copy.
@@ -215,8 +235,7 @@ std::optional<archive::Position> ArchiveManager::WaitForArchive(control::Databas
   for (const int64_t log_deadline_ns =
            std::min(io::GetMonotonicNs() + kArchiveWaitTimeoutNs, deadline_ns + kArchiveWaitTimeoutNs);
        is_archived && io::GetMonotonicNs() < log_deadline_ns; io::SleepFor(kPollIntervalNs)) {
-    const auto index =
-        archive::VolumeIndex::Load(archive::OpenVolumeStore(environment_.disk, directory_, id));
+    const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, id));
     if (!index.ok() ||
         (index->GetEnd() >= *volume_end && !index->GetImages().empty() && !index->FindOpenGap()))
       break;
@@ -230,8 +249,7 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, in
     return absl::InvalidArgumentError(archive::FormatTime(time_us) + " is in the future");
   TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source found, FindDatabase(name, time_us));
   const control::Assignment& source = found.assignment;
-  const archive::ObjectStore objects =
-      archive::OpenVolumeStore(environment_.disk, directory_, source.database_id);
+  const archive::ObjectStore objects = archive::OpenVolumeStore(backend_, source.database_id);
   const DatabaseRecord* const record = store_.FindDatabase(source.database_id);
   const bool has_record = record != nullptr;
   const bool is_dropped = has_record && record->state == DatabaseState::kDropped;
@@ -271,9 +289,11 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, in
                    manifest->redo_version,
                    point->image.start.lsn,
                    {},
-                   directory_,
+                   location_.path,
                    image_name,
-                   point->end_lsn},
+                   point->end_lsn,
+                   {},
+                   location_.s3},
                   manifest->stored_bytes,
                   RestoredMoment{point->time_us, point->precedes_gap || (is_latest && may_lack_commits)}};
 }

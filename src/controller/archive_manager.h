@@ -13,16 +13,17 @@ namespace tusker::controller {
 // Chooses the storage node that archives each database, watches its lag, and plans restores.
 class ArchiveManager {
  public:
-  // With an empty `directory`, nothing is archived.
+  // With an empty `location`, nothing is archived.
   ArchiveManager(const io::Environment& environment, StateStore& store, NodeRegistry& nodes,
-                 const std::string& directory)
+                 const storage::ArchiveLocation& location)
       : environment_(environment),
         store_(store),
         nodes_(nodes),
-        directory_(directory),
-        catalog_(environment, store, directory) {}
+        location_(location),
+        backend_(archive::OpenBackend(environment.disk, location)),
+        catalog_(environment, store, backend_) {}
 
-  bool IsEnabled() const { return !directory_.empty(); }
+  bool IsEnabled() const { return !location_.path.empty(); }
   void AddSamples(std::vector<service::Sample>& samples) const;
 
   // These park.
@@ -56,13 +57,15 @@ class ArchiveManager {
   int64_t GetConfirmedTimeUs() const;
   // A new database is not archived before it has an entry, for as long as the catalog makes progress.
   bool WaitsForEntry(const DatabaseRecord& record) const;
+  std::map<std::string, std::vector<storage::LogHold>> GroupHoldsByNode() const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
   absl::StatusOr<ArchiveCatalog::Source> FindDatabase(const std::string& name, int64_t time_us) const;
 
   const io::Environment environment_;
   StateStore& store_;
   NodeRegistry& nodes_;
-  const std::string directory_;
+  const storage::ArchiveLocation location_;
+  const std::shared_ptr<archive::Backend> backend_;
   ArchiveCatalog catalog_;
   absl::Status catalog_status_;
   std::map<control::DatabaseId, Archiver> archivers_;
@@ -70,6 +73,8 @@ class ArchiveManager {
   std::map<control::DatabaseId, uint64_t> listing_versions_;
   // When each database began to wait for its entry, or no time while it is being created.
   std::map<control::DatabaseId, std::optional<int64_t>> entry_wait_times_ns_;
+  std::vector<storage::LogHold> holds_;
+  int64_t holds_term_ = 0;  // In which `holds_` were reported.
   uint64_t gap_count_ = 0;
 };
 

@@ -14,7 +14,7 @@ constexpr size_t kMaxConcurrentPurgeCount = 16;
 
 FleetOptions MakeFleetOptions(const ControllerOptions& options) {
   FleetOptions fleet = options.fleet;
-  fleet.has_archive = !options.archive_directory.empty();
+  fleet.has_archive = !options.archive.path.empty();
   return fleet;
 }
 
@@ -41,8 +41,8 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       rebalancer_(store_, nodes_, hosts_, mover_),
       storage_rebalancer_(environment.GetClock(), store_, nodes_, storage_loads_, fleet_,
                           options_.rebalance_delay_ns),
-      seeder_(store_, nodes_, fleet_, options_.archive_directory),
-      archives_(environment, store_, nodes_, options_.archive_directory),
+      seeder_(store_, nodes_, fleet_, options_.archive),
+      archives_(environment, store_, nodes_, options_.archive),
       api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_, archives_,
             etcd_.GetMembers()},
            credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,
@@ -85,10 +85,11 @@ absl::Status Controller::Start() {
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(/*checks_archive=*/false); });
   RunWhileLeading(1 * kSecond, [this] { usage_estimator_.SaveEstimates(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.ClearOpeningSettings(); });
+  // Without an archive, this ends the tasks and holds of one that has been switched off.
+  RunWhileLeading(1 * kSecond, [this] { archives_.AssignTasks(); });
   if (archives_.IsEnabled()) {
     // An archive that hangs must not hold up the other purges, or hide those that wait for it.
     RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(/*checks_archive=*/true); });
-    RunWhileLeading(1 * kSecond, [this] { archives_.AssignTasks(); });
     RunWhileLeading(500 * kMillisecond, [this] { archives_.SaveCatalog(); });
   }
   return absl::OkStatus();

@@ -34,7 +34,7 @@ struct ControllerOptions {
   // Enables restores to any moment. It is off by default because it needs a file system that the controllers
   // and storage nodes share, with room for a week of log. Set it wherever the data matters. See
   // journal/archive.md.
-  std::string archive_directory;
+  storage::ArchiveLocation archive;
   int64_t replace_delay_ns = 600 * kSecond;
   int64_t rebalance_delay_ns = 60 * kSecond;
   int64_t inventory_interval_ns = 60 * kSecond;

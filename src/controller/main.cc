@@ -1,6 +1,8 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "archive/flags.h"
+#include "archive/s3/s3_backend.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "controller/controller.h"
@@ -68,10 +70,10 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 1800));
   app.add_option("--usage-retention-days", options.usage_retention_days, "How long the hourly usage is kept")
       ->check(CLI::Range(1, 400));
-  app.add_option("--archive-dir", options.archive_directory,
-                 "The archive, which every controller and storage node has at this path")
-      ->check(
-          [](const std::string& path) { return path.starts_with('/') ? "" : "it is not an absolute path"; });
+  archive::AddLocationFlags(app, options.archive);
+  app.get_option("--archive-dir")->check([](const std::string& path) {
+    return path.starts_with('/') ? "" : "it is not an absolute path";
+  });
   service::AddMetricsFlags(app, metrics_options);
   service::ParseFlags(app, argument_count, arguments);
 
@@ -110,5 +112,12 @@ int main(int argument_count, char** arguments) {
   service::ExitOnError(controller.Start());
   const auto metrics = service::ExitOnError(
       service::ServeMetrics(environment, metrics_options, [&] { return controller.CollectMetrics(); }));
+  // The controller keeps running after an error, because failovers must not depend on the archive.
+  if (options.archive.path.starts_with(archive::kS3Scheme)) {
+    loop.SpawnFiber([&] {
+      if (const absl::Status status = archive::CheckS3Access(options.archive); !status.ok())
+        LogError("cannot use the archive {}: {}", options.archive.path, GetStatusMessage(status));
+    });
+  }
   loop.Run();
 }

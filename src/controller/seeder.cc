@@ -80,8 +80,9 @@ absl::Status Seeder::ArchiveFirstImage(storage::SeedVolumeRequest request, std::
   const control::DatabaseId id = request.volume.volume_id;
   if (IsInterrupted(id, term)) return MakeInterruptedError();
   const DatabaseRecord record = *store_.FindDatabase(id);
-  if (archive_directory_.empty() || record.archive_retention_seconds == 0) return absl::OkStatus();
-  request.first_image = {archive_directory_, {id, record.create_time_us, record.archive_retention_seconds}};
+  if (archive_.path.empty() || record.archive_retention_seconds == 0) return absl::OkStatus();
+  request.first_image = {
+      archive_.path, {id, record.create_time_us, record.archive_retention_seconds}, archive_.s3};
   std::ranges::rotate(copies, copies.begin() + static_cast<ptrdiff_t>(HashInteger(id) % copies.size()));
   std::string error;
   for (Copy& copy : copies) {

@@ -26,9 +26,9 @@ class Seeder {
     bool is_archiving = false;  // The copies are complete, and the bytes are those of the first image.
   };
 
-  // `archive_directory` is empty if the cluster has no archive.
-  Seeder(StateStore& store, NodeRegistry& nodes, Fleet& fleet, std::string archive_directory)
-      : store_(store), nodes_(nodes), fleet_(fleet), archive_directory_(std::move(archive_directory)) {}
+  // `archive` is empty if the cluster has no archive.
+  Seeder(StateStore& store, NodeRegistry& nodes, Fleet& fleet, storage::ArchiveLocation archive)
+      : store_(store), nodes_(nodes), fleet_(fleet), archive_(std::move(archive)) {}
 
   // Returns once the record and the receipt are stored. The work goes on in the background.
   absl::Status StartSeeding(const Fleet::Creation& creation, const SeedPlan& plan, const Receipt& receipt);
@@ -47,7 +47,7 @@ class Seeder {
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
-  const std::string archive_directory_;
+  const storage::ArchiveLocation archive_;
   std::map<control::DatabaseId, absl::StatusOr<Progress>> seedings_;  // Running, or recently failed.
 };
 

@@ -197,7 +197,8 @@ absl::StatusOr<HttpResponse> HttpClient::Send(const HttpRequest& request, int64_
   if (!uses_tls && !url_.starts_with("http://")) {
     return absl::InvalidArgumentError("URL \"" + url_ + "\" does not start with http:// or https://");
   }
-  const std::string address = url_.substr(url_.find("//") + 2);
+  std::string address = GetHost();
+  if (address.ends_with(']') || address.find(':') == std::string::npos) address += uses_tls ? ":443" : ":80";
 
   std::erase_if(idle_connections_, [](const auto& connection) { return !connection->IsOpen(); });
   std::unique_ptr<HttpConnection> connection;
@@ -213,22 +214,25 @@ absl::StatusOr<HttpResponse> HttpClient::Send(const HttpRequest& request, int64_
 
   http::request<http::string_body> message(http::string_to_verb(request.method), request.target, 11,
                                            request.body);
-  message.set(http::field::host, address);
+  message.set(http::field::host, GetHost());
   message.set(http::field::content_type, "application/json");
   if (!request.bearer_token.empty()) {
     message.set(http::field::authorization, std::string(kBearerPrefix) + request.bearer_token);
   }
   if (!request.idempotency_key.empty()) message.set(kIdempotencyKeyField, request.idempotency_key);
+  for (const auto& [name, value] : request.headers) message.set(name, value);
   connection->Write(message);
 
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxResponseBodyBytes);
+  parser.skip(request.method == "HEAD");
   if (const absl::Status status = connection->Read(parser, io::GetMonotonicNs() + timeout_ns); !status.ok()) {
     return absl::UnavailableError(url_ + ": " + GetStatusMessage(status));
   }
   if (parser.get().keep_alive()) idle_connections_.push_back(std::move(connection));
   return HttpResponse{static_cast<int>(parser.get().result_int()), std::move(parser.get().body()),
-                      std::string(parser.get()[http::field::content_type])};
+                      std::string(parser.get()[http::field::content_type]),
+                      std::string(parser.get()[http::field::etag])};
 }
 
 }  // namespace tusker::service

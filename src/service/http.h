@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,12 +19,14 @@ struct HttpRequest {
   std::string body;
   std::string bearer_token;
   std::string idempotency_key;
+  std::map<std::string, std::string> headers;  // Only for HttpClient. They replace its default ones.
 };
 
 struct HttpResponse {
   int status = 200;
   std::string body;
   std::string content_type = "application/json";
+  std::string entity_tag;  // Only from HttpClient.
 };
 
 // Runs on a fiber of its own for each connection.
@@ -47,12 +50,14 @@ class HttpConnection;
 // Keeps connections to one server. Several fibers of the loop may use it at once.
 class HttpClient {
  public:
-  // `url` is http://host:port or https://host:port; the latter uses `tls`.
+  // `url` is http://host[:port] or https://host[:port]; the latter uses `tls`.
   HttpClient(const io::Environment& environment, std::string url, io::TlsClient tls);
   HttpClient(HttpClient&&) noexcept;
   ~HttpClient();
 
   const std::string& GetUrl() const { return url_; }
+  // The value of the Host header.
+  std::string GetHost() const { return url_.substr(url_.find("//") + 2); }
   // Closes the idle connections, so that later requests use `tls`.
   void SetTls(io::TlsClient tls);
 

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "archive/s3/s3_client.h"
 #include "common/check.h"
 #include "common/log.h"
 #include "common/status.h"
@@ -140,6 +141,7 @@ std::vector<service::Sample> CollectSamples(const StorageNode& node) {
   for (const auto& [name, value] : status.counters) {
     samples.push_back({"tusker_storage_" + name, static_cast<double>(value)});
   }
+  archive::AddS3Samples(samples);
   return samples;
 }
 

@@ -111,6 +111,7 @@ void Maintenance::ReclaimJournalSpace() {
 void Maintenance::StartTrimmingRetainedLogs() {
   if (std::exchange(is_trimming_, true)) return;
   context_.fibers.Start([this] {
+    UpdateRoomForHolds();
     while (const std::shared_ptr<VolumeCopy> volume_copy = FindLargestRetainedLog())
       volume_copy->GetStored().GetRetainedLog().RemoveOldestFile(0);
     is_trimming_ = false;
@@ -131,7 +132,19 @@ std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog() const {
   return largest;
 }
 
+void Maintenance::UpdateRoomForHolds() {
+  // Held log leaves the smaller of these free.
+  constexpr uint64_t kReservedDiskBytes = 32 * kGiB;
+  constexpr uint64_t kReservedDiskDivisor = 5;
+  RetentionResources& retention = context_.retention;
+  if (retention.archived_lsns.empty()) return;
+  if (const auto space = context_.environment.disk.GetSpace(retention.directory); space.ok())
+    retention.has_room_for_holds =
+        space->free_bytes >= std::min(kReservedDiskBytes, space->total_bytes / kReservedDiskDivisor);
+}
+
 void Maintenance::RemoveExpiredLogFiles() {
+  UpdateRoomForHolds();
   // The margin lets a busy volume recycle its files instead.
   const int64_t min_age_ns = context_.options.retention.max_age_ns + context_.options.idle_timeout_ns;
   VisitVolumeCopies([&](VolumeCopy& volume_copy) {

@@ -30,6 +30,8 @@ class Maintenance {
   // Returns null if no file needs to be removed.
   std::shared_ptr<VolumeCopy> FindLargestRetainedLog() const;
   void RemoveExpiredLogFiles();
+  // Log that the archive lacks never takes the space that commits need. Parks.
+  void UpdateRoomForHolds();
   // Returns true if a later sweep may find work.
   bool SweepIdleVolumes();
   void ScrubPeriodically();

@@ -176,6 +176,9 @@ absl::Status VolumeTable::AdoptLogFiles() {
       TUSKER_RETURN_IF_ERROR(orphaned_log.Delete());
     }
   }
+  // Only log that the archive lacks exceeds the limit, and the controller has yet to say which.
+  if (RetentionResources& retention = context_.retention; retention.file_bytes > retention.options.max_bytes)
+    retention.startup_hold_deadline_ns = context_.fibers.GetNowNs() + retention.options.max_age_ns;
   // The previous process may have ended between a removal and its sync.
   return disk.SyncDirectory(context_.retention.directory);
 }
@@ -247,7 +250,7 @@ absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& re
   }
   if (request.end_lsn.has_value() || volume_copies_.contains(volume_id))
     return absl::AbortedError("the seeding was interrupted");
-  if (volume_id == 0 || request.origin.members.empty() == request.origin.archive_directory.empty())
+  if (volume_id == 0 || request.origin.members.empty() == request.origin.archive_path.empty())
     return absl::InvalidArgumentError("a seeding needs a volume id and either members or an archive");
   if (request.origin.redo_version > page::kRedoVersion) {
     return absl::AbortedError(fmt::format("the source has redo version {}, but this node applies version {}",

@@ -5,6 +5,31 @@
 
 namespace tusker::storage {
 
+// Empty fields have defaults. The files are read by each node, so no secret is sent.
+struct S3Options {
+  std::string endpoint;
+  std::string region;
+  std::string credentials_path;
+  std::string authority_path;
+  TUSKER_FIELDS(endpoint, region, credentials_path, authority_path)
+
+  bool operator==(const S3Options&) const = default;
+};
+
+struct ArchiveLocation {
+  std::string path;  // A directory, s3://BUCKET/PREFIX, or empty without an archive.
+  S3Options s3;
+
+  bool operator==(const ArchiveLocation&) const = default;
+};
+
+// Asks every copy of a volume to retain the log after `archived_lsn`, which is zero if it is unknown.
+struct LogHold {
+  VolumeId volume_id = 0;
+  Lsn archived_lsn = 0;
+  TUSKER_FIELDS(volume_id, archived_lsn)
+};
+
 struct ArchiveTask {
   VolumeId volume_id = 0;
   int64_t create_time_us = 0;
@@ -23,7 +48,8 @@ struct ArchiveLag {
 struct ArchiveReport {
   std::vector<ArchiveLag> lags;  // Only of volumes that have one.
   uint64_t new_gap_count = 0;    // Since the last report.
-  TUSKER_FIELDS(lags, new_gap_count)
+  std::vector<LogHold> holds;    // Only of volumes with log that may not be archived.
+  TUSKER_FIELDS(lags, new_gap_count, holds)
 };
 
 // Replaces the node's tasks. It works on them until the next request, or until it restarts.
@@ -31,10 +57,13 @@ struct AssignArchiveTasksRequest {
   static constexpr uint16_t kType = 9;
   using Reply = ArchiveReport;
 
-  std::string directory;
+  std::string archive_path;  // This and `s3` are an ArchiveLocation.
   std::vector<ArchiveTask> tasks;
   int64_t wall_time_us = 0;  // The controller's. Zero from an earlier release.
-  TUSKER_FIELDS(directory, tasks, wall_time_us)
+  S3Options s3;
+  std::vector<LogHold> holds;  // They replace the node's holds, unless `keeps_holds`.
+  bool keeps_holds = false;    // Set by a new leader, which has no reports yet.
+  TUSKER_FIELDS(archive_path, tasks, wall_time_us, s3, holds, keeps_holds)
 };
 
 }  // namespace tusker::storage

@@ -15,21 +15,23 @@ struct SeedOrigin {
   uint32_t redo_version = 0;
   Lsn start_lsn = 0;            // Committed. Every page image includes the log through here.
   std::vector<Member> members;  // For a clone. A restore has the other fields instead.
-  std::string archive_directory;
+  std::string archive_path;
   std::string image_name;
   Lsn archive_end_lsn = 0;
   History history;  // For a clone: that of the source's log, which a copy that has diverged from it refuses.
-  TUSKER_FIELDS(volume_id, lineage_id, redo_version, start_lsn, members, archive_directory, image_name,
-                archive_end_lsn, history)
+  S3Options s3;
+  TUSKER_FIELDS(volume_id, lineage_id, redo_version, start_lsn, members, archive_path, image_name,
+                archive_end_lsn, history, s3)
 };
 
 enum class SeedStage : uint8_t { kCopyingPages, kApplyingLog, kComplete };
 
 // A seeded volume has no log from LSN 0, so its archive needs an image from before its first writer.
 struct FirstImageTask {
-  std::string directory;
+  std::string archive_path;
   ArchiveTask task;
-  TUSKER_FIELDS(directory, task)
+  S3Options s3;
+  TUSKER_FIELDS(archive_path, task, s3)
 };
 
 struct FirstImageProgress {

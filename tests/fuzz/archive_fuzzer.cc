@@ -1,8 +1,12 @@
 // Links: archive
 //
-// The input is read as an object with a valid checksum, as the contents of one, and as a list of names.
+// The input is read as an object with a valid checksum, as the contents of one, as a list of names, and as
+// S3's replies, credentials and URLs.
 #include <absl/strings/str_split.h>
 
+#include "archive/s3/credentials.h"
+#include "archive/s3/s3_backend.h"
+#include "archive/s3/xml_reply.h"
 #include "archive/volume_index.h"
 #include "common/check.h"
 #include "common/checksum.h"
@@ -21,5 +25,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const archive::VolumeIndex index(names);
   TUSKER_CHECK(index.ListTimeRanges().size() <= index.GetImages().size());
   TUSKER_CHECK(index.ListLogFrom({}).size() <= names.size());
+
+  archive::XmlReply::Parse(input);
+  archive::XmlReply::Parse("<Error>" + input + "</Error>");
+  archive::ParseCredentialsFile("[default]\naws_access_key_id=a\naws_secret_access_key=" + input, "default")
+      .IgnoreError();
+  archive::ValidateS3Location({"s3://" + input}).IgnoreError();
+  archive::ValidateS3Options({.endpoint = "https://" + input}).IgnoreError();
   return 0;
 }

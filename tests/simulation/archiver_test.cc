@@ -68,6 +68,26 @@ class ArchiverScript {
       FailRun("the log was throttled {} times", count);
   }
 
+  // Without a task, the archive makes no progress, as during its outage or that of the archiving node.
+  void HoldUnarchivedLog(bool has_room) {
+    StartArchiving();
+    CallNode(storage::AssignArchiveTasksRequest{.archive_path = "/archive", .holds = {{kVolumeId}}});
+    for (int round = 0; round < 6; ++round) {
+      CommitPages(cluster_, writer_, 100, 100, 'a', 4000);
+      cluster_.GetScheduler().RunFor(560 * kSecond);
+    }
+    if (GetNodeCounter(node_, "retained_log_bytes") < 2 * kMiB) FailRun("the held log was removed");
+    if (!has_room) {
+      node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() * 9 / 8);
+    } else {
+      StartArchiving();
+      SyncArchive();
+      if (!ListObjects<archive::GapMarker>().empty()) FailRun("the archive has a gap");
+    }
+    cluster_.RequireProgress("the log is released",
+                             [&] { return GetNodeCounter(node_, "retained_log_bytes") <= kMiB; });
+  }
+
  private:
   template <typename Request>
   void CallNode(const Request& request) {
@@ -139,6 +159,12 @@ TEST(ArchiverTest, TheClockOfOneNodeExpiresNoObject) {
 
 TEST(ArchiverTest, AReplacedCopyAbandonsItsImage) {
   EXPECT_EQ(FindFailure(2, [](uint64_t seed) { ArchiverScript(seed).ReplaceCopyBeforeImageIsPublished(); }),
+            "");
+}
+
+TEST(ArchiverTest, UnarchivedLogIsHeldWhileTheDiskHasRoom) {
+  EXPECT_EQ(FindFailure(
+                2, [](uint64_t seed) { ArchiverScript(seed).HoldUnarchivedLog(/*has_room=*/seed % 2 == 0); }),
             "");
 }
 

@@ -13,26 +13,56 @@ ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& reque
     resources_.controller_clock_offset_us =
         request.wall_time_us - resources_.context.fibers.GetNowNs() / kMicrosecond;
   auto old_archivers = std::exchange(archivers_, {});
-  const bool is_same_directory = std::exchange(directory_, request.directory) == request.directory;
+  const ArchiveLocation location{request.archive_path, request.s3};
+  const bool is_same_location = std::exchange(task_location_, location) == location;
   for (const ArchiveTask& task : request.tasks) {
     std::shared_ptr<VolumeArchiver>& archiver = archivers_[task.volume_id];
-    if (is_same_directory) archiver = std::move(old_archivers[task.volume_id]);
-    if (archiver == nullptr) archiver = std::make_shared<VolumeArchiver>(resources_, directory_, task);
+    if (is_same_location) archiver = std::move(old_archivers[task.volume_id]);
+    if (archiver == nullptr)
+      archiver = std::make_shared<VolumeArchiver>(resources_, GetBackend(location), task);
     archiver->SetTask(task);
     if (ArchiveLag lag = archiver->GetLag(); lag.lag_ns > 0 || !lag.error.empty())
       report.lags.push_back(std::move(lag));
+    if (const std::optional<LogHold> hold = archiver->GetHold()) report.holds.push_back(*hold);
   }
   for (const auto& [volume_id, archiver] : old_archivers) {
     if (archiver != nullptr) archiver->Cancel();
   }
+  RetentionResources& retention = resources_.context.retention;
+  if (!request.keeps_holds) {
+    retention.archived_lsns.clear();
+    for (const LogHold& hold : request.holds) retention.archived_lsns[hold.volume_id] = hold.archived_lsn;
+    retention.startup_hold_deadline_ns = 0;
+  }
+  UpdateOwnHolds();
   if (!archivers_.empty()) StartPolling();
   return report;
+}
+
+std::shared_ptr<archive::Backend> ArchiveService::GetBackend(const ArchiveLocation& location) {
+  if (std::exchange(backend_location_, location) != location || backend_ == nullptr)
+    backend_ = archive::OpenBackend(resources_.context.environment.disk, location);
+  return backend_;
+}
+
+void ArchiveService::UpdateOwnHolds() {
+  RetentionResources& retention = resources_.context.retention;
+  for (const auto& [volume_id, archiver] : archivers_) {
+    if (const std::optional<LogHold> hold = archiver->GetHold()) {
+      retention.archived_lsns[volume_id] = hold->archived_lsn;
+    } else {
+      retention.archived_lsns.erase(volume_id);
+    }
+  }
+  if (retention.file_bytes > retention.options.max_bytes) resources_.context.request_maintenance();
 }
 
 std::optional<FirstImageProgress> ArchiveService::PollFirstImage(const FirstImageTask& task) {
   auto& [archiver, poll_time_ns] = first_images_[task.task.volume_id];
   poll_time_ns = resources_.context.fibers.GetNowNs();
-  if (archiver == nullptr) archiver = std::make_shared<VolumeArchiver>(resources_, task.directory, task.task);
+  if (archiver == nullptr)
+    archiver =
+        std::make_shared<VolumeArchiver>(resources_, GetBackend({task.archive_path, task.s3}), task.task);
   std::optional<FirstImageProgress> progress;
   if (!archiver->HasImage()) {
     progress = {archiver->GetImagePageCount(), archiver->GetLag().error};
@@ -56,6 +86,7 @@ void ArchiveService::PollVolumes() {
       return is_abandoned;
     });
     for (const auto& [volume_id, archiver] : archivers_) archiver->Advance(volumes_.Find(volume_id));
+    UpdateOwnHolds();
   }
   is_polling_ = false;
 }

@@ -23,12 +23,18 @@ class ArchiveService {
     int64_t poll_time_ns = 0;
   };
 
+  // The archivers share the backend of the latest location, with its connections.
+  std::shared_ptr<archive::Backend> GetBackend(const ArchiveLocation& location);
+  // Also without a controller, this node retains the log that its own archivers need.
+  void UpdateOwnHolds();
   void StartPolling();
   void PollVolumes();
 
   ArchiveResources resources_;
   VolumeTable& volumes_;
-  std::string directory_;
+  ArchiveLocation task_location_;
+  ArchiveLocation backend_location_;
+  std::shared_ptr<archive::Backend> backend_;
   absl::btree_map<VolumeId, std::shared_ptr<VolumeArchiver>> archivers_;
   absl::btree_map<VolumeId, FirstImage> first_images_;
   bool is_polling_ = false;

@@ -30,11 +30,11 @@ uint64_t GetStoredBytes(const StoredVolume& stored) {
 
 }  // namespace
 
-VolumeArchiver::VolumeArchiver(ArchiveResources& resources, const std::string& directory,
+VolumeArchiver::VolumeArchiver(ArchiveResources& resources, std::shared_ptr<archive::Backend> backend,
                                const ArchiveTask& task)
     : resources_(resources),
       context_(resources.context),
-      store_(archive::OpenVolumeStore(context_.environment.disk, directory, task.volume_id)),
+      store_(archive::OpenVolumeStore(std::move(backend), task.volume_id)),
       task_(task),
       log_reader_(context_) {}
 
@@ -43,6 +43,11 @@ ArchiveLag VolumeArchiver::GetLag() const {
   return {task_.volume_id,
           now_ns - std::min(unarchived_since_ns_.value_or(now_ns), unrestorable_since_ns_.value_or(now_ns)),
           GetStatusMessage(log_status_.ok() ? image_status_ : log_status_)};
+}
+
+std::optional<LogHold> VolumeArchiver::GetHold() const {
+  if (end_.has_value() && !unarchived_since_ns_.has_value()) return std::nullopt;
+  return LogHold{task_.volume_id, end_.value_or(Position()).lsn};
 }
 
 void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
@@ -298,7 +303,7 @@ absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& i
       }));
     }
     if (leaf.page_ids.empty()) continue;
-    TUSKER_RETURN_IF_ERROR(CallWorker([&] { return store_.WriteObject(object.FormatName(), Encode(leaf)); }));
+    TUSKER_RETURN_IF_ERROR(WritePagesObject(image, object.FormatName(), leaf));
     manifest.object_names.push_back(object.FormatName());
     manifest.page_count += leaf.page_ids.size();
     image.written_page_count += leaf.page_ids.size();
@@ -311,11 +316,23 @@ absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& i
   return absl::OkStatus();
 }
 
+absl::Status VolumeArchiver::WritePagesObject(const PendingImage& image, const std::string& name,
+                                              const FetchPagesReply& leaf) {
+  while (true) {
+    absl::Status status = CallWorker([&] { return store_.WriteObject(name, Encode(leaf)); });
+    if (&image != image_.get()) return status;
+    image_status_ = status;
+    if (!absl::IsUnavailable(status) || !context_.fibers.Sleep(kSecond)) return status;
+  }
+}
+
 void VolumeArchiver::RemovePages(const PendingImage& image) {
   for (const std::string& name : image.manifest.object_names) {
     const auto object = archive::PagesObject::ParseName(name);
     // One that stays expires with the log of its time.
-    if (object.has_value() && object->nonce == image.object.nonce) store_.RemoveObject(name).IgnoreError();
+    if (object.has_value() && object->nonce == image.object.nonce &&
+        absl::IsUnavailable(store_.RemoveObject(name)))
+      return;
   }
 }
 

@@ -21,7 +21,8 @@ struct ArchiveResources {
 
 class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
  public:
-  VolumeArchiver(ArchiveResources& resources, const std::string& directory, const ArchiveTask& task);
+  VolumeArchiver(ArchiveResources& resources, std::shared_ptr<archive::Backend> backend,
+                 const ArchiveTask& task);
 
   void SetTask(const ArchiveTask& task) {
     if (std::exchange(task_, task).listing_version != task.listing_version) needs_listing_ = true;
@@ -33,6 +34,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
     image_ = nullptr;
   }
   ArchiveLag GetLag() const;
+  // Absent if the archive has all committed log.
+  std::optional<LogHold> GetHold() const;
   bool HasImage() const { return last_image_.has_value(); }
   uint64_t GetImagePageCount() const { return image_ != nullptr ? image_->written_page_count : 0; }
 
@@ -67,6 +70,9 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   bool IsImageDue(const StoredVolume& stored) const;
   void StartImage(const std::shared_ptr<VolumeCopy>& volume_copy);
   absl::Status WritePages(VolumeCopy& volume_copy, PendingImage& image);
+  // Waits out an outage of the archive, which would otherwise restart a large image.
+  absl::Status WritePagesObject(const PendingImage& image, const std::string& name,
+                                const FetchPagesReply& leaf);
   void RemovePages(const PendingImage& image);
   absl::Status PublishImage();
 

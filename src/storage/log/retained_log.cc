@@ -239,8 +239,17 @@ absl::Status RetainedLog::Sync() {
   return resources_.disk.SyncDirectory(resources_.directory);
 }
 
+bool RetainedLog::IsOldestFileHeld() const {
+  if (!resources_.has_room_for_holds) return false;
+  if (io::GetMonotonicNs() < resources_.startup_hold_deadline_ns) return true;
+  const auto hold = resources_.archived_lsns.find(volume_id_);
+  if (hold == resources_.archived_lsns.end()) return false;
+  if (files_.size() > 1) return files_[1].start_lsn > hold->second;
+  return !files_[0].chunks.has_value() || files_[0].GetEndLsn() > hold->second;
+}
+
 bool RetainedLog::CanRemoveOldestFile(int64_t min_age_ns) const {
-  if (files_.empty()) return false;
+  if (files_.empty() || IsOldestFileHeld()) return false;
   const File& file = files_.front();
   return io::GetMonotonicNs() - file.write_time_ns >= min_age_ns &&
          (!file.chunks.has_value() || file.GetEndLsn() <= pinned_lsn_);

@@ -29,6 +29,11 @@ struct RetentionResources {
   std::string directory = GetLogDirectory(data_directory);
   int64_t file_bytes = 0;  // Of all files.
   uint64_t written_bytes = 0;
+  // While `has_room_for_holds`, these volumes keep their log after these LSNs beyond the limits of `options`,
+  // and every volume keeps all of it until `startup_hold_deadline_ns`.
+  absl::btree_map<VolumeId, Lsn> archived_lsns;
+  int64_t startup_hold_deadline_ns = 0;
+  bool has_room_for_holds = true;
 };
 
 struct LogFileInfo {
@@ -91,6 +96,7 @@ class RetainedLog {
   };
 
   std::string GetPath(Lsn start_lsn) const;
+  bool IsOldestFileHeld() const;
   void AddFileBytes(int64_t byte_count);
 
   // Returns true once `parse` has accepted `byte_count` bytes at `offset` of `file`. On a worker.

@@ -10,21 +10,23 @@ namespace tusker::storage {
 namespace {
 
 constexpr size_t kConcurrentLeafCount = 4;  // Each takes up to 16 MiB.
+constexpr int64_t kOutageTimeoutNs = 60 * kSecond;
 
 class ArchiveSource final : public SeedSource {
  public:
   ArchiveSource(NodeContext& context, SeedOrigin origin)
-      : workers_(context.background_workers),
+      : context_(context),
         origin_(std::move(origin)),
-        store_(archive::OpenVolumeStore(context.environment.disk, origin_.archive_directory,
-                                        origin_.volume_id)) {}
+        store_(archive::OpenVolumeStore(
+            archive::OpenBackend(context.environment.disk, {origin_.archive_path, origin_.s3}),
+            origin_.volume_id)) {}
 
   absl::Status ReadPages(ImageSink sink) override {
-    TUSKER_ASSIGN_OR_RETURN(const std::vector<Names> leaves, workers_.Call([&] { return ListLeaves(); }));
+    TUSKER_ASSIGN_OR_RETURN(const std::vector<Names> leaves, CallWithRetries([&] { return ListLeaves(); }));
     absl::Status status;
     io::ForEachConcurrently(leaves.size(), kConcurrentLeafCount, [&](size_t index) {
       if (!status.ok()) return;
-      const auto images = workers_.Call([&] { return ReadLeaf(leaves[index]); });
+      const auto images = CallWithRetries([&] { return ReadLeaf(leaves[index]); });
       status.Update(images.ok() ? sink(*images) : images.status());
     });
     return status;
@@ -32,11 +34,23 @@ class ArchiveSource final : public SeedSource {
 
   absl::StatusOr<std::string> ReadLog(Lsn start_lsn) override {
     if (start_lsn >= origin_.archive_end_lsn) return "";
-    return workers_.Call([&] { return ReadLogObject(start_lsn); });
+    return CallWithRetries([&] { return ReadLogObject(start_lsn); });
   }
 
  private:
   using Names = std::vector<std::string>;
+
+  // Calls `read` on a worker. A short outage of the archive must not fail a long restore.
+  template <typename Read>
+  std::invoke_result_t<Read> CallWithRetries(Read read) {
+    const int64_t deadline_ns = context_.fibers.GetNowNs() + kOutageTimeoutNs;
+    while (true) {
+      auto result = context_.background_workers.Call(read);
+      if (!absl::IsUnavailable(result.status()) || context_.fibers.GetNowNs() > deadline_ns ||
+          !context_.fibers.Sleep(kSecond))
+        return result;
+    }
+  }
 
   absl::StatusOr<std::vector<Names>> ListLeaves() const {
     TUSKER_ASSIGN_OR_RETURN(const auto manifest, store_.ReadStruct<archive::Manifest>(origin_.image_name));
@@ -80,7 +94,7 @@ class ArchiveSource final : public SeedSource {
     return frame;
   }
 
-  WorkerPool& workers_;
+  NodeContext& context_;
   const SeedOrigin origin_;
   const archive::ObjectStore store_;
   std::vector<archive::LogObject> logs_;

@@ -375,6 +375,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"scrubbed_pages_total", counters.scrubbed_page_count},
                      {"retained_log_written_bytes_total", context_.retention.written_bytes},
                      {"retained_log_bytes", context_.retention.file_bytes},
+                     {"archive_held_volumes", context_.retention.archived_lsns.size()},
                      {"redo_memory_bytes", context_.redo_bytes},
                      {"early_frame_bytes", context_.early_frame_bytes}};
   return status;

@@ -1,0 +1,35 @@
+# The archive in S3, and outages without a gap
+
+The archive could only be a directory that all machines mount, and an outage of two minutes left a gap.
+
+## The client
+
+| Option | Verdict |
+| --- | --- |
+| The AWS SDK for C++ | Debian 12 does not package it. |
+| libcurl with its own signing | Debian 12's 7.88 signs unsorted queries wrongly, and each request would block a thread. |
+| `service::HttpClient`, a signer of 60 lines, and Expat | Chosen. |
+
+A client's connections belong to one loop, but a storage node calls from any background thread. So the client has a thread of its own, which also keeps hashing
+and TLS off the threads that checkpoint. That bounds a node's archiving, and each restore, to what one core can hash and encrypt.
+
+Each node reads its own credentials. Having the controller distribute them would need one file instead of many, but temporary ones would then expire while no controller leads.
+
+Three replies look like success or absence and are neither, so each is handled apart: a completion that fails after the status 200, a 404 for a missing bucket
+(which must not read as an empty archive), and `NoSuchUpload` after a completion whose reply was lost.
+
+A controller does not exit when the bucket refuses it. A revoked key would otherwise stop all failovers at the next restart.
+
+## Holding the log
+
+[The first design](archive.md#what-the-archive-may-cost) did not pin the retained log, for fear of full disks.
+
+| Option | Verdict |
+| --- | --- |
+| Raise the default retention to an hour | Every node would always keep an hour of log, and a longer outage still leaves a gap. |
+| Only the archiving node holds the log | A sixth of the space, but losing that node during the outage leaves a gap. |
+| Every copy holds it while its disk has room | Chosen. |
+
+The archiver reports its position only while it is behind, and the controller relays that to the volume's other nodes, so an idle database adds nothing to the messages.
+A new leader has no reports yet, and its first assignment leaves the holds alone. A node that restarts with more log than its limit keeps it until it hears from a
+controller, for at most `--retained-log-seconds`. Holds are not stored, because that would put a journal write behind each log object.

@@ -1,0 +1,38 @@
+// Where the bytes of the archive's objects are stored.
+#pragma once
+
+#include <memory>
+
+#include "common/status.h"
+#include "io/disk.h"
+#include "storage_protocol/archiving.h"
+
+namespace tusker::archive {
+
+// In a directory, the controller creates it. A node that does not see it has not mounted the same archive.
+inline constexpr char kCatalogPrefix[] = "databases";
+
+// Keys are paths relative to the archive's root. Thread-safe. Every call parks.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // Prepares a new archive for use. Only the controller calls it.
+  virtual absl::Status CreateCatalog() = 0;
+  // Atomic and durable.
+  virtual absl::Status WriteBytes(const std::string& key, std::string_view bytes) = 0;
+  // Fails with kNotFound if the key does not exist.
+  virtual absl::StatusOr<std::string> ReadBytes(const std::string& key) = 0;
+  // False after an error too.
+  virtual bool HasKey(const std::string& key) = 0;
+  // The next path component of each key under `prefix`, which is empty or ends with a slash.
+  virtual absl::StatusOr<std::vector<std::string>> ListNames(const std::string& prefix) = 0;
+  // Both succeed if there is nothing to remove. `prefix` ends with a slash, and has no nested prefixes.
+  virtual absl::Status RemoveKey(const std::string& key) = 0;
+  virtual absl::Status RemovePrefix(const std::string& prefix) = 0;
+};
+
+// Never parks, and reports an unusable `location` through the backend's calls.
+std::shared_ptr<Backend> OpenBackend(io::Disk& disk, const storage::ArchiveLocation& location);
+
+}  // namespace tusker::archive
