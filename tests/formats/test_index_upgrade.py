@@ -86,3 +86,14 @@ def test_indexes_with_name_constants_or_record_fields_are_rebuilt() -> None:
                 check_duplicate_is_refused(connection, table)
             for table, condition in conditions.items():
                 check_rebuilt_index(connection, table, condition)
+
+
+def test_keys_that_only_the_new_collation_makes_equal_are_refused():
+    with Cluster(ports=reserve_ports(), archive=CALLER_SETTINGS_ARCHIVE) as cluster:
+        with psycopg.connect(cluster.run("db", "url", DATABASE_NAME).stdout.strip()) as connection:
+            # The compute's own rebuild needs this search path, and then waits for the transaction.
+            connection.execute("SET search_path = util, public; LOCK TABLE member IN ROW EXCLUSIVE MODE")
+            with pytest.raises(psycopg.errors.UniqueViolation), connection.transaction():
+                connection.execute("INSERT INTO member VALUES (501, 'mile')")
+            rows = connection.execute("SELECT id FROM member WHERE get_word_key(login) = 'mile'").fetchall()
+            assert rows == [(500,)]

@@ -11,8 +11,7 @@ Found by the independent test of the fix in `upgrade-changes-indexed-routines.md
   plans a statement on the table. Until then, writers compute the earlier release's keys at every depth of calls.
 - **Rejected.** Deciding from the routines' text whether a collation can matter: names resolve by the caller's path, and `EXECUTE` hides them. Letting earlier routines ignore collations
   for good: their results would stay wrong, and `CREATE OR REPLACE` would break their indexes. One lookup for each row instead of the hashes: random reads under a table lock.
-- **Open.** Until its rebuild, a unique index compares the earlier keys, so it admits two rows whose keys are equal only under the new collation. Finding the other row needs a scan
-  for each write, whose lock would keep the rebuild waiting. Test: `tests/known_issues/test_upgraded_unique_index.py`.
+- **Later fix.** Until its rebuild, a unique index [admitted duplicates](outdated-unique-index-admits-duplicate.md) of the new keys.
 - **Cost.** Each such index is scanned with its table two to four times, and is not read meanwhile. An unchanged index blocks only writers, for one of the scans. An index that no candidate
   reproduces (its routine was replaced, or reads a custom setting) stays unread until `REINDEX`, and is compared again after each start. Not measured.
 - **Test.** `tests/formats/test_index_upgrade.py`, on data that ce991b7 wrote.

@@ -10,11 +10,20 @@
 namespace tusker::sql {
 namespace {
 
+// Empty unless `node` applies a function or an operator.
+std::string_view GetFunctionName(const ast::Expression& node) {
+  return node.names.empty() || node.kind == ast::ExpressionKind::kColumn ? "" : node.names.back();
+}
+
+bool IsPatternFunction(const ast::Expression& node) {
+  constexpr std::string_view kNames[] = {"~", "~*", "!~", "!~*", "substring"};
+  return GetFunctionName(node).starts_with("regexp_") ||
+         std::ranges::count(kNames, GetFunctionName(node)) > 0;
+}
+
 bool IsChangedFunction(const ast::Expression& node) {
-  constexpr std::string_view kNames[] = {"~",        "~*", "!~",  "!~*",  "substring",
-                                         "timezone", "^",  "pow", "power"};
-  if (node.names.empty() || node.kind == ast::ExpressionKind::kColumn) return false;
-  return node.names.back().starts_with("regexp_") || std::ranges::count(kNames, node.names.back()) > 0;
+  constexpr std::string_view kNames[] = {"timezone", "^", "pow", "power"};
+  return IsPatternFunction(node) || std::ranges::count(kNames, GetFunctionName(node)) > 0;
 }
 
 // Whether `node` selects a record's field, or may be a constant of type name.
@@ -24,6 +33,17 @@ bool MayHaveChangedCollation(const ast::Expression& node) {
   const bool is_cast_to_name = (node.kind == Kind::kCast && node.type->name.name == "name") ||
                                (node.kind == Kind::kCall && node.names.back() == "name");
   return is_cast_to_name && node.arguments.size() == 1 && node.arguments[0]->kind != Kind::kColumn;
+}
+
+// The pattern is the second argument. One that is no literal may have a back reference too.
+bool MayUseBackReference(const ast::Expression& node) {
+  if (!IsPatternFunction(node) || node.arguments.size() < 2) return false;
+  const ast::Expression* pattern = node.arguments[1];
+  while (pattern->kind == ast::ExpressionKind::kCast) pattern = pattern->arguments[0];
+  if (pattern->kind != ast::ExpressionKind::kString) return pattern->kind != ast::ExpressionKind::kInteger;
+  return std::ranges::adjacent_find(pattern->text, [](char first, char second) {
+           return first == '\\' && second >= '1' && second <= '9';
+         }) != pattern->text.end();
 }
 
 bool ContainsNode(const std::string& text, bool (*is_match)(const ast::Expression&)) {
@@ -59,9 +79,14 @@ bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index) {
   const auto has_changed = [&](const std::string& text) {
     // Only the databases that 0.1.0 created have this locale, in which all collations are the same.
     const bool is_ascii = GetCharacterLocale() == CharacterLocale::kAscii;
-    return calls_routine(text) || ContainsNode(text, is_ascii ? IsChangedFunction : MayHaveChangedCollation);
+    return calls_routine(text) || ContainsNode(text, MayUseBackReference) ||
+           ContainsNode(text, is_ascii ? IsChangedFunction : MayHaveChangedCollation);
   };
   return has_changed(index.predicate) || std::ranges::any_of(index.keys, has_changed, &IndexKey::expression);
+}
+
+bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index) {
+  return index.is_unique && !index.has_current_functions && IsIndexOutdated(catalog, index);
 }
 
 }  // namespace tusker::sql

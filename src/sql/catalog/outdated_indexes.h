@@ -8,9 +8,12 @@ namespace tusker::sql {
 // computes:
 // - 0.1.0 had other results for regular expressions, time zone conversions and powers;
 // - a routine did not take the collation of its arguments, which any nested call can depend on;
+// - a pattern with a back reference had other empty matches;
 // - with routines in both a key and the predicate, entries of deleted rows could stay.
 // No query reads such an index until it is verified or rebuilt. See ddl/index_upgrade.h.
 bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index);
+// Whether it may also miss a duplicate. See table/unique_index_upgrade.h.
+bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index);
 
 // `text` is a stored expression, or empty.
 bool CallsRoutine(const CatalogSnapshot& catalog, std::string_view text);

@@ -14,6 +14,7 @@ TablePointer LockOutdatedIndex(const SchemaChange& change, Oid index_oid, TableL
   const Table* unlocked = catalog->FindIndex(index_oid).table;
   if (unlocked == nullptr) return nullptr;
   change.Lock(unlocked->oid, mode);
+  change.Lock(index_oid, TableLockMode::kAccessShare);  // See table/unique_index_upgrade.h.
   TablePointer table = change.FindTable(unlocked->oid);
   const Index* index = table != nullptr ? table->FindIndex(index_oid) : nullptr;
   return index != nullptr && IsIndexOutdated(*change.GetCatalog(), *index) ? table : nullptr;
@@ -42,7 +43,7 @@ void MarkIndexCurrent(const SchemaChange& change, Oid table_oid, Oid index_oid) 
 
 }  // namespace
 
-// The first comparison blocks nobody, so wrong settings cost no lock. It is repeated without writers.
+// The first comparison blocks only a writer that would rebuild the index. It is repeated without writers.
 void UpgradeIndex(SchemaChange& change, IndexUpgrade& upgrade) {
   for (; upgrade.agreement != IndexAgreement::kNone; change.CommitAndBegin()) {
     const TableLockMode mode = !upgrade.agreement ? TableLockMode::kAccessShare

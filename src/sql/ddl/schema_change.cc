@@ -3,13 +3,13 @@
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/ddl/index_methods.h"
+#include "sql/table/unique_index_upgrade.h"
 #include "sql/types/compare.h"
 
 namespace tusker::sql {
 namespace {
 
-// OIDs are even and below 2^31, which leaves these lock ids free.
-constexpr uint32_t kDescriptorLockBit = 1;
+// OIDs are below 2^31, which leaves these lock ids free.
 constexpr uint32_t kNameLockBit = uint32_t{1} << 31;
 
 std::string MakeObjectName(std::string_view table_name, std::string_view detail, std::string_view suffix,

@@ -3,15 +3,10 @@
 #include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/compiled_expression.h"
+#include "sql/table/unique_index_upgrade.h"
 
 namespace tusker::sql {
 namespace {
-
-void CreateOwnTrees(const SchemaChange& change, Index& index) {
-  const bool calls_routines = CallsRoutine(*change.GetCatalog(), index.predicate);
-  index.tree_id = change.GetTransaction().CreateTree();
-  index.reverse_tree_id = calls_routines ? change.GetTransaction().CreateTree() : 0;
-}
 
 TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
   transaction::Transaction& transaction = change.GetTransaction();
@@ -22,7 +17,7 @@ TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
     if (index.is_primary) {
       index.tree_id = definition.tree_id;
     } else {
-      CreateOwnTrees(change, index);
+      CreateOwnTrees(change.GetContext(), index);
     }
     index.has_current_functions = true;
     index.builder_transaction_id = 0;
@@ -70,8 +65,7 @@ TablePointer MoveRows(const SchemaChange& change, const Table& table, Table defi
 void CreateIndexTree(const SchemaChange& change, Index& index) {
   transaction::Transaction& transaction = change.GetTransaction();
   index.is_ahead_of_builder = !transaction.TryAdvanceSnapshot();
-  CreateOwnTrees(change, index);
-  index.has_current_functions = true;
+  CreateOwnTrees(change.GetContext(), index);
   index.builder_transaction_id = transaction.GetOrAssignId();
   index.builder_command = transaction.GetCommand();
 }

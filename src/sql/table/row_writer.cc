@@ -7,6 +7,7 @@
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/row_prefetch.h"
+#include "sql/table/unique_index_upgrade.h"
 #include "sql/table/violations.h"
 
 namespace tusker::sql {
@@ -63,6 +64,7 @@ bool RowWriter::Close() {
   stale_entry_finders_.clear();
   loader_ = nullptr;
   snapshot_ = nullptr;
+  newer_tables_.clear();
   arena_.Reset();
   return !reservation_.has_value() && found_row_.GetRow().GetBytes().size() <= kMaxUnchargedBytes;
 }
@@ -110,7 +112,22 @@ void RowWriter::PrepareKey(std::span<const Value> row) {
   program_->EncodeKey(*program_->primary_index, state, key_);
 }
 
+// May replace program_. See unique_index_upgrade.h.
+void RowWriter::PrepareOutdatedIndexes(EntryChange change) {
+  for (const IndexProgram& index : program_->secondary_indexes) {
+    if (!index.has_outdated_unique_keys ||
+        (change == EntryChange::kReplaceIfChanged && !IsAnyChanged(index.input_columns)))
+      continue;
+    std::shared_ptr<const Table> table =
+        PrepareOutdatedUniqueIndex(*context_, program_->table.oid, index.index->oid,
+                                   /*adds_entry=*/change != EntryChange::kErase);
+    if (table.get() != &program_->table)
+      program_ = &WriteProgram::Get(*context_, *newer_tables_.emplace_back(std::move(table)));
+  }
+}
+
 void RowWriter::Insert(std::span<Value> row) {
+  PrepareOutdatedIndexes(EntryChange::kAdd);
   CompleteRow(row);
   EncodeRow(row);
   PrepareKey(row);
@@ -228,6 +245,7 @@ bool RowWriter::CanBatch() const {
 
 void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
   if (loader_ == nullptr) {
+    PrepareOutdatedIndexes(EntryChange::kAdd);
     if (!CanBatch()) return Insert(row);
     std::vector<transaction::TreeId> trees = {program_->table.tree_id};
     for (const IndexProgram& index : program_->secondary_indexes) trees.push_back(index.index->tree_id);
@@ -264,6 +282,7 @@ void RowWriter::ReportDuplicate(const TreeLoader::Duplicate& duplicate) {
 }
 
 bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters) {
+  PrepareOutdatedIndexes(EntryChange::kAdd);
   const auto is_arbiter = [&](const IndexProgram& index) {
     if (arbiters.empty()) return index.index->is_unique && index.index->is_valid;
     return std::any_of(arbiters.begin(), arbiters.end(),
@@ -448,6 +467,7 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
     if (program_->primary_index != nullptr) PrepareKey(new_row);
   }
   const bool is_moved = key_ != key;
+  PrepareOutdatedIndexes(is_moved ? EntryChange::kAdd : EntryChange::kReplaceIfChanged);
   const auto prefetch = [&](buffer::BufferPool& pool) {
     for (const IndexProgram& index : program_->secondary_indexes) {
       if (!is_moved && !IsAnyChanged(index.input_columns)) continue;
@@ -500,6 +520,7 @@ bool RowWriter::Delete(std::string_view key, RowView old_row) {
   if (triggers_ != nullptr && !triggers_->FireBeforeRow(*program_, {trigger_type::kDelete}, old_values_, {}))
     return false;
   RequireCurrentVersion(key, old_row, start_command);
+  PrepareOutdatedIndexes(EntryChange::kErase);
   context_->transaction.Delete(program_->table.tree_id, key);
   const auto prefetch = [&](buffer::BufferPool& pool) {
     for (const IndexProgram& index : program_->secondary_indexes)

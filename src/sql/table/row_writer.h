@@ -57,6 +57,8 @@ class RowWriter {
   void PrepareKey(std::span<const Value> row);
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
   const IndexProgram* InsertEntries(std::span<const Value> row);
+  enum class EntryChange : uint8_t { kAdd, kReplaceIfChanged, kErase };
+  void PrepareOutdatedIndexes(EntryChange change);
   bool InsertEntry(const IndexProgram& index, const IndexEntry& entry);
   void EraseRecordedEntry(const Index& index, std::string_view key);
   void EraseEntry(const IndexProgram& index, const IndexEntry& entry);
@@ -80,6 +82,8 @@ class RowWriter {
 
   ExecutionContext* context_ = nullptr;
   const WriteProgram* program_ = nullptr;
+  std::vector<std::shared_ptr<const Table>>
+      newer_tables_;                                 // Those that PrepareOutdatedIndexes has switched to.
   std::shared_ptr<const CatalogSnapshot> snapshot_;  // Set when the foreign keys to this table are needed.
   std::optional<memory::Reservation> reservation_;   // Set only for long rows.
 

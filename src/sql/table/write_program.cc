@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/error.h"
 #include "sql/binder/routine_uses.h"
+#include "sql/catalog/outdated_indexes.h"
 #include "sql/expression/execution_context.h"
 
 namespace tusker::sql {
@@ -108,11 +109,12 @@ const CompiledExpression* WriteProgram::Compile(std::string_view text, Expressio
 }
 
 IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context) {
-  // Until such an index is rebuilt, its entries and its uniqueness keep their meaning.
+  // Until such an index is rebuilt, its entries keep their meaning.
   context.ignores_routine_collations = !index.has_current_functions;
   IndexProgram program{.index = &index,
                        .input_columns = index.included_columns,
-                       .is_referenceable = index.is_unique && index.predicate.empty()};
+                       .is_referenceable = index.is_unique && index.predicate.empty(),
+                       .has_outdated_unique_keys = HasOutdatedUniqueKeys(*context.catalog, index)};
   if (!index.is_unique) program.deferrable_key = table.FindOwningConstraint(index.oid);
   memory::Arena& arena = statement_->arena;
   const size_t earlier_call_count = statement_->routine_calls.size();

@@ -35,6 +35,7 @@ struct IndexProgram {
   bool is_referenceable = false;
   bool calls_routines = false;  // In a key or the predicate. See stale_entry_finder.h.
   bool does_only_predicate_call_routines = false;
+  bool has_outdated_unique_keys = false;       // See unique_index_upgrade.h.
   const Constraint* deferrable_key = nullptr;  // See deferrable_key.h.
 
   // Whether deferrable_key forbids another row with this row's key.
