@@ -17,6 +17,7 @@ using namespace oid;
 
 constexpr std::string_view kVoidResult;
 constexpr std::string_view kVersion = "PostgreSQL 15.0 (Tusker) on x86_64-pc-linux-gnu, 64-bit";
+constexpr int64_t kSqlAsciiEncodingId = 0;
 constexpr int64_t kUtf8EncodingId = 6;
 
 AdvisoryLockKey MakeLockKey(int64_t first, std::optional<int64_t> second) {
@@ -217,13 +218,22 @@ constexpr auto kFunctions = JoinTables(
         DefineSet("pg_get_keywords", {}, kRecord, OpenKeywords, kKeywordColumns),
         Define("version", {}, kText, [] { return kVersion; }).Stable(),
         Define("pg_is_in_recovery", {}, kBool, [] { return false; }).Volatile(),
-        Define("pg_client_encoding", {}, kName, [] { return "UTF8"; }).Stable(),
+        Define("pg_client_encoding", {}, kName,
+               [](const FunctionCall& call) {
+                 return call.context.FindSetting("client_encoding").value_or("UTF8");
+               })
+            .Stable(),
         Define("getdatabaseencoding", {}, kName, [] { return "UTF8"; }).Stable(),
         Define("pg_encoding_to_char", {kInt4}, kName,
-               [](int64_t encoding) { return encoding == kUtf8EncodingId ? "UTF8" : ""; })
+               [](int64_t encoding) {
+                 return encoding == kUtf8EncodingId       ? "UTF8"
+                        : encoding == kSqlAsciiEncodingId ? "SQL_ASCII"
+                                                          : "";
+               })
             .Stable(),
         Define("pg_char_to_encoding", {kName}, kInt4,
                [](std::string_view name) {
+                 if (EqualsIgnoringCase(name, "sql_ascii")) return kSqlAsciiEncodingId;
                  return ContainsWord("utf8 utf-8 unicode", ToLowerCase(name)) ? kUtf8EncodingId : -1;
                })
             .Stable(),

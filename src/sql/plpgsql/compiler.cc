@@ -170,6 +170,9 @@ void ValidateSqlBody(const Routine& routine, const Program& program, const BindC
     arena.Reset();
     const Fragment& fragment = *statement->query.fragment;
     const ast::Statement& syntax = *ParseStatements(fragment.text, arena, context.accountant)[0];
+    if (syntax.kind == ast::StatementKind::kUnsupported && statement == program.block->body.back() &&
+        routine.result_type.oid != oid::kVoid)
+      ThrowNotSupported(syntax.As<ast::UnsupportedStatement>().feature);  // Its result type is unknown.
     const StatementVariables variables{fragment.variables, program.conflict, program.is_standard_body};
     last_query = syntax.kind == ast::StatementKind::kQuery
                      ? BindQuery(*syntax.As<ast::QueryStatement>().query, context, {.variables = &variables})

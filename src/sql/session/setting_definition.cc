@@ -34,7 +34,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"block_size", kInteger, "8192", "The size of a page in bytes.", kReadOnly},
     {"bytea_output", kEnum, "hex", "The text format of bytea.", kOnlyDefault, false, "escape,hex"},
     {"check_function_bodies", kBool, "on", kNoEffect},
-    {"client_encoding", kString, "UTF8", "The character encoding of the client.", kOnlyDefault, true},
+    {"client_encoding", kString, "UTF8", "The character encoding of the client.", kWritable, true},
     {"client_min_messages", kEnum, "notice", "The lowest severity sent to the client.", kWritable, false,
      kMessageLevels},
     {"constraint_exclusion", kEnum, "partition", kNoEffect, kWritable, false, "partition,on,off"},
@@ -255,10 +255,10 @@ std::string CanonicalizeString(const SettingDefinition& definition, std::string_
   }
   std::string letters = ToLowerCase(value);
   std::erase_if(letters, [](char character) { return !absl::ascii_isalnum(character); });
-  // With SQL_ASCII, PostgreSQL converts nothing either.
-  if (definition.name == "client_encoding" &&
-      (letters == "utf8" || letters == "unicode" || letters == "sqlascii")) {
-    return "UTF8";
+  if (definition.name == "client_encoding") {
+    if (letters == "utf8" || letters == "unicode") return "UTF8";
+    if (letters == "sqlascii") return "SQL_ASCII";  // With this one, PostgreSQL converts nothing either.
+    ThrowNotSupported(fmt::format("{} = \"{}\"", definition.name, value));
   }
   if (definition.name == "DateStyle" && (letters == "iso" || letters == "isomdy" || letters == "mdyiso" ||
                                          letters == "mdy" || letters == "isous")) {

@@ -46,6 +46,10 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
   prepared.parameter_types.assign(declared_types.begin(), declared_types.end());
   prepared.described_version = kAnyVersion;
   if (statements.empty()) return;
+  if (statements[0]->kind == ast::StatementKind::kUnsupported) {
+    RequireUsableTransaction(session, nullptr);
+    ThrowNotSupported(statements[0]->As<ast::UnsupportedStatement>().feature);  // Its parameters are unknown.
+  }
   prepared.kind = PreparedStatement::Kind::kUtility;
   prepared.syntax = statements[0];
   const ast::Query* query = FindInnerQuery(*statements[0]);

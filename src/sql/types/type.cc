@@ -106,12 +106,84 @@ constexpr auto kTypeIndexes = [] {
   return indexes;
 }();
 
+struct UnsupportedType {
+  std::string_view name;
+  Oid oid;
+  Oid array_oid;
+};
+
+// tests/sql/test_missing_features.py compares this list with PostgreSQL's catalog.
+constexpr UnsupportedType kUnsupportedTypes[] = {{"anycompatiblemultirange", 4538, 0},
+                                                 {"anycompatiblenonarray", 5079, 0},
+                                                 {"anycompatiblerange", 5080, 0},
+                                                 {"anymultirange", 4537, 0},
+                                                 {"anyrange", 3831, 0},
+                                                 {"bit", 1560, 1561},
+                                                 {"box", 603, 1020},
+                                                 {"cidr", 650, 651},
+                                                 {"circle", 718, 719},
+                                                 {"cstring", 2275, 1263},
+                                                 {"datemultirange", 4535, 6155},
+                                                 {"daterange", 3912, 3913},
+                                                 {"event_trigger", 3838, 0},
+                                                 {"fdw_handler", 3115, 0},
+                                                 {"gtsvector", 3642, 3644},
+                                                 {"index_am_handler", 325, 0},
+                                                 {"int4multirange", 4451, 6150},
+                                                 {"int4range", 3904, 3905},
+                                                 {"int8multirange", 4536, 6157},
+                                                 {"int8range", 3926, 3927},
+                                                 {"internal", 2281, 0},
+                                                 {"jsonpath", 4072, 4073},
+                                                 {"language_handler", 2280, 0},
+                                                 {"line", 628, 629},
+                                                 {"lseg", 601, 1018},
+                                                 {"macaddr", 829, 1040},
+                                                 {"macaddr8", 774, 775},
+                                                 {"money", 790, 791},
+                                                 {"nummultirange", 4532, 6151},
+                                                 {"numrange", 3906, 3907},
+                                                 {"path", 602, 1019},
+                                                 {"pg_brin_bloom_summary", 4600, 0},
+                                                 {"pg_brin_minmax_multi_summary", 4601, 0},
+                                                 {"pg_ddl_command", 32, 0},
+                                                 {"pg_dependencies", 3402, 0},
+                                                 {"pg_mcv_list", 5017, 0},
+                                                 {"pg_ndistinct", 3361, 0},
+                                                 {"pg_snapshot", 5038, 5039},
+                                                 {"point", 600, 1017},
+                                                 {"polygon", 604, 1027},
+                                                 {"refcursor", 1790, 2201},
+                                                 {"regcollation", 4191, 4192},
+                                                 {"regconfig", 3734, 3735},
+                                                 {"regdictionary", 3769, 3770},
+                                                 {"table_am_handler", 269, 0},
+                                                 {"tid", 27, 1010},
+                                                 {"tsm_handler", 3310, 0},
+                                                 {"tsmultirange", 4533, 6152},
+                                                 {"tsquery", 3615, 3645},
+                                                 {"tsrange", 3908, 3909},
+                                                 {"tstzmultirange", 4534, 6153},
+                                                 {"tstzrange", 3910, 3911},
+                                                 {"tsvector", 3614, 3643},
+                                                 {"txid_snapshot", 2970, 2949},
+                                                 {"varbit", 1562, 1563},
+                                                 {"xml", 142, 143}};
+
+[[noreturn]] void ThrowUnknownType(Oid type) {
+  for (const auto& [name, base_oid, array_oid] : kUnsupportedTypes) {
+    if (type == base_oid || (type == array_oid && type != oid::kInvalid))
+      ThrowNotSupported(fmt::format("type {}{}", name, type == base_oid ? "" : "[]"));
+  }
+  ThrowError(sqlstate::kUndefinedObject, "type with OID {} does not exist", type);
+}
+
 const TypeInfo& GetTraits(Oid type) {
   static constexpr TypeInfo kEnum{0, "", "", kInteger, 'E', false, 4, 0, 0};
   static constexpr TypeInfo kEnumArray{0, "", "", kArray, 'A', false, -1, 0, 0};
   if (type >= oid::kFirstUser) return IsEnumType(type) ? kEnum : kEnumArray;
   const TypeInfo* info = FindBuiltinType(type);
-  if (info == nullptr) ThrowError(sqlstate::kUndefinedObject, "type with OID {} does not exist", type);
+  if (info == nullptr) ThrowUnknownType(type);
   return *info;
 }
 
@@ -150,16 +222,7 @@ const TypeInfo* FindBuiltinType(Oid type) {
 }
 
 bool IsUnsupportedTypeName(std::string_view name) {
-  return ContainsWord(
-      "bit varbit box cidr circle line lseg macaddr macaddr8 money path point polygon pg_snapshot tid "
-      "tsquery tsvector txid_snapshot xml jsonpath int4range int8range numrange tsrange tstzrange daterange "
-      "int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange regconfig "
-      "anyrange anymultirange anycompatiblerange anycompatiblemultirange anycompatiblenonarray event_trigger "
-      "fdw_handler index_am_handler language_handler table_am_handler tsm_handler gtsvector internal "
-      "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_mcv_list "
-      "pg_ndistinct "
-      "regdictionary regcollation refcursor cstring",
-      name);
+  return std::ranges::count(kUnsupportedTypes, name, &UnsupportedType::name) > 0;
 }
 
 Representation GetRepresentation(Oid type) { return GetTraits(type).representation; }
