@@ -1,7 +1,8 @@
-"""Writes a cluster directory with the stored definitions of two earlier releases.
+"""Writes a cluster directory with the stored definitions of earlier releases.
 
 From tests/: python3 -m formats.make_definitions_archive BIN_DIRECTORY_OF_CFBB598 BIN_DIRECTORY_OF_CE991B7
 With only the second directory, it writes the other archives, which have its indexes.
+With --semantics BIN_DIRECTORY_OF_CE991B7 BIN_DIRECTORY_OF_C96BEA4, it writes semantics.tar.xz.
 """
 
 import sys
@@ -16,6 +17,7 @@ ARCHIVE = DIRECTORY / "definitions.tar.xz"
 ROUTINE_INDEXES_ARCHIVE = DIRECTORY / "routine_indexes.tar.xz"
 CALLER_SETTINGS_ARCHIVE = DIRECTORY / "caller_settings.tar.xz"
 EXPRESSION_COLLATIONS_ARCHIVE = DIRECTORY / "expression_collations.tar.xz"
+SEMANTICS_ARCHIVE = DIRECTORY / "semantics.tar.xz"
 
 
 def make_archive(bin_directories: list[Path], script_names: list[str], archive: Path) -> None:
@@ -37,7 +39,9 @@ def make_archive(bin_directories: list[Path], script_names: list[str], archive: 
 
 if __name__ == "__main__":
     directories = [Path(argument) for argument in sys.argv[1:]]
-    if len(directories) == 1:
+    if sys.argv[1] == "--semantics":
+        make_archive(directories[1:], ["semantics_1.sql", "semantics_2.sql"], SEMANTICS_ARCHIVE)
+    elif len(directories) == 1:
         make_archive(directories, ["routine_indexes.sql"], ROUTINE_INDEXES_ARCHIVE)
         make_archive(directories, ["caller_settings.sql"], CALLER_SETTINGS_ARCHIVE)
         make_archive(directories, ["expression_collations.sql"], EXPRESSION_COLLATIONS_ARCHIVE)

@@ -89,3 +89,65 @@ def test_settings(connection, reference):
             connection.execute(f'SHOW "{name}"')
         except psycopg.errors.FeatureNotSupported as error:
             assert name in str(error)
+
+
+def test_parameter_types(connection, reference):
+    types = reference.execute("""
+        SELECT each.oid, base.typname FROM pg_type base, unnest(ARRAY[base.oid, base.typarray]) each(oid)
+        WHERE each.oid BETWEEN 1 AND 9999 AND base.typtype IN ('b', 'r', 'm') AND base.typname !~ '^_'
+    """).fetchall()
+    assert len(types) > 100
+    for type_oid, name in types:
+        for statement in (b"SELECT $1::text", b"SELECT $1 IS NULL", b"SELECT 1"):
+            result = connection.pgconn.exec_params(statement, [None], [type_oid])
+            sqlstate, message = (result.error_field(ord(field)) for field in "CM")
+            assert sqlstate is None or (sqlstate == b"0A000" and name in message.decode()), (name, message)
+
+
+@pytest.mark.parametrize("feature, statement", [
+    ("MERGE", "MERGE INTO seat USING (SELECT $1::int AS id) s ON s.id = seat.id WHEN MATCHED THEN DELETE"),
+    ("ROLLUP", "SELECT max(id) FROM seat WHERE id > $1 GROUP BY ROLLUP (id)"),
+    ("TABLESAMPLE", "SELECT id FROM seat TABLESAMPLE SYSTEM (50) WHERE id > $1"),
+])
+def test_syntax_with_parameters_and_in_routines(connection, feature, statement):
+    connection.execute("CREATE TABLE seat (id int)")
+    sqlstate, message = prepare_statement(connection, statement)
+    assert sqlstate == "0A000" and feature in message
+    bodies = [("sql", statement), ("sql", f"{statement}; SELECT 1")] + [
+        ("plpgsql", body) for body in (
+            f"BEGIN {statement}; END",
+            f"BEGIN RETURN QUERY {statement}; END",
+            f"BEGIN RETURN QUERY EXECUTE '{statement}' USING 1; END",
+            f"DECLARE r record; BEGIN FOR r IN {statement} LOOP END LOOP; END",
+            f"DECLARE r record; BEGIN {statement} INTO r; END",
+        )
+    ]
+    for language, body in bodies:
+        with pytest.raises(psycopg.errors.FeatureNotSupported) as raised:
+            connection.execute(f"""CREATE FUNCTION list_ids(int) RETURNS SETOF int LANGUAGE {language}
+                                   AS $${body}$$; SELECT list_ids(1)""")
+        assert feature in raised.value.diag.message_primary, body
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT ((array_agg(s))[1]).id FROM seat s",
+    "SELECT (lag(s) OVER ()).* FROM seat s",
+    """WITH RECURSIVE tree AS (SELECT s AS node FROM seat s UNION ALL SELECT ROW((node).id::text) FROM tree)
+       SELECT FROM tree""",
+])
+def test_fields_of_rows_without_a_type(connection, query):
+    connection.execute("CREATE TABLE seat (id int)")
+    assert prepare_statement(connection, query)[0] == "0A000"
+
+
+def test_client_encodings(connection, reference):
+    def set_encoding(session, name):
+        session.pgconn.exec_(f"SET client_encoding = '{name}'".encode())
+        result = session.pgconn.exec_("""SELECT concat_ws(' ', current_setting('client_encoding'), upper('é'),
+            pg_encoding_to_char(pg_char_to_encoding(pg_client_encoding())))""".encode())
+        return result.get_value(0, 0), session.pgconn.parameter_status(b"client_encoding")
+
+    for name in ("sql_ascii", "Unicode"):
+        assert set_encoding(connection, name) == set_encoding(reference, name)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="LATIN1"):
+        connection.execute("SET client_encoding = 'LATIN1'")

@@ -81,6 +81,14 @@ void CteBinder::SplitRecursiveQuery(CteEntry& entry, const BoundQuery& query) {
             "aggregate functions are not allowed in a recursive query's recursive term");
   }
   for (size_t index = 0; index < query.visible_count; ++index) {
+    // The recursive term was bound with the row type of the other one.
+    ColumnOrigin& assumed = origins_[entry.first_work_table_column + index];
+    if (assumed.record_shape != nullptr &&
+        binder_.names.FindRecordShape(*query.outputs[index].expression) == nullptr) {
+      if (assumed.is_record_shape_used)
+        ThrowNotSupported("a recursive query whose terms return rows of different types");
+      assumed.record_shape = nullptr;
+    }
     const Type overall = query.outputs[index].expression->type;
     if (overall == entry.column_types[index]) continue;
     ThrowAt(entry.syntax->location, sqlstate::kDatatypeMismatch,
@@ -145,7 +153,12 @@ BoundFrom* CteBinder::BindCteReference(const ast::FromItem& syntax) {
         if (has_origin) continue;
         statement_.columns[item->first_column + index].has_ascii_collation =
             HasAsciiCollation(statement_, {&entry.non_recursive_term->outputs[index].expression, 1});
+        origins_[item->first_column + index].record_shape =
+            is_recursive
+                ? binder_.names.FindCommonRowShape({&entry.non_recursive_term->outputs[index].expression, 1})
+                : origins_[entry.first_work_table_column + index].record_shape;
       }
+      if (is_recursive) entry.first_work_table_column = item->first_column;
       return item;
     }
   }
@@ -189,8 +202,9 @@ void CteBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQ
       binder_.types.CheckComparable(*left->outputs[index].expression, "equality");
     }
     binder_.from_items.AddOutputColumn(item, left->outputs[index].name, types[index], nullptr);
-    statement_.columns[item.first_column + index].has_ascii_collation = HasAsciiCollation(
-        statement_, std::array{left->outputs[index].expression, right->outputs[index].expression});
+    const std::array sides = {left->outputs[index].expression, right->outputs[index].expression};
+    statement_.columns[item.first_column + index].has_ascii_collation = HasAsciiCollation(statement_, sides);
+    origins_[item.first_column + index].record_shape = binder_.names.FindCommonRowShape(sides);
   }
   binder_.queries.SelectAllColumns(query);
 }

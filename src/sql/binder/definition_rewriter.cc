@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/binder/item_namer.h"
+#include "sql/binder/operator_binder.h"
 #include "sql/catalog/installed_extensions.h"
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/routine.h"
@@ -53,13 +54,6 @@ auto FindBinding(const Map& map, typename Map::key_type key) {
   return entry == map.end() ? nullptr : &entry->second;
 }
 
-// PostgreSQL has operators for these pairs of types, and converts neither operand.
-bool HaveCrossTypeOperators(Oid left, Oid right) {
-  const auto is_float = [](Oid type) { return type == oid::kFloat4 || type == oid::kFloat8; };
-  return (IsIntegerType(left) && IsIntegerType(right)) || (is_float(left) && is_float(right)) ||
-         (GetTypeCategory(left) == 'D' && GetTypeCategory(right) == 'D');
-}
-
 class DefinitionRewriter {
  public:
   DefinitionRewriter(const BoundDefinition& definition, const CatalogSnapshot& target,
@@ -92,6 +86,8 @@ class DefinitionRewriter {
   void RewriteCall(ast::Expression& node, Oid routine_oid);
   void RewriteTypeName(ast::TypeName& type) const;
   void RewriteConversion(ast::Expression& node, const NameBindings::Conversion& conversion);
+  void WrapInCast(ast::Expression& node, std::string_view type_name) const;
+  void RewriteNullIf(ast::Expression& node) const;
   void RenameOutputs(ast::Query& query);
 
   const BoundDefinition& definition_;
@@ -380,10 +376,22 @@ void DefinitionRewriter::RewriteConversion(ast::Expression& node,
     return;
   // Without a modifier, which would make the cast truncate.
   const std::string name = element_type == oid::kBpchar ? "bpchar" : FormatTypeName(element_type, &types_);
-  node = {
-      .kind = Syntax::kCast,
-      .arguments = MakeList(MakeNode(node)),
-      .type = arena_.New<ast::TypeName>(ParseTypeName(element_type == type ? name : name + "[]", arena_))};
+  WrapInCast(node, element_type == type ? name : name + "[]");
+}
+
+void DefinitionRewriter::WrapInCast(ast::Expression& node, std::string_view type_name) const {
+  node = {.kind = Syntax::kCast,
+          .arguments = MakeList(MakeNode(node)),
+          .type = arena_.New<ast::TypeName>(ParseTypeName(type_name, arena_))};
+}
+
+// Replaces kWideningNullIfPrefix by the cast that it stands for, if any.
+void DefinitionRewriter::RewriteNullIf(ast::Expression& node) const {
+  const NameBindings::Conversion* conversion = FindBinding(bindings_.conversions, node.arguments[0]);
+  if (!node.text.empty() && conversion != nullptr && conversion->source_type != conversion->target_type &&
+      HaveCrossTypeOperators(conversion->source_type, conversion->target_type))
+    WrapInCast(*node.arguments[0], FormatTypeName(conversion->target_type));
+  node.text = {};
 }
 
 // A key that is a bare name may mean an output, or an input that a renamed output would hide.
@@ -423,6 +431,7 @@ void DefinitionRewriter::Rewrite() {
     ast::Expression& node = **next;
     definition_.context.functions.CheckInterrupts();
     RewriteReference(node);
+    if (node.kind == Syntax::kNullIf) RewriteNullIf(node);
     if (node.kind == Syntax::kRow) ExpandStars(node.arguments);
     if (node.kind == Syntax::kCast) RewriteTypeName(*node.type);
     if (const Oid* routine_oid = FindBinding(bindings_.routine_oids, &node)) RewriteCall(node, *routine_oid);

@@ -2,7 +2,9 @@
 
 #include "sql/binder/conflict_key.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/parser/parser.h"
 #include "sql/types/array.h"
+#include "sql/types/format.h"
 
 namespace tusker::sql {
 namespace {
@@ -56,6 +58,30 @@ bool ContainsAll(std::span<BoundExpression* const> set, std::span<BoundExpressio
   });
 }
 
+// ce991b7 stored both DEFAULT '15' and DEFAULT '15'::interval as the latter. For a column of type interval
+// minute, they differ. Later releases store a canonical literal, which both forms read alike.
+void RequireUnambiguousDefault(const Column& column, FunctionContext& functions) {
+  if (column.type_oid != oid::kInterval || column.typmod < 0) return;
+  memory::Arena arena;
+  const ast::Expression& root = *ParseExpression(column.default_expression, arena);
+  if (root.kind != ast::ExpressionKind::kCast || root.arguments[0]->kind != ast::ExpressionKind::kString ||
+      root.type->name.name != "interval" || !root.type->modifiers.empty())
+    return;
+  const ScopedAssignment accepts_earlier_spellings(functions.is_acting_for_definition, true);
+  const auto parse_as = [&](Type type) {
+    return CastValue(ParseText(type, root.arguments[0]->text, functions, arena), oid::kInterval,
+                     column.GetType(), CastContext::kAssignment, functions, arena);
+  };
+  const Value with_fields = parse_as(column.GetType());
+  const Value without_fields = parse_as(oid::kInterval);
+  if (with_fields.GetBytes() == without_fields.GetBytes()) return;
+  throw Error(sqlstate::kInvalidObjectDefinition,
+              fmt::format("the default of column \"{}\" is ambiguous", column.name))
+      .WithDetail(fmt::format("An earlier release stored the interval '{}' without its unit.",
+                              root.arguments[0]->text))
+      .WithHint("Run ALTER TABLE ... SET DEFAULT with the original expression.");
+}
+
 }  // namespace
 
 std::vector<uint32_t> ModificationBinder::GetInsertedColumns(const ast::Query& syntax,
@@ -95,6 +121,7 @@ BoundExpression* ModificationBinder::BindDefault(const Column& column) {
     if (column.identity != IdentityKind::kNone) value->function = &kAdvanceIdentity;
     value = binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
   } else if (!column.default_expression.empty()) {
+    RequireUnambiguousDefault(column, context_.functions);
     value = binder_.BindStored(
         column.default_expression,
         {.usage = ExpressionUsage::kDefault, .target_type = column.GetType(), .column_name = column.name});

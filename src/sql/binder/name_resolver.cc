@@ -1,8 +1,10 @@
 #include "sql/binder/name_resolver.h"
 
+#include "io/fiber.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/earlier_definitions.h"
 #include "sql/catalog/routine.h"
 #include "sql/types/record.h"
 
@@ -131,6 +133,18 @@ const VisibleRelation* NameResolver::FindRelation(ast::NameList names, int locat
 }
 
 const VisibleRelation& NameResolver::GetRelation(ast::NameList names, int location) {
+  if (names.size() == 2 && names[0] == kUnknownSchemaName && !state_.views.empty()) {
+    // DDL must still rewrite the definitions that read such a view.
+    if (!binder_.IsRewriting() || context_.bindings != nullptr) {
+      throw Error(sqlstate::kInvalidObjectDefinition,
+                  fmt::format("the definition of view \"{}\" is ambiguous", state_.views.back()->name))
+          .WithDetail(fmt::format("It reads two relations as \"{}\", and an earlier release stored its "
+                                  "column references without their schemas.",
+                                  names[1]))
+          .WithHint("Run CREATE OR REPLACE VIEW with the original query.");
+    }
+    names = names.last(1);
+  }
   if (const VisibleRelation* relation = FindRelation(names, location)) return *relation;
   ThrowAt(location, sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", names.back());
 }
@@ -347,6 +361,7 @@ bool NameResolver::ExpandStar(const ast::Expression& syntax, std::vector<BoundOu
   if (record != nullptr) {
     const BoundExpression* shape = FindRecordShape(*record);
     if (shape == nullptr) {
+      RejectUntypedTableRow(*record);
       ThrowAt(syntax.location, sqlstate::kWrongObjectType, "type {} is not composite",
               GetTypeName(record->type.oid));
     }
@@ -392,6 +407,7 @@ const BoundExpression* NameResolver::FindRecordShape(const BoundExpression& expr
     case Kind::kRow:
       return &expression;
     case Kind::kColumn:
+      origins_[expression.index].is_record_shape_used = true;
       return origins_[expression.index].record_shape;
     case Kind::kFunction:
       if (expression.function == &kSelectField) {
@@ -408,11 +424,47 @@ const BoundExpression* NameResolver::FindRecordShape(const BoundExpression& expr
     case Kind::kCase: {
       const bool has_one_shape =
           expression.arguments.size() == 3 && expression.arguments[2]->kind == Kind::kConstant;
-      return has_one_shape ? FindRecordShape(*expression.arguments[1]) : nullptr;
+      if (has_one_shape) return FindRecordShape(*expression.arguments[1]);
+      std::vector<BoundExpression*> results = {expression.arguments.back()};
+      for (size_t index = 1; index < expression.arguments.size(); index += 2)
+        results.push_back(expression.arguments[index]);
+      return FindCommonRowShape(results);
     }
+    case Kind::kCoalesce:
+    case Kind::kGreatest:
+    case Kind::kLeast:
+      return FindCommonRowShape(expression.arguments);
+    case Kind::kLet:
+      return FindRecordShape(*expression.arguments[1]);
     default:
       return nullptr;
   }
+}
+
+const BoundExpression* NameResolver::FindCommonRowShape(std::span<BoundExpression* const> values) {
+  io::CheckStackDepth();
+  const BoundExpression* common = nullptr;
+  for (const BoundExpression* value : values) {
+    if (value->kind == Kind::kConstant && value->value.IsNull()) continue;
+    const BoundExpression* shape = FindRecordShape(*value);
+    if (shape == nullptr || FindRowTable(*shape) == nullptr) return nullptr;
+    if (common == nullptr) common = shape;
+    // A routine's variable may have the columns of an earlier version of the table.
+    const auto get_type = [](const BoundExpression* field) { return field->type.oid; };
+    if (FindRowTable(*shape) != FindRowTable(*common) ||
+        !std::ranges::equal(shape->arguments, common->arguments, {}, get_type, get_type))
+      return nullptr;
+  }
+  return common;
+}
+
+// For a record without a shape. If it is a table's row that has passed through an array or a built-in
+// function, PostgreSQL knows its fields.
+void NameResolver::RejectUntypedTableRow(const BoundExpression& record) const {
+  if (record.type.oid == oid::kRecord && !row_tables_.empty())
+    ThrowNotSupported(
+        "selecting a field of a row that comes from an array, a built-in function or rows of different "
+        "types");
 }
 
 BoundExpression* NameResolver::MakeField(BoundExpression* record, const BoundExpression& shape,
@@ -444,6 +496,8 @@ BoundExpression* NameResolver::BindField(const ast::Expression& syntax) {
       RecordField(syntax, *shape, name - names.begin());
       return SelectNamedField(record, *shape, name - names.begin());
     }
+  } else {
+    RejectUntypedTableRow(*record);
   }
   ThrowAt(syntax.location, sqlstate::kUndefinedColumn, "could not identify column \"{}\" in record data type",
           syntax.text);

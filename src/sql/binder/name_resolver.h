@@ -20,6 +20,8 @@ class NameResolver : BinderPart {
   // `value`, or NULL where `witness` is NULL.
   BoundExpression* MakeNullUnless(BoundExpression* witness, BoundExpression* value);
   const BoundExpression* FindRecordShape(const BoundExpression& expression);
+  // Null unless each of `values` is a NULL constant or a row of the same table.
+  const BoundExpression* FindCommonRowShape(std::span<BoundExpression* const> values);
   BoundExpression* MakeField(BoundExpression* record, const BoundExpression& shape, size_t index);
   BoundExpression* BindField(const ast::Expression& syntax);
   // The table whose row type a kRow has, or null.
@@ -33,6 +35,7 @@ class NameResolver : BinderPart {
  private:
   const VisibleRelation& GetRelation(ast::NameList names, int location);
   BoundExpression* MakeWholeRow(const VisibleRelation& relation, const ast::Expression& syntax);
+  void RejectUntypedTableRow(const BoundExpression& record) const;
   void AddWitness(BoundFrom& item);
   BoundExpression* PropagateOuterJoinNull(const VisibleRelation& relation, BoundExpression* value);
   std::vector<std::string_view> GetSelectableFieldNames(const BoundExpression& record,

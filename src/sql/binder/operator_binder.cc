@@ -3,6 +3,7 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/installed_extensions.h"
+#include "sql/parser/deparser.h"
 
 namespace tusker::sql {
 namespace {
@@ -38,6 +39,15 @@ void CheckSubqueryWidth(const BoundQuery& query, size_t expected_count, int loca
 }
 
 }  // namespace
+
+bool HaveCrossTypeOperators(Oid left, Oid right) {
+  const auto is_float = [](Oid type) { return type == oid::kFloat4 || type == oid::kFloat8; };
+  const auto has_date = [](Oid type) {
+    return type == oid::kDate || type == oid::kTimestamp || type == oid::kTimestamptz;
+  };
+  return (IsIntegerType(left) && IsIntegerType(right)) || (is_float(left) && is_float(right)) ||
+         (has_date(left) && has_date(right));
+}
 
 // All functions and operators are built in, so a qualifier only has to name a system schema.
 std::string_view OperatorBinder::GetUnqualifiedName(ast::NameList names, int location,
@@ -242,12 +252,27 @@ BoundExpression* OperatorBinder::BindOperator(const ast::Expression& syntax) {
       compares_rows ? binder_.expressions.BindRow(right_syntax) : binder_.expressions.Bind(right_syntax);
   if (syntax.kind == Syntax::kIsDistinct)
     return MakeNot(MakeDistinctTest(left, right, location), syntax.is_negated);
-  if (syntax.kind == Syntax::kNullIf && left->kind == Kind::kRow) ThrowNotSupported("NULLIF of rows");
-  BoundExpression* result = MakeOperator(name, left, right, location);
-  if (syntax.kind == Syntax::kNullIf) {
-    result->kind = Kind::kNullIf;
-    result->type = result->arguments[0]->type;
+  return syntax.kind == Syntax::kNullIf ? MakeNullIf(syntax, left, right)
+                                        : MakeOperator(name, left, right, location);
+}
+
+// The result has the type of the left operand of PostgreSQL's equality operator.
+BoundExpression* OperatorBinder::MakeNullIf(const ast::Expression& syntax, BoundExpression* left,
+                                            BoundExpression* right) {
+  if (left->kind == Kind::kRow) ThrowNotSupported("NULLIF of rows");
+  const Oid compared_type =
+      FindOperator("=", left->type.oid, right->type.oid, syntax.location).argument_types[0];
+  if (compared_type != left->type.oid && HaveCrossTypeOperators(left->type.oid, compared_type) &&
+      syntax.text != kWideningNullIfPrefix) {
+    Bindings bindings;
+    left = MakeReusable(left, bindings);
+    return ApplyBindings(bindings, MakeNode(Kind::kCase, left->type,
+                                            {MakeOperator("=", left, right, syntax.location),
+                                             MakeConstant(arena_, left->type, {}), left}));
   }
+  BoundExpression* result = MakeOperator("=", left, right, syntax.location);
+  result->kind = Kind::kNullIf;
+  result->type = result->arguments[0]->type;
   return result;
 }
 

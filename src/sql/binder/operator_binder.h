@@ -27,7 +27,11 @@ class OperatorBinder : BinderPart {
   ResolvedFunction FindPredicate(std::string_view name, Oid left, Oid right, int location);
   BoundExpression* MakeRowComparison(std::string_view name, const BoundExpression& left,
                                      const BoundExpression& right, int location);
+  BoundExpression* MakeNullIf(const ast::Expression& syntax, BoundExpression* left, BoundExpression* right);
   BoundExpression* MakeDistinctTest(BoundExpression* left, BoundExpression* right, int location);
 };
+
+// Whether PostgreSQL has operators for this pair of types, so that it converts neither operand.
+bool HaveCrossTypeOperators(Oid left, Oid right);
 
 }  // namespace tusker::sql

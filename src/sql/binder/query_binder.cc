@@ -260,6 +260,7 @@ void QueryBinder::BindValues(const ast::Query& syntax, BoundQuery& query) {
     binder_.from_items.AddOutputColumn(item, arena_.Copy(fmt::format("column{}", column + 1)), type, nullptr);
     statement_.columns[item.first_column + column].has_ascii_collation =
         HasAsciiCollation(statement_, values);
+    origins_[item.first_column + column].record_shape = binder_.names.FindCommonRowShape(values);
   }
   SelectAllColumns(query);
 }

@@ -120,6 +120,7 @@ struct CteEntry {
   std::span<std::string_view> column_names;
   std::span<Type> column_types;
   const BoundQuery* non_recursive_term = nullptr;  // Decides the collations of a recursive one.
+  ColumnId first_work_table_column = 0;            // Of the self-reference.
   int self_reference_count = 0;
   int forward_reference_depth = 0;  // The scope's, when binding began.
 };
@@ -163,6 +164,7 @@ struct ColumnOrigin {
   int16_t column_number = 0;
   Oid table_oid = 0;
   const BoundExpression* record_shape = nullptr;  // For a record: the kRow that has its fields.
+  bool is_record_shape_used = false;
 };
 
 // Assigns to a variable until the end of the block.

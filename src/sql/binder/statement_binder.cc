@@ -1,6 +1,9 @@
 #include "sql/binder/statement_binder.h"
 
+#include <map>
+
 #include "io/fiber.h"
+#include "sql/binder/stored_definition.h"
 #include "sql/parser/parser.h"
 
 namespace tusker::sql {
@@ -15,6 +18,33 @@ bool IsMutableNode(const BoundExpression& node) {
   const std::optional<Cast> cast = FindCast(node.arguments[0]->type, node.type, CastContext::kExplicit);
   return cast && is_mutable(cast->conversion);
 }
+
+// Judges a simple SQL function that is not declared IMMUTABLE by its body, as PostgreSQL does.
+class MutabilityChecker {
+ public:
+  explicit MutabilityChecker(const BindContext& context) : context_(context) {}
+
+  // Ignores the node's arguments.
+  bool IsMutable(const BoundExpression& node) {
+    if (!IsMutableNode(node)) return false;
+    if (node.function == nullptr || node.function->routine == nullptr) return true;
+    std::vector<Oid> signature = {node.function->routine->oid};
+    for (const BoundExpression* argument : node.arguments) signature.push_back(argument->type.oid);
+    // A recursive call finds the initial value.
+    const auto [entry, is_new] = is_mutable_.try_emplace(std::move(signature), true);
+    if (!is_new) return entry->second;
+    io::CheckStackDepth();
+    const std::unique_ptr<BoundStatement> body = BindInlinableBody(node, context_);
+    return entry->second = body == nullptr || ContainsExpression(*body->query->outputs[0].expression,
+                                                                 [this](const BoundExpression& inner) {
+                                                                   return IsMutable(inner);
+                                                                 });
+  }
+
+ private:
+  const BindContext& context_;
+  std::map<std::vector<Oid>, bool> is_mutable_;  // By routine and argument types.
+};
 
 bool FormatsRecordArray(const BoundExpression& node) {
   return node.kind == ExpressionKind::kCast && GetTypeCategory(node.type.oid) == 'S' &&
@@ -37,12 +67,13 @@ void PinIntervalStyle(BoundExpression& node) {
 
 void StatementBinder::CheckImmutable(BoundExpression& expression, std::string_view construct) const {
   PinIntervalStyle(expression);
+  MutabilityChecker checker(context_);
   const auto is_refused = [&](const BoundExpression& node) {
     // Its result depends on the output settings, but definitions and dumps of earlier releases can have it.
     if (FormatsRecordArray(node))
       return !is_stored_ && context_.bindings == nullptr && !context_.functions.IsRestoringDump();
-    return IsMutableNode(node) &&
-           !(is_stored_ && node.function != nullptr && node.function->routine != nullptr);
+    return !(is_stored_ && node.function != nullptr && node.function->routine != nullptr) &&
+           checker.IsMutable(node);
   };
   if (ContainsExpression(expression, is_refused)) {
     ThrowError(sqlstate::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE", construct);
@@ -57,6 +88,7 @@ void StatementBinder::BindStatement(const ast::Query& query) {
   TUSKER_CHECK(!options_.allows_parameters || options_.literals.empty());
   for (const Oid type : options_.parameter_types) {
     statement_.parameter_types.emplace_back(type == oid::kInvalid ? oid::kUnknown : type);
+    GetRepresentation(statement_.parameter_types.back().oid);  // Throws for an unsupported type.
   }
   if (options_.variables != nullptr) {
     if (options_.variables->is_standard_body) context_.search_path = {};

@@ -46,11 +46,14 @@ class StatementBinder : BindState, BinderPart {
 
   // Whether the text is that of a stored expression or view.
   bool IsBindingDefinition() const { return is_stored_ || !views.empty(); }
+  // Whether the statement is bound only for its BindContext::bindings, also inside a view that it reads.
+  bool IsRewriting() const { return is_rewriting_; }
 
  private:
   void CheckImmutable(BoundExpression& expression, std::string_view construct) const;
 
   bool is_stored_ = false;
+  const bool is_rewriting_ = context_.bindings != nullptr;
 };
 
 }  // namespace tusker::sql

@@ -17,12 +17,15 @@ using DefinitionKind = StoredDefinition::Kind;
 // Each parameter as $n, name and routine.name.
 class ParameterVariables {
  public:
-  ParameterVariables(const Routine& routine, const CatalogSnapshot& catalog, memory::Arena& arena) {
+  // The `arguments` of a call give the types of polymorphic parameters.
+  ParameterVariables(const Routine& routine, const CatalogSnapshot& catalog, memory::Arena& arena,
+                     std::span<BoundExpression* const> arguments = {}) {
     int number = 0;
     for (const RoutineParameter& parameter : routine.parameters) {
       if (!IsInputMode(parameter.mode)) continue;
       StatementVariable variable{.name = arena.Copy(fmt::format("${}", ++number)),
                                  .type = parameter.type.oid};
+      if (!arguments.empty()) variable.type = arguments[number - 1]->type.oid;
       if (const Table* table = catalog.FindTable(parameter.type.table_oid))
         variable.fields = CopyRowShape(GetRowFields(*table), arena);
       list_.push_back(variable);
@@ -66,6 +69,14 @@ std::vector<ViewDependency> GetRecordedDependencies(const StoredDefinition& defi
   std::vector<ViewDependency> dependencies = definition.table->view->dependencies;
   for (const Oid oid : definition.table->view->enum_oids) dependencies.push_back({oid});
   return dependencies;
+}
+
+bool IsLoneExpression(const ast::Query& query) {
+  return query.kind == ast::QueryKind::kSelect && query.targets.size() == 1 && query.from.empty() &&
+         query.ctes.empty() && query.where == nullptr && query.group_by.empty() &&
+         !query.has_empty_grouping_set && query.having == nullptr && !query.is_distinct &&
+         query.distinct_on.empty() && query.order_by.empty() && query.limit == nullptr &&
+         query.offset == nullptr;
 }
 
 }  // namespace
@@ -176,6 +187,38 @@ std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, Bind
   } catch (const Error& error) {
     if (!IsDefinitionError(error)) throw;
     return std::nullopt;
+  }
+}
+
+std::unique_ptr<BoundStatement> BindInlinableBody(const BoundExpression& call, BindContext context) {
+  if (call.function == nullptr || call.function->routine == nullptr) return nullptr;
+  const Routine& routine = *context.catalog->FindRoutine(call.function->routine->oid);
+  if (routine.language != RoutineLanguage::kSql || routine.is_security_definer || routine.returns_set ||
+      !routine.settings.empty() || call.type.oid == oid::kRecord)
+    return nullptr;
+  context.bindings = nullptr;
+  memory::Arena arena = MakeSyntaxArena(context);
+  try {
+    const auto statements = ParseStatements(routine.body, arena, context.accountant);
+    if (statements.size() != 1 || statements[0]->kind != ast::StatementKind::kQuery) return nullptr;
+    const ast::Query& query = *statements[0]->As<ast::QueryStatement>().query;
+    if (!IsLoneExpression(query)) return nullptr;
+    const ParameterVariables parameters(routine, *context.catalog, arena, call.arguments);
+    std::unique_ptr<BoundStatement> body =
+        BindQuery(query, context, {.variables = parameters.GetVariables()});
+    if (body->query->outputs.size() != 1) return nullptr;
+    BoundExpression*& result = body->query->outputs[0].expression;
+    // Without FROM, a column is the result of an aggregate, a window function or a set function.
+    if (ContainsExpression(*result, [](const BoundExpression& node) {
+          return node.subquery != nullptr || node.kind == ExpressionKind::kColumn;
+        }))
+      return nullptr;
+    if (result->type.oid != call.type.oid)
+      result = MakeExpression(body->arena, ExpressionKind::kCast, call.type, {&result, 1});
+    return body;
+  } catch (const Error& error) {
+    if (!IsDefinitionError(error)) throw;
+    return nullptr;
   }
 }
 

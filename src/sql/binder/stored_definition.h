@@ -63,6 +63,11 @@ CanonicalText RewriteQueries(std::string_view text, const Routine* routine, Bind
 std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, BindContext context,
                                         const CatalogSnapshot& target, const RewriteOptions& options = {});
 
+// PostgreSQL replaces the call of a simple SQL function by the expression in its body. Binds that expression
+// as the only output of a query. Returns null if `call` calls no such function, or if the body cannot be
+// bound.
+std::unique_ptr<BoundStatement> BindInlinableBody(const BoundExpression& call, BindContext context);
+
 // The objects to lock so that no DDL renames, changes or drops one of `dependencies`.
 std::vector<Oid> ListLockOids(const CatalogSnapshot& catalog, std::span<const ViewDependency> dependencies);
 

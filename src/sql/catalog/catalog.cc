@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/earlier_definitions.h"
 #include "sql/catalog/estimates.h"
 #include "sql/catalog/installed_extensions.h"
 #include "sql/catalog/privileges.h"
@@ -58,7 +59,8 @@ struct CachedVersion : Catalog::CommittedVersion {
 
 Catalog::Catalog(transaction::Engine& engine, memory::Accountant& accountant)
     : engine_(engine), accountant_(accountant), reservation_(accountant, memory::Consumer::kCatalog) {
-  Publish({CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine, virtual_tables_))});
+  Publish(
+      {UpgradeDefinitions(*CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine, virtual_tables_)))});
   version_ = versions_.back().snapshot->GetVersion();
 }
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/error.h"
+#include "sql/catalog/earlier_definitions.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/reserved_counters.h"
 #include "sql/catalog/routine.h"
@@ -143,6 +144,7 @@ SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) 
 
 void CatalogTransaction::PutTable(Table table) {
   if (table.kind == TableKind::kSequence) catalog_.GetVirtualTables().DefineSequenceRelation(table);
+  table.semantics_version = kSemanticsVersion;
   const Oid oid = table.oid;
   const bool replaces_last = changes_.size() > marked_count_ &&
                              changes_.back().kind == CatalogChange::Kind::kTable &&
@@ -167,6 +169,7 @@ void CatalogTransaction::PutEnum(EnumType type) {
 }
 
 void CatalogTransaction::PutRoutine(Routine routine) {
+  routine.semantics_version = kSemanticsVersion;
   const Oid oid = routine.oid;
   reservation_.Grow(routine.EstimateMemoryBytes());
   Record({CatalogChange::Kind::kRoutine, oid, "", std::make_shared<Routine>(std::move(routine))});

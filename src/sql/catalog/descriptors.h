@@ -250,12 +250,13 @@ struct Table {
   char replica_identity = 'd';             // As in pg_class.relreplident. It has no effect.
   std::vector<Trigger> triggers;           // Ordered by name, which is the order in which they fire.
   OnCommitAction on_commit = OnCommitAction::kPreserveRows;
-  // Of a temporary relation: the role that has every privilege on it. 0 if an older release has created it:
-  // every role of its session has them.
+  // Of a temporary relation: the role that has every privilege on it. 0 if ce991b7 has created it: only
+  // the database's owner has them, since the creator may have been a SECURITY DEFINER routine.
   Oid creator_role_oid = 0;
+  uint32_t semantics_version = 0;  // Of its stored texts. See earlier_definitions.h.
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
                 view, storage_options, comment, retired_tree_ids, replica_identity, triggers, on_commit,
-                creator_role_oid)
+                creator_role_oid, semantics_version)
 
   // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
   // RequireReadable in table_access.h.

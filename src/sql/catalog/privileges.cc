@@ -142,7 +142,8 @@ bool PrivilegeChecker::HasRole(Oid oid) const {
 }
 
 bool PrivilegeChecker::OwnsTemporaryTable(const Table& table) const {
-  return IsOwnTemporarySchema(catalog_, table.schema_oid, session_) && HasRole(table.creator_role_oid);
+  return IsOwnTemporarySchema(catalog_, table.schema_oid, session_) && table.creator_role_oid != 0 &&
+         HasRole(table.creator_role_oid);
 }
 
 PrivilegeMask PrivilegeChecker::GetPrivileges(SecuredKind kind, Oid object_oid) const {

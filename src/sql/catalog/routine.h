@@ -61,10 +61,11 @@ struct Routine {
   std::vector<ViewDependency> body_dependencies;  // The objects of any kind that such a body uses.
   // False if an earlier release or a dump's restore has created it. See TypeContext::AcceptsEarlierSpellings.
   bool has_current_spellings = false;
+  uint32_t semantics_version = 0;  // Of its stored texts. See earlier_definitions.h.
   TUSKER_FIELDS(oid, schema_oid, name, owner_oid, is_procedure, language, parameters, result_type,
                 returns_set, body, volatility, is_strict, is_security_definer, settings, is_leakproof,
                 parallel_safety, cost, row_count, comment, body_form, body_dependencies,
-                has_current_spellings)
+                has_current_spellings, semantics_version)
 
   std::vector<RoutineType> GetInputTypes() const;
   // Whether a parameter or the result has the enum, an array of it, or the row type of the table.

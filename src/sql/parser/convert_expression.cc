@@ -182,6 +182,8 @@ ast::Expression* Converter::ConvertOperator(const A_Expr& raw) {
                                     : NewExpression(kind, raw.location, {raw.lexpr, raw.rexpr});
   expression->names = ConvertNames(raw.name);
   expression->is_negated = raw.kind == AEXPR_NOT_DISTINCT;
+  if (kind == Kind::kNullIf && text_.substr(0, raw.location).ends_with(kWideningNullIfPrefix))
+    expression->text = kWideningNullIfPrefix;
   return expression;
 }
 

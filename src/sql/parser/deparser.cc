@@ -309,6 +309,7 @@ void Deparser::Write(const ast::Expression* expression) {
                    expression->kind == Kind::kBetween ? "" : "SYMMETRIC ", arguments[1], " AND ",
                    arguments[2], ")");
     case Kind::kNullIf:
+      Write(expression->text);
       return WriteCall("NULLIF", arguments);
     case Kind::kCoalesce:
       return WriteCall("COALESCE", arguments);

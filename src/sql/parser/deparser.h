@@ -23,4 +23,13 @@ std::string DeparseTypeName(const ast::TypeName& type);
 // change the node, for example to rename a column.
 void VisitExpression(ast::Expression& expression, absl::FunctionRef<void(ast::Expression&)> visit);
 
+// In stored text, this comment precedes a NULLIF that returns its first argument in the type of the
+// comparison, as c96bea4 did. It becomes the node's `text`.
+inline constexpr std::string_view kWideningNullIfPrefix = "/*widening*/";
+
+// Removes kRoutineOidPrefix or kWideningNullIfPrefix, for text that a user sees.
+inline void RemoveAnnotation(ast::Expression& node) {
+  if (node.kind == ast::ExpressionKind::kCall || node.kind == ast::ExpressionKind::kNullIf) node.text = {};
+}
+
 }  // namespace tusker::sql

@@ -57,13 +57,22 @@ std::string FormatAction(std::string_view event, ReferentialAction action) {
   return fmt::format(" ON {} {}", event, GetActionName(action));
 }
 
+bool HasWideningNullIf(std::string_view stored_text) {
+  return stored_text.find(kWideningNullIfPrefix) != std::string_view::npos;
+}
+
+// Whether a value's output text, unquoted, is read back with the same type and without an operator.
+bool CanOmitCast(Oid type, std::string_view text) {
+  return (type == oid::kInt4 || (type == oid::kNumeric && text.find('.') != std::string_view::npos)) &&
+         !text.starts_with('-');
+}
+
 // Prints a default that is one literal as the reader's session prints its value. ORMs parse that form only.
 std::string NormalizeConstant(const std::string& stored_text, CatalogFunctionContext& context) {
   if (stored_text.empty()) return stored_text;
   memory::Arena arena;
   ast::Expression& root = *ParseExpression(stored_text, arena);
   std::string text;
-  // Only a number that is read back with its own type and without an operator stays unquoted.
   if (root.kind == ast::ExpressionKind::kInteger)
     return root.integer < 0 ? fmt::format("'{}'::integer", root.integer) : stored_text;
   if (root.kind == ast::ExpressionKind::kNumber) {
@@ -71,8 +80,7 @@ std::string NormalizeConstant(const std::string& stored_text, CatalogFunctionCon
       return fmt::format("'{}'::{}", integer,
                          integer == static_cast<int32_t>(integer) ? "integer" : "bigint");
     FormatText(oid::kNumeric, ParseText(oid::kNumeric, root.text, context, arena), context, text);
-    return text.find('.') != std::string::npos && !text.starts_with('-') ? text
-                                                                         : QuoteLiteral(text) + "::numeric";
+    return CanOmitCast(oid::kNumeric, text) ? text : QuoteLiteral(text) + "::numeric";
   }
   if (root.kind != ast::ExpressionKind::kCast || root.arguments[0]->kind != ast::ExpressionKind::kString)
     return stored_text;
@@ -86,6 +94,8 @@ std::string NormalizeConstant(const std::string& stored_text, CatalogFunctionCon
     if (!IsInputImmutable(type.oid) && element_type != oid::kInterval && !is_moment) return stored_text;
     FormatText(type.oid, ParseText(element_type == oid::kInterval ? type : type.oid, literal, context, arena),
                context, text);
+    if (type.oid == oid::kBool) return text == "t" ? "true" : "false";
+    if (CanOmitCast(type.oid, text)) return type.typmod < 0 ? text : text + "::" + FormatTypeName(type);
   } catch (const Error& error) {
     // The input rules of an earlier release may have been wider.
     if (!error.sqlstate.GetCode().starts_with("22") && !error.sqlstate.GetCode().starts_with("42")) throw;
@@ -138,6 +148,10 @@ std::string DefinitionFormatter::FormatDefault(const Column& column, const Table
   }
   if (!column.generation_expression.empty()) return FormatExpression(column.generation_expression, table);
   return FormatExpression(NormalizeConstant(column.default_expression, context_), table);
+}
+
+std::string DefinitionFormatter::FormatDefault(const RoutineParameter& parameter) const {
+  return FormatExpression(NormalizeConstant(parameter.default_expression, context_));
 }
 
 std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Index& index, size_t position,
@@ -214,7 +228,7 @@ std::string DefinitionFormatter::FormatConstraint(const Table& table, const Cons
 }
 
 void DefinitionFormatter::ShortenName(ast::Expression& node) const {
-  if (node.kind == ast::ExpressionKind::kCall) node.text = {};
+  RemoveAnnotation(node);
   if (node.kind == ast::ExpressionKind::kOperator && node.names.size() == 2) {
     const Schema* schema = catalog_.FindSchema(node.names[0]);
     if (schema != nullptr && std::ranges::count(search_path_, schema->oid) > 0)
@@ -235,18 +249,19 @@ void DefinitionFormatter::ShortenName(ast::Expression& node) const {
 
 std::string DefinitionFormatter::FormatExpression(std::string_view stored_text, const Table* table) const {
   // Earlier releases did not qualify the operators of pg_trgm.
+  const bool may_use_trigrams = (stored_text.find('%') != std::string_view::npos ||
+                                 stored_text.find("<->") != std::string_view::npos) &&
+                                FindInstalledExtension(catalog_, kTrigramExtensionName);
+  const bool has_widening_nullif = HasWideningNullIf(stored_text);
   std::optional<CanonicalText> rewritten;
-  if (table != nullptr &&
-      (stored_text.find('%') != std::string_view::npos ||
-       stored_text.find("<->") != std::string_view::npos) &&
-      FindInstalledExtension(catalog_, kTrigramExtensionName)) {
+  if (table != nullptr && (may_use_trigrams || has_widening_nullif)) {
     const BindContext context{context_.GetCatalogTransaction().GetListedSnapshot(), {}, context_};
     const std::string text(stored_text);
     rewritten = TryRewrite({StoredDefinition::Kind::kConstraint, &text, table}, context, *context.catalog);
     if (rewritten.has_value()) stored_text = rewritten->text;
   }
-  if ((catalog_.GetEnums().empty() && catalog_.GetRoutines().empty()) ||
-      stored_text.find('.') == std::string_view::npos)
+  if (!has_widening_nullif && ((catalog_.GetEnums().empty() && catalog_.GetRoutines().empty()) ||
+                               stored_text.find('.') == std::string_view::npos))
     return std::string(stored_text);
   memory::Arena arena;
   ast::Expression* root = ParseExpression(stored_text, arena);
@@ -274,8 +289,14 @@ std::string DefinitionFormatter::FormatView(const Table& view) const {
 std::optional<std::string> DefinitionFormatter::FormatStandardBody(const Routine& routine) const {
   if (routine.body_form == RoutineBodyForm::kString) return std::nullopt;
   memory::Arena arena;
+  std::optional<CanonicalText> rewritten;
+  if (HasWideningNullIf(routine.body)) {
+    const BindContext context{context_.GetCatalogTransaction().GetListedSnapshot(), {}, context_};
+    rewritten = TryRewrite({StoredDefinition::Kind::kBody, &routine.body, nullptr, &routine}, context,
+                           *context.catalog);
+  }
   std::string text = "BEGIN ATOMIC\n";
-  for (const ast::Statement* statement : ParseStatements(routine.body, arena)) {
+  for (const ast::Statement* statement : ParseStatements(rewritten ? rewritten->text : routine.body, arena)) {
     ast::Query& query = *statement->As<ast::QueryStatement>().query;
     ShortenNames(query);
     if (routine.body_form == RoutineBodyForm::kReturn && query.targets.size() == 1)

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog_function_context.h"
+#include "sql/catalog/routine.h"
 #include "sql/parser/ast_query.h"
 
 namespace tusker::sql {
@@ -26,6 +27,7 @@ class DefinitionFormatter {
   std::string FormatExpression(std::string_view stored_text, const Table* table = nullptr) const;
   // The default or the generation expression. Empty if the column has neither.
   std::string FormatDefault(const Column& column, const Table* table = nullptr) const;
+  std::string FormatDefault(const RoutineParameter& parameter) const;
   // `position` counts the keys and then the included columns.
   std::string FormatIndexColumn(const Table& table, const Index& index, size_t position,
                                 bool is_pretty) const;

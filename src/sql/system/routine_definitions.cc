@@ -24,7 +24,7 @@ std::string FormatParameters(const DefinitionFormatter& formatter, const Routine
     if (!parameter.name.empty()) item += QuoteIdentifier(parameter.name) + " ";
     item += FormatRoutineType(formatter.GetCatalog(), parameter.type, formatter.GetSearchPath());
     if (list == ParameterList::kWithDefaults && !parameter.default_expression.empty())
-      item += " DEFAULT " + formatter.FormatExpression(parameter.default_expression);
+      item += " DEFAULT " + formatter.FormatDefault(parameter);
   }
   return fmt::to_string(fmt::join(items, ", "));
 }

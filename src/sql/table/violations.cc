@@ -5,6 +5,8 @@
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/privileges.h"
 #include "sql/expression/execution_context.h"
+#include "sql/parser/deparser.h"
+#include "sql/parser/parser.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -31,6 +33,13 @@ std::string DescribeFailingRow(ExecutionContext& context, const Table& table, st
     if (text.size() > kMaxFieldBytes) fields.back() += "...";
   }
   return fmt::format("Failing row contains ({}).", fmt::join(fields, ", "));
+}
+
+std::string FormatKeyExpression(std::string_view text) {
+  memory::Arena arena;
+  ast::Expression& root = *ParseExpression(text, arena);
+  VisitExpression(root, RemoveAnnotation);
+  return DeparseExpression(root);
 }
 
 }  // namespace
@@ -69,7 +78,7 @@ std::string DescribeIndexKey(ExecutionContext& context, const Table& table, cons
   std::vector<std::string> texts;
   for (size_t position = 0; position < program.keys.size(); ++position) {
     const IndexKey& key = program.index->keys[position];
-    names.push_back(key.column_index < 0 ? key.expression
+    names.push_back(key.column_index < 0 ? FormatKeyExpression(key.expression)
                                          : QuoteIdentifier(table.columns[key.column_index].name));
     texts.push_back(FormatValue(context, key.type_oid, program.keys[position].expression->Evaluate(state)));
   }

@@ -16,3 +16,11 @@ CREATE TABLE ledger (
   a bigint DEFAULT 9007199254740993, b bigint DEFAULT 5, c int DEFAULT -1, d bigint DEFAULT -9007199254740993,
   e numeric DEFAULT 99999999999999999999, f numeric DEFAULT -1.5, g int DEFAULT -2147483648, h float8 DEFAULT 2147483648);
 SELECT column_name, column_default FROM information_schema.columns WHERE table_name = 'ledger';
+-- A quoted number or Boolean is printed like an unquoted one.
+CREATE TABLE price_level (
+  a int DEFAULT '0', b int DEFAULT ' +7', c int DEFAULT '-1', d numeric DEFAULT '1.50', e numeric DEFAULT '2', f numeric(5, 2) DEFAULT '1.5',
+  g numeric DEFAULT '-1.5', h numeric DEFAULT 'NaN', i bigint DEFAULT '0', j smallint DEFAULT '0', k float8 DEFAULT '1.5',
+  l bool DEFAULT 'yes'::bool, m bigint DEFAULT '3'::int, n numeric DEFAULT '1.5'::numeric(5, 2), o numeric DEFAULT '1e-2');
+SELECT column_name, column_default FROM information_schema.columns WHERE table_name = 'price_level';
+CREATE FUNCTION get_price(a int DEFAULT '0', b numeric DEFAULT '1.50', c bigint DEFAULT '0', d int DEFAULT -1) RETURNS int RETURN a;
+SELECT pg_get_function_arguments('get_price'::regproc);

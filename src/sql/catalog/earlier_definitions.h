@@ -1,0 +1,25 @@
+// Adapts the stored text of earlier releases to this release's binder when the catalog is loaded, so that
+// every descriptor in memory has the current semantics. The result is stored with the descriptor's next
+// change.
+//
+// To change what stored text means, raise kSemanticsVersion, and add a step to earlier_definitions.cc that
+// writes the previous meaning into the text.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "sql/catalog/catalog_snapshot.h"
+
+namespace tusker::sql {
+
+// 0: c96bea4 and earlier. NULLIF widens its first argument, and a view may have lost its columns' schemas.
+inline constexpr uint32_t kSemanticsVersion = 1;
+
+// Qualifies a view's column whose schema was not stored, and which could belong to either of two tables. The
+// binder refuses such a view, and a restore of its dump fails instead of choosing a table.
+inline constexpr std::string_view kUnknownSchemaName = "pg_unknown_schema";
+
+std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored);
+
+}  // namespace tusker::sql
