@@ -13,7 +13,7 @@ import pytest
 SOURCE_DIRECTORY = Path(__file__).parent
 INSTALL_DIRECTORY = SOURCE_DIRECTORY.parents[1] / "build" / "clients"
 CONDA_BIN_DIRECTORY = INSTALL_DIRECTORY / "conda" / "bin"
-SCHEMA_PATH = SOURCE_DIRECTORY.parent / "integration" / "ticketing_schema.sql"
+SCHEMA_PATH = SOURCE_DIRECTORY.parent / "integration" / "tools" / "ticketing_schema.sql"
 
 
 class Workspace:
