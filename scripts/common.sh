@@ -32,5 +32,7 @@ build_variant() {
   local directory=build/$1 target=$2
   shift 2
   cmake -S . -B "$directory" -G Ninja --log-level=WARNING "$@" >&2
-  nice -n 19 cmake --build "$directory" --target "$target" -j "$(get_job_count)" -- --quiet >&2
+  # Relative paths let other checkouts use the same entries of the compiler cache.
+  CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 \
+    nice -n 19 cmake --build "$directory" --target "$target" -j "$(get_job_count)" -- --quiet >&2
 }

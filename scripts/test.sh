@@ -4,12 +4,13 @@
 #   scripts/test.sh [STAGE...]
 #
 # Stages: release (every test), lint, asan (with UBSan), tsan, fuzz. The default is all of them.
-# The release stage runs first, and then the others side by side.
+# The release stage's timing tests run first and alone, and then everything else side by side.
 source "$(dirname "$0")/common.sh"
 
 # Debian's Python, which has the packages of packages.txt.
 python=/usr/bin/python3
 cache_directory=${XDG_CACHE_HOME:-$HOME/.cache}/tusker
+export NODE_PATH=$PWD/build/node/node_modules
 # Each worker runs a cluster of some twenty processes.
 worker_count=$((($(nproc) + 3) / 4))
 # These drive real clusters under sanitizers too. The others bound memory or time, which sanitizers inflate.
@@ -21,16 +22,19 @@ list_files() {
   for pattern in "$@"; do find src bench tests -name "$pattern"; done | sort
 }
 
-run_tests() {
-  local variant=$1
-  shift
-  ctest --test-dir "build/$variant" --output-on-failure --timeout 1200 -j "$worker_count"
-  TUSKER_BIN_DIR=build/$variant/bin "$python" -m pytest -q -n "$worker_count" --durations 5 "$@"
+run_unit_tests() {
+  ctest --test-dir "build/$1" --output-on-failure --timeout 1200 -j "$worker_count"
+}
+
+# run_python_tests VARIANT WORKER_COUNT PYTEST_ARGUMENT...
+run_python_tests() {
+  local variant=$1 process_count=$2
+  shift 2
+  TUSKER_BIN_DIR=build/$variant/bin "$python" -m pytest -q -n "$process_count" --dist loadgroup --durations 10 "$@"
 }
 
 # Debian's node-pg conflicts with a Node.js from elsewhere, which comes with npm.
 install_node_driver() {
-  export NODE_PATH=$PWD/build/node/node_modules
   if ! command -v npm >/dev/null; then
     install_packages node
   elif [[ ! -d $NODE_PATH/pg ]]; then
@@ -38,30 +42,39 @@ install_node_driver() {
   fi
 }
 
-# build_earlier_release VARIABLE COMMIT: exports the directory of that release's programs, if the history has it.
-build_earlier_release() {
-  local variable=$1 commit=$2
-  local directory=$cache_directory/releases/$commit source_directory=$PWD/build/release-$commit
-  if [[ -v $variable ]] || ! git cat-file -e "$commit" 2>/dev/null; then return; fi
-  if [[ ! -f $directory/complete ]]; then
+# tests/upgrade starts from these, if the history has their commits.
+declare -A earlier_releases=([TUSKER_OLD_BIN_DIR]=c96bea4 [TUSKER_FORMAT_2_BIN_DIR]=ce991b7)
+missing_commits=()
+for variable in "${!earlier_releases[@]}"; do
+  commit=${earlier_releases[$variable]}
+  if [[ -v $variable ]] || ! git cat-file -e "$commit" 2>/dev/null; then continue; fi
+  export "$variable=$cache_directory/releases/$commit"
+  [[ -f ${!variable}/complete ]] || missing_commits+=("$commit")
+done
+
+build_earlier_releases() {
+  local commit
+  for commit in "${missing_commits[@]}"; do
+    local directory=$cache_directory/releases/$commit source_directory=$PWD/build/release-$commit
     mkdir -p "$source_directory" "$directory"
     git archive "$commit" | tar -x -C "$source_directory"
     (cd "$source_directory" && build_variant release programs -DTUSKER_BUILD_TESTS=OFF)
     cp "$source_directory"/build/release/bin/tusker* "$directory"
     touch "$directory/complete"
     rm -rf "$source_directory"
-  fi
-  export "$variable=$directory"
+  done
 }
 
-run_release() {
-  build_earlier_release TUSKER_OLD_BIN_DIR c96bea4
-  build_earlier_release TUSKER_FORMAT_2_BIN_DIR ce991b7
+install_clients() {
   install_node_driver
   scripts/install_clients.sh
-  build_variant release all -DTUSKER_BUILD_TESTS=ON
-  run_tests release tests
 }
+
+build_release() { build_variant release all -DTUSKER_BUILD_TESTS=ON; }
+run_timing_tests() { run_python_tests release "$worker_count" -m timing tests; }
+run_release_unit_tests() { run_unit_tests release; }
+# These mostly wait for timeouts, so they get more workers.
+run_untimed_tests() { run_python_tests release $((worker_count * 7 / 4)) -m 'not timing' tests; }
 
 run_lint() {
   cmake -S . -B build/release -G Ninja --log-level=WARNING -DTUSKER_BUILD_TESTS=ON
@@ -76,12 +89,14 @@ run_lint() {
 
 run_asan() {
   build_variant asan all -DTUSKER_SANITIZER=address,undefined
-  run_tests asan "${sanitized_tests[@]}"
+  run_unit_tests asan
+  run_python_tests asan "$worker_count" "${sanitized_tests[@]}"
 }
 
 run_tsan() {
   build_variant tsan all -DTUSKER_SANITIZER=thread
-  run_tests tsan "${sanitized_tests[@]}"
+  run_unit_tests tsan
+  run_python_tests tsan "$worker_count" "${sanitized_tests[@]}"
 }
 
 # Seeded and bounded by count. TUSKER_FUZZ_RUNS makes it longer. -detect_leaks=0 leaves only the leak check at
@@ -103,34 +118,44 @@ run_fuzz() {
     echo "FUZZER: $(tail -n 1 FUZZER.log)"'
 }
 
-# A sanitizer's longest tests use few CPUs, which the other stages' compilers and linters then fill. Each stage's
-# output is printed in one piece when it ends.
-run_stages_concurrently() {
-  mkdir -p build
-  printf '%s\n' "$@" | TUSKER_BUILD_COUNT=$# xargs -P $# -I STAGE bash -c '
-    scripts/test.sh STAGE >build/STAGE.log 2>&1
-    status=$?
-    echo "== STAGE ended with status $status" | flock build cat build/STAGE.log -
-    ((status == 0))'
+# run_step FUNCTION: prints the function's output in one piece when it ends, with its duration.
+run_step() {
+  local start_seconds=$SECONDS status=0
+  # In the background, because `||` would disable errexit inside the function. It still obeys Ctrl-C.
+  { trap - INT QUIT; "$1"; } >"build/logs/$1.log" 2>&1 &
+  wait $! || status=$?
+  echo "== $1 ended with status $status after $((SECONDS - start_seconds)) s, at $SECONDS s" |
+    flock build/logs cat "build/logs/$1.log" -
+  return "$status"
+}
+
+run_steps_concurrently() {
+  local step failed_steps=()
+  local -A pids
+  mkdir -p build/logs
+  echo "== starting $*; their output grows in build/logs"
+  for step in "$@"; do
+    run_step "$step" &
+    pids[$step]=$!
+  done
+  for step in "$@"; do wait "${pids[$step]}" || failed_steps+=("$step"); done
+  ((${#failed_steps[@]} == 0)) || { echo "== failed: ${failed_steps[*]}" >&2; exit 1; }
 }
 
 stages=("$@")
 ((${#stages[@]} > 0)) || stages=(release lint asan tsan fuzz)
-other_stages=()
+steps=()
 for stage in "${stages[@]}"; do
-  [[ $stage =~ ^(release|lint|asan|tsan|fuzz)$ ]] || { echo "unknown stage: $stage" >&2; exit 2; }
-  [[ $stage == release ]] || other_stages+=("$stage")
+  case $stage in
+    release) steps+=(run_release_unit_tests run_untimed_tests) ;;
+    lint | asan | tsan | fuzz) steps+=("run_$stage") ;;
+    *) echo "unknown stage: $stage" >&2; exit 2 ;;
+  esac
 done
 install_packages build package test
-# The release stage's tests bound time, so it has the machine to itself.
-if ((${#other_stages[@]} < ${#stages[@]})); then
-  echo "== release, at $SECONDS s"
-  run_release
+if [[ " ${stages[*]} " == *" release "* ]]; then
+  TUSKER_BUILD_COUNT=2 run_steps_concurrently build_release build_earlier_releases install_clients
+  run_steps_concurrently run_timing_tests
 fi
-((${#other_stages[@]} == 0)) || echo "== ${other_stages[*]}, at $SECONDS s"
-case ${#other_stages[@]} in
-  0) ;;
-  1) "run_${other_stages[0]}" ;;
-  *) run_stages_concurrently "${other_stages[@]}" ;;
-esac
+TUSKER_BUILD_COUNT=${#stages[@]} run_steps_concurrently "${steps[@]}"
 echo "== passed in $SECONDS s"

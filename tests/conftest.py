@@ -9,6 +9,15 @@ from support.cluster import Cluster
 from support.postgresql import PostgreSql
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Starts the heavy tests first, and sends those that share a module's fixture to one worker."""
+    items.sort(key=lambda item: item.get_closest_marker("heavy") is None)
+    for item in items:
+        if any(fixtures[-1].scope == "module" for fixtures in item._fixtureinfo.name2fixturedefs.values()):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
 @pytest.fixture(scope="session")
 def cluster():
     """Shared by the tests of one process, which must not stop its nodes."""

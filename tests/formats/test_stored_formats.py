@@ -31,6 +31,7 @@ def read_through_indexes(url):
         return sorted(results)
 
 
+@pytest.mark.heavy
 def test_stored_formats(postgresql):
     # The archives have the same ports, so they cannot be separate tests that run in parallel.
     for version in (1, 2, 3):

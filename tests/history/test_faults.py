@@ -26,6 +26,7 @@ def make_workload_options():
 
 
 @pytest.mark.parametrize("schedule", SCHEDULES)
+@pytest.mark.heavy
 def test_faults_under_load(schedule, tmp_path):
     report = run_campaign(make_workload_options(), CampaignOptions(
         tmp_path, None, SCHEDULES[schedule], commit_timeout_seconds=3, max_hold_seconds=1,

@@ -4,6 +4,8 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from history.check_resources import CPU_WINDOW_SECONDS, check_resources, get_cpu_fractions
 from history.resource_monitor import ResourceMonitor
 from history.session import Session
@@ -17,6 +19,7 @@ BUSY_QUERIES = [
 ]
 
 
+@pytest.mark.timing
 def test_busy_compute_stays_within_its_caps(cluster, database_name, database_url):
     cluster.resize_database(database_name, 2, 2)
     samples = []
@@ -34,6 +37,7 @@ def test_busy_compute_stays_within_its_caps(cluster, database_name, database_url
     assert list(check_resources(samples)) == []
 
 
+@pytest.mark.timing
 def test_hot_pages_stay_cached_through_resizes(cluster, database_name, database_url):
     cluster.resize_database(database_name, 16, 16)
     with contextlib.closing(Session(database_url, "history")) as session:

@@ -112,6 +112,8 @@ def upgrade_storage_nodes(cluster, has_faults):
 
 
 @pytest.mark.parametrize("has_faults", [False, True])
+@pytest.mark.timing
+@pytest.mark.heavy
 def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_faults):
     with MixedCluster("--compute-hosts", "2", "--controllers", "2", "--gateways", "5") as cluster:
         cluster.run("node", "stop", "gateway-5")

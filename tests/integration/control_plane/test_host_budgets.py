@@ -192,6 +192,8 @@ def test_usage_survives_restarts_and_an_outage(start_cluster):
     assert billed_unit_seconds <= 8 * (time.monotonic() - start_time)
 
 
+@pytest.mark.timing
+@pytest.mark.heavy
 def test_ten_onsales_share_a_host_that_is_too_small(start_cluster):
     cluster = start_cluster("--gateways", "2", "--host-units", "8")
     report = cluster.run_json("bench", "fleet", "--variant", "contention")

@@ -94,6 +94,7 @@ def test_a_returning_host_does_not_hide_a_running_compute(two_hosts):
         assert connection.execute("SELECT id FROM t").fetchone() == (1,)
 
 
+@pytest.mark.heavy
 def test_a_compute_with_a_stuck_worker_is_replaced(start_cluster):
     cluster = start_cluster("--gateways", "1")
     url = create_with_row(cluster, "a")

@@ -30,6 +30,7 @@ def list_host_pids(cluster):
 
 
 @pytest.mark.parametrize("is_controller_lost", [False, True])
+@pytest.mark.timing
 def test_usage_since_the_last_report_survives_the_failure_of_a_host(start_cluster, is_controller_lost):
     cluster = start_cluster("--gateways", "1")
     url = cluster.create_database("shop", UNITS, UNITS)
@@ -45,6 +46,7 @@ def test_usage_since_the_last_report_survives_the_failure_of_a_host(start_cluste
     wait_until(lambda: get_billed_seconds(cluster) > 4)
 
 
+@pytest.mark.timing
 def test_a_host_does_not_bill_the_time_after_its_database_failed_over(start_cluster):
     flags = ("--compute-hosts", "2", "--node-flag", "agent:--usage-report-seconds=1")
     cluster = start_cluster("--gateways", "1", *flags)
@@ -69,6 +71,7 @@ def test_a_host_does_not_bill_the_time_after_its_database_failed_over(start_clus
     assert 0 < get_billed_seconds(cluster) <= time.monotonic() - start_time
 
 
+@pytest.mark.timing
 def test_time_without_an_agent_is_billed_if_the_compute_ends_first(start_cluster):
     cluster = start_cluster("--gateways", "1")
     with psycopg.connect(cluster.create_database("shop", UNITS, UNITS), autocommit=True) as connection:
@@ -84,6 +87,7 @@ def test_time_without_an_agent_is_billed_if_the_compute_ends_first(start_cluster
 
 
 @pytest.mark.parametrize("is_agent_killed", [True, False])
+@pytest.mark.timing
 def test_the_time_of_a_paused_agent_is_billed_as_it_was_served(start_cluster, is_agent_killed):
     cluster = start_cluster("--gateways", "1")
     with psycopg.connect(cluster.create_database("shop", UNITS, UNITS), autocommit=True) as connection:
@@ -102,6 +106,7 @@ def test_the_time_of_a_paused_agent_is_billed_as_it_was_served(start_cluster, is
 
 
 @pytest.mark.parametrize("is_compute_killed", [True, False])
+@pytest.mark.timing
 def test_an_agent_that_resumes_bills_what_was_served_during_its_pause(start_cluster, is_compute_killed):
     cluster = start_cluster("--gateways", "1")
     start_time = time.monotonic()
@@ -122,6 +127,7 @@ def test_an_agent_that_resumes_bills_what_was_served_during_its_pause(start_clus
 
 
 @pytest.mark.parametrize("is_agent_killed", [True, False])
+@pytest.mark.timing
 def test_an_idle_compute_that_ends_early_in_a_pause_of_its_agent_is_billed(start_cluster, is_agent_killed):
     cluster = start_cluster("--gateways", "1")
     with psycopg.connect(cluster.create_database("shop", 1, 1), autocommit=True) as connection:
@@ -142,6 +148,7 @@ def test_an_idle_compute_that_ends_early_in_a_pause_of_its_agent_is_billed(start
     assert UNITS * get_billed_seconds(cluster) > served_seconds - 2.5
 
 
+@pytest.mark.timing
 def test_a_period_that_starts_before_the_retained_hours_is_refused(cluster):
     assert "usage" in cluster.run_json("usage", "--from=-34d")
     for arguments in ([], ["shop"]):

@@ -77,6 +77,8 @@ class RequestLoop:
 
 
 @pytest.mark.timeout(600)
+@pytest.mark.timing
+@pytest.mark.heavy
 def test_open_transactions_that_fill_the_memory_send_long_messages(cluster, database_name, database_url):
     session_count = 12_000
     cluster.resize_database(database_name, 1, 1)

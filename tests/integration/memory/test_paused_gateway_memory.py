@@ -16,6 +16,7 @@ pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="meas
 SESSION_COUNT = 300
 
 
+@pytest.mark.heavy
 def test_results_for_a_paused_gateway_stay_under_the_cap(start_cluster):
     cluster = start_cluster("--gateways", "1")
     gateway_pid = cluster.get_node("gateway-1")["pid"]

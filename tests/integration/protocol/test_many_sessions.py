@@ -125,6 +125,8 @@ def send_requests_that_exceed_the_cap(connection, sessions):
 
 
 @pytest.mark.timeout(600)
+@pytest.mark.timing
+@pytest.mark.heavy
 def test_20000_sessions(cluster, database_name, database_url):
     cluster.resize_database(database_name, 2, 2)
     pid = cluster.get_database_status(database_name)["pid"]

@@ -15,6 +15,7 @@ def measure_fastest_ms(connection, statement):
     return min(durations)
 
 
+@pytest.mark.timing
 def test_each_kind_of_link_adds_its_round_trip_and_uses_tls(start_cluster):
     cluster = start_cluster("--gateways", "1", "--round-trip-ms", "zone=1,cross-zone=20,client=5,gateway=10")
     url = cluster.create_database("a")
@@ -35,6 +36,7 @@ def test_each_kind_of_link_adds_its_round_trip_and_uses_tls(start_cluster):
         assert connection.execute("SELECT count(*) FROM t").fetchone() == (5,)
 
 
+@pytest.mark.timing
 def test_statement_beyond_the_initial_credit_needs_no_round_trip_of_its_own(start_cluster):
     cluster = start_cluster("--gateways", "1", "--round-trip-ms", "gateway=100")
     with psycopg.connect(cluster.create_database("a"), autocommit=True, prepare_threshold=None) as connection:

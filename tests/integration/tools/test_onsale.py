@@ -10,6 +10,8 @@ SHORT_RUN = "--variant peak-only --rate 1500 --sessions 60 --ramp-seconds 2 --pe
 STYLES_BY_SCHEMA = [["pipelined", "functions", "orm-literals", "orm-unnamed"], ["surrogate-keys"]]
 
 
+@pytest.mark.timing
+@pytest.mark.heavy
 def test_small_onsale_grows_shrinks_and_answers_correctly(cluster, tmp_path):
     report = cluster.run_json("bench", "onsale", "--report", tmp_path / "onsale.html")
     assert len(report["checks"]) >= 8 and all(check["passed"] for check in report["checks"])
