@@ -1,2 +1,2 @@
 find_package(PostgreSQL REQUIRED)
-tusker_library(bench DEPENDS admin jemalloc PostgreSQL::PostgreSQL)
+tusker_library(bench DEPENDS admin pgwire jemalloc PostgreSQL::PostgreSQL)

@@ -154,12 +154,31 @@ void Report::AddLoad(const LoadResult& result) {
   for (const Second& second : result.seconds) document_["timeline"].push_back(DescribeSecond(second));
 }
 
-void Report::CheckNoFailures(const LoadResult& result) {
+void Report::CheckNoFailures(const LoadResult& result, const std::set<std::string>& expected_codes) {
   AddCheck("no connection closed", result.disconnect_count == 0,
            fmt::format("{} closed", result.disconnect_count));
   uint64_t error_count = 0;
-  for (const auto& [code, error] : result.errors) error_count += error.count;
-  AddCheck("no transaction failed", error_count == 0, fmt::format("{} failed", error_count));
+  std::string example;
+  for (const auto& [code, error] : result.errors) {
+    if (expected_codes.contains(code)) continue;
+    error_count += error.count;
+    example = fmt::format(", such as with {}: {}", code, error.first_message);
+  }
+  AddCheck("no transaction failed", error_count == 0, fmt::format("{} failed{}", error_count, example));
+}
+
+void Report::MergeChecks(const Report& other) {
+  ordered_json& checks = document_["checks"];
+  for (const ordered_json& check : other.document_.at("checks")) {
+    const auto earlier = std::find_if(checks.begin(), checks.end(), [&](const ordered_json& each) {
+      return each.at("name") == check.at("name");
+    });
+    if (earlier == checks.end()) {
+      checks.push_back(check);
+    } else if (earlier->at("passed").get<bool>()) {
+      *earlier = check;
+    }
+  }
 }
 
 bool Report::HasPassed() const {

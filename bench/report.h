@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 
 #include "bench/load/load_run.h"
@@ -27,8 +28,11 @@ class Report {
   void AddCheck(const std::string& name, bool has_passed, const std::string& detail);
   // Adds the usual figures, the timeline, and the checks for wrong answers and the memory cap.
   void AddLoad(const LoadResult& result);
-  // Checks that no connection closed and no transaction failed.
-  void CheckNoFailures(const LoadResult& result);
+  // Checks that no connection closed and no transaction failed, except with one of `expected_codes`.
+  void CheckNoFailures(const LoadResult& result, const std::set<std::string>& expected_codes = {});
+  // For a scenario with several loads. Of the checks with one name, it keeps the first that failed, or else
+  // the last.
+  void MergeChecks(const Report& other);
 
   bool HasPassed() const;
   // Prints text or JSON. With --report FILE.html it also writes that page, FILE.svg and FILE.json.

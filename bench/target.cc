@@ -24,10 +24,14 @@ Target::Target(const BenchOptions& options) : options_(options), url_(options.ur
 }
 
 Target::~Target() {
+  if (IsManaged() && options_.database_name.empty()) PurgeDatabase(name_);
+}
+
+void Target::PurgeDatabase(const std::string& name) const {
   try {
-    if (IsManaged() && options_.database_name.empty()) GetApi().DropDatabase(name_, /*purges=*/true);
+    GetApi().DropDatabase(name, /*purges=*/true);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "cannot purge database {}: {}\n", name_, error.what());
+    fmt::print(stderr, "cannot purge database {}: {}\n", name, error.what());
   }
 }
 

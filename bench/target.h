@@ -29,6 +29,10 @@ struct BenchOptions {
   int64_t data_bytes = 0;             // Replaces the 4 GB of the full scale. The hot set stays the same.
   std::string style = "interactive";  // See kApplicationStyles.
   bool declares_counter = false;
+  bool is_scheduled = false;
+  bool skips_clone = false;
+  double max_p99_ms = 0;
+  int max_step_count = 12;
   int machine_count = 1;
   std::optional<absl::Time> start_time;
   std::string variant;  // Each scenario names its own.
@@ -37,6 +41,11 @@ struct BenchOptions {
 
   admin::ApiClient* api = nullptr;                   // Null with --url.
   std::optional<admin::LocalCluster> local_cluster;  // Set if the cluster is on this machine.
+
+  // The length of a phase, for --scale and --time-scale.
+  int ScaleSeconds(int full_seconds, int small_seconds) const {
+    return std::max(1, static_cast<int>((is_full_scale ? full_seconds : small_seconds) * time_scale));
+  }
 };
 
 // The database that a scenario runs on: the one at --url, or one that it creates and later purges.
@@ -54,6 +63,8 @@ class Target {
   admin::ApiClient& GetApi() const;
   admin::LocalCluster GetLocalCluster() const;
 
+  // Prints a failure instead of throwing it.
+  void PurgeDatabase(const std::string& name) const;
   void SetBounds(int min_units, int max_units, bool waits) const;
   // The most units that the database's host can grant, up to 64.
   int GetAvailableUnits() const { return std::min(64, GetHostUnits()); }

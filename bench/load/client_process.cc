@@ -116,9 +116,13 @@ class ClientProcess {
         const int64_t start_ns = io::GetMonotonicNs();
         auto connection = std::make_unique<Connection>(assignment_.url);
         for (const auto& [name, sql] : assignment_.workload.ListStatements()) connection->Prepare(name, sql);
+        if (const int timeout_ms = assignment_.plan.statement_timeout_ms; timeout_ms > 0)
+          connection->Execute("SET statement_timeout = " + std::to_string(timeout_ms));
         loop_.Post([this, connection = std::move(connection),
                     latency_ns = io::GetMonotonicNs() - start_ns]() mutable {
           assignment_.report.connect_latencies.Add(latency_ns);
+          assignment_.report.last_connect_ns = io::GetMonotonicNs();
+          assignment_.report.tls_session_count += PQsslInUse(connection->GetHandle());
           AddSession(std::move(connection));
         });
       } catch (const SqlError& error) {
@@ -133,7 +137,9 @@ class ClientProcess {
     const size_t index = sessions_.size();
     connection->AttachToLoop(loop_, [this, index] {
       loop_.Post([this, index] {
-        if (sessions_[index].is_idle) DropSession(index);
+        if (!sessions_[index].is_idle) return;
+        ++assignment_.report.idle_disconnect_count;
+        DropSession(index);
       });
     });
     sessions_.push_back({std::move(connection)});
@@ -232,6 +238,14 @@ class ClientProcess {
       second.probes.Add(end_ns - arrival.time_ns);
     } else {
       (context.is_write ? second.writes : second.reads).Add(end_ns - arrival.time_ns);
+      if (has_succeeded && context.is_write)
+        GetSecond(end_ns).commit_milliseconds.set((end_ns - assignment_.control.start_ns) % kSecond /
+                                                  kMillisecond);
+      if (const int timeout_ms = assignment_.plan.statement_timeout_ms;
+          has_succeeded && timeout_ms > 0 && end_ns - arrival.time_ns > timeout_ms * kMillisecond) {
+        CountError("too_late", "the transaction succeeded after the timeout");
+        has_succeeded = false;
+      }
       ++(has_succeeded ? GetSecond(end_ns).completed_count : second.error_count);
     }
     try {

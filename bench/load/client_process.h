@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <span>
 
 #include "bench/load/histogram.h"
@@ -16,13 +17,14 @@ struct ClientSecond {
   Histogram dispatch_delays;
   Histogram probes;
   uint32_t error_count;
-  uint32_t completed_count;  // Successes by the second of their end.
+  uint32_t completed_count;               // Successes by the second of their end.
+  std::bitset<1000> commit_milliseconds;  // Those in which a write succeeded.
 };
 
 // In shared memory. Only the client process writes it.
 struct ClientReport {
   struct ErrorCount {
-    char code[16];  // A SQLSTATE, "wrong_answer", or "not_started".
+    char code[16];  // A SQLSTATE, "wrong_answer", "too_late" or "not_started".
     char first_message[240];
     uint64_t count;
   };
@@ -31,6 +33,9 @@ struct ClientReport {
   std::atomic<int> open_session_count;
   uint64_t used_session_count;
   uint64_t disconnect_count;
+  uint64_t idle_disconnect_count;
+  uint64_t tls_session_count;
+  int64_t last_connect_ns;
   Histogram connect_latencies;  // Until the session's statements are prepared.
   ErrorCount errors[32];
 };

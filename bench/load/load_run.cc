@@ -31,7 +31,7 @@ class Clients {
       const int pid = fork();
       if (pid < 0) throw std::runtime_error("cannot start a client process");
       if (pid == 0) {
-        RunClientProcess({target.GetUrl(),
+        RunClientProcess({plan.session_url.empty() ? target.GetUrl() : plan.session_url,
                           plan,
                           workload,
                           index,
@@ -101,12 +101,17 @@ class Clients {
       second.probes.Merge(client.probes);
       second.completed_count += client.completed_count;
       second.error_count += client.error_count;
+      second.commit_milliseconds |= client.commit_milliseconds;
     }
   }
 
   void ReadTotals(LoadResult& result) const {
     for (size_t index = 0; index < reports_.size(); ++index) {
       result.disconnect_count += reports_[index].disconnect_count;
+      result.idle_disconnect_count += reports_[index].idle_disconnect_count;
+      result.tls_session_count += reports_[index].tls_session_count;
+      result.last_connect_delay_ns =
+          std::max(result.last_connect_delay_ns, reports_[index].last_connect_ns - result.start_ns);
       result.connect_latencies.Merge(reports_[index].connect_latencies);
       result.used_session_count += reports_[index].used_session_count;
       for (const ClientReport::ErrorCount& error : reports_[index].errors) {
@@ -170,6 +175,22 @@ void LoadResult::AddMachine(const LoadResult& other) {
   disconnect_count += other.disconnect_count;
   used_session_count += other.used_session_count;
   connect_latencies.Merge(other.connect_latencies);
+  idle_disconnect_count += other.idle_disconnect_count;
+  tls_session_count += other.tls_session_count;
+  last_connect_delay_ns = std::max(last_connect_delay_ns, other.last_connect_delay_ns);
+}
+
+int LoadResult::FindLongestCommitGapMs(int first_second) const {
+  int longest_gap_ms = 0;
+  int gap_ms = 0;
+  for (size_t index = first_second; index < seconds.size(); ++index) {
+    const auto& has_commit = seconds[index].commit_milliseconds;
+    for (size_t millisecond = 0; millisecond < has_commit.size(); ++millisecond) {
+      gap_ms = has_commit[millisecond] ? 0 : gap_ms + 1;
+      longest_gap_ms = std::max(longest_gap_ms, gap_ms);
+    }
+  }
+  return longest_gap_ms;
 }
 
 Second LoadResult::Merge(int first_second, int end_second) const {
@@ -228,6 +249,7 @@ LoadResult RunLoad(const Target& target, const LoadPlan& plan, Workload& workloa
   monitor.TakeSecond();
 
   LoadResult result;
+  result.start_ns = start_ns;
   for (int index = 0; index < plan.GetDurationSeconds(); ++index) {
     io::SleepFor(start_ns + (index + 1) * kSecond - io::GetMonotonicNs());
     Second& second =

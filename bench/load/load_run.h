@@ -1,6 +1,7 @@
 // Runs a workload open-loop from several client processes, and collects its timeline.
 #pragma once
 
+#include <bitset>
 #include <functional>
 #include <map>
 #include <string>
@@ -25,6 +26,7 @@ struct Second {
   Histogram dispatch_delays;
   Histogram probes;  // See Workload::RunProbe.
   ServerSecond server;
+  std::bitset<1000> commit_milliseconds;  // Those in which a write of this machine succeeded.
 
   void AddTransactions(const Second& other);
   Histogram GetAllLatencies() const;
@@ -37,11 +39,18 @@ struct LoadResult {
   };
 
   std::vector<Second> seconds;
-  std::map<std::string, ErrorSummary> errors;  // By SQLSTATE, "wrong_answer" or "not_started".
+  std::map<std::string, ErrorSummary> errors;  // By SQLSTATE, "wrong_answer", "too_late" or "not_started".
   uint64_t disconnect_count = 0;
   uint64_t used_session_count = 0;
   Histogram connect_latencies;
+  uint64_t idle_disconnect_count = 0;  // The disconnects that no transaction saw.
+  uint64_t tls_session_count = 0;
+  int64_t last_connect_delay_ns = 0;  // From the start until the last session had opened.
+  int64_t start_ns = 0;               // On this machine's monotonic clock.
 
+  int GetSecondIndex(int64_t time_ns) const { return static_cast<int>((time_ns - start_ns) / kSecond); }
+  // The longest time without a successful write, from `first_second` on.
+  int FindLongestCommitGapMs(int first_second) const;
   // Adds what the clients of another machine saw during the same seconds.
   void AddMachine(const LoadResult& other);
   // Ranges of seconds exclude `end_second`, and are cut to the run.

@@ -38,6 +38,8 @@ void Monitor::PollStatus() {
       for (bool is_first = true; !is_stopping_; is_first = false) {
         RecordStatus(connection, is_first);
         io::SleepFor(kStatusIntervalNs);
+        // The session survives a move to another process.
+        if (compute_pid_ != 0 && !admin::ReadProcessInfo(compute_pid_)) break;
       }
     } catch (const std::runtime_error& error) {
       const auto* sql_error = dynamic_cast<const SqlError*>(&error);
@@ -70,7 +72,8 @@ void Monitor::RecordStatus(Connection& connection, bool is_new_process) {
   const double unit_seconds = total_unit_seconds - std::exchange(last_unit_seconds_, total_unit_seconds);
   const Poll first_poll =
       std::exchange(polls_[0], std::exchange(polls_[1], {status.GetText(0, 10), status.GetInteger(0, 5)}));
-  if (is_new_process) {
+  // A crash can lose the latest counts.
+  if (is_new_process || hit_count < 0 || miss_count < 0) {
     polls_[0] = {};
     return;
   }

@@ -13,6 +13,8 @@
 namespace tusker::bench {
 
 inline constexpr int kMaxProcessCount = 256;
+// For LoadPlan::max_queue_delay_ns, when more is offered than the server can serve.
+inline constexpr int64_t kOverloadQueueDelayNs = 100 * kMillisecond;
 
 // The rate and the number of sessions change linearly within a phase. Sessions never close.
 struct Phase {
@@ -33,6 +35,11 @@ struct LoadPlan {
   int machine_count = 1;
   // Called once the first sessions are open. Without it, the load starts at once.
   std::function<int64_t()> choose_start_ns;
+  // If not zero, each session sets it. A transaction that succeeds later than this after its intended start
+  // counts as the error "too_late".
+  int statement_timeout_ms = 0;
+  // If not empty, sessions use this URL instead of the target's.
+  std::string session_url;
 
   int GetDurationSeconds() const;
   // The second at which the first phase of this name starts.

@@ -14,8 +14,9 @@ namespace tusker::bench {
 inline constexpr int kHoldSeconds = 10;
 
 // The values of --style, the default first. The last has a workload of its own, and no Application.
-inline constexpr const char* kApplicationStyles[] = {
-    "interactive", "pipelined", "functions", "orm-literals", "orm-unnamed", "surrogate-keys", "random-keys"};
+inline constexpr const char* kApplicationStyles[] = {"interactive",  "pipelined",   "functions",
+                                                     "orm-literals", "orm-unnamed", "surrogate-keys",
+                                                     "search",       "random-keys"};
 
 struct Cart {
   int64_t id = 0;

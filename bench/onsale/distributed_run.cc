@@ -30,7 +30,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Second, session_count, completed_count, error
                                    dispatch_delays, probes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadResult::ErrorSummary, count, first_message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadResult, seconds, errors, disconnect_count, used_session_count,
-                                   connect_latencies)
+                                   connect_latencies, idle_disconnect_count, tls_session_count,
+                                   last_connect_delay_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OnSaleRecords, hold_count, successful_hold_count, checkout_count,
                                    own_order_lookup_count, orders, latencies)
 

@@ -13,6 +13,11 @@ namespace tusker::bench {
 // Blocks.
 using Disturbance = void (*)(const Target& target, const std::atomic<bool>& is_stopping, Report& report);
 
+// Scans all seats and orders, and returns whether their revenues agree. Call it within one snapshot.
+bool RunRevenueReport(Connection& connection);
+
+// Throws if the variant cannot run on the target's cluster.
+void RequireDisturbanceSupport(const Target& target, const std::string& variant);
 // Null if the variant has none.
 Disturbance FindDisturbance(const std::string& variant);
 

@@ -14,12 +14,17 @@ using enum OrderRecord::Outcome;
 constexpr double kZipfExponent = 0.8;
 constexpr double kColdAccessProbability = 0.01;
 constexpr int kSeatMapRowCount = 50;
+constexpr int kSearchRowCount = 200;
 constexpr int kMaxSeatsPerHold = 6;
 // A cart that has not been checked out by then is abandoned, and its hold expires.
 constexpr int64_t kAbandonDelayNs = 2 * kSecond;
 constexpr int kIdleProbeCount = 25;
 constexpr char kProbeRead[] = "SELECT 1";
 constexpr char kProbeWrite[] = "INSERT INTO onsale_probes VALUES (1)";
+
+bool IsHoldUnexpired(int64_t hold_start_ns) {
+  return io::GetMonotonicNs() - hold_start_ns < (kHoldSeconds - 1) * kSecond;
+}
 
 // Uniform over the last `hot_count` ids, except for the cold accesses.
 int64_t DrawId(TransactionContext& context, int64_t last_id, int64_t hot_count) {
@@ -65,8 +70,10 @@ double MeasureMedianMs(Connection& connection, const std::string& sql) {
 OnSaleWorkload::OnSaleWorkload(const Dataset& dataset, double transaction_count, const std::string& style)
     : dataset_(dataset),
       style_(style),
+      is_search_(style == "search"),
       application_(MakeApplication(style, latencies_)),
       on_sale_section_ids_(dataset.shape.on_sale_section_count),
+      latest_holds_(dataset.last_section_id + 1),
       orders_(static_cast<size_t>(transaction_count) + 10000),
       popularity_(MakeZipfDistribution(dataset.shape.on_sale_section_count, kZipfExponent)),
       successor_ids_(PlanSuccessors(dataset, popularity_.probabilities())) {
@@ -91,7 +98,12 @@ NamedStatements OnSaleWorkload::ListStatements() const {
   return statements;
 }
 
-OnSaleWorkload::TransactionKind OnSaleWorkload::DrawKind(TransactionContext& context) {
+OnSaleWorkload::TransactionKind OnSaleWorkload::DrawKind(TransactionContext& context) const {
+  if (is_search_) {
+    context.is_write = context.DrawChance(0.04);
+    if (!context.is_write) return TransactionKind::kSeatMap;
+    return context.DrawChance(0.6) ? TransactionKind::kHold : TransactionKind::kCheckout;
+  }
   const int64_t percentile = context.DrawUniform(0, 99);
   context.is_write = percentile >= 75;
   if (percentile < 60) return TransactionKind::kSeatMap;
@@ -126,15 +138,26 @@ void OnSaleWorkload::ShowSeatMap(TransactionContext& context) {
   const int64_t section_id = context.DrawChance(kColdAccessProbability)
                                  ? context.DrawUniform(1, dataset_.last_section_id)
                                  : on_sale_section_ids_[popularity_(context.random)].load();
-  const int64_t first_seat =
-      context.DrawUniform(0, kSeatsPerSection / kSeatMapRowCount - 1) * kSeatMapRowCount + 1;
-  const int64_t last_seat = first_seat + kSeatMapRowCount - 1;
+  const int row_count = is_search_ ? kSearchRowCount : kSeatMapRowCount;
+  // A search covers the seat of the section's latest hold, which any session may have made.
+  const LatestHold hold = is_search_ ? latest_holds_[section_id].load() : LatestHold{};
+  const int64_t held_seat = hold.seat_number;
+  const int64_t first_seat = held_seat != 0
+                                 ? std::clamp<int64_t>(held_seat - context.DrawUniform(0, row_count - 1), 1,
+                                                       kSeatsPerSection - row_count + 1)
+                                 : context.DrawUniform(0, kSeatsPerSection / row_count - 1) * row_count + 1;
+  const int64_t last_seat = first_seat + row_count - 1;
   const QueryResult seats = application_->ReadSeatMap(context, section_id, first_seat, last_seat);
-  if (seats.GetRowCount() != kSeatMapRowCount || seats.GetInteger(0) != first_seat ||
-      seats.GetInteger(kSeatMapRowCount - 1) != last_seat) {
+  if (seats.GetRowCount() != row_count || seats.GetInteger(0) != first_seat ||
+      seats.GetInteger(row_count - 1) != last_seat) {
     throw WrongAnswer(fmt::format("the map of section {} from seat {} has {} rows", section_id, first_seat,
                                   seats.GetRowCount()));
   }
+  if (held_seat == 0 || !IsHoldUnexpired(hold.start_ms * kMillisecond)) return;
+  ++counters_->freshness_check_count;
+  if (*seats.GetText(static_cast<int>(held_seat - first_seat), 3) != 't')
+    throw WrongAnswer(fmt::format("stale read: seat {} of section {} is free after its hold was acknowledged",
+                                  held_seat, section_id));
 }
 
 void OnSaleWorkload::LookUpOrder(TransactionContext& context) {
@@ -156,13 +179,14 @@ void OnSaleWorkload::LookUpOrder(TransactionContext& context) {
 
 void OnSaleWorkload::HoldSeats(TransactionContext& context) {
   std::atomic<int64_t>& on_sale_id = on_sale_section_ids_[popularity_(context.random)];
-  Cart cart{.id = dataset_.last_cart_id + 1 + counters_->hold_count++ * machine_count_ + machine_index_,
+  Cart cart{.id = dataset_.last_cart_id + 1 + counters_->cart_id_count++ * machine_count_ + machine_index_,
             .customer_id = DrawId(context, dataset_.shape.customer_count, dataset_.shape.hot_customer_count),
             .section_id = on_sale_id,
             .hold_start_ns = io::GetMonotonicNs()};
   const int64_t requested_count = context.DrawUniform(1, kMaxSeatsPerHold);
   cart.seat_numbers = latencies_.Measure(
       context, "whole_hold", [&] { return application_->HoldSeats(context, cart, requested_count); });
+  ++counters_->hold_count;
   const int64_t seat_count = std::ssize(cart.seat_numbers);
   if (seat_count > requested_count)
     throw WrongAnswer(fmt::format("a hold of {} seats got {}", requested_count, seat_count));
@@ -174,6 +198,7 @@ void OnSaleWorkload::HoldSeats(TransactionContext& context) {
   }
   if (seat_count == 0) return;
   ++counters_->successful_hold_count;
+  if (is_search_) latest_holds_[cart.section_id] = {cart.hold_start_ns / kMillisecond, cart.seat_numbers[0]};
   carts_.push_back(std::move(cart));
 }
 
@@ -188,7 +213,6 @@ Cart OnSaleWorkload::TakeCart() {
 
 void OnSaleWorkload::CheckOut(TransactionContext& context) {
   const Cart cart = TakeCart();
-  ++counters_->checkout_count;
   Checkout checkout{MakePaymentReference(context.random(), cart.id)};
   const auto record_order = [&](OrderRecord::Outcome outcome) {
     return orders_[counters_->order_count++] = {cart.id, checkout.order_id, checkout.ticket_count, outcome};
@@ -202,9 +226,9 @@ void OnSaleWorkload::CheckOut(TransactionContext& context) {
     if (checkout.is_commit_sent) record_order(error.IsOutcomeUnknown() ? kUnknown : kRefused);
     throw;
   }
+  ++counters_->checkout_count;
   if (checkout.ticket_count > 0) unread_orders_[context.session_index] = record_order(kAcknowledged);
-  if (checkout.ticket_count != std::ssize(cart.seat_numbers) &&
-      io::GetMonotonicNs() - cart.hold_start_ns < (kHoldSeconds - 1) * kSecond) {
+  if (checkout.ticket_count != std::ssize(cart.seat_numbers) && IsHoldUnexpired(cart.hold_start_ns)) {
     throw WrongAnswer(fmt::format("cart {} holds {} seats instead of {}", cart.id, checkout.ticket_count,
                                   cart.seat_numbers.size()));
   }
@@ -230,6 +254,7 @@ void OnSaleWorkload::AddLatencyFigures(const LoadResult& result, Report& report)
 }
 
 void OnSaleWorkload::CheckResults(const std::string& url, Report& report) const {
+  if (is_search_) report.AddFigure("searches_checked_for_staleness", counters_->freshness_check_count.load());
   CheckOnSale(url, dataset_, CollectRecords(), report);
 }
 

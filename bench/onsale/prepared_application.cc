@@ -1,6 +1,6 @@
 // Hand-written prepared statements in explicit transactions.
 //
-// - interactive: each statement is a round trip.
+// - interactive and search: each statement is a round trip.
 // - pipelined: a statement whose result the client does not need is sent together with the next.
 // - surrogate-keys: interactive, on seats that have an id and are found through partial indexes.
 #include "bench/onsale/application.h"

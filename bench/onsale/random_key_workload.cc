@@ -115,6 +115,8 @@ class RandomKeyWorkload final : public SaleWorkload {
     LookUpBooking(context, number, percentile < 90 ? kId : kSeatId);
   }
 
+  std::string GetPrewarmSql() const override { return "SELECT count(version) FROM bookings"; }
+
   void AddLatencyFigures(const LoadResult& /*result*/, Report& report) const override {
     for (const auto& [name, latencies] : latencies_.MergeProcesses()) report.AddLatencies(name, latencies);
   }

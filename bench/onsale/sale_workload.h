@@ -12,6 +12,8 @@ class SaleWorkload : public Workload {
  public:
   // Runs just before the load, on one machine.
   virtual void PrepareDatabase(const std::string& /*url*/) {}
+  // Queries that read the hot set.
+  virtual std::string GetPrewarmSql() const = 0;
   // Adds the latency of each statement, from its sending to its result.
   virtual void AddLatencyFigures(const LoadResult& result, Report& report) const = 0;
   // Compares the database with what the clients were told.

@@ -1,5 +1,4 @@
 // Growth from an idle, cold database: unannounced, scheduled, limited by CPU, and limited by storage.
-#include <absl/time/clock.h>
 #include <fmt/core.h>
 
 #include <optional>
@@ -16,8 +15,6 @@ namespace {
 constexpr int kMaxUnits = 64;
 constexpr double kLatencyLimitMs = 10;
 constexpr int kRecoveryTargetSeconds = 3;
-// Counted from when the schedule takes effect.
-constexpr int kPrewarmAllowanceSeconds = 10;
 
 // One statement that costs CPU and reads no page.
 class SummingWorkload final : public Workload {
@@ -37,22 +34,6 @@ LoadPlan MakeStepPlan(const BenchOptions& options, int idle_seconds, double rate
       std::max(2, static_cast<int>((options.is_full_scale ? 20 : 10) * options.time_scale));
   return {{{"idle", idle_seconds, 0, 0, session_count}, {"peak", peak_seconds, rate, rate, session_count}},
           ChooseProcessCount(options, session_count, rate)};
-}
-
-// Returns the API path of the schedule, which takes effect at once.
-std::string CreateSchedule(const Target& target, const std::string& prewarm_sql) {
-  const std::string path = admin::ApiClient::GetDatabasePath(target.GetName()) + "/schedules";
-  const auto format_time = [](absl::Duration delay) {
-    return absl::FormatTime(absl::Now() + delay, absl::UTCTimeZone());
-  };
-  const nlohmann::json schedule =
-      target.GetApi().Call("POST", path,
-                           {{"start_time", format_time(absl::Seconds(kPrewarmAllowanceSeconds))},
-                            {"end_time", format_time(absl::Minutes(10))},
-                            {"units", kMaxUnits},
-                            {"prewarm_sql", prewarm_sql}});
-  const nlohmann::json& id = schedule.at("id");
-  return path + "/" + (id.is_string() ? id.get<std::string>() : id.dump());
 }
 
 // The seconds after `first_second` until the pool has nearly the size that it has at `end_second`.
@@ -91,7 +72,8 @@ Report RunOnSaleStep(const BenchOptions& options, const Target& target) {
   OnSaleWorkload workload(dataset, plan.GetExpectedTransactionCount());
   const LoadResult result = RunLoad(target, plan, workload, [&](int index, const Second&) {
     if (index == 0) target.SetBounds(1, kMaxUnits, /*waits=*/false);
-    if (index == 0 && is_scheduled) schedule_path = CreateSchedule(target, MakePrewarmSql(dataset));
+    if (index == 0 && is_scheduled)
+      schedule_path = CreateSchedule(target, kMaxUnits, plan.GetDurationSeconds(), MakePrewarmSql(dataset));
     return true;
   });
   if (is_scheduled) target.GetApi().Call("DELETE", schedule_path);
@@ -218,6 +200,7 @@ Report RunMissStorm(const BenchOptions& options, const Target& target) {
 }  // namespace
 
 Report RunGrowth(const BenchOptions& options) {
+  if (options.variant == "warming") return RunWarming(options);
   const Target target(options);
   if (options.variant == "scheduled" || options.variant == "cpu") RequireUnits(target, kMaxUnits);
   target.SetBounds(1, kMaxUnits, /*waits=*/false);

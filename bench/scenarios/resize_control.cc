@@ -1,5 +1,6 @@
 #include "bench/scenarios/resize_control.h"
 
+#include <absl/time/clock.h>
 #include <fmt/core.h>
 
 #include "io/fiber.h"
@@ -42,6 +43,22 @@ void CoolDown(const Target& target, int min_units, int max_units) {
   target.SetBounds(1, 1, /*waits=*/true);
   io::SleepFor(3 * kSecond);  // The averages of CPU use and page accesses decay.
   target.SetBounds(min_units, max_units, /*waits=*/true);
+}
+
+std::string CreateSchedule(const Target& target, int units, int load_seconds,
+                           const std::string& prewarm_sql) {
+  const std::string path = admin::ApiClient::GetDatabasePath(target.GetName()) + "/schedules";
+  const auto format_time = [](absl::Duration delay) {
+    return absl::FormatTime(absl::Now() + delay, absl::UTCTimeZone());
+  };
+  const nlohmann::json schedule =
+      target.GetApi().Call("POST", path,
+                           {{"start_time", format_time(absl::Seconds(kPrewarmAllowanceSeconds))},
+                            {"end_time", format_time(absl::Seconds(load_seconds) + absl::Minutes(10))},
+                            {"units", units},
+                            {"prewarm_sql", prewarm_sql}});
+  const nlohmann::json& id = schedule.at("id");
+  return path + "/" + (id.is_string() ? id.get<std::string>() : id.dump());
 }
 
 int64_t GetTableBytes(const BenchOptions& options, int64_t small_scale_bytes) {

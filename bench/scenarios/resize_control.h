@@ -35,6 +35,11 @@ void RequireUnits(const Target& target, int units);
 // Leaves the database at 1 unit, as after a long idle time, with these bounds.
 void CoolDown(const Target& target, int min_units, int max_units);
 
+// Counted from when a schedule takes effect.
+inline constexpr int kPrewarmAllowanceSeconds = 10;
+// Returns the API path of the schedule, which takes effect at once and outlasts a load of `load_seconds`.
+std::string CreateSchedule(const Target& target, int units, int load_seconds, const std::string& prewarm_sql);
+
 // The size of the accounts table for --scale and --data-mib.
 int64_t GetTableBytes(const BenchOptions& options, int64_t small_scale_bytes);
 

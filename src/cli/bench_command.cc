@@ -71,6 +71,18 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
         "--start-at",
         [=](const std::string& text) { options->start_time = ParseTimeFlag(text, absl::Now()); },
         "When to start, so that the on-sales of several databases coincide");
+    command
+        ->add_flag("--scheduled", options->is_scheduled,
+                   "Announce the sale with a schedule that prewarms its hot set")
+        ->excludes(url);
+    command->add_flag("--no-clone", options->skips_clone, "Leave the clone out of --variant bulk");
+    command
+        ->add_option("--p99-ms", options->max_p99_ms,
+                     "The p99 that a rate of --variant rates must meet (10, or 100 with random keys)")
+        ->check(CLI::PositiveNumber);
+    command
+        ->add_option("--max-steps", options->max_step_count, "The most rates that --variant rates tries (12)")
+        ->check(CLI::Range(1, 50));
   }
   command->add_option("--hold-seconds", options->hold_seconds, "As for `tusker db resize`");
   command->add_option("--cpu-percent", options->cpu_percent, "As for `tusker db resize`");

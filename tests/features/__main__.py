@@ -3,12 +3,15 @@
 import argparse
 import fnmatch
 import functools
+import json
+import os
 import re
 import statistics
 import subprocess
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import psycopg
 
@@ -32,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--statements", type=int, default=2000, help="for each client of a small case")
     parser.add_argument("--cases", nargs="+", default=["*"], metavar="GLOB", help="such as 'large/join*'")
     parser.add_argument("--no-load", action="store_true", help="use the data of an earlier run")
+    parser.add_argument("--report", type=Path, metavar="FILE", help="also write the figures as JSON")
     return parser.parse_args()
 
 
@@ -113,6 +117,10 @@ def format_times(times_ms: list[float]) -> str:
     return f"{statistics.median(times_ms):.4g} ({min(times_ms):.4g}-{max(times_ms):.4g})"
 
 
+def read_stolen_cpu_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def main() -> int:
     arguments = parse_arguments()
     urls = (arguments.reference_url, arguments.subject_url)
@@ -121,6 +129,8 @@ def main() -> int:
             load_data(url, arguments.rows, is_reference=url == arguments.reference_url)
     print("| Case | PostgreSQL, ms | Tusker, ms | Tusker / PostgreSQL |\n| --- | --- | --- | --- |")
     ratios = []
+    case_figures = {}
+    start_stolen_cpu_seconds = read_stolen_cpu_seconds()
     difference_count = 0
     for name, measure in list_measurements(arguments).items():
         runs = [[measure(url) for url in urls] for _ in range(arguments.runs)]
@@ -128,10 +138,16 @@ def main() -> int:
         ratios.append(statistics.median(subject_ms) / statistics.median(reference_ms))
         differs = any(reference[1] != subject[1] for reference, subject in runs)
         difference_count += differs
+        case_figures[name] = {"postgresql_ms": reference_ms, "tusker_ms": subject_ms, "ratio": ratios[-1]}
         print(f"| {name} | {format_times(reference_ms)} | {format_times(subject_ms)} | {ratios[-1]:.2f}"
               f"{', THE RESULTS DIFFER' * differs} |", flush=True)
     print(f"\nGeometric mean of {len(ratios)} ratios: {statistics.geometric_mean(ratios):.2f}. "
           f"Above 1: {sum(ratio > 1 for ratio in ratios)}. Worst: {max(ratios):.2f}.")
+    if arguments.report:
+        arguments.report.write_text(json.dumps({
+            "geometric_mean": statistics.geometric_mean(ratios), "worst_ratio": max(ratios),
+            "different_results": difference_count, "cases": case_figures,
+            "stolen_cpu_seconds": read_stolen_cpu_seconds() - start_stolen_cpu_seconds}))
     return 1 if difference_count else 0
 
 

@@ -83,6 +83,13 @@ SMALL = {
 ID_LIST = ", ".join(str(index * 7919 % 100000) for index in range(10000))
 VALUES_LIST = ", ".join(f"({index}, {index * 3})" for index in range(-10000, 0))
 
+
+def make_routine_case(declarations: str, body: str) -> tuple[str, str]:
+    """Returns a case that times one call of a PL/pgSQL function, and compares its variable `result`."""
+    return (f"create function run_case() returns numeric language plpgsql as $$ declare result bigint := 0; "
+            f"{declarations} begin {body}; return result; end $$", "select run_case()")
+
+
 # Each runs in a transaction that is rolled back. In a tuple, only the last statement is timed.
 LARGE: dict[str, str | tuple[str, ...]] = {
     "count": "select count(*) from items",
@@ -188,6 +195,31 @@ LARGE: dict[str, str | tuple[str, ...]] = {
     "update_one_row_10000_times": "update products set category = category + 1 where id = 1;" * 10000,
     "savepoints": ";".join(f"savepoint s; insert into counters values ({-n - 1}, 0); release s"
                            for n in range(5000)),
+    "routine_arithmetic": make_routine_case(
+        "", "for n in 1..{rows} loop result := (result + n * 3) % 1000003; end loop"),
+    "routine_point_reads": make_routine_case(
+        "customer int;", "for n in 1..{rows} / 20 loop select customer_id into customer from orders "
+        "where id = n * 7; result := result + customer; end loop"),
+    "routine_row_loop": make_routine_case(
+        "item record;", "for item in select * from items where line = 1 loop "
+        "result := result + item.quantity; end loop"),
+    "routine_array_assignment": make_routine_case(
+        "numbers int[];", "for n in 1..{rows} / 50 loop numbers[n] := n % 97; end loop; "
+        "select sum(element) into result from unnest(numbers) element"),
+    "routine_array_append": make_routine_case(
+        "labels text[];", "for n in 1..{rows} / 50 loop labels := array_append(labels, 'seat ' || n); "
+        "end loop; result := length(array_to_string(labels, ''))"),
+    "routine_caught_errors": make_routine_case(
+        "", "for n in 1..{rows} / 50 loop begin result := result + 10 / (n % 2); "
+        "exception when division_by_zero then result := result + 1; end; end loop"),
+    "routine_for_each_row": ("create function add_fee(amount numeric) returns numeric language plpgsql "
+                             "as $$ begin return amount + least(amount / 10, 5); end $$",
+                             "select sum(add_fee(total)) from orders"),
+    "row_trigger": ("create function double_amount() returns trigger language plpgsql "
+                    "as $$ begin new.amount := 2 * new.amount; return new; end $$",
+                    "create trigger double_amount before insert on counters for each row "
+                    "execute function double_amount()",
+                    "insert into counters select -n, n from generate_series(1, {rows} / 5) n"),
     "copy_to": "copy orders to stdout",
     "copy_to_csv": "copy customers to stdout (format csv)",
     "insert_values": f"insert into counters values {VALUES_LIST}",
