@@ -14,6 +14,7 @@
 #include "storage/scheduling/checkpoint_queue.h"
 #include "storage/scheduling/disk_reserve.h"
 #include "storage/scheduling/rate_limiter.h"
+#include "storage/scheduling/task_queue.h"
 
 namespace tusker::storage {
 
@@ -63,6 +64,19 @@ struct NodeContext {
   CheckpointQueue checkpoint_slots{options.max_concurrent_checkpoints};
   CheckpointQueue small_checkpoint_slots{options.max_concurrent_small_checkpoints};
   Semaphore fetch_slots{options.max_concurrent_fetches};
+  Semaphore image_store_slots{options.max_concurrent_fetches};
+  HelperFibers fetch_helpers{options.max_concurrent_tasks};
+  // Tasks wait for those of other kinds, so each kind has a queue. A commit may need a gap to be closed,
+  // which therefore does not wait behind rebuilds.
+  TaskQueue catch_up_tasks{fibers, 4 * options.max_concurrent_tasks};
+  TaskQueue rebuild_tasks{fibers, options.max_concurrent_tasks};
+  TaskQueue spool_tasks{fibers, options.max_concurrent_tasks};
+  TaskQueue checkpoint_tasks{fibers, options.max_concurrent_tasks};
+  TaskQueue hole_punch_tasks{fibers, options.max_concurrent_tasks};
+  TaskQueue repair_tasks{fibers, options.max_concurrent_tasks};
+  TaskQueue commit_point_tasks{fibers, options.max_concurrent_tasks};
+  TaskQueue freed_page_tasks{fibers, options.max_concurrent_tasks};
+  TaskQueue scrub_tasks{fibers, options.max_concurrent_tasks};
   RateLimiter checkpoint_rate{fibers, options.checkpoint_bytes_per_second};
   RateLimiter repair_rate{fibers, options.repair_bytes_per_second};
   RateLimiter scrub_rate{fibers, options.scrub_bytes_per_second};

@@ -120,6 +120,9 @@ struct StorageNodeOptions {
   int max_concurrent_small_checkpoints = 32;
   int max_concurrent_fetches = 32;
   int page_fetches_per_volume = 16;
+  // The volumes that run one kind of background task at once, and the further fibers of all page fetches. See
+  // journal/bugs/storage/fibers-per-volume.md.
+  int max_concurrent_tasks = 256;
 };
 
 }  // namespace tusker::storage

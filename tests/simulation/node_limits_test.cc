@@ -79,6 +79,41 @@ TEST(NodeLimitsTest, ConcurrentLoadsWaitForMemoryWithoutLosingTheirQuorum) {
   EXPECT_EQ(FindFailure(2, body), "");
 }
 
+TEST(NodeLimitsTest, ManyVolumesCatchUpOnABoundedNumberOfFibers) {
+  const auto body = [](uint64_t seed) {
+    constexpr size_t kVolumeCount = 24;
+    constexpr size_t kMaxFiberCount = 40;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.max_concurrent_tasks = 2;
+    options.node.retention.max_bytes = 0;
+    options.node.repair_bytes_per_second = 512 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, kVolumeCount);
+    Node& node = cluster.GetNode('A');
+    CrashNodes(cluster, "A");
+    if (seed % 2 == 0) node.disk.Wipe();
+    for (Writer* writer : writers) CommitPages(cluster, *writer, 1, 2, 'a');
+    cluster.GetScheduler().RunFor(kSecond);
+    StartNodes(cluster, "A");
+    // Until then, each writer's request to attach has a fiber too.
+    cluster.RequireProgress("the writers attach", [&] {
+      return std::ranges::all_of(writers, [&](const Writer* writer) {
+        const auto status = Cluster::GetStatus(node, writer->options.volume_id);
+        return status.has_value() && (status->is_catching_up || !status->is_lagging);
+      });
+    });
+    cluster.RequireProgress("the copies catch up", [&] {
+      if (node.process->GetFiberCount() > kMaxFiberCount)
+        FailRun("the node has {} fibers", node.process->GetFiberCount());
+      return std::ranges::all_of(
+          writers, [&](const Writer* writer) { return Cluster::IsTrusted(node, writer->options.volume_id); });
+    });
+    if (GetNodeCounter(node, "fetched_pages_total") < 2 * kVolumeCount) FailRun("some pages were not copied");
+    for (Writer* writer : writers) cluster.RequireCatchUp(*writer, node);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 TEST(NodeLimitsTest, ACommitWaitsBeyondItsTimeoutWhileTheLogAdvances) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();

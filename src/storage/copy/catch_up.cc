@@ -4,7 +4,6 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
-#include "io/parallel.h"
 #include "storage/copy/volume_copy.h"
 #include "storage/pages/page_verification.h"
 
@@ -51,9 +50,8 @@ std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn) {
   const FetchLogRequest request{volume_copy.MakePeerCredentials(), lsn, 0};
   for (const Member& peer : volume_copy.GetPeers()) {
     ++survey->pending_count;
-    context.fibers.Start([&context, survey, peer, request, lsn] {
-      auto reply = context.peers.Call(peer.address, request);
-      if (reply.ok() && reply->end_lsn > lsn) survey->sources.push_back({peer, *std::move(reply)});
+    context.peers.StartCall(peer.address, request, [survey, peer, lsn](std::optional<FetchLogReply> reply) {
+      if (reply.has_value() && reply->end_lsn > lsn) survey->sources.push_back({peer, *std::move(reply)});
       --survey->pending_count;
       survey->changed.NotifyAll();
     });
@@ -200,9 +198,10 @@ class PageCopy {
         target_lsn_(target_lsn) {}
 
   absl::Status Run() {
-    const size_t fiber_count = context_.options.page_fetches_per_volume;
-    io::ForEachConcurrently(fiber_count, fiber_count, [this](size_t) {
-      while (status_.ok() && next_stripe_start_ < kPageIdLimit) CopyNextStripe();
+    context_.fetch_helpers.Repeat(context_.options.page_fetches_per_volume, [this] {
+      if (!status_.ok() || next_stripe_start_ >= kPageIdLimit) return false;
+      CopyNextStripe();
+      return true;
     });
     return status_;
   }
@@ -250,8 +249,10 @@ class PageCopy {
   void StoreImages(const std::vector<PageImage>& images) {
     if (!status_.ok()) return;
     PageService& pages = volume_copy_.GetStored().GetPages();
+    std::unique_lock lock(context_.image_store_slots);
     const absl::Status status =
         context_.background_workers.Call([&] { return pages.StorePeerImages(images, target_lsn_); });
+    lock.unlock();
     if (!status.ok() && (status_.ok() || IsRecoverableStoreError(status_))) status_ = status;
     context_.counters.fetched_page_count += images.size();
     context_.repair_rate.Pace(images.size() * page::kPageBytes);
@@ -427,7 +428,11 @@ void CatchUp(VolumeCopy& volume_copy) {
       return;
     } else if (failure_count > kMaxFailureCount) {
       // No peer has the log, so the writer must resend it. Thousands of volumes can be in this state at once.
-      volume_copy.GetContext().fibers.Sleep(volume_copy.GetContext().options.peer_timeout_ns);
+      NodeContext& context = volume_copy.GetContext();
+      context.fibers.Sleep(context.options.peer_timeout_ns);
+      if (!context.catch_up_tasks.HasWaitingTasks() && !context.rebuild_tasks.HasWaitingTasks()) continue;
+      // Queues again, behind volumes that may have a source.
+      return context.fibers.StartDeferred([shared = volume_copy.shared_from_this()] { shared->Advance(); });
     } else {
       SleepAfterFailure(volume_copy.GetContext(), failure_count);
     }
@@ -505,8 +510,11 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
     const page::PageId page_id = ranges.back().first_page_id;
     const uint64_t earlier_count = context.counters.repaired_page_count;
     bool has_progressed = false;
-    io::ForEachConcurrently(ranges.size(), ranges.size(), [&](size_t index) {
-      if (RepairRange(volume_copy, ranges[index], preferred_peer_index)) has_progressed = true;
+    size_t next_index = 0;
+    context.fetch_helpers.Repeat(static_cast<int>(ranges.size()), [&] {
+      if (next_index == ranges.size()) return false;
+      if (RepairRange(volume_copy, ranges[next_index++], preferred_peer_index)) has_progressed = true;
+      return true;
     });
     if (has_progressed) {
       failure_count = 0;

@@ -32,6 +32,27 @@ class PeerPool {
     return reply;
   }
 
+  // Like Call, but holds no fiber while it waits. `on_reply` runs as a task of the calling thread's loop,
+  // possibly after the node has stopped.
+  template <typename Request>
+  void StartCall(const std::string& address, const Request& request,
+                 std::function<void(std::optional<typename Request::Reply>)> on_reply) {
+    const auto deliver = [&loop = *io::EventLoop::GetCurrent(), on_reply](auto reply) {
+      loop.Post([on_reply, reply = std::move(reply)] { on_reply(reply); });
+    };
+    fibers_.StartOn(loop_, [this, address, request, deliver] {
+      if (fibers_.IsStopping()) return deliver(std::nullopt);
+      const std::shared_ptr<rpc::Channel> channel = channels_.GetChannel(address);
+      channel->StartCall(
+          Request::kType, Encode(request), timeout_ns_,
+          [deliver, weak_channel = std::weak_ptr(channel)](absl::StatusOr<std::string_view> payload) {
+            deliver(payload.ok() ? Decode<typename Request::Reply>(*payload) : std::nullopt);
+            const auto open_channel = weak_channel.lock();
+            if (open_channel != nullptr && absl::IsDeadlineExceeded(payload.status())) open_channel->Close();
+          });
+    });
+  }
+
   template <typename Message>
   void Send(const std::string& address, const Message& message) {
     fibers_.StartOn(loop_, [this, address, message] {

@@ -77,7 +77,7 @@ VolumeStatus VolumeCopy::GetStatus() const {
           .is_membership_committed =
               !log.configuration.IsJoint() && log.configuration_lsn <= stored_.GetCommitPoint(),
           .damaged_page_count = stored_.GetPages().GetDamagedPages().GetDamagedCount(),
-          .is_scrubbing = is_scrubbing_,
+          .is_scrubbing = is_scrubbing_ || is_scrub_queued_,
           .catalog_entry = {stored_.GetRecord().catalog_entry.version},
           .lag_bytes = GetLagBytes(),
           .is_lagging = IsLagging(),
@@ -293,6 +293,13 @@ bool VolumeCopy::IsCheckpointSmall() const {
   return stored_.GetRedoBytes() < context_.options.redo_memory_bytes / kSmallCheckpointDivisor;
 }
 
+// A volume that waits with less than its guaranteed share is helped more by the checkpoints of others.
+bool VolumeCopy::IsCheckpointUrgent() const {
+  const int64_t divisor =
+      IsWaitingForMemory() || is_catching_up_ ? kGuaranteedShareDivisor : kSmallCheckpointDivisor;
+  return stored_.GetRedoBytes() >= context_.options.redo_memory_bytes / divisor;
+}
+
 void VolumeCopy::AppendFrame(std::string frame) {
   const FrameLog& log = stored_.GetLog();
   // The predecessor must match, as far as the writer's history still covers it.
@@ -310,9 +317,12 @@ void VolumeCopy::Advance() {
   if (stored_.GetLog().GetFlushedLsn() > acknowledged_lsn_ || (has_dropped_frames_ && NeedsResend()))
     ScheduleAcknowledgement();
 
-  if (GetGapEnd() > stored_.GetLog().GetEndLsn()) StartBackgroundTask(is_catching_up_, CatchUp);
+  if (GetGapEnd() > stored_.GetLog().GetEndLsn()) {
+    StartBackgroundTask(GetTrust() == Trust::kEmpty ? context_.rebuild_tasks : context_.catch_up_tasks,
+                        is_catching_up_, CatchUp);
+  }
   spool_.ReleaseReplayedLog();
-  if (spool_.HasFullChunk()) StartBackgroundTask(is_spooling_, SpoolLog);
+  if (spool_.HasFullChunk()) StartBackgroundTask(context_.spool_tasks, is_spooling_, SpoolLog);
   if (HasDamagedPages()) StartRepair();
   if (needs_scrub_ && IsAttached()) StartScrub();
   if (IsCheckpointDue()) StartCheckpoint();
@@ -398,26 +408,33 @@ void VolumeCopy::SendAcknowledgement() {
   channel->Flush();
 }
 
-void VolumeCopy::StartBackgroundTask(bool& is_running, void (*body)(VolumeCopy&)) {
+void VolumeCopy::StartBackgroundTask(TaskQueue& queue, bool& is_running, void (*body)(VolumeCopy&),
+                                     std::function<bool()> is_urgent) {
   if (IsShuttingDown() || std::exchange(is_running, true)) return;
-  context_.fibers.StartDeferred([volume_copy = shared_from_this(), &is_running, body] {
-    body(*volume_copy);
-    is_running = false;
-  });
+  queue.Start(
+      [volume_copy = shared_from_this(), &is_running, body] {
+        if (!volume_copy->IsShuttingDown()) body(*volume_copy);
+        is_running = false;
+      },
+      std::move(is_urgent));
 }
 
-void VolumeCopy::StartRepair() { StartBackgroundTask(is_repairing_, RepairDamagedPages); }
+void VolumeCopy::StartRepair() {
+  StartBackgroundTask(context_.repair_tasks, is_repairing_, RepairDamagedPages);
+}
 
 void VolumeCopy::StartSettlingTail() {
   const auto tail_bytes = static_cast<int64_t>(stored_.GetLog().GetEndLsn() - stored_.GetCommitPoint());
   if (tail_bytes > context_.options.redo_memory_bytes / kGuaranteedShareDivisor &&
       GetWriterChannel() == nullptr)
-    StartBackgroundTask(is_fetching_commit_point_, FetchCommitPoint);
+    StartBackgroundTask(context_.commit_point_tasks, is_fetching_commit_point_, FetchCommitPoint);
 }
 
 void VolumeCopy::StartCheckpoint() {
   if (is_checkpointing_ || is_copying_pages_ || lacks_page_file_ || !stored_.NeedsCheckpoint()) return;
-  StartBackgroundTask(is_checkpointing_, [](VolumeCopy& volume_copy) { volume_copy.RunCheckpoint(); });
+  StartBackgroundTask(
+      context_.checkpoint_tasks, is_checkpointing_,
+      [](VolumeCopy& volume_copy) { volume_copy.RunCheckpoint(); }, [this] { return IsCheckpointUrgent(); });
 }
 
 void VolumeCopy::StartCheckpointIfRedoIsOld() {
@@ -441,22 +458,16 @@ void VolumeCopy::HandlePublication() {
 void VolumeCopy::HandleFullDisk() {
   is_out_of_space_ = true;
   if (std::cmp_greater(stored_.GetStoredBytes(), context_.options.reserve_bytes))
-    StartBackgroundTask(is_fetching_freed_pages_, FetchFreedPages);
+    StartBackgroundTask(context_.freed_page_tasks, is_fetching_freed_pages_, FetchFreedPages);
 }
 
 void VolumeCopy::RunCheckpoint() {
   absl::Status status;
   {
     std::lock_guard store_lock(stored_.GetStoreMutex());
-    const int64_t node_limit_bytes = context_.options.redo_memory_bytes;
     CheckpointQueue& slots =
         IsCheckpointSmall() ? context_.small_checkpoint_slots : context_.checkpoint_slots;
-    // A volume that waits with less than its guaranteed share is helped more by the checkpoints of others.
-    slots.Acquire([&] {
-      const int64_t divisor =
-          IsWaitingForMemory() || is_catching_up_ ? kGuaranteedShareDivisor : kSmallCheckpointDivisor;
-      return stored_.GetRedoBytes() >= node_limit_bytes / divisor;
-    });
+    slots.Acquire([&] { return IsCheckpointUrgent(); });
     status = stored_.Checkpoint();
     slots.Release();
   }
@@ -494,7 +505,7 @@ void VolumeCopy::StartPunchingHoles(int64_t kept_bytes) {
                                                         kept_bytes + margin_bytes))
     return;
   punched_stored_bytes_ = stored_bytes;
-  StartBackgroundTask(is_punching_holes_, [](VolumeCopy& volume_copy) {
+  StartBackgroundTask(context_.hole_punch_tasks, is_punching_holes_, [](VolumeCopy& volume_copy) {
     CountRarePath("holes_punched");
     volume_copy.stored_.PunchHoles();
     volume_copy.context_.note_activity();
@@ -502,8 +513,11 @@ void VolumeCopy::StartPunchingHoles(int64_t kept_bytes) {
 }
 
 void VolumeCopy::StartScrub() {
-  if (is_scrubbing_ || IsShuttingDown()) return;
-  context_.fibers.Start([volume_copy = shared_from_this()] { volume_copy->Scrub(); });
+  if (is_scrubbing_ || IsShuttingDown() || std::exchange(is_scrub_queued_, true)) return;
+  context_.scrub_tasks.Start([volume_copy = shared_from_this()] {
+    volume_copy->is_scrub_queued_ = false;
+    volume_copy->Scrub();
+  });
 }
 
 void VolumeCopy::Scrub() {

@@ -105,8 +105,9 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   void HandleJournalRelease();
 
  private:
-  // Runs `body` on a fiber unless `is_running` says that it already does.
-  void StartBackgroundTask(bool& is_running, void (*body)(VolumeCopy&));
+  // Runs `body` in `queue` unless `is_running` says that it already runs or waits there.
+  void StartBackgroundTask(TaskQueue& queue, bool& is_running, void (*body)(VolumeCopy&),
+                           std::function<bool()> is_urgent = {});
   void DropExcessEarlyFrames();
   bool IsNextFrameRequired() const;
   // True if the volume needs journal batches so old that its appends wait for a checkpoint.
@@ -124,6 +125,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   int64_t GetRedoLimitBytes() const;
   bool IsCheckpointDue() const;
   bool IsCheckpointSmall() const;
+  bool IsCheckpointUrgent() const;
   void RunCheckpoint();
   void ChooseCheckpointThreshold();
 
@@ -168,6 +170,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool is_repairing_ = false;
   bool is_fetching_commit_point_ = false;
   bool is_fetching_freed_pages_ = false;
+  bool is_scrub_queued_ = false;
   bool is_scrubbing_ = false;
 };
 

@@ -4,7 +4,6 @@
 
 #include "common/checksum.h"
 #include "common/status.h"
-#include "io/parallel.h"
 #include "storage/copy/catch_up.h"
 #include "storage/copy/peer_service.h"
 
@@ -19,9 +18,10 @@ class LiveSource final : public SeedSource {
 
   absl::Status ReadPages(ImageSink sink) override {
     absl::Status status;
-    const size_t fiber_count = context_.options.page_fetches_per_volume;
-    io::ForEachConcurrently(fiber_count, fiber_count, [&](size_t) {
-      while (status.ok() && next_page_id_ < kPageIdLimit) status.Update(ReadNextLeaf(sink));
+    context_.fetch_helpers.Repeat(context_.options.page_fetches_per_volume, [&] {
+      if (!status.ok() || next_page_id_ >= kPageIdLimit) return false;
+      status.Update(ReadNextLeaf(sink));
+      return true;
     });
     return status;
   }
