@@ -31,6 +31,9 @@ constexpr int64_t kMaxJobNs = 15 * kSecond;
 constexpr int64_t kMinQuietBeforeJobNs = 10 * kSecond;
 constexpr int64_t kQuietPerJobFactor = 3;
 constexpr int64_t kBurstEndDelayNs = 150 * kMillisecond;
+// A stream of requests has at least this rate, and has been interrupted if that falls by this factor.
+constexpr int64_t kMinStreamRequestsPerSecond = 50;
+constexpr int64_t kInterruptionFactor = 4;
 constexpr int kNewLoadFactor = 2;
 constexpr double kMaxExcessMissRatio = 0.01;
 
@@ -68,21 +71,39 @@ int UpdatePeaks(std::vector<State::Peak>& peaks, int64_t now_ns, int demand_unit
   return peaks.front().units;
 }
 
+bool ExceedsMinimumCpu(const Settings& settings, const Inputs& inputs) {
+  return GetCpuUnits(settings, inputs.cpu_cores) > inputs.min_units;
+}
+
+// If a gateway, the network or the application stalls, no work waits here. The requests of several sessions
+// then stop together, whereas a job is a few long statements or the script of one session.
+bool IsStreamInterrupted(const State& state, const Inputs& inputs) {
+  const int64_t burst_rate =
+      state.burst_request_count * kSecond / std::max(state.burst_end_ns - state.burst_start_ns, kSecond);
+  const int64_t present_rate =
+      state.request_count_since_burst * kSecond / (inputs.now_ns - state.burst_end_ns);
+  return inputs.sessions.session_count > 1 &&
+         burst_rate >= std::max(kMinStreamRequestsPerSecond, kInterruptionFactor * present_rate);
+}
+
 // Returns true if a job has just ended.
 bool UpdateBurst(const Settings& settings, State& state, const Inputs& inputs) {
-  if (GetCpuUnits(settings, inputs.cpu_cores) > inputs.min_units) {
+  if (state.is_in_burst) state.request_count_since_burst += inputs.request_count;
+  if (ExceedsMinimumCpu(settings, inputs)) {
     if (!std::exchange(state.is_in_burst, true)) {
       state.burst_start_ns = inputs.now_ns;
       state.quiet_before_burst_ns = inputs.now_ns - state.burst_end_ns;
       state.units_before_burst = state.target_units;
+      state.burst_request_count = state.request_count_since_burst = 0;
     }
     state.burst_end_ns = inputs.now_ns;
+    state.burst_request_count += std::exchange(state.request_count_since_burst, 0);
   }
-  if (!state.is_in_burst || inputs.now_ns - state.burst_end_ns < kBurstEndDelayNs) return false;
-  state.is_in_burst = false;
-  const int64_t duration_ns = state.burst_end_ns - state.burst_start_ns;
-  return duration_ns <= kMaxJobNs &&
-         state.quiet_before_burst_ns >= std::max(kQuietPerJobFactor * duration_ns, kMinQuietBeforeJobNs);
+  const int64_t pause_ns = inputs.now_ns - state.burst_end_ns;
+  if (!state.is_in_burst || pause_ns < kBurstEndDelayNs) return false;
+  const bool may_be_job = MayJobHaveEnded(settings, state, inputs);
+  state.is_in_burst = may_be_job && inputs.sessions.has_unfinished_work && pause_ns <= kMaxJobNs;
+  return may_be_job && !inputs.sessions.has_unfinished_work && !IsStreamInterrupted(state, inputs);
 }
 
 void Grow(const Settings& settings, State& state, int64_t now_ns, const Demand& demand) {
@@ -137,6 +158,13 @@ void ApplyBounds(State& state, const Inputs& inputs) {
 }
 
 }  // namespace
+
+bool MayJobHaveEnded(const Settings& settings, const State& state, const Inputs& inputs) {
+  const int64_t duration_ns = state.burst_end_ns - state.burst_start_ns;
+  return state.is_in_burst && !ExceedsMinimumCpu(settings, inputs) &&
+         inputs.now_ns - state.burst_end_ns >= kBurstEndDelayNs && duration_ns <= kMaxJobNs &&
+         state.quiet_before_burst_ns >= std::max(kQuietPerJobFactor * duration_ns, kMinQuietBeforeJobNs);
+}
 
 Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   const int64_t now_ns = inputs.now_ns;

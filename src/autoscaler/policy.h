@@ -18,6 +18,12 @@ struct Settings {
   int64_t max_hold_ns = 300 * kSecond;
 };
 
+// Of the sessions that have run a statement during the present burst.
+struct SessionLoad {
+  bool has_unfinished_work = false;  // A statement, a transaction or a commit.
+  int64_t session_count = 0;         // Complete only without unfinished work.
+};
+
 struct Inputs {
   int64_t now_ns = 0;
   int units = 1;
@@ -28,12 +34,14 @@ struct Inputs {
   double cpu_cores = 0;
   bool is_cpu_saturated = false;  // Runnable work has queued, or the CPU limit is about to pause the process.
   bool is_idle = false;
+  int64_t request_count = 0;     // Batches of input from clients.
   double excess_miss_ratio = 0;  // The observed miss ratio minus the predicted one.
 
   int cache_units = 1;
   int max_cache_growth_units = 0;  // `cache_units` can keep any size, but grow it only to this.
   int memory_units = 1;
   bool is_host_short = false;  // Shrink to the present demand without a hold.
+  SessionLoad sessions;        // See MayJobHaveEnded.
 };
 
 struct State {
@@ -53,6 +61,8 @@ struct State {
   int64_t burst_start_ns = 0;
   int64_t burst_end_ns = 0;
   int64_t quiet_before_burst_ns = 0;
+  int64_t burst_request_count = 0;
+  int64_t request_count_since_burst = 0;
   int units_before_burst = 0;
   int hold_doubling_count = 0;
   int64_t hold_start_ns = 0;
@@ -73,6 +83,9 @@ struct Decision {
   // True if the next step should come soon, even if the database is idle.
   bool is_step_urgent = false;
 };
+
+// True if the use of CPU suggests that a job has ended, so that Decide reads `inputs.sessions`.
+bool MayJobHaveEnded(const Settings& settings, const State& state, const Inputs& inputs);
 
 // Call it about every second while there is work, and sooner on signs of a shortage.
 Decision Decide(const Settings& settings, State state, const Inputs& inputs);

@@ -95,6 +95,36 @@ TEST(PolicyTest, PeriodicJobIsNotHeldButItsWorkingSetIs) {
   }
 }
 
+TEST(PolicyTest, JobDoesNotEndWhileItsWorkWaits) {
+  TraceReplay replay;
+  replay.Run(2, 4.0);
+  replay.inputs.sessions.has_unfinished_work = true;
+  replay.Run(5, 0.0);
+  EXPECT_GE(replay.inputs.units, 16);
+  TraceReplay endless_wait = replay;
+  replay.inputs.sessions.has_unfinished_work = false;
+  replay.Run(0.1, 0.0);
+  EXPECT_EQ(replay.inputs.units, 1);
+  endless_wait.Run(60, 0.0);
+  EXPECT_EQ(endless_wait.inputs.units, 1);
+  EXPECT_TRUE(endless_wait.decision.is_settled);
+}
+
+TEST(PolicyTest, InterruptedRequestsOfSeveralSessionsAreNoJob) {
+  const auto get_units_after_burst = [](int64_t session_count, int64_t later_request_count) {
+    TraceReplay replay;
+    replay.inputs.sessions.session_count = session_count;
+    replay.inputs.request_count = 20;
+    replay.Run(2, 4.0);
+    replay.inputs.request_count = later_request_count;
+    replay.Run(5, 0.0);
+    return replay.inputs.units;
+  };
+  EXPECT_GE(get_units_after_burst(8, 1), 16);
+  EXPECT_EQ(get_units_after_burst(1, 0), 1);
+  EXPECT_EQ(get_units_after_burst(8, 20), 1);
+}
+
 TEST(PolicyTest, FrequentBurstsFromIdleAreHeld) {
   TraceReplay replay;
   replay.Run(600, [](double seconds) { return static_cast<int>(seconds) % 10 < 2 ? 4.0 : 0.0; });

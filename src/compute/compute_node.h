@@ -12,6 +12,7 @@
 #include "compute/cpu_slot.h"
 #include "compute/link_server.h"
 #include "compute/scheduler.h"
+#include "compute/session_load.h"
 #include "control/agent_client.h"
 #include "control/assignment.h"
 #include "io/system_loop.h"
@@ -46,6 +47,10 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   resizing::CpuCounters GetCpuCounters() override;
   void SetCpuCores(double cpu_cores) override;
   int64_t GetSessionCount() override { return database_ ? database_->GetSessionCount() : 0; }
+  autoscaler::SessionLoad MeasureSessionLoad(int64_t period_ns) override {
+    return database_ ? compute::MeasureSessionLoad(*database_, *volume_, period_ns)
+                     : autoscaler::SessionLoad();
+  }
   void ReleaseIdleMemory() override;
   void RequestUnits(int held_units, int requested_units, int required_units) override {
     agent_->SetUnits(held_units, requested_units, required_units);

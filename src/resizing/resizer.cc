@@ -66,7 +66,7 @@ std::vector<control::ResizeEvent> Resizer::GetHistory() {
   return controller_->GetHistoryKeeper().GetHistory();
 }
 
-void Resizer::NotifyActivity() { controller_->NotifyActivity(); }
+void Resizer::NotifyActivity() { controller_->RecordRequest(); }
 
 void Resizer::NotifyCpuPressure() { controller_->NotifyShortage(); }
 

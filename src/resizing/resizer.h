@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "autoscaler/policy.h"
 #include "buffer/buffer_pool.h"
 #include "control/assignment.h"
 #include "io/event_loop.h"
@@ -34,6 +35,8 @@ class ResizeHost {
   virtual CpuCounters GetCpuCounters() = 0;
   virtual void SetCpuCores(double cpu_cores) = 0;
   virtual int64_t GetSessionCount() = 0;
+  // Of the sessions that have run a statement within `period_ns`. It visits every session.
+  virtual autoscaler::SessionLoad MeasureSessionLoad(int64_t period_ns) = 0;
   // Asks the workers to give back cached stacks and buffers. It may finish later.
   virtual void ReleaseIdleMemory() = 0;
   // As control::AgentClient::SetUnits. The answer comes through Resizer::SetGrant.
@@ -81,7 +84,7 @@ class Resizer {
   control::ComputeStatus GetStatus();
   std::vector<control::ResizeEvent> GetHistory();
 
-  // An idle Resizer has no timer, so call this for each batch of input from a link. It costs one load.
+  // An idle Resizer has no timer, so call this for each batch of input from a link. It costs two loads.
   void NotifyActivity();
   // Call it when the CPU limit is about to pause the process.
   void NotifyCpuPressure();

@@ -64,6 +64,7 @@ class ResizerTest : public testing::Test, public ResizeHost {
   CpuCounters GetCpuCounters() override { return {}; }
   void SetCpuCores(double cpu_cores) override { cpu_cores_ = cpu_cores; }
   int64_t GetSessionCount() override { return 0; }
+  autoscaler::SessionLoad MeasureSessionLoad(int64_t /*period_ns*/) override { return {}; }
   void ReleaseIdleMemory() override {}
   void RequestUnits(int held_units, int requested_units, int /*required_units*/) override {
     const int units = std::max(held_units, std::min(requested_units, host_units_.load()));

@@ -182,6 +182,10 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   inputs.is_host_short = std::exchange(is_host_short_, false);
   const autoscaler::Settings settings{.cpu_utilization = assignment_.cpu_percent / 100.0,
                                       .hold_ns = assignment_.hold_seconds * kSecond};
+  inputs.request_count = request_count_.exchange(0, std::memory_order_relaxed);
+  // The burst's first statement began up to one step before the burst was noticed.
+  if (autoscaler::MayJobHaveEnded(settings, policy_, inputs))
+    inputs.sessions = host_.MeasureSessionLoad(now_ns - policy_.burst_start_ns + kIdleIntervalNs);
   autoscaler::Decision decision = autoscaler::Decide(settings, std::move(policy_), inputs);
   policy_ = std::move(decision.state);
   is_settled_ = decision.is_settled;

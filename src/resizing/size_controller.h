@@ -55,6 +55,12 @@ class SizeController {
   }
   // Asks for a decision now, or as soon as a measurement makes sense.
   void NotifyShortage();
+  void RecordRequest() {
+    // The count saturates, so that busy workers only read it.
+    if (request_count_.load(std::memory_order_relaxed) < kMaxRequestCount)
+      request_count_.fetch_add(1, std::memory_order_relaxed);
+    NotifyActivity();
+  }
   void NotifyActivity() {
     if (is_sleeping_.load(std::memory_order_relaxed)) WakeFromSleep();
   }
@@ -113,6 +119,8 @@ class SizeController {
   bool has_mail_ = false;  // Guarded by mutex_.
   std::atomic<bool> has_shortage_{false};
   alignas(64) std::atomic<bool> is_sleeping_{false};
+  static constexpr int kMaxRequestCount = 256;
+  std::atomic<int> request_count_{0};  // Since the autoscaler's last step.
 
   // The rest is used only on the loop.
   alignas(64) control::Assignment assignment_;

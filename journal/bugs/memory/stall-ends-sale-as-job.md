@@ -1,0 +1,15 @@
+# A stall early in a sale shrank the database to one unit
+
+**Cause.** A burst of at most 15 s counted as a finished job after 150 ms without CPU use. A commit stall of 0.4 s looks the same, so 10 units became 1 just before the backlog arrived.
+
+**Fix.** Two more conditions, which are evaluated only when the CPU suggests that a job has ended:
+
+- No commit is outstanding, and no session that took part has a statement or transaction in progress. That covers storage, locks, memory, and a pause of the compute. The job ends when they have finished.
+- The burst was not a stream of requests from several sessions that has stopped. That covers a gateway, the network and the application, during whose stall the compute has nothing to wait for.
+
+**Rejected.** Only the first condition: it cannot see a paused gateway. A longer delay: stalls have no maximum, and a job of 2 s has under 10% of its allowed cost to spare.
+A limit on the number of open sessions: a job beside an idle connection pool would be held.
+
+**Cost.** A short burst of many small requests is now held for the usual 30 s, because its end cannot be told from a stall. Counting requests adds one load to each batch of input, and at most 256 increments to each step.
+
+**Tests.** `test_stalled_load.py`, `PolicyTest.JobDoesNotEndWhileItsWorkWaits` and `PolicyTest.InterruptedRequestsOfSeveralSessionsAreNoJob`.
