@@ -226,6 +226,7 @@ void WriteAdminFiles(const MachineList& list, const std::string& directory) {
   for (const std::string name : {"ca", "etcd-ca"}) {
     const std::string stem = fs::path(directory) / name;
     if (!fs::exists(stem + ".crt")) ThrowOnError(io::CreateCertificate({"Tusker " + name}, stem));
+    ThrowOnError(io::UpgradeAuthority(stem));
   }
   WritePrivateFile(directory + "/environment.sh",
                    fmt::format("export TUSKER_CONTROLLER={0}\nexport TUSKER_TOKEN_FILE={1}/token\nexport "

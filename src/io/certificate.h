@@ -17,5 +17,8 @@ struct CertificateRequest {
 
 // Writes a new P-256 key, and a certificate that is valid for ten years.
 absl::Status CreateCertificate(const CertificateRequest& request, const std::string& stem);
+// Signs a self-signed authority that has only basicConstraints again, with the extensions that RFC 5280
+// requires. Its name and key stay, so both versions verify the same certificates.
+absl::Status UpgradeAuthority(const std::string& stem);
 
 }  // namespace tusker::io

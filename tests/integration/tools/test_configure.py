@@ -16,8 +16,9 @@ def run_configure(directory, text):
     return subprocess.run(command, cwd=directory, capture_output=True, text=True)
 
 
-def is_certificate_valid(certificate_path, authority_path, host):
-    command = ["openssl", "verify", "-CAfile", authority_path, "-verify_hostname", host, certificate_path]
+def is_certificate_valid(certificate_path, authority_path, host, flags=("-x509_strict",)):
+    command = ["openssl", "verify", *flags, "-CAfile", authority_path, "-verify_hostname", host]
+    command.append(certificate_path)
     return subprocess.run(command, capture_output=True).returncode == 0
 
 
@@ -42,6 +43,25 @@ def test_each_machine_gets_valid_flags_and_only_its_own_secrets(tmp_path):
     assert is_certificate_valid(machines / "gateways-1/db.crt", admin / "ca.crt", "db.example.com")
     assert is_certificate_valid(machines / "control-a/etcd-client.crt", admin / "etcd-ca.crt", "control-a")
     assert not is_certificate_valid(machines / "gateways-1/db.crt", admin / "etcd-ca.crt", "db.example.com")
+
+
+@pytest.mark.parametrize("extensions", [
+    ["subjectKeyIdentifier=none", "authorityKeyIdentifier=none"],  # As earlier releases made it.
+    ["subjectKeyIdentifier=0123", "keyUsage=critical,keyCertSign"],
+])
+def test_certificates_of_an_existing_authority_pass_strict_verification(tmp_path, extensions):
+    admin = tmp_path / "output/admin"
+    admin.mkdir(parents=True)
+    command = ["openssl", "req", "-x509", "-config", "/dev/null", "-newkey", "rsa:2048", "-noenc"]
+    command += ["-subj", "/CN=Tusker ca", "-keyout", "ca.key", "-out", "ca.crt"]
+    for extension in ("basicConstraints=critical,CA:TRUE", *extensions):
+        command += ["-addext", extension]
+    subprocess.run(command, cwd=admin, check=True, capture_output=True)
+    (tmp_path / "old.crt").write_bytes((admin / "ca.crt").read_bytes())
+    assert run_configure(tmp_path, EXAMPLE).returncode == 0
+    certificate_path = tmp_path / "output/machines/gateways-1/db.crt"
+    assert is_certificate_valid(certificate_path, admin / "ca.crt", "db.example.com")
+    assert is_certificate_valid(certificate_path, tmp_path / "old.crt", "db.example.com", flags=())
 
 
 def test_added_machine_joins_under_the_same_keys(tmp_path):

@@ -92,6 +92,7 @@ def test_only_the_controllers_certificate_of_the_manual_can_write_to_etcd(tmp_pa
     scripts = re.findall(r"```sh\n(.*?)```", manual, re.DOTALL)
     recipe = next(script for script in scripts if "openssl req" in script)
     read_output("sh", "-ec", recipe.replace("DNS:etcd-a", "IP:127.0.0.1"), cwd=tmp_path)
+    read_output("openssl", "verify", "-x509_strict", "-CAfile", "ca.crt", "db.crt", "api.crt", cwd=tmp_path)
     settings = dict(re.findall(r"^(ETCD_\w+_(?:FILE|AUTH))=(?:/etc/etcd/)?(.*)", manual, re.MULTILINE))
     ports = PortBlock()
     client_url, peer_url = (f"https://127.0.0.1:{ports.first_port + index}" for index in range(2))
