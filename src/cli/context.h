@@ -49,6 +49,7 @@ void AddConfigureCommand(CLI::App& app);
 void AddDatabaseCommands(CLI::App& app, Context& context);
 void AddUpgradeCommand(CLI::App& app, Context& context);
 void AddUsageCommand(CLI::App& app, Context& context);
+void AddDumpCommand(CLI::App& app, Context& context);
 void AddTopCommand(CLI::App& app, Context& context);
 void AddBenchCommand(CLI::App& app, Context& context);
 

@@ -39,6 +39,7 @@ int main(int argument_count, char** arguments) {
   cli::AddDatabaseCommands(app, context);
   cli::AddUpgradeCommand(app, context);
   cli::AddUsageCommand(app, context);
+  cli::AddDumpCommand(app, context);
   cli::AddTopCommand(app, context);
   cli::AddBenchCommand(app, context);
   service::NormalizeFlagValues(app);

@@ -33,20 +33,10 @@ std::string MakeDumpConnectionString(const std::string& url) {
   return text;
 }
 
-std::string RunPgDump(const std::string& url, const std::string& snapshot, const std::string& section) {
-  std::string directory = std::filesystem::temp_directory_path() / "tusker-import-XXXXXX";
-  if (mkdtemp(directory.data()) == nullptr)
-    admin::ThrowOnError(MakeErrnoStatus(errno, "create " + directory));
-  const absl::Cleanup cleanup = [&] { std::filesystem::remove_all(directory); };
+std::string DumpSection(const std::string& url, const std::string& snapshot, const std::string& section) {
   // Waiting behind a schema change, which itself waits for BeginSnapshot's lock, would never end.
-  const int pid = admin::ThrowOnError(
-      service::SpawnProcess({"pg_dump", "--no-password", "--no-owner", "--no-privileges", "--no-tablespaces",
-                             "--encoding=UTF8", "--lock-wait-timeout=3000", "--section=" + section,
-                             "--snapshot=" + snapshot, "--file=" + directory + "/dump", "--dbname=" + url},
-                            directory + "/log"));
-  if (int status = 0; waitpid(pid, &status, 0) != pid || status != 0)
-    throw std::runtime_error("cannot read the schema:\n" + admin::ReadTextFile(directory + "/log"));
-  return admin::ReadTextFile(directory + "/dump");
+  return RunPgDump(url, {"--no-privileges", "--no-tablespaces", "--lock-wait-timeout=3000",
+                         "--section=" + section, "--snapshot=" + snapshot});
 }
 
 // Each object follows the comment "Name: NAME; Type: TYPE; Schema: SCHEMA; Owner: -".
@@ -72,14 +62,28 @@ std::vector<SchemaObject> SplitDump(std::string dump) {
 
 }  // namespace
 
+std::string RunPgDump(const std::string& url, std::vector<std::string> arguments, const std::string& path) {
+  std::string directory = std::filesystem::temp_directory_path() / "tusker-dump-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr)
+    admin::ThrowOnError(MakeErrnoStatus(errno, "create " + directory));
+  const absl::Cleanup cleanup = [&] { std::filesystem::remove_all(directory); };
+  arguments.insert(arguments.begin(),
+                   {"pg_dump", "--no-password", "--no-owner", "--encoding=UTF8", "--dbname=" + url,
+                    "--file=" + (path.empty() ? directory + "/dump" : path)});
+  const int pid = admin::ThrowOnError(service::SpawnProcess(arguments, directory + "/log"));
+  if (int status = 0; waitpid(pid, &status, 0) != pid || status != 0)
+    throw std::runtime_error("pg_dump failed:\n" + admin::ReadTextFile(directory + "/log"));
+  return path.empty() ? admin::ReadTextFile(directory + "/dump") : "";
+}
+
 SchemaDump DumpSchema(const std::string& url, const std::string& snapshot) {
   // Only if it is needed, since a connection pooler may refuse options.
   const bool is_conforming =
       bench::Connection(url).Execute("SHOW standard_conforming_strings").GetText() == std::string("on");
   const std::string dump_url = is_conforming ? url : MakeDumpConnectionString(url);
-  SchemaDump schema{SplitDump(RunPgDump(dump_url, snapshot, "pre-data"))};
+  SchemaDump schema{SplitDump(DumpSection(dump_url, snapshot, "pre-data"))};
   // A table is stored in the order of its primary key, so adding that after the rows would copy them again.
-  for (SchemaObject& object : SplitDump(RunPgDump(dump_url, snapshot, "post-data"))) {
+  for (SchemaObject& object : SplitDump(DumpSection(dump_url, snapshot, "post-data"))) {
     const bool is_primary_key = object.description.starts_with("CONSTRAINT ") &&
                                 object.sql.find(" PRIMARY KEY (") != std::string::npos;
     (is_primary_key ? schema.before_data : schema.after_data).push_back(std::move(object));

@@ -1,4 +1,6 @@
-"""db import, rename, create --isolation, and the check of a schedule's statements."""
+"""db import, dump, rename, create --isolation, and the check of a schedule's statements."""
+
+import subprocess
 
 import psycopg
 import pytest
@@ -109,3 +111,33 @@ def test_prewarm_file_is_checked(cluster, database_name, connection, tmp_path, s
 def test_an_unknown_subcommand_is_named(cluster, words):
     result = cluster.run(*words, check=False)
     assert result.returncode == 2 and f'"tusker {" ".join(words[:2])}" is not a command' in result.stderr
+
+
+def test_dump_keeps_the_defaults_and_privileges_of_the_database(cluster, reference_url, tmp_path):
+    source_url = cluster.run("db", "create", "dump-source").stdout.strip()
+    copy_url = cluster.run("db", "create", "dump-copy", "--isolation", "read-committed").stdout.strip()
+    for url in (source_url, copy_url, reference_url):
+        run_psql(url, """CREATE USER "Dump reader" PASSWORD 'secret'""")
+    run_psql(source_url, """
+        CREATE TABLE sale AS SELECT 7 AS id;
+        ALTER DATABASE "dump-source" SET TimeZone = 'America/Chicago';
+        ALTER DATABASE "dump-source" SET search_path = "$user", "A, b", public;
+        ALTER DATABASE "dump-source" SET app.motto = E'it''s\\n\\\\q :DBNAME=';
+        ALTER ROLE "Dump reader" SET lock_timeout = '7s';
+        REVOKE ALL ON DATABASE "dump-source" FROM PUBLIC;
+        GRANT CONNECT ON DATABASE "dump-source" TO "Dump reader";
+        GRANT SELECT ON sale TO PUBLIC""")
+    cluster.run("db", "dump", "dump-source", str(tmp_path / "dump.sql"))
+
+    def read_state(url):
+        with psycopg.connect(url, user="Dump reader", password="secret") as connection:
+            return connection.execute("""
+                SELECT current_setting(name), has_database_privilege(current_database(), 'TEMP'), id
+                FROM sale, unnest(ARRAY['transaction_isolation', 'TimeZone', 'search_path', 'app.motto',
+                                        'lock_timeout']) name ORDER BY name""").fetchall()
+
+    for url in (copy_url, reference_url):
+        subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", tmp_path / "dump.sql", url], check=True)
+        assert read_state(url) == read_state(source_url)
+    for name in ("dump-source", "dump-copy"):
+        cluster.drop_database(name)

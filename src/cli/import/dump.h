@@ -1,0 +1,12 @@
+// tusker db dump.
+#pragma once
+
+#include <string>
+
+namespace tusker::cli {
+
+// Writes a psql script to `path`: the output of pg_dump, and then the database's own defaults and privileges,
+// for whichever database runs the script. Failures throw std::runtime_error, and leave `path` unchanged.
+void DumpDatabase(const std::string& url, const std::string& path);
+
+}  // namespace tusker::cli
