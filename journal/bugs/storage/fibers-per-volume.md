@@ -18,4 +18,4 @@ One queue for gaps and rebuilds: a commit can need a gap to be closed, and rebui
 **The other programs** multiply nothing by the number of databases. A controller works on at most 512 at once in each activity. An agent has two fibers for each compute and a third during its handover, and its descriptors allow
 fewer than 10,000 computes. A gateway has at most one for each waiting client. A request in progress has a fiber in every server.
 
-**Test.** `NodeLimitsTest.ManyVolumesCatchUpOnABoundedNumberOfFibers` checks the count itself, because the crash needed a race.
+**Test.** `NodeLimitsTest.ManyVolumesCatchUpOnABoundedNumberOfFibers` checks the count itself, because the crash needed a race. With 24 volumes and a limit of 2, the node stays within 40 fibers. Without the limit it had 366.

@@ -74,8 +74,7 @@ void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
     return;
   }
   is_running_ = true;
-  context_.fibers.StartDeferred([this, self = shared_from_this(), volume_copy] {
-    const std::lock_guard lock(resources_.log_slots);
+  resources_.log_tasks.Start([this, self = shared_from_this(), volume_copy] {
     const absl::Status status = ArchiveLog(volume_copy);
     if (std::exchange(log_status_, status).ok() && !status.ok())
       LogWarning("volume {} cannot be archived: {}", task_.volume_id, GetStatusMessage(status));
@@ -254,9 +253,8 @@ void VolumeArchiver::StartImage(const std::shared_ptr<VolumeCopy>& volume_copy) 
   image_->has_all_pages = end_->lsn == 0;  // A volume starts without pages.
   if (image_->has_all_pages) return;
   image_->is_first = end_->generation == 0;
-  context_.fibers.StartDeferred([this, self = shared_from_this(), volume_copy, image = image_] {
-    std::optional<std::lock_guard<Semaphore>> lock;
-    if (!image->is_first) lock.emplace(resources_.image_slots);
+  TaskQueue& tasks = image_->is_first ? resources_.first_image_tasks : resources_.image_tasks;
+  tasks.Start([this, self = shared_from_this(), volume_copy, image = image_] {
     const absl::Status status = WritePages(*volume_copy, *image);
     if (!status.ok()) context_.background_workers.Run([&] { RemovePages(*image); });
     if (image != image_) return;
@@ -345,9 +343,8 @@ absl::Status VolumeArchiver::PublishImage() {
   unrestorable_since_ns_.reset();
   if (image->object.start.lsn == 0) return absl::OkStatus();
   needs_listing_ = true;  // Its first pages may have been lost while the others were written.
-  context_.fibers.StartDeferred([this, self = shared_from_this(), image_time_us = image->object.time_us,
-                                 retention_us = task_.retention_seconds * kMicrosecondsPerSecond] {
-    const std::lock_guard lock(resources_.image_slots);
+  resources_.image_tasks.Start([this, self = shared_from_this(), image_time_us = image->object.time_us,
+                                retention_us = task_.retention_seconds * kMicrosecondsPerSecond] {
     image_status_ = CallWorker([&]() -> absl::Status {
       TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(store_));
       // This node's clock and the writer's must agree that an object has expired, since either may jump.

@@ -12,8 +12,9 @@ namespace tusker::storage {
 // What the archivers of a node share.
 struct ArchiveResources {
   NodeContext& context;
-  Semaphore log_slots{16};
-  Semaphore image_slots{2};
+  TaskQueue log_tasks{context.fibers, 16};
+  TaskQueue image_tasks{context.fibers, 2};
+  TaskQueue first_image_tasks{context.fibers, context.options.max_concurrent_tasks};
   uint64_t new_gap_count = 0;
   // The controller's wall-clock time minus this node's monotonic time.
   std::optional<int64_t> controller_clock_offset_us;
