@@ -34,19 +34,20 @@ constexpr int64_t kStalledReaderTimeoutNs = 500 * kMillisecond;
 static_assert(sizeof(Connection) <= 256, "sql/session charges 256 bytes for an idle connection");
 
 Connection::Connection(Link& link, pgwire::SessionId id)
-    : ProtocolSession(link.GetServer().GetDatabase(), id), link_(&link) {}
+    : ProtocolSession(link.GetServer().GetDatabase(), id),
+      state_(State::Attachment::kOpening),
+      link_(&link) {}
 
 void Connection::ReceiveOpenLocked(std::string_view payload) {
   GetBuffersLocked().input = payload;
-  is_opening_ = true;
   ScheduleLocked();
 }
 
 bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view input) {
-  if (input.size() > input_credit_bytes_ - unsent_credit_bytes_) return false;
+  if (input.size() + unsent_credit_bytes_ > input_credit_bytes_) return false;
   output_credit_bytes_ =
       static_cast<int32_t>(std::min<int64_t>(int64_t{output_credit_bytes_} + output_credit_bytes, INT32_MAX));
-  if (!input.empty() && !is_peer_closed_) {
+  if (!input.empty() && !state_.IsPeerClosed()) {
     input_credit_bytes_ -= input.size();
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
     RecordArrivalLocked(input);
@@ -55,7 +56,7 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
     } else {
       GetBuffersLocked().arrived.append(input);
       // It may wait long for admission. A scheduled job owns the other buffers, which the charge reads.
-      if (!is_scheduled_) link_->ChargeBuffersLocked(*buffers_);
+      if (!state_.IsScheduled()) link_->ChargeBuffersLocked(*buffers_);
     }
   }
   ScheduleLocked();
@@ -63,21 +64,21 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
 }
 
 bool Connection::ShouldReturnInputLocked() const {
-  if (returned_input_bytes_ > 0) return !is_recalled_;
-  return !is_scheduled_ && buffers_ == nullptr && status_ == Status::kNeedsInput &&
-         link_->ShouldReturnInputLocked(/*begins_transaction=*/!has_transaction_slot_);
+  if (returned_input_bytes_ > 0) return state_.GetRequest() != State::Request::kRecalling;
+  return state_.GetRequest() == State::Request::kIdle && buffers_ == nullptr &&
+         link_->ShouldReturnInputLocked(/*begins_transaction=*/!state_.HasTransactionSlot());
 }
 
 void Connection::RecallInputLocked() {
-  is_recalled_ = true;
-  is_recalled_urgently_ = is_urgent_;
+  state_.StartRecall();
   if (returned_input_bytes_ == 0) return SubmitLocked();
   link_->SendLocked({pgwire::RecordKind::kRecall, GetId()});
 }
 
 bool Connection::ReceiveRecalledLocked(std::string_view input) {
   if (returned_input_bytes_ == 0) return true;  // It was dropped.
-  if (!is_recalled_ || input.size() != returned_input_bytes_) return false;
+  if (state_.GetRequest() != State::Request::kRecalling || input.size() != returned_input_bytes_)
+    return false;
   returned_input_bytes_ = 0;
   GetBuffersLocked().arrived.insert(0, input);
   link_->ChargeBuffersLocked(*buffers_);
@@ -89,7 +90,7 @@ void Connection::DropReturnedInputLocked() {
   if (returned_input_bytes_ == 0) return;
   returned_input_bytes_ = 0;
   if (buffers_ != nullptr) buffers_->arrived.clear();
-  if (is_recalled_) SubmitLocked();
+  if (state_.GetRequest() == State::Request::kRecalling) SubmitLocked();
 }
 
 bool Connection::ExtendCreditLocked(size_t input_bytes) {
@@ -98,8 +99,8 @@ bool Connection::ExtendCreditLocked(size_t input_bytes) {
     // The previous request may have been answered while the data of its failed COPY has yet to be skipped.
     size_t held_bytes = returned_input_bytes_;
     if (buffers_ != nullptr)
-      held_bytes +=
-          buffers_->arrived.size() + (is_running_ ? buffers_->turn_input_bytes : buffers_->input.size());
+      held_bytes += buffers_->arrived.size() +
+                    (state_.IsRunning() ? buffers_->turn_input_bytes : buffers_->input.size());
     if (held_bytes > kMaxAnsweredInputBytes + extra_window_bytes_) return false;
   } else {
     // The gateway forgets a closed session before the compute does, so the limit here is higher than its own.
@@ -117,7 +118,7 @@ void Connection::SettleUncreditedInputLocked() {
 }
 
 void Connection::ReceiveCloseLocked() {
-  is_peer_closed_ = true;
+  state_.Disconnect();
   DropReturnedInputLocked();
   ScheduleLocked();
 }
@@ -125,49 +126,61 @@ void Connection::ReceiveCloseLocked() {
 bool Connection::RetryHeldOutputLocked() {
   LinkServer& server = link_->GetServer();
   const OutputGate::Decision decision =
-      is_peer_closed_ ? OutputGate::Decision::kRelease
-                      : buffers_->gate.Decide(server.GetVolume(), server.GetCommitTimeoutNs());
-  const bool was_held = is_held_;
-  is_held_ = decision == OutputGate::Decision::kHold;
-  if (is_held_) return false;
-  if (was_held) GetSession().RestartIdleTimeout();
+      state_.IsPeerClosed() ? OutputGate::Decision::kRelease
+                            : buffers_->gate.Decide(server.GetVolume(), server.GetCommitTimeoutNs());
+  if (decision == OutputGate::Decision::kHold) {
+    state_.HoldOutput();
+    return false;
+  }
+  if (state_.GetOutput() == State::Output::kHeld) GetSession().RestartIdleTimeout();
   if (decision == OutputGate::Decision::kRelease) {
+    state_.ReleaseOutput();
     SendOutputLocked();
   } else {
-    has_hold_expired_ = is_urgent_ = true;
+    state_.ExpireOutput();
     buffers_->should_end_admission_wait = true;
   }
   ScheduleLocked();
   return true;
 }
 
+ConnectionState::Conditions Connection::GetConditionsLocked() const {
+  return {.has_arrived_input = buffers_ != nullptr && !buffers_->arrived.empty(),
+          .has_returned_input = returned_input_bytes_ > 0,
+          .has_output_credit = output_credit_bytes_ > 0,
+          .should_spill = buffers_ != nullptr && buffers_->should_spill,
+          .is_link_congested = link_->IsCongestedLocked(),
+          .is_link_paused = link_->IsPausedLocked(),
+          .is_handing_over = link_->IsHandingOverLocked()};
+}
+
 void Connection::ScheduleLocked() {
-  if (is_scheduled_) return;
-  if (!IsRunnableLocked()) return ReleaseBuffersIfEmptyLocked();
-  is_scheduled_ = true;
-  if (has_transaction_slot_) {
-    link_->GetTransactionQueueLocked().CountTurn();
-  } else if (is_between_transactions_ && !has_scheduling_priority_ && !has_hold_expired_ &&
-             !OnlyEndsLocked()) {
-    has_transaction_slot_ = is_starting_transaction_ = true;
-    return link_->SubmitNewTransactionLocked(*this);
+  if (state_.IsScheduled()) return;
+  switch (state_.Schedule(GetConditionsLocked())) {
+    case State::Action::kNone:
+      return ReleaseBuffersIfEmptyLocked();
+    case State::Action::kEnterGate:
+      return link_->SubmitNewTransactionLocked(*this);
+    case State::Action::kContinueTransaction:
+      link_->GetTransactionQueueLocked().CountTurn();
+      break;
+    case State::Action::kSubmit:
+      break;
   }
   SubmitLocked();
 }
 
-bool Connection::OnlyEndsLocked() const {
-  return is_terminating_ || is_peer_closed_ || status_ == Status::kClosed || link_->IsPausedLocked();
-}
-
 void Connection::SubmitLocked() {
   if (returned_input_bytes_ > 0)
-    return link_->EnqueueRecallLocked(*this, {is_urgent_, has_scheduling_priority_, has_long_message_});
-  link_->SubmitLocked(*this, has_scheduling_priority_ || status_ == Status::kWaitingForLock, is_urgent_);
+    return link_->EnqueueRecallLocked(*this,
+                                      {state_.GetLane(), state_.HasSchedulingPriority(), has_long_message_});
+  link_->SubmitLocked(*this, state_.HasSchedulingPriority() || state_.ResumesWait(), state_.GetLane());
 }
 
 int64_t Connection::GetStalledBytesLocked(int64_t now_ns) const {
-  if (is_scheduled_ || is_held_ || buffers_ == nullptr || buffers_->large_pause_start_ns == 0 ||
-      output_credit_bytes_ > 0 || now_ns - buffers_->large_pause_start_ns < kStalledReaderTimeoutNs) {
+  if (state_.IsScheduled() || state_.GetOutput() == State::Output::kHeld || buffers_ == nullptr ||
+      buffers_->large_pause_start_ns == 0 || output_credit_bytes_ > 0 ||
+      now_ns - buffers_->large_pause_start_ns < kStalledReaderTimeoutNs) {
     return 0;
   }
   return buffers_->paused_bytes;
@@ -179,29 +192,12 @@ void Connection::ScheduleSpillLocked() {
   ScheduleLocked();
 }
 
-bool Connection::IsRunnableLocked() const {
-  if (is_held_ || IsWaitingForLockLocked()) return false;
-  if (is_opening_ || has_hold_expired_ || is_terminating_) return true;
-  if (status_ == Status::kClosed || status_ == Status::kWaitingForLock) return true;
-  const bool is_paused = is_between_transactions_ && link_->IsPausedLocked() && !is_pause_exempt_;
-  // The last statements of a client that has gone wait too: an older compute's lock holders may be on their
-  // way.
-  if (is_paused && (!is_peer_closed_ || (buffers_ != nullptr && !buffers_->arrived.empty())))
-    return link_->IsHandingOverLocked();
-  if (is_peer_closed_) return true;
-  // The statement must release its locks even if its client has stopped reading.
-  if (status_ == Status::kOutputFull && (is_interrupted_ || (buffers_ != nullptr && buffers_->should_spill)))
-    return true;
-  const bool has_work = has_notification_ || status_ == Status::kOutputFull || returned_input_bytes_ > 0 ||
-                        (buffers_ != nullptr && !buffers_->arrived.empty());
-  return has_work && output_credit_bytes_ > 0 && !link_->IsCongestedLocked();
-}
-
 bool Connection::IsAwaited() {
   const std::lock_guard change_lock(link_change_lock_);
   if (link_ == nullptr) return false;
   const std::lock_guard lock(link_->GetLock());
-  if (is_scheduled_ || is_held_ || status_ == Status::kWaitingForLock) return false;
+  if (state_.IsScheduled() || state_.GetOutput() == State::Output::kHeld || state_.ResumesWait())
+    return false;
   const bool has_input = returned_input_bytes_ > 0 || (buffers_ != nullptr && !buffers_->arrived.empty());
   // Without credit, it waits for the client to read.
   return !has_input || output_credit_bytes_ <= 0;
@@ -209,7 +205,7 @@ bool Connection::IsAwaited() {
 
 void Connection::WakeAfterLockWait() {
   const std::lock_guard lock(link_->GetLock());
-  has_lock_wait_ended_ = true;
+  state_.EndWait();
   ScheduleLocked();
 }
 
@@ -222,43 +218,40 @@ void Connection::Wake(absl::FunctionRef<void()> set_flag) {
 }
 
 void Connection::WakeForNotification() {
-  Wake([this] { has_notification_ = true; });
+  Wake([this] { state_.Notify(); });
 }
 
 void Connection::WakeForTermination() {
   Wake([this] {
-    is_terminating_ = true;
+    state_.Terminate();
     DropReturnedInputLocked();
   });
 }
 
 void Connection::WakeForInterruption() {
   Wake([this] {
-    is_interrupted_ = true;
-    // A request may wait for its first turn during the whole pause of a handover.
-    const bool is_next = IsBetweenRequestsLocked() || (is_scheduled_ && !is_running_ && !IsStatementPaused());
-    is_canceled_ |= is_next && HasInputLocked();
-    if (buffers_ != nullptr && buffers_->is_awaiting_admission)
-      buffers_->interruption = transaction::Interruption::kCancel;
+    state_.Interrupt(!state_.IsRunning() && !IsStatementPaused() && HasInputLocked());
+    if (buffers_ != nullptr && buffers_->is_awaiting_admission) buffers_->failure = State::Failure::kCancel;
   });
 }
 
 void Connection::SetPauseExemptionLocked(bool is_exempt) {
-  is_pause_exempt_ = is_exempt;
+  state_.SetPauseExemption(is_exempt);
   ScheduleLocked();
 }
 
 void Connection::Run() {
-  bool begins_transaction = false;
-  const Work work = BeginTurn(begins_transaction);
-  if (work == Work::kNone) return;
+  const std::optional<State::Turn> turn = BeginTurn();
+  if (!turn) return;
+  const Work work = turn->work;
   if (work == Work::kHandOver) return Detach();
   ConnectionBuffers& buffers = *buffers_;
   // It ends before the link's lock is taken, because a release of memory in it may wake other connections.
   std::optional<memory::AccountScope> account_scope;
   if (work != Work::kDelete) {
     const int64_t now_ms = io::GetMonotonicNs() / kMillisecond;
-    const uint32_t age_ms = begins_transaction ? 0 : static_cast<uint32_t>(now_ms) - transaction_start_ms_;
+    const uint32_t age_ms =
+        turn->begins_transaction ? 0 : static_cast<uint32_t>(now_ms) - transaction_start_ms_;
     account_scope.emplace(link_->GetServer().GetAccountant(), buffers.account,
                           (now_ms - age_ms) * kMillisecond);
   }
@@ -268,7 +261,6 @@ void Connection::Run() {
   const int64_t earlier_output_bytes = get_large_output_bytes();
   Result result;
   switch (work) {
-    case Work::kNone:
     case Work::kHandOver:
     case Work::kDelete:
       GetSession().Close();
@@ -330,41 +322,21 @@ void Connection::Run() {
   EndTurn(result, input_window_bytes);
 }
 
-Connection::Work Connection::BeginTurn(bool& begins_transaction) {
+std::optional<ConnectionState::Turn> Connection::BeginTurn() {
   const std::lock_guard lock(link_->GetLock());
-  if (ReturnToGateIfFullLocked()) return Work::kNone;
-  begins_transaction = is_between_transactions_ || is_opening_;
+  if (ReturnToGateIfFullLocked()) return std::nullopt;
   ConnectionBuffers& buffers = GetBuffersLocked();
-  is_running_ = true;
-  has_lock_wait_ended_ = false;
-  is_interrupted_ = false;
   if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
-  if (is_canceled_) buffers.interruption = transaction::Interruption::kCancel;
-  if (has_timed_out_) buffers.interruption = transaction::Interruption::kStatementTimeout;
-  buffers.is_turn_urgent = is_urgent_;
-  buffers.should_refuse_write = is_write_refused_;
-  is_write_refused_ = is_write_kind_known_ = false;
   FinishRecallLocked();
   if (std::exchange(buffers.is_awaiting_admission, false))
-    link_->CountAdmissionWaitLocked(has_scheduling_priority_, -1);
-  has_long_message_ = has_only_begin_ = is_queued_ = is_canceled_ = has_timed_out_ = false;
-  if (is_starting_transaction_) link_->GetTransactionQueueLocked().RecordStart();
-  is_urgent_ = is_starting_transaction_ = is_pause_exempt_ = false;
-  if (is_opening_) {
-    is_opening_ = false;
-    return Work::kOpen;
-  }
-  if (has_hold_expired_) {
-    has_hold_expired_ = false;
-    buffers.should_end_admission_wait = false;
-    return Work::kReplaceOutput;
-  }
-  if (status_ == Status::kClosed ||
-      (is_peer_closed_ && status_ != Status::kWaitingForLock && buffers.arrived.empty())) {
-    return Work::kDelete;
-  }
-  if (is_between_transactions_ && link_->IsHandingOverLocked() && !is_terminating_ && !is_peer_closed_)
-    return Work::kHandOver;
+    link_->CountAdmissionWaitLocked(state_.HasSchedulingPriority(), -1);
+  has_long_message_ = is_queued_ = is_write_kind_known_ = false;
+  if (state_.IsStartingTransaction()) link_->GetTransactionQueueLocked().RecordStart();
+  const State::Turn turn = state_.BeginTurn(GetConditionsLocked());
+  buffers.lane = turn.lane;
+  if (turn.failure != State::Failure::kNone) buffers.failure = turn.failure;
+  if (turn.work == Work::kReplaceOutput) buffers.should_end_admission_wait = false;
+  if (turn.work != Work::kProcess) return turn;
   if (buffers.input.empty() && !buffers.large_input) {
     buffers.input.swap(buffers.arrived);
   } else {
@@ -372,8 +344,7 @@ Connection::Work Connection::BeginTurn(bool& begins_transaction) {
   }
   buffers.arrived.clear();
   buffers.turn_input_bytes = buffers.input.size();
-  has_notification_ = false;
-  return Work::kProcess;
+  return turn;
 }
 
 Connection::Result Connection::OpenOrRestore(Connection*& detached) {
@@ -405,18 +376,25 @@ Connection::Result Connection::OpenOrRestore(Connection*& detached) {
 
 Connection::Result Connection::ProcessInput() {
   ConnectionBuffers& buffers = *buffers_;
-  if (buffers.is_turn_urgent ||
-      buffers.interruption.load(std::memory_order_relaxed) != transaction::Interruption::kNone) {
-    std::optional<Error> error;
-    if (const auto interruption = buffers.interruption.exchange(transaction::Interruption::kNone);
-        interruption != transaction::Interruption::kNone) {
-      error = GetSession().MakeInterruptionError(interruption);
-    } else if (buffers.should_refuse_write) {
-      error = volume::MakeQuorumLostError();
-    }
-    if (const auto result = ProcessUrgentInput(std::move(error))) return *result;
+  if (buffers.lane == Lane::kUrgent ||
+      buffers.failure.load(std::memory_order_relaxed) != State::Failure::kNone) {
+    if (const auto result = ProcessUrgentInput(TakePendingError())) return *result;
   }
   return ProcessMessages(buffers.input.size());
+}
+
+std::optional<Error> Connection::TakePendingError() {
+  switch (buffers_->failure.exchange(State::Failure::kNone)) {
+    case State::Failure::kNone:
+      break;
+    case State::Failure::kQuorumLost:
+      return volume::MakeQuorumLostError();
+    case State::Failure::kCancel:
+      return GetSession().MakeInterruptionError(transaction::Interruption::kCancel);
+    case State::Failure::kTimeout:
+      return GetSession().MakeInterruptionError(transaction::Interruption::kStatementTimeout);
+  }
+  return std::nullopt;
 }
 
 Connection::Result Connection::ProcessMessages(size_t input_bytes) {
@@ -446,9 +424,8 @@ Connection::Result Connection::RefuseFirstMessage(Error& error) {
 }
 
 bool Connection::IsAdmissionInterrupted(ConnectionBuffers& buffers) {
-  if (io::GetMonotonicNs() >= buffers.admission_deadline_ns)
-    buffers.interruption = transaction::Interruption::kStatementTimeout;
-  return buffers.interruption != transaction::Interruption::kNone || buffers.should_end_admission_wait ||
+  if (io::GetMonotonicNs() >= buffers.admission_deadline_ns) buffers.failure = State::Failure::kTimeout;
+  return buffers.failure != State::Failure::kNone || buffers.should_end_admission_wait ||
          GetSession().GetTerminationError();
 }
 
@@ -534,34 +511,30 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   const bool is_between_transactions =
       IsBetweenTransactions() && (result.should_flush || buffers_->output.empty());
   const std::lock_guard lock(link_->GetLock());
-  is_scheduled_ = is_running_ = false;
-  has_scheduling_priority_ = is_lock_holder;
-  is_between_transactions_ = is_between_transactions;
-  if (is_between_transactions) is_transaction_marked_ = false;
+  state_.EndTurn({result.status, is_between_transactions, is_lock_holder});
   if (is_between_transactions && buffers_->input.empty()) ReleaseTransactionSlotLocked();
   if (buffers_->input.empty() && buffers_->arrived.empty()) SettleUncreditedInputLocked();
   if (!buffers_->input.empty()) GetSession().RestartIdleTimeout();  // A request is arriving.
-  status_ = result.status;
-  if (status_ == Status::kWaitingForLock && buffers_->admission_deadline_ns != 0) {
+  if (result.status == Status::kWaitingForLock && buffers_->admission_deadline_ns != 0) {
     buffers_->is_awaiting_admission = true;
-    link_->CountAdmissionWaitLocked(has_scheduling_priority_, 1);
-    if (is_interrupted_ && IsCopyingIn()) buffers_->interruption = transaction::Interruption::kCancel;
+    link_->CountAdmissionWaitLocked(state_.HasSchedulingPriority(), 1);
+    if (state_.IsInterrupted() && IsCopyingIn()) buffers_->failure = State::Failure::kCancel;
   }
   if (std::exchange(buffers_->should_spill, false)) {
     buffers_->large_pause_start_ns = 0;
     link_->GetServer().GetSpillStartNs() = 0;
     link_->SpillPausedStatementLocked();
   }
-  if (status_ == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
-  if (buffers_->is_turn_urgent) ReturnArrivedInputLocked();
+  if (result.status == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
+  if (buffers_->lane != Lane::kNormal && result.status == Status::kNeedsInput) ReturnArrivedInputLocked();
   const bool has_output = result.should_flush && !buffers_->output.empty();
   if (has_output && RetryHeldOutputLocked()) return;
   if (has_output) link_->HoldOutputLocked(*this);
   // Credit usually travels with output. The client must not wait for it when no output is coming.
   const bool is_credit_urgent =
       has_used_all_credit_ || (!has_output && unsent_credit_bytes_ >= kBaseWindowBytes / 4);
-  if (unsent_credit_bytes_ > 0 && is_credit_urgent && !is_peer_closed_) {
-    link_->SendLocked({pgwire::RecordKind::kCredit, GetId(), std::exchange(unsent_credit_bytes_, 0)});
+  if (unsent_credit_bytes_ > 0 && is_credit_urgent && !state_.IsPeerClosed()) {
+    link_->SendLocked({pgwire::RecordKind::kCredit, GetId(), TakeUnsentCreditLocked()});
   }
   ScheduleLocked();
 }
@@ -573,8 +546,8 @@ void Connection::ReleaseLinkResources() {
 }
 
 void Connection::ReleaseTransactionSlotLocked() {
-  if (has_transaction_slot_) link_->GetTransactionQueueLocked().Release();
-  has_transaction_slot_ = false;
+  if (state_.HasTransactionSlot()) link_->GetTransactionQueueLocked().Release();
+  state_.ReleaseTransactionSlot();
 }
 
 void Connection::GrantInputCreditLocked(size_t required_window_bytes) {
@@ -599,12 +572,17 @@ void Connection::GrantInputCreditLocked(size_t required_window_bytes) {
   unsent_credit_bytes_ += window_bytes - committed_bytes;
 }
 
+uint32_t Connection::TakeUnsentCreditLocked() {
+  const uint32_t credit_bytes = unsent_credit_bytes_;
+  unsent_credit_bytes_ = 0;
+  return credit_bytes;
+}
+
 void Connection::SendOutputLocked() {
   ConnectionBuffers& buffers = *buffers_;
-  if (!is_peer_closed_) {
+  if (!state_.IsPeerClosed()) {
     output_credit_bytes_ -= static_cast<int32_t>(buffers.output.size());
-    link_->SendLocked(
-        {pgwire::RecordKind::kData, GetId(), std::exchange(unsent_credit_bytes_, 0), buffers.output});
+    link_->SendLocked({pgwire::RecordKind::kData, GetId(), TakeUnsentCreditLocked(), buffers.output});
   }
   buffers.output.clear();
   buffers.gate = {};

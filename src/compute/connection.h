@@ -11,6 +11,7 @@
 
 #include "buffer/record_file.h"
 #include "common/spin_lock.h"
+#include "compute/connection_state.h"
 #include "compute/job.h"
 #include "compute/output_gate.h"
 #include "compute/protocol_session.h"
@@ -51,13 +52,12 @@ struct ConnectionBuffers {
   std::optional<memory::Reservation> large_output;
 
   // Why the first request in `input` must fail. While it waits for admission, any thread may set this.
-  std::atomic<transaction::Interruption> interruption{transaction::Interruption::kNone};
+  std::atomic<ConnectionState::Failure> failure{ConnectionState::Failure::kNone};
   // Ends the wait for admission, so that expired output is replaced. The request then waits again.
   std::atomic<bool> should_end_admission_wait{false};
   bool is_awaiting_admission = false;
-  bool is_turn_urgent = false;
-  bool should_refuse_write = false;  // The turn fails the first request with 58000.
-  bool should_spill = false;         // The next turn only moves the result of a paused statement to a file.
+  Lane lane = Lane::kNormal;  // Of the turn.
+  bool should_spill = false;  // The next turn only moves the result of a paused statement to a file.
   int64_t admission_deadline_ns = 0;
   int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
   int64_t paused_bytes = 0;          // About how much.
@@ -79,10 +79,10 @@ class Connection final : public ProtocolSession, public Job {
   }
   // Whether a cancel request has arrived for the request at the start of GetDetachedInput.
   bool IsDetachedRequestCanceled() const {
-    return buffers_ != nullptr && buffers_->interruption == transaction::Interruption::kCancel;
+    return buffers_ != nullptr && buffers_->failure == State::Failure::kCancel;
   }
   void CancelDetachedRequest() {
-    if (buffers_ != nullptr) buffers_->interruption = transaction::Interruption::kCancel;
+    if (buffers_ != nullptr) buffers_->failure = State::Failure::kCancel;
   }
   void DeleteDetached();
 
@@ -110,7 +110,7 @@ class Connection final : public ProtocolSession, public Job {
   // For a request that waits at the transaction gate, for its recall or for a stack. The mark says that the
   // link has a deadline for it.
   void MarkQueuedLocked() { is_queued_ = true; }
-  void MarkTimedOutLocked() { has_timed_out_ = !has_only_begin_; }
+  void MarkTimedOutLocked() { state_.SetFailure(State::Failure::kTimeout); }
   // The quorum is lost. If the request is certain to write, it counts as interrupted from now on.
   void RefuseWriteLocked();
   bool IsRequestInterruptedLocked() const;
@@ -119,21 +119,22 @@ class Connection final : public ProtocolSession, public Job {
   int64_t GetStalledBytesLocked(int64_t now_ns) const;
   void ScheduleSpillLocked();
 
-  bool IsWaitingForLockLocked() const { return status_ == Status::kWaitingForLock && !has_lock_wait_ended_; }
+  bool IsWaitingForLockLocked() const { return state_.GetRequest() == State::Request::kWaiting; }
   // Between transactions, with all output sent.
-  bool IsIdleLocked() const { return is_between_transactions_ && !is_scheduled_ && !is_held_; }
+  bool IsIdleLocked() const { return state_.IsBetweenRequests() && !state_.IsQueued(); }
   // Between transactions, with every request answered. Its job may be queued for a notification.
   bool IsAwaitingRequestLocked() const {
-    return IsIdleLocked() || (IsBetweenRequestsLocked() && !HasInputLocked());
+    return IsIdleLocked() || (state_.IsBetweenRequests() && !HasInputLocked());
   }
   // Lets the session run one more turn although its link is paused, or takes that permission back.
   void SetPauseExemptionLocked(bool is_exempt);
   // The mark stays until the open transaction ends.
-  void MarkOpenTransactionLocked() { is_transaction_marked_ = !is_between_transactions_; }
-  bool IsTransactionMarkedLocked() const { return is_transaction_marked_; }
+  void MarkOpenTransactionLocked() { state_.MarkOpenTransaction(); }
+  bool IsTransactionMarkedLocked() const { return state_.IsTransactionMarked(); }
   // The hold has expired, and the output can be replaced only after the wait of a statement has ended.
   bool ShouldInterruptStatementLocked() const {
-    return has_hold_expired_ && IsWaitingForLockLocked() && !buffers_->is_awaiting_admission;
+    return state_.GetOutput() == State::Output::kExpired && IsWaitingForLockLocked() &&
+           !buffers_->is_awaiting_admission;
   }
   const OutputGate& GetGateLocked() const { return buffers_->gate; }
 
@@ -151,7 +152,8 @@ class Connection final : public ProtocolSession, public Job {
   void WakeForNotification() override;
 
  private:
-  enum class Work : uint8_t { kNone, kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
+  using State = ConnectionState;
+  using Work = State::Work;
 
   void ReserveLargeOutput(size_t size_bytes) override;
   void MarkRepliesComplete() override;
@@ -161,20 +163,20 @@ class Connection final : public ProtocolSession, public Job {
   void EndCompletedReplies();
 
   ConnectionBuffers& GetBuffersLocked();
-  bool IsRunnableLocked() const;
-  bool IsBetweenRequestsLocked() const { return is_between_transactions_ && !is_running_ && !is_held_; }
   // Not while the job runs.
+  State::Conditions GetConditionsLocked() const;
+  // Likewise.
   bool HasInputLocked() const {
     return returned_input_bytes_ > 0 ||
            (buffers_ != nullptr && (!buffers_->arrived.empty() || !buffers_->input.empty()));
   }
-  // True if its next turn begins no transaction, whatever its input.
-  bool OnlyEndsLocked() const;
   // Of the request that waits for its first turn.
   WriteKind GetWriteKindLocked();
   void ClassifyRequestLocked(std::string_view input);
   // Before `input` is stored or returned.
   void RecordArrivalLocked(std::string_view input);
+  bool EndsTransactionLocked(std::string_view input);
+  bool IsUrgentLocked(int64_t now_ns);
   bool ShouldReturnInputLocked() const;
   void ReturnInputLocked(std::string_view input);
   // If memory is short.
@@ -184,8 +186,8 @@ class Connection final : public ProtocolSession, public Job {
   void FinishRecallLocked();
   // So that the session can end without its gateway.
   void DropReturnedInputLocked();
-  // Sets `begins_transaction` if no transaction is open.
-  Work BeginTurn(bool& begins_transaction);
+  // Returns nothing if the job has gone back to the transaction gate.
+  std::optional<State::Turn> BeginTurn();
   // Sets `detached`, and does nothing else, if the gateway resumes a detached session.
   Result OpenOrRestore(Connection*& detached);
   // Sends an application gateway the ticket with which it can resume the claimed session.
@@ -197,6 +199,7 @@ class Connection final : public ProtocolSession, public Job {
   // Calls `set_flag` and schedules the job. On any thread, also while the connection is detached.
   void Wake(absl::FunctionRef<void()> set_flag);
   Result ProcessInput();
+  std::optional<Error> TakePendingError();
   // Of the first `input_bytes` of the input.
   Result ProcessMessages(size_t input_bytes);
   // Runs only transaction control, and fails the first other statement with `error`, if there is one.
@@ -216,6 +219,7 @@ class Connection final : public ProtocolSession, public Job {
   void ReleaseLinkResources();
   void ReleaseTransactionSlotLocked();
   void SettleUncreditedInputLocked();
+  uint32_t TakeUnsentCreditLocked();
   void SendOutputLocked();
   void ReleaseBuffersIfEmptyLocked();
 
@@ -223,40 +227,17 @@ class Connection final : public ProtocolSession, public Job {
   static SpinLock link_change_lock_;
 
   // All guarded by the link's lock, except that the job may use buffers_ without it.
-  Status status_ : 2 = Status::kNeedsInput;
-  bool is_scheduled_ : 1 = false;  // The job is queued or running.
-  bool is_running_ : 1 = false;    // From BeginTurn to EndTurn, or to the end of a detachment.
-  bool is_opening_ : 1 = false;
-  bool is_held_ : 1 = false;  // In the link's list of held output.
-  bool has_hold_expired_ : 1 = false;
-  bool has_lock_wait_ended_ : 1 = false;
-  bool is_terminating_ : 1 = false;
-  bool is_interrupted_ : 1 = false;
+  State state_;
+  int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
+  uint32_t transaction_start_ms_ = 0;      // Belongs to the job. Wraps after 49 days.
+  uint32_t unsent_credit_bytes_ : 21 = 0;  // The part of the input credit that the gateway has not been told.
   bool has_uncredited_input_ : 1 = false;
-  bool has_notification_ : 1 = false;
-  bool is_peer_closed_ : 1 = false;
-  bool has_scheduling_priority_ : 1 = false;
-  bool is_between_transactions_ : 1 = false;
-  bool is_transaction_marked_ : 1 = false;
-  bool has_transaction_slot_ : 1 = false;     // Or waits for one.
-  bool has_used_all_credit_ : 1 = false;      // The client may have more to send.
-  bool is_starting_transaction_ : 1 = false;  // No turn has begun since it asked for the slot.
-  bool is_pause_exempt_ : 1 = false;
-  bool is_recalled_ : 1 = false;  // From RecallInputLocked until its turn begins.
-  bool is_recalled_urgently_ : 1 = false;
-  // These describe the request that waits for its first turn.
+  bool has_used_all_credit_ : 1 = false;  // The client may have more to send.
+  // These describe the input that waits for its first turn.
   bool has_long_message_ : 1 = false;
-  bool has_only_begin_ : 1 = false;  // One that the gateway has answered, so there is nothing to interrupt.
-  bool is_urgent_ : 1 = false;       // See Job::TryMakeUrgent.
-  bool is_queued_ : 1 = false;       // See MarkQueuedLocked.
-  bool is_canceled_ : 1 = false;
-  bool has_timed_out_ : 1 = false;
-  bool is_write_refused_ : 1 = false;
+  bool is_queued_ : 1 = false;  // See MarkQueuedLocked.
   bool is_write_kind_known_ : 1 = false;
   WriteKind write_kind_ : 2 = WriteKind::kNone;
-  int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
-  uint32_t transaction_start_ms_ = 0;  // Belongs to the job. Wraps after 49 days.
-  uint32_t unsent_credit_bytes_ = 0;   // The part of the input credit that the gateway has not been told.
   // Credit is always less than 1 MiB ahead of the input that a turn has taken.
   uint64_t input_credit_bytes_ : 21 = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.
   uint64_t extra_window_bytes_ : 21 = 0;                                 // Taken from the server's budget.

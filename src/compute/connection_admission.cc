@@ -9,8 +9,6 @@
 namespace tusker::compute {
 namespace {
 
-using transaction::Interruption;
-
 constexpr size_t kBaseWindowBytes = pgwire::kInitialInputCreditBytes;
 
 // Of the message at the start of `input`. Zero if its header is incomplete or invalid.
@@ -45,15 +43,19 @@ bool IsOneOf(char type, std::string_view types) { return types.find(type) != std
 void Connection::RecordArrivalLocked(std::string_view input) {
   if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
   if (returned_input_bytes_ == 0) is_write_kind_known_ = false;
-  if (has_only_begin_) is_canceled_ = false;  // It was not meant for the statement that arrives now.
-  has_only_begin_ = input.starts_with(pgwire::kAnsweredBeginType) && !is_running_ && !HasInputLocked() &&
-                    IsSingleRequest(input);
+  state_.ReceiveInput(/*is_only_begin=*/input.starts_with(pgwire::kAnsweredBeginType) &&
+                      !state_.IsRunning() && !HasInputLocked() && IsSingleRequest(input));
+}
+
+bool Connection::EndsTransactionLocked(std::string_view input) {
+  return !state_.IsBetweenTransactions() && GetControlKind(GetSession(), input) == ControlKind::kEnd;
 }
 
 void Connection::ReturnInputLocked(std::string_view input) {
   if (returned_input_bytes_ == 0) {
-    is_urgent_ = !is_between_transactions_ && GetControlKind(GetSession(), input) == ControlKind::kEnd;
-    has_long_message_ = !is_urgent_ && EndsInLongMessage(input);
+    const bool is_urgent = EndsTransactionLocked(input);
+    state_.SetLane(is_urgent ? Lane::kUrgent : Lane::kNormal);
+    has_long_message_ = !is_urgent && EndsInLongMessage(input);
     ClassifyRequestLocked(input);
   }
   returned_input_bytes_ += input.size();
@@ -62,14 +64,15 @@ void Connection::ReturnInputLocked(std::string_view input) {
 
 void Connection::ReturnArrivedInputLocked() {
   if (buffers_ != nullptr && buffers_->input.empty() && !buffers_->arrived.empty() &&
-      status_ == Status::kNeedsInput && !is_peer_closed_ && !is_terminating_ &&
-      link_->ShouldReturnInputLocked(/*begins_transaction=*/is_between_transactions_)) {
+      !state_.IsPeerClosed() && !state_.IsTerminating() &&
+      link_->ShouldReturnInputLocked(/*begins_transaction=*/state_.IsBetweenTransactions())) {
     ReturnInputLocked(std::exchange(buffers_->arrived, {}));
   }
 }
 
 bool Connection::ReturnToGateIfFullLocked() {
-  if (!is_starting_transaction_ || is_urgent_ || is_canceled_ || has_timed_out_ || OnlyEndsLocked() ||
+  if (!state_.IsStartingTransaction() || state_.GetLane() != Lane::kNormal ||
+      state_.GetFailure() != State::Failure::kNone || state_.OnlyEnds(link_->IsPausedLocked()) ||
       !link_->EnqueueAgainIfFullLocked(*this)) {
     return false;
   }
@@ -80,14 +83,16 @@ bool Connection::ReturnToGateIfFullLocked() {
 }
 
 void Connection::FinishRecallLocked() {
-  if (is_recalled_)
-    link_->FinishRecallLocked({is_recalled_urgently_, has_scheduling_priority_, has_long_message_});
-  is_recalled_ = false;
+  if (state_.GetRequest() != State::Request::kRecalling) return;
+  state_.FinishRecall();
+  link_->FinishRecallLocked({state_.GetRecallLane(), state_.HasSchedulingPriority(), has_long_message_});
 }
 
 WriteKind Connection::GetWriteKindLocked() {
   if (is_write_kind_known_) return write_kind_;
-  if (buffers_ == nullptr || is_opening_ || returned_input_bytes_ > 0) return WriteKind::kNone;
+  if (buffers_ == nullptr || state_.GetAttachment() == State::Attachment::kOpening ||
+      returned_input_bytes_ > 0)
+    return WriteKind::kNone;
   ClassifyRequestLocked(buffers_->input.empty() ? buffers_->arrived : buffers_->input);
   return write_kind_;
 }
@@ -99,7 +104,9 @@ void Connection::ClassifyRequestLocked(std::string_view input) {
   is_write_kind_known_ = true;
 }
 
-void Connection::RefuseWriteLocked() { is_write_refused_ |= GetWriteKindLocked() == WriteKind::kCertain; }
+void Connection::RefuseWriteLocked() {
+  if (GetWriteKindLocked() == WriteKind::kCertain) state_.SetFailure(State::Failure::kQuorumLost);
+}
 
 bool Connection::MayWrite() {
   const std::lock_guard lock(link_->GetLock());
@@ -107,31 +114,31 @@ bool Connection::MayWrite() {
 }
 
 bool Connection::IsRequestInterruptedLocked() const {
-  return ((is_canceled_ || has_timed_out_) && !has_only_begin_) || is_write_refused_ || is_terminating_ ||
-         (is_peer_closed_ && buffers_ == nullptr);
+  return state_.GetFailure() != State::Failure::kNone || state_.IsTerminating() ||
+         (state_.IsPeerClosed() && buffers_ == nullptr);
 }
 
 void Connection::SubmitInterruptedLocked() {
   has_long_message_ = false;  // It will be discarded.
-  is_urgent_ = true;
+  state_.SetLane(Lane::kUrgent);
   SubmitLocked();
 }
 
 bool Connection::TryMakeUrgent(int64_t now_ns) {
   const std::lock_guard lock(link_->GetLock());
-  if (is_opening_ || is_urgent_) return is_urgent_;
-  if (has_hold_expired_ || is_terminating_ || status_ == Status::kClosed ||
-      (is_peer_closed_ && status_ != Status::kWaitingForLock && !HasInputLocked())) {
-    is_urgent_ = true;
-  } else if (IsStatementPaused() || IsCopyingIn()) {
-    is_urgent_ = is_interrupted_;
-  } else if (buffers_ != nullptr && HasInputLocked()) {
-    const std::string_view input = buffers_->input.empty() ? buffers_->arrived : buffers_->input;
-    is_urgent_ = buffers_->interruption != Interruption::kNone ||
-                 (!is_between_transactions_ && GetControlKind(GetSession(), input) == ControlKind::kEnd) ||
-                 link_->PollRequestInterruptionLocked(*this, now_ns);
-  }
-  return is_urgent_;
+  if (state_.GetAttachment() != State::Attachment::kOpening && state_.GetLane() == Lane::kNormal &&
+      IsUrgentLocked(now_ns))
+    state_.SetLane(Lane::kUrgent);
+  return state_.GetLane() == Lane::kUrgent;
+}
+
+bool Connection::IsUrgentLocked(int64_t now_ns) {
+  if (state_.OnlyCleansUp(HasInputLocked())) return true;
+  if (IsStatementPaused() || IsCopyingIn()) return state_.IsInterrupted();
+  if (buffers_ == nullptr || !HasInputLocked()) return false;
+  return buffers_->failure != State::Failure::kNone ||
+         EndsTransactionLocked(buffers_->input.empty() ? buffers_->arrived : buffers_->input) ||
+         link_->PollRequestInterruptionLocked(*this, now_ns);
 }
 
 std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<Error> error) {

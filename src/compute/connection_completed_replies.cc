@@ -37,7 +37,7 @@ void Connection::MarkRepliesComplete() {
 }
 
 bool Connection::TrySendCompletedRepliesLocked(OutputGate& held_replies) {
-  if (is_peer_closed_) return true;
+  if (state_.IsPeerClosed()) return true;
   CompletedReplies& early = *buffers_->early;
   LinkServer& server = link_->GetServer();
   // A copy, because commit_timeout begins only with the end of the turn.

@@ -10,9 +10,9 @@ namespace tusker::compute {
 SpinLock Connection::link_change_lock_;
 
 Connection::Connection(sql::Database& database, pgwire::SessionId id)
-    : ProtocolSession(database, id), buffers_(std::make_unique<ConnectionBuffers>()) {
-  is_between_transactions_ = true;
-}
+    : ProtocolSession(database, id),
+      state_(State::Attachment::kDetached),
+      buffers_(std::make_unique<ConnectionBuffers>()) {}
 
 std::optional<Error> Connection::LoadInput(buffer::RecordFileReader& file, size_t input_bytes) {
   try {
@@ -54,7 +54,8 @@ void Connection::Detach() {
     buffers_->input.append(std::exchange(buffers_->arrived, {}));
     link.RemoveDetachedConnectionLocked(id, *buffers_);
     link_ = nullptr;
-    is_abandoned = is_peer_closed_;
+    state_.Detach();
+    is_abandoned = state_.IsPeerClosed();
     if (buffers_->input.empty()) empty_buffers = std::move(buffers_);
   }
   empty_buffers.reset();
@@ -83,8 +84,7 @@ void Connection::ReplaceWith(Connection& detached) {
   {
     const std::scoped_lock lock(link_change_lock_, link.GetLock());
     detached.link_ = &link;
-    detached.is_scheduled_ = detached.is_running_ = detached.is_transaction_marked_ = false;
-    detached.is_peer_closed_ = is_peer_closed_;
+    if (state_.IsPeerClosed()) detached.state_.Disconnect();
     detached.has_used_all_credit_ = has_used_all_credit_;
     detached.has_uncredited_input_ = has_uncredited_input_;
     detached.output_credit_bytes_ = output_credit_bytes_;
@@ -93,9 +93,7 @@ void Connection::ReplaceWith(Connection& detached) {
     detached.GetSession().RestartIdleTimeout();
     ConnectionBuffers& buffers = detached.GetBuffersLocked();
     buffers.arrived = std::move(buffers_->arrived);
-    detached.has_scheduling_priority_ = is_lock_holder || buffers.large_input.has_value();
-    // Makes the next turn look at the input that came with the session.
-    if (!buffers.input.empty()) detached.status_ = Status::kOutputFull;
+    detached.state_.Attach(!buffers.input.empty(), is_lock_holder || buffers.large_input.has_value());
     link.ReplaceConnectionLocked(detached, *buffers_);
     link.SendLocked({pgwire::RecordKind::kCredit, GetId()});
     detached.ScheduleLocked();

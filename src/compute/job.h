@@ -9,6 +9,12 @@
 
 namespace tusker::compute {
 
+// Selects the queues and the stacks of a job.
+enum class Lane : uint8_t {
+  kNormal,
+  kUrgent,  // It only ends a transaction or fails a request.
+};
+
 // Work that runs on a fiber of some worker. A job is in at most one queue, and may be submitted again, or
 // destroyed, before Run returns.
 class Job {

@@ -308,10 +308,9 @@ void Link::AttachToLoop(io::EventLoop& loop) {
   ScheduleServiceLocked();
 }
 
-void Link::SubmitLocked(Job& connection, bool is_lock_holder, bool is_urgent) {
-  const auto submit = [&connection, is_lock_holder, is_urgent] {
-    Worker& worker = *Worker::GetCurrent();
-    is_urgent ? worker.SubmitUrgent(connection) : worker.Submit(connection, is_lock_holder);
+void Link::SubmitLocked(Job& connection, bool is_lock_holder, Lane lane) {
+  const auto submit = [&connection, is_lock_holder, lane] {
+    Worker::GetCurrent()->Submit(connection, is_lock_holder, lane);
   };
   // On the worker that made the job runnable, which saves a wake-up when a commit hands a lock over.
   if (Worker::GetCurrent() != nullptr) return submit();
@@ -499,7 +498,7 @@ void Link::ReleaseBuffersLocked(std::unique_ptr<ConnectionBuffers> buffers) {
   if (free_buffers_.size() < kMaxFreeBufferCount && buffers->charged_bytes <= kMaxRetainedBufferBytes &&
       !buffers->large_input && !buffers->large_output) {
     buffers->gate = {};
-    buffers->interruption = transaction::Interruption::kNone;
+    buffers->failure = ConnectionState::Failure::kNone;
     buffers->admission_deadline_ns = 0;
     free_buffers_.push_back(std::move(buffers));
   } else {

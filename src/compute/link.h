@@ -32,7 +32,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
  public:
   // Selects the queue in which a connection waits for the recall of its input.
   struct RecallClass {
-    bool is_urgent = false;
+    Lane lane = Lane::kNormal;
     bool is_lock_holder = false;
     bool has_long_message = false;
   };
@@ -79,7 +79,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool IsPausedLocked() const { return is_paused_; }
   bool IsHandingOverLocked() const { return is_handing_over_; }
   bool IsCongestedLocked() const { return is_congested_; }
-  void SubmitLocked(Job& connection, bool is_lock_holder, bool is_urgent);
+  void SubmitLocked(Job& connection, bool is_lock_holder, Lane lane);
   // Submits the connection once it has a slot of the transaction gate.
   void SubmitNewTransactionLocked(Connection& connection);
   // See TransactionQueue::EnqueueAgainIfFull.
@@ -135,7 +135,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   };
 
   RecallQueue& GetRecallQueueLocked(RecallClass recall_class) {
-    if (recall_class.is_urgent) return urgent_recall_queue_;
+    if (recall_class.lane == Lane::kUrgent) return urgent_recall_queue_;
     auto& queues = recall_class.has_long_message ? long_recall_queues_ : recall_queues_;
     return queues[recall_class.is_lock_holder ? 1 : 0];
   }

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "compute/connection_state.h"
 #include "compute/discarded_messages.h"
 #include "compute/result_encoder.h"
 #include "pgwire/link.h"
@@ -22,12 +23,7 @@ class ProtocolSession : public ResultEncoder {
  public:
   static constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 
-  enum class Status : uint8_t {
-    kNeedsInput,
-    kWaitingForLock,  // Call nothing until WakeAfterLockWait.
-    kOutputFull,      // Call Process again once the output has been taken.
-    kClosed,          // Locks are released. Send the output and close the connection.
-  };
+  using Status = TurnStatus;
 
   struct Result {
     Status status = Status::kNeedsInput;

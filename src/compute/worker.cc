@@ -48,13 +48,8 @@ Worker::Worker(Scheduler& scheduler, int index)
 
 TUSKER_THREAD_LOCAL_ACCESSOR Worker* Worker::GetCurrent() { return current_worker; }
 
-void Worker::Submit(Job& job, bool is_lock_holder) {
-  (is_lock_holder ? holder_jobs_ : other_jobs_).Push(job);
-  ScheduleDrain();
-}
-
-void Worker::SubmitUrgent(Job& job) {
-  urgent_jobs_.Push(job);
+void Worker::Submit(Job& job, bool is_lock_holder, Lane lane) {
+  (lane == Lane::kUrgent ? urgent_jobs_ : is_lock_holder ? holder_jobs_ : other_jobs_).Push(job);
   ScheduleDrain();
 }
 

@@ -26,9 +26,8 @@ class Worker {
 
   // Queues a job, which starts later in this iteration of the loop unless the worker is saturated. Jobs of
   // lock holders start first: finishing them frees the locks that others wait for.
-  void Submit(Job& job, bool is_lock_holder);
-  // For a job whose TryMakeUrgent has returned true. It starts before the others.
-  void SubmitUrgent(Job& job);
+  // Those of the other lanes start before all of Lane::kNormal.
+  void Submit(Job& job, bool is_lock_holder, Lane lane = Lane::kNormal);
 
  private:
   friend class Scheduler;

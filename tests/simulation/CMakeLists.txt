@@ -1,6 +1,7 @@
 tusker_library(simulation DEPENDS storage transaction volume PROGRAM simulate)
 # The rest of src/compute needs threads and SQL.
-target_sources(simulation PRIVATE ${PROJECT_SOURCE_DIR}/src/compute/fiber_budget.cc)
+target_sources(simulation PRIVATE ${PROJECT_SOURCE_DIR}/src/compute/fiber_budget.cc
+               ${PROJECT_SOURCE_DIR}/src/compute/connection_state.cc)
 
 if(TARGET simulation_test)
   file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/formats/format_1.tar.xz

@@ -19,12 +19,14 @@ std::vector<Scenario> ListQuorumScenarios();
 std::vector<Scenario> ListEngineScenarios();
 std::vector<Scenario> ListMemoryScenarios();
 std::vector<Scenario> ListExhaustionScenarios();
+std::vector<Scenario> ListConnectionScenarios();
 
 inline std::vector<Scenario> ListScenarios() {
   std::vector<Scenario> scenarios = ListQuorumScenarios();
   for (Scenario& scenario : ListEngineScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListMemoryScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListExhaustionScenarios()) scenarios.push_back(std::move(scenario));
+  for (Scenario& scenario : ListConnectionScenarios()) scenarios.push_back(std::move(scenario));
   return scenarios;
 }
 
