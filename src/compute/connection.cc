@@ -156,17 +156,12 @@ ConnectionState::Conditions Connection::GetConditionsLocked() const {
 
 void Connection::ScheduleLocked() {
   if (state_.IsScheduled()) return;
-  switch (state_.Schedule(GetConditionsLocked())) {
-    case State::Action::kNone:
-      return ReleaseBuffersIfEmptyLocked();
-    case State::Action::kEnterGate:
-      return link_->SubmitNewTransactionLocked(*this);
-    case State::Action::kContinueTransaction:
-      link_->GetTransactionQueueLocked().CountTurn();
-      break;
-    case State::Action::kSubmit:
-      break;
-  }
+  const State::Action action = state_.Schedule(GetConditionsLocked());
+  if (action == State::Action::kNone) return ReleaseBuffersIfEmptyLocked();
+  if (GetSession().GetStatementTimeoutNs() > 0 && HasInputLocked() && IsBeforeStatement())
+    StartDeadlineLocked(io::GetMonotonicNs());
+  if (action == State::Action::kEnterGate) return link_->SubmitNewTransactionLocked(*this);
+  if (action == State::Action::kContinueTransaction) link_->GetTransactionQueueLocked().CountTurn();
   SubmitLocked();
 }
 
@@ -272,6 +267,7 @@ void Connection::Run() {
       return;
     case Work::kOpen: {
       Connection* detached = nullptr;
+      memory::AccountScope::SetUrgent(UsesReserve());
       result = OpenOrRestore(detached);
       if (detached == nullptr) break;
       account_scope.reset();
@@ -326,11 +322,11 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn() {
   const std::lock_guard lock(link_->GetLock());
   if (ReturnToGateIfFullLocked()) return std::nullopt;
   ConnectionBuffers& buffers = GetBuffersLocked();
-  if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
+  if (has_deadline_) ApplyDeadlineLocked(io::GetMonotonicNs());
   FinishRecallLocked();
   if (std::exchange(buffers.is_awaiting_admission, false))
     link_->CountAdmissionWaitLocked(state_.HasSchedulingPriority(), -1);
-  has_long_message_ = is_queued_ = is_write_kind_known_ = false;
+  has_long_message_ = is_reserve_kind_known_ = is_write_kind_known_ = false;
   if (state_.IsStartingTransaction()) link_->GetTransactionQueueLocked().RecordStart();
   const State::Turn turn = state_.BeginTurn(GetConditionsLocked());
   buffers.lane = turn.lane;
@@ -344,6 +340,8 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn() {
   }
   buffers.arrived.clear();
   buffers.turn_input_bytes = buffers.input.size();
+  if (!IsStatementPaused()) buffers.can_use_reserve = turn.lane == Lane::kReserved && CanUseReserveLocked();
+  is_reserve_kind_known_ = false;
   return turn;
 }
 
@@ -376,8 +374,15 @@ Connection::Result Connection::OpenOrRestore(Connection*& detached) {
 
 Connection::Result Connection::ProcessInput() {
   ConnectionBuffers& buffers = *buffers_;
-  if (buffers.lane == Lane::kUrgent ||
-      buffers.failure.load(std::memory_order_relaxed) != State::Failure::kNone) {
+  const bool has_failure = buffers.failure.load(std::memory_order_relaxed) != State::Failure::kNone;
+  if (UsesReserve() && !IsStatementPaused() && !GetSession().GetTerminationError()) {
+    // The lane was chosen without the input, or more of that has arrived since.
+    if (has_failure ? !CanFailWithoutWaiting(buffers.input) : !buffers.can_use_reserve) {
+      return RequeueInput(Process({}, buffers.output));
+    }
+    if (!has_failure) return ProcessMessages(buffers.input.size());
+  }
+  if (buffers.lane != Lane::kNormal || has_failure) {
     if (const auto result = ProcessUrgentInput(TakePendingError())) return *result;
   }
   return ProcessMessages(buffers.input.size());
@@ -418,7 +423,7 @@ Connection::Result Connection::RefuseFirstMessage(Error& error) {
   buffers.input.erase(0, arrived_bytes);
   buffers.input.shrink_to_fit();
   buffers.large_input.reset();
-  buffers.admission_deadline_ns = 0;
+  buffers.admission_deadline_ns = buffers.queue_time_ns = 0;
   memory::AccountScope::EndStatement();
   return result;
 }
@@ -452,9 +457,13 @@ std::optional<size_t> Connection::ReserveInputWindow(memory::AccountScope& accou
   // The rest of the message stays in the gateway until its statement can probably run to its end.
   const auto admitted_bytes = static_cast<int64_t>(
       buffers.input.size() < kFirstWindowBytes ? std::min(message_bytes, kFirstWindowBytes) : message_bytes);
-  if (buffers.admission_deadline_ns == 0) {
-    const int64_t timeout_ns = GetSession().GetStatementTimeoutNs();
-    buffers.admission_deadline_ns = timeout_ns > 0 ? io::GetMonotonicNs() + timeout_ns : io::kNoDeadline;
+  const int64_t timeout_ns = GetSession().GetStatementTimeoutNs();
+  if (timeout_ns == 0) {
+    buffers.admission_deadline_ns = io::kNoDeadline;
+  } else if (buffers.admission_deadline_ns == 0) {
+    buffers.admission_deadline_ns = io::GetMonotonicNs() + timeout_ns - buffers.queue_time_ns;
+  } else if (IsBeforeStatement()) {
+    buffers.queue_time_ns = io::GetMonotonicNs() + timeout_ns - buffers.admission_deadline_ns;
   }
   if (!account_scope.RequestBudget(
           admitted_bytes, kBudgetPerInputByte * admitted_bytes,
@@ -513,6 +522,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   const std::lock_guard lock(link_->GetLock());
   state_.EndTurn({result.status, is_between_transactions, is_lock_holder});
   if (is_between_transactions && buffers_->input.empty()) ReleaseTransactionSlotLocked();
+  if (buffers_->input.empty() || result.should_flush) buffers_->queue_time_ns = 0;
   if (buffers_->input.empty() && buffers_->arrived.empty()) SettleUncreditedInputLocked();
   if (!buffers_->input.empty()) GetSession().RestartIdleTimeout();  // A request is arriving.
   if (result.status == Status::kWaitingForLock && buffers_->admission_deadline_ns != 0) {
@@ -599,7 +609,8 @@ ConnectionBuffers& Connection::GetBuffersLocked() {
 void Connection::ReleaseBuffersIfEmptyLocked() {
   if (buffers_ == nullptr) return;
   if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty() &&
-      buffers_->undo == nullptr && buffers_->account.IsEmpty() && buffers_->large_pause_start_ns == 0) {
+      buffers_->undo == nullptr && buffers_->account.IsEmpty() && buffers_->large_pause_start_ns == 0 &&
+      !(buffers_->can_use_reserve && IsStatementPaused())) {
     link_->ReleaseBuffersLocked(std::move(buffers_));
   } else {
     link_->ChargeBuffersLocked(*buffers_);

@@ -15,6 +15,7 @@
 #include "compute/job.h"
 #include "compute/output_gate.h"
 #include "compute/protocol_session.h"
+#include "compute/reserve_classifier.h"
 #include "compute/write_classifier.h"
 #include "memory/account.h"
 #include "memory/accountant.h"
@@ -56,8 +57,10 @@ struct ConnectionBuffers {
   // Ends the wait for admission, so that expired output is replaced. The request then waits again.
   std::atomic<bool> should_end_admission_wait{false};
   bool is_awaiting_admission = false;
-  Lane lane = Lane::kNormal;  // Of the turn.
-  bool should_spill = false;  // The next turn only moves the result of a paused statement to a file.
+  Lane lane = Lane::kNormal;     // Of the turn.
+  bool can_use_reserve = false;  // The request may run in Lane::kReserved.
+  bool should_spill = false;     // The next turn only moves the result of a paused statement to a file.
+  int64_t queue_time_ns = 0;     // Of the first request in `input`. Counted only under a statement_timeout.
   int64_t admission_deadline_ns = 0;
   int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
   int64_t paused_bytes = 0;          // About how much.
@@ -107,14 +110,8 @@ class Connection final : public ProtocolSession, public Job {
   void SubmitLocked();
   void RecallInputLocked();
 
-  // For a request that waits at the transaction gate, for its recall or for a stack. The mark says that the
-  // link has a deadline for it.
-  void MarkQueuedLocked() { is_queued_ = true; }
-  void MarkTimedOutLocked() { state_.SetFailure(State::Failure::kTimeout); }
-  // The quorum is lost. If the request is certain to write, it counts as interrupted from now on.
-  void RefuseWriteLocked();
-  bool IsRequestInterruptedLocked() const;
-  void SubmitInterruptedLocked();
+  // See Job::ChooseLane. Also for a request that waits at the transaction gate or for its recall.
+  Lane ChooseLaneLocked(int64_t now_ns, bool lacks_memory);
   // About what a spill would free. Zero unless that is much, and the client has not read for a while.
   int64_t GetStalledBytesLocked(int64_t now_ns) const;
   void ScheduleSpillLocked();
@@ -139,13 +136,14 @@ class Connection final : public ProtocolSession, public Job {
   const OutputGate& GetGateLocked() const { return buffers_->gate; }
 
   void Run() override;
-  bool TryMakeUrgent(int64_t now_ns) override;
+  Lane ChooseLane(int64_t now_ns, bool lacks_memory) override;
   bool MayWrite() override;
   uint32_t GetSessionId() override { return GetId(); }
   sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
   void DiscardOutput(size_t mark) override;
   bool IsAwaited() override;
   bool ShouldSpillResult() override { return buffers_->should_spill; }
+  int64_t TakeQueueTimeNs() override { return std::exchange(buffers_->queue_time_ns, 0); }
   void WakeAfterLockWait() override;
   void WakeForTermination() override;
   void WakeForInterruption() override;
@@ -156,6 +154,7 @@ class Connection final : public ProtocolSession, public Job {
   using Work = State::Work;
 
   void ReserveLargeOutput(size_t size_bytes) override;
+  bool UsesReserve() const override { return buffers_->lane == Lane::kReserved; }
   void MarkRepliesComplete() override;
   void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) override;
   DiscardedMessages& FindDiscardedMessages() override;
@@ -176,7 +175,21 @@ class Connection final : public ProtocolSession, public Job {
   // Before `input` is stored or returned.
   void RecordArrivalLocked(std::string_view input);
   bool EndsTransactionLocked(std::string_view input);
-  bool IsUrgentLocked(int64_t now_ns);
+  // What is in the compute of the input that the next turn begins with.
+  std::string_view PeekInputLocked() const;
+  // Whether the next message would begin a statement.
+  bool IsBeforeStatement() const {
+    return !IsStatementPaused() && !IsCopyingIn() && !IsDiscardingMessage() && !IsSkippingToSync();
+  }
+  void ClassifyReserveLocked(std::string_view input);
+  Lane FindBestLaneLocked(int64_t now_ns, bool lacks_memory);
+  bool CanUseReserveLocked();
+  // Whether failing the request at the start of `input` runs nothing that may wait for a lock.
+  bool CanFailWithoutWaiting(std::string_view input);
+  // Returns the deadline of the queued request. Its statement_timeout runs from the first call.
+  int64_t StartDeadlineLocked(int64_t now_ns);
+  void ApplyDeadlineLocked(int64_t now_ns);
+  void ClearDeadlineLocked();
   bool ShouldReturnInputLocked() const;
   void ReturnInputLocked(std::string_view input);
   // If memory is short.
@@ -205,6 +218,8 @@ class Connection final : public ProtocolSession, public Job {
   // Runs only transaction control, and fails the first other statement with `error`, if there is one.
   // The rest of the input waits for another turn. Returns nothing if none of that applies.
   std::optional<Result> ProcessUrgentInput(std::optional<Error> error);
+  // Gives the input that the turn has not consumed to a later turn.
+  Result RequeueInput(Result result);
   // Fails the first message of the input, which may be incomplete.
   Result RefuseFirstMessage(Error& error);
   // Polled by the arbiter, without the link's lock.
@@ -235,7 +250,9 @@ class Connection final : public ProtocolSession, public Job {
   bool has_used_all_credit_ : 1 = false;  // The client may have more to send.
   // These describe the input that waits for its first turn.
   bool has_long_message_ : 1 = false;
-  bool is_queued_ : 1 = false;  // See MarkQueuedLocked.
+  bool has_deadline_ : 1 = false;  // In the link.
+  bool is_reserve_kind_known_ : 1 = false;
+  ReserveKind reserve_kind_ : 2 = ReserveKind::kNone;
   bool is_write_kind_known_ : 1 = false;
   WriteKind write_kind_ : 2 = WriteKind::kNone;
   // Credit is always less than 1 MiB ahead of the input that a turn has taken.

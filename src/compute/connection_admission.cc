@@ -41,7 +41,16 @@ bool IsOneOf(char type, std::string_view types) { return types.find(type) != std
 }  // namespace
 
 void Connection::RecordArrivalLocked(std::string_view input) {
-  if (is_queued_) link_->ResetRequestDeadlineLocked(GetId());
+  if (has_deadline_ && state_.HasOnlyBegin()) {
+    ClearDeadlineLocked();
+    StartDeadlineLocked(io::GetMonotonicNs());
+  }
+  is_reserve_kind_known_ = returned_input_bytes_ > 0;
+  if (is_reserve_kind_known_) {
+    const bool is_administration =
+        state_.HasOnlyBegin() && ClassifyReserveRequest(GetSession(), input) == ReserveKind::kAdministration;
+    reserve_kind_ = is_administration ? ReserveKind::kAdministration : ReserveKind::kNone;
+  }
   if (returned_input_bytes_ == 0) is_write_kind_known_ = false;
   state_.ReceiveInput(/*is_only_begin=*/input.starts_with(pgwire::kAnsweredBeginType) &&
                       !state_.IsRunning() && !HasInputLocked() && IsSingleRequest(input));
@@ -57,6 +66,7 @@ void Connection::ReturnInputLocked(std::string_view input) {
     state_.SetLane(is_urgent ? Lane::kUrgent : Lane::kNormal);
     has_long_message_ = !is_urgent && EndsInLongMessage(input);
     ClassifyRequestLocked(input);
+    ClassifyReserveLocked(input);
   }
   returned_input_bytes_ += input.size();
   link_->SendLocked({pgwire::RecordKind::kReturnedData, GetId(), 0, input});
@@ -86,59 +96,6 @@ void Connection::FinishRecallLocked() {
   if (state_.GetRequest() != State::Request::kRecalling) return;
   state_.FinishRecall();
   link_->FinishRecallLocked({state_.GetRecallLane(), state_.HasSchedulingPriority(), has_long_message_});
-}
-
-WriteKind Connection::GetWriteKindLocked() {
-  if (is_write_kind_known_) return write_kind_;
-  if (buffers_ == nullptr || state_.GetAttachment() == State::Attachment::kOpening ||
-      returned_input_bytes_ > 0)
-    return WriteKind::kNone;
-  ClassifyRequestLocked(buffers_->input.empty() ? buffers_->arrived : buffers_->input);
-  return write_kind_;
-}
-
-void Connection::ClassifyRequestLocked(std::string_view input) {
-  const bool starts_statement =
-      !IsStatementPaused() && !IsCopyingIn() && !IsDiscardingMessage() && !IsSkippingToSync();
-  write_kind_ = starts_statement ? ClassifyWrite(GetSession(), input) : WriteKind::kNone;
-  is_write_kind_known_ = true;
-}
-
-void Connection::RefuseWriteLocked() {
-  if (GetWriteKindLocked() == WriteKind::kCertain) state_.SetFailure(State::Failure::kQuorumLost);
-}
-
-bool Connection::MayWrite() {
-  const std::lock_guard lock(link_->GetLock());
-  return GetWriteKindLocked() != WriteKind::kNone;
-}
-
-bool Connection::IsRequestInterruptedLocked() const {
-  return state_.GetFailure() != State::Failure::kNone || state_.IsTerminating() ||
-         (state_.IsPeerClosed() && buffers_ == nullptr);
-}
-
-void Connection::SubmitInterruptedLocked() {
-  has_long_message_ = false;  // It will be discarded.
-  state_.SetLane(Lane::kUrgent);
-  SubmitLocked();
-}
-
-bool Connection::TryMakeUrgent(int64_t now_ns) {
-  const std::lock_guard lock(link_->GetLock());
-  if (state_.GetAttachment() != State::Attachment::kOpening && state_.GetLane() == Lane::kNormal &&
-      IsUrgentLocked(now_ns))
-    state_.SetLane(Lane::kUrgent);
-  return state_.GetLane() == Lane::kUrgent;
-}
-
-bool Connection::IsUrgentLocked(int64_t now_ns) {
-  if (state_.OnlyCleansUp(HasInputLocked())) return true;
-  if (IsStatementPaused() || IsCopyingIn()) return state_.IsInterrupted();
-  if (buffers_ == nullptr || !HasInputLocked()) return false;
-  return buffers_->failure != State::Failure::kNone ||
-         EndsTransactionLocked(buffers_->input.empty() ? buffers_->arrived : buffers_->input) ||
-         link_->PollRequestInterruptionLocked(*this, now_ns);
 }
 
 std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<Error> error) {
@@ -186,13 +143,21 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
     }
     result.should_flush |= should_flush;
   }
+  if (result.status == Status::kNeedsInput && !has_progress && !result.should_flush) return std::nullopt;
+  return RequeueInput(result);
+}
+
+Connection::Result Connection::RequeueInput(Result result) {
+  ConnectionBuffers& buffers = *buffers_;
   if (result.status != Status::kNeedsInput) return result;
-  if (!has_progress && !result.should_flush) return std::nullopt;
   if (buffers.large_input) {
     result.status = Status::kOutputFull;  // Makes the next turn look at the input.
-  } else {
+  } else if (!buffers.input.empty()) {
     const std::lock_guard lock(link_->GetLock());
     buffers.arrived.insert(0, std::exchange(buffers.input, {}));
+    // No part of a pipeline uses the reserve.
+    is_reserve_kind_known_ = true;
+    reserve_kind_ = ReserveKind::kNone;
   }
   return result;
 }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <mutex>
 
+#include "compute/job.h"
 #include "memory/accountant.h"
 
 namespace tusker::compute {
@@ -35,13 +36,15 @@ class FiberBudget {
                     max_stack_count_) +
                (is_lock_holder ? kHolderReserveCount : 0);
   }
-  // Urgent jobs free memory, so a few of them may have a stack whatever the headroom. Races add one for each
-  // worker.
-  bool CanAdmitUrgentJob() const {
-    return urgent_count_.load(std::memory_order_relaxed) < kMinStackCount ||
+  // Each lane but the normal one has a few stacks whatever the headroom. Races add one for each worker.
+  bool CanAdmit(Lane lane) const {
+    return (lane == Lane::kUrgent ? urgent_count_ : reserved_count_).load(std::memory_order_relaxed) <
+               kMinStackCount ||
            CanAdmit(/*is_lock_holder=*/true);
   }
-  void CountUrgentJobs(int change_count) { urgent_count_ += change_count; }
+  void CountParkedJobs(Lane lane, int change_count) {
+    if (lane != Lane::kNormal) (lane == Lane::kUrgent ? urgent_count_ : reserved_count_) += change_count;
+  }
   // A job has waited for the first time, or such a job has ended.
   void AddParkedJob();
   void RemoveParkedJob();
@@ -74,6 +77,7 @@ class FiberBudget {
   std::atomic<int64_t> extension_{0};
   std::atomic<int64_t> parked_count_{0};
   std::atomic<int> urgent_count_{0};  // Of the parked jobs.
+  std::atomic<int> reserved_count_{0};
   // Cached, because most jobs never park, and need not touch the accountant's counters.
   std::atomic<Headroom> headroom_{Headroom::kForAll};
   std::atomic<int64_t> progress_count_{0};

@@ -12,7 +12,8 @@ namespace tusker::compute {
 // Selects the queues and the stacks of a job.
 enum class Lane : uint8_t {
   kNormal,
-  kUrgent,  // It only ends a transaction or fails a request.
+  kUrgent,    // It ends a transaction or a COPY. A deferred check may make it wait for a lock.
+  kReserved,  // It cannot wait for a lock: it fails a request, ends or opens a session, or has a ReserveKind.
 };
 
 // Work that runs on a fiber of some worker. A job is in at most one queue, and may be submitted again, or
@@ -22,9 +23,9 @@ class Job {
   virtual void Run() = 0;
   // Zero if the job has no session. Thread-safe while the job is queued.
   virtual uint32_t GetSessionId() { return 0; }
-  // Polled while the job waits for a stack. True if it would only end a transaction or fail a request, and
-  // Run then does no more than that.
-  virtual bool TryMakeUrgent(int64_t /*now_ns*/) { return false; }
+  // Polled while the job waits for CPU or, with `lacks_memory`, for a stack. Run then does no more than the
+  // returned lane allows.
+  virtual Lane ChooseLane(int64_t /*now_ns*/, bool /*lacks_memory*/) { return Lane::kNormal; }
   // Polled while the job is queued and the storage quorum is lost.
   virtual bool MayWrite() { return false; }
 

@@ -498,6 +498,7 @@ void Link::ReleaseBuffersLocked(std::unique_ptr<ConnectionBuffers> buffers) {
   if (free_buffers_.size() < kMaxFreeBufferCount && buffers->charged_bytes <= kMaxRetainedBufferBytes &&
       !buffers->large_input && !buffers->large_output) {
     buffers->gate = {};
+    buffers->can_use_reserve = false;
     buffers->failure = ConnectionState::Failure::kNone;
     buffers->admission_deadline_ns = 0;
     free_buffers_.push_back(std::move(buffers));

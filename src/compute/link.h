@@ -84,15 +84,12 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void SubmitNewTransactionLocked(Connection& connection);
   // See TransactionQueue::EnqueueAgainIfFull.
   bool EnqueueAgainIfFullLocked(Connection& connection);
-  // For a request that waits in any queue. Its statement_timeout runs from the first call.
-  bool PollRequestInterruptionLocked(Connection& connection, int64_t now_ns);
   // Whether input that arrives for a connection without buffers should wait in the gateway.
   bool ShouldReturnInputLocked(bool begins_transaction) const;
   // Calls the connection's RecallInputLocked once few enough recalled connections wait for their turn.
   void EnqueueRecallLocked(Connection& connection, RecallClass recall_class);
   void FinishRecallLocked(RecallClass recall_class);
-  // The request of session `id` has left the queues, or has got more input.
-  void ResetRequestDeadlineLocked(pgwire::SessionId id) { request_deadlines_ns_.erase(id); }
+  auto& GetRequestDeadlinesLocked() { return request_deadlines_ns_; }
   // Counts the connections that hold the start of a long message while it waits for a budget.
   void CountAdmissionWaitLocked(bool is_lock_holder, int change_count);
   // If memory is short, has one statement whose client does not read move its result to a temporary file.
@@ -136,13 +133,14 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
 
   RecallQueue& GetRecallQueueLocked(RecallClass recall_class) {
     if (recall_class.lane == Lane::kUrgent) return urgent_recall_queue_;
+    if (recall_class.lane == Lane::kReserved) return reserved_recall_queue_;
     auto& queues = recall_class.has_long_message ? long_recall_queues_ : recall_queues_;
     return queues[recall_class.is_lock_holder ? 1 : 0];
   }
   void RecallInputLocked();
   bool HasQueuedRequestsLocked() const;
-  // Lets the requests leave their queues that were canceled, or whose statement_timeout has passed.
-  void ReleaseInterruptedRequestsLocked();
+  // Lets the requests leave their queues that can use another lane.
+  void PromoteRequestsLocked();
   void HandleMessage(const rpc::Message& message);
   bool HandleRecordLocked(const pgwire::LinkRecord& record);
   void SignalSessions();
@@ -207,7 +205,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   std::array<RecallQueue, 2> recall_queues_;  // Lock holders have the second, since others may wait for them.
   // For input that ends in a message that needs a budget. A COMMIT must not wait behind those.
   std::array<RecallQueue, 2> long_recall_queues_;
-  RecallQueue urgent_recall_queue_;  // For the ends of transactions, and for interrupted requests.
+  RecallQueue urgent_recall_queue_;
+  RecallQueue reserved_recall_queue_;
   int64_t last_interruption_check_ns_ = 0;
   // Of the queued requests that have a statement_timeout.
   absl::flat_hash_map<pgwire::SessionId, int64_t> request_deadlines_ns_;

@@ -44,16 +44,6 @@ bool Link::EnqueueAgainIfFullLocked(Connection& connection) {
   return true;
 }
 
-bool Link::PollRequestInterruptionLocked(Connection& connection, int64_t now_ns) {
-  if (const int64_t timeout_ns = connection.GetSession().GetStatementTimeoutNs(); timeout_ns > 0) {
-    connection.MarkQueuedLocked();
-    if (now_ns >= request_deadlines_ns_.try_emplace(connection.GetId(), now_ns + timeout_ns).first->second)
-      connection.MarkTimedOutLocked();
-  }
-  if (server_.GetVolume().GetQuorumState() == volume::QuorumState::kLost) connection.RefuseWriteLocked();
-  return connection.IsRequestInterruptedLocked();
-}
-
 bool Link::ShouldReturnInputLocked(bool begins_transaction) const {
   if (buffered_bytes_ < kMinReturnableBufferBytes || !can_return_input_) return false;
   return (begins_transaction && transaction_queue_->HasWaitingJobs()) ||
@@ -83,7 +73,8 @@ void Link::RecallInputLocked() {
     ++queue.recalled_count;
     static_cast<Connection&>(queue.connections.Pop()).RecallInputLocked();
   };
-  for (RecallQueue* queue : {&urgent_recall_queue_, &recall_queues_.front(), &recall_queues_.back()}) {
+  for (RecallQueue* queue :
+       {&reserved_recall_queue_, &urgent_recall_queue_, &recall_queues_.front(), &recall_queues_.back()}) {
     while (!queue->connections.IsEmpty() && queue->recalled_count < kMaxRecalledCount) recall_first(*queue);
   }
   // A long message keeps its start in the compute until it has a budget, so a turn does not free its memory.
@@ -98,8 +89,8 @@ void Link::RecallInputLocked() {
 
 void Link::RecallAwaitedSessions(const absl::flat_hash_set<pgwire::SessionId>& ids) {
   const std::lock_guard lock(lock_);
-  for (const bool has_long_message : {false, true}) {
-    RecallQueue& queue = GetRecallQueueLocked({.is_lock_holder = true, .has_long_message = has_long_message});
+  for (RecallQueue& queue : {std::ref(urgent_recall_queue_), std::ref(recall_queues_.back()),
+                             std::ref(long_recall_queues_.back())}) {
     JobQueue jobs = queue.connections.ExtractIf([&](Job& job) { return ids.contains(job.GetSessionId()); });
     // A shared lock may have thousands of holders.
     for (; !jobs.IsEmpty() && queue.recalled_count < 2 * kMaxRecalledCount; ++queue.recalled_count)
@@ -111,7 +102,8 @@ void Link::RecallAwaitedSessions(const absl::flat_hash_set<pgwire::SessionId>& i
 
 bool Link::HasQueuedRequestsLocked() const {
   const auto has_connections = [](const RecallQueue& queue) { return !queue.connections.IsEmpty(); };
-  return transaction_queue_->HasWaitingJobs() || std::ranges::any_of(recall_queues_, has_connections) ||
+  return transaction_queue_->HasWaitingJobs() || has_connections(urgent_recall_queue_) ||
+         std::ranges::any_of(recall_queues_, has_connections) ||
          std::ranges::any_of(long_recall_queues_, has_connections);
 }
 
@@ -122,7 +114,7 @@ void Link::AdmitWaitingTransactionsLocked() {
   }
   RecallInputLocked();
   if (is_closed_) return;
-  ReleaseInterruptedRequestsLocked();
+  PromoteRequestsLocked();
   if (!HasQueuedRequestsLocked()) return;
   gate_timer_ = loop_->RunAfter(kGateRetryIntervalNs, [this] {
     const std::lock_guard lock(lock_);
@@ -131,21 +123,24 @@ void Link::AdmitWaitingTransactionsLocked() {
   });
 }
 
-void Link::ReleaseInterruptedRequestsLocked() {
+void Link::PromoteRequestsLocked() {
   const int64_t now_ns = io::GetMonotonicNs();
   if (now_ns - last_interruption_check_ns_ < kInterruptionCheckIntervalNs) return;
   last_interruption_check_ns_ = now_ns;
-  const auto is_interrupted = [&](Job& job) {
-    return PollRequestInterruptionLocked(static_cast<Connection&>(job), now_ns);
+  const auto leaves_lane = [now_ns](Lane lane) {
+    return [=](Job& job) {
+      return static_cast<Connection&>(job).ChooseLaneLocked(now_ns, /*lacks_memory=*/true) != lane;
+    };
   };
-  JobQueue jobs = transaction_queue_->AdmitInterruptedJobs(is_interrupted);
-  for (auto* queues : {&recall_queues_, &long_recall_queues_}) {
-    for (RecallQueue& queue : *queues) {
-      JobQueue interrupted_jobs = queue.connections.ExtractIf(is_interrupted);
-      jobs.Append(interrupted_jobs);
-    }
-  }
-  while (!jobs.IsEmpty()) static_cast<Connection&>(jobs.Pop()).SubmitInterruptedLocked();
+  JobQueue jobs = transaction_queue_->AdmitPromotedJobs(leaves_lane(Lane::kNormal));
+  const auto extract_from = [&](RecallQueue& queue, Lane lane) {
+    JobQueue promoted_jobs = queue.connections.ExtractIf(leaves_lane(lane));
+    jobs.Append(promoted_jobs);
+  };
+  extract_from(urgent_recall_queue_, Lane::kUrgent);
+  for (RecallQueue& queue : recall_queues_) extract_from(queue, Lane::kNormal);
+  for (RecallQueue& queue : long_recall_queues_) extract_from(queue, Lane::kNormal);
+  while (!jobs.IsEmpty()) static_cast<Connection&>(jobs.Pop()).SubmitLocked();
 }
 
 void Link::SpillPausedStatementLocked() {

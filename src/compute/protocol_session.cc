@@ -181,7 +181,7 @@ void ProtocolSession::UpdateUrgency(std::string_view message) {
   // A named statement or portal stays.
   const bool is_named = type != 'Q' && !message.substr(pgwire::kMessageHeaderBytes).starts_with('\0');
   if (type == 'E' && !is_named) return;
-  memory::AccountScope::SetUrgent(is_begin_answered_ ||
+  memory::AccountScope::SetUrgent(is_begin_answered_ || UsesReserve() ||
                                   (!is_named && GetControlKind(session_, message) != ControlKind::kNone));
 }
 

@@ -64,6 +64,7 @@ class ProtocolSession : public ResultEncoder {
   bool IsBetweenTransactions() const {
     return mode_ == Mode::kReady && !is_cycle_open_ && !IsDiscardingMessage() && session_.IsIdle();
   }
+  bool IsRequestOpen() const { return is_cycle_open_; }
   bool IsDiscardingMessage() const { return refused_bytes_ > 0; }
   bool IsStatementPaused() const { return mode_ == Mode::kPaused; }
   bool IsSkippingToSync() const { return mode_ == Mode::kSkippingToSync; }
@@ -74,6 +75,8 @@ class ProtocolSession : public ResultEncoder {
 
   // The client has asked for all output so far, and Process is about to run a further message.
   virtual void MarkRepliesComplete() {}
+  // Whether the messages may run without free memory, as those of transaction control do.
+  virtual bool UsesReserve() const { return false; }
   // Storage for the state of a failed request, for which an idle session has no room. Null removes it.
   virtual void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) = 0;
   virtual DiscardedMessages& FindDiscardedMessages() = 0;

@@ -132,8 +132,8 @@ JobQueue TransactionQueue::AdmitWaitingJobs(bool ignores_gate) {
   return admitted_jobs;
 }
 
-JobQueue TransactionQueue::AdmitInterruptedJobs(absl::FunctionRef<bool(Job&)> is_interrupted) {
-  JobQueue admitted_jobs = waiting_jobs_.ExtractIf(is_interrupted);
+JobQueue TransactionQueue::AdmitPromotedJobs(absl::FunctionRef<bool(Job&)> is_promoted) {
+  JobQueue admitted_jobs = waiting_jobs_.ExtractIf(is_promoted);
   gate_.slot_count_ += static_cast<int64_t>(admitted_jobs.GetSize());
   gate_.waiting_count_ -= static_cast<int64_t>(admitted_jobs.GetSize());
   return admitted_jobs;

@@ -64,8 +64,8 @@ class TransactionQueue {
   bool HasWaitingJobs() const { return !waiting_jobs_.IsEmpty(); }
   // Returns the waiting jobs that now have a slot. Call it every few milliseconds while some wait.
   JobQueue AdmitWaitingJobs(bool ignores_gate);
-  // Gives a slot to each waiting job for which `is_interrupted` holds, and returns those.
-  JobQueue AdmitInterruptedJobs(absl::FunctionRef<bool(Job&)> is_interrupted);
+  // Gives a slot to each waiting job for which `is_promoted` holds, and returns those.
+  JobQueue AdmitPromotedJobs(absl::FunctionRef<bool(Job&)> is_promoted);
 
  private:
   bool MayAcquireBatch() const;

@@ -24,8 +24,9 @@ constexpr int64_t kAdmissionRetryNs = kMillisecond;
 constexpr int64_t kAwaitedSearchPauseFactor = 20;
 constexpr int64_t kMaxAwaitedSearchPauseNs = 200 * kMillisecond;
 constexpr int64_t kMinPromotionPauseNs = 20 * kMillisecond;
-// While the quorum is lost: a queue that has not been empty for this long lets writes pass, and reads get
-// this long between two batches of their errors.
+constexpr int64_t kMinOverloadPromotionPauseNs = 100 * kMillisecond;
+// A queue that has not been empty for this long is searched for requests that must fail. While the quorum is
+// lost, writes then pass, and reads get this long between two batches of their errors.
 constexpr int64_t kOverloadTimeoutNs = 200 * kMillisecond;
 // One job in this many is not a lock holder's, so that a stream of transactions cannot starve other sessions.
 constexpr uint32_t kMaxHolderStreak = 8;
@@ -48,8 +49,13 @@ Worker::Worker(Scheduler& scheduler, int index)
 
 TUSKER_THREAD_LOCAL_ACCESSOR Worker* Worker::GetCurrent() { return current_worker; }
 
+JobQueue& Worker::GetQueue(Lane lane, bool is_lock_holder) {
+  if (lane == Lane::kNormal) return is_lock_holder ? holder_jobs_ : other_jobs_;
+  return lane == Lane::kUrgent ? urgent_jobs_ : reserved_jobs_;
+}
+
 void Worker::Submit(Job& job, bool is_lock_holder, Lane lane) {
-  (lane == Lane::kUrgent ? urgent_jobs_ : is_lock_holder ? holder_jobs_ : other_jobs_).Push(job);
+  GetQueue(lane, is_lock_holder).Push(job);
   ScheduleDrain();
 }
 
@@ -86,15 +92,16 @@ void Worker::Drain() {
   while (GetQueuedCount() > 0 && !has_backlog) {
     const bool can_start_other = !other_jobs_.IsEmpty() && budget.CanAdmit(/*is_lock_holder=*/false);
     const bool can_start_holder = !holder_jobs_.IsEmpty() && budget.CanAdmit(/*is_lock_holder=*/true);
-    const bool is_urgent_next = !urgent_jobs_.IsEmpty() && budget.CanAdmitUrgentJob();
-    if (!can_start_other && !can_start_holder && !is_urgent_next) {
+    const Lane lane = !reserved_jobs_.IsEmpty() && budget.CanAdmit(Lane::kReserved) ? Lane::kReserved
+                      : !urgent_jobs_.IsEmpty() && budget.CanAdmit(Lane::kUrgent)   ? Lane::kUrgent
+                                                                                    : Lane::kNormal;
+    if (!can_start_other && !can_start_holder && lane == Lane::kNormal) {
       WaitForAdmission();
       break;
     }
     const bool is_holder_next = can_start_holder && !(can_start_other && holder_streak_ >= kMaxHolderStreak);
     holder_streak_ = is_holder_next ? holder_streak_ + 1 : 0;
-    JobQueue& jobs = is_holder_next ? holder_jobs_ : other_jobs_;
-    const bool has_ended = StartJob((is_urgent_next ? urgent_jobs_ : jobs).Pop(), is_urgent_next);
+    const bool has_ended = StartJob(GetQueue(lane, is_holder_next).Pop(), lane);
     const int64_t job_start_ns = std::exchange(now_ns, io::GetMonotonicNs());
     const bool is_long = !has_ended && now_ns - job_start_ns >= kLongJobNs;
     if (is_long && computing_since_ns_ == 0) computing_since_ns_ = job_start_ns;
@@ -105,18 +112,16 @@ void Worker::Drain() {
   if (GetQueuedCount() == 0) overloaded_since_ns_ = 0;
   if (!has_backlog) return;
   if (overloaded_since_ns_ == 0) overloaded_since_ns_ = start_ns;
-  if (scheduler_.is_quorum_lost_.load(std::memory_order_relaxed) &&
-      now_ns - overloaded_since_ns_ >= kOverloadTimeoutNs)
-    PromoteUrgentJobs();
+  if (now_ns - overloaded_since_ns_ >= kOverloadTimeoutNs) PromoteJobs(/*lacks_memory=*/false);
   OffloadJobs();
   backlog_since_ns_ = start_ns;
   ScheduleDrain();
 }
 
-bool Worker::StartJob(Job& job, bool is_urgent) {
+bool Worker::StartJob(Job& job, Lane lane) {
   // The fiber's frame holds the flag that tells it whether this call returned before the job ended.
   bool* is_parked_flag = nullptr;
-  GetLoop().StartFiber([&job, &is_parked_flag, is_urgent] {
+  GetLoop().StartFiber([&job, &is_parked_flag, lane] {
     bool is_parked = false;
     bool** const flag_slot = &is_parked_flag;
     *flag_slot = &is_parked;
@@ -127,18 +132,18 @@ bool Worker::StartJob(Job& job, bool is_urgent) {
     }
     Worker& worker = *GetCurrent();  // The job may have migrated.
     worker.scheduler_.fiber_budget_.RemoveParkedJob();
-    if (is_urgent) worker.scheduler_.fiber_budget_.CountUrgentJobs(-1);
+    worker.scheduler_.fiber_budget_.CountParkedJobs(lane, -1);
     if (worker.GetQueuedCount() > 0) worker.ScheduleDrain();
   });
   if (is_parked_flag == nullptr) return true;
   *is_parked_flag = true;
   scheduler_.fiber_budget_.AddParkedJob();
-  if (is_urgent) scheduler_.fiber_budget_.CountUrgentJobs(1);
+  scheduler_.fiber_budget_.CountParkedJobs(lane, 1);
   return false;
 }
 
 void Worker::OffloadJobs() {
-  const auto queued_count = static_cast<int64_t>(GetQueuedCount() - urgent_jobs_.GetSize());
+  const auto queued_count = static_cast<int64_t>(holder_jobs_.GetSize() + other_jobs_.GetSize());
   const int64_t running_count =
       IsComputing(io::GetMonotonicNs()) ? static_cast<int64_t>(GetLoop().GetFiberCount()) : 0;
   const int64_t load = queued_count + running_count;
@@ -201,14 +206,16 @@ void Worker::StartAwaitedJobs() {
   holder_jobs_.Append(jobs);
 }
 
-void Worker::PromoteUrgentJobs() {
+void Worker::PromoteJobs(bool lacks_memory) {
   const int64_t start_ns = io::GetMonotonicNs();
   const bool is_quorum_lost = scheduler_.is_quorum_lost_.load(std::memory_order_relaxed);
-  if (is_quorum_lost && !urgent_jobs_.IsEmpty()) next_promotion_ns_ = start_ns + kOverloadTimeoutNs;
+  if (is_quorum_lost && !reserved_jobs_.IsEmpty()) next_promotion_ns_ = start_ns + kOverloadTimeoutNs;
   if (start_ns < next_promotion_ns_) return;
-  for (JobQueue* queue : {&holder_jobs_, &other_jobs_}) {
-    JobQueue jobs = queue->ExtractIf([&](Job& job) { return job.TryMakeUrgent(start_ns); });
-    urgent_jobs_.Append(jobs);
+  for (JobQueue* queue : {&urgent_jobs_, &holder_jobs_, &other_jobs_}) {
+    for (JobQueue jobs(std::move(*queue)); !jobs.IsEmpty();) {
+      Job& job = jobs.Pop();
+      GetQueue(job.ChooseLane(start_ns, lacks_memory), /*is_lock_holder=*/queue != &other_jobs_).Push(job);
+    }
   }
   if (is_quorum_lost) {
     JobQueue jobs = other_jobs_.ExtractIf([](Job& job) { return job.MayWrite(); });
@@ -216,7 +223,9 @@ void Worker::PromoteUrgentJobs() {
   }
   const int64_t end_ns = io::GetMonotonicNs();
   next_promotion_ns_ = end_ns + std::clamp((end_ns - start_ns) * kAwaitedSearchPauseFactor,
-                                           kMinPromotionPauseNs, kMaxAwaitedSearchPauseNs);
+                                           lacks_memory || is_quorum_lost ? kMinPromotionPauseNs
+                                                                          : kMinOverloadPromotionPauseNs,
+                                           kMaxAwaitedSearchPauseNs);
 }
 
 void Worker::WaitForAdmission() {
@@ -224,10 +233,10 @@ void Worker::WaitForAdmission() {
   FiberBudget& budget = scheduler_.fiber_budget_;
   GetLoop().RunAfter(kAdmissionRetryNs, [this, &budget, progress_count = budget.GetProgressCount()] {
     is_admission_timer_set_ = false;
-    PromoteUrgentJobs();
+    PromoteJobs(/*lacks_memory=*/true);
     if (budget.GetProgressCount() == progress_count && GetQueuedCount() > 0) {
       // The parked jobs, urgent ones too, may all be waiting for a lock whose holder is queued here.
-      if (!budget.CanAdmitUrgentJob()) {
+      if (!budget.CanAdmit(Lane::kUrgent)) {
         urgent_jobs_.Append(holder_jobs_);
         holder_jobs_.Append(urgent_jobs_);
       }

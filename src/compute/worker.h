@@ -38,22 +38,25 @@ class Worker {
   };
 
   void FinishIteration(bool has_ready_tasks);
+  JobQueue& GetQueue(Lane lane, bool is_lock_holder);
   void ScheduleDrain();
   void Drain();
-  bool StartJob(Job& job, bool is_urgent = false);
+  bool StartJob(Job& job, Lane lane = Lane::kNormal);
   void OffloadJobs();
   // On the fiber of a long statement, which it moves if another worker would run it sooner.
   static void MigrateLongJob();
   void WaitForAdmission();
   void StartAwaitedJobs();
-  void PromoteUrgentJobs();
+  // Moves the queued jobs to the lanes that they choose.
+  void PromoteJobs(bool lacks_memory);
   bool IsComputing(int64_t now_ns) const;
   size_t GetQueuedCount() const {
-    return urgent_jobs_.GetSize() + holder_jobs_.GetSize() + other_jobs_.GetSize();
+    return reserved_jobs_.GetSize() + urgent_jobs_.GetSize() + holder_jobs_.GetSize() + other_jobs_.GetSize();
   }
 
   Scheduler& scheduler_;
   const int index_;
+  JobQueue reserved_jobs_;
   JobQueue urgent_jobs_;
   JobQueue holder_jobs_;
   JobQueue other_jobs_;

@@ -1,16 +1,10 @@
 #include "compute/write_classifier.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <string>
 
-#include "common/encoding.h"
+#include "compute/request_text.h"
 #include "compute/transaction_control.h"
-#include "pgwire/message.h"
-#include "sql/functions/resolve.h"
-#include "sql/parser/lexer.h"
-#include "sql/types/format.h"
 
 namespace tusker::compute {
 namespace {
@@ -18,21 +12,8 @@ namespace {
 // The caller holds a link's lock.
 constexpr size_t kMaxScannedBytes = 4096;
 
-std::string GetLowercaseWord(sql::Token token) {
-  std::string word(token.kind == sql::TokenKind::kWord ? token.text : "");
-  absl::AsciiStrToLower(&word);
-  return word;
-}
-
 bool IsModification(std::string_view word) {
   return word == "insert" || word == "update" || word == "delete";
-}
-
-// A keyword needs quotes.
-bool MayNameRoutine(sql::Token token) {
-  const std::string word = GetLowercaseWord(token);
-  return token.kind == sql::TokenKind::kQuotedIdentifier ||
-         (!word.empty() && sql::QuoteIdentifier(word) == word && sql::FindFunctions(word).empty());
 }
 
 WriteKind ClassifyText(std::string_view text) {
@@ -60,16 +41,6 @@ WriteKind ClassifyText(std::string_view text) {
     }
   }
   return kind;
-}
-
-// Removes the first message from `input`, and returns what has arrived of it.
-std::string_view ConsumeMessage(std::string_view& input) {
-  const size_t size_bytes = input.size() < pgwire::kMessageHeaderBytes
-                                ? input.size()
-                                : size_t{LoadBigEndian<uint32_t>(input.data() + 1)} + 1;
-  const std::string_view message = input.substr(0, size_bytes);
-  input.remove_prefix(message.size());
-  return message;
 }
 
 // False for a request that only prepares or describes its statement.

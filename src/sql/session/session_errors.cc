@@ -4,18 +4,10 @@
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/session.h"
+#include "sql/session/session_message.h"
 #include "sql/session/session_undo.h"
 
 namespace tusker::sql {
-namespace {
-
-bool IsBegin(const PreparedStatement* statement) {
-  const ast::Statement* syntax = statement != nullptr ? statement->syntax : nullptr;
-  return syntax != nullptr && syntax->kind == ast::StatementKind::kTransaction &&
-         syntax->As<ast::TransactionStatement>().action == ast::TransactionStatement::Action::kBegin;
-}
-
-}  // namespace
 
 std::string_view Session::HandleError(Error& error) {
   data_.has_read_data = true;
@@ -60,7 +52,7 @@ void Session::UndoUnreportedEffects() {
   const io::InterruptionScope no_interruption;
   std::vector<std::string> begin_names;
   for (const NamedStatement* named : data_.statements.GetAll()) {
-    if (IsBegin(named->statement.get())) begin_names.emplace_back(named->name);
+    if (IsBegin(named->statement->syntax)) begin_names.emplace_back(named->name);
   }
   data_.lost_statements.AddUnknown();
   SessionUndo::Apply(data_);
@@ -81,7 +73,9 @@ void Session::RecordLostStatement(std::string_view name, bool is_begin) {
   if (name.empty()) {
     data_.unnamed_statement.reset();
   } else if (is_begin) {
-    if (IsBegin(FindStatement(name))) return;
+    if (const PreparedStatement* existing = FindStatement(name);
+        existing != nullptr && IsBegin(existing->syntax))
+      return;
     data_.statements.Remove(data_.database.GetPlanCache(), name);
   }
   data_.lost_statements.Add(name.substr(0, StatementTable::kMaxNameBytes), is_begin);

@@ -14,6 +14,11 @@ namespace tusker::sql {
 // Up to this size, text and parameters are copied to the heap without a charge of their own.
 constexpr size_t kMaxUnchargedBytes = 1024;
 
+inline bool IsBegin(const ast::Statement* syntax) {
+  return syntax != nullptr && syntax->kind == ast::StatementKind::kTransaction &&
+         syntax->As<ast::TransactionStatement>().action == ast::TransactionStatement::Action::kBegin;
+}
+
 // Parsing a long text may wait for memory, so statement_timeout covers it too.
 void StartParseTimeout(SessionData& data, std::string_view text);
 

@@ -73,12 +73,19 @@ void Session::StartStatement(Portal& portal, uint64_t row_limit) {
   session.row_limit = row_limit;
   session.sent_row_count = 0;
   session.last_statement_id = portal.prepared != nullptr ? portal.prepared->id : 0;
-  data_.has_read_data |= portal.syntax == nullptr || portal.syntax->kind != ast::StatementKind::kTransaction;
+  const bool is_control = portal.syntax != nullptr && portal.syntax->kind == ast::StatementKind::kTransaction;
+  data_.has_read_data |= !is_control;
   const std::lock_guard lock(data_.activity.lock);
   if (session.is_statement_time_used) session.statement_start_us = io::GetSystemClock().GetWallTimeUs();
   session.is_statement_time_used = true;
   session.statement_text = portal.text;
-  data_.SetDeadline(data_.settings->statement_timeout_ns);
+  int64_t timeout_ns = data_.settings->statement_timeout_ns;
+  // A BEGIN arrives with the statement that has waited.
+  if (timeout_ns > 0 && !IsBegin(portal.syntax)) {
+    const int64_t queue_time_ns = data_.client.TakeQueueTimeNs();
+    if (!is_control) timeout_ns = std::max<int64_t>(timeout_ns - queue_time_ns, 1);
+  }
+  data_.SetDeadline(timeout_ns);
 }
 
 void Session::EndStatement() {

@@ -249,7 +249,8 @@ def test_request_that_waits_at_the_transaction_gate_is_interrupted(cluster, data
         session.send_query(b"BEGIN; " + b"".join(b"DECLARE c%d CURSOR FOR SELECT 1;" % n for n in range(2)))
         yield
 
-    with contextlib.ExitStack() as stack:
+    with connect(database_url) as connection, contextlib.ExitStack() as stack:
+        connection.execute("CREATE TABLE seat (id int)")
         waiters = {
             message: stack.enter_context(connect(database_url, options=options))
             for message, options in INTERRUPTIONS.items()
@@ -259,7 +260,7 @@ def test_request_that_waits_at_the_transaction_gate_is_interrupted(cluster, data
                 loop.start(session, open_transaction(session))
             assert loop.run_until_quiet(3) > 0
             for message, waiter in waiters.items():
-                expect_interruption(waiter, lambda: waiter.execute("SELECT 1"), message)
+                expect_interruption(waiter, lambda: waiter.execute("SELECT FROM seat"), message)
         for waiter in waiters.values():
             waiter.execute("SET statement_timeout = 0")
             assert get_value(waiter, "SELECT 1") == 1

@@ -1,0 +1,45 @@
+# The connection's state machine and its lanes
+
+## State
+
+**Problem.** `Connection` decided when to run from 28 one-bit flags, which methods in four files changed. About 20 bugs concerned its requests, and the simulator could run none of it,
+because it needs threads, SQL and a link.
+
+**Decision.** `ConnectionState` holds the decisions in four bytes: enums for the request, the output and the attachment, and one pending failure. `Connection` passes it the facts about
+buffers and the link, and performs the action. A connection still has 256 bytes. Termination and disconnect stay flags, because each can occur in every attachment.
+
+Running all of `Connection` in the simulator would need a deterministic scheduler and SQL layer. So the simulator models the client, link and statements instead, and checks only the
+decisions. A seed runs 10,000 sessions, must reach all 42 pairs of a fault and a request state, and catches each of eleven mutations.
+
+## The reserved lane
+
+**Problem.** 1,500 inserts that waited in a deferred foreign key check took every stack at 2 units. 8,000 waiters without stacks closed the transaction gate. Either way nobody could log in or
+end the holder. Urgent turns did not help: a `COMMIT` is urgent, and four that wait in such a check hold all urgent stacks, which also stopped timeouts and terminations.
+
+| Option | Result |
+| --- | --- |
+| Make deferred checks wait without a stack | Moves the limit from 1,500 to 8,000 waiters. Not built. |
+| Reserve capacity for the owner's role | Applications often connect as the owner. Not built. |
+| Fail waiters beyond a number | Turns a slow holder into errors. Not built. |
+| Reserve it for requests that cannot wait | Chosen. |
+
+A lexical check admits a request, since it may be in the gateway or have no stack on which to parse. The first version forgot statements that pause after 64 KiB of output:
+listing 10,000 sessions hung. They now keep their lane.
+
+With the holder idle, on a loaded machine, one run each:
+
+| Maximum | Waiters | Login | `SELECT 1` | Counting `pg_stat_activity` | `pg_terminate_backend` |
+| --- | --- | --- | --- | --- | --- |
+| 1 unit | 1,000 deferred checks | 0.03 s | 0.03 s | 0.01 s | 0.02 s |
+| 8 units | 5,000 deferred checks | 0.04 s | 0.01 s | 0.10 s | 0.01 s |
+| 2 units | 8,000 for a row lock | 0.01 s | 0.05 s | 0.11 s | 0.07 s |
+
+Sorting all columns of those 8,000 sessions needs 0.7 MiB, and gets 53200. Exempting it from the arbiter would let thousands of such queries, whose clients do not read, pass the cap.
+
+## Timeouts in queues
+
+**Problem.** A queued request's timeout began at the first poll, and nothing polled while only CPU was short. An `INSERT` with a timeout of 0.2 s ran 5.9 s after it was sent, and committed.
+
+**Decision.** The deadline is set when the request becomes runnable, and checked before its turn. Its first statement gets the remainder. A worker with 200 ms of backlog also polls, at most every 100 ms,
+so that `INSERT` now gets 57014 after 0.2 s. The deadline is in a table of the link, so a session without a timeout pays one comparison and no memory. `COMMIT` never expires, since failing it
+would waste its transaction. Nor does a request that may use the reserve, or a session with a short timeout could not change it.
