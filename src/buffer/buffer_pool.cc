@@ -23,13 +23,13 @@ size_t GetExpectedFrameCount(const BufferPoolOptions& options) {
 
 PoolState::PoolState(volume::Volume& page_source, memory::Accountant& budget,
                      const BufferPoolOptions& options)
-    : volume(page_source),
+    : volume(&page_source),
       accountant(budget),
       frames(options.max_limit_bytes / page::kPageBytes / options.frames_per_chunk, options.frames_per_chunk),
       page_table(frames, GetExpectedFrameCount(options)),
       queues(frames, GetExpectedFrameCount(options)),
       accesses(GetExpectedFrameCount(options)),
-      uncommitted_pages(volume),
+      uncommitted_pages(page_source),
       allocator(*this, accountant, options),
       loader(*this) {}
 
@@ -44,7 +44,13 @@ BufferPool::~BufferPool() {
   state_->lifetime->End();
 }
 
-volume::Volume& BufferPool::GetVolume() const { return state_->volume; }
+volume::Volume& BufferPool::GetVolume() const { return *state_->volume; }
+
+void BufferPool::ReplaceVolume(volume::Volume& volume) {
+  TUSKER_CHECK(GetStatistics().reads_in_flight == 0);
+  state_->volume = &volume;
+  state_->uncommitted_pages.ReplaceVolume(volume);
+}
 
 OptimisticPage BufferPool::FindPage(page::PageId page_id, AccessHint hint) {
   return state_->FindPage({.page_id = page_id, .hint = hint, .pool_for_miss_scope = this});
@@ -80,17 +86,17 @@ void BufferPool::AdmitWrite() {
   WriterQueue& queue = state_->writer_queue;
   memory::AccountScope::BeginWrite(queue.IsParkingFull() ? &queue : nullptr);
   const auto max_page_count = static_cast<int64_t>(state_->allocator.GetMaxUncommittedCount());
-  const bool may_park = !state_->volume.HasLogSpace() || !state_->uncommitted_pages.HasRoom(max_page_count);
+  const bool may_park = !state_->volume->HasLogSpace() || !state_->uncommitted_pages.HasRoom(max_page_count);
   if (may_park) queue.AddParkedCount(1);
   const absl::Cleanup stop_parking = [&] {
     if (may_park) queue.AddParkedCount(-1);
   };
-  state_->volume.WaitForLogSpace();
+  state_->volume->WaitForLogSpace();
   state_->uncommitted_pages.WaitForRoom(max_page_count);
 }
 
 void BufferPool::AdmitCommit() {
-  if (!state_->writer_queue.IsParkingFull() || state_->volume.GetQuorumState() >= volume::QuorumState::kLost)
+  if (!state_->writer_queue.IsParkingFull() || state_->volume->GetQuorumState() >= volume::QuorumState::kLost)
     AdmitWrite();
 }
 

@@ -91,6 +91,9 @@ class BufferPool {
   ~BufferPool();
 
   volume::Volume& GetVolume() const;
+  // For the promotion of a replica. The cached pages must be current in `volume`, and no other thread may be
+  // using a page.
+  void ReplaceVolume(volume::Volume& volume);
   // Unique in the process, and not zero.
   uint64_t GetId() const { return id_; }
 

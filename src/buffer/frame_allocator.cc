@@ -184,8 +184,8 @@ Frame* FrameAllocator::TryAcquireUnusedFrame() {
 }
 
 page::Lsn FrameAllocator::GetMaxEvictableLsn() const {
-  return IsMutationEnabled("evict_above_commit_point") ? pool_.volume.GetAppendedLsn()
-                                                       : pool_.volume.GetCommitPoint();
+  return IsMutationEnabled("evict_above_commit_point") ? pool_.volume->GetAppendedLsn()
+                                                       : pool_.volume->GetCommitPoint();
 }
 
 Frame* FrameAllocator::TryAcquireFrame() {
@@ -214,6 +214,12 @@ Frame* FrameAllocator::TryEvictFrame() {
 void FrameAllocator::EmptyFrame(Frame& frame) {
   pool_.page_table.Remove(frame);
   pool_.frames.Unlatch(frame, /*is_changed=*/true);
+}
+
+void FrameAllocator::FreeFrame(Frame& frame) {
+  pool_.queues.Remove(frame);
+  EmptyFrame(frame);
+  pool_.queues.PushFreeFrame(frame);
 }
 
 ShrinkResult FrameAllocator::ShrinkToLimit() {

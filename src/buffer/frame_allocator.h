@@ -37,6 +37,8 @@ class FrameAllocator final : public memory::Reclaimer {
 
   // Empties and unlatches a latched frame that is in no queue, and leaves it with the caller.
   void EmptyFrame(Frame& frame);
+  // Drops the page of a latched frame that is in a queue, and frees the frame.
+  void FreeFrame(Frame& frame);
   // No page with a higher LSN may be evicted.
   page::Lsn GetMaxEvictableLsn() const;
 

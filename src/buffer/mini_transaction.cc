@@ -166,7 +166,7 @@ page::Lsn MiniTransaction::AppendRedo() {
   }
   redo.SetEnd(end);
   TUSKER_CHECK(redo.GetSize() <= page::kMaxRedoBytes);
-  return pool_.GetState().volume.Append({redo.GetData(), redo.GetSize()});
+  return pool_.GetState().volume->Append({redo.GetData(), redo.GetSize()});
 }
 
 page::Lsn MiniTransaction::Commit(absl::FunctionRef<void(page::Lsn)> on_appended) {

@@ -40,23 +40,23 @@ bool PageLoader::InstallFrame(Frame& frame, page::PageId page_id, AccessHint hin
 }
 
 page::Lsn PageLoader::GetMinReadLsn(page::PageId page_id) const {
-  const page::Lsn lsn = std::max(pool_.page_table.GetLastWrittenLsn(page_id), pool_.volume.GetOpeningLsn());
-  return IsMutationEnabled("evict_above_commit_point") ? std::min(lsn, pool_.volume.GetCommitPoint()) : lsn;
+  const page::Lsn lsn = std::max(pool_.page_table.GetLastWrittenLsn(page_id), pool_.volume->GetOpeningLsn());
+  return IsMutationEnabled("evict_above_commit_point") ? std::min(lsn, pool_.volume->GetCommitPoint()) : lsn;
 }
 
 void PageLoader::StartRead(Frame& frame) {
   reads_in_flight_.fetch_add(1, std::memory_order_relaxed);
   read_count_.fetch_add(1, std::memory_order_relaxed);
   const page::PageId page_id = frame.GetPageId();
-  pool_.volume.ReadPage(page_id, GetMinReadLsn(page_id),
-                        [&frame, lifetime = pool_.lifetime, start_ns = io::GetMonotonicNs(),
-                         this](absl::StatusOr<std::string_view> content) {
-                          lifetime->RunIfAlive([&] {
-                            read_time_ns_.fetch_add(io::GetMonotonicNs() - start_ns,
-                                                    std::memory_order_relaxed);
-                            FinishRead(frame, content);
-                          });
-                        });
+  pool_.volume->ReadPage(page_id, GetMinReadLsn(page_id),
+                         [&frame, lifetime = pool_.lifetime, start_ns = io::GetMonotonicNs(),
+                          this](absl::StatusOr<std::string_view> content) {
+                           lifetime->RunIfAlive([&] {
+                             read_time_ns_.fetch_add(io::GetMonotonicNs() - start_ns,
+                                                     std::memory_order_relaxed);
+                             FinishRead(frame, content);
+                           });
+                         });
 }
 
 void PageLoader::FinishRead(Frame& frame, const absl::StatusOr<std::string_view>& content) {
@@ -65,10 +65,7 @@ void PageLoader::FinishRead(Frame& frame, const absl::StatusOr<std::string_view>
     CountRarePath("buffer_read_failed");
     ++failed_read_count_;
     frame.is_loading.store(false, std::memory_order_relaxed);
-    pool_.queues.Remove(frame);
-    pool_.allocator.EmptyFrame(frame);
-    pool_.queues.PushFreeFrame(frame);
-    return;
+    return pool_.allocator.FreeFrame(frame);
   }
   TUSKER_CHECK(content->size() == page::kPageBytes);
   std::memcpy(pool_.frames.GetData(frame), content->data(), page::kPageBytes);
@@ -84,7 +81,7 @@ Frame* PageLoader::TryAcquireFrame(const PageRequest& request) {
 
 void PageLoader::WaitForFrame(const PageRequest& request) {
   CountRarePath("buffer_wait_for_frame");
-  pool_.volume.RequestFlush(pool_.volume.GetAppendedLsn());
+  pool_.volume->RequestFlush(pool_.volume->GetAppendedLsn());
   parked_latch_count_ += request.held_latch_count;
   io::SleepFor(kRetryIntervalNs);
   parked_latch_count_ -= request.held_latch_count;
@@ -171,6 +168,12 @@ bool PageLoader::Prewarm(page::PageId page_id) {
   const PageUsage usage = pool_.accesses.MakeUsage(/*frequency=*/1, /*is_unused=*/true);
   if (InstallFrame(*frame, page_id, AccessHint::kScan, usage)) StartRead(*frame);
   return true;
+}
+
+Frame* PageLoader::TryInstallUnusedFrame(page::PageId page_id) {
+  Frame* const frame = pool_.allocator.TryAcquirePopulatedFrame();
+  const PageUsage usage = pool_.accesses.MakeUsage(/*frequency=*/1, /*is_unused=*/false);
+  return frame != nullptr && InstallFrame(*frame, page_id, AccessHint::kScan, usage) ? frame : nullptr;
 }
 
 void PageLoader::FillStatistics(PoolStatistics& statistics) const {

@@ -36,6 +36,8 @@ class PageLoader {
   // Never parks. Returns false if the page is missing and could not be requested.
   bool Prefetch(page::PageId page_id, AccessHint hint);
   bool Prewarm(page::PageId page_id);
+  // For a missing page that the caller will overwrite. Returns its latched frame, or null if none is unused.
+  Frame* TryInstallUnusedFrame(page::PageId page_id);
 
   // Parks while mini-transactions that are parked hold a large part of the pool. Returns true if it did.
   bool WaitForLatchRoom() {

@@ -29,9 +29,7 @@ bool PoolShrinker::TryEvict(Frame& frame) {
     pool_.frames.Unlatch(frame, /*is_changed=*/false);
     return false;
   }
-  pool_.queues.Remove(frame);
-  pool_.allocator.EmptyFrame(frame);
-  pool_.queues.PushFreeFrame(frame);
+  pool_.allocator.FreeFrame(frame);
   return true;
 }
 
@@ -43,7 +41,7 @@ void PoolShrinker::EvictByFrequency(size_t kept_page_count, absl::FunctionRef<bo
   std::array<size_t, 256> evictable_counts{};
   for (size_t index = 0; index < frame_count; ++index) {
     const Frame& frame = pool_.frames.GetFrame(index);
-    if (frame.GetPageId() != page::kNoPage && frame.lsn.load() <= pool_.volume.GetCommitPoint()) {
+    if (frame.GetPageId() != page::kNoPage && frame.lsn.load() <= pool_.volume->GetCommitPoint()) {
       ++evictable_counts[get_frequency(frame)];
     }
     if (index % kFramesPerYield == 0) YieldIfAllowed();
@@ -153,7 +151,7 @@ ShrinkResult PoolShrinker::Shrink(absl::FunctionRef<int64_t()> get_target_chunk_
   if (safe_chunk_count <= get_target_chunk_count())
     return {ShrinkResult::Status::kPagesLatched, uncommitted_count};
   CountRarePath("buffer_shrink_awaits_quorum");
-  pool_.volume.RequestFlush(pool_.volume.GetAppendedLsn());
+  pool_.volume->RequestFlush(pool_.volume->GetAppendedLsn());
   return {ShrinkResult::Status::kAwaitingQuorum, uncommitted_count};
 }
 

@@ -58,7 +58,7 @@ struct PoolState {
     return page;
   }
 
-  volume::Volume& volume;
+  volume::Volume* volume;  // See BufferPool::ReplaceVolume.
   memory::Accountant& accountant;
   const std::shared_ptr<PoolLifetime> lifetime = std::make_shared<PoolLifetime>();
   FrameTable frames;

@@ -17,11 +17,11 @@ constexpr int64_t kRecheckIntervalNs = 50 * kMillisecond;
 }  // namespace
 
 void UncommittedPages::TryAdvanceFence() {
-  if (volume_.GetCommitPoint() < fence_lsn_.load(std::memory_order_relaxed)) return;
+  if (volume_->GetCommitPoint() < fence_lsn_.load(std::memory_order_relaxed)) return;
   const std::unique_lock lock(fence_lock_, std::try_to_lock);
-  if (!lock || volume_.GetCommitPoint() < fence_lsn_.load(std::memory_order_relaxed)) return;
+  if (!lock || volume_->GetCommitPoint() < fence_lsn_.load(std::memory_order_relaxed)) return;
   previous_count_.store(current_count_.exchange(0));
-  fence_lsn_.store(volume_.GetAppendedLsn(), std::memory_order_relaxed);
+  fence_lsn_.store(volume_->GetAppendedLsn(), std::memory_order_relaxed);
 }
 
 int64_t UncommittedPages::GetUpperBound() {
@@ -34,13 +34,13 @@ void UncommittedPages::WaitForRoom(int64_t max_page_count) {
   if (current_count_.load(std::memory_order_relaxed) >
       std::min(max_page_count / 4, kMaxGenerationPageCount)) {
     TryAdvanceFence();
-    volume_.RequestFlush(fence_lsn_.load(std::memory_order_relaxed));
+    volume_->RequestFlush(fence_lsn_.load(std::memory_order_relaxed));
   }
   while (GetCount() > max_page_count) {
     CountRarePath("buffer_wait_for_uncommitted_pages");
-    volume_.WaitForCommitPoint(fence_lsn_.load(std::memory_order_relaxed),
-                               io::GetMonotonicNs() + kRecheckIntervalNs);
-    volume_.WaitForLogSpace();
+    volume_->WaitForCommitPoint(fence_lsn_.load(std::memory_order_relaxed),
+                                io::GetMonotonicNs() + kRecheckIntervalNs);
+    volume_->WaitForLogSpace();
     TryAdvanceFence();
   }
 }

@@ -14,7 +14,12 @@ namespace tusker::buffer {
 // A page is counted once per generation, so hot pages write nothing shared. Thread-safe.
 class UncommittedPages {
  public:
-  explicit UncommittedPages(volume::Volume& volume) : volume_(volume), fence_lsn_(volume.GetAppendedLsn()) {}
+  explicit UncommittedPages(volume::Volume& volume) : volume_(&volume), fence_lsn_(volume.GetAppendedLsn()) {}
+  // See BufferPool::ReplaceVolume.
+  void ReplaceVolume(volume::Volume& volume) {
+    volume_ = &volume;
+    fence_lsn_ = volume.GetAppendedLsn();
+  }
 
   // `previous_lsn` is the page's LSN before the change.
   void RecordChange(page::Lsn previous_lsn) {
@@ -36,7 +41,7 @@ class UncommittedPages {
   }
   void TryAdvanceFence();
 
-  volume::Volume& volume_;
+  volume::Volume* volume_;
   alignas(64) std::atomic<page::Lsn> fence_lsn_;
   alignas(64) std::atomic<int64_t> current_count_{0};
   std::atomic<int64_t> previous_count_{0};

@@ -160,6 +160,11 @@ struct PeerCredentials {
   TUSKER_FIELDS(volume_id, epoch, history, commit_point)
 };
 
+// For a reader that is not a copy which catches up, and so follows no writer.
+inline PeerCredentials MakeReaderCredentials(VolumeId volume_id, History history) {
+  return {volume_id, Epoch{UINT64_MAX}, std::move(history)};  // No promise exceeds this epoch.
+}
+
 struct FetchLogReply {
   Lsn first_lsn = 0;  // The peer has recycled its log before this.
   Lsn end_lsn = 0;    // The end of the part that matches the requester's history.

@@ -69,6 +69,7 @@ struct QuorumVolumeOptions {
   int64_t node_timeout_ns = 2 * kSecond;
   // The quorum counts as stalled after this long without a commit.
   int64_t stall_threshold_ns = 250 * kMillisecond;
+  int64_t replica_heartbeat_interval_ns = 100 * kMillisecond;
   // An idle writer that has a quorum retries a missing node this often.
   int64_t idle_reconnect_ns = 10 * kSecond;
 

@@ -25,7 +25,9 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
  public:
   OpenVolume(const io::Environment& environment, memory::Accountant& accountant, QuorumVolumeOptions options,
              const Opening& opening)
-      : loop_(environment.loop),
+      : environment_(environment),
+        accountant_(accountant),
+        loop_(environment.loop),
         clock_(environment.GetClock()),
         options_(std::move(options)),
         limit_bytes_(options_.log_buffer_limit_bytes),
@@ -43,6 +45,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
 
   void Close() override {
     lifetime_.End();
+    publisher_.reset();
     OnQuorumState(QuorumState::kFenced, false);
     replicator_.Close();
     reader_.FinishClose();
@@ -55,6 +58,16 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   void PublishAddress(std::string address) override {
     Post([this, address = std::move(address)] { replicator_.PublishAddress(address); });
   }
+
+  absl::StatusOr<std::string> ListenForReplicas(const std::string& address,
+                                                LogPublisher::MessageHandler on_message) override {
+    if (publisher_ == nullptr)
+      publisher_ = std::make_unique<LogPublisher>(environment_, options_, accountant_,
+                                                  [this] { return GetLogPosition(); });
+    return publisher_->Listen(address, std::move(on_message));
+  }
+
+  LogPosition GetLogPosition() const override { return replicator_.GetLogPosition(); }
 
   bool HasLogSpace() const override {
     int64_t limit_bytes = limit_bytes_.load(std::memory_order_relaxed);
@@ -207,6 +220,14 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     }));
   }
 
+  void OnLogCommitted(Lsn start_lsn, Lsn end_lsn) override {
+    if (publisher_ == nullptr || !publisher_->HasSubscribers()) return;
+    for (Lsn lsn = start_lsn; lsn < end_lsn;) {
+      const std::string_view frame = buffer_.GetFrame(lsn, end_lsn);
+      publisher_->PublishFrame(std::exchange(lsn, lsn + frame.size()), frame);
+    }
+  }
+
   void OnCommitPoint(Lsn commit_point) override {
     commit_point_.store(commit_point, std::memory_order_release);
     {
@@ -249,6 +270,9 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     reader_.SetCommitLinks({replicator_.GetLinks().begin(), replicator_.GetLinks().end()});
   }
 
+  const io::Environment environment_;
+  memory::Accountant& accountant_;
+
   // Rarely written.
   alignas(64) io::EventLoop& loop_;
   io::Clock& clock_;
@@ -266,7 +290,8 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   LogBuffer buffer_;
   Replicator replicator_;
   ReadDispatcher reader_;
-  std::deque<Lsn> batch_end_lsns_;  // Of the batches in flight.
+  std::unique_ptr<LogPublisher> publisher_;  // Null until a replica asks for the log.
+  std::deque<Lsn> batch_end_lsns_;           // Of the batches in flight.
   int64_t next_batch_time_ns_ = 0;
   io::TimerId batch_timer_;
 

@@ -10,6 +10,7 @@
 #include "io/sync.h"
 #include "memory/accountant.h"
 #include "volume/options.h"
+#include "volume/replica/log_publisher.h"
 #include "volume/volume.h"
 
 namespace tusker::volume {
@@ -34,6 +35,13 @@ class QuorumVolume : public Volume {
   // Thread-safe. The storage nodes give it to a controller that looks for this writer while its agent is
   // down.
   virtual void PublishAddress(std::string address) = 0;
+
+  // These two are for the loop. The first starts to stream the committed log to each ReplicaVolume that
+  // connects to the returned address, and passes their other messages to `on_message`. A later call only
+  // returns that address.
+  virtual absl::StatusOr<std::string> ListenForReplicas(const std::string& address,
+                                                        LogPublisher::MessageHandler on_message) = 0;
+  virtual LogPosition GetLogPosition() const = 0;
 };
 
 // For a volume of which fewer than four members survive. Fences the survivors, which must be sufficient,

@@ -72,6 +72,19 @@ void Replicator::CloseLinks() {
   retired_channels_.clear();
 }
 
+LogPosition Replicator::GetLogPosition() const {
+  LogPosition position{opening_.identity.lineage_id, history_, stream_.commit_point};
+  NodeLinks links = links_;
+  std::ranges::stable_sort(links, std::greater(),
+                           [](const auto& link) { return link->GetSession().flushed_lsn; });
+  for (const auto& link : links) {
+    if (link->IsTrusted() &&
+        link->GetSession().flushed_lsn + options_.send_window_bytes >= stream_.commit_point)
+      position.nodes.push_back(link->GetMember());
+  }
+  return position;
+}
+
 void Replicator::Release(Lsn lsn) {
   RecordActivity();
   if (lsn <= stream_.released_lsn) return;
@@ -170,7 +183,7 @@ void Replicator::UpdateCommitPoint() {
   const Lsn commit_point = storage::FindQuorumValue(configuration_, votes, quorum_size);
   if (commit_point < serving_lsn_ || commit_point <= stream_.commit_point) return;
   const bool was_window_full = stream_.released_lsn > stream_.commit_point + options_.send_window_bytes;
-  stream_.commit_point = commit_point;
+  observer_.OnLogCommitted(std::exchange(stream_.commit_point, commit_point), commit_point);
   for (const auto& link : links_) {
     if (link->GetSession().needs_commit_point) {
       link->SendCommitPoint();

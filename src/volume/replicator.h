@@ -9,6 +9,7 @@
 #include "storage_protocol/quorum.h"
 #include "volume/node_link.h"
 #include "volume/opening.h"
+#include "volume/replica/messages.h"
 #include "volume/volume.h"
 
 namespace tusker::volume {
@@ -19,6 +20,8 @@ class Replicator final : private NodeLink::Owner {
  public:
   class Observer {
    public:
+    // Precedes OnCommitPoint, while the buffer still holds that log.
+    virtual void OnLogCommitted(Lsn start_lsn, Lsn end_lsn) = 0;
     virtual void OnCommitPoint(Lsn commit_point) = 0;
     virtual void OnQuorumState(QuorumState state) = 0;
     // `is_renewal_complete` is true once for each RenewLease.
@@ -40,6 +43,7 @@ class Replicator final : private NodeLink::Owner {
 
   const NodeLinks& GetLinks() const { return links_; }
   const LogStream& GetStream() const { return stream_; }
+  LogPosition GetLogPosition() const;
   // Sends the log through `lsn`, which must be the end of an entry.
   void Release(Lsn lsn);
   // Log that has committed is kept for slower nodes only as long as the buffer is within this limit.

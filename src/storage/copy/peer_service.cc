@@ -67,10 +67,6 @@ absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPage
   return reply;
 }
 
-PeerCredentials MakeReaderCredentials(VolumeId volume_id, History history) {
-  return {volume_id, Epoch{UINT64_MAX}, std::move(history)};  // No promise exceeds this epoch.
-}
-
 absl::StatusOr<std::string> TakeCommittedLog(Lsn start_lsn, FetchLogReply& reply) {
   if (reply.frame.empty() || reply.committed.end_lsn <= start_lsn) return "";
   if (ComputeChecksum(reply.frame, start_lsn) != reply.checksum || !IsWellFormedFrame(start_lsn, reply.frame))

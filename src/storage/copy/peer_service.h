@@ -10,9 +10,7 @@ namespace tusker::storage {
 absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPagesRequest& request,
                                              size_t max_page_count);
 
-// For a reader that is not a copy which catches up, and so follows no writer.
-PeerCredentials MakeReaderCredentials(VolumeId volume_id, History history);
-// Verifies the log in a reply to such a reader, and returns the part that has committed. Never parks.
+// Verifies the log in a reply to MakeReaderCredentials, and returns the part that has committed. Never parks.
 absl::StatusOr<std::string> TakeCommittedLog(Lsn start_lsn, FetchLogReply& reply);
 
 // Both are called on the log thread, and park while a background thread does their work.

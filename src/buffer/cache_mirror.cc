@@ -1,0 +1,124 @@
+#include "buffer/cache_mirror.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "buffer/pool_state.h"
+
+namespace tusker::buffer {
+namespace {
+
+// The cache is warm once a sweep misses at most one page for this many that it finds.
+constexpr size_t kCachedPagesPerMiss = 20;
+
+}  // namespace
+
+size_t ListCachedPages(BufferPool& pool, size_t first_frame_index, size_t frame_count,
+                       std::vector<RankedPage>& pages) {
+  PoolState& state = pool.GetState();
+  const size_t boundary = state.queues.GetBoundary();
+  const size_t end_index = std::min(first_frame_index + frame_count, boundary);
+  for (size_t index = first_frame_index; index < end_index; ++index) {
+    const Frame& frame = state.frames.GetFrame(index);
+    if (const page::PageId page_id = frame.GetPageId(); page_id != page::kNoPage)
+      pages.push_back({page_id, state.accesses.GetFrequency(frame.usage.load(std::memory_order_relaxed))});
+  }
+  return end_index < boundary ? end_index : 0;
+}
+
+Frame* CacheMirror::LatchCachedPage(page::PageId page_id) {
+  // Apart from a read, only an eviction or a move holds a latch, and neither parks.
+  while (Frame* frame = pool_.page_table.FindLocked(page_id)) {
+    const uint64_t version = frame->version.load();
+    if (frame->GetPageId() != page_id) continue;
+    if ((version & Frame::kLatchedBit) == 0) {
+      if (frame->TryLatch(version)) return frame;
+    } else if (frame->is_loading.load() && frame->version.load() == version) {
+      break;
+    }
+  }
+  return nullptr;
+}
+
+void CacheMirror::ApplyRedo(std::string_view redo, page::Lsn end_lsn) {
+  // All latches are held to the end, so that no reader sees half of a mini-transaction.
+  absl::InlinedVector<Frame*, 16> frames;
+  page::RedoReader reader(redo);
+  for (page::RedoRecord record; reader.ReadRecord(record);) {
+    Frame* frame = LatchCachedPage(record.page_id);
+    if (frame == nullptr && record.InitializesPage())
+      frame = pool_.loader.TryInstallUnusedFrame(record.page_id);
+    if (frame == nullptr) continue;
+    TUSKER_CHECK(page::ApplyRedo(pool_.frames.GetData(*frame), record, end_lsn) ==
+                 page::ApplyResult::kApplied);
+    frame->lsn.store(end_lsn, std::memory_order_relaxed);
+    frames.push_back(frame);
+  }
+  for (Frame* frame : frames) pool_.frames.Unlatch(*frame, /*is_changed=*/true);
+}
+
+void CacheMirror::Clear() {
+  is_sweep_interrupted_ |= !sweep_.is_frame_listed.empty();
+  is_warm_ = false;
+  sweep_ = {};
+  for (size_t index = 0; index < pool_.allocator.GetAllocatedBytes() / page::kPageBytes; ++index) {
+    const page::PageId page_id = pool_.frames.GetFrame(index).GetPageId();
+    if (Frame* frame = page_id != page::kNoPage ? LatchCachedPage(page_id) : nullptr)
+      pool_.allocator.FreeFrame(*frame);
+  }
+}
+
+void CacheMirror::MarkListed(const Frame& frame) {
+  const size_t index = pool_.frames.GetIndex(frame);
+  if (index >= sweep_.is_frame_listed.size()) sweep_.is_frame_listed.resize(index + 1);
+  sweep_.is_frame_listed[index] = true;
+}
+
+bool CacheMirror::MirrorPage(RankedPage page, bool may_load) {
+  ++sweep_.page_counts[page.frequency];
+  if (page.frequency < min_frequency_) return false;
+  Frame* frame = pool_.page_table.FindLocked(page.page_id);
+  const bool is_missing = frame == nullptr;
+  if (is_missing) {
+    if (!may_load) return false;
+    const bool has_frame = pool_.loader.Prewarm(page.page_id);
+    sweep_.lacks_frames |= !has_frame;
+    // A pool that is far below its limit is waiting for a grant of memory.
+    sweep_.missing_count +=
+        has_frame || pool_.allocator.GetAllocatedBytes() < pool_.allocator.GetLimitBytes() / 2;
+    frame = pool_.page_table.FindLocked(page.page_id);
+    if (frame == nullptr) return false;
+  }
+  sweep_.cached_count += !is_missing;
+  PageUsage usage = pool_.accesses.MakeUsage(page.frequency, /*is_unused=*/false);
+  usage.references =
+      std::min<int>(page.frequency / AccessTracker::kMinHotFrequency, PageUsage::kMaxReferences);
+  frame->usage.store(usage, std::memory_order_relaxed);
+  MarkListed(*frame);
+  return is_missing;
+}
+
+void CacheMirror::FinishSweep() {
+  const size_t resident_count = pool_.queues.GetResidentCount();
+  if (sweep_.lacks_frames) EvictUnlistedPages();
+  // The next sweep fills the frames that have become free.
+  sweep_.missing_count += resident_count - pool_.queues.GetResidentCount();
+  if (!std::exchange(is_sweep_interrupted_, false))
+    is_warm_ |= sweep_.missing_count * kCachedPagesPerMiss <= sweep_.cached_count;
+
+  const size_t frame_count = pool_.allocator.GetLimitBytes() / page::kPageBytes;
+  min_frequency_ = UINT8_MAX;
+  for (size_t page_count = sweep_.page_counts[min_frequency_];
+       min_frequency_ > 0 && page_count < frame_count;)
+    page_count += sweep_.page_counts[--min_frequency_];
+  sweep_ = {};
+}
+
+void CacheMirror::EvictUnlistedPages() {
+  sweep_.is_frame_listed.resize(pool_.queues.GetBoundary());
+  for (size_t index = 0; index < sweep_.is_frame_listed.size(); ++index) {
+    Frame& frame = pool_.frames.GetFrame(index);
+    if (!sweep_.is_frame_listed[index] && frame.TryLatchResident()) pool_.allocator.FreeFrame(frame);
+  }
+}
+
+}  // namespace tusker::buffer
