@@ -10,6 +10,7 @@
 #include "common/error.h"
 #include "common/log.h"
 #include "control/state_file.h"
+#include "gateway/saslprep.h"
 #include "gateway/ticket_database.h"
 #include "io/fiber.h"
 
@@ -101,7 +102,7 @@ absl::Status Gateway::LoadDatabaseUrls() {
     const std::string salt = database != nullptr ? database->GetRoute().verifier.salt
                                                  : environment_.random.GenerateBytes(kSaltBytes);
     const control::Route route{id, login.database_name, login.user_name,
-                               pgwire::MakeScramVerifier(login.password, salt)};
+                               pgwire::MakeScramVerifier(NormalizePassword(login.password), salt)};
     if (database == nullptr) database = std::make_shared<TicketDatabase>(*this, route);
     database->SetRoute(route);
     static_cast<TicketDatabase&>(*database).SetLogin(login);

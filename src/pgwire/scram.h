@@ -26,7 +26,7 @@ struct ScramVerifier {
 // The least that some drivers accept.
 inline constexpr uint32_t kScramIterationCount = 4096;
 
-// `password` must be ASCII, which SASLprep leaves unchanged.
+// `password` must be normalized with SASLprep, which leaves ASCII unchanged.
 ScramVerifier MakeScramVerifier(std::string_view password, std::string salt,
                                 uint32_t iteration_count = kScramIterationCount);
 // Parses PostgreSQL's form, SCRAM-SHA-256$iterations:salt$stored_key:server_key.

@@ -1,4 +1,4 @@
-"""Open bugs of passwords at an application gateway."""
+"""Non-ASCII passwords at an application gateway."""
 
 import subprocess
 from urllib.parse import quote
@@ -10,10 +10,10 @@ from test_application_gateway import ApplicationGateway, get_connection_error
 from support.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway does not apply SASLprep")
+# SASLprep changes the first three. It prohibits the control character, so clients use the last one as it is.
+@pytest.mark.parametrize("password", ["m\u00b2", "a\u00a0b", "a\u0308", "m\u00b2\u0007"])
 def test_application_gateway_accepts_a_password_that_saslprep_changes(
-        cluster, database_url, connection, tmp_path):
-    password = "m\u00b2"
+        cluster, database_url, connection, tmp_path, password):
     secret = connection.pgconn.encrypt_password(password.encode(), b"app", b"scram-sha-256").decode()
     connection.execute(f"CREATE USER app PASSWORD '{secret}'")
     role_url = f"postgresql://app:{quote(password)}@" + database_url.split("@")[1]
