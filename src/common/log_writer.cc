@@ -1,7 +1,9 @@
 #include "common/log_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
+#include <csignal>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -34,6 +36,12 @@ void LogWriter::Write(LogRecord record) {
 }
 
 bool LogWriter::StartThread() {
+  // The thread inherits this mask. It may outlive the point where the program blocks the signals that it
+  // handles.
+  sigset_t all_signals, old_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &old_mask);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &old_mask, nullptr); };
   try {
     std::thread thread([this] { DrainQueue(); });
     pthread_setname_np(thread.native_handle(), "log");

@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "common/log.h"
+#include "common/log_rotation.h"
 #include "common/status.h"
 
 namespace tusker::service {
@@ -98,6 +99,7 @@ void ParseFlags(CLI::App& app, int argument_count, char** arguments) {
 
 int InitializeProcess(const std::string& process_name) {
   InitializeLogging(process_name);
+  EnableLogThread();
   std::signal(SIGPIPE, SIG_IGN);
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

@@ -1,10 +1,13 @@
-"""A compute whose log cannot be written."""
+"""Programs whose log cannot be written."""
 
+import contextlib
 import os
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+from test_application_gateway import ApplicationGateway, get_connection_error
 
 from support.cluster import wait_until
 
@@ -40,3 +43,20 @@ def test_a_compute_serves_while_writes_to_its_log_hang(start_cluster):
         finally:
             log_path.unlink()
             cluster.run("down")
+
+
+def test_a_gateway_serves_while_writes_to_its_log_hang(cluster, database_url, tmp_path):
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(write_descriptor, bytes(4096))
+    os.set_blocking(write_descriptor, True)
+    gateway = ApplicationGateway(cluster, tmp_path / "urls")
+    gateway.urls_path.write_text(database_url)
+    url = gateway.make_local_url(database_url)
+    with open(read_descriptor), open(write_descriptor, "w") as log:
+        with subprocess.Popen(gateway.command, stderr=log) as process:
+            try:
+                wait_until(lambda: not get_connection_error(url, connect_timeout=5))
+            finally:
+                process.kill()
