@@ -38,7 +38,8 @@ std::vector<service::Sample> Agent::CollectMetrics() {
   for (const auto& [id, compute] : computes_) ids.push_back(id);
   io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
     const control::DatabaseId id = ids[index];
-    const control::ComputeDescription description = *DescribeCompute({id});
+    const control::ComputeDescription description =
+        *DescribeCompute({.database_id = id, .includes_space_usage = true});
     const Compute* const compute = FindCompute(id);
     if (compute == nullptr) return;
     const auto add_sample = [&](const char* name, auto value) {
@@ -61,6 +62,14 @@ std::vector<service::Sample> Agent::CollectMetrics() {
     add_sample("tusker_compute_page_hits_total", status.page_hits);
     add_sample("tusker_compute_page_misses_total", status.page_misses);
     add_sample("tusker_compute_unit_seconds_total", status.unit_seconds);
+    if (const int64_t quota_bytes = compute->config.assignment.storage_quota_bytes; quota_bytes != 0)
+      add_sample("tusker_compute_storage_quota_bytes", quota_bytes);
+    if (const std::optional<control::SpaceUsage>& usage = description.space_usage) {
+      if (usage->used_bytes) add_sample("tusker_compute_storage_used_bytes", *usage->used_bytes);
+      add_sample("tusker_compute_undo_bytes", usage->undo_bytes);
+      add_sample("tusker_compute_oldest_snapshot_lag_bytes", usage->oldest_snapshot_lag_bytes);
+      add_sample("tusker_compute_oldest_transaction_seconds", usage->oldest_transaction_seconds);
+    }
   });
   return samples;
 }

@@ -41,10 +41,24 @@ void SpaceLimit::CountUsedPages(BufferPool& pool) {
 int64_t SpaceLimit::MeasureUsedBytes(BufferPool& pool, int64_t limit_bytes) {
   constexpr auto kPageBytes = int64_t{page::kPageBytes};
   while (!is_count_known_) {
-    if (const int64_t bytes = GetAllocatedPageCount(pool) * kPageBytes; bytes <= limit_bytes) return bytes;
+    const int64_t bytes = GetAllocatedPageCount(pool) * kPageBytes;
+    if (allocated_bytes_ != bytes) allocated_bytes_ = bytes;  // Keeps the cache line shared.
+    if (bytes <= limit_bytes) return bytes;
     CountUsedPages(pool);
   }
   return used_page_count_.load(std::memory_order_relaxed) * kPageBytes;
+}
+
+std::optional<int64_t> SpaceLimit::GetUsedBytes() const {
+  if (is_count_known_) return used_page_count_ * int64_t{page::kPageBytes};
+  return allocated_bytes_ != 0 ? std::optional(allocated_bytes_.load()) : std::nullopt;
+}
+
+void SpaceLimit::ThrowDiskFull(std::string message, std::string hint) const {
+  Error error(sqlstate::kDiskFull, std::move(message));
+  error.hint = std::move(hint);
+  if (annotate_error_) annotate_error_(error);
+  throw Error(std::move(error));
 }
 
 void SpaceLimit::RequireSpace(BufferPool& pool) {
@@ -54,16 +68,14 @@ void SpaceLimit::RequireSpace(BufferPool& pool) {
   FreeAbandonedOverflow(pool);
   const int64_t used_bytes = MeasureUsedBytes(pool, limit_bytes);
   if (const int64_t quota_bytes = quota_bytes_.load(std::memory_order_relaxed); used_bytes > quota_bytes) {
-    throw Error(sqlstate::kDiskFull,
-                fmt::format("the database has reached its storage quota of {} MiB", quota_bytes / kMiB))
-        .WithHint(
-            "Delete rows or drop tables, or raise the quota with \"tusker db resize --storage-quota-mib\".");
+    ThrowDiskFull(
+        fmt::format("the database has reached its storage quota of {} MiB", quota_bytes / kMiB),
+        "Delete rows or drop tables, or raise the quota with \"tusker db resize --storage-quota-mib\".");
   }
   if (const int64_t share_bytes = share_bytes_.load(std::memory_order_relaxed); used_bytes > share_bytes) {
-    throw Error(sqlstate::kDiskFull,
-                fmt::format("the storage nodes have too little free disk for a database above {} MiB",
-                            share_bytes / kMiB))
-        .WithHint("Delete rows or drop tables, or add storage nodes.");
+    ThrowDiskFull(fmt::format("the storage nodes have too little free disk for a database above {} MiB",
+                              share_bytes / kMiB),
+                  "Delete rows or drop tables, or add storage nodes.");
   }
 }
 

@@ -2,6 +2,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "common/error.h"
 
 namespace tusker::buffer {
 
@@ -17,6 +21,11 @@ class SpaceLimit {
   void SetShare(int64_t bytes) { share_bytes_.store(bytes, std::memory_order_relaxed); }
   // Throws 53100 while the pages in use exceed either. May park. Hold no latch.
   void RequireSpace(BufferPool& pool);
+  // `annotate` adds what occupies the space to that error. Call it before a limit is set.
+  void SetErrorAnnotator(std::function<void(Error&)> annotate) { annotate_error_ = std::move(annotate); }
+  // No value before the first write of this process. Includes free pages while their count is unknown. Never
+  // parks.
+  std::optional<int64_t> GetUsedBytes() const;
 
   // For the allocator, which holds its page's latch. The free list's length is not stored. So the count is
   // unknown until the volume grows, which it does only when that list is empty, or until a limit needs it.
@@ -38,6 +47,10 @@ class SpaceLimit {
   // An upper bound, which is exact if it exceeds `limit_bytes`.
   int64_t MeasureUsedBytes(BufferPool& pool, int64_t limit_bytes);
 
+  [[noreturn]] void ThrowDiskFull(std::string message, std::string hint) const;
+
+  std::function<void(Error&)> annotate_error_;
+  std::atomic<int64_t> allocated_bytes_{0};  // The latest upper bound from MeasureUsedBytes, or zero.
   std::atomic<int64_t> quota_bytes_{INT64_MAX};
   std::atomic<int64_t> share_bytes_{INT64_MAX};
   std::atomic<bool> may_have_abandoned_value_{true};

@@ -338,7 +338,7 @@ class DatabaseCommands {
   }
   void ListSchedules() {
     context_.PrintRows(GetApi().Call("GET", GetPath() + "/schedules"), "schedules",
-                       {"id", "start_time", "end_time", "units"});
+                       {"id", "start_time", "end_time", "units", "prewarm", "prewarm_error"});
   }
   void Unschedule() { GetApi().Call("DELETE", fmt::format("{}/schedules/{}", GetPath(), schedule_id_)); }
 

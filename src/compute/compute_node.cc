@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "compute/prewarm_script.h"
+#include "compute/space_usage.h"
 #include "io/environment.h"
 #include "io/fiber.h"
 #include "resizing/allocation_guard.h"
@@ -76,6 +77,8 @@ absl::Status ComputeNode::Start() {
                         config_.assignment.commit_timeout_ns, [this] { resizer_->NotifyActivity(); }});
   link_server_->GetGrants().SetAssignedLoginVersion(config_.assignment.login_version);
   link_server_->AwaitLockHolders(config_.handover.lock_holder_count);
+  buffer::SpaceLimit& space_limit = buffer::GetSpaceLimit(*pool_);
+  space_limit.SetErrorAnnotator(MakeSpaceErrorAnnotator(*database_, space_limit));
   resizer_->Start();
   io::RunOnFiber(volume_thread_.GetLoop(), [this] {
     ready_resizer_ = &*resizer_;
@@ -132,6 +135,7 @@ void ComputeNode::ConnectToAgent() {
   };
   handlers.probe_worker = [this] { return ProbeWorker(); };
   handlers.get_status = [this] { return ready_resizer_->GetStatus(); };
+  handlers.get_space_usage = [this] { return MeasureSpaceUsage(*database_, buffer::GetSpaceLimit(*pool_)); };
   handlers.get_history = [this] { return ready_resizer_->GetHistory(); };
   handlers.list_former_logins = [this] { return link_server_->GetLoginNames().ListFormerLogins(); };
   agent_.emplace(io::MakeSystemEnvironment(volume_thread_.GetLoop()), config_, std::move(handlers));

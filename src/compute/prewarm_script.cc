@@ -32,14 +32,34 @@ void CheckStatement(sql::LocalSession& session, const ast::Statement& statement)
   session.RunAndDiscard(fmt::format("{}{}", is_read ? "EXPLAIN " : "", statement.text));
 }
 
+size_t GetStatementOffset(std::string_view script, const ast::Statement& statement) {
+  return script.find_first_not_of(" \t\r\n", statement.text.data() - script.data());
+}
+
+std::string DescribeFailure(std::string_view script, size_t offset, const Error& error) {
+  return fmt::format("line {} of the prewarm statements: {}",
+                     1 + std::ranges::count(script.substr(0, offset), '\n'), error.message);
+}
+
 }  // namespace
 
 void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script,
                       std::stop_token stop_token) {
   sql::LocalSession session = OpenSession(database, user_name);
-  const std::stop_callback terminator(std::move(stop_token),
-                                      [&] { database.TerminateSession(session.GetProcessId()); });
-  session.RunAndDiscard(script);
+  const std::stop_callback terminator(stop_token, [&] { database.TerminateSession(session.GetProcessId()); });
+  memory::Arena arena(database.GetAccountant(), memory::Consumer::kParser);
+  std::optional<Error> first_error;
+  for (const ast::Statement* statement : sql::ParseStatements(script, arena, &database.GetAccountant())) {
+    if (stop_token.stop_requested()) return;
+    try {
+      session.RunAndDiscard(statement->text);
+    } catch (const Error& error) {
+      if (!first_error)
+        first_error.emplace(error.sqlstate,
+                            DescribeFailure(script, GetStatementOffset(script, *statement), error));
+    }
+  }
+  if (first_error) throw Error(*std::move(first_error));
 }
 
 absl::Status CheckPrewarmScript(sql::Database& database, const std::string& user_name,
@@ -51,17 +71,14 @@ absl::Status CheckPrewarmScript(sql::Database& database, const std::string& user
     // Never committed.
     session.RunAndDiscard("BEGIN READ ONLY; SET statement_timeout = '2s'");
     for (const ast::Statement* statement : sql::ParseStatements(script, arena, &database.GetAccountant())) {
-      statement_offset = script.find_first_not_of(" \t\r\n", statement->text.data() - script.data());
+      statement_offset = GetStatementOffset(script, *statement);
       CheckStatement(session, *statement);
     }
   } catch (const Error& error) {
     // A statement that is slow, or waits for a lock, is not wrong.
     if (error.sqlstate == sqlstate::kQueryCanceled) return absl::OkStatus();
-    const std::string_view preceding_text =
-        std::string_view(script).substr(0, statement_offset.value_or(std::max(error.query_offset, 0)));
-    return absl::InvalidArgumentError(fmt::format("line {} of the prewarm statements: {}",
-                                                  1 + std::ranges::count(preceding_text, '\n'),
-                                                  error.message));
+    return absl::InvalidArgumentError(
+        DescribeFailure(script, statement_offset.value_or(std::max(error.query_offset, 0)), error));
   }
   return absl::OkStatus();
 }

@@ -12,7 +12,7 @@ class Database;
 
 namespace tusker::compute {
 
-// Throws Error. A stop request terminates the session.
+// Runs every statement, and then throws the first Error, if any. A stop request terminates the session.
 void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script,
                       std::stop_token stop_token);
 // Plans the queries without running them. Fails with kInvalidArgument, which names the line.

@@ -50,6 +50,8 @@ ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std:
     Close();
     return MakeResult(0);
   }
+  is_login_ = true;
+  bool has_issued_ticket = false;
   const auto error = CatchError([&] {
     const auto catalog = session_.GetDatabase().GetCatalog().GetDurableSnapshot();
     if (const sql::Role* role = catalog->FindRole(request.user_name)) {
@@ -58,9 +60,13 @@ ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std:
     }
     // `admit` may issue a link ticket.
     if (!request.owner_name.empty()) sql::AdmitRole(*catalog, request.user_name);
+    const size_t output_bytes = output.size();
     if (admit) admit();
-    session_.Open(request.user_name, request.parameters, request.owner_name);
+    has_issued_ticket = output.size() > output_bytes;
+    if (!has_issued_ticket) session_.Open(request.user_name, request.parameters, request.owner_name);
   });
+  // An application gateway needs no session, and must be able to renew its ticket at a connection limit.
+  if (has_issued_ticket) return AnswerAndClose(output, [] {});
   if (error) return Terminate(*error, output);
   SendReadyForQuery();
   return MakeResult(0);

@@ -82,6 +82,8 @@ class ProtocolSession : public ResultEncoder {
   virtual DiscardedMessages& FindDiscardedMessages() = 0;
 
  private:
+  Origin GetOrigin() const override { return is_login_ ? Origin::kLogin : Origin::kMove; }
+
   enum class Mode : uint8_t {
     kReady,
     kPaused,  // A statement continues with Session::Resume.
@@ -134,6 +136,7 @@ class ProtocolSession : public ResultEncoder {
   bool is_classifying_ : 1 = false;     // The failed request has stored DiscardedMessages.
   bool has_server_failed_block_ : 1 = false;
   bool is_waiting_for_lock_ : 1 = false;
+  bool is_login_ : 1 = false;           // Opened here, not moved from another compute.
   bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
 };
 

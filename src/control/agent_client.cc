@@ -260,6 +260,8 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
         description.history = handlers_.get_history();
       if (request && request->includes_former_logins && handlers_.list_former_logins)
         description.former_logins = handlers_.list_former_logins();
+      if (request && request->includes_space_usage && handlers_.get_space_usage)
+        description.space_usage = handlers_.get_space_usage();
     }
     channel.Reply(message.call_id, Encode(description));
   }

@@ -38,6 +38,7 @@ class AgentClient {
     std::function<ComputeStatus()> get_status;
     std::function<std::vector<ResizeEvent>()> get_history;
     std::function<std::vector<FormerLogins>()> list_former_logins;
+    std::function<SpaceUsage()> get_space_usage;
   };
 
   // Create it before opening the volume, so that status output can say what the compute waits for.

@@ -72,6 +72,17 @@ struct FormerLogins {
   TUSKER_FIELDS(database_name, last_start_time_us, session_count)
 };
 
+// What counts toward the storage quota, and what keeps it from being freed.
+struct SpaceUsage {
+  std::optional<int64_t> used_bytes;  // See buffer::SpaceLimit::GetUsedBytes.
+  int64_t undo_bytes = 0;
+  int64_t oldest_snapshot_lag_bytes = 0;
+  uint32_t oldest_transaction_pid = 0;  // Zero if none is open.
+  double oldest_transaction_seconds = 0;
+  TUSKER_FIELDS(used_bytes, undo_bytes, oldest_snapshot_lag_bytes, oldest_transaction_pid,
+                oldest_transaction_seconds)
+};
+
 struct ComputeDescription {
   int pid = 0;
   std::string waiting_for;  // Not empty if the compute does not serve.
@@ -81,7 +92,8 @@ struct ComputeDescription {
   bool is_outdated = false;  // Set by the agent: the process does not run the program that is installed now.
   // No value unless it was requested, or if the agent or compute is of an older release.
   std::optional<std::vector<FormerLogins>> former_logins;
-  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated, former_logins)
+  std::optional<SpaceUsage> space_usage;  // Likewise.
+  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated, former_logins, space_usage)
 };
 
 // Controller to agent, and agent to compute.
@@ -92,7 +104,8 @@ struct DescribeCompute {
   DatabaseId database_id = 0;
   bool includes_history = false;
   bool includes_former_logins = false;
-  TUSKER_FIELDS(database_id, includes_history, includes_former_logins)
+  bool includes_space_usage = false;
+  TUSKER_FIELDS(database_id, includes_history, includes_former_logins, includes_space_usage)
 };
 
 // Compute to agent, and agent to controller. Succeeds only if etcd has this generation now.

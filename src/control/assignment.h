@@ -109,7 +109,15 @@ absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path);
 absl::Status LockAssignment(const std::string& directory);
 std::string GetAssignmentLockPath(const std::string& directory);
 
-// The columns of tusker_status.
+// How far the compute has run the prewarm statements of an active schedule.
+struct PrewarmOutcome {
+  uint64_t schedule_id = 0;
+  std::string state;  // "running", "succeeded" or "failed".
+  std::string error_message;
+  TUSKER_FIELDS(schedule_id, state, error_message)
+};
+
+// The columns of tusker_status, and the prewarms.
 struct ComputeStatus {
   int units = 0;
   int target_units = 0;
@@ -126,9 +134,10 @@ struct ComputeStatus {
   int64_t page_hits = 0;
   int64_t page_misses = 0;
   double unit_seconds = 0;
+  std::vector<PrewarmOutcome> prewarm_outcomes;
   TUSKER_FIELDS(units, target_units, min_units, max_units, resize_state, resize_reason, buffer_pool_bytes,
                 buffer_pool_limit_bytes, working_set_bytes, memory_used_bytes, memory_cap_bytes,
-                session_count, page_hits, page_misses, unit_seconds)
+                session_count, page_hits, page_misses, unit_seconds, prewarm_outcomes)
 };
 
 // The size that holds the compute's memory without its cache. A cap grows less than in proportion to the

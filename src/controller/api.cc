@@ -116,6 +116,24 @@ json DescribeSchedule(const control::Schedule& schedule) {
           {"prewarm_sql", schedule.prewarm_sql}};
 }
 
+json DescribePrewarm(const control::Schedule& schedule, const control::ComputeDescription& compute) {
+  if (schedule.prewarm_sql.empty()) return json::object();
+  const std::vector<control::PrewarmOutcome>& outcomes = compute.status.prewarm_outcomes;
+  const auto outcome = std::ranges::find(outcomes, schedule.id, &control::PrewarmOutcome::schedule_id);
+  if (outcome == outcomes.end()) return {{"prewarm", compute.waiting_for.empty() ? "pending" : "unknown"}};
+  return {{"prewarm", outcome->state},
+          {"prewarm_error", outcome->error_message.empty() ? json() : json(outcome->error_message)}};
+}
+
+json DescribeSpaceUsage(const control::SpaceUsage& usage) {
+  const bool has_transaction = usage.oldest_transaction_pid != 0;
+  return {{"storage_used_bytes", usage.used_bytes ? json(*usage.used_bytes) : json()},
+          {"undo_bytes", usage.undo_bytes},
+          {"oldest_snapshot_lag_bytes", usage.oldest_snapshot_lag_bytes},
+          {"oldest_transaction_pid", has_transaction ? json(usage.oldest_transaction_pid) : json()},
+          {"oldest_transaction_seconds", has_transaction ? json(usage.oldest_transaction_seconds) : json()}};
+}
+
 json DescribeStatus(const control::ComputeStatus& status) {
   return {{"units", status.units},
           {"target_units", status.target_units},
@@ -455,6 +473,7 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
         {{"state", "starting"}, {"waiting_for", "its volume is being rebuilt from three copies"}});
   } else if (compute.waiting_for.empty()) {
     description.update(DescribeStatus(compute.status));
+    if (compute.space_usage) description.update(DescribeSpaceUsage(*compute.space_usage));
     if (const std::string stall = fleet_.DescribeStall(record); !stall.empty())
       description.update({{"state", "stalled"}, {"waiting_for", stall}});
   } else {
@@ -719,10 +738,14 @@ Api::Result Api::GetTotalUsage(const Call& call) {
 
 Api::Result Api::ListSchedules(const Call& call) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
+  const bool has_prewarm =
+      std::ranges::any_of(record.assignment.schedules,
+                          [](const control::Schedule& schedule) { return !schedule.prewarm_sql.empty(); });
+  const auto compute = has_prewarm ? fleet_.DescribeCompute(record, false) : control::ComputeDescription();
   json schedules = json::array();
   for (const control::Schedule& schedule : record.assignment.schedules) {
-    if (schedule.end_time_us > io::GetSystemClock().GetWallTimeUs())
-      schedules.push_back(DescribeSchedule(schedule));
+    if (schedule.end_time_us <= io::GetSystemClock().GetWallTimeUs()) continue;
+    schedules.emplace_back(DescribeSchedule(schedule)).update(DescribePrewarm(schedule, compute));
   }
   return json{{"schedules", schedules}};
 }

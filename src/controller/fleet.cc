@@ -121,7 +121,9 @@ absl::StatusOr<DatabaseRecord> Fleet::GetReadyDatabase(const std::string& name) 
 }
 
 control::ComputeDescription Fleet::DescribeCompute(const DatabaseRecord& record, bool includes_history) {
-  const control::DescribeCompute request{record.assignment.database_id, includes_history};
+  const control::DescribeCompute request{.database_id = record.assignment.database_id,
+                                         .includes_history = includes_history,
+                                         .includes_space_usage = true};
   if (auto description = nodes_.CallAgent(record.host, request, kDescribeTimeoutNs); description.ok())
     return *std::move(description);
   return {.waiting_for = fmt::format("the agent of host {} does not answer", record.host)};

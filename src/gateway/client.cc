@@ -129,7 +129,7 @@ size_t Client::ContinueHandshake(std::string_view input) {
   } else if (step == Handshake::Step::kAuthenticated) {
     gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
     stream_->SetReading(false);
-    slot_.AssignToDatabase(handshake_->GetDatabaseId());
+    slot_.AssignToDatabase(handshake_->GetDatabaseId(), handshake_->GetSession().owner_name.empty());
     gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
   }
   return input_bytes - input.size();

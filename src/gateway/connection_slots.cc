@@ -1,6 +1,7 @@
 #include "gateway/connection_slots.h"
 
 #include "common/error.h"
+#include "pgwire/owner_reserve.h"
 
 namespace tusker::gateway {
 namespace {
@@ -21,7 +22,9 @@ ConnectionSlots::Slot::~Slot() {
     return;
   }
   ++slots_.free_count_;
-  if (--slots_.session_counts_[*database_id_] == 0) slots_.session_counts_.erase(*database_id_);
+  SessionCounts& counts = slots_.session_counts_[*database_id_];
+  counts.owner_count -= is_owner_;
+  if (--counts.total_count == 0) slots_.session_counts_.erase(*database_id_);
 }
 
 std::shared_ptr<SharedVerifiers> ConnectionSlots::Slot::ChargeLoginQuery(control::DatabaseId database_id,
@@ -41,17 +44,27 @@ std::shared_ptr<SharedVerifiers> ConnectionSlots::Slot::ChargeLoginQuery(control
   return nullptr;
 }
 
-void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id) {
+bool ConnectionSlots::HasFreeSlot(SessionCounts counts, bool is_owner) const {
+  constexpr size_t kReserveCount = pgwire::kOwnerReserveCount;
+  // Other databases' sessions can reduce the share below what the database's roles already have.
+  if (is_owner && counts.owner_count < kReserveCount) return free_count_ > 0;
+  const size_t reserved_count = is_owner ? 0 : kReserveCount;
+  return free_count_ > kReserveCount &&
+         counts.total_count + reserved_count < kMaxSessionsPerFreeSlot * (free_count_ - reserved_count);
+}
+
+void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id, bool is_owner) {
   if (has_login_query_) slots_.login_query_buckets_.at(database_id).Refund(1, kFailedLoginQueriesPerSecond);
   const auto entry = slots_.session_counts_.find(database_id);
-  const size_t session_count = entry == slots_.session_counts_.end() ? 0 : entry->second;
-  if (session_count >= kMaxSessionsPerFreeSlot * slots_.free_count_) {
+  const SessionCounts counts = entry == slots_.session_counts_.end() ? SessionCounts() : entry->second;
+  if (!slots_.HasFreeSlot(counts, is_owner)) {
     ThrowError(
         sqlstate::kTooManyConnections,
         "too many connections: the database has {} on this gateway, which keeps its last {} for others",
-        session_count, slots_.free_count_);
+        counts.total_count, slots_.free_count_);
   }
-  ++slots_.session_counts_[database_id];
+  slots_.session_counts_[database_id] = {counts.total_count + 1, counts.owner_count + is_owner};
+  is_owner_ = is_owner;
   --slots_.free_count_;
   slots_.handshakes_.erase(handshake_);
   database_id_ = database_id;

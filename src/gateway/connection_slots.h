@@ -1,5 +1,4 @@
-// Divides a gateway's connections, so that neither one database nor unauthenticated sockets can take them
-// all.
+// Divides a gateway's connections, so that no database, role or unauthenticated client can take them all.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,14 +29,15 @@ class ConnectionSlots {
     // Returns null if the login may have a query of its own: not too many recent ones of the database have
     // failed.
     std::shared_ptr<SharedVerifiers> ChargeLoginQuery(control::DatabaseId database_id, int64_t now_ns);
-    // Throws 53300 if the database has used its share.
-    void AssignToDatabase(control::DatabaseId database_id);
+    // Throws 53300 if the database has used its share, of which the last slots are reserved for its owner.
+    void AssignToDatabase(control::DatabaseId database_id, bool is_owner);
 
    private:
     ConnectionSlots& slots_;
     const std::list<pgwire::SessionId>::iterator handshake_;  // Valid until there is a database.
     std::optional<control::DatabaseId> database_id_;
     bool has_login_query_ = false;
+    bool is_owner_ = false;
   };
 
   explicit ConnectionSlots(size_t max_session_count)
@@ -47,10 +47,17 @@ class ConnectionSlots {
   std::optional<pgwire::SessionId> FindHandshakeToEvict() const;
 
  private:
+  struct SessionCounts {
+    size_t total_count = 0;
+    size_t owner_count = 0;
+  };
+
+  bool HasFreeSlot(SessionCounts counts, bool is_owner) const;
+
   const size_t max_session_count_;
   size_t free_count_;
   std::list<pgwire::SessionId> handshakes_;  // The oldest first.
-  absl::flat_hash_map<control::DatabaseId, size_t> session_counts_;
+  absl::flat_hash_map<control::DatabaseId, SessionCounts> session_counts_;
   absl::flat_hash_map<control::DatabaseId, TokenBucket> login_query_buckets_;
   absl::flat_hash_map<control::DatabaseId, std::weak_ptr<SharedVerifiers>> shared_verifiers_;
 };

@@ -9,6 +9,37 @@
 namespace tusker::gateway {
 namespace {
 
+// Returns the number of sessions that were admitted before the first refusal.
+int OpenSessions(ConnectionSlots& slots, std::deque<ConnectionSlots::Slot>& sessions,
+                 control::DatabaseId database_id, bool is_owner, int max_count = 1000) {
+  for (int count = 0; count < max_count; ++count) {
+    try {
+      sessions.emplace_back(slots, 0).AssignToDatabase(database_id, is_owner);
+    } catch (const Error&) {
+      sessions.pop_back();
+      return count;
+    }
+  }
+  return max_count;
+}
+
+TEST(ConnectionSlotsTest, RolesLeaveAReserveBesideTheOpenSessionsOfTheOwner) {
+  ConnectionSlots slots(90);
+  std::deque<ConnectionSlots::Slot> sessions;
+  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true, 10), 10);
+  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/false), 67);
+  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 3);
+}
+
+TEST(ConnectionSlotsTest, RolesOfOtherDatabasesDoNotTakeTheReserve) {
+  ConnectionSlots slots(90);
+  std::deque<ConnectionSlots::Slot> sessions;
+  for (control::DatabaseId id = 1; id < 20; ++id) OpenSessions(slots, sessions, id, /*is_owner=*/false);
+  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 3);
+  sessions.pop_back();
+  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 1);
+}
+
 TEST(ConnectionSlotsTest, OnlyFailedLoginsCountTowardTheLimitOfLoginQueries) {
   constexpr control::DatabaseId kDatabaseId = 1;
   ConnectionSlots slots(1000);
@@ -16,7 +47,7 @@ TEST(ConnectionSlotsTest, OnlyFailedLoginsCountTowardTheLimitOfLoginQueries) {
     std::deque<ConnectionSlots::Slot> logins;
     for (pgwire::SessionId id = 0; id < 800; ++id)
       ASSERT_EQ(logins.emplace_back(slots, id).ChargeLoginQuery(kDatabaseId, 0), nullptr);
-    for (ConnectionSlots::Slot& login : logins) login.AssignToDatabase(kDatabaseId);
+    for (ConnectionSlots::Slot& login : logins) login.AssignToDatabase(kDatabaseId, /*is_owner=*/false);
   }
   const auto count_admitted_queries = [&](int64_t now_ns) {
     int count = 0;

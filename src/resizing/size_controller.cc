@@ -274,17 +274,26 @@ void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
   for (const control::Schedule* schedule : schedules.active_schedules) {
     if (schedule->prewarm_sql.empty() || prewarm_stop_sources_.contains(schedule->id)) continue;
     const std::stop_token stop_token = prewarm_stop_sources_[schedule->id].get_token();
+    RecordPrewarmOutcome({schedule->id, "running"});
     fibers_.Spawn(loop_, [this, id = schedule->id, sql = schedule->prewarm_sql, stop_token] {
       const int64_t start_ns = GetNowNs();
       try {
         host_.RunPrewarmSql(sql, stop_token);
+        if (stop_token.stop_requested()) return;
+        RecordPrewarmOutcome({id, "succeeded"});
         LogInfo("prewarmed for schedule {} in {} ms", id, (GetNowNs() - start_ns) / kMillisecond);
       } catch (const Error& error) {
         if (stop_token.stop_requested()) return;
+        RecordPrewarmOutcome({id, "failed", fmt::format("{:.1000}", error.message)});
         LogWarning("the prewarm statements of schedule {} failed: {}", id, error.message);
       }
     });
   }
+}
+
+void SizeController::RecordPrewarmOutcome(const control::PrewarmOutcome& outcome) {
+  const std::lock_guard lock(status_mutex_);
+  prewarm_outcomes_[outcome.schedule_id] = outcome;
 }
 
 void SizeController::StopInactivePrewarms(const ScheduleState& schedules) {
@@ -293,6 +302,8 @@ void SizeController::StopInactivePrewarms(const ScheduleState& schedules) {
       ++entry;
     } else {
       entry->second.request_stop();
+      const std::lock_guard lock(status_mutex_);
+      prewarm_outcomes_.erase(entry->first);
       entry = prewarm_stop_sources_.erase(entry);
     }
   }
@@ -478,6 +489,7 @@ control::ComputeStatus SizeController::GetStatus() {
   const int64_t used_bytes = accountant_.GetUsedBytes();
   std::unique_lock lock(status_mutex_);
   control::ComputeStatus status = status_;
+  for (const auto& [id, outcome] : prewarm_outcomes_) status.prewarm_outcomes.push_back(outcome);
   lock.unlock();
   status.unit_seconds = history_.GetTotals().unit_seconds;
   status.buffer_pool_bytes = pool.resident_bytes;

@@ -85,6 +85,7 @@ class SizeController {
   int ChooseNextUnits();
   void MoveTowardTarget();
   void StartScheduledPrewarms(const ScheduleState& schedules);
+  void RecordPrewarmOutcome(const control::PrewarmOutcome& outcome);
   void StopInactivePrewarms(const ScheduleState& schedules);
   void WaitForNextDecision(const ScheduleState& schedules);
 
@@ -137,7 +138,8 @@ class SizeController {
   int loading_units_ = 0;  // See Resizer::SetLoadingUnits.
   int64_t last_release_ns_ = 0;
   int64_t last_plan_trim_ns_ = 0;
-  std::map<uint64_t, std::stop_source> prewarm_stop_sources_;  // By the id of an active schedule.
+  std::map<uint64_t, std::stop_source> prewarm_stop_sources_;     // By the id of an active schedule.
+  std::map<uint64_t, control::PrewarmOutcome> prewarm_outcomes_;  // Likewise. Guarded by status_mutex_.
 
   int units_;
   int target_units_;  // The policy's choice.

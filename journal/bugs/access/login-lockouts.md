@@ -32,6 +32,6 @@ protocol. An older compute answers it with nothing, and the login then gets 5330
 **Cause.** The ticket was issued before `LOGIN` and `CONNECT` were checked, and any role could ask for all of them.
 
 **Fix.** The check comes first. When tickets run out, the role with the most that have no link loses its oldest. A ticket also records its
-role's OID, so it opens no session for the next role of that name. A role that holds 1,024 links open still uses the limit up.
+role's OID, so it opens no session for the next role of that name. If all 1,024 have a link, the role with the most loses one to a role with fewer ([outdated logins](outdated-logins.md)).
 
-**Tests.** `test_role_cannot_take_all_tickets`, `test_ticket_does_not_pass_to_the_next_role_of_its_name`.
+**Tests.** `test_role_cannot_take_all_tickets`, `test_a_role_that_holds_every_link_locks_out_no_other`, `test_ticket_does_not_pass_to_the_next_role_of_its_name`.

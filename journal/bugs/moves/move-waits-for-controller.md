@@ -24,6 +24,7 @@ compute as outdated. Such a start now waits for the save, for up to 5 s.
 
 Letting the old host take the database back after a timeout was rejected: a paused controller can still publish.
 
-**Cost.** One more call between the agents for each move. If the old or the new agent fails in those 250 ms together with every controller, the sessions still wait for a controller.
+**Cost.** One more call between the agents for each move. If the old or the new agent fails in those 250 ms together with every controller, the sessions still wait for a controller. That is a limit, which the manual states. The surviving agent cannot tell a failed peer from a partitioned one that
+still serves or has called the move off, so deciding alone could start two writers. Only a controller, through etcd, can choose the host, as in every failover.
 
 **Tests.** `test_a_committed_move_finishes_without_the_controller`, and the simulator's `controller_fails_before_publication` and `host_pauses_during_move`.

@@ -139,6 +139,17 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
                  "ALTER DATABASE \"{}\" RESET default_transaction_read_only; COMMIT\n",
                  name);
     }
+    if (const std::string limit(
+            unchanged_session
+                .Execute("SELECT datconnlimit FROM pg_database WHERE datname = current_database()")
+                .GetText());
+        limit != "-1") {
+      defaults.push_back({"CONNECTION LIMIT", "CONNECTION LIMIT " + limit});
+      fmt::print(stderr,
+                 "Note: the source has a connection limit of {}, and so has the copy. To remove it, run: "
+                 "ALTER DATABASE \"{}\" CONNECTION LIMIT -1\n",
+                 limit, name);
+    }
   }
   ExpandUserSchema(*source, defaults);
   ExpandUserSchema(*source, schema.before_data);

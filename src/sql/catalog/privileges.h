@@ -26,7 +26,9 @@ struct Role {
   std::optional<int64_t> password_expiry;  // A timestamptz.
   std::vector<Oid> parent_oids;            // The roles of which it is a direct member.
   std::vector<std::pair<std::string, std::string>> settings;  // The defaults of its sessions.
-  TUSKER_FIELDS(oid, name, can_log_in, inherits, password_verifier, password_expiry, parent_oids, settings)
+  int32_t connection_limit = -1;                              // Negative: none.
+  TUSKER_FIELDS(oid, name, can_log_in, inherits, password_verifier, password_expiry, parent_oids, settings,
+                connection_limit)
 };
 
 using PrivilegeMask = uint16_t;
@@ -78,8 +80,14 @@ struct ObjectPrivileges {
   std::optional<GrantList> grants;  // Nothing: GetInitialGrants.
   // Of a schema, what is added for its new objects. Of the database, what replaces GetInitialGrants for them.
   std::vector<std::pair<SecuredKind, GrantList>> default_grants;
-  TUSKER_FIELDS(object_oid, grants, default_grants)
+  int32_t connection_limit = -1;  // Only of the database. Negative: none.
+  TUSKER_FIELDS(object_oid, grants, default_grants, connection_limit)
 };
+
+inline int32_t GetDatabaseConnectionLimit(const CatalogSnapshot& catalog) {
+  const ObjectPrivileges* privileges = catalog.FindPrivileges(kDatabaseOid);
+  return privileges != nullptr ? privileges->connection_limit : -1;
+}
 
 GrantList GetInitialGrants(const CatalogSnapshot& catalog, SecuredKind kind, Oid object_oid);
 GrantList GetGrants(const CatalogSnapshot& catalog, SecuredKind kind, Oid object_oid);

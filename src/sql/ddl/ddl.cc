@@ -29,6 +29,7 @@ void AlterDatabaseSet(SchemaChange& change, const ast::AlterDatabaseSetStatement
   if (statement.database != context.functions.GetDatabaseName()) {
     ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", statement.database);
   }
+  if (statement.setting == nullptr) return SetDatabaseOptions(change, statement);
   change.LockName(kPgCatalogSchemaOid, "pg_db_role_setting");
   const ast::SetStatement& setting = *statement.setting;
   if (setting.action == Action::kResetAll) {

@@ -1,5 +1,7 @@
 #include "sql/ddl/roles.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "io/random.h"
@@ -58,6 +60,14 @@ void SetMembership(const SchemaChange& change, Oid parent_oid, Oid member_oid, b
   change.GetContext().catalog.PutRole(std::move(member));
 }
 
+int32_t ParseConnectionLimit(const ast::Option& option) {
+  int32_t limit = -1;
+  if (option.has_value && !absl::SimpleAtoi(std::string(option.value), &limit))
+    ThrowError(sqlstate::kSyntaxError, "{} requires an integer value", option.name);
+  if (limit < -1) ThrowError(sqlstate::kInvalidParameterValue, "invalid connection limit: {}", limit);
+  return limit;
+}
+
 void ApplyOption(const SchemaChange& change, const ast::Option& option, Role& role) {
   if (option.name == "canlogin") {
     role.can_log_in = ast::GetBooleanOption(option);
@@ -69,8 +79,9 @@ void ApplyOption(const SchemaChange& change, const ast::Option& option, Role& ro
     memory::Arena arena;
     role.password_expiry =
         ParseText(oid::kTimestamptz, option.value, change.GetContext().functions, arena).GetInteger();
-  } else if (option.value != "false" && option.value != "-1" &&
-             !ContainsWord("addroleto rolemembers", option.name)) {
+  } else if (option.name == "connectionlimit") {
+    role.connection_limit = ParseConnectionLimit(option);
+  } else if (option.value != "false" && !ContainsWord("addroleto rolemembers", option.name)) {
     ThrowNotSupported(fmt::format("the role attribute {}", option.name));
   }
 }
@@ -158,6 +169,20 @@ void ChangeRole(SchemaChange& change, const ast::RoleStatement& statement) {
       if (statement.action == Action::kDropOwned) RevokeAllPrivileges(change, role.oid);
     }
   }
+}
+
+void SetDatabaseOptions(SchemaChange& change, const ast::AlterDatabaseSetStatement& statement) {
+  LockRoles(change, statement);
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  const ObjectPrivileges* stored = catalog->FindPrivileges(kDatabaseOid);
+  ObjectPrivileges privileges = stored != nullptr ? *stored : ObjectPrivileges{kDatabaseOid};
+  for (const ast::Option& option : statement.options) {
+    if (option.name != "connection_limit")
+      ThrowNotSupported(fmt::format("the database option {}", option.name));
+    privileges.connection_limit = ParseConnectionLimit(option);
+  }
+  if (statement.options.size() > 1) ThrowError(sqlstate::kSyntaxError, "conflicting or redundant options");
+  change.GetContext().catalog.PutPrivileges(std::move(privileges));
 }
 
 void GrantRole(SchemaChange& change, const ast::GrantRoleStatement& statement) {

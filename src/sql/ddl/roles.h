@@ -10,6 +10,8 @@ namespace tusker::sql {
 // roles.cc
 void ChangeRole(SchemaChange& change, const ast::RoleStatement& statement);
 void GrantRole(SchemaChange& change, const ast::GrantRoleStatement& statement);
+// ALTER DATABASE ... CONNECTION LIMIT.
+void SetDatabaseOptions(SchemaChange& change, const ast::AlterDatabaseSetStatement& statement);
 // One lock orders all changes of roles and privileges. Authorizes `statement` again once it is held.
 void LockRoles(const SchemaChange& change, const ast::Statement& statement);
 // For a name as the syntax tree has it, other than PUBLIC.

@@ -231,6 +231,7 @@ struct CopyStatement : StatementOf<StatementKind::kCopy> {
 struct AlterDatabaseSetStatement : StatementOf<StatementKind::kAlterDatabaseSet> {
   std::string_view database;
   SetStatement* setting = nullptr;
+  std::span<Option> options;  // Instead of `setting`: connection_limit, allow_connections, ...
 };
 
 }  // namespace tusker::sql::ast

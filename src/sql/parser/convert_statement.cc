@@ -338,6 +338,14 @@ ast::Statement* Converter::ConvertStatement(const Node* node) {
       statement->is_nowait = raw.nowait;
       return statement;
     }
+    case T_AlterDatabaseStmt: {
+      const auto& raw = CastNode<AlterDatabaseStmt>(node);
+      auto* statement = NewStatement<ast::AlterDatabaseSetStatement>("ALTER DATABASE");
+      statement->database = CopyString(raw.dbname);
+      statement->options =
+          ConvertList<DefElem>(raw.options, [&](const DefElem* option) { return ConvertOption(option); });
+      return statement;
+    }
     case T_AlterDatabaseSetStmt: {
       const auto& raw = CastNode<AlterDatabaseSetStmt>(node);
       if (raw.setstmt->kind == VAR_SET_MULTI) RefuseFeature("ALTER DATABASE SET TRANSACTION");

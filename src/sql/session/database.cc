@@ -62,6 +62,19 @@ bool Database::TerminateSession(uint32_t process_id) {
                       [](SessionData& session) { session.Terminate(TerminationReason::kAdministrator); });
 }
 
+std::optional<OpenTransaction> Database::FindOldestTransaction() {
+  std::optional<OpenTransaction> oldest;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [process_id, session] : sessions_) {
+    const std::lock_guard activity_lock(session.data->activity.lock);
+    if (session.data->active == nullptr) continue;
+    const int64_t start_time_us = session.data->active->transaction_start_us.load(std::memory_order_relaxed);
+    if (start_time_us != 0 && (!oldest || start_time_us < oldest->start_time_us))
+      oldest = {process_id, start_time_us};
+  }
+  return oldest;
+}
+
 uint32_t Database::AllocateProcessId() {
   const std::lock_guard lock(mutex_);
   do {
@@ -71,20 +84,23 @@ uint32_t Database::AllocateProcessId() {
 }
 
 void Database::AddSession(SessionData& session) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = catalog_.GetDurableSnapshot();
+  const Oid role_oid = session.settings->session_role_oid;
+  const SessionClient::Origin origin = session.client.GetOrigin();
   const std::lock_guard lock(mutex_);
-  if (std::ssize(sessions_) >= kMaxSessionCount) {
-    ThrowError(sqlstate::kTooManyConnections, "too many connections: a database can have {} sessions",
-               kMaxSessionCount);
-  }
-  if (!sessions_.emplace(session.engine_state.GetSessionId(), &session).second) {
-    ThrowError(sqlstate::kTooManyConnections, "process id {} is in use", session.engine_state.GetSessionId());
-  }
+  if (origin == SessionClient::Origin::kLogin) connection_limits_.CheckLogin(*catalog, role_oid, name_);
+  const auto [entry, is_new] =
+      sessions_.emplace(session.engine_state.GetSessionId(), RegisteredSession{&session});
+  if (!is_new) ThrowError(sqlstate::kTooManyConnections, "process id {} is in use", entry->first);
+  if (origin != SessionClient::Origin::kInternal)
+    connection_limits_.AddSession(entry->second.counted_role_oid.emplace(role_oid));
   ++session_count_;
 }
 
 void Database::RemoveSession(SessionData& session) {
   const std::lock_guard lock(mutex_);
-  sessions_.erase(session.engine_state.GetSessionId());
+  if (const auto role_oid = sessions_.extract(session.engine_state.GetSessionId()).mapped().counted_role_oid)
+    connection_limits_.RemoveSession(*role_oid);
   if (sessions_.size() < sessions_.capacity() / 8) sessions_.rehash(0);
   --session_count_;
 }
@@ -93,7 +109,7 @@ bool Database::VisitSession(uint32_t process_id, absl::FunctionRef<void(SessionD
   const std::lock_guard lock(mutex_);
   const auto position = sessions_.find(process_id);
   if (position == sessions_.end()) return false;
-  visit(*position->second);
+  visit(*position->second.data);
   return true;
 }
 

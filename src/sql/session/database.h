@@ -8,11 +8,13 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "io/event_loop.h"
 #include "memory/accountant.h"
 #include "sql/catalog/catalog.h"
+#include "sql/session/connection_limits.h"
 #include "sql/session/monitoring/statement_statistics.h"
 #include "sql/session/object_pool.h"
 #include "sql/session/plan_cache.h"
@@ -29,11 +31,14 @@ struct SessionData;
 struct SpillSpace;
 struct Workspace;
 
+struct OpenTransaction {
+  uint32_t process_id = 0;
+  int64_t start_time_us = 0;
+};
+
 // Thread-safe. Every argument outlives it, and it outlives its sessions.
 class Database {
  public:
-  static constexpr int64_t kMaxSessionCount = 100'000;
-
   // Registers the virtual tables and functions that describe sessions. Timeouts run on `timer_loop`.
   // Construct and destroy it on a fiber or outside any loop.
   Database(std::string name, Catalog& catalog, SpillSpace& spill_space, io::EventLoop& timer_loop);
@@ -51,6 +56,9 @@ class Database {
   bool CancelStatement(uint32_t process_id);
   bool TerminateSession(uint32_t process_id);
 
+  // Visits every session. Never parks.
+  std::optional<OpenTransaction> FindOldestTransaction();
+
   // Frees the pooled objects that active sessions would reuse.
   void ReleaseIdleMemory();
 
@@ -67,7 +75,7 @@ class Database {
   ObjectPool<ActiveSessionSlot>& GetActiveSessionPool() { return *active_session_pool_; }
 
   uint32_t AllocateProcessId();
-  // Throws 53300 past kMaxSessionCount.
+  // Throws 53300 past a connection limit, unless the session is internal or has moved from another compute.
   void AddSession(SessionData& session);
   void RemoveSession(SessionData& session);
   // The visitor runs under a lock that keeps the session alive. It must not park.
@@ -77,6 +85,11 @@ class Database {
   void ChargeSessions(int64_t change_bytes, bool can_wait);
 
  private:
+  struct RegisteredSession {
+    SessionData* data;
+    std::optional<Oid> counted_role_oid;  // No value for an internal session.
+  };
+
   const std::string name_;
   const int64_t start_time_us_;
   Catalog& catalog_;
@@ -89,9 +102,10 @@ class Database {
   std::atomic<int64_t> session_count_{0};
 
   std::mutex mutex_;
-  uint32_t last_process_id_ = 0;                          // Guarded by mutex_.
-  absl::flat_hash_map<uint32_t, SessionData*> sessions_;  // Guarded by mutex_.
-  memory::Reservation session_reservation_;               // Guarded by mutex_.
+  uint32_t last_process_id_ = 0;                               // Guarded by mutex_.
+  absl::flat_hash_map<uint32_t, RegisteredSession> sessions_;  // Guarded by mutex_.
+  ConnectionLimits connection_limits_;                         // Guarded by mutex_.
+  memory::Reservation session_reservation_;                    // Guarded by mutex_.
 
   // Last, so that their fibers and timers stop first.
   const std::unique_ptr<NotificationHub> notification_hub_;

@@ -9,7 +9,12 @@ namespace tusker::sql {
 LocalSession::LocalSession(Database& database, std::string_view user_name,
                            const std::vector<std::pair<std::string, std::string>>& parameters)
     : session_(database, *this, database.AllocateProcessId()) {
-  session_.Open(user_name, parameters);
+  std::vector<std::pair<std::string, std::string>> all_parameters = {
+      {"options",
+       "--statement_timeout=0 --lock_timeout=0 --idle_in_transaction_session_timeout=0 "
+       "--idle_session_timeout=0 --default_transaction_read_only=off"}};
+  all_parameters.insert(all_parameters.end(), parameters.begin(), parameters.end());
+  session_.Open(user_name, all_parameters);
 }
 
 LocalSession::LocalSession(Database& database, SessionReader& reader)

@@ -22,7 +22,8 @@ struct LocalResult {
 // Use it on a fiber, or on a thread without a loop. Calls wait until the statement ends.
 class LocalSession final : private SessionClient {
  public:
-  // `parameters` are those of a startup packet. Throws Error.
+  // `parameters` are those of a startup packet. The database's default timeouts and read-only mode are meant
+  // for applications, and do not apply. Throws Error.
   explicit LocalSession(Database& database, std::string_view user_name = "tusker",
                         const std::vector<std::pair<std::string, std::string>>& parameters = {});
 
@@ -58,6 +59,7 @@ class LocalSession final : private SessionClient {
   void SendCopyDone() override {}
   size_t GetOutputMark() override { return 0; }
   void DiscardOutput(size_t /*mark*/) override { current_ = {}; }
+  Origin GetOrigin() const override { return Origin::kInternal; }
   bool IsOutputFull() override { return false; }
   void WakeAfterLockWait() override;
   void WakeForTermination() override {}

@@ -146,10 +146,7 @@ OutdatedIndexRebuilder::Outcome OutdatedIndexRebuilder::TryUpgrade(const std::st
   try {
     // The parameters override the database's defaults. Other statements queue behind the lock request.
     LocalSession session(database_, "tusker",
-                         {{"lock_timeout", "200ms"},
-                          {"statement_timeout", "0"},
-                          {"default_transaction_read_only", "off"},
-                          {"default_transaction_isolation", "read committed"}});
+                         {{"lock_timeout", "200ms"}, {"default_transaction_isolation", "read committed"}});
     const absl::Cleanup forget_session = [this] {
       const std::lock_guard lock(mutex_);
       process_id_ = 0;

@@ -88,6 +88,10 @@ class SessionClient {
   // first statement. Zero on further calls.
   virtual int64_t TakeQueueTimeNs() { return 0; }
 
+  // Connection limits refuse only a login, and do not count an internal session.
+  enum class Origin : uint8_t { kLogin, kMove, kInternal };
+  virtual Origin GetOrigin() const { return Origin::kLogin; }
+
   // On any thread. False while a request or a reply waits for the server, so that no idle timeout applies.
   // Call Session::RestartIdleTimeout when such a wait ends.
   virtual bool IsAwaited() { return true; }

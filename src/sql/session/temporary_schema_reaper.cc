@@ -74,10 +74,7 @@ bool TemporarySchemaReaper::TryDropSchema(const std::string& schema_name) {
     // The parameters override the database's defaults. The timeout lets the destructor end the fiber.
     // Only a transaction with an id sees a schema whose creation is not yet durable.
     LocalSession(database_, "tusker",
-                 {{"lock_timeout", "1s"},
-                  {"statement_timeout", "0"},
-                  {"default_transaction_read_only", "off"},
-                  {"default_transaction_isolation", "read committed"}})
+                 {{"lock_timeout", "1s"}, {"default_transaction_isolation", "read committed"}})
         .RunAndDiscard(
             fmt::format("SELECT pg_current_xact_id(); DROP SCHEMA IF EXISTS {} CASCADE", schema_name));
     return true;

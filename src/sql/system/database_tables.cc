@@ -1,6 +1,7 @@
 // The tables of pg_catalog that describe the database, its schemas and types.
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
+#include "sql/catalog/privileges.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
 #include "sql/types/character_locale.h"
@@ -18,7 +19,7 @@ void ProduceDatabases(SystemScan& scan) {
                {"encoding", kUtf8Encoding},
                {"datlocprovider", 'c'},
                {"datallowconn", true},
-               {"datconnlimit", -1},
+               {"datconnlimit", GetDatabaseConnectionLimit(scan.catalog)},
                {"dattablespace", kDefaultTablespaceOid},
                {"datcollate", "C"},
                {"datctype", GetCharacterLocaleName()}});

@@ -24,7 +24,7 @@ void ProduceRoles(SystemScan& scan) {
                  {"rolinherit", role.inherits},
                  {"rolcreaterole", role.oid == kOwnerRoleOid},
                  {"rolcanlogin", role.can_log_in},
-                 {"rolconnlimit", -1},
+                 {"rolconnlimit", role.connection_limit},
                  {"rolpassword", "********"},
                  {"rolvaliduntil", MakeIntegerOrNull(role.password_expiry)},
                  {"rolconfig", MakeSettingArray(scan, role.settings)},

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+import urllib.request
 
 import psycopg
 import pytest
@@ -77,3 +78,23 @@ def test_spill_files_take_no_more_of_a_disk_than_they_leave(start_cluster, tmp_p
         query_value(url, sql)
     shim.set_fault("free-bytes", 2**30)
     assert query_value(url, sql) == 100000
+
+
+def test_the_quota_error_and_status_name_an_old_transaction(cluster, database_name, database_url, connection):
+    connection.execute("CREATE TABLE seat AS SELECT md5(id::text) AS token FROM generate_series(1, 5000) id")
+    cluster.run("db", "resize", database_name, "--storage-quota-mib", 8)
+    update = "UPDATE seat SET token = md5(token)"
+    with psycopg.connect(database_url) as reader:
+        reader.execute("SELECT count(*), pg_sleep(1) FROM seat")
+        pid = reader.info.backend_pid
+        with pytest.raises(psycopg.errors.DiskFull, match=rf"(?s)are undo.*pg_terminate_backend\({pid}\)"):
+            for _ in range(500):
+                connection.execute(update)
+        status = cluster.get_database_status(database_name)
+        assert status["oldest_transaction_pid"] == pid and status["oldest_transaction_seconds"] >= 1
+        assert status["storage_used_bytes"] > status["undo_bytes"] > 4 * 2**20
+        address = cluster.get_node(status["host"])["metrics_address"]
+        metrics = urllib.request.urlopen(f"http://{address}/metrics").read().decode()
+        for name in ("storage_used_bytes", "storage_quota_bytes", "undo_bytes", "oldest_transaction_seconds"):
+            assert f'tusker_compute_{name}{{database="{database_name}"}}' in metrics
+    wait_until(lambda: try_statement(connection, update))

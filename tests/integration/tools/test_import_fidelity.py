@@ -151,6 +151,16 @@ def test_a_search_path_inside_a_string_is_not_rewritten(run_import, reference_ur
     check_equal_copy(run_import, url, "SELECT get_script()", "TABLE script")
 
 
+def test_the_connection_limit_is_copied_after_the_data(run_import, reference_url):
+    run_psql(reference_url, "".join(f"CREATE TABLE t{index} AS SELECT 1 AS id;" for index in range(8)))
+    run_psql(reference_url, f"ALTER DATABASE {get_database_name(reference_url)} CONNECTION LIMIT 0")
+    result = run_import(reference_url)
+    url = result.stdout.strip()
+    assert query_value(url, "SELECT datconnlimit FROM pg_database") == 0
+    run_psql(url, result.stderr.partition("To remove it, run: ")[2].splitlines()[0])
+    assert query_value(url, "SELECT datconnlimit FROM pg_database") == -1
+
+
 def test_transaction_defaults_are_copied(run_import, reference_url):
     names = ("default_transaction_deferrable", "default_transaction_read_only")
     run_psql(reference_url, "CREATE TABLE seat AS SELECT 1 AS id; CREATE INDEX ON seat (id)")
