@@ -13,7 +13,7 @@ namespace tusker::buffer {
 
 // Holds the statements that were undone before their first write, because enough writers are parked. They run
 // again in order once those have gone on or failed. Thread-safe.
-class WriterQueue final : public memory::RestartQueue {
+class WriterQueue final : public memory::RerunQueue {
  public:
   explicit WriterQueue(const memory::Accountant& accountant) : state_(std::make_shared<State>(accountant)) {}
 

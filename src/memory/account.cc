@@ -74,7 +74,7 @@ void AccountScope::EndTransaction() {
 
 bool AccountScope::TryPinStatement() {
   AccountScope* scope = io::GetAccountScope();
-  return scope == nullptr || !scope->HasClaim() || !scope->CanRestart() ||
+  return scope == nullptr || !scope->HasClaim() || !scope->CanRerun() ||
          scope->accountant_.GetArbiter().TryPin(scope->GetClaim());
 }
 
@@ -99,13 +99,13 @@ void AccountScope::SetUrgent(bool is_urgent) {
   if (AccountScope* scope = io::GetAccountScope()) scope->is_urgent_ = is_urgent;
 }
 
-void AccountScope::BeginWrite(RestartQueue* queue) {
+void AccountScope::BeginWrite(RerunQueue* queue) {
   const AccountScope* scope = io::GetAccountScope();
-  if (scope == nullptr || scope->restart_scope_ == nullptr) return;
-  RestartScope& region = *scope->restart_scope_;
-  if (std::exchange(region.has_written_, true) || queue == nullptr || !scope->CanRestart()) return;
+  if (scope == nullptr || scope->rerun_scope_ == nullptr) return;
+  RerunScope& region = *scope->rerun_scope_;
+  if (std::exchange(region.has_written_, true) || queue == nullptr || !scope->CanRerun()) return;
   region.queue_ = queue;
-  region.ThrowRestart();
+  region.ThrowRerun();
 }
 
 bool AccountScope::RequestBudget(int64_t required_bytes, int64_t desired_bytes, WaitCallbacks callbacks) {
@@ -128,12 +128,12 @@ bool AccountScope::AdmitResumption(absl::FunctionRef<WaitCallbacks()> make_callb
   }
   if (!scope->accountant_.GetArbiter().HasManyPinnedWaiters()) return true;
   scope->GetClaim().is_resuming = true;
-  scope->is_preempted_ = !scope->RequestBudget(kMaxSmallBytes, kMaxSmallBytes, make_callbacks());
-  return !scope->is_preempted_;
+  scope->is_awaiting_memory_ = !scope->RequestBudget(kMaxSmallBytes, kMaxSmallBytes, make_callbacks());
+  return !scope->is_awaiting_memory_;
 }
 
 void AccountScope::RecordLockWait() {
-  if (is_preempted_ || !HasClaim()) return;
+  if (is_awaiting_memory_ || !HasClaim()) return;
   // Thousands may wait for one lock, whose holder may need a budget too.
   is_awaiting_lock_ = true;
   ReturnUnusedBudget();
@@ -176,10 +176,10 @@ void AccountScope::CheckOverdraft() {
   if (overdraft_bytes_ < kMinOverdraftBytes || IsMutationEnabled("wait_for_own_overdraft")) return;
   const int64_t max_cap_bytes = std::max(accountant_.GetMaxCapBytes(start_ns_), accountant_.GetCapBytes());
   if (Accountant::kFixedReserveBytes + accountant_.GetPermanentBytes() + held_bytes_ <= max_cap_bytes) return;
-  // Each restart asks for more than the last budget, so the arbiter refuses it in the end.
+  // Each rerun asks for more than the last budget, so the arbiter refuses it in the end.
   const int64_t required_bytes = std::max(held_bytes_, HasClaim() ? GetClaim().budget_bytes.load() : 0) +
                                  std::exchange(overdraft_bytes_, 0);
-  if (CanRestart()) Restart(required_bytes);
+  if (CanRerun()) Rerun(required_bytes);
   ThrowError(sqlstate::kOutOfMemory,
              "out of memory: {} bytes for the statement do not fit the cap at max_units ({} bytes)",
              required_bytes, max_cap_bytes);
@@ -207,8 +207,8 @@ void AccountScope::Add(int64_t bytes) {
     claim.ThrowIfFailed();
     CheckOverdraft();
     if (accountant_.GetArbiter().Extend(claim, {required_bytes, required_bytes, GetRetainedBytes(),
-                                                CanReplay()}) == Claim::Outcome::kPreempted) {
-      Restart(required_bytes);
+                                                CanRerunAfterOutput()}) == Claim::Outcome::kRerun) {
+      Rerun(required_bytes);
     }
   }
   SetHeldBytes(held_bytes_ + bytes);
@@ -239,46 +239,46 @@ Claim& AccountScope::GetClaim() {
   return *account_.claim_;
 }
 
-bool AccountScope::CanRestart() const {
-  return restart_scope_ != nullptr && !restart_scope_->IsPreempted() &&
-         io::InterruptionScope::IsInterruptible() && restart_scope_->CanRestart();
+bool AccountScope::CanRerun() const {
+  return rerun_scope_ != nullptr && !rerun_scope_->IsRerunPending() &&
+         io::InterruptionScope::IsInterruptible() && rerun_scope_->CanRerun();
 }
 
-bool AccountScope::CanReplay() const {
-  return restart_scope_ != nullptr && !restart_scope_->IsPreempted() &&
-         io::InterruptionScope::IsInterruptible() && restart_scope_->CanReplay();
+bool AccountScope::CanRerunAfterOutput() const {
+  return rerun_scope_ != nullptr && !rerun_scope_->IsRerunPending() &&
+         io::InterruptionScope::IsInterruptible() && rerun_scope_->CanRerunAfterOutput();
 }
 
 int64_t AccountScope::GetRetainedBytes() const {
-  return CanRestart() ? restart_scope_->initial_bytes_ : Claim::kAllBytes;
+  return CanRerun() ? rerun_scope_->initial_bytes_ : Claim::kAllBytes;
 }
 
-void AccountScope::Restart(int64_t required_bytes) {
-  CountRarePath("memory.statement_preempted");
-  restart_scope_->required_bytes_ = required_bytes;
-  restart_scope_->ThrowRestart();
+void AccountScope::Rerun(int64_t required_bytes) {
+  CountRarePath("memory.statement_rerun");
+  rerun_scope_->required_bytes_ = required_bytes;
+  rerun_scope_->ThrowRerun();
   TUSKER_UNREACHABLE();
 }
 
-RestartScope::RestartScope() : scope_(io::GetAccountScope()) {
+RerunScope::RerunScope() : scope_(io::GetAccountScope()) {
   if (scope_ == nullptr) return;
-  outer_ = std::exchange(scope_->restart_scope_, this);
+  outer_ = std::exchange(scope_->rerun_scope_, this);
   initial_bytes_ = scope_->held_bytes_;
 }
 
-RestartScope::~RestartScope() {
-  if (scope_ != nullptr) scope_->restart_scope_ = outer_;
+RerunScope::~RerunScope() {
+  if (scope_ != nullptr) scope_->rerun_scope_ = outer_;
 }
 
-void RestartScope::WaitForMemory(WaitCallbacks callbacks) {
+void RerunScope::WaitForMemory(WaitCallbacks callbacks) {
   if (queue_ != nullptr) return queue_->Enqueue(std::move(callbacks));
   scope_->last_allocation_.Shrink(scope_->last_allocation_.GetBytes());
-  scope_->is_preempted_ = true;
+  scope_->is_awaiting_memory_ = true;
   Claim& claim = scope_->GetClaim();
   const int64_t held_bytes = std::min(scope_->held_bytes_, initial_bytes_);
   const int64_t retained_bytes = held_bytes > kMaxUnbudgetedRetainedBytes ? held_bytes : 0;
   scope_->SetHeldBytes(retained_bytes);
-  // Doubling bounds the number of restarts by the logarithm of the statement's need.
+  // Doubling bounds the number of reruns by the logarithm of the statement's need.
   const std::function<void()> wake = callbacks.wake;
   if (scope_->accountant_.GetArbiter().Admit(claim, {required_bytes_, 2 * required_bytes_, retained_bytes},
                                              std::move(callbacks))) {

@@ -14,7 +14,7 @@
 
 namespace tusker::memory {
 
-class RestartScope;
+class RerunScope;
 struct Claim;
 
 // What a statement keeps between its scopes.
@@ -41,12 +41,12 @@ struct WaitCallbacks {
 };
 
 // Holds statements that have been undone to wait, without a stack, for something other than memory.
-class RestartQueue {
+class RerunQueue {
  public:
   virtual void Enqueue(WaitCallbacks callbacks) = 0;
 
  protected:
-  ~RestartQueue() = default;
+  ~RerunQueue() = default;
 };
 
 // While it exists, what the calling fiber reserves with Grow or TryGrowOrReclaim counts toward `account`.
@@ -81,7 +81,7 @@ class AccountScope {
 
   // Call it before each write. With a `queue`, undoes the statement so that it waits there, if it can be
   // undone and has not written since it began.
-  static void BeginWrite(RestartQueue* queue);
+  static void BeginWrite(RerunQueue* queue);
 
   // Admits a statement that is still in the gateway: promises `desired_bytes` to it, or less at a small size,
   // but at least `required_bytes`. Returns false if `callbacks` now wait; call it again afterwards. Throws
@@ -129,7 +129,7 @@ class AccountScope {
   friend class Accountant;
   friend class LockWaitScope;
   friend class Reservation;
-  friend class RestartScope;
+  friend class RerunScope;
 
   // Both count `bytes`. The first may park or throw like Reservation::Grow.
   void Add(int64_t bytes);
@@ -139,11 +139,11 @@ class AccountScope {
   void SetHeldBytes(int64_t bytes);
   bool HasClaim() const { return account_.claim_ != nullptr; }
   Claim& GetClaim();
-  bool CanRestart() const;
-  bool CanReplay() const;
-  // What the statement would still hold after a restart, or Claim::kAllBytes if it cannot restart.
+  bool CanRerun() const;
+  bool CanRerunAfterOutput() const;
+  // What the statement would still hold after a rerun, or Claim::kAllBytes if it cannot be rerun.
   int64_t GetRetainedBytes() const;
-  [[noreturn]] void Restart(int64_t required_bytes);
+  [[noreturn]] void Rerun(int64_t required_bytes);
   // Throws if the statement waits for memory that its own unreserved allocations fill.
   void CheckOverdraft();
   static void WaitIfOverdrawn();
@@ -157,8 +157,8 @@ class AccountScope {
   int64_t held_bytes_ = 0;
   int64_t overdraft_bytes_ = 0;  // Allocated without a reservation since the memory was exhausted.
   int64_t largest_allocation_bytes_ = 0;
-  RestartScope* restart_scope_ = nullptr;
-  bool is_preempted_ = false;  // Or it waits for AdmitResumption.
+  RerunScope* rerun_scope_ = nullptr;
+  bool is_awaiting_memory_ = false;  // Or it waits for AdmitResumption.
   bool is_awaiting_lock_ = false;
   bool has_pending_reply_ = false;
   bool is_urgent_ = false;
@@ -167,34 +167,34 @@ class AccountScope {
 };
 
 // A region of a statement that can be undone, to give its memory to an older statement, and run again.
-class RestartScope {
+class RerunScope {
  public:
-  RestartScope(const RestartScope&) = delete;
-  RestartScope& operator=(const RestartScope&) = delete;
+  RerunScope(const RerunScope&) = delete;
+  RerunScope& operator=(const RerunScope&) = delete;
 
-  // True after ThrowRestart.
-  bool IsPreempted() const { return required_bytes_ > 0 || queue_ != nullptr; }
-  // Call it once a preempted region has released its memory, and run the region again after the wait.
+  // True after ThrowRerun.
+  bool IsRerunPending() const { return required_bytes_ > 0 || queue_ != nullptr; }
+  // Call it once an undone region has released its memory, and run the region again after the wait.
   void WaitForMemory(WaitCallbacks callbacks);
 
  protected:
-  RestartScope();
-  ~RestartScope();
+  RerunScope();
+  ~RerunScope();
 
  private:
   friend class AccountScope;
 
-  virtual bool CanRestart() const = 0;
-  // Whether ThrowRestart may be called although CanRestart is false. The region may then fail, so that is
+  virtual bool CanRerun() const = 0;
+  // Whether ThrowRerun may be called although CanRerun is false. The region may then fail, so that is
   // only done in place of an error.
-  virtual bool CanReplay() const { return false; }
-  virtual void ThrowRestart() const = 0;
+  virtual bool CanRerunAfterOutput() const { return false; }
+  virtual void ThrowRerun() const = 0;
 
   AccountScope* const scope_;
-  RestartScope* outer_ = nullptr;
+  RerunScope* outer_ = nullptr;
   int64_t initial_bytes_ = 0;
   int64_t required_bytes_ = 0;
-  RestartQueue* queue_ = nullptr;
+  RerunQueue* queue_ = nullptr;
   bool has_written_ = false;
 };
 

@@ -20,7 +20,7 @@ constexpr int64_t kRetryIntervalNs = 20 * kMillisecond;
 // statement runs and it has come no closer for this long. One that holds nothing may wait more.
 constexpr int64_t kHolderTimeoutNs = 10 * kSecond;
 constexpr int64_t kNewWorkTimeoutNs = 60 * kSecond;
-// A waiter that has seen no growth for this long evicts the working set, and after twice that it restarts.
+// A waiter that has seen no growth for this long evicts the working set, and after twice that it is rerun.
 constexpr int64_t kGrowthTimeoutNs = 200 * kMillisecond;
 constexpr int64_t kReportLifetimeNs = 100 * kMillisecond;
 constexpr int64_t kGrantAnswerTimeoutNs = 100 * kMillisecond;
@@ -337,8 +337,8 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     if (scope != nullptr) scope->CheckOverdraft();
     const bool is_granted = CheckGrant(bytes);
     // Small statements that hold memory while they wait could otherwise keep each other from finishing.
-    if (is_granted && now_ns - growth_ns >= 2 * kGrowthTimeoutNs && scope != nullptr && scope->CanRestart())
-      scope->Restart(std::max(scope->held_bytes_, AccountScope::kMaxSmallBytes));
+    if (is_granted && now_ns - growth_ns >= 2 * kGrowthTimeoutNs && scope != nullptr && scope->CanRerun())
+      scope->Rerun(std::max(scope->held_bytes_, AccountScope::kMaxSmallBytes));
 
     if (!is_granted || cap_bytes < max_cap_bytes || GetFreeBytes() > max_free_bytes + kMiB ||
         (!has_budget && arbiter_->CountRunningClaims() > 0)) {
@@ -350,8 +350,8 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     // For a statement, the arbiter decides whether it is too large.
     const bool is_too_large = scope == nullptr && held_bytes + bytes + fixed_bytes > max_cap_bytes;
     if (is_too_large || now_ns - progress_ns >= timeout_ns) {
-      if (scope != nullptr && scope->CanReplay())
-        scope->Restart(std::max(scope->held_bytes_, AccountScope::kMaxSmallBytes));
+      if (scope != nullptr && scope->CanRerunAfterOutput())
+        scope->Rerun(std::max(scope->held_bytes_, AccountScope::kMaxSmallBytes));
       ThrowError(sqlstate::kOutOfMemory,
                  "out of memory: {} bytes for {} do not fit the cap at max_units ({} bytes)",
                  held_bytes + bytes, GetConsumerName(consumer), max_cap_bytes);

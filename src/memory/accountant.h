@@ -57,7 +57,7 @@ class Reservation {
   // Also asks caches to give way, and may park for that. False means: spill.
   [[nodiscard]] bool TryGrowOrReclaim(int64_t bytes);
   // Reclaims, asks for a larger size, and parks until the bytes are free. Throws 53200 if they cannot fit at
-  // the maximum size, or what the fiber's io::InterruptionScope or RestartScope throws. Hold no latch.
+  // the maximum size, or what the fiber's io::InterruptionScope or RerunScope throws. Hold no latch.
   void Grow(int64_t bytes);
   // Never fails or parks: draws on the fixed reserve under the cap. For small amounts that cannot wait, such
   // as those of a lock holder that is committing.
@@ -214,7 +214,7 @@ class Accountant {
   friend class AccountScope;
   friend class Arbiter;
   friend class Reservation;
-  friend class RestartScope;
+  friend class RerunScope;
 
   // The largest value that was reported recently. Whoever waits repeats its report. Races lose at most one.
   class RecentMaximum {

@@ -56,7 +56,7 @@ int64_t GetPinnedShareBytes(int64_t max_cap_bytes) {
 // What the leader loses to a claim that pins `pinned_bytes`.
 int64_t GetPinnedCostBytes(const Claim& claim, int64_t pinned_bytes) {
   const bool keeps_stack = pinned_bytes > AccountScope::kMaxSmallBytes ||
-                           (claim.IsWaiting() && claim.IsParked() && !claim.CanRestart());
+                           (claim.IsWaiting() && claim.IsParked() && !claim.CanRerun());
   return pinned_bytes + (keeps_stack ? kParkedStatementBytes : 0);
 }
 
@@ -236,14 +236,14 @@ void Arbiter::Dispatch(size_t max_waiter_count) {
   pass.is_complete = waiters_.size() <= max_waiter_count;
   std::vector<Claim*> claims(std::min(waiters_.size(), max_waiter_count));
   std::copy_n(waiters_.begin(), claims.size(), claims.begin());
-  // All of those may be waiting for a younger holder that cannot restart.
+  // All of those may be waiting for a younger holder that cannot be rerun.
   std::copy_if(holders_.upper_bound(claims.back()), holders_.end(), std::back_inserter(claims),
-               [](const Claim* holder) { return holder->IsWaiting() && !holder->CanRestart(); });
+               [](const Claim* holder) { return holder->IsWaiting() && !holder->CanRerun(); });
   for (Claim* claim : claims) DecideRequest(pass, *claim);
   if (max_waiter_count == kAllWaiters) UpdateProtectedClaim(pass);
   head_bytes_ = pass.head != nullptr ? pass.head->request.required_bytes : 0;
   const int64_t pinned_waiter_count = std::ranges::count_if(pass.blocked_claims, [](const Claim* claim) {
-    return !claim->CanRestart() && (claim->IsParked() || claim->is_resuming);
+    return !claim->CanRerun() && (claim->IsParked() || claim->is_resuming);
   });
   has_many_pinned_waiters_ = pinned_waiter_count * kParkedStatementBytes >=
                              GetPinnedShareBytes(accountant_.GetMaxCapBytes(pass.now_ns)) / 4;
@@ -257,13 +257,13 @@ void Arbiter::Dispatch(size_t max_waiter_count) {
     for (Claim* claim : ListExcessWaiters()) FailAsDeadlocked(*claim);
     return;
   }
-  if (pass.should_replay_waiters) {
+  if (pass.should_rerun_after_output) {
     for (Claim* claim : std::vector(waiters_.begin(), waiters_.end())) {
-      if (claim->request.can_replay) FailAsDeadlocked(*claim);
+      if (claim->request.can_rerun_after_output) FailAsDeadlocked(*claim);
     }
     return;
   }
-  PreemptWaiters(pass);
+  RerunWaiters(pass);
   if (!pass.has_moved) ResolveStall(pass);
   accountant_.ReportShortage(GetUnusedBytes() + pass.missing_bytes);
 }
@@ -294,13 +294,13 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
                              major_bytes_ == (claim.IsMajor() ? claim.budget_bytes.load() : 0);
   const bool fits = !claim.too_large_since_ns && Fits(claim, target_bytes, capacity_bytes, is_only_major);
   claim.is_deferred = MustDefer(claim, target_bytes, capacity_bytes);
-  // The head can get the memory of a claim that cannot restart only by letting that claim finish.
+  // The head can get the memory of a claim that cannot be rerun only by letting that claim finish.
   const bool is_in_order =
       !claim.is_deferred && (pass.head == nullptr || added_bytes <= pass.backfill_bytes ||
-                             (!claim.CanRestart() && claim.budget_bytes > 0));
+                             (!claim.CanRerun() && claim.budget_bytes > 0));
   const auto check_safety = [&](int64_t& min_unsafe_bytes, const auto& is_safe) {
     if (is_only_major) return true;
-    if (claim.budget_bytes > 0 || claim.CanRestart()) return is_safe();
+    if (claim.budget_bytes > 0 || claim.CanRerun()) return is_safe();
     if (target_bytes < min_unsafe_bytes && !is_safe()) min_unsafe_bytes = target_bytes;
     return target_bytes < min_unsafe_bytes;
   };
@@ -375,23 +375,24 @@ bool Arbiter::RefuseIfTooLarge(Pass& pass, Claim& claim) {
     if (pass.now_ns - std::max(*claim.too_large_since_ns, last_spill_ns_.load()) <
         (is_certain ? kPurgeTimeoutNs : kDeadlockTimeoutNs))
       return false;
-    if (!claim.CanRestart() && !ListExcessWaiters().empty()) {
+    if (!claim.CanRerun() && !ListExcessWaiters().empty()) {
       pass.should_fail_excess_waiters = true;
       claim.too_large_since_ns = pass.now_ns;
       return false;
     }
     // Waiters that cannot be undone may hold what it lacks, and wait for it in turn. Each has a stack and
     // output beside its budget.
-    const int64_t replayable_count = std::ranges::count_if(
-        waiters_, [&](const Claim* waiter) { return waiter != &claim && waiter->request.can_replay; });
-    if (replayable_count > 0 &&
-        spare_bytes + replayable_count * 2 * kParkedStatementBytes >= accountant_.GetPermanentBytes()) {
-      pass.should_replay_waiters = true;
+    const int64_t rerunnable_count = std::ranges::count_if(waiters_, [&](const Claim* waiter) {
+      return waiter != &claim && waiter->request.can_rerun_after_output;
+    });
+    if (rerunnable_count > 0 &&
+        spare_bytes + rerunnable_count * 2 * kParkedStatementBytes >= accountant_.GetPermanentBytes()) {
+      pass.should_rerun_after_output = true;
       claim.too_large_since_ns = pass.now_ns;
       return false;
     }
-    if (claim.request.can_replay && holders_.size() > 1) {
-      EndWait(claim, Outcome::kPreempted);
+    if (claim.request.can_rerun_after_output && holders_.size() > 1) {
+      EndWait(claim, Outcome::kRerun);
       return true;
     }
   }
@@ -410,14 +411,14 @@ bool Arbiter::RefuseIfTooLarge(Pass& pass, Claim& claim) {
 // The claim that retains most is exempt, so it can always reach at least half of the capacity and finish.
 bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,
                               const HolderFilter& filter) const {
-  if (claim.CanRestart() || &claim == exempt_claim_ ||
+  if (claim.CanRerun() || &claim == exempt_claim_ ||
       budget_bytes_ - claim.budget_bytes <= std::max(capacity_bytes / 2, kMaxBytesBesideBonus))
     return true;
   int64_t other_bytes = 0;
   int64_t largest_other_bytes = 0;
   for (const Claim* holder : holders_) {
     if (holder == &claim || filter.IsOvertaker(*holder)) continue;
-    // A statement that has paused for its client has sent output, so it can no longer restart.
+    // A statement that has paused for its client has sent output, so it can no longer be rerun.
     const bool is_paused = !holder->IsWaiting() && holder->activity == Claim::Activity::kAwaitingClient;
     const int64_t retained_bytes = is_paused ? holder->budget_bytes.load() : holder->GetRetainedBytes();
     if (filter.stalled_since_ns && !holder->IsWaiting() && holder->wait_end_ns <= *filter.stalled_since_ns) {
@@ -433,7 +434,7 @@ bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t 
 
 bool Arbiter::IsPinningSafe(const Claim& claim, int64_t target_bytes, int64_t max_cap_bytes,
                             const HolderFilter& filter) const {
-  return claim.CanRestart() ||
+  return claim.CanRerun() ||
          CanPin(claim, claim.pinned_bytes + target_bytes - claim.budget_bytes, max_cap_bytes, filter);
 }
 
@@ -477,7 +478,7 @@ std::vector<Claim*> Arbiter::ListExcessWaiters() const {
   int64_t share_bytes = GetPinnedShareBytes(accountant_.GetMaxCapBytes(io::GetMonotonicNs()));
   std::vector<Claim*> claims;
   for (Claim* claim : waiters_) {
-    if (claim->IsParked() && !claim->CanRestart() && claim->budget_bytes <= kParkedStatementBytes &&
+    if (claim->IsParked() && !claim->CanRerun() && claim->budget_bytes <= kParkedStatementBytes &&
         (share_bytes -= kParkedStatementBytes) < kUngrantedShareBytes) {
       claims.push_back(claim);
     }
@@ -490,23 +491,23 @@ bool Arbiter::ExpectsGrowth(const Pass& pass, const Claim& claim) const {
          pass.now_ns - std::max(claim.wait_start_ns, last_growth_ns_) < kGrowthTimeoutNs;
 }
 
-// Of the waiters that can restart, only one keeps its memory and its stack, unless the host needs them.
-void Arbiter::PreemptWaiters(Pass& pass) {
-  if (IsMutationEnabled("never_preempt_statements")) return;
+// Of the waiters that can be rerun, only one keeps its memory and its stack, unless the host needs them.
+void Arbiter::RerunWaiters(Pass& pass) {
+  if (IsMutationEnabled("never_rerun_statements")) return;
   for (Claim* claim : pass.blocked_claims) {
     const bool is_first = pass.is_at_front ? claim == pass.blocked_claims.front() : claim == pass.head;
     const bool is_spared = (is_first || claim == bypasser_) &&
                            (!reclaim_start_ns_ || pass.now_ns - claim->wait_start_ns < kHostTimeoutNs);
-    if (is_spared || !claim->IsParked() || !claim->CanRestart()) continue;
+    if (is_spared || !claim->IsParked() || !claim->CanRerun()) continue;
     if (ExpectsGrowth(pass, *claim)) continue;
-    EndWait(*claim, Outcome::kPreempted);
+    EndWait(*claim, Outcome::kRerun);
     pass.has_moved = true;
   }
 }
 
 void Arbiter::Grant(Claim& claim, int64_t budget_bytes) {
   claim.unspillable_bytes += budget_bytes - claim.budget_bytes;
-  if (!claim.CanRestart()) claim.pinned_bytes += budget_bytes - claim.budget_bytes;
+  if (!claim.CanRerun()) claim.pinned_bytes += budget_bytes - claim.budget_bytes;
   SetBudget(claim, budget_bytes);
   if (!claim.IsParked()) {
     claim.promised_bytes = budget_bytes;

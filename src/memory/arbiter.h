@@ -21,10 +21,10 @@ namespace tusker::memory {
 class Arbiter;
 
 struct BudgetRequest {
-  int64_t required_bytes = 0;  // The whole budget, not the increase.
-  int64_t desired_bytes = 0;   // Granted as far as the present size holds it.
-  int64_t retained_bytes = 0;  // What a restart would not release, or Claim::kAllBytes.
-  bool can_replay = false;     // See RestartScope::CanReplay.
+  int64_t required_bytes = 0;           // The whole budget, not the increase.
+  int64_t desired_bytes = 0;            // Granted as far as the present size holds it.
+  int64_t retained_bytes = 0;           // What a rerun would not release, or Claim::kAllBytes.
+  bool can_rerun_after_output = false;  // See RerunScope::CanRerunAfterOutput.
 };
 
 // A large statement. Except where noted, its fields are guarded by the arbiter's mutex.
@@ -35,12 +35,12 @@ struct Claim {
 
   // A kRunnable statement goes on as soon as it has its budget and a stack.
   enum class Activity : uint8_t { kRunning, kRunnable, kAwaitingClient, kAwaitingLock };
-  enum class Outcome : uint8_t { kWaiting, kGranted, kPreempted, kRefused };
+  enum class Outcome : uint8_t { kWaiting, kGranted, kRerun, kRefused };
 
   Claim(Arbiter& own_arbiter, int64_t transaction_start_ns, uint64_t claim_serial);
   ~Claim();
 
-  bool CanRestart() const { return request.retained_bytes != kAllBytes; }
+  bool CanRerun() const { return request.retained_bytes != kAllBytes; }
   bool IsWaiting() const { return outcome == Outcome::kWaiting; }
   bool IsParked() const { return !callbacks.wake; }
   bool IsMajor() const { return budget_bytes > kMaxMinorBytes; }
@@ -66,7 +66,7 @@ struct Claim {
   std::atomic<int64_t> admitted_bytes{0};  // The required_bytes of the last Admit that was granted.
 
   // The part of the budget that the statement could not have spilled instead, and the part of that which no
-  // restart can release.
+  // rerun can release.
   int64_t unspillable_bytes = 0;
   int64_t pinned_bytes = 0;
 
@@ -165,7 +165,7 @@ class Arbiter {
   int64_t GetRank(const Claim& holder) const {
     return &holder == exempt_claim_ ? Claim::kAllBytes : holder.pinned_bytes;
   }
-  void PreemptWaiters(Pass& pass);
+  void RerunWaiters(Pass& pass);
   void UpdateProtectedClaim(const Pass& pass);
   bool NeedsProtection(const Pass& pass, const Claim& claim) const;
   // Whether `claim` has to leave `target_bytes` to protected_claim_.
@@ -179,7 +179,7 @@ class Arbiter {
   void BreakDeadlock(const Pass& pass, const HolderSummary& holders);
   // The youngest small waiters that cannot be undone, as far as their stacks exceed the pinned share.
   std::vector<Claim*> ListExcessWaiters() const;
-  // Preempts the claim instead if it can be replayed.
+  // Reruns the statement instead if it has only sent rows.
   void FailAsDeadlocked(Claim& claim);
   HolderSummary SummarizeHolders() const;
   bool ExpectsGrowth(const Pass& pass, const Claim& claim) const;

@@ -31,7 +31,7 @@ struct Arbiter::Pass {
   bool is_at_front = true;     // No waiter that fits the size has been passed over.
   bool has_moved = false;      // Some decision of this pass will release memory or has used it.
   bool should_fail_excess_waiters = false;
-  bool should_replay_waiters = false;
+  bool should_rerun_after_output = false;
   int64_t missing_bytes = 0;
   // The caps that the oldest blocked waiter needs, and the oldest one that only a larger size can hold. Those
   // that have not waited for long are left out.

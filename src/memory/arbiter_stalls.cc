@@ -15,24 +15,25 @@ using Outcome = Claim::Outcome;
 // holder that is exempted meanwhile may grow as large, and then neither can finish.
 constexpr int64_t kExemptionDelayNs = 3 * kSecond;
 
-// The youngest holders that can be replayed, as far as the largest one needs their memory, or else that one
-// if it can be. Otherwise the youngest holder whose end lets the largest one go on, or else the largest. So
-// one error ends a deadlock.
+// The youngest holders that can be rerun after their output, as far as the largest one needs their memory, or
+// else that one if it can be. Otherwise the youngest holder whose end lets the largest one go on, or else the
+// largest. So one error ends a deadlock.
 std::vector<Claim*> ChooseVictims(const std::vector<Claim*>& blocked_claims, int64_t free_bytes) {
   Claim* const largest = *std::ranges::max_element(
       blocked_claims, {}, [](const Claim* claim) { return claim->budget_bytes.load(); });
   const int64_t missing_bytes = largest->request.required_bytes - largest->budget_bytes - free_bytes;
-  std::vector<Claim*> replayable_claims;
+  std::vector<Claim*> rerunnable_claims;
   int64_t freed_bytes = 0;
   for (Claim* claim : blocked_claims | std::views::reverse) {
-    if (claim == largest || !claim->request.can_replay || freed_bytes >= std::max<int64_t>(missing_bytes, 1))
+    if (claim == largest || !claim->request.can_rerun_after_output ||
+        freed_bytes >= std::max<int64_t>(missing_bytes, 1))
       continue;
-    replayable_claims.push_back(claim);
+    rerunnable_claims.push_back(claim);
     freed_bytes += claim->budget_bytes;
   }
-  if (largest->request.can_replay && (freed_bytes < missing_bytes || replayable_claims.empty()))
+  if (largest->request.can_rerun_after_output && (freed_bytes < missing_bytes || rerunnable_claims.empty()))
     return {largest};
-  if (!replayable_claims.empty()) return replayable_claims;
+  if (!rerunnable_claims.empty()) return rerunnable_claims;
   Claim* victim = largest;
   for (Claim* claim : blocked_claims) {
     if (claim != largest && claim->budget_bytes >= std::max<int64_t>(missing_bytes, 1)) victim = claim;
@@ -162,8 +163,8 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
     const int64_t missing_bytes = claim->request.required_bytes - claim->budget_bytes - free_bytes;
     // The head gives way to a claim that cannot, since it needs that claim's memory in turn.
     if (claim != head && !claim->is_deferred && claim->GetRetainedBytes() > 0 && head->IsParked() &&
-        head->CanRestart())
-      return EndWait(*head, Outcome::kPreempted);
+        head->CanRerun())
+      return EndWait(*head, Outcome::kRerun);
     awaits_client |=
         holders.client_paced_bytes > 0 && missing_bytes <= holders.client_paced_bytes + kBonusBytes;
   }
@@ -176,7 +177,7 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
     return;
   }
   std::vector<Claim*> victims = ChooseVictims(pass.blocked_claims, free_bytes + kBonusBytes);
-  if (victims.back()->budget_bytes == 0 && !victims.back()->request.can_replay) {
+  if (victims.back()->budget_bytes == 0 && !victims.back()->request.can_rerun_after_output) {
     if (blocks_host) return;
     victims = {head};
   }
@@ -187,15 +188,15 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
 }
 
 void Arbiter::FailAsDeadlocked(Claim& claim) {
-  if (claim.request.can_replay) {
-    CountRarePath("memory.statement_replayed");
-    return EndWait(claim, Outcome::kPreempted);
+  if (claim.request.can_rerun_after_output) {
+    CountRarePath("memory.rerun_after_output");
+    return EndWait(claim, Outcome::kRerun);
   }
   CountRarePath("memory.deadlock");
   claim.failure =
       Error(sqlstate::kDeadlockDetected, "deadlock detected")
           .WithDetail(
-              "Statements that cannot be restarted hold the memory of max_units or of the host, and wait "
+              "Statements that cannot be rerun hold the memory of max_units or of the host, and wait "
               "for each other's memory or locks.")
           .WithHint("Retry the transaction, or raise max_units.");
   EndWait(claim, Outcome::kRefused);

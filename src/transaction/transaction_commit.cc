@@ -15,7 +15,7 @@
 namespace tusker::transaction {
 
 void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
-  // A rerun is prepared outside the handler of RerunStatement, so the undo must not be preempted.
+  // A rerun is prepared outside the handler of RerunStatement, so the undo must not throw one.
   const io::InterruptionScope no_interruption;
   first_command = failed_undo_command_ = std::min(first_command, failed_undo_command_);
   if (increments_ != nullptr) increments_->Undo(first_command);

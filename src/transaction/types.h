@@ -47,7 +47,7 @@ struct ReadOptions {
   bool is_skip_locked = false;
   // The scan reads much of a large tree: it uses read-ahead and does not displace cached pages.
   bool is_bulk = false;
-  // The buffer for a long row is reserved for the statement, so the read may wait for memory or be preempted.
+  // The buffer for a long row is reserved for the statement, so the read may wait for memory or be rerun.
   bool reserves_buffer = false;
 };
 

@@ -2,7 +2,7 @@
 
 import pytest
 from test_memory_progress import RequestLoop, connect, get_value, open_sessions
-from test_replayed_queries import QUERY, SESSION_COUNT
+from test_reruns_after_output import QUERY, SESSION_COUNT
 
 from support.cluster import BIN_DIRECTORY, wait_until
 

@@ -58,9 +58,9 @@ class ExhaustionRun {
     for (int count = 0; count < 100; ++count) StartSession([this](Session& session) { RunMessage(session); });
     scheduler_.RunFor(generator_.DrawUniform(kMillisecond, 20 * kMillisecond));
     StartSession([this](Session& session) {
-      const bool can_restart = generator_.DrawOneIn(2);
+      const bool can_rerun = generator_.DrawOneIn(2);
       try {
-        while (true) Overdraw(session, can_restart);
+        while (true) Overdraw(session, can_rerun);
       } catch (const Error& error) {
         if (error.sqlstate != sqlstate::kOutOfMemory) throw;
       }
@@ -167,10 +167,10 @@ class ExhaustionRun {
   }
 
   // Returns once the statement may run again.
-  void Overdraw(Session& session, bool can_restart) {
+  void Overdraw(Session& session, bool can_rerun) {
     {
-      RestartableRegion region;
-      region.can_restart = can_restart;
+      RerunnableRegion region;
+      region.can_rerun = can_rerun;
       try {
         Reservation reservation(accountant_, Consumer::kOperators);
         reservation.Grow(kMiB);
@@ -179,7 +179,7 @@ class ExhaustionRun {
         measured.ForceGrow(6 * kCapBytes);
         reservation.Grow(generator_.DrawLogarithmic(kKiB, kMiB));
         ReportViolation("a reservation was granted {} bytes above the cap", -accountant_.GetFreeBytes());
-      } catch (const Restart&) {
+      } catch (const Rerun&) {
       }
       region.WaitForMemory(session.MakeCallbacks());
     }

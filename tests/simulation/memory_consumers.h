@@ -32,15 +32,15 @@ class GreedyCache final : public memory::Reclaimer {
   memory::Reservation reservation_;
 };
 
-struct Restart {};
+struct Rerun {};
 
-class RestartableRegion final : public memory::RestartScope {
+class RerunnableRegion final : public memory::RerunScope {
  public:
-  bool can_restart = true;
+  bool can_rerun = true;
 
  private:
-  bool CanRestart() const override { return can_restart; }
-  void ThrowRestart() const override { throw Restart{}; }
+  bool CanRerun() const override { return can_rerun; }
+  void ThrowRerun() const override { throw Rerun{}; }
 };
 
 }  // namespace tusker::simulation

@@ -35,20 +35,20 @@ int64_t GetCapacityBytes(int units) {
 }
 
 struct StatementShape {
-  int64_t input_bytes = 0;  // Arrives first, and stays through restarts.
+  int64_t input_bytes = 0;  // Arrives first, and stays through reruns.
   int64_t work_bytes = 0;
   int64_t step_count = 1;
   int64_t hold_ns = 0;  // It keeps all of its memory for this long.
-  bool can_restart = true;
+  bool can_rerun = true;
 };
 
 class MemoryRun {
  public:
-  MemoryRun(uint64_t seed, size_t restartable_percent)
+  MemoryRun(uint64_t seed, size_t rerunnable_percent)
       : scheduler_(*new Scheduler(seed)),
         generator_(scheduler_.GetGenerator()),
         process_(scheduler_.StartProcess("compute")),
-        restartable_percent_(restartable_percent) {}
+        rerunnable_percent_(rerunnable_percent) {}
 
   void Run() {
     scheduler_.RunOnFiber(process_, [this] {
@@ -91,7 +91,7 @@ class MemoryRun {
           RunOrReport(is_one_transaction ? 0 : io::GetMonotonicNs(),
                       {.work_bytes = work_bytes,
                        .hold_ns = generator_.DrawUniform(hold_ns / 2, hold_ns),
-                       .can_restart = !generator_.DrawOneIn(8)});
+                       .can_rerun = !generator_.DrawOneIn(8)});
         }
       });
     }
@@ -99,7 +99,7 @@ class MemoryRun {
     process_.SpawnFiber([this] {
       RunOrReport(io::GetMonotonicNs(),
                   {.work_bytes = GetCapacityBytes(1) - generator_.DrawUniform(128 * kKiB, 2 * kMiB),
-                   .can_restart = generator_.DrawOneIn(2)});
+                   .can_rerun = generator_.DrawOneIn(2)});
       is_stopping_ = true;
     });
     // At worst, the statements ahead of it and those that have passed it all run one after another.
@@ -185,13 +185,13 @@ class MemoryRun {
     // What other statements may pin, beyond the part of the pool's minimum that makes up for it.
     const int64_t pinnable_bytes = std::max<int64_t>(kScale.GetMemoryCapBytes(max_units) / 16 - 4 * kMiB, 0);
     StatementShape shape{.step_count = generator_.DrawUniform(1, 12)};
-    shape.can_restart = generator_.DrawIndex(100) < restartable_percent_;
+    shape.can_rerun = generator_.DrawIndex(100) < rerunnable_percent_;
     if (generator_.DrawOneIn(2)) {
       shape.work_bytes = generator_.DrawUniform(kKiB, AccountScope::kMaxSmallBytes);
       return shape;
     }
     const bool is_upload = generator_.DrawOneIn(4);
-    const int64_t max_bytes = capacity_bytes - kMiB - (shape.can_restart && !is_upload ? 0 : pinnable_bytes);
+    const int64_t max_bytes = capacity_bytes - kMiB - (shape.can_rerun && !is_upload ? 0 : pinnable_bytes);
     const int64_t total_bytes = generator_.DrawOneIn(2) ? generator_.DrawUniform(max_bytes / 2, max_bytes)
                                                         : generator_.DrawLogarithmic(256 * kKiB, max_bytes);
     shape.input_bytes = is_upload ? total_bytes / generator_.DrawUniform(2, 40) : 0;
@@ -225,8 +225,8 @@ class MemoryRun {
   }
 
   bool TryRunSteps(const StatementShape& shape, memory::WaitCallbacks callbacks) {
-    RestartableRegion region;
-    region.can_restart = shape.can_restart;
+    RerunnableRegion region;
+    region.can_rerun = shape.can_rerun;
     try {
       Reservation work(accountant_, Consumer::kOperators);
       for (int64_t step = 0; step < shape.step_count; ++step) {
@@ -235,7 +235,7 @@ class MemoryRun {
       }
       if (shape.hold_ns > 0) io::SleepFor(shape.hold_ns);
       return true;
-    } catch (const Restart&) {
+    } catch (const Rerun&) {
     }
     region.WaitForMemory(std::move(callbacks));
     return false;
@@ -250,7 +250,7 @@ class MemoryRun {
   Scheduler& scheduler_;
   Generator& generator_;
   Process& process_;
-  const size_t restartable_percent_;
+  const size_t rerunnable_percent_;
   Accountant accountant_;
   Reservation runtime_{accountant_, Consumer::kRuntime};
   GreedyCache cache_{accountant_};
@@ -261,18 +261,18 @@ class MemoryRun {
   bool is_stopping_ = false;
 };
 
-RunBody MakeBody(size_t restartable_percent) {
-  return [=](uint64_t seed) { (new MemoryRun(seed, restartable_percent))->Run(); };
+RunBody MakeBody(size_t rerunnable_percent) {
+  return [=](uint64_t seed) { (new MemoryRun(seed, rerunnable_percent))->Run(); };
 }
 
 }  // namespace
 
 std::vector<Scenario> ListMemoryScenarios() {
   return {
-      {"compete_for_memory", "never_preempt_statements", MakeBody(/*restartable_percent=*/80)},
-      {"compete_for_memory_without_restarts", "unbounded_pinned_memory", MakeBody(/*restartable_percent=*/0)},
+      {"compete_for_memory", "never_rerun_statements", MakeBody(/*rerunnable_percent=*/80)},
+      {"compete_for_memory_without_reruns", "unbounded_pinned_memory", MakeBody(/*rerunnable_percent=*/0)},
       {"wait_for_memory_under_steady_load", "overtake_without_limit",
-       [](uint64_t seed) { (new MemoryRun(seed, /*restartable_percent=*/0))->RunUnderSteadyLoad(); }}};
+       [](uint64_t seed) { (new MemoryRun(seed, /*rerunnable_percent=*/0))->RunUnderSteadyLoad(); }}};
 }
 
 }  // namespace tusker::simulation

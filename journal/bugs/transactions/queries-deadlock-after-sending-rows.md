@@ -16,6 +16,6 @@ a statement gives up its memory. One whose second run gives other rows, as with 
 **Cost.** A deadlock still takes 10 s to be noticed. A replay repeats the query's work, its sleeps and the notices of rows that were spilled: of 200 queries that each sleep for 3 s, 40 had finished after 72 s. Rows are hashed when a
 query pauses, and a session in a transaction keeps 8 bytes more. Speed was not measured.
 
-**Test.** `tests/integration/memory/test_replayed_queries.py`, which also shows the 40P01 that remains.
+**Test.** `tests/integration/memory/test_reruns_after_output.py`, which also shows the 40P01 that remains.
 It replaces an expected failure with another workload, 8 MB aggregates, and has a deadline of 240 s instead of 120 s. An independent check did not find it as strict. The earlier test,
 without its mark, passed twice with no error, in 85 and 119 s on a busy machine. It is not in CI, because that is too near its deadline.

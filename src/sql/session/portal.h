@@ -58,11 +58,11 @@ class StoredRows {
 };
 
 // The rows of a running query that have left the session. To end a deadlock on memory, the query can be
-// replayed: it runs again, and goes on if its result begins with the same rows.
+// rerun: it runs again, and goes on if its result begins with the same rows.
 struct SentRows {
   uint64_t row_count = 0;
   uint64_t hash = 0;
-  bool is_replayed = false;
+  bool is_rerun = false;
 };
 
 struct Portal {
@@ -119,7 +119,7 @@ struct Portal {
   std::shared_ptr<const CachedPlan> plan;
   ObjectPool<Workspace>::Entry* workspace = nullptr;
   std::unique_ptr<StoredRows> stored_rows;
-  std::unique_ptr<SentRows> sent_rows;  // Null unless the query may be replayed.
+  std::unique_ptr<SentRows> sent_rows;  // Null unless the query may be rerun.
   std::unique_ptr<CopyIn> copy_in;
   std::unique_ptr<CopyOut> copy_out;
   std::span<const ResultColumn> columns;  // In `plan`, or from SetOwnColumns.

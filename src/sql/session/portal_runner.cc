@@ -7,7 +7,7 @@
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
-#include "sql/session/statement_restart.h"
+#include "sql/session/statement_rerun.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/scratch_memory.h"
 
@@ -76,7 +76,7 @@ uint64_t CountRequestedRows(const ActiveSession& session) {
   return session.row_limit == 0 ? UINT64_MAX : session.row_limit - session.sent_row_count;
 }
 
-// Returns false if the query cannot be replayed once the output from `output_mark` on has left.
+// Returns false if the query cannot be rerun once the output from `output_mark` on has left.
 bool RecordSentRows(const ActiveSession& session, Portal& portal, size_t output_mark) {
   if (portal.source != Portal::Source::kRows || portal.stored_rows != nullptr || session.row_limit != 0 ||
       portal.produced_count != session.sent_row_count) {
@@ -88,7 +88,9 @@ bool RecordSentRows(const ActiveSession& session, Portal& portal, size_t output_
   return hash.has_value();
 }
 
-bool IsReplayed(const Portal& portal) { return portal.sent_rows != nullptr && portal.sent_rows->is_replayed; }
+bool IsRerunAfterOutput(const Portal& portal) {
+  return portal.sent_rows != nullptr && portal.sent_rows->is_rerun;
+}
 
 // The client has those rows, and the row description and notices before them.
 void SkipSentRows(ActiveSession& session, Portal& portal, size_t output_mark) {
@@ -116,7 +118,7 @@ void PrepareToPause(const ActiveSession& session, Portal& portal, size_t output_
   if (!portal.statement.IsOpen()) return;
   // A client that sets a row limit may never ask for the rest.
   const bool must_stay_rerunnable =
-      session.row_limit == 0 && (IsReplayed(portal) || !memory::AccountScope::TryPinStatement());
+      session.row_limit == 0 && (IsRerunAfterOutput(portal) || !memory::AccountScope::TryPinStatement());
   if (portal.source == Portal::Source::kRows &&
       (portal.plan->plan.GetStatement().has_modification || must_stay_rerunnable)) {
     // Finishing first keeps the statement atomic, and able to rerun until it is complete.
@@ -215,7 +217,7 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
                         portal.returns_rows ? portal.columns.size() : portal.formats.size());
     if (portal.describes_rows && portal.returns_rows)
       session.data.client.SendRowDescription(portal.GetShape());
-    if (IsReplayed(portal)) SkipSentRows(session, portal, output_mark);
+    if (IsRerunAfterOutput(portal)) SkipSentRows(session, portal, output_mark);
   } else if (portal.statement.IsOpen()) {
     portal.transaction->ResumeStatement(portal.statement);
     // A query that Bind has opened can still be rerun, which must keep what other statements have changed
@@ -272,7 +274,7 @@ void ResetForRerun(ActiveSession& session, Portal& portal) {
   if (portal.syntax != nullptr && portal.syntax->kind == ast::StatementKind::kFetch)
     ReopenCursor(session, GetCursor(session, portal.syntax->As<ast::FetchStatement>().name));
   if (portal.sent_rows != nullptr) {
-    portal.sent_rows->is_replayed = true;
+    portal.sent_rows->is_rerun = true;
     portal.transaction->AllowRerun();
   }
   portal.state = Portal::State::kReady;
@@ -293,7 +295,7 @@ Progress RunPortal(ActiveSession& session) {
   const io::InterruptionScope interruption(&session.data.engine_state);
   const size_t output_mark = client.GetOutputMark();
   const ScratchMemoryScope scratch_memory(session.data.database.GetAccountant());
-  StatementRestartScope restart(portal);
+  StatementRerunScope rerun(portal);
   // An interruption also ends a wait for memory.
   if (portal.state == Portal::State::kReady && portal.statement.IsOpen()) session.context.CheckInterrupts();
   while (true) {
@@ -304,7 +306,7 @@ Progress RunPortal(ActiveSession& session) {
     client.DiscardOutput(output_mark);
     ResetForRerun(session, portal);
     if (!portal.transaction->PrepareRerun()) break;
-    if (restart.IsPreempted()) return restart.StartWait(session.data);
+    if (rerun.IsRerunPending()) return rerun.StartWait(session.data);
     session.context.CheckInterrupts();
   }
   portal.is_waiting_for_lock = true;

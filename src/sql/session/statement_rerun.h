@@ -14,24 +14,24 @@ inline memory::WaitCallbacks MakeWaitCallbacks(SessionData& session) {
       .wake = [&session] { session.client.WakeAfterLockWait(); }};
 }
 
-class StatementRestartScope final : public memory::RestartScope {
+class StatementRerunScope final : public memory::RerunScope {
  public:
-  explicit StatementRestartScope(const Portal& portal) : portal_(portal) {}
+  explicit StatementRerunScope(const Portal& portal) : portal_(portal) {}
 
-  // After the preempted statement has been undone. Its client treats the wait as one for a lock.
+  // After the statement has been undone. Its client treats the wait as one for a lock.
   Progress StartWait(SessionData& session) {
     WaitForMemory(MakeWaitCallbacks(session));
     return Progress::kWaitingForLock;
   }
 
  private:
-  bool CanRestart() const override {
+  bool CanRerun() const override {
     return portal_.statement.IsOpen() && portal_.transaction->CanPreempt(portal_.statement);
   }
-  bool CanReplay() const override {
+  bool CanRerunAfterOutput() const override {
     return portal_.statement.IsOpen() && portal_.transaction->CanReplay(portal_.statement);
   }
-  void ThrowRestart() const override { portal_.transaction->Preempt(); }
+  void ThrowRerun() const override { portal_.transaction->Preempt(); }
 
   const Portal& portal_;
 };
