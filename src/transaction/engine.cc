@@ -118,21 +118,19 @@ void Engine::Interrupt(SessionState& session, Interruption reason) {
 }
 
 void Engine::ReleaseSessionLocks(SessionState& session) {
-  ReduceSessionLocks(session, [](const AdvisoryLock&) { return 0; });
-}
-
-void Engine::ReduceSessionLocks(SessionState& session,
-                                absl::FunctionRef<uint32_t(const AdvisoryLock&)> get_kept_count) {
-  for (LockRequest** link = &session.session_locks_; *link != nullptr;) {
-    LockRequest* request = *link;
-    request->use_count = std::min(request->use_count, get_kept_count(DescribeSessionLock(*request)));
-    if (request->use_count != 0) {
-      link = &request->owner_next;
-      continue;
-    }
+  while (LockRequest* request = session.session_locks_) {
     request->RemoveFromOwner();
     core_->locks.Release(request, core_->GetNewestCommitLsn());
   }
+}
+
+void Engine::ReduceSessionLockHolds(SessionState& session, const AdvisoryLock& lock, uint32_t kept_count) {
+  LockRequest* request = LockOwner::FindSessionLock(*core_, session, lock);
+  if (request == nullptr) return;
+  request->use_count = std::min(request->use_count, kept_count);
+  if (request->use_count != 0) return;
+  request->RemoveFromOwner();
+  core_->locks.Release(request, core_->GetNewestCommitLsn());
 }
 
 uint32_t Engine::CountSessionLockHolds(SessionState& session, const AdvisoryLock& lock) {
@@ -159,9 +157,12 @@ std::optional<int64_t> Engine::GetNextSequenceValue(SessionState& session, Seque
   return core_->sequences.GetNextValue(session, sequence, options);
 }
 
-bool Engine::SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state,
-                              std::optional<SequenceState> expected_state, SequenceState* previous_state) {
-  return core_->sequences.SetState(session, sequence, state, expected_state, previous_state);
+void Engine::SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state) {
+  UpdateSequenceState(session, sequence, [&](auto, auto) { return std::optional(state); });
+}
+
+void Engine::UpdateSequenceState(SessionState& session, SequenceId sequence, SequenceUpdate update) {
+  core_->sequences.UpdateState(session, sequence, update);
 }
 
 std::optional<SequenceState> Engine::GetSequenceState(SessionState& session, SequenceId sequence) {

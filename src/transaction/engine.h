@@ -62,6 +62,11 @@ struct SequenceState {
   bool is_called = false;  // False: the next value is last_value itself.
 };
 
+// `state` is empty for a sequence that has never been used or set. `change_count` rises by 1 with each value
+// that is drawn and each state that is set. Must not park.
+using SequenceUpdate = absl::FunctionRef<std::optional<SequenceState>(std::optional<SequenceState> state,
+                                                                      uint64_t change_count)>;
+
 enum class LockKind : uint8_t { kTable, kRow, kTransaction, kAdvisory, kAdvisoryPair };
 
 // One row of pg_locks.
@@ -131,9 +136,8 @@ class Engine {
   void Interrupt(SessionState& session, Interruption reason);
   // Releases the session-level advisory locks. Never parks.
   void ReleaseSessionLocks(SessionState& session);
-  // Releases all but `get_kept_count(lock)` of the session's holds on each of its locks. Never parks.
-  void ReduceSessionLocks(SessionState& session,
-                          absl::FunctionRef<uint32_t(const AdvisoryLock& lock)> get_kept_count);
+  // Releases all but `kept_count` of the session's holds on `lock`. Never parks.
+  void ReduceSessionLockHolds(SessionState& session, const AdvisoryLock& lock, uint32_t kept_count);
   // How many times the session holds a session-level lock.
   uint32_t CountSessionLockHolds(SessionState& session, const AdvisoryLock& lock);
   // These two move an idle session to another compute. The second needs a lock that the session holds
@@ -147,12 +151,10 @@ class Engine {
   // Returns nothing when a sequence that is not cyclic is exhausted.
   std::optional<int64_t> GetNextSequenceValue(SessionState& session, SequenceId sequence,
                                               const SequenceOptions& options = {});
-  // Also call it, with the current state, when the options of a sequence change. Does nothing and returns
-  // false if the sequence is not at `expected_state`. `previous_state`, if not null, receives the state of a
-  // sequence that had one.
-  bool SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state,
-                        std::optional<SequenceState> expected_state = {},
-                        SequenceState* previous_state = nullptr);
+  // Also call it, with the current state, when the options of a sequence change.
+  void SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state);
+  // Atomically sets the state that `update` returns, if any.
+  void UpdateSequenceState(SessionState& session, SequenceId sequence, SequenceUpdate update);
   // Returns nothing for a sequence that has never been used or set.
   std::optional<SequenceState> GetSequenceState(SessionState& session, SequenceId sequence);
 

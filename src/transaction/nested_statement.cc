@@ -1,10 +1,7 @@
 #include "transaction/nested_statement.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
-#include "common/fault_injection.h"
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
 
@@ -23,7 +20,7 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
     : transaction_(transaction),
       statement_(transaction.GetStatement()),
       parent_(transaction.nested_),
-      first_(parent_ != nullptr ? parent_->first_ : *this),
+      frame_(transaction.GetInnermostFrame() + 1),
       saved_options_(statement_.options_),
       saved_snapshot_(statement_.snapshot_),
       saved_first_command_(statement_.start_.first_command),
@@ -36,13 +33,12 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
     enclosing_read_count_ = parent_->enclosing_read_count_;
     enclosing_write_count_ = parent_->enclosing_write_count_;
     has_enclosing_scan_ = parent_->has_enclosing_scan_;
-    are_enclosing_rerunnable_ = parent_->are_enclosing_rerunnable_;
   }
   enclosing_read_count_ += saved_attempt_.read_count;
   enclosing_write_count_ += saved_attempt_.write_count;
   has_enclosing_scan_ |= saved_attempt_.has_scanned;
-  are_enclosing_rerunnable_ &= saved_options_.is_rerunnable;
 
+  statement_.rerun_frame_ = Statement::kNoFrame;  // An error may have ended the last rerun.
   statement_.options_ = {
       .lock_timeout_ns = options.lock_timeout_ns,
       .allows_stackless_wait = options.allows_stackless_wait && saved_options_.allows_stackless_wait};
@@ -58,9 +54,8 @@ NestedStatement::NestedStatement(Transaction& transaction, const StatementOption
 
 NestedStatement::~NestedStatement() {
   const io::InterruptionScope no_interruption;  // is_nested_command may need a large allocation.
-  // While the outermost statement unwinds for a rerun, it keeps every lock.
-  if (attempt_number_ > 1 && !transaction_.locks_.IsWaiting() && !first_.is_outermost_rerun_ &&
-      !first_.is_first_rerun_) {
+  // While an enclosing statement unwinds for a rerun, it keeps every lock.
+  if (attempt_number_ > 1 && statement_.rerun_frame_ >= frame_) {
     transaction_.locks_.ReleaseUnclaimedRequestsFrom(first_lock_sequence_);
     statement_.lock_pass_count_ = 0;
   }
@@ -78,14 +73,8 @@ NestedStatement::~NestedStatement() {
   }
   // has_scanned stays as it was, because the closed cursors have recorded their ranges.
   enclosing.has_read |= nested.has_read && saved_snapshot_ == &transaction_.snapshot_;
-  const bool is_rerunnable =
-      saved_options_.is_rerunnable && statement_.options_.is_rerunnable &&
-      std::ranges::distance(enclosing.session_locks) + std::ranges::distance(nested.session_locks) <=
-          Statement::kMaxRerunnableSessionLockCount;
-  if (is_rerunnable)
-    enclosing.session_locks.splice_after(enclosing.session_locks.before_begin(), nested.session_locks);
+  statement_.first_rerunnable_frame_ = std::min(statement_.first_rerunnable_frame_, frame_);
   statement_.options_ = saved_options_;
-  statement_.options_.is_rerunnable = is_rerunnable;
   statement_.snapshot_ = saved_snapshot_;
   statement_.start_.first_command = saved_first_command_;
   statement_.command_limit_ = saved_command_limit_;
@@ -93,38 +82,6 @@ NestedStatement::~NestedStatement() {
   transaction_.nested_ = parent_;
   transaction_.ForbidEarlyReply();
   transaction_.core_.snapshots.Release(private_snapshot_);
-}
-
-void NestedStatement::PrepareRerun() {
-  first_.is_outermost_rerun_ |= has_released_enclosing_lock_;
-  // A pending lock wait is a stackless one, which needs the whole stack unwound.
-  if (transaction_.locks_.IsWaiting() || first_.is_outermost_rerun_) throw RerunStatement{};
-  if (first_.is_first_rerun_ && this != &first_) throw RerunStatement{};
-  is_first_rerun_ = false;
-  CountRarePath("transaction.nested_statement_rerun");
-  ++attempt_number_;
-  transaction_.locks_.UnclaimRequestsFrom(first_lock_sequence_);
-  transaction_.UndoAttempt();
-}
-
-void NestedStatement::TryRerunEnclosing(Lsn min_lsn) {
-  if (statement_.snapshot_ != &transaction_.snapshot_) return;
-  // A procedure that has committed cannot be rerun, but each of its statements can.
-  const bool is_outermost = transaction_.CanRerunOutermost();
-  if (!is_outermost && !transaction_.CanRerunFirstNested()) return;
-  NestedStatement* inner = this;  // Directly inside the statement to rerun.
-  while (inner->parent_ != (is_outermost ? nullptr : &first_)) inner = inner->parent_;
-  ReadSet& read_set = transaction_.read_set_;
-  const absl::Cleanup restore_nesting = [&, earlier_reads = read_set.GetEarlierExtent()] {
-    read_set.SetEarlierExtent(earlier_reads);
-    transaction_.nested_ = this;
-  };
-  read_set.SetEarlierExtent(inner->saved_earlier_reads_);
-  transaction_.nested_ = inner->parent_;
-  if (transaction_.TryMoveSnapshot(min_lsn) == Transaction::MoveResult::kRefused) return;
-  CountRarePath("transaction.outermost_statement_rerun");
-  (is_outermost ? first_.is_outermost_rerun_ : first_.is_first_rerun_) = true;
-  throw RerunStatement{};
 }
 
 }  // namespace tusker::transaction

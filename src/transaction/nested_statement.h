@@ -1,14 +1,5 @@
 // A statement that a function or trigger runs inside another statement. journal/routines.md has the design.
-//
-//   NestedStatement nested(transaction, options);
-//   for (;;) {
-//     try {
-//       lock tables, plan, execute;
-//       break;
-//     } catch (const RerunStatement&) {}
-//     destroy the execution, discard its results and notices;
-//     nested.PrepareRerun();
-//   }
+// It is rerun like a Statement, by the caller that catches a RerunStatement for its frame.
 #pragma once
 
 #include "transaction/transaction.h"
@@ -27,22 +18,14 @@ class NestedStatement {
   NestedStatement& operator=(const NestedStatement&) = delete;
   ~NestedStatement();
 
-  // After RerunStatement: undoes this statement's writes. Throws RerunStatement again if an enclosing
-  // statement has to be rerun.
-  void PrepareRerun();
-
  private:
   friend class LockOwner;
   friend class Transaction;
 
-  // Throws RerunStatement for the outermost statement, or else for first_, unless neither can be rerun at
-  // `min_lsn`.
-  void TryRerunEnclosing(Lsn min_lsn);
-
   Transaction& transaction_;
   Statement& statement_;
   NestedStatement* const parent_;  // Null directly inside the outermost statement.
-  NestedStatement& first_;         // The one that is directly inside the outermost statement.
+  const RerunFrame frame_;
 
   // The state of the enclosing statement.
   Statement::Attempt saved_attempt_;
@@ -56,18 +39,12 @@ class NestedStatement {
   uint64_t enclosing_read_count_ = 0;
   uint64_t enclosing_write_count_ = 0;
   bool has_enclosing_scan_ = false;  // Its range may be missing from the read set.
-  bool are_enclosing_rerunnable_ = true;
 
   RegisteredSnapshot private_snapshot_;
   const uint32_t first_lock_sequence_;
   uint32_t first_command_ = 0;
   uint32_t attempt_number_ = 1;
   bool has_run_lock_pass_ = false;
-  bool is_outermost_rerun_ = false;  // Set in first_.
-  bool is_first_rerun_ = false;      // Likewise.
-  // It has released a session-level lock of an enclosing statement, so it can be rerun only together with
-  // that.
-  bool has_released_enclosing_lock_ = false;
 };
 
 }  // namespace tusker::transaction

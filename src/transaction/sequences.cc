@@ -46,6 +46,7 @@ std::optional<int64_t> Sequences::TryTakeReserved(SessionState& session, Sequenc
   Counter& counter = entry->second;
   if (counter.reserved_count == 0 || counter.options != options) return std::nullopt;
   --counter.reserved_count;
+  ++counter.change_count;
   session.RaiseDependencyLsn(counter.reservation_lsn);
   return counter.state->last_value += options.increment;
 }
@@ -103,6 +104,7 @@ std::optional<int64_t> Sequences::GetNextValue(SessionState& session, SequenceId
   counter.reserved_count = std::min<__int128>(counter.range_size, CountRemainingValues(value, options));
   counter.options = options;
   counter.state = {value, true};
+  ++counter.change_count;
   const __int128 range_end = value + __int128{counter.reserved_count} * options.increment;
   status_log_.AppendTimestamp();
   StoreCounter(id, counter, {static_cast<int64_t>(range_end), true});
@@ -110,17 +112,16 @@ std::optional<int64_t> Sequences::GetNextValue(SessionState& session, SequenceId
   return value;
 }
 
-bool Sequences::SetState(SessionState& session, SequenceId id, SequenceState state,
-                         std::optional<SequenceState> expected_state, SequenceState* previous_state) {
+void Sequences::UpdateState(SessionState& session, SequenceId id, SequenceUpdate update) {
   const std::lock_guard lock(GetPartition(id).write_mutex);
   Counter counter = LoadCounter(id, /*ends_reservation=*/true);
-  if (previous_state != nullptr && counter.state) *previous_state = *counter.state;
-  if (expected_state && counter.state != expected_state) return false;
+  const std::optional<SequenceState> state = update(counter.state, counter.change_count);
+  if (!state) return;
   counter.state = state;
+  ++counter.change_count;
   status_log_.AppendTimestamp();
-  StoreCounter(id, counter, state);
+  StoreCounter(id, counter, *state);
   session.RaiseDependencyLsn(counter.reservation_lsn);
-  return true;
 }
 
 std::optional<SequenceState> Sequences::GetState(SessionState& session, SequenceId id) {

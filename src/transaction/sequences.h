@@ -24,8 +24,7 @@ class Sequences {
       : pool_(pool), status_log_(status_log), memory_(memory) {}
 
   std::optional<int64_t> GetNextValue(SessionState& session, SequenceId id, const SequenceOptions& options);
-  bool SetState(SessionState& session, SequenceId id, SequenceState state,
-                std::optional<SequenceState> expected_state, SequenceState* previous_state);
+  void UpdateState(SessionState& session, SequenceId id, SequenceUpdate update);
   std::optional<SequenceState> GetState(SessionState& session, SequenceId id);
   void Remove(SequenceId id);
   void ReturnUnusedValues();
@@ -40,6 +39,7 @@ class Sequences {
     Lsn reservation_lsn = 0;
     int64_t reservation_time_ns = 0;
     int64_t range_size = 0;
+    uint64_t change_count = 0;
   };
   struct alignas(64) Partition {
     SpinLock lock;

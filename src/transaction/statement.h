@@ -21,7 +21,6 @@ struct StatementOptions {
   bool needs_snapshot = true;
   // True if the transaction may stay open, holding its locks, while the client waits for the reply.
   bool is_in_transaction_block = false;
-  uint8_t preemption_count = 0;  // Attempts that do not count toward the limit.
 };
 
 // A point to which a transaction can roll back. Releasing a savepoint needs no call: drop the value.
@@ -47,17 +46,12 @@ class Statement {
   friend class RowLocker;
   friend class Transaction;
 
-  static constexpr int kMaxRerunnableSessionLockCount = 256;
+  static constexpr RerunFrame kNoFrame = UINT16_MAX;
 
   // Inserts into `tree` from `lowest_key` on need no undo record.
   struct CoveredRange {
     TreeId tree;
     std::string lowest_key;
-  };
-  // A hold of a session-level lock that an earlier statement took and this one has released.
-  struct ReleasedLock {
-    AdvisoryLock lock;
-    Lsn stamp;  // Of that release. A newer one shows that another session has held the lock.
   };
   // The state that a rerun resets.
   struct Attempt {
@@ -71,8 +65,11 @@ class Statement {
     // Null until there is one, because thousands of lock waiters each keep an Attempt.
     std::unique_ptr<std::vector<bool>> is_nested_command;
     std::forward_list<CoveredRange> covered_ranges;
-    std::forward_list<AdvisoryLock> session_locks;  // One element for each acquisition.
   };
+
+  static uint8_t GetBarrierBit(RerunBarrier barrier) { return 1 << static_cast<int>(barrier); }
+  bool HasBarrier(RerunBarrier barrier) const { return (barriers_ & GetBarrierBit(barrier)) != 0; }
+  void RemoveBarrier(RerunBarrier barrier) { barriers_ &= ~GetBarrierBit(barrier); }
 
   class Transaction* transaction_ = nullptr;
   Statement* next_open_ = nullptr;
@@ -84,10 +81,13 @@ class Statement {
   uint32_t command_limit_ = 0;  // For ReadView::kStatement.
   uint32_t attempt_number_ = 1;
   Attempt attempt_;
-  std::unique_ptr<std::vector<ReleasedLock>> released_locks_;  // Null until there is one.
-  TreeId contended_tree_ = 0;                                  // See Transaction::NeedsLockPass.
+  std::unique_ptr<RegisteredSnapshot> stamp_snapshot_;  // See Transaction::RetainLockStamps.
+  TreeId contended_tree_ = 0;                           // See Transaction::NeedsLockPass.
+  RerunFrame first_rerunnable_frame_ = 0;               // Those before it have had an irreversible effect.
+  RerunFrame rerun_frame_ = kNoFrame;                   // While the stack unwinds for a rerun.
+  uint8_t barriers_ = 0;                                // The other barriers, which concern only frame 0.
+  uint8_t uncounted_attempt_count_ = 0;  // Attempts that did not end in a conflict. Saturating.
   uint8_t lock_pass_count_ = 0;
-  bool has_sent_rows_ = false;  // See Transaction::MarkRowsSent.
 };
 
 }  // namespace tusker::transaction

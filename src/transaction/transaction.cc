@@ -71,6 +71,8 @@ void Transaction::BeginStatement(Statement& statement, const StatementOptions& o
   statement.command_limit_ = command_;
   statement.attempt_number_ = 1;
   statement.attempt_ = {};
+  statement.first_rerunnable_frame_ = options.is_rerunnable ? 0 : 1;
+  statement.barriers_ = 0;
   statement_ = &statement;
 
   has_taken_snapshot_ |= options.needs_snapshot;
@@ -104,9 +106,11 @@ void Transaction::LeaveStatement() {
   if (statement_ == nullptr) return;
   locks_.EndStatement();
   statement_->attempt_number_ = 1;
-  statement_->options_.is_rerunnable = statement_->has_sent_rows_ = false;
+  statement_->uncounted_attempt_count_ = 0;
+  statement_->first_rerunnable_frame_ = 1;
+  statement_->RemoveBarrier(RerunBarrier::kSentRows);
   statement_->attempt_.covered_ranges.clear();
-  statement_->released_locks_ = nullptr;
+  if (const auto snapshot = std::move(statement_->stamp_snapshot_)) core_.snapshots.Release(*snapshot);
   statement_->contended_tree_ = 0;
   statement_->lock_pass_count_ = 0;
   statement_ = nullptr;
@@ -162,7 +166,7 @@ Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_st
     }
     if (checks_statement && read_set_.AreStatementReadsUnchanged(core_, id_, snapshot, candidate)) {
       result = MoveResult::kMovedWithSameReads;
-    } else if (checks_statement && !CanRerun()) {
+    } else if (checks_statement && !FindRerunFrame(RerunReason::kConflict)) {
       return MoveResult::kRefused;
     }
     core_.snapshots.Copy(snapshot, candidate);
@@ -188,7 +192,7 @@ void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
   // Checking a few keys costs less than a rerun. The range of an open cursor is not recorded yet.
   const bool checks_statement =
       may_need_rerun && statement.snapshot_ == &snapshot_ && !statement.attempt_.has_scanned;
-  if (may_need_rerun && !checks_statement && !CanRerun()) {
+  if (may_need_rerun && !checks_statement && !FindRerunFrame(RerunReason::kConflict)) {
     ThrowSerializationFailure("The statement could not be run again at a newer snapshot.");
   }
   // A scan that has met one commit that is not durable is likely to meet the later ones too.
@@ -196,12 +200,13 @@ void Transaction::AdvanceSnapshot(Lsn min_lsn, bool can_recheck) {
     min_lsn = core_.GetNewestCommitLsn();
   const MoveResult result = TryMoveSnapshot(min_lsn, checks_statement);
   if (result == MoveResult::kRefused) {
-    if (nested_ != nullptr) nested_->TryRerunEnclosing(min_lsn);
+    TryRerunEnclosing(min_lsn);
     ThrowSerializationFailure(
         HasSuspendedReader() ? "An open cursor keeps the transaction at its snapshot."
                              : "Rows that the transaction has read may have changed since its snapshot.");
   }
-  if (may_need_rerun && result != MoveResult::kMovedWithSameReads) throw RerunStatement{};
+  if (may_need_rerun && result != MoveResult::kMovedWithSameReads)
+    ThrowRerun(RerunReason::kConflict, GetInnermostFrame());
 }
 
 bool Transaction::TryAdvanceSnapshot() {
@@ -215,7 +220,7 @@ void Transaction::RerunAtNewSnapshot() {
   Statement& statement = GetStatement();
   statement.attempt_.has_read = statement.attempt_.has_scanned = true;
   // Under snapshot isolation, LockRow has advanced the snapshot already.
-  if (statement.snapshot_ == &snapshot_ && CanRerun()) throw RerunStatement{};
+  if (statement.snapshot_ == &snapshot_) TryRerun(RerunReason::kConflict);
   AdvanceSnapshot(core_.GetNewestCommitLsn());
   TUSKER_UNREACHABLE();
 }

@@ -25,6 +25,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -89,33 +90,27 @@ class Transaction {
   void ResumeStatement(Statement& statement);
   // Replaces StatementOptions::lock_timeout_ns of every open statement, nested or not.
   void SetLockTimeout(int64_t timeout_ns);
-  // For a resumed statement that has not yet done anything: undoes the effect that its suspension had on
-  // reruns. For one that is being replayed, undoes MarkRowsSent.
-  void AllowRerun() {
-    GetStatement().options_.is_rerunnable = true;
-    GetStatement().has_sent_rows_ = false;
-  }
   // Requires that its cursors are destroyed. Never parks or throws. Commit and Abort end all open statements.
   void EndStatement(Statement& statement);
-  // The current statement has sent rows, or has had another effect that a rerun would repeat.
-  void ForbidRerun();
-  // As ForbidRerun, for a caller that can check whether a second run begins with the same rows.
-  void MarkRowsSent() { GetStatement().has_sent_rows_ = true; }
-  // Whether only MarkRowsSent keeps `statement` from being preempted. Preempt may then be called nonetheless.
-  bool CanReplay(const Statement& statement) const;
-  // The outermost statement has had an effect that a rerun may fail to undo. So it reruns only for a
-  // conflict, and not to wait for a lock or for memory.
-  void ForbidPreemption();
+  bool IsCurrentStatement(const Statement& statement) const { return statement_ == &statement; }
   // Whether a function or trigger that the current statement has called has written.
   bool HasNestedWrites() const { return statement_->attempt_.has_nested_writes; }
-  // Whether `statement` is running and may be undone to free its memory. Preempt throws RerunStatement for
-  // that.
-  bool CanPreempt(const Statement& statement) const;
-  [[noreturn]] void Preempt();
   // Makes the current statement's writes so far visible to its later reads through ReadView::kStatement, as
   // PostgreSQL's CommandCounterIncrement does. Open cursors keep their view.
   void AdvanceCommand();
-  bool CanRerun() const;
+
+  // Reruns.
+
+  RerunFrame GetInnermostFrame() const;
+  // The statement to rerun for `reason`. Empty if a barrier or the limit of attempts forbids that.
+  std::optional<RerunFrame> FindRerunFrame(RerunReason reason) const;
+  // Throws RerunStatement, unless FindRerunFrame finds no frame up to `max_frame`.
+  void TryRerun(RerunReason reason, RerunFrame max_frame = Statement::kNoFrame);
+  // Does nothing without a current statement.
+  void ForbidRerun(RerunBarrier barrier = RerunBarrier::kIrreversibleEffect);
+  // For a resumed statement that has not yet done anything: removes the barrier of its suspension.
+  void AllowRerun() { GetStatement().first_rerunnable_frame_ = 0; }
+  [[noreturn]] void ThrowSerializationFailure(std::string_view detail);
   // After RowStatus::kChanged that the caller cannot recheck: throws RerunStatement for a rerun at a snapshot
   // that sees the change, or 40001 if the statement cannot be rerun.
   [[noreturn]] void RerunAtNewSnapshot();
@@ -125,9 +120,9 @@ class Transaction {
   bool NeedsLockPass(TreeId tree) const { return statement_->contended_tree_ == tree && CanRunLockPass(); }
   [[noreturn]] void FinishLockPass();
 
-  // After RerunStatement: undoes the statement's writes and keeps its locks. Returns true if it can run again
-  // now, and false if it has to wait for a lock first. Throws 40001 if the statement has released an earlier
-  // one's advisory lock, and another session has taken it.
+  // After RerunStatement has reached its frame: undoes that statement's writes and keeps its locks. Returns
+  // true if it can run again now, and false if it has to wait for a lock first. The caller restores
+  // session-level locks.
   bool PrepareRerun();
   // Runs `task` once, on any thread and possibly inside this call, when the lock is granted or the wait fails
   // (deadlock, lock_timeout, Engine::Interrupt). `task` must only post work. Do not use or destroy the
@@ -274,8 +269,23 @@ class Transaction {
   bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy = WaitPolicy::kWait) {
     return locks_.LockAdvisory(lock, wait_policy);
   }
-  // Releases one hold of a session-level lock. Returns false if the session has none.
-  bool UnlockAdvisory(const AdvisoryLock& lock) { return locks_.UnlockAdvisory(lock); }
+  // Releases `hold_count` holds of a session-level lock, and returns the stamp that the last hold leaves.
+  // Returns nothing if the session has fewer.
+  std::optional<Lsn> UnlockAdvisory(const AdvisoryLock& lock, uint32_t hold_count = 1) {
+    return locks_.UnlockAdvisory(lock, hold_count);
+  }
+  // Keeps the stamps that TryRetakeSessionLock needs until the current statement ends. Without this, it also
+  // fails if any newer stamp has been spilled.
+  void RetainLockStamps();
+  // For a rerun, which starts with a lock that was released with `stamp`. Returns false if the lock is busy
+  // or has a newer stamp. The session has no holds on it until SetSessionLockHolds.
+  bool TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp) {
+    return locks_.TryRetakeSessionLock(lock, stamp);
+  }
+  // For a rerun. A lock without holds is released at the statement's end.
+  void SetSessionLockHolds(const AdvisoryLock& lock, uint32_t hold_count) {
+    locks_.SetSessionLockHolds(lock, hold_count);
+  }
   // Engine::ListLocks, without the locks that this transaction keeps only from an undone attempt.
   std::deque<LockDescription> ListLocks();
 
@@ -299,21 +309,23 @@ class Transaction {
   void UseId();
   void StartCommand();
   void LeaveStatement();
-  bool HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) const;
-  bool IsLongWrite() const;
-  void RequestLockPass(TreeId tree);
-  bool CanRunLockPass() const;
-  bool CanRerunOutermost() const;
-  bool CanUndoOutermost() const;  // Ignores MarkRowsSent.
-  bool CanRerunFirstNested() const;
   bool HasSuspendedReader() const;
-  uint32_t GetFirstLockSequence() const;  // Of the innermost statement.
-  void UndoAttempt();
-  void RecordSessionLockRelease(const AdvisoryLock& lock, Lsn stamp);
   MoveResult TryMoveSnapshot(Lsn min_lsn, bool checks_statement = false);
   void AdvanceSnapshot(Lsn min_lsn, bool can_recheck = false);
   void HonorStamp(Lsn stamp, bool is_required);
-  [[noreturn]] void ThrowSerializationFailure(std::string_view detail);
+
+  // transaction_reruns.cc
+  NestedStatement& GetNestedStatement(RerunFrame frame) const;
+  bool HasAttemptsLeft(RerunFrame frame) const;
+  [[noreturn]] void ThrowRerun(RerunReason reason, RerunFrame frame);
+  // Returns if no enclosing statement can be rerun at `min_lsn`.
+  void TryRerunEnclosing(Lsn min_lsn);
+  bool IsLongWrite() const;
+  void RequestLockPass(TreeId tree);
+  bool CanRunLockPass() const;
+  uint32_t GetFirstLockSequence() const;  // Of the innermost statement.
+
+  // transaction_commit.cc
   void UndoWrites(uint32_t first_command, bool were_reported);
   void Finish(Lsn commit_lsn);
 

@@ -58,6 +58,12 @@ void Transaction::RequireTableWritersVisible(uint32_t table_id, TreeId tree) {
   if (has_changed) HonorStamp(stamp, /*is_required=*/true);
 }
 
+void Transaction::RetainLockStamps() {
+  if (statement_ == nullptr || statement_->stamp_snapshot_ != nullptr) return;
+  statement_->stamp_snapshot_ = std::make_unique<RegisteredSnapshot>();
+  core_.snapshots.Copy(*statement_->stamp_snapshot_, *statement_->snapshot_);
+}
+
 std::deque<LockDescription> Transaction::ListLocks() {
   std::deque<LockDescription> descriptions;
   core_.table_locks.ListFastLocks(descriptions);

@@ -1,4 +1,6 @@
 // When a statement may be rerun, and how its attempt is undone.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/fault_injection.h"
@@ -20,45 +22,98 @@ constexpr uint8_t kMaxLockPassCount = 8;
 
 }  // namespace
 
-void Transaction::ForbidRerun() {
-  if (statement_ != nullptr) statement_->options_.is_rerunnable = false;
+RerunFrame Transaction::GetInnermostFrame() const { return nested_ != nullptr ? nested_->frame_ : 0; }
+
+NestedStatement& Transaction::GetNestedStatement(RerunFrame frame) const {
+  NestedStatement* nested = nested_;
+  while (nested->frame_ != frame) nested = nested->parent_;
+  return *nested;
 }
 
-void Transaction::ForbidPreemption() {
+void Transaction::ForbidRerun(RerunBarrier barrier) {
   if (statement_ == nullptr) return;
-  statement_->options_.allows_stackless_wait = false;
-  for (NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_)
-    nested->saved_options_.allows_stackless_wait = false;
-}
-
-bool Transaction::CanPreempt(const Statement& statement) const {
-  return statement_ == &statement && statement.options_.allows_stackless_wait && !locks_.IsWaiting() &&
-         CanRerunOutermost();
-}
-
-bool Transaction::CanReplay(const Statement& statement) const {
-  // The rows may have reported a session-level lock, which has to outlast a replay that fails.
-  for (const NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_) {
-    if (!nested->saved_attempt_.session_locks.empty()) return false;
+  if (barrier == RerunBarrier::kIrreversibleEffect) {
+    statement_->first_rerunnable_frame_ = GetInnermostFrame() + 1;
+  } else {
+    statement_->barriers_ |= Statement::GetBarrierBit(barrier);
   }
-  return statement_ == &statement && statement.has_sent_rows_ && statement.attempt_.session_locks.empty() &&
-         statement.options_.allows_stackless_wait && !locks_.IsWaiting() && CanUndoOutermost();
 }
 
-void Transaction::Preempt() {
-  if (nested_ != nullptr) nested_->first_.is_outermost_rerun_ = true;
+std::optional<RerunFrame> Transaction::FindRerunFrame(RerunReason reason) const {
+  if (statement_ == nullptr) return std::nullopt;
+  const Statement& statement = *statement_;
+  const bool has_sent_rows = statement.HasBarrier(RerunBarrier::kSentRows);
+  const RerunFrame first_frame = std::max<RerunFrame>(
+      statement.first_rerunnable_frame_, has_sent_rows && reason != RerunReason::kMemoryDeadlock ? 1 : 0);
+  RerunFrame frame = 0;
+  switch (reason) {
+    case RerunReason::kConflict:
+      frame = GetInnermostFrame();
+      break;
+    case RerunReason::kEnclosingConflict:
+      // A procedure that has committed cannot be rerun, but each of its statements can.
+      frame = first_frame == 0 && !HasAttemptsLeft(0) ? 1 : first_frame;
+      if (frame >= GetInnermostFrame()) return std::nullopt;
+      break;
+    case RerunReason::kMemoryDeadlock:
+      if (!has_sent_rows || statement.HasBarrier(RerunBarrier::kSessionLock)) return std::nullopt;
+      [[fallthrough]];
+    case RerunReason::kSchemaChange:
+    case RerunReason::kMemoryWait:
+      if (locks_.IsWaiting()) return std::nullopt;
+      [[fallthrough]];
+    case RerunReason::kLockWait:
+      if (!statement.options_.allows_stackless_wait || statement.HasBarrier(RerunBarrier::kVisibleEffect))
+        return std::nullopt;
+      break;
+  }
+  return frame >= first_frame && HasAttemptsLeft(frame) ? std::optional(frame) : std::nullopt;
+}
+
+void Transaction::TryRerun(RerunReason reason, RerunFrame max_frame) {
+  const std::optional<RerunFrame> frame = FindRerunFrame(reason);
+  if (frame && *frame <= max_frame) ThrowRerun(reason, *frame);
+}
+
+void Transaction::ThrowRerun(RerunReason reason, RerunFrame frame) {
+  Statement& statement = GetStatement();
   // Waiting without a stack must not use up the attempts that a conflict may need.
-  uint8_t& count =
-      (nested_ != nullptr ? nested_->first_.saved_options_ : GetStatement().options_).preemption_count;
-  count += count < UINT8_MAX ? 1 : 0;
-  throw RerunStatement{};
+  if (reason > RerunReason::kEnclosingConflict && statement.uncounted_attempt_count_ < UINT8_MAX)
+    ++statement.uncounted_attempt_count_;
+  statement.rerun_frame_ = frame;
+  throw RerunStatement{reason, frame};
 }
 
-bool Transaction::HasAttemptsLeft(uint32_t attempt_number, uint64_t write_count) const {
+void Transaction::TryRerunEnclosing(Lsn min_lsn) {
+  const std::optional<RerunFrame> frame = FindRerunFrame(RerunReason::kEnclosingConflict);
+  if (!frame || statement_->snapshot_ != &snapshot_) return;
+  const NestedStatement& inner = GetNestedStatement(*frame + 1);
+  const absl::Cleanup restore_nesting = [this, innermost = nested_,
+                                         earlier_reads = read_set_.GetEarlierExtent()] {
+    read_set_.SetEarlierExtent(earlier_reads);
+    nested_ = innermost;
+  };
+  read_set_.SetEarlierExtent(inner.saved_earlier_reads_);
+  nested_ = inner.parent_;
+  if (TryMoveSnapshot(min_lsn) == MoveResult::kRefused) return;
+  CountRarePath("transaction.outermost_statement_rerun");
+  ThrowRerun(RerunReason::kEnclosingConflict, *frame);
+}
+
+bool Transaction::HasAttemptsLeft(RerunFrame frame) const {
+  const Statement& statement = GetStatement();
+  uint32_t attempt_number = statement.attempt_number_ - statement.uncounted_attempt_count_;
+  uint64_t write_count =
+      statement.attempt_.write_count + (nested_ != nullptr ? nested_->enclosing_write_count_ : 0);
+  if (frame > 0) {
+    const NestedStatement& nested = GetNestedStatement(frame);
+    attempt_number = nested.attempt_number_;
+    write_count -= nested.enclosing_write_count_;
+  }
   if (attempt_number >= kMaxAttemptCount) return false;
   if (attempt_number < kMinAttemptCount || write_count <= kMaxShortWriteCount) return true;
-  return statement_->lock_pass_count_ <= kMaxLockPassCount &&
-         (statement_->contended_tree_ != 0 || attempt_number * write_count < kMaxRepeatedWriteCount);
+  return statement.lock_pass_count_ <= kMaxLockPassCount &&
+         (statement.contended_tree_ != 0 || attempt_number * write_count < kMaxRepeatedWriteCount);
 }
 
 bool Transaction::IsLongWrite() const {
@@ -81,12 +136,13 @@ void Transaction::RequestLockPass(TreeId tree) {
 }
 
 bool Transaction::CanRunLockPass() const {
-  return IsLongWrite() && (nested_ == nullptr || !nested_->has_run_lock_pass_) && CanRerun();
+  return IsLongWrite() && (nested_ == nullptr || !nested_->has_run_lock_pass_) &&
+         FindRerunFrame(RerunReason::kConflict);
 }
 
 void Transaction::FinishLockPass() {
   CountRarePath("transaction.lock_pass");
-  const bool can_rerun = CanRerun();
+  const bool can_rerun = FindRerunFrame(RerunReason::kConflict).has_value();
   if (nested_ != nullptr && nested_->attempt_number_ == 1) {
     // An enclosing statement has been rerun, so the request may be that of a later nested statement.
     nested_->has_run_lock_pass_ = true;
@@ -96,62 +152,22 @@ void Transaction::FinishLockPass() {
   if (!can_rerun) ThrowSerializationFailure("The statement could not be run again at a newer snapshot.");
   // If this is refused, the rerun meets a changed row and handles that as any conflict.
   TryMoveSnapshot(core_.GetNewestCommitLsn());
-  throw RerunStatement{};
-}
-
-bool Transaction::CanRerun() const {
-  const Statement& statement = GetStatement();
-  return statement.options_.is_rerunnable && (nested_ != nullptr || !statement.has_sent_rows_) &&
-         HasAttemptsLeft(nested_ != nullptr ? nested_->attempt_number_
-                                            : statement.attempt_number_ - statement.options_.preemption_count,
-                         statement.attempt_.write_count);
-}
-
-bool Transaction::CanRerunOutermost() const { return !GetStatement().has_sent_rows_ && CanUndoOutermost(); }
-
-bool Transaction::CanUndoOutermost() const {
-  const StatementOptions& options =
-      nested_ != nullptr ? nested_->first_.saved_options_ : statement_->options_;
-  return statement_->options_.is_rerunnable && (nested_ == nullptr || nested_->are_enclosing_rerunnable_) &&
-         HasAttemptsLeft(
-             statement_->attempt_number_ - options.preemption_count,
-             statement_->attempt_.write_count + (nested_ != nullptr ? nested_->enclosing_write_count_ : 0));
-}
-
-// For a statement that runs inside NestedStatement::first_.
-bool Transaction::CanRerunFirstNested() const {
-  const NestedStatement& first = nested_->first_;
-  for (const NestedStatement* nested = nested_; nested != &first; nested = nested->parent_) {
-    if (!nested->saved_options_.is_rerunnable) return false;
-  }
-  return nested_ != &first && statement_->options_.is_rerunnable && !first.has_released_enclosing_lock_ &&
-         HasAttemptsLeft(first.attempt_number_, statement_->attempt_.write_count +
-                                                    nested_->enclosing_write_count_ -
-                                                    first.enclosing_write_count_);
+  ThrowRerun(RerunReason::kConflict, GetInnermostFrame());
 }
 
 bool Transaction::PrepareRerun() {
-  CountRarePath("transaction.statement_rerun");
-  ++GetStatement().attempt_number_;
-  UndoAttempt();
-  if (const auto released_locks = std::move(statement_->released_locks_)) {
-    // All or none: those that are not counted are released at the statement's end.
-    for (const auto& [lock, stamp] : *released_locks) {
-      if (!locks_.TryRetakeSessionLock(lock, stamp))
-        ThrowSerializationFailure("Another session has taken an advisory lock that the statement released.");
-    }
-    for (const Statement::ReleasedLock& released : *released_locks) locks_.CountSessionLock(released.lock);
-  }
-  return !locks_.IsWaiting();
-}
-
-uint32_t Transaction::GetFirstLockSequence() const {
-  return nested_ != nullptr ? nested_->first_lock_sequence_ : statement_->start_.first_lock_sequence;
-}
-
-void Transaction::UndoAttempt() {
   Statement& statement = GetStatement();
-  for (const AdvisoryLock& lock : statement.attempt_.session_locks) locks_.UncountSessionLock(lock);
+  statement.rerun_frame_ = Statement::kNoFrame;
+  if (nested_ != nullptr) {
+    CountRarePath("transaction.nested_statement_rerun");
+    ++nested_->attempt_number_;
+    locks_.UnclaimRequestsFrom(GetFirstLockSequence());
+  } else {
+    CountRarePath("transaction.statement_rerun");
+    ++statement.attempt_number_;
+    statement.RemoveBarrier(RerunBarrier::kSentRows);
+    statement.RemoveBarrier(RerunBarrier::kSessionLock);
+  }
   locks_.UnclaimTableLocksFrom(GetFirstLockSequence());
   locks_.UnclaimSpilledLocksFrom(GetFirstLockSequence());
   if (id_command_ >= statement.start_.first_command) id_command_ = 0;
@@ -159,29 +175,11 @@ void Transaction::UndoAttempt() {
   statement.attempt_ = {};
   read_set_.DiscardStatement();
   if (has_written) UndoWrites(statement.start_.first_command, /*were_reported=*/false);
+  return !locks_.IsWaiting();
 }
 
-// A release need not be undone if a rerun of the outermost statement acquires the lock again. Otherwise
-// PrepareRerun takes the lock back, unless another session has used it.
-void Transaction::RecordSessionLockRelease(const AdvisoryLock& lock, Lsn stamp) {
-  const auto erase_acquisition = [&](Statement::Attempt& attempt) {
-    const auto acquisition = std::ranges::find(attempt.session_locks, lock);
-    if (acquisition == attempt.session_locks.end()) return false;
-    *acquisition = attempt.session_locks.front();  // Their order does not matter.
-    attempt.session_locks.pop_front();
-    return true;
-  };
-  if (statement_ == nullptr || erase_acquisition(statement_->attempt_)) return;
-  if (!CanRerunOutermost()) return ForbidRerun();
-  for (NestedStatement* nested = nested_; nested != nullptr; nested = nested->parent_) {
-    nested->has_released_enclosing_lock_ = true;
-    if (erase_acquisition(nested->saved_attempt_)) return;
-  }
-  std::unique_ptr<std::vector<Statement::ReleasedLock>>& released_locks = statement_->released_locks_;
-  if (released_locks == nullptr) released_locks = std::make_unique<std::vector<Statement::ReleasedLock>>();
-  if (std::ssize(*released_locks) == Statement::kMaxRerunnableSessionLockCount) return ForbidRerun();
-  released_locks->push_back({lock, stamp});
-  ForbidPreemption();
+uint32_t Transaction::GetFirstLockSequence() const {
+  return nested_ != nullptr ? nested_->first_lock_sequence_ : statement_->start_.first_lock_sequence;
 }
 
 }  // namespace tusker::transaction

@@ -111,9 +111,32 @@ struct RowLockOptions {
 // Why the current statement ends early. Later values take precedence.
 enum class Interruption : uint8_t { kNone, kCancel, kStatementTimeout, kTerminate };
 
-// Thrown by any operation of a running statement that has to start again: for a snapshot advance, or to wait
-// for a lock without a stack. It is deliberately neither a tusker::Error nor a std::exception. Only the
-// session layer catches it; see Transaction::PrepareRerun.
-struct RerunStatement {};
+// A running statement, by its depth: 0 is the outermost one, and each NestedStatement adds 1.
+using RerunFrame = uint16_t;
+
+// Why a statement starts again. All but the first two rerun the outermost statement.
+enum class RerunReason : uint8_t {
+  kConflict,           // What the innermost statement has done is outdated.
+  kEnclosingConflict,  // So is what a statement around it has done.
+  kSchemaChange,       // A routine has to be compiled again.
+  kLockWait,           // It waits for a lock without a stack.
+  kMemoryWait,         // It frees its memory, and waits for memory or for the log without a stack.
+  kMemoryDeadlock,     // The same after it has sent rows, in place of an error.
+};
+
+// An effect that forbids reruns of the statements that are running when it occurs.
+enum class RerunBarrier : uint8_t {
+  kIrreversibleEffect,  // For every reason.
+  kVisibleEffect,       // For every reason but a conflict. Other sessions would notice an undo during a wait.
+  kSentRows,            // For every reason but kMemoryDeadlock, whose caller checks that the rows repeat.
+  kSessionLock,         // For kMemoryDeadlock. Sent rows may have reported the lock, and that rerun may fail.
+};
+
+// Thrown by any operation of a running statement that has to start again. It is deliberately neither a
+// tusker::Error nor a std::exception. Only the session layer catches it; see Transaction::PrepareRerun.
+struct RerunStatement {
+  RerunReason reason;
+  RerunFrame frame;
+};
 
 }  // namespace tusker::transaction

@@ -56,6 +56,10 @@ class CatalogFunctionContext : public FunctionContext {
   // The session overrides these two to refuse read-only transactions, to remember currval() and for reruns.
   int64_t AdvanceSequence(Oid sequence) override;
   void SetSequenceValue(Oid sequence, int64_t value, bool is_called) override;
+  // For queries. The session overrides it for reruns.
+  virtual SequencePosition ReadSequencePosition(const Table& sequence) {
+    return GetCatalogTransaction().GetSequencePosition(sequence);
+  }
 
   // The referential actions that are running. PostgreSQL runs each in a trigger, so pg_trigger_depth counts
   // them.

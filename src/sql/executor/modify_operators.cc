@@ -92,7 +92,8 @@ class LockRowsOperator final : public Operator {
       }
       if (status != RowStatus::kLocked && status != RowStatus::kChanged) return false;
       has_changed |= status == RowStatus::kChanged;
-      if (status == RowStatus::kChanged && transaction.CanRerun() && HaveJoinColumnsChanged(index))
+      if (status == RowStatus::kChanged && transaction.FindRerunFrame(transaction::RerunReason::kConflict) &&
+          HaveJoinColumnsChanged(index))
         transaction.RerunAtNewSnapshot();
       LoadFields(target.loads, GetRow(index), slots_);
     }

@@ -5,6 +5,7 @@
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/statement_rerun.h"
 
 namespace tusker::sql {
 namespace {
@@ -33,26 +34,16 @@ void ResumeCursor(Portal& cursor) {
   if (cursor.produced_count > 0 || transaction.GetIsolationLevel() != transaction::IsolationLevel::kSnapshot)
     return transaction.ForbidRerun();
   transaction.AllowRerun();
-  transaction.ForbidPreemption();
+  transaction.ForbidRerun(transaction::RerunBarrier::kVisibleEffect);
 }
 
 void StoreRemainingRows(ActiveSession& session, Portal& cursor) {
   const uint64_t position = cursor.position;
   ResumeCursor(cursor);
-  const ChangeMark change_mark = session.block.MarkStatementStart();
-  const size_t output_mark = session.data.client.GetOutputMark();
-  while (true) {
-    try {
-      SeekPortal(cursor, kPastLastRow);
-      break;
-    } catch (const transaction::RerunStatement&) {
-    }
-    session.data.client.DiscardOutput(output_mark);
-    ReopenCursor(session, cursor);
-    session.block.RestoreStatementStart(change_mark);
-    TUSKER_CHECK(cursor.transaction->PrepareRerun());
-    session.context.CheckInterrupts();
-  }
+  const RunOutcome outcome = RunWithReruns(
+      session, session.block.BeginStatementFrame(), [&] { SeekPortal(cursor, kPastLastRow); },
+      [&] { ReopenCursor(session, cursor); });
+  TUSKER_CHECK(outcome == RunOutcome::kCompleted);
   cursor.position = position;
 }
 
@@ -178,7 +169,7 @@ void StartFetch(ActiveSession& session, Portal& portal) {
   // A rerun comes here again, with the transaction set.
   if (cursor.statement.IsOpen() && std::exchange(portal.transaction, cursor.transaction) == nullptr) {
     ResumeCursor(cursor);
-    portal.change_mark = session.block.MarkStatementStart();
+    portal.undo_frame = session.block.BeginStatementFrame();
   }
   PlanFetch(statement, portal, cursor);
   if (statement.is_move) {

@@ -99,7 +99,7 @@ struct Portal {
   bool is_fetching_backward : 1 = false;
   bool is_used_by_parse : 1 = false;  // See Session::LockTablesForParse.
   int text_offset = 0;                // Of `text` in the query string.
-  ChangeMark change_mark;
+  UndoFrame undo_frame;
   // The number of savepoints that its transaction had made before it. -1 once that transaction has committed.
   int64_t savepoint_serial = 0;
 

@@ -59,7 +59,7 @@ void StartPortal(ActiveSession& session, Portal& portal) {
 bool SpillRowsBeforeOutput(const ActiveSession& session, Portal& portal, uint64_t requested_count) {
   if (requested_count == 0 || portal.source != Portal::Source::kRows || !portal.statement.IsOpen() ||
       portal.transaction->GetIsolationLevel() != transaction::IsolationLevel::kSnapshot ||
-      !portal.transaction->CanRerun()) {
+      !portal.transaction->FindRerunFrame(transaction::RerunReason::kConflict)) {
     return false;
   }
   const BoundStatement& statement = portal.plan->plan.GetStatement();
@@ -126,7 +126,7 @@ void PrepareToPause(const ActiveSession& session, Portal& portal, size_t output_
         /*defers_error=*/!portal.plan->plan.GetStatement().has_modification);
     EndEngineStatement(portal);
   } else if (RecordSentRows(session, portal, output_mark)) {
-    portal.transaction->MarkRowsSent();
+    portal.transaction->ForbidRerun(transaction::RerunBarrier::kSentRows);
   } else {
     portal.transaction->ForbidRerun();
   }
@@ -224,7 +224,7 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
     // since.
     if (portal.source == Portal::Source::kRows && !portal.is_declared && portal.produced_count == 0) {
       portal.transaction->AllowRerun();
-      portal.change_mark = session.block.MarkStatementStart();
+      portal.undo_frame = session.block.BeginStatementFrame();
     } else if (portal.source == Portal::Source::kRows && portal.sent_rows == nullptr) {
       portal.transaction->ForbidRerun();  // FETCH may have allowed it.
     }
@@ -273,13 +273,9 @@ void ResetForRerun(ActiveSession& session, Portal& portal) {
   DiscardRows(portal);
   if (portal.syntax != nullptr && portal.syntax->kind == ast::StatementKind::kFetch)
     ReopenCursor(session, GetCursor(session, portal.syntax->As<ast::FetchStatement>().name));
-  if (portal.sent_rows != nullptr) {
-    portal.sent_rows->is_rerun = true;
-    portal.transaction->AllowRerun();
-  }
+  if (portal.sent_rows != nullptr) portal.sent_rows->is_rerun = true;
   portal.state = Portal::State::kReady;
   session.sent_row_count = 0;
-  session.block.RestoreStatementStart(portal.change_mark);
 }
 
 }  // namespace
@@ -295,22 +291,20 @@ Progress RunPortal(ActiveSession& session) {
   const io::InterruptionScope interruption(&session.data.engine_state);
   const size_t output_mark = client.GetOutputMark();
   const ScratchMemoryScope scratch_memory(session.data.database.GetAccountant());
-  StatementRerunScope rerun(portal);
+  StatementRerunScope rerun_scope(portal);
   // An interruption also ends a wait for memory.
   if (portal.state == Portal::State::kReady && portal.statement.IsOpen()) session.context.CheckInterrupts();
-  while (true) {
-    try {
-      return ContinuePortal(session, portal, output_mark);
-    } catch (const transaction::RerunStatement&) {
-    }
-    client.DiscardOutput(output_mark);
-    ResetForRerun(session, portal);
-    if (!portal.transaction->PrepareRerun()) break;
-    if (rerun.IsRerunPending()) return rerun.StartWait(session.data);
-    session.context.CheckInterrupts();
+  Progress progress = Progress::kDone;
+  const RunOutcome outcome = RunWithReruns(
+      session, portal.undo_frame, [&] { progress = ContinuePortal(session, portal, output_mark); },
+      [&] { ResetForRerun(session, portal); });
+  if (outcome == RunOutcome::kCompleted) return progress;
+  if (outcome == RunOutcome::kAwaitsMemory) {
+    rerun_scope.WaitForMemory(MakeWaitCallbacks(session.data));  // The client treats it as a wait for a lock.
+  } else {
+    portal.is_waiting_for_lock = true;
+    portal.transaction->NotifyWhenLockWaitEnds([&client] { client.WakeAfterLockWait(); });
   }
-  portal.is_waiting_for_lock = true;
-  portal.transaction->NotifyWhenLockWaitEnds([&client] { client.WakeAfterLockWait(); });
   return Progress::kWaitingForLock;
 }
 
@@ -322,7 +316,7 @@ void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::S
   options.lock_timeout_ns = session.data.settings->lock_timeout_ns;
   options.is_in_transaction_block = session.block.IsExplicit();
   portal.transaction = &scope.transaction;
-  portal.change_mark = session.block.MarkStatementStart();
+  portal.undo_frame = session.block.BeginStatementFrame();
   scope.transaction.BeginStatement(portal.statement, options);
 }
 

@@ -74,7 +74,7 @@ bool Session::DeliverNotifications() {
     return false;
   }
   const auto delivered = data_.database.GetNotificationHub().Deliver(data_);
-  if (!delivered.empty()) SessionUndo::RecordDelivery(data_, delivered);
+  if (!delivered.empty()) SessionUndo::AppendToReplySegment(data_, NotificationDelivery{delivered});
   return !delivered.empty();
 }
 

@@ -1,6 +1,7 @@
 #include "sql/session/session_context.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "common/units.h"
 #include "io/clock.h"
@@ -26,8 +27,32 @@ void RequireWritableSequence(ActiveSession& session, Oid sequence_oid, std::stri
     session.block.RequireWritable(command);
 }
 
-}  // namespace
-namespace {
+void RecordLockChange(ActiveSession& session, const SessionLockChange& change) {
+  const io::InterruptionScope no_interruption;
+  session.block.GetUndo().Append(change);
+  SessionUndo::AppendToReplySegment(session.data, change);
+}
+
+// Returns false if the session has fewer than `hold_count` holds.
+bool ReleaseSessionLock(ActiveSession& session, const transaction::AdvisoryLock& lock, uint32_t hold_count) {
+  transaction::Transaction& transaction = session.block.GetScope().transaction;
+  const std::optional<transaction::Lsn> stamp = transaction.UnlockAdvisory(lock, hold_count);
+  if (!stamp) return false;
+  const uint32_t count = transaction.GetEngine().CountSessionLockHolds(session.data.engine_state, lock);
+  const SessionLockChange change{.lock = lock,
+                                 .initial_count = count + hold_count,
+                                 .min_count = count,
+                                 .final_count = count,
+                                 .release_stamp = *stamp};
+  RecordLockChange(session, change);
+  const UndoEntry* first_entry = count == 0 ? session.block.GetUndo().FindOldestEntry(change) : nullptr;
+  if (first_entry != nullptr && std::get<SessionLockChange>(*first_entry).initial_count > 0) {
+    // An earlier statement has taken the lock, so a rerun has to take it back.
+    transaction.ForbidRerun(transaction::RerunBarrier::kVisibleEffect);
+    transaction.RetainLockStamps();
+  }
+  return true;
+}
 
 // How long a cancel of pg_sleep() can take.
 constexpr int64_t kSleepSliceNs = 20 * kMillisecond;
@@ -135,7 +160,7 @@ void SessionContext::SetSetting(std::string_view name, std::optional<std::string
 int64_t SessionContext::AdvanceSequence(Oid sequence) {
   RequireWritableSequence(session_, sequence, "nextval()");
   const Table& table = LockSequence(sequence, privilege::kUsage | privilege::kUpdate);
-  const int64_t value = session_.block.EditSetvalLog().AdvanceSequence(GetCatalogTransaction(), table);
+  const int64_t value = session_.block.EditSequenceCalls(table).DrawValue(GetCatalogTransaction(), table);
   RememberSequenceValue(sequence, value);
   return value;
 }
@@ -144,10 +169,15 @@ void SessionContext::SetSequenceValue(Oid sequence, int64_t value, bool is_calle
   RequireWritableSequence(session_, sequence, "setval()");
   CatalogTransaction& catalog = GetCatalogTransaction();
   const Table& table = LockSequence(sequence, privilege::kUpdate);
-  session_.block.EditSetvalLog().SetPosition(catalog, table, {value, is_called});
-  // A rerun would repeat an earlier read at the new position, and then set the sequence back to it.
-  if (catalog.MayHaveReadSequence(table)) catalog.GetTransaction().ForbidRerun();
+  if (const auto restore_point =
+          session_.block.EditSequenceCalls(table).SetPosition(catalog, table, {value, is_called}))
+    session_.block.GetUndo().Append(
+        SequenceUse{table.sequence->counter_id, {.restore_point = restore_point}});
   if (is_called) SetCurrentSequenceValue(sequence, value);
+}
+
+SequencePosition SessionContext::ReadSequencePosition(const Table& sequence) {
+  return session_.block.EditSequenceCalls(sequence).ReadPosition(GetCatalogTransaction(), sequence);
 }
 
 // Only nextval chooses the sequence of lastval.
@@ -191,26 +221,30 @@ bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode m
                                        !mode.is_transaction_level};
   const bool is_acquired = session_.block.GetScope().transaction.LockAdvisory(
       lock, should_wait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip);
-  if (is_acquired && lock.is_session_level) SessionUndo::RecordLockAcquisition(session_.data, lock);
+  if (is_acquired && lock.is_session_level) {
+    const uint32_t count =
+        session_.data.database.GetEngine().CountSessionLockHolds(session_.data.engine_state, lock);
+    RecordLockChange(
+        session_, {.lock = lock, .initial_count = count - 1, .min_count = count - 1, .final_count = count});
+  }
   return is_acquired;
 }
 
 bool SessionContext::ReleaseAdvisoryLock(AdvisoryLockKey key, bool is_shared) {
-  transaction::Transaction& transaction = session_.block.GetScope().transaction;
   const transaction::AdvisoryLock lock{static_cast<uint64_t>(key.key), key.is_pair, is_shared, true};
-  if (transaction.UnlockAdvisory(lock)) {
-    SessionUndo::RecordLockRelease(session_.data, lock);
-    return true;
-  }
+  if (ReleaseSessionLock(session_, lock, /*hold_count=*/1)) return true;
   session_.SendWarning(sqlstate::kWarning, fmt::format("you don't own a lock of type {}",
                                                        is_shared ? "ShareLock" : "ExclusiveLock"));
   return false;
 }
 
 void SessionContext::ReleaseAllAdvisoryLocks() {
-  // A rerun would lack the locks that this run had.
-  if (session_.data.engine_state.HasSessionLocks()) session_.block.GetScope().transaction.ForbidRerun();
-  session_.data.database.GetEngine().ReleaseSessionLocks(session_.data.engine_state);
+  std::deque<std::pair<transaction::AdvisoryLock, uint32_t>> holds;
+  transaction::Engine::VisitSessionLocks(
+      session_.data.engine_state,
+      [&](const auto& lock, uint32_t hold_count) { holds.emplace_back(lock, hold_count); });
+  for (; !holds.empty(); holds.pop_front())
+    ReleaseSessionLock(session_, holds.front().first, holds.front().second);
 }
 
 std::optional<uint64_t> SessionContext::GetTransactionId(bool should_assign) {

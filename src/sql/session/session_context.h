@@ -49,6 +49,7 @@ class SessionContext final : public CatalogFunctionContext {
   int64_t GetCurrentSequenceValue(Oid sequence) override;
   int64_t GetLastSequenceValue() override;
   void SetSequenceValue(Oid sequence, int64_t value, bool is_called) override;
+  SequencePosition ReadSequencePosition(const Table& sequence) override;
 
   bool AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode mode, bool should_wait) override;
   bool ReleaseAdvisoryLock(AdvisoryLockKey key, bool is_shared) override;

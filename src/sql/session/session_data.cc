@@ -43,17 +43,18 @@ void SessionData::AddStatement(std::string_view name, std::shared_ptr<PreparedSt
   // A shared name, and the session's entry for it.
   constexpr int64_t kMaxNameStateBytes = 256;
   database.GetAccountant().WaitForSessionState(kMaxNameStateBytes);
-  SessionUndo::SaveStatement(*this, name);
+  SessionUndo::AppendToReplySegment(*this, PreparedStatementsChange(*this, name));
   statements.Add(database.GetPlanCache(), name, std::move(statement), is_from_sql);
 }
 
 void SessionData::RemoveStatement(std::string_view name) {
-  SessionUndo::SaveStatement(*this, name);
+  SessionUndo::AppendToReplySegment(*this, PreparedStatementsChange(*this, name));
   statements.Remove(database.GetPlanCache(), name);
 }
 
 void SessionData::RemoveAllStatements() {
-  for (const NamedStatement* named : statements.GetAll()) SessionUndo::SaveStatement(*this, named->name);
+  for (const NamedStatement* named : statements.GetAll())
+    SessionUndo::AppendToReplySegment(*this, PreparedStatementsChange(*this, named->name));
   statements.Clear(database.GetPlanCache());
 }
 

@@ -9,6 +9,7 @@
 #include "sql/session/query_planning.h"
 #include "sql/session/session.h"
 #include "sql/session/session_message.h"
+#include "sql/session/statement_rerun.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/format.h"
 #include "sql/types/scratch_memory.h"
@@ -105,13 +106,10 @@ bool Session::LockTablesForParse(std::string_view text, const TableLockList& loc
                              {.lock_timeout_ns = data_.settings->lock_timeout_ns,
                               .allows_stackless_wait = is_portal_free,
                               .needs_snapshot = false});
-  do {
-    try {
-      AcquireTableLocks(transaction, locks);
-      return true;
-    } catch (const transaction::RerunStatement&) {
-    }
-  } while (transaction.PrepareRerun());
+  if (RunWithReruns(session, session.block.BeginStatementFrame(),
+                    [&] { AcquireTableLocks(transaction, locks); }) == RunOutcome::kCompleted) {
+    return true;
+  }
   std::move(end_locking).Cancel();
   portal.is_waiting_for_lock = true;
   transaction.NotifyWhenLockWaitEnds([&client = data_.client] { client.WakeAfterLockWait(); });

@@ -2,113 +2,138 @@
 
 #include <algorithm>
 
+#include "io/fiber.h"
 #include "sql/session/database.h"
-#include "transaction/engine.h"
 
 namespace tusker::sql {
+namespace {
 
-using transaction::AdvisoryLock;
+bool IsUndoneBy(const UndoEntry& entry, UndoCause cause) {
+  return std::visit([cause](const auto& change) { return change.IsUndoneBy(cause); }, entry);
+}
+
+}  // namespace
 
 void SessionUndoDeleter::operator()(SessionUndo* undo) const { delete undo; }
 
-SessionUndo* SessionUndo::FindOrCreate(const SessionData& session) {
+SessionUndo::Key SessionUndo::MakeKey(Position position, const UndoEntry& entry) {
+  UndoObject object;
+  std::visit(
+      [&](const auto& change) {
+        if constexpr (requires { change.GetObject(); }) object = change.GetObject();
+      },
+      entry);
+  return {position, static_cast<uint8_t>(entry.index()), object.second, object.first};
+}
+
+bool SessionUndo::IsNeeded(Segment segment, const UndoEntry& entry) {
+  if (segment == Segment::kReplies) return IsUndoneBy(entry, UndoCause::kDiscardedReply);
+  return IsUndoneBy(entry, UndoCause::kRerun) || IsUndoneBy(entry, UndoCause::kRollback);
+}
+
+// The charge is forced, because the effect has occurred. Each entry stands for a lock or a sequence, whose
+// own memory was waited for.
+void SessionUndo::UpdateReservation() {
+  constexpr size_t kEntriesPerStep = 32;
+  constexpr size_t kNodeBytes = sizeof(EntryMap::value_type) + 4 * sizeof(void*);
+  const int64_t missing_bytes =
+      static_cast<int64_t>(entries_.size() / kEntriesPerStep * kEntriesPerStep * kNodeBytes) -
+      reservation_.GetBytes();
+  if (missing_bytes > 0) reservation_.ForceGrow(missing_bytes);
+  if (missing_bytes < 0) reservation_.Shrink(-missing_bytes);
+}
+
+void SessionUndo::AbsorbEntry(EntryMap::iterator earlier, UndoEntry& later) {
+  std::visit(
+      [&]<typename Change>(Change& change) {
+        if constexpr (requires { change.Absorb(change); }) change.Absorb(*std::get_if<Change>(&later));
+      },
+      earlier->second);
+  if (!IsNeeded(segment_, earlier->second)) entries_.erase(earlier);
+}
+
+UndoEntry* SessionUndo::Append(UndoEntry&& entry) {
+  const Key key = MakeKey(innermost_position_, entry);
+  const auto next = entries_.lower_bound(key);
+  UndoEntry* stored = nullptr;
+  if (next != entries_.end() && next->first == key) {
+    AbsorbEntry(next, entry);
+  } else if (IsNeeded(segment_, entry)) {
+    const io::InterruptionScope no_interruption;
+    stored = &entries_.emplace_hint(next, key, std::move(entry))->second;
+  }
+  UpdateReservation();
+  return stored;
+}
+
+const UndoEntry* SessionUndo::FindOldestEntry(const UndoEntry& entry) const {
+  for (auto frame = entries_.begin(); frame != entries_.end();
+       frame = entries_.lower_bound({frame->first.position + 1})) {
+    const auto found = entries_.find(MakeKey(frame->first.position, entry));
+    if (found != entries_.end()) return &found->second;
+  }
+  return nullptr;
+}
+
+void SessionUndo::EndFramesAfter(Position position) {
+  if (innermost_position_ <= position) return;
+  innermost_position_ = position;
+  for (auto next = entries_.lower_bound({position + 1}); next != entries_.end();) {
+    EntryMap::node_type node = entries_.extract(next++);
+    node.key().position = position;
+    auto result = entries_.insert(std::move(node));
+    if (!result.inserted) AbsorbEntry(result.position, result.node.mapped());
+  }
+  UpdateReservation();
+}
+
+void SessionUndo::DropRerunEntries() {
+  for (auto entry = entries_.lower_bound({innermost_position_}); entry != entries_.end();)
+    entry = IsUndoneBy(entry->second, UndoCause::kRollback) ? std::next(entry) : entries_.erase(entry);
+  UpdateReservation();
+}
+
+bool SessionUndo::Undo(Position position, UndoCause cause, SessionData& session) {
+  EndFramesAfter(position);
+  const auto first = entries_.lower_bound({position});
+  for (auto entry = first; entry != entries_.end() && cause == UndoCause::kRerun; ++entry) {
+    const auto* lock_change = std::get_if<SessionLockChange>(&entry->second);
+    if (lock_change != nullptr && !lock_change->TryRetake(session)) return false;
+  }
+  for (auto entry = first; entry != entries_.end(); ++entry) {
+    if (IsUndoneBy(entry->second, cause))
+      std::visit([&](auto& change) { change.Undo(session, cause); }, entry->second);
+  }
+  // A rollback restores less than a rerun of the statement around it will.
+  if (cause != UndoCause::kRollback) entries_.erase(first, entries_.end());
+  UpdateReservation();
+  return true;
+}
+
+SessionUndo* SessionUndo::GetReplySegment(const SessionData& session) {
   SessionUndoPointer* slot = session.client.GetUndoSlot();
   if (slot == nullptr) return nullptr;
-  if (*slot == nullptr) slot->reset(new SessionUndo);
+  if (*slot == nullptr) {
+    const io::InterruptionScope no_interruption;
+    slot->reset(new SessionUndo(Segment::kReplies, session.database.GetAccountant()));
+  }
   return slot->get();
 }
 
-void SessionUndo::SaveSettings(const SessionData& session, const SettingsPointer& settings) {
-  SessionUndo* undo = FindOrCreate(session);
-  if (undo != nullptr && undo->settings_ == nullptr) undo->settings_ = settings;
-}
-
-void SessionUndo::SaveSequenceValues(const SessionData& session) {
-  SessionUndo* undo = FindOrCreate(session);
-  if (undo != nullptr && !undo->sequence_values_) undo->sequence_values_ = session.sequence_values;
-}
-
-void SessionUndo::SaveStatement(const SessionData& session, std::string_view name) {
-  SessionUndo* undo = FindOrCreate(session);
-  if (undo == nullptr) return;
-  const NamedStatement* named = session.statements.Find(name);
-  undo->statements_.try_emplace(
-      std::string(name.substr(0, StatementTable::kMaxNameBytes)),
-      named != nullptr ? SavedStatement{named->statement, named->is_from_sql} : SavedStatement{});
-}
-
-void SessionUndo::SaveChannels(const SessionData& session) {
-  SessionUndo* undo = FindOrCreate(session);
-  if (undo != nullptr && !undo->channels_)
-    undo->channels_ = session.database.GetNotificationHub().GetChannels(session);
-}
-
-void SessionUndo::RecordDelivery(const SessionData& session,
-                                 const std::vector<NotificationHub::QueuedBatch>& delivered) {
-  if (SessionUndo* undo = FindOrCreate(session))
-    std::ranges::copy(delivered, std::back_inserter(undo->delivered_));
-}
-
-void SessionUndo::RecordLockAcquisition(SessionData& session, const AdvisoryLock& lock) {
-  SessionUndo* undo = FindOrCreate(session);
-  if (undo == nullptr) return;
-  // Counts, unlike a list of acquisitions, stay right when a statement is rerun.
-  const uint32_t previous_count =
-      session.database.GetEngine().CountSessionLockHolds(session.engine_state, lock) - 1;
-  uint32_t& saved_count = undo->hold_counts_.try_emplace(lock, previous_count).first->second;
-  saved_count = std::min(saved_count, previous_count);
-}
-
-void SessionUndo::RecordLockRelease(SessionData& session, const AdvisoryLock& lock) {
-  SessionUndo* undo = FindOrCreate(session);
-  if (undo == nullptr) return;
-  const auto saved = undo->hold_counts_.find(lock);
-  if (saved != undo->hold_counts_.end() &&
-      session.database.GetEngine().CountSessionLockHolds(session.engine_state, lock) <= saved->second) {
-    undo->hold_counts_.erase(saved);
-  }
+void SessionUndo::AppendToReplySegment(const SessionData& session, UndoEntry&& entry) {
+  if (SessionUndo* undo = GetReplySegment(session)) undo->Append(std::move(entry));
 }
 
 void SessionUndo::Merge(SessionUndoPointer& earlier, SessionUndoPointer later) {
   if (earlier == nullptr) earlier.swap(later);
   if (later == nullptr) return;
-  if (earlier->settings_ == nullptr) earlier->settings_ = std::move(later->settings_);
-  if (!earlier->sequence_values_) earlier->sequence_values_ = std::move(later->sequence_values_);
-  if (!earlier->channels_) earlier->channels_ = std::move(later->channels_);
-  earlier->statements_.merge(later->statements_);
-  std::ranges::move(later->delivered_, std::back_inserter(earlier->delivered_));
-  for (const auto& [lock, count] : later->hold_counts_) {
-    uint32_t& saved_count = earlier->hold_counts_.try_emplace(lock, count).first->second;
-    saved_count = std::min(saved_count, count);
-  }
+  for (auto& [key, entry] : later->entries_) earlier->Append(std::move(entry));
 }
 
 void SessionUndo::Apply(SessionData& session) {
   SessionUndoPointer* slot = session.client.GetUndoSlot();
-  if (slot != nullptr && *slot != nullptr) std::exchange(*slot, nullptr)->Restore(session);
-}
-
-void SessionUndo::Restore(SessionData& session) {
-  if (settings_ != nullptr) {
-    // The commit that has created or dropped the temporary schema stays, and takes effect once it is durable.
-    if (const std::string_view name = session.settings->temporary_schema; name != settings_->temporary_schema)
-      settings_ = settings_->WithResetValue("temporary_schema", name);
-    session.ReplaceSettings(std::move(settings_));
-  }
-  if (sequence_values_) session.sequence_values = std::move(*sequence_values_);
-  if (channels_) session.database.GetNotificationHub().SetChannels(session, std::move(*channels_));
-  session.database.GetNotificationHub().Requeue(session, delivered_);
-  PlanCache& cache = session.database.GetPlanCache();
-  // Removing first keeps the table below its limit.
-  for (const auto& [name, saved] : statements_) session.statements.Remove(cache, name);
-  for (auto& [name, saved] : statements_) {
-    if (saved.statement != nullptr)
-      session.statements.Add(cache, name, std::move(saved.statement), saved.is_from_sql);
-  }
-  session.database.GetEngine().ReduceSessionLocks(session.engine_state, [&](const AdvisoryLock& lock) {
-    const auto saved = hold_counts_.find(lock);
-    return saved != hold_counts_.end() ? saved->second : UINT32_MAX;
-  });
+  if (slot != nullptr && *slot != nullptr)
+    std::exchange(*slot, nullptr)->Undo(/*position=*/0, UndoCause::kDiscardedReply, session);
 }
 
 }  // namespace tusker::sql

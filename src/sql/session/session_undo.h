@@ -1,61 +1,74 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <compare>
 #include <cstdint>
 #include <map>
-#include <memory>
-#include <optional>
-#include <string>
-#include <string_view>
-#include <vector>
 
-#include "sql/session/notifications/notification_hub.h"
-#include "sql/session/session_data.h"
+#include "memory/accountant.h"
+#include "sql/session/session_undo_entry.h"
 
 namespace tusker::sql {
 
-// The session state that a rollback does not restore, as it was when the client last got output. If the
-// output since then is discarded, the client sees only errors, so none of its effects may remain: they may
-// also derive from commits that are not durable.
+// The undo log of a session's effects outside the trees. README.md lists them. A frame is a position in it,
+// and keeps at most one entry for each object, so the log grows with the objects and not with their changes.
+//
+// The log has two segments, because they have different owners and lifetimes. The TransactionBlock has the
+// frames of savepoints, statements and nested statements. The SessionClient has that of its unsent replies,
+// which may span transactions, and drops it on any thread when they leave. Both are allocated at their first
+// entry.
 class SessionUndo {
  public:
-  // Call these before the change.
-  static void SaveSettings(const SessionData& session, const SettingsPointer& settings);
-  static void SaveSequenceValues(const SessionData& session);
-  static void SaveStatement(const SessionData& session, std::string_view name);
-  static void SaveChannels(const SessionData& session);
+  enum class Segment : uint8_t { kTransaction, kReplies };
+  // Every frame that has begun before the segment was allocated is at position 0.
+  using Position = uint32_t;
 
-  // Discarded notifications are sent again.
-  static void RecordDelivery(const SessionData& session,
-                             const std::vector<NotificationHub::QueuedBatch>& delivered);
+  SessionUndo(Segment segment, memory::Accountant& accountant)
+      : reservation_(accountant, memory::Consumer::kSessions), segment_(segment) {}
 
-  // Call these after the change of a session-level lock. A release is never undone, because another session
-  // may have taken the lock.
-  static void RecordLockAcquisition(SessionData& session, const transaction::AdvisoryLock& lock);
-  static void RecordLockRelease(SessionData& session, const transaction::AdvisoryLock& lock);
+  Position BeginFrame() { return ++innermost_position_; }
+  // Merges the frames after `position` into that one.
+  void EndFramesAfter(Position position);
+  // Drops the innermost frame's entries that only a rerun would undo.
+  void DropRerunEntries();
 
+  // Never parks or throws. Returns the stored entry if it is the first for its object in the innermost frame.
+  UndoEntry* Append(UndoEntry&& entry);
+  // The oldest entry for the object of `entry`, or null.
+  const UndoEntry* FindOldestEntry(const UndoEntry& entry) const;
+  // Restores the state at the start of the frame at `position`, which stays open. Returns false, and restores
+  // nothing, if a rerun cannot take back a lock.
+  bool Undo(Position position, UndoCause cause, SessionData& session);
+
+  // The segment of the unsent replies.
+
+  // Returns null if the session's client never discards output.
+  static SessionUndo* GetReplySegment(const SessionData& session);
+  static void AppendToReplySegment(const SessionData& session, UndoEntry&& entry);
   // Makes `earlier` also undo `later`, which began where `earlier` ended. Either may be null.
   static void Merge(SessionUndoPointer& earlier, SessionUndoPointer later);
-  // Restores the saved state. The session has no open transaction.
+  // Undoes it. The session has no open transaction.
   static void Apply(SessionData& session);
 
  private:
-  struct SavedStatement {
-    std::shared_ptr<PreparedStatement> statement;  // Null: the name was free.
-    bool is_from_sql = false;
+  struct Key {
+    auto operator<=>(const Key&) const = default;
+
+    Position position = 0;
+    uint8_t type_index = 0;
+    uint8_t object_kind = 0;
+    uint64_t object_id = 0;
   };
+  using EntryMap = std::map<Key, UndoEntry>;
 
-  // Returns null if the session's client never discards output.
-  static SessionUndo* FindOrCreate(const SessionData& session);
-  void Restore(SessionData& session);
+  static Key MakeKey(Position position, const UndoEntry& entry);
+  static bool IsNeeded(Segment segment, const UndoEntry& entry);
+  void AbsorbEntry(EntryMap::iterator earlier, UndoEntry& later);
+  void UpdateReservation();
 
-  SettingsPointer settings_;
-  std::optional<std::vector<SequenceValue>> sequence_values_;
-  std::map<std::string, SavedStatement> statements_;
-  std::optional<std::vector<std::string>> channels_;
-  std::vector<NotificationHub::QueuedBatch> delivered_;
-  absl::btree_map<transaction::AdvisoryLock, uint32_t> hold_counts_;
+  EntryMap entries_;  // Its nodes move between frames without an allocation.
+  memory::Reservation reservation_;
+  Position innermost_position_ = 0;
+  const Segment segment_;
 };
 
 }  // namespace tusker::sql

@@ -8,7 +8,7 @@
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/notifications/pending_notifications.h"
-#include "sql/session/session_undo.h"
+#include "sql/session/statement_rerun.h"
 #include "sql/table/table_writer.h"
 
 namespace tusker::sql {
@@ -37,15 +37,6 @@ TransactionScope::TransactionScope(ActiveSession& session, transaction::Isolatio
               session.data.database.GetSpillSpace()} {}
 
 TransactionScope::~TransactionScope() = default;
-
-ChangeMark TransactionScope::GetMark() const {
-  return {catalog.GetMark(), notifications != nullptr ? notifications->GetMark() : 0};
-}
-
-void TransactionScope::RollbackTo(ChangeMark mark) {
-  catalog.RollbackTo(mark.catalog);
-  if (notifications != nullptr) notifications->RollbackTo(mark.notifications);
-}
 
 void TransactionBlock::BeginImplicit() {
   state_ = State::kImplicit;
@@ -91,7 +82,7 @@ void TransactionBlock::RequireWritable(std::string_view command) {
 
 void TransactionBlock::SetModes(const ast::TransactionModes& modes) {
   BeginIfNeeded();
-  if (scope_) PrepareSessionChange();
+  if (scope_) SaveSettings();
   const bool has_run_query = scope_ && scope_->transaction.HasTakenSnapshot();
   if (modes.isolation == ast::IsolationLevel::kSerializable)
     ThrowNotSupported("isolation level SERIALIZABLE");
@@ -115,7 +106,7 @@ void TransactionBlock::ChangeSettings(absl::FunctionRef<SettingsPointer(const Se
   BeginIfNeeded();
   const SettingsPointer current = session_.data.settings;
   SettingsPointer changed = KeepCustomNames(change(*current), *current);
-  SessionChanges& changes = PrepareSessionChange();
+  SessionChanges& changes = SaveSettings();
   SettingsPointer& after_commit = changes.settings_after_commit;
   if (changes.settings_at_start == nullptr) changes.settings_at_start = after_commit = current;
   if (!is_local) after_commit = after_commit == current ? changed : change(*after_commit);
@@ -131,13 +122,25 @@ void TransactionBlock::ReplaceSettings(SettingsPointer settings) {
 }
 
 std::vector<SequenceValue>& TransactionBlock::EditSequenceValues() {
-  SessionUndo::SaveSequenceValues(session_.data);
-  if (scope_) PrepareSessionChange();
-  return session_.data.sequence_values;
+  std::vector<SequenceValue>& values = session_.data.sequence_values;
+  for (SessionUndo* segment : {scope_ ? &GetUndo() : nullptr, SessionUndo::GetReplySegment(session_.data)}) {
+    if (UndoEntry* entry = segment != nullptr ? segment->Append(SequenceValuesChange{}) : nullptr) {
+      const io::InterruptionScope no_interruption;
+      std::get<SequenceValuesChange>(*entry).values.assign(values.begin(), values.end());
+    }
+  }
+  return values;
+}
+
+SequenceCalls& TransactionBlock::EditSequenceCalls(const Table& sequence) {
+  const uint64_t counter_id = sequence.sequence->counter_id;
+  SequenceCalls& calls = GetChanges().sequence_calls[counter_id];
+  changes_->undo.Append(SequenceUse{counter_id, calls.GetMark()});
+  return calls;
 }
 
 std::vector<std::string>& TransactionBlock::EditRoutineSettingNames() {
-  return PrepareSessionChange().routine_setting_names;
+  return SaveSettings().routine_setting_names;
 }
 
 void TransactionBlock::OverrideRoutineSetting(std::string_view name) {
@@ -147,66 +150,61 @@ void TransactionBlock::OverrideRoutineSetting(std::string_view name) {
   }
 }
 
-TransactionBlock::SettingsState TransactionBlock::CaptureSettings() const {
-  const SettingsPointer& current = session_.data.settings;
-  if (changes_ == nullptr) return {current, current, {}, is_read_only_, is_deferrable_};
-  return {current, changes_->settings_after_commit != nullptr ? changes_->settings_after_commit : current,
-          changes_->routine_setting_names, is_read_only_, is_deferrable_};
+TransactionBlock::SessionChanges& TransactionBlock::GetChanges() {
+  if (changes_ == nullptr)
+    changes_ = std::make_unique<SessionChanges>(session_.data.database.GetAccountant());
+  return *changes_;
 }
 
-void TransactionBlock::RestoreSettings(const SettingsState& state) {
+TransactionBlock::SessionChanges& TransactionBlock::SaveSettings() {
+  SessionChanges& changes = GetChanges();
+  if (!scope_) return changes;  // There is no frame.
+  if (UndoEntry* entry = changes.undo.Append(SettingsChange{})) {
+    const io::InterruptionScope no_interruption;
+    const SettingsPointer& current = session_.data.settings;
+    *entry = SettingsChange{
+        current, changes.settings_after_commit != nullptr ? changes.settings_after_commit : current,
+        changes.routine_setting_names, is_read_only_, is_deferrable_};
+  }
+  return changes;
+}
+
+void TransactionBlock::RestoreSettings(const SettingsChange& state) {
   is_read_only_ = state.is_read_only;
   is_deferrable_ = state.is_deferrable;
-  if (changes_ == nullptr) return;
   changes_->routine_setting_names = state.routine_setting_names;
   if (changes_->settings_at_start == nullptr) return;
   changes_->settings_after_commit = state.after_commit;
   if (session_.data.settings != state.current) ReplaceSettings(state.current);
 }
 
-TransactionBlock::SessionChanges& TransactionBlock::PrepareSessionChange() {
-  if (changes_ == nullptr) changes_ = std::make_unique<SessionChanges>();
-  std::vector<StatementState>& states = changes_->statement_states;
-  if (scope_ && (states.empty() || states.back().depth < statement_depth_))
-    states.push_back(
-        {statement_depth_, CaptureSettings(), session_.data.sequence_values, changes_->setval_log.GetMark()});
-  return *changes_;
+UndoFrame TransactionBlock::BeginFrame() {
+  const TransactionScope& scope = GetScope();
+  return {scope.catalog.GetMark(), scope.notifications != nullptr ? scope.notifications->GetMark() : 0,
+          changes_ != nullptr ? changes_->undo.BeginFrame() : 0};
 }
 
-void TransactionBlock::DropStatementState() {
+void TransactionBlock::EndFrame(const UndoFrame& frame) {
+  if (changes_ != nullptr) changes_->undo.EndFramesAfter(frame.session > 0 ? frame.session - 1 : 0);
+}
+
+void TransactionBlock::EndStatementFrame() {
   if (changes_ == nullptr) return;
-  std::vector<StatementState>& states = changes_->statement_states;
-  if (states.empty() || states.back().depth < statement_depth_) return;
-  const int previous_depth = states.size() > 1 ? states[states.size() - 2].depth : -1;
-  if (--states.back().depth == previous_depth) states.pop_back();
+  changes_->undo.EndFramesAfter(savepoints_.empty() ? 0 : savepoints_.back().undo_frame.session);
+  changes_->undo.DropRerunEntries();
+  changes_->sequence_calls.clear();
 }
 
-ChangeMark TransactionBlock::MarkStatementStart() {
-  DropStatementState();
-  if (changes_ != nullptr) changes_->setval_log.Clear();
-  return GetScope().GetMark();
+UndoFrame TransactionBlock::BeginStatementFrame() {
+  EndStatementFrame();
+  return BeginFrame();
 }
 
-void TransactionBlock::RestoreStatementStart(ChangeMark mark) {
-  const io::InterruptionScope no_interruption;  // A rerun is prepared outside the handler of RerunStatement.
-  scope_->RollbackTo(mark);
-  if (changes_ == nullptr) return;
-  const std::vector<StatementState>& states = changes_->statement_states;
-  if (states.empty() || states.back().depth < statement_depth_) return;
-  RestoreSettings(states.back().settings);
-  session_.data.sequence_values = states.back().sequence_values;
-  changes_->setval_log.MarkUndone(states.back().setval_mark);
-  DropStatementState();
-}
-
-TransactionBlock::NestedStart::NestedStart(TransactionBlock& block)
-    : block_(block), mark_(block.GetScope().GetMark()) {
-  ++block.statement_depth_;
-}
-
-TransactionBlock::NestedStart::~NestedStart() {
-  block_.DropStatementState();
-  --block_.statement_depth_;
+bool TransactionBlock::Undo(const UndoFrame& frame, UndoCause cause) {
+  if (changes_ != nullptr && !changes_->undo.Undo(frame.session, cause, session_.data)) return false;
+  scope_->catalog.RollbackTo(frame.catalog);
+  if (scope_->notifications != nullptr) scope_->notifications->RollbackTo(frame.notifications);
+  return true;
 }
 
 std::string_view TransactionBlock::Execute(const ast::TransactionStatement& statement) {
@@ -223,11 +221,12 @@ std::string_view TransactionBlock::Execute(const ast::TransactionStatement& stat
       return ExecuteEnd(statement);
     case Action::kSavepoint:
       if (!IsExplicit()) ThrowOutsideBlock("SAVEPOINT");
+      EndStatementFrame();
       CreateSavepoint(statement.savepoint_name);
       break;
     case Action::kRelease:
       if (!IsExplicit()) ThrowOutsideBlock("RELEASE SAVEPOINT");
-      is_read_only_ = savepoints_[FindSavepoint(statement.savepoint_name)].settings.is_read_only;
+      is_read_only_ = savepoints_[FindSavepoint(statement.savepoint_name)].is_read_only;
       savepoints_.resize(FindSavepoint(statement.savepoint_name));
       break;
     case Action::kRollbackTo:
@@ -248,7 +247,7 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
   const ast::IsolationLevel isolation_level = isolation_level_;
   const bool is_commit = statement.action == Action::kCommit && state_ != State::kFailed;
   const bool is_read_only =
-      is_commit || savepoints_.empty() ? is_read_only_ : savepoints_.front().settings.is_read_only;
+      is_commit || savepoints_.empty() ? is_read_only_ : savepoints_.front().is_read_only;
   const bool is_deferrable = is_deferrable_;
   if (is_commit) {
     try {
@@ -306,20 +305,11 @@ void TransactionBlock::Commit() {
 }
 
 void TransactionBlock::RunAsStatement(void (*action)(ExecutionContext&)) {
-  NestedStart start(*this);
+  const NestedFrame frame(*this);
   transaction::Statement statement;
   scope_->transaction.BeginStatement(statement, {.lock_timeout_ns = session_.data.settings->lock_timeout_ns,
                                                  .allows_stackless_wait = false});
-  while (true) {
-    try {
-      action(scope_->context);
-      break;
-    } catch (const transaction::RerunStatement&) {
-    }
-    start.Restore();
-    TUSKER_CHECK(scope_->transaction.PrepareRerun());
-    session_.context.CheckInterrupts();
-  }
+  TUSKER_CHECK(RunWithReruns(session_, frame, [&] { action(scope_->context); }) == RunOutcome::kCompleted);
   scope_->transaction.EndStatement(statement);
 }
 
@@ -343,7 +333,7 @@ void TransactionBlock::End(bool is_committed) {
   const SettingsPointer remaining =
       KeepCustomNames(is_committed ? changes->settings_after_commit : settings, *session_.data.settings);
   if (remaining != settings) {
-    SessionUndo::SaveSettings(session_.data, settings);
+    SessionUndo::AppendToReplySegment(session_.data, SessionSettingsChange{settings});
     settings = session_.data.database.GetSettingsInterner().Intern(remaining->GetResetValues(),
                                                                    remaining->GetValues());
   }
@@ -388,7 +378,7 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
     savepoint_reservation_->Grow(std::max<int64_t>(0, size_bytes - savepoint_reservation_->GetBytes()));
   }
   savepoints_.push_back({std::string(name), ++savepoint_serial_, scope.transaction.CreateSavepoint(),
-                         scope.GetMark(), CaptureSettings()});
+                         BeginFrame(), is_read_only_});
 }
 
 size_t TransactionBlock::FindSavepoint(std::string_view name) const {
@@ -400,10 +390,7 @@ size_t TransactionBlock::FindSavepoint(std::string_view name) const {
 
 void TransactionBlock::RestoreSavepoint(const Savepoint& savepoint) {
   session_.EndPortals(savepoint.serial, /*is_committed=*/false);
-  SettingsState settings = savepoint.settings;
-  settings.current = KeepCustomNames(std::move(settings.current), *session_.data.settings);
-  RestoreSettings(settings);
-  scope_->RollbackTo(savepoint.change_mark);
+  Undo(savepoint.undo_frame, UndoCause::kRollback);
   scope_->transaction.RollbackToSavepoint(savepoint.engine_savepoint);
 }
 

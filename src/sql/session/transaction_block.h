@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,8 +16,8 @@
 #include "sql/expression/execution_context.h"
 #include "sql/parser/ast_statement.h"
 #include "sql/session/session_data.h"
+#include "sql/session/session_undo.h"
 #include "sql/session/settings.h"
-#include "sql/session/setval_log.h"
 #include "transaction/transaction.h"
 
 namespace tusker::sql {
@@ -24,19 +25,17 @@ namespace tusker::sql {
 struct ActiveSession;
 class PendingNotifications;
 
-// A position in the changes that a transaction keeps outside the engine.
-struct ChangeMark {
+// Where a savepoint or a statement begins in the changes that a transaction keeps outside the engine.
+struct UndoFrame {
   [[gnu::packed, gnu::aligned(4)]] size_t catalog = 0;
   uint32_t notifications = 0;
+  SessionUndo::Position session = 0;
 };
 
 // The objects that live from a transaction's first use of the engine to its end.
 struct TransactionScope {
   TransactionScope(ActiveSession& session, transaction::IsolationLevel level);
   ~TransactionScope();
-
-  ChangeMark GetMark() const;
-  void RollbackTo(ChangeMark mark);
 
   transaction::Transaction transaction;
   CatalogTransaction catalog;
@@ -80,9 +79,11 @@ class TransactionBlock {
   void RequireWritable(std::string_view command);
   void SetModes(const ast::TransactionModes& modes);
   void ChangeSettings(absl::FunctionRef<SettingsPointer(const Settings&)> change, bool is_local);
-  // Call it before changing the result.
+  // Call these two before each use of the result.
   std::vector<SequenceValue>& EditSequenceValues();
-  SetvalLog& EditSetvalLog() { return PrepareSessionChange().setval_log; }
+  SequenceCalls& EditSequenceCalls(const Table& sequence);
+  // The transaction's segment of the undo log.
+  SessionUndo& GetUndo() { return GetChanges().undo; }
 
   // The lower-case names in the SET clauses of the running routines, outermost first. Each is restored when
   // its routine returns, unless a SET without LOCAL has overridden it since, which leaves its element empty.
@@ -90,22 +91,21 @@ class TransactionBlock {
   // An empty `name` means every setting but the role.
   void OverrideRoutineSetting(std::string_view name);
 
-  // A statement of the client calls the first before it begins, and the second before each rerun.
-  ChangeMark MarkStatementStart();
-  void RestoreStatementStart(ChangeMark mark);
-  // The same for a statement inside another one, or at the commit.
-  class NestedStart {
+  // For a statement of the client. Ends the frame of the previous one.
+  UndoFrame BeginStatementFrame();
+  // The frame of a statement inside another one, or at the commit.
+  class NestedFrame : public UndoFrame {
    public:
-    explicit NestedStart(TransactionBlock& block);
-    NestedStart(const NestedStart&) = delete;
-    NestedStart& operator=(const NestedStart&) = delete;
-    ~NestedStart();
-    void Restore() { block_.RestoreStatementStart(mark_); }
+    explicit NestedFrame(TransactionBlock& block) : UndoFrame(block.BeginFrame()), block_(block) {}
+    NestedFrame(const NestedFrame&) = delete;
+    NestedFrame& operator=(const NestedFrame&) = delete;
+    ~NestedFrame() { block_.EndFrame(*this); }
 
    private:
     TransactionBlock& block_;
-    const ChangeMark mark_;
   };
+  // Like SessionUndo::Undo, and for the catalog and the pending notifications too.
+  bool Undo(const UndoFrame& frame, UndoCause cause);
 
   // True from a commit that has saved something until the client has been told of it in a reply of its own.
   bool HasUnreportedCommit() const { return has_unreported_commit_; }
@@ -127,40 +127,33 @@ class TransactionBlock {
   // without a rollback.
   void BeginSubtransaction() { CreateSavepoint(""); }
   void RollbackSubtransaction() { RestoreSavepoint(savepoints_.back()); }
-  void EndSubtransaction() { savepoints_.pop_back(); }
+  void EndSubtransaction() {
+    EndFrame(savepoints_.back().undo_frame);
+    savepoints_.pop_back();
+  }
 
  private:
-  // What a rollback to a savepoint restores outside the TransactionScope. README.md lists all state.
-  struct SettingsState {
-    SettingsPointer current;
-    SettingsPointer after_commit;  // Differs from `current` by SET LOCAL.
-    std::vector<std::string> routine_setting_names;
-    bool is_read_only = false;
-    bool is_deferrable = false;
-  };
-  // What a rerun restores. It is saved at the first change, for all running statements that have none yet:
-  // those up to `depth`, and deeper than the previous element's.
-  struct StatementState {
-    int depth;
-    SettingsState settings;
-    std::vector<SequenceValue> sequence_values;
-    uint64_t setval_mark;
-  };
+  friend struct SequenceUse;
+  friend struct SettingsChange;
+
   // Allocated at the first change, because most transactions make none.
   struct SessionChanges {
+    explicit SessionChanges(memory::Accountant& accountant)
+        : undo(SessionUndo::Segment::kTransaction, accountant) {}
+
     // Both are null until a setting changes.
     SettingsPointer settings_at_start;
     SettingsPointer settings_after_commit;
     std::vector<std::string> routine_setting_names;
-    std::vector<StatementState> statement_states;
-    SetvalLog setval_log;
+    SessionUndo undo;
+    std::map<uint64_t, SequenceCalls> sequence_calls;  // Of the client's last statement, by counter_id.
   };
   struct Savepoint {
     std::string name;
     int64_t serial;
     transaction::Savepoint engine_savepoint;
-    ChangeMark change_mark;
-    SettingsState settings;
+    UndoFrame undo_frame;
+    bool is_read_only;
   };
 
   void BeginImplicit();
@@ -171,12 +164,13 @@ class TransactionBlock {
   size_t FindSavepoint(std::string_view name) const;
   void RestoreSavepoint(const Savepoint& savepoint);
   void ReplaceSettings(SettingsPointer settings);
-  SettingsState CaptureSettings() const;
-  void RestoreSettings(const SettingsState& state);
-  // Call it before each change of what StatementState holds.
-  SessionChanges& PrepareSessionChange();
-  // Forgets the state of the innermost running statement.
-  void DropStatementState();
+  // Call it before each change of what a SettingsChange holds.
+  SessionChanges& SaveSettings();
+  void RestoreSettings(const SettingsChange& state);
+  SessionChanges& GetChanges();
+  UndoFrame BeginFrame();
+  void EndFrame(const UndoFrame& frame);
+  void EndStatementFrame();
 
   ActiveSession& session_;
   State state_ = State::kNone;
@@ -186,7 +180,6 @@ class TransactionBlock {
   bool has_run_statement_ : 1 = false;
   bool has_parse_locks_ : 1 = false;
   bool has_unreported_commit_ = false;
-  uint16_t statement_depth_ = 0;  // The number of NestedStart objects.
   int64_t savepoint_serial_ = 0;
   std::vector<Savepoint> savepoints_;
   std::unique_ptr<memory::Reservation> savepoint_reservation_;  // Until the transaction ends.

@@ -292,7 +292,7 @@ void ProduceSequenceList(SystemScan& scan) {
     if (!table.sequence.has_value()) return;
     const SequenceOptions& options = *table.sequence;
     const SequencePosition position = PrivilegeChecker(scan.catalog, scan.context.functions).CanRead(table)
-                                          ? scan.context.catalog.GetSequencePosition(table)
+                                          ? scan.context.functions.ReadSequencePosition(table)
                                           : SequencePosition();
     scan.AddRow({{"schemaname", scan.GetSchemaName(table.schema_oid)},
                  {"sequencename", table.name},

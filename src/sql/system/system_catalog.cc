@@ -22,7 +22,7 @@ SystemProducer::Function FindProducer(const TableLayout& layout) {
 void ProduceSequenceRow(Oid sequence_oid, ExecutionContext& context, VirtualRowSink& sink) {
   const Table* sequence = context.functions.GetCatalogSnapshot().FindTable(sequence_oid);
   if (sequence == nullptr) return;
-  const SequencePosition position = context.catalog.GetSequencePosition(*sequence);
+  const SequencePosition position = context.functions.ReadSequencePosition(*sequence);
   sink.AddRow(
       {Value::FromInteger(position.last_value), Value::FromInteger(0), Value::FromBool(position.is_called)});
 }

@@ -236,7 +236,6 @@ void LockOwner::MarkUndoneWrites() {
 }
 
 bool LockOwner::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy) {
-  Statement& statement = transaction_.GetStatement();
   GetCore().lock_memory.WaitForRoom();
   GetCore().spilled_stamps.WaitForRoom();
   const bool had_unclaimed_session_locks = has_unclaimed_session_locks_;
@@ -252,9 +251,7 @@ bool LockOwner::LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy) {
   }
   ++grant.request->use_count;
   has_unclaimed_session_locks_ = had_unclaimed_session_locks;
-  if (std::ranges::distance(statement.attempt_.session_locks) == Statement::kMaxRerunnableSessionLockCount)
-    transaction_.ForbidRerun();
-  if (statement.options_.is_rerunnable) statement.attempt_.session_locks.push_front(lock);
+  transaction_.ForbidRerun(RerunBarrier::kSessionLock);
   return true;
 }
 
@@ -263,30 +260,28 @@ LockRequest* LockOwner::FindSessionLock(EngineCore& core, SessionState& session,
                                  /*is_session_level=*/true, session.session_locks_});
 }
 
-void LockOwner::UncountSessionLock(const AdvisoryLock& lock) {
-  LockRequest* request = FindSessionLock(GetCore(), GetSession(), lock);
-  if (request != nullptr && request->use_count > 0) --request->use_count;
+bool LockOwner::TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp) {
+  const LockGrant grant = TryAcquire(GetName(lock), GetMode(lock), /*is_session_level=*/true);
+  if (grant.request == nullptr || grant.stamp > stamp) return false;
+  // The statement's snapshot may have passed a spilled stamp, whose tree it then no longer protects.
+  const RegisteredSnapshot* snapshot = transaction_.GetStatement().stamp_snapshot_.get();
+  SpilledStamps& spilled_stamps = GetCore().spilled_stamps;
+  return spilled_stamps.GetNewestStamp() <= stamp ||
+         (snapshot != nullptr && spilled_stamps.FindStamp(GetName(lock), GetMode(lock), *snapshot) <= stamp);
+}
+
+void LockOwner::SetSessionLockHolds(const AdvisoryLock& lock, uint32_t hold_count) {
+  if (LockRequest* request = FindSessionLock(GetCore(), GetSession(), lock)) request->use_count = hold_count;
   has_unclaimed_session_locks_ = true;
 }
 
-bool LockOwner::TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp) {
-  const LockGrant grant = TryAcquire(GetName(lock), GetMode(lock), /*is_session_level=*/true);
-  // The snapshot may have passed a spilled stamp, whose tree it then no longer protects.
-  return grant.request != nullptr &&
-         std::max(grant.stamp, GetCore().spilled_stamps.GetNewestStamp()) <= stamp;
-}
-
-void LockOwner::CountSessionLock(const AdvisoryLock& lock) {
-  ++FindSessionLock(GetCore(), GetSession(), lock)->use_count;
-}
-
-bool LockOwner::UnlockAdvisory(const AdvisoryLock& lock) {
+std::optional<Lsn> LockOwner::UnlockAdvisory(const AdvisoryLock& lock, uint32_t hold_count) {
   LockRequest* request = FindSessionLock(GetCore(), GetSession(), lock);
-  if (request == nullptr || request->use_count == 0) return false;
+  if (request == nullptr || request->use_count < hold_count) return std::nullopt;
   const Lsn stamp = GetCore().GetNewestCommitLsn();
-  transaction_.RecordSessionLockRelease(lock, stamp);
-  if (--request->use_count == 0) ReleaseRequest(request, stamp);
-  return true;
+  request->use_count -= hold_count;
+  if (request->use_count == 0) ReleaseRequest(request, stamp);
+  return stamp;
 }
 
 const TableLockSet::Hold* LockOwner::FindTableLock(uint32_t table_id, TableLockMode mode) {

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "transaction/lock/table_lock_set.h"
@@ -53,13 +54,9 @@ class LockOwner {
   static LockRequest* FindSessionLock(EngineCore& core, SessionState& session, const AdvisoryLock& lock);
   // As in Transaction.
   bool LockAdvisory(const AdvisoryLock& lock, WaitPolicy wait_policy);
-  bool UnlockAdvisory(const AdvisoryLock& lock);
-  // For a rerun, which will acquire the lock again.
-  void UncountSessionLock(const AdvisoryLock& lock);
-  // For a rerun, which starts with a lock that was released with `stamp`. Returns false if the lock is busy
-  // or has a newer stamp. The lock stays unclaimed until it is counted.
+  std::optional<Lsn> UnlockAdvisory(const AdvisoryLock& lock, uint32_t hold_count);
   bool TryRetakeSessionLock(const AdvisoryLock& lock, Lsn stamp);
-  void CountSessionLock(const AdvisoryLock& lock);
+  void SetSessionLockHolds(const AdvisoryLock& lock, uint32_t hold_count);
 
   // Table locks. Only one that FindTableLock does not find may be acquired, and only a held one claimed.
   const TableLockSet::Hold* FindTableLock(uint32_t table_id, TableLockMode mode);

@@ -43,11 +43,11 @@ void LockOwner::AwaitLock() {
       statement.attempt_.write_count +
               (transaction_.nested_ != nullptr ? transaction_.nested_->enclosing_write_count_ : 0) <=
           kMaxStacklessWriteCount;
-  if (statement.options_.allows_stackless_wait && transaction_.CanRerunOutermost() &&
+  if (transaction_.FindRerunFrame(RerunReason::kLockWait) &&
       (prefers_rerun || memory::AccountScope::ShouldReleaseForLockWait(
                             [this] { return transaction_.GetSession().IsWaitingForLock(); }))) {
     CountRarePath("transaction.stackless_lock_wait");
-    transaction_.Preempt();
+    transaction_.ThrowRerun(RerunReason::kLockWait, /*frame=*/0);
   }
   CountRarePath("transaction.parked_lock_wait");
   ParkUntilWaitEnds();

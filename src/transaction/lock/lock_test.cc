@@ -224,6 +224,7 @@ TEST_P(LockTest, RerunCountsSessionLockOnce) {
   first_.Update(tree_, "a", "10");
   auto update = StartBlocked(second_, [&] {
     second_.Run([&](Transaction& transaction) {
+      transaction.SetSessionLockHolds(session_lock, 0);  // As the session layer does before a rerun.
       transaction.LockAdvisory(session_lock);
       RowBuffer row;
       transaction.Get(tree_, "a", row);

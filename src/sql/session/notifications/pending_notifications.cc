@@ -104,7 +104,8 @@ void PendingNotifications::Commit(absl::FunctionRef<void()> commit) {
   const auto commit_and_subscribe = [&] {
     commit();
     if (channels.has_value()) {
-      SessionUndo::SaveChannels(session_);
+      SessionUndo::AppendToReplySegment(
+          session_, ChannelsChange{session_.database.GetNotificationHub().GetChannels(session_)});
       hub.SetChannels(session_, std::move(*channels));
     }
     return session_.engine_state.GetDependencyLsn();

@@ -12,6 +12,7 @@
 #include "sql/session/routines/routine_cache.h"
 #include "sql/session/routines/routine_statements.h"
 #include "sql/session/session_roles.h"
+#include "sql/session/statement_rerun.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/scratch_memory.h"
 #include "sql/types/text.h"
@@ -143,21 +144,11 @@ void RoutineCall::RequireSnapshot() {
 void RoutineCall::RunAsStatement(bool allows_stackless_wait, absl::FunctionRef<void()> attempt) {
   if (!is_volatile_) return attempt();
   TransactionScope& scope = session_.block.GetScope();
-  transaction::NestedStatement nested(scope.transaction,
-                                      {.lock_timeout_ns = session_.data.settings->lock_timeout_ns,
-                                       .allows_stackless_wait = allows_stackless_wait});
-  TransactionBlock::NestedStart start(session_.block);
-  const size_t output_mark = session_.data.client.GetOutputMark();
-  while (true) {
-    try {
-      return attempt();
-    } catch (const transaction::RerunStatement&) {
-    }
-    session_.data.client.DiscardOutput(output_mark);
-    start.Restore();
-    nested.PrepareRerun();
-    session_.context.CheckInterrupts();
-  }
+  const transaction::NestedStatement nested(scope.transaction,
+                                            {.lock_timeout_ns = session_.data.settings->lock_timeout_ns,
+                                             .allows_stackless_wait = allows_stackless_wait});
+  const TransactionBlock::NestedFrame frame(session_.block);
+  RunWithReruns(session_, frame, attempt);
 }
 
 void RoutineCall::LockRowType(Oid table_oid) {
@@ -171,7 +162,8 @@ void RoutineCall::LockRowType(Oid table_oid) {
 void RoutineCall::TryRerunOutermost() {
   transaction::Transaction& transaction = GetContext().transaction;
   const Portal* portal = session_.running_portal;
-  if (portal != nullptr && transaction.CanPreempt(portal->statement)) transaction.Preempt();
+  if (portal != nullptr && transaction.IsCurrentStatement(portal->statement))
+    transaction.TryRerun(transaction::RerunReason::kSchemaChange);
 }
 
 void RoutineCall::RequireVolatile(std::string_view command) const {
