@@ -75,7 +75,9 @@ class Statement {
   Statement* next_open_ = nullptr;
   RegisteredSnapshot* snapshot_ = nullptr;  // The transaction's, or private_snapshot_.
   RegisteredSnapshot private_snapshot_;
-  StatementOptions options_;
+  [[no_unique_address]] StatementOptions options_;  // The next two fit its padding.
+  RerunFrame first_rerunnable_frame_ = 0;           // Those before it have had an irreversible effect.
+  RerunFrame rerun_frame_ = kNoFrame;               // While the stack unwinds for a rerun.
   Savepoint start_;
   Lsn initial_output_lsn_ = 0;
   uint32_t command_limit_ = 0;  // For ReadView::kStatement.
@@ -83,8 +85,6 @@ class Statement {
   Attempt attempt_;
   std::unique_ptr<RegisteredSnapshot> stamp_snapshot_;  // See Transaction::RetainLockStamps.
   TreeId contended_tree_ = 0;                           // See Transaction::NeedsLockPass.
-  RerunFrame first_rerunnable_frame_ = 0;               // Those before it have had an irreversible effect.
-  RerunFrame rerun_frame_ = kNoFrame;                   // While the stack unwinds for a rerun.
   uint8_t barriers_ = 0;                                // The other barriers, which concern only frame 0.
   uint8_t uncounted_attempt_count_ = 0;  // Attempts that did not end in a conflict. Saturating.
   uint8_t lock_pass_count_ = 0;

@@ -1,4 +1,4 @@
-"""A lone function gets 40001 after an effect that no other session has used."""
+"""A lone function is rerun after an effect that no other session has used."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,8 +8,6 @@ import pytest
 from support.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
-                   reason="the effect forbids a rerun even where it could be undone or repeated")
 @pytest.mark.parametrize("effect", [
     "pg_advisory_unlock_all()",
     "count(pg_advisory_lock(n)) FROM generate_series(1, 300) n",
