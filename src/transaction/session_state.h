@@ -30,7 +30,10 @@ class SessionState {
   void RaiseDependencyLsn(Lsn lsn) { dependency_lsn_ = std::max(dependency_lsn_, lsn); }
 
   // Only without a transaction, and after all held output has been discarded.
-  void ResetDependencyLsn(Lsn commit_point) { dependency_lsn_ = std::min(dependency_lsn_, commit_point); }
+  void ResetDependencyLsn(Lsn commit_point) {
+    has_lowered_dependency_ |= commit_point < dependency_lsn_;
+    dependency_lsn_ = std::min(dependency_lsn_, commit_point);
+  }
 
   // Throws 57014 or 57P01 after Engine::Interrupt. One load. Cursors, writes and lock waits call it; call it
   // in other long loops too.
@@ -64,6 +67,7 @@ class SessionState {
   uint32_t session_id_;
   std::atomic<uint16_t> waiting_bucket_{kNoBucket};
   std::atomic<Interruption> interruption_{Interruption::kNone};
+  bool has_lowered_dependency_ = false;  // One of its commits may be above dependency_lsn_.
 };
 
 Error MakeInterruptionError(Interruption interruption);

@@ -278,7 +278,7 @@ void LockOwner::SetSessionLockHolds(const AdvisoryLock& lock, uint32_t hold_coun
 std::optional<Lsn> LockOwner::UnlockAdvisory(const AdvisoryLock& lock, uint32_t hold_count) {
   LockRequest* request = FindSessionLock(GetCore(), GetSession(), lock);
   if (request == nullptr || request->use_count < hold_count) return std::nullopt;
-  const Lsn stamp = GetCore().GetNewestCommitLsn();
+  const Lsn stamp = GetSession().has_lowered_dependency_ ? GetCore().GetNewestCommitLsn() : GetReleaseStamp();
   request->use_count -= hold_count;
   if (request->use_count == 0) ReleaseRequest(request, stamp);
   return stamp;
@@ -331,6 +331,13 @@ bool LockOwner::AcquireTableLock(uint32_t table_id, TableLockMode mode, WaitPoli
 void LockOwner::LockTransactionId(TransactionId id) {
   id_lock_ = GetCore().locks.AddHolder(
       {GetSession(), {id, LockKind::kTransaction}, static_cast<uint8_t>(RowLockMode::kUpdate)});
+}
+
+// Includes every commit that the session has made or seen, and every acknowledged one. A later stamp would be
+// above the session's own next snapshot.
+Lsn LockOwner::GetReleaseStamp() const {
+  const Lsn lsn = std::max(GetCore().volume.GetCommitPoint(), GetSession().GetDependencyLsn());
+  return std::min(lsn, GetCore().GetNewestCommitLsn());
 }
 
 void LockOwner::ReleaseRequest(LockRequest* request, Lsn stamp) {
@@ -403,7 +410,7 @@ void LockOwner::RollBackTo(uint32_t first_sequence) {
 
 void LockOwner::ReleaseAll(Lsn commit_lsn) {
   if (HasLockTree()) GetCore().spilled_locks.Release(transaction_.id_, commit_lsn);
-  if (requests_ != nullptr) ReleaseRequestsFrom(/*first_sequence=*/0, GetCore().GetNewestCommitLsn());
+  if (requests_ != nullptr) ReleaseRequestsFrom(/*first_sequence=*/0, GetReleaseStamp());
   // LOCK TABLE may also have protected commits that other connections have had acknowledged. A later stamp
   // would make the table's readers wait for commits that have nothing to do with it.
   GetCore().table_locks.Release(table_locks_, /*first_sequence=*/0, commit_lsn,

@@ -96,6 +96,7 @@ class LockOwner {
   bool HasUndoneSequences() const;
   EngineCore& GetCore() const;
   void AdoptRequest(LockRequest* request);
+  Lsn GetReleaseStamp() const;
   void ReleaseRequest(LockRequest* request, Lsn stamp);
   void ReleaseRequestsFrom(uint32_t first_sequence, Lsn stamp);
   void AdvanceSequence();
