@@ -30,13 +30,15 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
     const UndoRecord record = core_.undo_logs.Read(last_undo_record_, record_buffer);
     if (record.command < first_command) break;
     // A successful insert has told the client that the key was free, and from now on nothing keeps it so.
-    if (were_reported && record.Has(UndoRecord::kCoversRange)) {
-      read_set_.AddRange(record.tree, {.lower = record.key}, /*columns=*/0, /*entry_count=*/0);
-    } else if (were_reported && record.tree != kGarbageTree) {
+    if (were_reported && !record.Has(UndoRecord::kCoversRange) && record.tree != kGarbageTree)
       read_set_.AddKey(record.tree, record.key, /*columns=*/0);
-    }
+    std::optional<std::string> last_key;
+    const absl::Cleanup record_range = [&] {
+      if (were_reported && last_key)
+        read_set_.AddRange(record.tree, {record.key, *last_key + '\0'}, /*columns=*/0, /*entry_count=*/0);
+    };
     if (spills_locks) locks_.SpillImplicitLock(record);
-    core_.writer.UndoActive(last_undo_record_, record);
+    core_.writer.UndoActive(last_undo_record_, record, last_key);
     last_undo_record_ = record.previous_record;
     has_undone = true;
     io::YieldIfNeeded();

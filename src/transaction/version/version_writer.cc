@@ -226,7 +226,7 @@ void VersionWriter::RevertWhile(TreeId tree, std::string_view key, HeaderPredica
 }
 
 void VersionWriter::RevertRange(const UndoRecord& record, HeaderPredicate should_revert,
-                                absl::FunctionRef<bool()> should_stop) {
+                                absl::FunctionRef<bool()> should_stop, std::optional<std::string>* last_key) {
   CountRarePath("transaction.range_rollback");
   const btree::Tree tree(pool_, record.tree);
   btree::Cursor cursor(tree, buffer::AccessHint::kScan);
@@ -240,6 +240,7 @@ void VersionWriter::RevertRange(const UndoRecord& record, HeaderPredicate should
     for (size_t count = 0; has_entry && count < kBatchEntryCount; ++count, has_entry = cursor.Next()) {
       if (should_revert(GetHeader(cursor.GetEntry()))) keys.emplace_back(cursor.GetEntry().key);
     }
+    if (last_key != nullptr && !keys.empty()) *last_key = keys.back();
     for (size_t index = 0; index < keys.size();) {
       btree::EntryEditor editor(tree, keys[index], buffer::Admission::kWait, buffer::AccessHint::kScan);
       const size_t first_index = index;
@@ -255,7 +256,8 @@ void VersionWriter::RevertRange(const UndoRecord& record, HeaderPredicate should
   }
 }
 
-void VersionWriter::UndoActive(UndoPointer pointer, const UndoRecord& record) {
+void VersionWriter::UndoActive(UndoPointer pointer, const UndoRecord& record,
+                               std::optional<std::string>& last_key) {
   const auto is_recorded_version = [&](const VersionHeader& header) {
     if (header.writer != record.writer) return false;
     if (record.Has(UndoRecord::kHasPrevious))
@@ -263,7 +265,8 @@ void VersionWriter::UndoActive(UndoPointer pointer, const UndoRecord& record) {
     return !header.Has(VersionHeader::kHasPrevious) && header.link >= record.command;
   };
   if (record.Has(UndoRecord::kCoversRange)) {
-    RevertRange(record, is_recorded_version, [] { return false; });
+    RevertRange(
+        record, is_recorded_version, [] { return false; }, &last_key);
   } else {
     RevertWhile(record.tree, record.key, is_recorded_version);
   }

@@ -1,6 +1,7 @@
 // Adds versions to entries, and takes them off again. Knows nothing of locks.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -58,7 +59,8 @@ class VersionWriter {
   size_t InsertCovered(const WriteOrigin& origin, TreeId tree, std::span<const Entry> entries);
 
   // Takes back what `record` stands for, for a writer that is still active. Its later records must be undone.
-  void UndoActive(UndoPointer pointer, const UndoRecord& record);
+  // For a range, `last_key` receives the highest key that it may have removed, also if it throws.
+  void UndoActive(UndoPointer pointer, const UndoRecord& record, std::optional<std::string>& last_key);
   // The same for an aborted writer, in any order and any number of times. A long range ends early once
   // `should_stop` returns true.
   void UndoAborted(const UndoRecord& record, absl::FunctionRef<bool()> should_stop);
@@ -78,7 +80,7 @@ class VersionWriter {
   size_t CountReusableOverflowBytes(const WriteOrigin& origin, const WriteRequest& request) const;
   void RevertWhile(TreeId tree, std::string_view key, HeaderPredicate should_revert);
   void RevertRange(const UndoRecord& record, HeaderPredicate should_revert,
-                   absl::FunctionRef<bool()> should_stop);
+                   absl::FunctionRef<bool()> should_stop, std::optional<std::string>* last_key = nullptr);
   void RevertNewest(btree::EntryEditor& editor);
   void WriteVersion(btree::EntryEditor& editor, const WriteOrigin& origin, const WriteRequest& request,
                     std::string_view inline_row, buffer::PendingOverflow* new_overflow);

@@ -1,4 +1,4 @@
-"""Open bugs of the snapshot advance."""
+"""Neither an undone bulk insert nor the stamp of a session's own lock causes 40001."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,8 +12,6 @@ def create_tables(connection):
     connection.execute("CREATE TABLE event (id int PRIMARY KEY, sold int); INSERT INTO event VALUES (1, 0)")
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
-                   reason="an undone range of inserts counts as a read up to the end of its tree")
 def test_increment_succeeds_after_a_bulk_insert_is_rolled_back(connection, database_url):
     connection.execute("""CREATE TABLE ticket (id serial PRIMARY KEY, price int);
         INSERT INTO ticket (price) SELECT generate_series(1, 20000)""")
@@ -24,9 +22,8 @@ def test_increment_succeeds_after_a_bulk_insert_is_rolled_back(connection, datab
         assert writer.execute("UPDATE event SET sold = sold + 1 WHERE id = 1").rowcount == 1
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
-                   reason="a session's next snapshot can be older than the stamp that it has left")
-def test_lock_that_only_one_session_takes_causes_no_conflict(connection, database_url):
+@pytest.mark.parametrize("lock", ["pg_advisory_xact_lock(1)", "pg_advisory_lock(1), pg_advisory_unlock(1)"])
+def test_lock_that_only_one_session_takes_causes_no_conflict(connection, database_url, lock):
     stop_event = threading.Event()
 
     def run_increments():
@@ -36,7 +33,7 @@ def test_lock_that_only_one_session_takes_causes_no_conflict(connection, databas
 
     with ThreadPoolExecutor(4) as executor:
         calls = [executor.submit(run_increments) for _ in range(4)]
-        query = "SELECT sold FROM event; SELECT pg_advisory_xact_lock(1)"
+        query = f"SELECT sold FROM event; SELECT {lock}"
         try:
             while connection.execute(query).fetchone()[0] < 5000:
                 assert not any(call.done() for call in calls)
