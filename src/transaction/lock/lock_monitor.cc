@@ -91,6 +91,7 @@ class WaitGraph {
     uint32_t first_queue_edge;  // In its lock's queue_edges.
     uint8_t queue_edge_count;
     uint8_t mode;
+    bool has_unclaimed_locks;
     bool is_removed = false;
   };
 
@@ -133,7 +134,8 @@ class WaitGraph {
         nodes_.push_back({request->session, request->wait->wait_id, is_barrier ? request->serial : UINT64_MAX,
                           request->session->GetSessionId(), static_cast<uint32_t>(contended_locks_.size()),
                           static_cast<uint32_t>(first_queue_edge),
-                          static_cast<uint8_t>(lock.queue_edges.size() - first_queue_edge), request->mode});
+                          static_cast<uint8_t>(lock.queue_edges.size() - first_queue_edge), request->mode,
+                          request->wait->has_unclaimed_locks});
       }
     }
     contended_locks_.push_back(std::move(lock));
@@ -206,7 +208,10 @@ class WaitGraph {
         node.queue_edge_count = 0;
         return;
       }
-      if (node.wait_id > nodes_[cycle[victim_position]].wait_id) victim_position = position;
+      const Node& victim = nodes_[cycle[victim_position]];
+      if (std::pair(node.has_unclaimed_locks, node.wait_id) >
+          std::pair(victim.has_unclaimed_locks, victim.wait_id))
+        victim_position = position;
     }
     for (const size_t index : cycle) {
       if (!locks_.IsWaiting(get_name(nodes_[index]), nodes_[index].wait_id)) {

@@ -49,21 +49,21 @@ LockGrant LockOwner::TryAcquire(LockName name, RowLockMode mode, bool is_session
 }
 
 LockGrant LockOwner::Acquire(LockName name, RowLockMode mode, bool is_session_level) {
-  // Most locks are free, and then need no LockWait.
-  if (const LockGrant grant = TryAcquire(name, mode, is_session_level); grant.request != nullptr)
-    return grant;
-  const LockGrant grant =
-      GetCore().locks.Acquire({GetSession(), name, static_cast<uint8_t>(mode), is_session_level,
-                               is_session_level ? GetSession().session_locks_ : requests_},
-                              &NewWait());
-  if (grant.request != nullptr) {
-    wait_.reset();
-    AdoptRequest(grant.request);
-    return grant;
+  while (true) {
+    // Most locks are free, and then need no LockWait. After a wait, this reads the stamp.
+    if (const LockGrant grant = TryAcquire(name, mode, is_session_level); grant.request != nullptr)
+      return grant;
+    const LockGrant grant =
+        GetCore().locks.Acquire({GetSession(), name, static_cast<uint8_t>(mode), is_session_level,
+                                 is_session_level ? GetSession().session_locks_ : requests_},
+                                &NewRepeatableWait());
+    if (grant.request != nullptr) {
+      wait_.reset();
+      AdoptRequest(grant.request);
+      return grant;
+    }
+    AwaitLock();
   }
-  AwaitLock();
-  // The request is now the owner's newest, and a second call reads its stamp.
-  return TryAcquire(name, mode, is_session_level);
 }
 
 Lsn LockOwner::FindStamp(const LockGrant& grant, RowLockMode mode) {

@@ -65,14 +65,16 @@ class LockOwner {
 
   // Those who wait for the transaction's end wait for this lock.
   void LockTransactionId(TransactionId id);
-  // Both wait for the present holders that conflict with kShare or `mode`, and block no new ones.
+  // Both wait for the present holders that conflict with kShare or `mode`, and block no new ones. The
+  // first may return early.
   void WaitForHolders(LockName name);
   void WaitForTableHolders(uint32_t table_id, TableLockMode mode);
 
   // A wait outlives the call that started it only if that threw RerunStatement.
   bool IsWaiting() const { return wait_ != nullptr; }
   void NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task);
-  // After that task has run. Takes over the lock, or throws.
+  // After that task has run. Takes over the lock, or throws. To end a deadlock it may instead release the
+  // unclaimed locks.
   void CompleteWait();
 
   // These follow the transaction's steps. Only RollBackTo and the two for implicit locks may park.
@@ -108,6 +110,8 @@ class LockOwner {
 
   // lock_owner_waits.cc
   LockWait& NewWait();
+  // Such a wait may end without the lock, and the caller then requests it again.
+  LockWait& NewRepeatableWait();
   void AwaitLock();
   void ParkUntilWaitEnds();
   std::unique_ptr<LockWait> SettleWait();

@@ -27,7 +27,23 @@ LockWait& LockOwner::NewWait() {
   return *wait_;
 }
 
-// wait_ is queued. Returns once it is granted.
+LockWait& LockOwner::NewRepeatableWait() {
+  LockWait& wait = NewWait();
+  const Statement& statement = transaction_.GetStatement();
+  bool is_rerun = statement.attempt_number_ > 1;
+  for (const NestedStatement* nested = transaction_.nested_; nested != nullptr; nested = nested->parent_)
+    is_rerun |= nested->attempt_number_ > 1;
+  if (!is_rerun) return wait;
+  wait.has_unclaimed_locks = HasLockTree() && HasUndoneSequences();
+  for (const LockRequest* request = requests_; !wait.has_unclaimed_locks && request != nullptr &&
+                                               request->sequence >= statement.start_.first_lock_sequence;
+       request = request->owner_next) {
+    wait.has_unclaimed_locks = IsUnclaimed(*request);
+  }
+  return wait;
+}
+
+// wait_ is queued. Returns once it has ended without an error.
 void LockOwner::AwaitLock() {
   const Statement& statement = transaction_.GetStatement();
   // The smallest sizes need nearly all of their memory for the state of 20,000 stackless waiters.
@@ -65,7 +81,12 @@ void LockOwner::ParkUntilWaitEnds() {
 
 void LockOwner::CompleteWait() {
   while (!GetCore().locks.TryFinishWait(*wait_)) ParkUntilWaitEnds();
-  ThrowIfFailed(*SettleWait());
+  const std::unique_ptr<LockWait> wait = SettleWait();
+  if (wait->result != WaitResult::kDeadlock || !wait->has_unclaimed_locks) return ThrowIfFailed(*wait);
+  // They are held out of the statement's order. If the cycle has another cause, the next wait closes it
+  // again.
+  CountRarePath("transaction.unclaimed_locks_released");
+  ReleaseUnclaimedRequestsFrom(transaction_.GetStatement().start_.first_lock_sequence);
 }
 
 void LockOwner::NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task) {
@@ -105,7 +126,7 @@ void LockOwner::ThrowIfFailed(const LockWait& wait) {
 
 void LockOwner::WaitForHolders(LockName name) {
   if (GetCore().locks.StartBarrier({GetSession(), name, static_cast<uint8_t>(RowLockMode::kShare)},
-                                   NewWait())) {
+                                   NewRepeatableWait())) {
     AwaitLock();
   } else {
     wait_.reset();

@@ -156,6 +156,8 @@ struct LockWait {
   bool is_explicit = false;          // For a table lock.
   uint16_t bucket_index = 0;
   bool is_barrier = false;
+  // The waiter keeps locks of an undone attempt. It answers kDeadlock by releasing those, instead of failing.
+  bool has_unclaimed_locks = false;
   bool is_revocable = true;  // Until its owner has resumed in vain once.
   std::atomic<WaitResult> result{WaitResult::kPending};
 };

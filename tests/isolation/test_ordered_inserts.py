@@ -1,9 +1,8 @@
-"""Open bugs of statements that write rows and run again."""
+"""The locks that a rerun keeps cause no deadlock between statements that write rows in one order."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from support.cluster import wait_until
 
@@ -13,8 +12,6 @@ UPSERT = """INSERT INTO seat SELECT id, CASE WHEN id > 1 THEN 1 WHEN nextval('ru
     ON CONFLICT (id) DO UPDATE SET sold = seat.sold + 1"""
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,
-                   reason="a rerun frees the keys that it has inserted, but keeps the locks of later rows")
 def test_upserts_in_one_order_do_not_deadlock(connection, database_url):
     def wait_for_lock_wait(lock_type):
         query = "SELECT FROM pg_locks WHERE NOT granted AND locktype = %s"
@@ -40,8 +37,6 @@ def test_upserts_in_one_order_do_not_deadlock(connection, database_url):
             call.result()
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,
-                   reason="a rerun keeps the locks of later rows, and an earlier row has begun to match")
 def test_conditional_updates_in_one_order_do_not_deadlock(connection, database_url):
     def wait_until_blocked_by(blocker):
         query = f"SELECT {blocker.info.backend_pid} = ANY (pg_blocking_pids({seller.info.backend_pid}))"
