@@ -61,6 +61,7 @@ class Statement {
     bool has_read = false;     // From the snapshot, without a lock that keeps the result true.
     bool has_scanned = false;  // Some of those reads are not in the read set as single keys.
     bool has_nested_writes = false;
+    bool is_lock_pass = false;
     // Indexed by command, from start_.first_command: true for those of nested statements that wrote.
     // Null until there is one, because thousands of lock waiters each keep an Attempt.
     std::unique_ptr<std::vector<bool>> is_nested_command;

@@ -115,9 +115,12 @@ class Transaction {
   // that sees the change, or 40001 if the statement cannot be rerun.
   [[noreturn]] void RerunAtNewSnapshot();
   // A long write to `tree` keeps meeting conflicts on rows that it has not locked yet.
-  // The caller then only locks its remaining rows, with ReadView::kLatest, and calls FinishLockPass. That
-  // throws RerunStatement for a rerun in which none of its rows can change.
+  // The caller then calls BeginLockPass, reads its remaining rows without writing, and calls FinishLockPass.
+  // That throws RerunStatement for a rerun in which none of its rows can change.
   bool NeedsLockPass(TreeId tree) const { return statement_->contended_tree_ == tree && CanRunLockPass(); }
+  bool NeedsAnyLockPass() const { return statement_->contended_tree_ != 0 && CanRunLockPass(); }
+  // Until the rerun, LockRow with ReadView::kStatement returns the snapshot's version of a changed row too.
+  void BeginLockPass() { GetStatement().attempt_.is_lock_pass = true; }
   [[noreturn]] void FinishLockPass();
 
   // After RerunStatement has reached its frame: undoes that statement's writes and keeps its locks. Returns

@@ -157,7 +157,16 @@ void Transaction::ReplyEarly(Lsn required_lsn) {
 
 RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockOptions& options,
                                RowBuffer* row, std::string* new_key) {
-  return RowLocker(*this, tree, key, options).LockRow(row, new_key);
+  if (!GetStatement().attempt_.is_lock_pass || options.view != ReadView::kStatement)
+    return RowLocker(*this, tree, key, options).LockRow(row, new_key);
+  const RowLockOptions pass_options{.mode = options.mode,
+                                    .wait_policy = options.wait_policy,
+                                    .view = ReadView::kLatest,
+                                    .leaves_stamp = false,
+                                    .honors_stamp = false};
+  const RowStatus status = RowLocker(*this, tree, key, pass_options).LockRow(nullptr, nullptr);
+  return status != RowStatus::kLocked || row == nullptr || Get(tree, key, *row) ? status
+                                                                                : RowStatus::kNotFound;
 }
 
 WriteOrigin Transaction::GetWriteOrigin() {

@@ -60,6 +60,7 @@ class ExecutionState final : public SubqueryRunner {
   transaction::Transaction& GetTransaction() const { return context_.transaction; }
   memory::Accountant& GetAccountant() const { return context_.accountant; }
   const PlanTree& GetTree() const { return tree_; }
+  bool HasRowLocks() const { return plan_.GetStatement().has_row_locks; }
   Value* GetSlots() const { return slots_; }
   EvaluationState& GetEvaluationState() { return evaluation_; }
   // Counts work on stored tables, in the units of cost_model.h.

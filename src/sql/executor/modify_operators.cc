@@ -48,13 +48,9 @@ class LockRowsOperator final : public Operator {
     const LockTarget& target = locks_.targets[0];
     if (!transaction.NeedsLockPass(target.from->table->tree_id)) return;
     input_row_.Restore();
-    while (input_->Next()) {
-      transaction.LockRow(target.from->table->tree_id, GetInputKey(0),
-                          {.mode = target.mode,
-                           .view = transaction::ReadView::kLatest,
-                           .leaves_stamp = false,
-                           .honors_stamp = false});
-    }
+    transaction.BeginLockPass();
+    while (input_->Next())
+      transaction.LockRow(target.from->table->tree_id, GetInputKey(0), {.mode = target.mode});
     transaction.FinishLockPass();
   }
 
@@ -216,6 +212,7 @@ class InsertOperator final : public ModifyOperator {
 
   bool Next() override {
     while (input_->Next()) {
+      RunLockPassIfNeeded();
       arena_.Reset();
       const Assignments& assignments = node_.assignments;
       for (size_t index = 0; index < assignments.values.size(); ++index) {
@@ -237,6 +234,15 @@ class InsertOperator final : public ModifyOperator {
   }
 
  private:
+  // For the rows that a subquery locks.
+  void RunLockPassIfNeeded() {
+    transaction::Transaction& transaction = state_.GetTransaction();
+    if (!transaction.NeedsAnyLockPass() || !state_.HasRowLocks()) return;
+    transaction.BeginLockPass();
+    while (input_->Next()) state_.CheckInterruption();
+    transaction.FinishLockPass();
+  }
+
   // Returns false if nothing was written.
   bool InsertOrResolveConflict() {
     while (!GetWriter().InsertUnlessConflicting(row_, on_conflict_->arbiters)) {
