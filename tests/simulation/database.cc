@@ -300,7 +300,7 @@ bool Database::TryLockForSession(transaction::SessionState& session, uint64_t ke
   if (WaitForRelease(gate)) return true;
   CountRarePath("simulator.session_lock_discarded");
   if (!IsMutationEnabled("keep_discarded_session_lock"))
-    engine->ReduceSessionLocks(session, [&](const transaction::AdvisoryLock&) { return hold_count; });
+    engine->ReduceSessionLockHolds(session, lock, hold_count);
   session.ResetDependencyLsn(writer.volume->GetCommitPoint());
   return false;
 }

@@ -36,7 +36,6 @@ void SequenceCalls::Undo(transaction::Transaction& transaction, uint64_t counter
             ++own_change_count_;
             return SequenceState{point->position.last_value, point->position.is_called};
           }
-          lower_bound_ = {{state->last_value, state->is_called}, change_count - own_change_count_};
           permanent_set_count_ = std::max(permanent_set_count_, set_count_);
           return std::nullopt;
         });
@@ -156,12 +155,9 @@ std::optional<SequenceCalls::RestorePoint> SequenceCalls::SetPosition(CatalogTra
       [&](std::optional<SequenceState> state, uint64_t change_count) {
         const SequenceState current = state.value_or(SequenceState{options.restart_value, false});
         previous = {{current.last_value, current.is_called}, change_count - own_change_count_};
-        SequencePosition target = position;
-        if (is_permanent) {
-          if (previous.foreign_change_count != lower_bound_.foreign_change_count) lower_bound_ = previous;
-          if (IsBefore(target, lower_bound_.position, options.increment)) target = lower_bound_.position;
-        }
-        return std::optional(SequenceState{target.last_value, target.is_called});
+        if (is_permanent && IsBefore(position, previous.position, options.increment))
+          return std::optional(current);
+        return std::optional(SequenceState{position.last_value, position.is_called});
       });
   ++own_change_count_;
   AppendCall({.kind = Kind::kSet, .position = position, .previous_position = previous.position},

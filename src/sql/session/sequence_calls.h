@@ -36,7 +36,7 @@ class SequenceCalls {
   SequencePosition ReadPosition(CatalogTransaction& catalog, const Table& sequence);
   // These two may throw RerunStatement.
   int64_t DrawValue(CatalogTransaction& catalog, const Table& sequence);
-  // Returns nothing if the call takes the place of a permanent one.
+  // Returns nothing if the call takes the place of a permanent one. It then never sets the sequence back.
   std::optional<RestorePoint> SetPosition(CatalogTransaction& catalog, const Table& sequence,
                                           SequencePosition position);
 
@@ -68,9 +68,6 @@ class SequenceCalls {
   uint64_t own_change_count_ = 0;
   // Before the first call, or after the last reset.
   std::optional<SequencePosition> base_position_;
-  // After the last known change of another session. A call that takes the place of a permanent one stops
-  // here.
-  RestorePoint lower_bound_{};
   transaction::RerunFrame pending_frame_ = 0;  // The statement whose run has made the pending calls.
   bool has_repeated_result_ = false;           // Since the last setval.
 };
