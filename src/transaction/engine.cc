@@ -157,15 +157,8 @@ std::optional<int64_t> Engine::GetNextSequenceValue(SessionState& session, Seque
   return core_->sequences.GetNextValue(session, sequence, options);
 }
 
-bool Engine::SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state,
-                              std::optional<SequenceState> expected_state, SequenceState* previous_state) {
-  bool is_set = false;
-  UpdateSequenceState(session, sequence, [&](std::optional<SequenceState> current_state, uint64_t) {
-    if (previous_state != nullptr && current_state) *previous_state = *current_state;
-    is_set = !expected_state || current_state == expected_state;
-    return is_set ? std::optional(state) : std::nullopt;
-  });
-  return is_set;
+void Engine::SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state) {
+  UpdateSequenceState(session, sequence, [&](auto, auto) { return std::optional(state); });
 }
 
 void Engine::UpdateSequenceState(SessionState& session, SequenceId sequence, SequenceUpdate update) {

@@ -152,9 +152,7 @@ class Engine {
   std::optional<int64_t> GetNextSequenceValue(SessionState& session, SequenceId sequence,
                                               const SequenceOptions& options = {});
   // Also call it, with the current state, when the options of a sequence change.
-  bool SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state,
-                        std::optional<SequenceState> expected_state = {},
-                        SequenceState* previous_state = nullptr);
+  void SetSequenceState(SessionState& session, SequenceId sequence, SequenceState state);
   // Atomically sets the state that `update` returns, if any.
   void UpdateSequenceState(SessionState& session, SequenceId sequence, SequenceUpdate update);
   // Returns nothing for a sequence that has never been used or set.

@@ -11,11 +11,7 @@
 #include "sql/catalog/stored_catalog.h"
 
 namespace tusker::sql {
-namespace {
-
-uint64_t GetSequenceBit(const Table& sequence) { return uint64_t{1} << (sequence.oid / 2 % 64); }
-
-}  // namespace
+namespace {}  // namespace
 
 // A reader of a table that the skipped versions have changed gets the stamp of their lock, which raises its
 // dependency LSN. A writer may be affected by changes whose locks do not conflict with its own.
@@ -111,31 +107,22 @@ int64_t CatalogTransaction::AdvanceSequence(const Table& sequence) {
              is_ascending ? options.max_value : options.min_value);
 }
 
-bool CatalogTransaction::SetSequencePosition(const Table& sequence, SequencePosition position,
-                                             std::optional<SequencePosition> expected,
-                                             SequencePosition* previous) {
+void CatalogTransaction::CheckSequenceValue(const Table& sequence, int64_t value) {
   const SequenceOptions& options = *sequence.sequence;
-  if (position.last_value < options.min_value || position.last_value > options.max_value) {
+  if (value < options.min_value || value > options.max_value) {
     ThrowError(sqlstate::kNumericValueOutOfRange,
-               "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", position.last_value,
-               sequence.name, options.min_value, options.max_value);
+               "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value, sequence.name,
+               options.min_value, options.max_value);
   }
-  std::optional<transaction::SequenceState> expected_state;
-  if (expected) expected_state = {expected->last_value, expected->is_called};
-  transaction::SequenceState previous_state{options.restart_value, false};
-  const bool is_set = transaction_.GetEngine().SetSequenceState(transaction_.GetSession(), options.counter_id,
-                                                                {position.last_value, position.is_called},
-                                                                expected_state, &previous_state);
-  if (previous != nullptr) *previous = {previous_state.last_value, previous_state.is_called};
-  return is_set;
 }
 
-bool CatalogTransaction::MayHaveReadSequence(const Table& sequence) const {
-  return (read_sequence_bits_ & GetSequenceBit(sequence)) != 0;
+void CatalogTransaction::SetSequencePosition(const Table& sequence, SequencePosition position) {
+  CheckSequenceValue(sequence, position.last_value);
+  transaction_.GetEngine().SetSequenceState(transaction_.GetSession(), sequence.sequence->counter_id,
+                                            {position.last_value, position.is_called});
 }
 
 SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) {
-  read_sequence_bits_ |= GetSequenceBit(sequence);
   const std::optional<transaction::SequenceState> state =
       transaction_.GetEngine().GetSequenceState(transaction_.GetSession(), sequence.sequence->counter_id);
   if (!state.has_value()) return {sequence.sequence->restart_value, false};

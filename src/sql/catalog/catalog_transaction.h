@@ -89,14 +89,10 @@ class CatalogTransaction {
   int64_t AllocateRowIdPrefix();
   // `sequence` has kind kSequence. Throws 2200H at the end of a sequence that does not cycle.
   int64_t AdvanceSequence(const Table& sequence);
-  // Throws 22003 if the value is out of bounds. Does nothing and returns false if the sequence is not at
-  // `expected`. Stores the position that it had in `previous`, if that is not null.
-  bool SetSequencePosition(const Table& sequence, SequencePosition position,
-                           std::optional<SequencePosition> expected = {},
-                           SequencePosition* previous = nullptr);
+  // Both throw 22003 if the value is out of bounds.
+  static void CheckSequenceValue(const Table& sequence, int64_t value);
+  void SetSequencePosition(const Table& sequence, SequencePosition position);
   SequencePosition GetSequencePosition(const Table& sequence);
-  // False only if this transaction has not called GetSequencePosition for it.
-  bool MayHaveReadSequence(const Table& sequence) const;
 
   // For sql/ddl. The caller holds a lock that excludes other changes of the same object.
   void PutTable(Table table);
@@ -124,7 +120,6 @@ class CatalogTransaction {
   std::shared_ptr<const CatalogSnapshot> snapshot_;
   std::shared_ptr<const CatalogSnapshot> pinned_;
   uint64_t pinned_snapshot_lsn_ = 0;
-  uint64_t read_sequence_bits_ = 0;  // By a hash of the OID.
   uint64_t base_version_ = 0;        // The committed version under snapshot_.
   mutable size_t marked_count_ = 0;  // No rollback stops between later changes, so they can be merged.
   size_t applied_count_ = 0;         // How many of changes_ snapshot_ includes.

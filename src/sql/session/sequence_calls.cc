@@ -135,9 +135,8 @@ int64_t SequenceCalls::DrawValue(CatalogTransaction& catalog, const Table& seque
 std::optional<SequenceCalls::RestorePoint> SequenceCalls::SetPosition(CatalogTransaction& catalog,
                                                                       const Table& sequence,
                                                                       SequencePosition position) {
+  CatalogTransaction::CheckSequenceValue(sequence, position.last_value);
   const SequenceOptions& options = *sequence.sequence;
-  if (position.last_value < options.min_value || position.last_value > options.max_value)
-    catalog.SetSequencePosition(sequence, position);  // Throws 22003.
   transaction::Transaction& transaction = catalog.GetTransaction();
   transaction.ForbidRerun(transaction::RerunBarrier::kVisibleEffect);
   if (const Call* set = FindPendingSet(); set != nullptr && set->position == position) {
