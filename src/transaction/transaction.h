@@ -1,4 +1,4 @@
-// One open transaction. The session layer runs each statement like this:
+// One open transaction. Each statement runs like this (sql::RunWithReruns):
 //
 //   Statement statement;                          // Lives as long as the portal, at a fixed address.
 //   transaction.BeginStatement(statement, options);

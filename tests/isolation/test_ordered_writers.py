@@ -117,3 +117,10 @@ def test_write_from_a_locking_subquery_succeeds_after_many_conflicts(connection,
             holder.commit()
         assert call.result().rowcount == 2000
         writer.close()
+
+
+def test_insert_from_a_locking_subquery_runs_a_lock_pass(connection, database_url):
+    write = "INSERT INTO seat SELECT -id, CASE WHEN id = 1 THEN nextval('run_number') END FROM locked"
+    test_write_from_a_locking_subquery_succeeds_after_many_conflicts(connection, database_url, write)
+    # Two conflicts, the pass, and the final run.
+    assert connection.execute("SELECT sold FROM seat WHERE id = -1").fetchone() == (4,)

@@ -1,16 +1,14 @@
-# Effects that forbid a rerun
+# Effects that forbade a rerun
 
-Open. Found by listing every call of `ForbidRerun`. The changes below were designed but not built.
+Found by listing every call of `ForbidRerun`. [The undo log](../../undo-log.md) has the design, and the proof for the lock that is taken again.
 
-| A conflict gives 40001 after | Can it be removed? |
+| A conflict gave 40001 after | Now |
 | --- | --- |
-| `pg_advisory_unlock_all` | Yes, unless another session takes one of the locks: note each release as a single unlock does. |
-| Taking or releasing over 256 session-level locks | Yes: count them in a map that is charged to the accountant. |
-| `setval` after a read of the sequence's position | Yes: log the read, and give it to the rerun again, as `SetvalLog` does for `nextval`. |
-| `setval` backward after the statement's own `nextval` | Only if the rerun repeats that call, which has to be checked before output and before a commit. |
-| Over 256 calls of `setval`, or over 64 of `nextval` before one | Only with a log that is charged to the accountant. |
-| The release of an earlier statement's lock that another session has taken | No. The rerun would do without the lock what the first run did under it. |
-| A rerun that sets another position on a sequence that others have used | No. It would issue their values again. |
-| Rows that the client has received, `COPY FROM` input, a procedure's commit | No. They cannot be taken back, or are not kept. |
+| `pg_advisory_unlock_all` | Each release is an entry, as a single unlock is. |
+| Taking or releasing over 256 session-level locks | One entry for each lock, charged to the accountant. |
+| `setval` after a read of the position, backward after `nextval`, over 256 times, or after over 64 calls of `nextval` | The call is undone, or else its repetition is skipped. |
+| A rerun that sets another position on a sequence that others have used | It only moves the sequence forward. |
+| The release of an earlier statement's lock that is taken again | 40001 remains. |
+| Rows that the client has received, `COPY FROM` input, a procedure's commit | 40001 remains. They cannot be taken back, or are not kept. |
 
-`tests/known_issues/test_rerun_effects.py` shows the first four.
+**Tests.** `tests/isolation/test_rerun_effects.py` and `scripts/reruns.txt`.
