@@ -320,7 +320,12 @@ class ModelTest : public testing::TestWithParam<int> {
       }
     }
     ASSERT_TRUE(is_explained) << Describe(client);
-    if (std::exchange(client.has_advisory_lock, false)) advisory_release_index_ = states_.size() - 1;
+    if (std::exchange(client.has_advisory_lock, false)) {
+      // The next holder must see every commit that is durable, or that this one has made or may have seen.
+      advisory_release_index_ = states_.size() - 1;
+      while (states_[advisory_release_index_].lsn > std::max(visible_lsn, commit_lsn))
+        --advisory_release_index_;
+    }
     client.steps.clear();
     client.savepoint.reset();
   }
