@@ -11,4 +11,7 @@ a revocation that is skipped takes `CONNECT` from `PUBLIC`.
 **Rejected.** Running the dump's ACL sections: they name roles that the copy lacks, a section fails as a whole, and the database's own privileges are not there. Copying the roles: only a superuser can read
 their passwords. Refusing a source with a revoked system function even under `--skip-unsupported`: the only way forward would be to loosen the source.
 
+**Missed at first.** An independent test found two more: a revoked `USAGE` on a language, and an owner that has revoked its own privileges on a table, which also binds its routines.
+A routine of an unrestricted owner still gains what only the copy's owner can do, such as `CREATE ROLE`. Stopping at that would stop at nearly every `SECURITY DEFINER` routine, so the manual states it.
+
 **Tests.** `test_a_role_without_grants_can_do_the_same_in_the_copy` and `test_a_restriction_that_cannot_be_copied_opens_nothing`.

@@ -20,9 +20,15 @@ constexpr char kUserRoutines[] = R"(
       UNION SELECT relowner FROM pg_class
       WHERE oid >= 16384 AND relkind IN ('r', 'v', 'S') AND relpersistence <> 't'
         AND (tableoid, oid) NOT IN (TABLE extension_member)),
+    restricted_owner AS (
+      SELECT o.oid FROM object_owner o, pg_class c,
+        unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE', 'TRUNCATE']) privilege
+      WHERE c.oid >= 16384 AND relkind IN ('r', 'v') AND relpersistence <> 't' AND relacl IS NOT NULL
+        AND (c.tableoid, c.oid) NOT IN (TABLE extension_member) AND NOT has_table_privilege(o.oid, c.oid, privilege)),
     user_routine AS (
-      SELECT *, prosecdef AND EXISTS (
-        SELECT FROM object_owner o WHERE NOT pg_has_role(proowner, o.oid, 'USAGE')) AS is_escalating
+      SELECT *, prosecdef AND (EXISTS (
+        SELECT FROM object_owner o WHERE NOT pg_has_role(proowner, o.oid, 'USAGE'))
+        OR proowner IN (TABLE restricted_owner)) AS is_escalating
       FROM dumped_routine))";
 
 // A schema's routines are revoked together and granted singly, so a statement that fails opens nothing.
@@ -41,6 +47,8 @@ constexpr char kRestrictions[] = R"(
         OR (tableoid, oid, 0) IN (SELECT classoid, objoid, objsubid FROM pg_init_privs))
       UNION ALL SELECT tableoid, oid, 'TYPE ' || oid::regtype, 'USAGE', has_type_privilege('public', oid, 'USAGE')
       FROM pg_type WHERE typacl IS NOT NULL AND NOT pg_is_other_temp_schema(typnamespace)
+      UNION ALL SELECT tableoid, oid, 'LANGUAGE ' || lanname, 'USAGE', has_language_privilege('public', oid, 'USAGE')
+      FROM pg_language WHERE lanname IN ('sql', 'plpgsql')
       UNION ALL SELECT 0, 0, 'SCHEMA ' || name, 'USAGE', has_schema_privilege('public', n.oid, 'USAGE')
       FROM unnest(ARRAY['public', 'pg_catalog', 'information_schema']) name
         LEFT JOIN pg_namespace n ON nspname = name)

@@ -231,6 +231,10 @@ def test_a_role_without_grants_can_do_the_same_in_the_copy(run_import, reference
 
 @pytest.mark.parametrize("sql, expected_problem", [
     ("CREATE ROLE owner_{name}; ALTER FUNCTION get_email OWNER TO owner_{name}", "public.get_email()"),
+    ("""CREATE ROLE owner_{name}; ALTER FUNCTION get_email OWNER TO owner_{name};
+        ALTER TABLE customer OWNER TO owner_{name}; REVOKE SELECT ON customer FROM owner_{name}""",
+     "public.get_email()"),
+    ("REVOKE ALL ON LANGUAGE plpgsql FROM PUBLIC", "LANGUAGE plpgsql"),
     ("REVOKE ALL ON FUNCTION pg_sleep FROM PUBLIC", "ROUTINE pg_sleep"),
     ("REVOKE ALL ON pg_proc FROM PUBLIC", "TABLE pg_proc"),
     ("REVOKE ALL ON information_schema.routines FROM PUBLIC", "information_schema.routines"),
