@@ -27,6 +27,14 @@ statement itself might wait for a migration. By then the routine has usually rea
 A rerun gives exactly the result of a call after the migration. So `seat := ROW(0, 100, 5)` fills the new columns, as in every later call of both systems, whereas
 PostgreSQL's one waiting call fills the old ones. Locking at the start would do the same as a rerun. The test of that case therefore assigns the fields by name.
 
+**Missed at first.** An independent comparison with PostgreSQL 18 and c96bea4 found three faults of this fix:
+
+| Case | Fault | Now |
+| --- | --- | --- |
+| The replacing table is in another schema of the search path | Only the declared schema was searched, so values still shifted. | An unqualified name that has left its schema is looked up in the path. Always searching the path would make a routine fail that shadows the table with a temporary one. |
+| The transaction has created any schema, or its first temporary table | That counted as its own change, so the call failed instead of running again. | A schema counts only if another table has the name. |
+| `varchar(2)` becomes `varchar(9)` beside a procedure that commits | Its next whole row failed. | That check ignores type modifiers. |
+
 **Cost.** Routines with such types compare one catalog version for each statement and assignment. Each whole row in a statement, and each call with a table's result type, adds
 one table lock. `NEW` and `OLD` add nothing.
 A function that reads one row by key into a `%ROWTYPE` variable and returns it takes 3.75 to 3.94 µs, against 3.18 to 3.26 µs in c96bea4. One that returns a field through a `%TYPE`

@@ -44,7 +44,7 @@ void DeclareParameters(const Routine& routine, std::span<const Type> argument_ty
     const Oid table_oid = parameter.type.table_oid;
     const Slot slot = builder.AddVariable(builder.MakeVariable(
         parameter.name, SubstitutePolymorphicType(parameter.type.oid, declared_oids, argument_oids),
-        table_oid != 0 ? builder.GetContext().catalog->FindTable(table_oid) : nullptr, /*is_named=*/false));
+        table_oid != 0 ? builder.GetContext().catalog->FindTable(table_oid) : nullptr));
     builder.AddName(fmt::format("${}", ++position), slot);
     if (!parameter.name.empty()) builder.AddName(parameter.name, slot);
     if (is_input) input_slots.push_back(slot);

@@ -26,6 +26,10 @@ const Table& GetTable(std::span<const std::string> names, const BindContext& con
                                    context.search_path);
 }
 
+TableReference ClassifyTableName(size_t part_count) {
+  return part_count > 1 ? TableReference::kQualifiedName : TableReference::kUnqualifiedName;
+}
+
 // For name%TYPE.
 Variable CopyType(const Names& names, const ProgramBuilder& builder) {
   if (const Slot slot = FindVariable(names, builder); slot != kNoSlot) {
@@ -42,7 +46,7 @@ Variable CopyType(const Names& names, const ProgramBuilder& builder) {
   const Column& column = table.columns[table.GetColumnIndex(names.back())];
   return {.type = column.GetType(),
           .has_ascii_collation = column.collation_oid != 0,
-          .source = builder.MakeTypeSource(table, column.name)};
+          .source = builder.MakeTypeSource(table, column.name, ClassifyTableName(names.size() - 1))};
 }
 
 // The result has no name.
@@ -53,7 +57,8 @@ Variable ParseType(TokenStream& tokens, std::string_view terminators, ProgramBui
     tokens = lookahead;
     if (tokens.Accept("type")) return CopyType(names, builder);
     tokens.Expect("rowtype");
-    return builder.MakeVariable("", oid::kRecord, &GetTable(names, builder.GetContext()));
+    return builder.MakeVariable("", oid::kRecord, &GetTable(names, builder.GetContext()),
+                                ClassifyTableName(names.size()));
   }
   if (names.back() == "refcursor") {
     tokens = lookahead;
@@ -65,7 +70,7 @@ Variable ParseType(TokenStream& tokens, std::string_view terminators, ProgramBui
                                      builder.GetContext(), table);
   if (GetTypeCategory(type.oid) == 'X' || (GetTypeCategory(type.oid) == 'P' && type.oid != oid::kRecord))
     ThrowNotSupported(fmt::format("a variable of pseudo-type {}", FormatTypeName(type)));
-  return builder.MakeVariable("", type, table);
+  return builder.MakeVariable("", type, table, ClassifyTableName(names.size()));
 }
 
 // From CURSOR on.

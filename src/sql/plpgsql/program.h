@@ -31,13 +31,16 @@ struct Fragment {
 
 using FragmentList = std::span<const Fragment* const>;
 
+// A parameter has a table's OID, whereas a declaration in the body has its name.
+enum class TableReference : uint8_t { kOid, kQualifiedName, kUnqualifiedName };
+
 // The table from which a variable's type was copied.
 struct TypeSource {
   Oid table_oid = 0;
   std::string_view schema_name;
   std::string_view table_name;
   std::string_view column_name;  // Empty for the row type.
-  bool is_named = false;         // The body has the table's name, whereas a parameter has its OID.
+  TableReference reference = TableReference::kOid;
 };
 
 struct Variable {

@@ -95,7 +95,7 @@ Slot ProgramBuilder::FindVariable(std::string_view label, std::string_view name)
 }
 
 Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Table* table,
-                                      bool is_named) const {
+                                      TableReference reference) const {
   if (table == nullptr)
     return {.name = name,
             .type = type,
@@ -104,15 +104,15 @@ Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Ta
   return {.name = name,
           .type = oid::kRecord,
           .fields = CopyRowShape(GetRowFields(*table), arena_),
-          .source = MakeTypeSource(*table, "", is_named)};
+          .source = MakeTypeSource(*table, "", reference)};
 }
 
 const TypeSource* ProgramBuilder::MakeTypeSource(const Table& table, std::string_view column_name,
-                                                 bool is_named) const {
+                                                 TableReference reference) const {
   if (table.oid < kFirstUserObjectOid || table.kind == TableKind::kVirtual) return nullptr;
   return arena_.New<TypeSource>(TypeSource{table.oid,
                                            arena_.Copy(context_.catalog->FindSchema(table.schema_oid)->name),
-                                           arena_.Copy(table.name), arena_.Copy(column_name), is_named});
+                                           arena_.Copy(table.name), arena_.Copy(column_name), reference});
 }
 
 // Only the binder can tell a variable from a column or an alias, so this lists every name that may be one.

@@ -46,10 +46,10 @@ class ProgramBuilder {
   Slot FindVariable(std::string_view label, std::string_view name) const;
   const Variable& GetVariable(Slot slot) const { return variables_[slot]; }
   // A variable of `type`, or of the row type of `table` unless that is null.
-  // See TypeSource for `is_named`.
-  Variable MakeVariable(std::string_view name, Type type, const Table* table, bool is_named = true) const;
+  Variable MakeVariable(std::string_view name, Type type, const Table* table,
+                        TableReference reference = TableReference::kOid) const;
   const TypeSource* MakeTypeSource(const Table& table, std::string_view column_name,
-                                   bool is_named = true) const;
+                                   TableReference reference) const;
 
   // Both check the syntax. `syntax` receives the tree, unless it is null.
   const Fragment* MakeStatement(std::string_view text, const ast::Statement** syntax = nullptr);

@@ -27,9 +27,13 @@ bool HasColumns(const Table& table, RowShape fields) {
 }
 
 // The table that compiling the declaration again would find, or else the renamed one. Null if it is dropped.
-const Table* FindCurrentTable(const TypeSource& source, const CatalogSnapshot& catalog) {
-  const Table* named =
-      source.is_named ? catalog.FindTable(source.schema_name, source.table_name, {}) : nullptr;
+const Table* FindCurrentTable(const TypeSource& source, const CatalogSnapshot& catalog,
+                              CatalogFunctionContext& functions) {
+  const Table* named = nullptr;
+  if (source.reference != TableReference::kOid)
+    named = catalog.FindTable(source.schema_name, source.table_name, {});
+  if (named == nullptr && source.reference == TableReference::kUnqualifiedName)
+    named = catalog.FindTable("", source.table_name, functions.GetSearchPathOids());
   return named != nullptr ? named : catalog.FindTable(source.table_oid);
 }
 
@@ -83,7 +87,7 @@ void TableTypes::CompareResult(RowShape fields, const CatalogSnapshot& catalog) 
 void TableTypes::CompareVariable(Slot slot, const CatalogSnapshot& catalog) {
   const Variable& variable = program_.variables[slot];
   const Oid declared_oid = variable.source->table_oid;
-  const Table* table = FindCurrentTable(*variable.source, catalog);
+  const Table* table = FindCurrentTable(*variable.source, catalog, functions_);
   if (table != nullptr && IsOutdated(variable, *table)) {
     TryRerun(declared_oid, table->oid);
   } else if (!changes_.contains(slot)) {
@@ -103,9 +107,10 @@ void TableTypes::CompareVariable(Slot slot, const CatalogSnapshot& catalog) {
 // A rerun would repeat the transaction's own change.
 void TableTypes::TryRerun(Oid declared_table_oid, Oid current_table_oid) {
   const auto is_cause = [&](const CatalogChange& change) {
-    return change.kind == CatalogChange::Kind::kSchema ||
-           (change.kind == CatalogChange::Kind::kTable &&
-            (change.oid == declared_table_oid || change.oid == current_table_oid));
+    // Renaming a schema can only give the name to another table.
+    if (change.kind == CatalogChange::Kind::kSchema) return current_table_oid != declared_table_oid;
+    return change.kind == CatalogChange::Kind::kTable &&
+           (change.oid == declared_table_oid || change.oid == current_table_oid);
   };
   if (std::ranges::none_of(functions_.GetCatalogTransaction().GetChanges(), is_cause))
     host_.TryRerunOutermost();
@@ -114,8 +119,8 @@ void TableTypes::TryRerun(Oid declared_table_oid, Oid current_table_oid) {
 void TableTypes::LockVariableTable(Slot slot) {
   // The wait may end with another table under the name.
   for (Oid locked_oid = 0;;) {
-    const Table* table =
-        FindCurrentTable(*program_.variables[slot].source, *functions_.GetCatalogTransaction().GetSnapshot());
+    const Table* table = FindCurrentTable(*program_.variables[slot].source,
+                                          *functions_.GetCatalogTransaction().GetSnapshot(), functions_);
     if (table == nullptr || table->oid == locked_oid) return;
     locked_oid = table->oid;
     host_.LockRowType(locked_oid);
@@ -161,7 +166,11 @@ RowShape TableTypes::ChooseAssignedFields(Slot slot, RowShape fields, RowShape r
 
 void TableTypes::RequireCurrentFields(Slot slot, RowShape fields) const {
   const Change* change = FindChange(slot);
-  if (change != nullptr && !HaveSameColumns(fields, change->current_fields)) ThrowOutdatedVariable(slot);
+  // A value is valid whatever the length or precision of its column is now.
+  const auto identify_field = [](const RowField& field) { return std::pair(field.name, field.type.oid); };
+  if (change != nullptr &&
+      !std::ranges::equal(fields, change->current_fields, {}, identify_field, identify_field))
+    ThrowOutdatedVariable(slot);
 }
 
 void TableTypes::RequireNoLoss(Slot slot, const RowField& target, TypedValue source, Value converted,

@@ -14,7 +14,9 @@ RENAME = "ALTER TABLE seats RENAME price TO cost; ALTER TABLE seats RENAME fee T
 COPY = "CREATE TABLE copied AS SELECT price, fee, legacy FROM seats"
 SWAP = f"{COPY}; ALTER TABLE seats RENAME TO old_seats; ALTER TABLE copied RENAME TO seats"
 REPLACE = f"{COPY}; DROP TABLE seats; ALTER TABLE copied RENAME TO seats"
-MIGRATIONS = [ADD, f"{DROP}, ADD tax int", RETYPE, RENAME, SWAP, REPLACE]
+# The default search path starts with the schema that has the user's name.
+RELOCATE = "CREATE SCHEMA tusker; CREATE TABLE seats AS SELECT price, fee FROM seats; DROP TABLE public.seats"
+MIGRATIONS = [ADD, f"{DROP}, ADD tax int", RETYPE, RENAME, SWAP, REPLACE, RELOCATE]
 READ = "SELECT * INTO seat FROM seats"
 
 
@@ -127,6 +129,19 @@ def test_earlier_row_fails_after_own_change(connection, migration):
         connection.execute("DO " + make_body(f"{READ}; {migration}; PERFORM to_jsonb(seat)"))
 
 
+def test_earlier_row_survives_a_longer_column(connection, run_during_migration):
+    connection.execute("ALTER TABLE seats ADD label varchar(2)")
+    body = make_body("seat.label := 'A1'; COMMIT; INSERT INTO seats VALUES (seat.*)")
+    run_during_migration("ALTER TABLE seats ALTER label TYPE varchar(9)", "DO " + body)
+    assert connection.execute("SELECT max(label) FROM seats").fetchall() == [("A1",)]
+
+
+def test_renamed_field_is_read_under_its_new_name_after_commit(connection, run_during_migration):
+    body = f"$$ DECLARE seat seats; BEGIN COMMIT; {READ}; INSERT INTO results VALUES (seat.cost); END $$"
+    run_during_migration("ALTER TABLE seats RENAME price TO cost", "DO " + body)
+    assert connection.execute("TABLE results").fetchall() == [(100,)]
+
+
 def test_loop_keeps_the_columns_that_it_has_read(connection):
     connection.execute("INSERT INTO seats VALUES (1, 200, 6)")
     connection.execute("DO " + make_body(f"""FOR seat IN TABLE seats ORDER BY 1 LOOP
@@ -178,6 +193,21 @@ def test_result_has_the_new_columns(connection, run_during_migration, migration,
     connection.execute("CREATE FUNCTION get_seat" + definition)
     prices = run_during_migration(migration, f"SELECT {price} FROM get_seat()").fetchall()
     assert prices == connection.execute("SELECT price FROM seats").fetchall()
+
+
+@pytest.mark.parametrize("own_change", ["CREATE SCHEMA tenant", "CREATE TEMPORARY TABLE cart (id int)"])
+def test_own_change_of_another_schema_allows_a_rerun(connection, run_during_migration, own_change):
+    connection.execute(f"""CREATE FUNCTION get_seat() RETURNS seats LANGUAGE plpgsql AS
+        'DECLARE seat seats; BEGIN {READ}; RETURN seat; END'""")
+    connection.execute(f"BEGIN; {own_change}")
+    assert run_during_migration(ADD, "SELECT * FROM get_seat()").fetchall() == [(0, 100, 5, 19)]
+
+
+def test_own_swap_of_schemas_is_not_rerun(connection):
+    connection.execute("CREATE SCHEMA staging; CREATE TABLE staging.seats AS SELECT 70 AS price")
+    swap = "ALTER SCHEMA public RENAME TO previous; ALTER SCHEMA staging RENAME TO public"
+    connection.execute("DO " + make_body(f"{swap}; CREATE TABLE results (price int); {READ}"))
+    assert connection.execute("TABLE results").fetchall() == [(70,)]
 
 
 def test_result_fails_after_own_change(connection):
