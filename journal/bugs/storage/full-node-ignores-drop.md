@@ -16,4 +16,7 @@ checkpoint. The page map and the journal get the space for that from a reserve f
 catch-ups back while the reserve is lent did not help. By the code, their records that are queued in the shared journal take it too. The journal would have to write only the freeing volume's records, and prewrite
 no segment, until that volume has punched its first holes. That was not built. `ADropFreesAFullNodeOnlyIfNoOtherVolumeTakesTheReserve` expects the failure.
 
+An untested design: `DiskReserve` lends to one volume, with an expiry that each freed leaf renews. Meanwhile the journal takes only that volume's records and those of volume 0, and page copies and checkpoints
+fail at once, the borrower's too. They must not wait, since they hold the store's mutex, which punching holes needs. Another volume's `kNothing` record must not pass its earlier records.
+
 **Test.** `NodeLimitsTest.ANodeThatOneTableHasFilledRecoversAfterItsDrop`.
