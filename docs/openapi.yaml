@@ -145,8 +145,11 @@ paths:
           application/json:
             schema:
               type: object
-              required: [name, time]
-              properties: {name: {type: string}, time: {type: string, description: An RFC 3339 time or `latest`.}}
+              required: [time]
+              properties:
+                name: {type: string}
+                time: {type: string, description: An RFC 3339 time or `latest`.}
+                in_place: {type: boolean, description: "Replace the database instead. It excludes `name` and the settings, and the reply has no `url`."}
       responses: *responses
   /v1/databases/{name}/archive:
     parameters: *name
@@ -158,7 +161,7 @@ paths:
       - {name: id, in: path, required: true, schema: {type: string}}
     get:
       summary: Get the `stage` of a new database that is being copied, and the `done_bytes` and `total_bytes` of that stage
-      description: The stages are `copying pages`, `applying log`, `archiving` and `complete`. If the copy has failed, the reply is 409.
+      description: The stages are `copying pages`, `applying log`, `archiving` and `complete`. If the copy has failed, the reply is 409. A complete restore in place also has the `replaced_id`, and `waiting_for` if that database may still serve.
       responses: *responses
   /v1/databases/{name}/upgrade:
     parameters: *name

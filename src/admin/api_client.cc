@@ -199,6 +199,25 @@ std::string ApiClient::CreateDatabase(const json& settings) {
 
 std::string ApiClient::SeedDatabase(const std::string& path, const json& settings) {
   const json reply = RequestCreation(path, settings);
+  WaitForSeeding(reply);
+  return reply.at("url");
+}
+
+std::string ApiClient::RestoreInPlace(const std::string& reference, const std::string& time) {
+  std::string name = GetUnqualifiedName(reference);
+  RecoverUrl(name);
+  const json progress = WaitForSeeding(
+      Call("POST", GetDatabasePath(reference) + "/restore", {{"time", time}, {"in_place", true}}));
+  const std::string replaced_id = progress.at("replaced_id");
+  if (std::filesystem::exists(GetUrlPath(name)))
+    WritePrivateFile(GetDroppedUrlPath(name, {{"id", replaced_id}}), ReadTextFile(GetUrlPath(name)));
+  fmt::print(stderr, "the replaced state is kept as the dropped database {}.{}\n", name, replaced_id);
+  if (progress.contains("waiting_for"))
+    fmt::print(stderr, "warning: {}\n", progress.value("waiting_for", ""));
+  return name;
+}
+
+json ApiClient::WaitForSeeding(const json& reply) {
   if (reply.contains("restored_time")) {
     fmt::print(stderr, "restoring the database as of {}\n", reply.value("restored_time", ""));
     if (reply.value("lacks_later_commits", false))
@@ -207,7 +226,7 @@ std::string ApiClient::SeedDatabase(const std::string& path, const json& setting
   }
   for (int64_t print_time_ns = 0;; io::SleepFor(kPollIntervalNs)) {
     const json progress = Call("GET", "/v1/creations/" + reply.value("id", ""));
-    if (progress.at("stage") == "complete") return reply.at("url");
+    if (progress.at("stage") == "complete") return progress;
     if (io::GetMonotonicNs() < print_time_ns) continue;
     print_time_ns = io::GetMonotonicNs() + kSecond;
     fmt::print(stderr, "{}: {} of about {} MiB\n", progress.value("stage", ""),

@@ -42,6 +42,9 @@ class ApiClient {
   // Posts `settings` to `path`, which clones or restores a database, and saves the URL. Prints the progress
   // on standard error, and returns the URL once the new database is complete.
   std::string SeedDatabase(const std::string& path, const nlohmann::json& settings);
+  // Like SeedDatabase, for a restore of NAME or NAME.ID to `time` in place of the database NAME, which it
+  // returns.
+  std::string RestoreInPlace(const std::string& reference, const std::string& time);
   std::string GetSavedUrl(const std::string& name);
   // `reference` is NAME or NAME.ID. The second returns the name.
   void DropDatabase(const std::string& reference, bool purges, bool accepts_data_loss = false);
@@ -57,6 +60,8 @@ class ApiClient {
                                        const StatusObserver& on_status);
 
  private:
+  // Prints the progress of the clone or restore that `reply` has started, and returns the last one.
+  nlohmann::json WaitForSeeding(const nlohmann::json& reply);
   service::HttpResponse Send(const std::string& method, const std::string& path, const nlohmann::json& body,
                              const std::string& idempotency_key, int64_t timeout_ns = kDefaultTimeoutNs);
   // Only the reply has the password, and the creation goes on if this process ends. So the request is kept in

@@ -103,7 +103,12 @@ class DatabaseCommands {
         ->add_option("--at", self->start_text_,
                      "-10m, \"2027-03-01 10:00\" (local), 2027-03-01T10:00:00Z, or latest")
         ->required();
-    restore->add_option("--to", self->new_name_, "The name of the new database")->required();
+    CLI::Option* const destination =
+        restore->add_option("--to", self->new_name_, "The name of the new database");
+    restore
+        ->add_flag("--in-place", self->is_in_place_,
+                   "Replace the database, which is kept as a dropped one; its URL stays valid")
+        ->excludes(destination);
     add_command("rename", "Rename a database; its sessions stay open", &DatabaseCommands::Rename)
         ->add_option("NEW_NAME", self->new_name_)
         ->required();
@@ -220,10 +225,15 @@ class DatabaseCommands {
   void Clone() { SeedDatabase("/clone", GetBounds()); }
   void Restore() {
     json settings = GetBounds();
+    if (!is_in_place_ && new_name_.empty()) throw CLI::RequiredError("--to or --in-place");
+    if (is_in_place_ && !settings.empty())
+      throw CLI::ValidationError("--in-place", "it keeps the settings; change them with \"db resize\"");
     settings["time"] = absl::AsciiStrToLower(absl::StripAsciiWhitespace(start_text_));
     if (settings["time"] != "latest")
       settings["time"] = absl::FormatTime(ParseTimeFlag(start_text_, absl::Now()), absl::UTCTimeZone());
-    SeedDatabase("/restore", settings);
+    if (!is_in_place_) return SeedDatabase("/restore", settings);
+    name_ = GetApi().RestoreInPlace(name_, settings["time"]);
+    WaitUntilServing();
   }
   void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }
   void RotatePassword() { PrintUrlText(GetApi().RotatePassword(name_)); }
@@ -354,6 +364,7 @@ class DatabaseCommands {
   ImportOptions import_options_;
   std::string new_name_;
   int line_count_ = 100;
+  bool is_in_place_ = false;
   bool purges_ = false;
   bool is_confirmed_ = false;
   bool waits_ = false;

@@ -41,6 +41,8 @@ constexpr int kMaxJsonDepth = 16;
 constexpr size_t kMaxFiberCount = 64;
 constexpr size_t kSecretBytes = 16;
 constexpr int64_t kLogTimeoutNs = 5 * kSecond;
+constexpr char kUnfencedWarning[] =
+    "its agent is down and its storage nodes have not fenced it yet, so its compute may still serve";
 
 int GetHttpStatus(const absl::Status& status) {
   switch (status.code()) {
@@ -270,7 +272,8 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"POST", "/v1/databases/*/move", &Api::MoveDatabase, false, "host"},
       {"POST", "/v1/databases/*/rename", &Api::RenameDatabase, false, "name"},
       {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true, AddSettingFields("name")},
-      {"POST", "/v1/databases/*/restore", &Api::RestoreDatabase, true, AddSettingFields("name time")},
+      {"POST", "/v1/databases/*/restore", &Api::RestoreDatabase, true,
+       AddSettingFields("name time in_place")},
       {"GET", "/v1/databases/*/archive", &Api::GetArchive},
       {"GET", "/v1/creations/*", &Api::GetCreation},
       {"POST", "/v1/databases/*/upgrade", &Api::UpgradeCompute},
@@ -545,9 +548,7 @@ Api::Result Api::DropDatabase(const Call& call) {
   }
   const auto id = fleet_.DropDatabase(reference, purges, call.receipt);
   TUSKER_ASSIGN_OR_RETURN(json reply, MakeIdReply(id));
-  if (!fleet_.WaitUntilFenced(*id))
-    reply["waiting_for"] =
-        "its agent is down and its storage nodes have not fenced it yet, so its compute may still serve";
+  if (!fleet_.WaitUntilFenced(*id)) reply["waiting_for"] = kUnfencedWarning;
   return reply;
 }
 
@@ -581,11 +582,24 @@ Api::Result Api::RenameDatabase(const Call& call) {
 }
 
 Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr<SeedPlan>()> make_plan) {
+  const bool is_in_place = call.body.value("in_place", false);
+  if (is_in_place) TUSKER_RETURN_IF_ERROR(CheckKeys(call.body, "time in_place", "field"));
   // Like the password, the id is the same for every attempt.
-  Fleet::Creation creation{Load<uint64_t>(ComputeSha256(call.receipt.salt).data()) | 1, call.body.at("name"),
+  Fleet::Creation creation{Load<uint64_t>(ComputeSha256(call.receipt.salt).data()) | 1,
+                           is_in_place ? call.arguments[0] : call.body.at("name").get<std::string>(),
                            ParseSettings(call.body), call.password};
   Receipt receipt = call.receipt;
   if (!call.is_applied) {
+    if (is_in_place) {
+      // With NAME.ID, the source is an earlier database of the name.
+      creation.name = DatabaseReference::Parse(creation.name).name;
+      const DatabaseRecord* const replaced = store_.FindLiveDatabase(creation.name);
+      if (replaced == nullptr) {
+        return absl::NotFoundError(fmt::format(
+            "no database \"{0}\" serves, so none can be replaced; restore it with --to {0}", creation.name));
+      }
+      creation.replaced_id = replaced->assignment.database_id;
+    }
     TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan, make_plan());
     if (std::optional<int>& retention_seconds = creation.settings.archive_retention_seconds;
         !retention_seconds)
@@ -596,8 +610,8 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
   TUSKER_RETURN_IF_ERROR(seeder_.GetProgress(creation.id).status());
   const DatabaseRecord* const record = store_.FindDatabase(creation.id);
   if (record == nullptr) return absl::FailedPreconditionError("the new database was dropped");
-  json reply = {{"id", fmt::format("{:016x}", creation.id)},
-                {"url", FormatUrl(record->assignment, call.password)}};
+  json reply = {{"id", fmt::format("{:016x}", creation.id)}};
+  if (!is_in_place) reply["url"] = FormatUrl(record->assignment, call.password);
   if (const std::optional<RestoredMoment>& moment = receipt.restored_moment) {
     reply["restored_time"] = archive::FormatTime(moment->time_us);
     reply["lacks_later_commits"] = moment->lacks_later_commits;
@@ -626,9 +640,16 @@ Api::Result Api::GetCreation(const Call& call) {
   if (!absl::SimpleHexAtoi(call.arguments[0], &id))
     return absl::InvalidArgumentError("a database's id has 16 hexadecimal digits");
   TUSKER_ASSIGN_OR_RETURN(const Seeder::Progress progress, seeder_.GetProgress(id));
-  return json{{"stage", progress.is_archiving ? "archiving" : kStageNames[static_cast<int>(progress.stage)]},
-              {"done_bytes", progress.done_bytes},
-              {"total_bytes", progress.total_bytes}};
+  json reply = {
+      {"stage", progress.is_archiving ? "archiving" : kStageNames[static_cast<int>(progress.stage)]},
+      {"done_bytes", progress.done_bytes},
+      {"total_bytes", progress.total_bytes}};
+  if (const DatabaseRecord* const record = store_.FindDatabase(id);
+      record != nullptr && record->replaced_id != 0) {
+    reply["replaced_id"] = fmt::format("{:016x}", record->replaced_id);
+    if (!fleet_.WaitUntilFenced(record->replaced_id)) reply["waiting_for"] = kUnfencedWarning;
+  }
+  return reply;
 }
 
 Api::Result Api::GetLog(const Call& call) {

@@ -266,9 +266,14 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
     RaiseLoginVersion(record.assignment, GetWallTimeUs());
   // Another controller may have changed the record while `mutate` was parked.
   if (term != store_.GetTerm()) return MakeNotLeaderError();
-  // A change to what may be an old backup must not outrank the changes that followed the backup.
-  record.version = std::max<uint64_t>(record.version + 1, store_.IsAudited(id) ? GetWallTimeUs() : 0);
+  RaiseVersion(record);
   return StoreAndPublish(record, update);
+}
+
+void Fleet::RaiseVersion(DatabaseRecord& record) const {
+  // A change to what may be an old backup must not outrank the changes that followed the backup.
+  record.version = std::max<uint64_t>(record.version + 1,
+                                      store_.IsAudited(record.assignment.database_id) ? GetWallTimeUs() : 0);
 }
 
 absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& update) {

@@ -53,6 +53,9 @@ class Fleet {
     std::string name;
     DatabaseSettings settings;
     std::string password;
+    // If not zero, the database that has the name. The new one replaces it, and takes its settings and
+    // password.
+    control::DatabaseId replaced_id = 0;
   };
 
   Fleet(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, HostChooser& hosts,
@@ -72,7 +75,8 @@ class Fleet {
                                                           const control::Assignment& source,
                                                           const Receipt& receipt);
   // Makes the database ready if `seeding_status` is OK.
-  absl::Status EndSeededDatabase(const control::Assignment& assignment, const absl::Status& seeding_status);
+  absl::Status EndSeededDatabase(const Creation& creation, const control::Assignment& assignment,
+                                 const absl::Status& seeding_status);
   absl::Status SetPassword(const std::string& name, const std::string& password, const Receipt& receipt);
   // Both return the id of the database that they have changed.
   absl::StatusOr<control::DatabaseId> DropDatabase(const DatabaseReference& reference, bool purges,
@@ -162,11 +166,17 @@ class Fleet {
   void MeasureGracePeriod(const DatabaseRecord& record);
   // Opens the volume again if the checks keep asking for that.
   void RecordArchiveCheck(const DatabaseRecord& record, const absl::Status& status);
-  // These two need the lock of the database's name.
+  // These four need the lock of the database's name.
   absl::StatusOr<control::Assignment> StoreNewRecord(const Creation& creation,
                                                      const control::Assignment& defaults,
                                                      const Receipt& receipt);
   absl::Status MarkReady(const control::Assignment& assignment, const Receipt& receipt);
+  absl::StatusOr<control::Assignment> StoreReplacementRecord(const Creation& creation,
+                                                             const Receipt& receipt);
+  // Drops the replaced database and makes the seeded one ready, in one transaction.
+  absl::Status ReplaceDatabase(const Creation& creation);
+  absl::StatusOr<DatabaseRecord> GetReplacedDatabase(const Creation& creation) const;
+  void RaiseVersion(DatabaseRecord& record) const;
   absl::Status UpdateReadyDatabase(const std::string& name, const Receipt& receipt, const Mutation& mutate);
   absl::Status StoreAndPublish(const DatabaseRecord& record, const Update& update);
   absl::Status CreateVolume(const control::Assignment& assignment);

@@ -83,7 +83,8 @@ absl::StatusOr<control::Assignment> Fleet::BeginSeededDatabase(const Creation& c
   defaults.hold_seconds = source.hold_seconds;
   defaults.cpu_percent = source.cpu_percent;
   const auto lock = LockName(creation.name);
-  auto assignment = StoreNewRecord(creation, defaults, receipt);
+  auto assignment = creation.replaced_id != 0 ? StoreReplacementRecord(creation, receipt)
+                                              : StoreNewRecord(creation, defaults, receipt);
   if (assignment.ok()) seeding_ids_[creation.name] = creation.id;
   return assignment;
 }
@@ -93,12 +94,13 @@ bool Fleet::IsSeeding(const control::Assignment& assignment) const {
   return position != seeding_ids_.end() && position->second == assignment.database_id;
 }
 
-absl::Status Fleet::EndSeededDatabase(const control::Assignment& assignment,
+absl::Status Fleet::EndSeededDatabase(const Creation& creation, const control::Assignment& assignment,
                                       const absl::Status& seeding_status) {
   const auto lock = LockName(assignment.database_name);
   if (!IsSeeding(assignment)) return absl::AbortedError("the new database was dropped");
   seeding_ids_.erase(assignment.database_name);
-  return seeding_status.ok() ? MarkReady(assignment, {}) : seeding_status;
+  TUSKER_RETURN_IF_ERROR(seeding_status);
+  return creation.replaced_id != 0 ? ReplaceDatabase(creation) : MarkReady(assignment, {});
 }
 
 absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {

@@ -63,11 +63,12 @@ struct DatabaseRecord {
   std::string move_source_host;
   // `name_history` starts when it first became ready, so it had no name before.
   bool is_name_history_complete = false;
+  control::DatabaseId replaced_id = 0;  // The database that it was restored in place of, or zero.
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
-                is_name_history_complete)
+                is_name_history_complete, replaced_id)
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.

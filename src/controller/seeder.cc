@@ -36,8 +36,9 @@ absl::Status Seeder::StartSeeding(const Fleet::Creation& creation, const SeedPla
   TUSKER_ASSIGN_OR_RETURN(const control::Assignment assignment,
                           fleet_.BeginSeededDatabase(creation, plan.settings, receipt));
   seedings_[creation.id] = Progress{.total_bytes = plan.estimated_bytes};
-  io::EventLoop::GetCurrent()->SpawnFiber([this, assignment, plan, term] {
-    const absl::Status status = fleet_.EndSeededDatabase(assignment, SeedVolume(assignment, plan, term));
+  io::EventLoop::GetCurrent()->SpawnFiber([this, creation, assignment, plan, term] {
+    const absl::Status status =
+        fleet_.EndSeededDatabase(creation, assignment, SeedVolume(assignment, plan, term));
     if (!status.ok()) {
       LogWarning("cannot create database {}: {}", assignment.database_name, GetStatusMessage(status));
       seedings_[assignment.database_id] = absl::FailedPreconditionError(status.message());

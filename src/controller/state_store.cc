@@ -174,14 +174,22 @@ absl::Status StateStore::CheckNodesExist(const DatabaseRecord& record) const {
 }
 
 absl::Status StateStore::PutDatabase(DatabaseRecord record, Receipt receipt) {
-  const control::DatabaseId id = receipt.database_id = record.assignment.database_id;
+  receipt.database_id = record.assignment.database_id;
   receipt.schedule_id = record.last_schedule_id;
-  TUSKER_RETURN_IF_ERROR(CheckNodesExist(record));
-  const auto position = pending_records_.insert(&record);
-  const absl::Status status = Write({{GetDatabaseKey(id), control::EncodeState(record)}}, receipt);
-  pending_records_.erase(position);
+  return PutDatabases({std::move(record)}, receipt);
+}
+
+absl::Status StateStore::PutDatabases(std::vector<DatabaseRecord> records, const Receipt& receipt) {
+  std::vector<EtcdClient::Change> changes;
+  for (const DatabaseRecord& record : records) {
+    TUSKER_RETURN_IF_ERROR(CheckNodesExist(record));
+    changes.push_back({GetDatabaseKey(record.assignment.database_id), control::EncodeState(record)});
+  }
+  for (const DatabaseRecord& record : records) pending_records_.insert(&record);
+  const absl::Status status = Write(changes, receipt);
+  for (const DatabaseRecord& record : records) pending_records_.erase(&record);
   TUSKER_RETURN_IF_ERROR(status);
-  CacheDatabase(std::move(record));
+  for (DatabaseRecord& record : records) CacheDatabase(std::move(record));
   return absl::OkStatus();
 }
 

@@ -43,6 +43,9 @@ class StateStore {
 
   // Fails if the record starts to use a node that is removed, or is being removed.
   absl::Status PutDatabase(DatabaseRecord record, Receipt receipt = {});
+  // The same for several, in one transaction. A record that releases a name must precede the one that takes
+  // it.
+  absl::Status PutDatabases(std::vector<DatabaseRecord> records, const Receipt& receipt = {});
   // Stores `change` beside the current record. It is undecided until it is applied or discarded, or until the
   // database's next PutDatabase, which also removes it from etcd.
   absl::Status PutTentativeDatabase(const TentativeChange& change);

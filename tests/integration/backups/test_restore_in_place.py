@@ -1,0 +1,81 @@
+"""db restore --in-place."""
+
+import subprocess
+
+import psycopg
+import pytest
+from control_plane_support import create_with_row, find_leader, list_databases, query_value
+from test_archive import IDS_SQL, get_time, read_restored
+
+from support.clients import run_psql
+from support.cluster import wait_until
+
+FILLER_SQL = "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 4000) n"
+
+
+def make_arguments(moment):
+    return "db", "restore", "source", "--at", moment, "--in-place"
+
+
+def get_settings(cluster):
+    status = cluster.get_database_status("source")
+    schedules = cluster.run_json("db", "schedules", "source")["schedules"]
+    return ([status[key] for key in ("min_units", "max_units", "archive_retention_seconds", "host")],
+            [(schedule["id"], schedule["units"]) for schedule in schedules])
+
+
+def test_the_name_url_settings_and_replaced_state_are_kept(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path, "--host-units", "4")
+    url = create_with_row(cluster, "source")
+    old_id = cluster.get_database_status("source")["id"]
+    first_moment = get_time()
+    cluster.run("db", "resize", "source", "--min-units", 3, "--max-units", 4, "--archive-retention", "30d")
+    cluster.run("db", "schedule", "source", "--at", "+1h", "--units", 4, "--for", "1h")
+    settings = get_settings(cluster)
+    with psycopg.connect(url, autocommit=True) as session:
+        session.execute("INSERT INTO t VALUES (2)")
+        second_moment = get_time()
+        assert f"source.{old_id}" in cluster.run(*make_arguments(first_moment)).stderr
+        with pytest.raises(psycopg.OperationalError):
+            session.execute("INSERT INTO t VALUES (3)")
+    run_psql(url, "INSERT INTO t VALUES (4)")
+    assert query_value(url, IDS_SQL) == [1, 4]
+    assert get_settings(cluster) == settings and cluster.run("db", "url", "source").stdout.strip() == url
+    assert read_restored(cluster, second_moment) == [1, 2]
+    assert read_restored(cluster, "now") == [1, 4]
+    for flag, message in (("--to=other", "excludes"), ("--max-units=2", "keeps the settings")):
+        assert message in cluster.run(*make_arguments("now"), flag, check=False).stderr
+
+    cluster.run("db", "drop", "source")
+    assert "--to source" in cluster.run(*make_arguments(first_moment), check=False).stderr
+    cluster.run("db", "undrop", f"source.{old_id}")
+    assert query_value(cluster.run("db", "url", "source").stdout.strip(), IDS_SQL) == [1, 2]
+
+
+def test_a_failover_changes_nothing_and_an_interrupted_command_goes_on(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path, "--controllers", "2",
+                            "--node-flag=storage:--repair-mib-per-second=1")
+    url = create_with_row(cluster, "source")
+    run_psql(url, FILLER_SQL)
+    old_id = cluster.get_database_status("source")["id"]
+    moment = get_time()
+    run_psql(url, "INSERT INTO t VALUES (2)")
+    command = cluster.make_command(*make_arguments(moment))
+
+    leader_name = find_leader(cluster)["name"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: list_databases(cluster, "creating"), 60)
+        cluster.signal_node(leader_name)
+        assert "the leading controller changed" in process.communicate()[1] and process.returncode == 1
+    assert query_value(url, IDS_SQL) == [1, 2]
+    wait_until(lambda: not list_databases(cluster, "creating"))
+
+    with subprocess.Popen(command) as process:
+        wait_until(lambda: list_databases(cluster, "creating"), 60)
+        process.kill()
+    new_url = cluster.run("db", "password", "source").stdout.strip()
+    wait_until(lambda: cluster.get_database_status("source")["id"] != old_id, 120)
+    cluster.run("down")
+    cluster.run("up")
+    assert query_value(new_url, IDS_SQL) == [1]
+    assert list_databases(cluster, "dropped")["source"]["id"] == old_id
