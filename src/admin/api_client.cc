@@ -225,7 +225,7 @@ json ApiClient::WaitForSeeding(const json& reply) {
                  "warning: the source may have later commits, because its archive lags or has a gap\n");
   }
   for (int64_t print_time_ns = 0;; io::SleepFor(kPollIntervalNs)) {
-    const json progress = Call("GET", "/v1/creations/" + reply.value("id", ""));
+    json progress = Call("GET", "/v1/creations/" + reply.value("id", ""));
     if (progress.at("stage") == "complete") return progress;
     if (io::GetMonotonicNs() < print_time_ns) continue;
     print_time_ns = io::GetMonotonicNs() + kSecond;

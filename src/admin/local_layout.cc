@@ -3,6 +3,8 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include <filesystem>
+
 #include "io/delayed_network.h"
 #include "service/program.h"
 
@@ -137,7 +139,8 @@ class LayoutBuilder {
                         {"etcd-ca", root_ + "/etcd.crt"},
                         {"etcd-certificate", root_ + "/etcd.crt"},
                         {"etcd-key", root_ + "/etcd.key"}});
-    if (!settings_.archive_directory.empty()) node.config["archive-dir"] = settings_.archive_directory;
+    if (!settings_.archive_directory.empty())
+      node.config["archive-dir"] = (std::filesystem::path(root_) / settings_.archive_directory).string();
     node.config.update(settings_.s3_flags);
   }
 

@@ -29,7 +29,7 @@ struct LocalSettings {
   std::string storage_cpus;
   std::vector<std::string> node_flags;          // Each is ROLE:FLAG, such as storage:--journal-mib=64.
   std::map<std::string, double> round_trip_ms;  // By the kind of link. Empty: no delays.
-  std::string archive_directory;
+  std::string archive_directory;                // Absolute, or relative to the data directory.
   std::map<std::string, std::string> s3_flags;  // The controllers' archive-url and its options.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, format_version, port, storage_node_count,

@@ -37,6 +37,18 @@ void AddLocationFlags(CLI::App& app, storage::ArchiveLocation& location) {
       ->needs(url);
 }
 
+void AddArchiveChoiceFlags(CLI::App& app, storage::ArchiveLocation& location) {
+  AddLocationFlags(app, location);
+  app.add_flag("--no-archive")
+      ->description("Keep no backups")
+      ->disable_flag_override()
+      ->excludes("--archive-dir", "--archive-url");
+}
+
+bool HasArchiveChoice(const CLI::App& app) {
+  return app.count("--archive-dir") + app.count("--archive-url") + app.count("--no-archive") > 0;
+}
+
 std::map<std::string, std::string> FormatLocationFlags(const storage::ArchiveLocation& location) {
   std::map<std::string, std::string> flags = {
       {location.path.starts_with(kS3Scheme) ? "archive-url" : "archive-dir", location.path},

@@ -15,6 +15,11 @@ namespace tusker::archive {
 // `app`.
 void AddLocationFlags(CLI::App& app, storage::ArchiveLocation& location);
 
+// The same with --no-archive, which leaves `location` empty.
+void AddArchiveChoiceFlags(CLI::App& app, storage::ArchiveLocation& location);
+// True if the parsed flags name an archive, or have --no-archive.
+bool HasArchiveChoice(const CLI::App& app);
+
 // The values of those flags that yield `location`, by their names without the leading dashes.
 std::map<std::string, std::string> FormatLocationFlags(const storage::ArchiveLocation& location);
 

@@ -93,7 +93,7 @@ void AddUpCommand(CLI::App& app, Context& context) {
   add_integer("--host-units", "host_budget_units", 1, 1 << 20,
               "Each host's budget (what its CPUs and memory can back)");
   const auto location = std::make_shared<storage::ArchiveLocation>();
-  archive::AddLocationFlags(*command, *location);
+  archive::AddArchiveChoiceFlags(*command, *location);
   add_text("--compute-cpus", "compute_cpus", "CPUs for gateways and computes, such as 0-15");
   add_text("--storage-cpus", "storage_cpus", "CPUs for the other nodes");
   command
@@ -122,10 +122,9 @@ void AddUpCommand(CLI::App& app, Context& context) {
   command->callback([&context, command, overrides, location] {
     const std::string& directory = context.GetDataDirectory();
     const std::optional<LocalSettings> old_settings = LocalCluster::LoadSettings(directory);
-    json settings = old_settings.value_or(LocalSettings());
+    json settings = old_settings.value_or(LocalSettings{.archive_directory = "archive"});
     settings.update(*overrides);
-    if (command->count("--archive-dir") + command->count("--archive-url") > 0)
-      SetArchive(settings, *location);
+    if (archive::HasArchiveChoice(*command)) SetArchive(settings, *location);
     LocalCluster cluster = LocalCluster::Configure(directory, settings);
     if (old_settings) {
       if (const auto names = ListOutdatedNodes(cluster, *old_settings, directory); !names.empty()) {
@@ -140,6 +139,15 @@ void AddUpCommand(CLI::App& app, Context& context) {
 
 std::string GetUrlAddress(const std::string& url) { return url.substr(url.find("//") + 2); }
 
+// The fields about backups, from the reply to GET /v1/nodes. A controller of an earlier release has none.
+json GetBackupStatus(const json& reply) {
+  json status = json::object();
+  for (const char* field : {"archive", "archive_error"}) {
+    if (reply.contains(field)) status[field] = reply.at(field);
+  }
+  return status;
+}
+
 json GetLocalStatus(Context& context) {
   const LocalCluster cluster = context.OpenLocalCluster();
   json status = {{"nodes", json::array()}};
@@ -147,6 +155,7 @@ json GetLocalStatus(Context& context) {
   std::set<std::string> diverged_addresses;
   try {
     const json reply = context.GetApi().Call("GET", "/v1/nodes", nullptr, 0);
+    status.update(GetBackupStatus(reply));
     for (const json& report : reply.at("nodes")) reports[report.at("name")] = report;
     for (const json& member : reply.value("etcd_members", json::array())) {
       if (member.at("state") == "diverged") diverged_addresses.insert(GetUrlAddress(member.at("url")));
@@ -187,7 +196,9 @@ json GetRemoteStatus(Context& context) {
     add_node("controller", url, answers ? "up" : "down");
   for (const json& member : reply.value("etcd_members", json::array()))
     add_node("etcd", member.at("url"), member.at("state"));
-  return {{"nodes", nodes}};
+  json status = GetBackupStatus(reply);
+  status["nodes"] = nodes;
+  return status;
 }
 
 void PrintStatus(Context& context) {
@@ -196,9 +207,12 @@ void PrintStatus(Context& context) {
     for (const char* field : {"pid", "data_dir"}) node.emplace(field, nullptr);
   }
   context.PrintRows(status, "nodes", {"name", "role", "zone", "state", "pid", "address", "database_count"});
-  if (status.contains("controller_error") && !context.PrintsJson()) {
-    fmt::print(stderr, "{}\n", status.at("controller_error").get<std::string>());
-  }
+  if (context.PrintsJson()) return;
+  if (status.contains("controller_error")) fmt::print(stderr, "{}\n", status.value("controller_error", ""));
+  if (status.contains("archive") && status.at("archive").is_null())
+    fmt::print(stderr, "The cluster has no backups; see --archive-dir and --archive-url.\n");
+  if (status.contains("archive_error"))
+    fmt::print(stderr, "The archive fails: {}\n", status.value("archive_error", ""));
 }
 
 void DrainNode(Context& context, const std::string& name) {

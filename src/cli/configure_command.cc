@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/deployment.h"
+#include "archive/flags.h"
 #include "cli/context.h"
 
 namespace tusker::cli {
@@ -12,14 +13,27 @@ namespace tusker::cli {
 void AddConfigureCommand(CLI::App& app) {
   struct Arguments {
     std::string list_path, output_directory;
+    storage::ArchiveLocation archive;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* const command =
       app.add_subcommand("configure", "Write the configuration, keys and certificates of each machine");
   command->add_option("FILE", arguments->list_path, "A TOML file that lists the machines")->required();
   command->add_option("--output", arguments->output_directory, "The directory for the results")->required();
-  command->callback([arguments] {
-    const admin::MachineList list = admin::ParseMachineList(arguments->list_path);
+  archive::AddArchiveChoiceFlags(*command, arguments->archive);
+  command->callback([arguments, command] {
+    admin::MachineList list = admin::ParseMachineList(arguments->list_path);
+    nlohmann::json& flags =
+        list.flags_by_role.try_emplace("controller", nlohmann::json::object()).first->second;
+    const bool has_listed_archive = flags.contains("archive-dir") || flags.contains("archive-url");
+    if (has_listed_archive == archive::HasArchiveChoice(*command)) {
+      throw std::runtime_error(
+          has_listed_archive
+              ? fmt::format("the [controller] table of {} already names an archive; omit the archive flags",
+                            arguments->list_path)
+              : "choose where the backups go with --archive-url or --archive-dir, or give --no-archive");
+    }
+    flags.update(archive::FormatLocationFlags(arguments->archive));
     const std::vector<std::string> join_commands = admin::WriteDeployment(list, arguments->output_directory);
     fmt::print(
         stderr,

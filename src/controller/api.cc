@@ -382,7 +382,9 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
   for (const EtcdMembers::Member& member : etcd_members_.GetAll())
     etcd_members.push_back(
         {{"url", member.client.GetUrl()}, {"state", kEtcdStateNames[static_cast<int>(member.state)]}});
-  return json{{"nodes", nodes}, {"etcd_members", etcd_members}};
+  json reply = {{"nodes", nodes}, {"etcd_members", etcd_members}};
+  reply.update(archives_.DescribeLocation());
+  return reply;
 }
 
 Api::Result Api::AddStorageNode(const Call& call) {

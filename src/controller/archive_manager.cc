@@ -131,6 +131,12 @@ void ArchiveManager::SaveCatalog() {
     LogWarning("cannot update the archive's list of databases: {}", GetStatusMessage(status));
 }
 
+nlohmann::json ArchiveManager::DescribeLocation() const {
+  nlohmann::json description = {{"archive", IsEnabled() ? nlohmann::json(location_.path) : nullptr}};
+  if (!catalog_status_.ok()) description["archive_error"] = GetStatusMessage(catalog_status_);
+  return description;
+}
+
 void ArchiveManager::AddSamples(std::vector<service::Sample>& samples) const {
   const auto behind_count = std::ranges::count_if(
       lags_, [](const auto& item) { return item.second.lag_ns > kMaxLagNs || !item.second.error.empty(); });

@@ -24,6 +24,8 @@ class ArchiveManager {
         catalog_(environment, store, backend_) {}
 
   bool IsEnabled() const { return !location_.path.empty(); }
+  // `archive`, which is null without one, and `archive_error` if this controller cannot use it.
+  nlohmann::json DescribeLocation() const;
   void AddSamples(std::vector<service::Sample>& samples) const;
 
   // These park.

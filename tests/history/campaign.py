@@ -129,7 +129,8 @@ def run_campaign(workload: WorkloadOptions, options: CampaignOptions) -> Report:
                   *(f"storage:{flag}" for flag in STORAGE_FLAGS)]
     with (tempfile.TemporaryDirectory(prefix="tusker-archive-") as archive_directory,
           Cluster("--compute-hosts", "2", "--gateways", "2", "--storage-nodes", "9",
-                  *(["--archive-dir", archive_directory] if options.restores_per_round > 0 else []),
+                  *(["--archive-dir", archive_directory] if options.restores_per_round > 0
+                    else ["--no-archive"]),
                   *(f"--node-flag={flag}" for flag in node_flags)) as cluster):
         campaign = Campaign(cluster, workload, options)
         campaign.run()

@@ -180,5 +180,19 @@ def test_images_are_incremental_and_old_objects_expire(start_cluster, tmp_path):
     wait_until(lambda: not directory.exists() and not list(tmp_path.glob("databases/source.*")))
 
 
-def test_restore_needs_an_archive(cluster):
+def test_a_new_cluster_has_backups(cluster, database):
+    name, url = database
+    assert cluster.run_json("status")["archive"] == str(cluster.data_directory.resolve() / "archive")
+    run_psql(url, "CREATE TABLE t AS SELECT 1 AS id")
+    moment = get_time()
+    run_psql(url, "DROP TABLE t")
+    cluster.run("db", "restore", name, "--at", moment, "--in-place")
+    assert query_value(url, IDS_SQL) == [1]
+
+
+def test_a_cluster_without_an_archive_keeps_that_choice_and_reports_it(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--no-archive")
+    cluster.run("down")
+    cluster.run("up")
+    assert "has no backups" in cluster.run("status").stderr
     assert "--archive-dir" in get_restore_error(cluster, "now")

@@ -258,7 +258,7 @@ def test_rebuild_from_restarted_survivors_needs_the_operators_confirmation(start
 
 
 def test_database_that_was_purged_since_the_backup_can_be_purged_again(start_cluster):
-    cluster = start_cluster("--gateways", "1")
+    cluster = start_cluster("--gateways", "1", "--no-archive")  # So that the purge ends with its command.
     create_with_row(cluster, "a")
     save_snapshot(cluster)
     cluster.drop_database("a")

@@ -41,6 +41,8 @@ def test_the_name_url_settings_and_replaced_state_are_kept(start_cluster, tmp_pa
     run_psql(url, "INSERT INTO t VALUES (4)")
     assert query_value(url, IDS_SQL) == [1, 4]
     assert get_settings(cluster) == settings and cluster.run("db", "url", "source").stdout.strip() == url
+    cluster.run("db", "unschedule", "source", 1)
+    cluster.resize_database("source", 1, 4)
     assert read_restored(cluster, second_moment) == [1, 2]
     assert read_restored(cluster, "now") == [1, 4]
     for flag, message in (("--to=other", "excludes"), ("--max-units=2", "keeps the settings")):

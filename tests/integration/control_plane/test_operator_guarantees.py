@@ -192,7 +192,7 @@ def test_gateways_keep_their_indexes_when_etcd_is_lost(start_cluster):
 
 
 def test_up_does_not_wait_for_a_purged_database_of_an_old_backup(start_cluster):
-    cluster = start_cluster("--gateways", "1")
+    cluster = start_cluster("--gateways", "1", "--no-archive")  # So that the purge ends with its command.
     create_with_row(cluster, "shop")
     save_snapshot(cluster)
     cluster.drop_database("shop")

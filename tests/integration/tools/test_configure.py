@@ -10,9 +10,9 @@ from support.cluster import BIN_DIRECTORY, REPOSITORY
 EXAMPLE = (REPOSITORY / "packaging/examples/machines.toml").read_text()
 
 
-def run_configure(directory, text):
+def run_configure(directory, text, flags=("--no-archive",)):
     (directory / "machines.toml").write_bytes(text.encode())
-    command = [BIN_DIRECTORY / "tusker", "configure", "machines.toml", "--output", "output"]
+    command = [BIN_DIRECTORY / "tusker", "configure", "machines.toml", "--output", "output", *flags]
     return subprocess.run(command, cwd=directory, capture_output=True, text=True)
 
 
@@ -24,6 +24,20 @@ def is_certificate_valid(certificate_path, authority_path, host, flags=("-x509_s
 
 def read_configs(directory):
     return {path.relative_to(directory): path.read_text() for path in directory.glob("output/*/*/*.toml")}
+
+
+def test_an_archive_or_its_absence_must_be_chosen(tmp_path):
+    assert "--no-archive" in run_configure(tmp_path, EXAMPLE, []).stderr
+    assert not (tmp_path / "output").exists()
+    settings = {"archive-url": "s3://bucket/prefix", "archive-endpoint": "https://127.0.0.1:9000"}
+    flags = [f"--{name}={value}" for name, value in settings.items()]
+    assert run_configure(tmp_path, EXAMPLE, flags).returncode == 0
+    path = tmp_path / "output/machines/control-a/controller.toml"
+    assert settings.items() <= tomllib.loads(path.read_text()).items()
+    text = EXAMPLE + '[controller]\narchive-dir = "/mnt/archive"\n'
+    assert "already names an archive" in run_configure(tmp_path, text).stderr
+    assert run_configure(tmp_path, text, []).returncode == 0
+    assert tomllib.loads(path.read_text())["archive-dir"] == "/mnt/archive"
 
 
 def test_each_machine_gets_valid_flags_and_only_its_own_secrets(tmp_path):

@@ -73,7 +73,7 @@ def test_a_retention_that_discards_history_needs_yes(start_cluster, tmp_path):
 
 
 def test_a_retention_needs_an_archive(start_cluster):
-    cluster = start_cluster("--gateways", "1")
+    cluster = start_cluster("--gateways", "1", "--no-archive")
     cluster.run("db", "create", "shop", "--archive-retention", "0")
     for command in (["create", "other"], ["resize", "shop"], ["clone", "shop", "other"]):
         result = cluster.run("db", *command, "--archive-retention", "30d", check=False)
