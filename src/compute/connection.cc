@@ -19,6 +19,8 @@ constexpr size_t kMinCopyWindowBytes = 16 << 10;
 constexpr size_t kFirstWindowBytes = 128 << 10;
 // The buffer and its predecessor, the statement's own copy, and the row that is made from that.
 constexpr int64_t kBudgetPerInputByte = 4;
+// After its lock wait, such a message can still be parsed if waiting input has filled the capacity.
+constexpr size_t kMaxUnbudgetedParseBytes = 256 << 10;
 // What a session without an open request can still hold: two uncredited records, and the window of a COPY.
 constexpr size_t kMaxAnsweredInputBytes =
     2 * pgwire::kMaxUncreditedBytes + kMinCopyWindowBytes + kBaseWindowBytes;
@@ -292,6 +294,12 @@ void Connection::Run() {
     account_scope->Subtract(output_bytes);
   if (result.status == Status::kWaitingForLock) {
     account_scope->RecordLockWait();
+    // A waiting Parse keeps only its message. What else it has reserved is in the plan cache, and must not
+    // count toward the small share of the statements that cannot be undone.
+    if (buffers.large_input && buffers.input.starts_with('P') &&
+        buffers.input.size() <= kMaxUnbudgetedParseBytes && link_->HasRoomForInput()) {
+      memory::AccountScope::EndStatement();
+    }
     // An undone statement has discarded its rows.
     if (buffers.output.capacity() > buffers.output.size() + kMaxIdleOutputBytes)
       buffers.output.shrink_to_fit();
@@ -339,6 +347,7 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn() {
     buffers.input.append(buffers.arrived);
   }
   buffers.arrived.clear();
+  if (buffers.large_input && !IsCopyingIn()) buffers.arrived.shrink_to_fit();
   buffers.turn_input_bytes = buffers.input.size();
   if (!IsStatementPaused()) buffers.can_use_reserve = turn.lane == Lane::kReserved && CanUseReserveLocked();
   is_reserve_kind_known_ = false;

@@ -84,6 +84,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void SubmitNewTransactionLocked(Connection& connection);
   // See TransactionQueue::EnqueueAgainIfFull.
   bool EnqueueAgainIfFullLocked(Connection& connection);
+  bool HasRoomForInput() const;
   // Whether input that arrives for a connection without buffers should wait in the gateway.
   bool ShouldReturnInputLocked(bool begins_transaction) const;
   // Calls the connection's RecallInputLocked once few enough recalled connections wait for their turn.

@@ -22,14 +22,15 @@ constexpr int64_t kInterruptionCheckIntervalNs = 100 * kMillisecond;
 // unless a result takes longer than this.
 constexpr int64_t kExclusiveSpillNs = 5 * kSecond;
 
+}  // namespace
+
 // Input that waits takes only a third of the capacity. Its bookkeeping needs as much again, and is measured
 // only later. The rest is for the statements that consume it.
-bool HasRoomForInput(const memory::Accountant& accountant) {
+bool Link::HasRoomForInput() const {
+  const memory::Accountant& accountant = server_.GetAccountant();
   return accountant.HasRoomForNewWork(2 * accountant.GetUsedBytes(memory::Consumer::kLinks),
                                       /*yields_to_waiter=*/false);
 }
-
-}  // namespace
 
 void Link::SubmitNewTransactionLocked(Connection& connection) {
   const bool was_waiting = transaction_queue_->HasWaitingJobs();
@@ -46,8 +47,7 @@ bool Link::EnqueueAgainIfFullLocked(Connection& connection) {
 
 bool Link::ShouldReturnInputLocked(bool begins_transaction) const {
   if (buffered_bytes_ < kMinReturnableBufferBytes || !can_return_input_) return false;
-  return (begins_transaction && transaction_queue_->HasWaitingJobs()) ||
-         !HasRoomForInput(server_.GetAccountant());
+  return (begins_transaction && transaction_queue_->HasWaitingJobs()) || !HasRoomForInput();
 }
 
 void Link::EnqueueRecallLocked(Connection& connection, RecallClass recall_class) {
@@ -80,8 +80,7 @@ void Link::RecallInputLocked() {
   // A long message keeps its start in the compute until it has a budget, so a turn does not free its memory.
   for (RecallQueue& queue : long_recall_queues_) {
     while (!queue.connections.IsEmpty() && queue.recalled_count < kMaxLongRecalledCount &&
-           (queue.admission_wait_count < kMaxLongRecalledCount || is_closed_ ||
-            HasRoomForInput(server_.GetAccountant()))) {
+           (queue.admission_wait_count < kMaxLongRecalledCount || is_closed_ || HasRoomForInput())) {
       recall_first(queue);
     }
   }

@@ -1,9 +1,11 @@
-# Long statements that wait to be prepared delay others (open)
+# Long statements that waited to be prepared delayed others
 
 Found by the independent test of the fix that makes Parse wait for a migration, which introduced it.
 
-- **Symptom.** At a `max_units` of 1 or 4, with 100 different statements of 30 KB behind a migration, an unrelated statement of that length waited up to 28 s instead of 0.5 s.
-  Identical texts, texts of 12 KB and a `max_units` of 64 did not stall.
-- **Likely cause.** A waiting Parse stays in the input, and keeps the admission of its message.
-- **Not fixed.** No fix was tried. The wait stays, because without it the statement stored wrong values.
-- **Test.** `tests/known_issues/test_long_parse_waits.py`, expected to fail.
+- **Symptom.** At a `max_units` of 1 or 4, with 198 different statements of 30 KB or 60 of 100 KB behind a migration, an unrelated statement of that length waited for over 10 s.
+- **Cause.** A waiting Parse still counted the statement that it had put into the plan cache. With its message that exceeded 64 KiB, so it kept a pinned budget, and a few dozen filled the pinned share.
+- **Fix.** A Parse of up to 256 KiB returns its budget when it begins to wait, and its message counts as waiting input. That alone covered 170 waiters at 1 unit, because each also kept a second, empty buffer
+  of the message's size, which is now freed.
+- **Limit.** Waiting input may take a third of the capacity. Further waiters keep their budgets, or they would leave no memory in which to parse any of them.
+- **Also found, not fixed.** Each session keeps its unnamed statement, with or without a migration. 800 different ones of 30 KB fill 1 unit, and further long statements then wait until a session replaces its own or ends.
+- **Test.** `tests/integration/memory/test_long_parse_waits.py`.

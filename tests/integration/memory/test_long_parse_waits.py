@@ -1,17 +1,14 @@
-"""Open bugs of statements that are prepared during a migration."""
+"""Long statements that wait to be prepared during a migration hold no memory budget."""
 
 import contextlib
 
 import psycopg
-import pytest
 
 from support.cluster import wait_until
 
 PADDING = "x" * 30000
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled,
-                   reason="a Parse that waits for a lock keeps the admission of its long message")
 def test_long_statements_behind_a_migration_do_not_delay_others(start_cluster):
     url = start_cluster("--gateways", "1").create_database("a", 1, 1)
     with contextlib.ExitStack() as stack:
