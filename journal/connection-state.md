@@ -41,5 +41,6 @@ Sorting all columns of those 8,000 sessions needs 0.7 MiB, and gets 53200. Exemp
 **Problem.** A queued request's timeout began at the first poll, and nothing polled while only CPU was short. An `INSERT` with a timeout of 0.2 s ran 5.9 s after it was sent, and committed.
 
 **Decision.** The deadline is set when the request becomes runnable, and checked before its turn. Its first statement gets the remainder. A worker with 200 ms of backlog also polls, at most every 100 ms,
-so that `INSERT` now gets 57014 after 0.2 s. The deadline is in a table of the link, so a session without a timeout pays one comparison and no memory. `COMMIT` never expires, since failing it
+so that `INSERT` now gets 57014 after 0.2 s. A session without a timeout pays one comparison. With every deadline in a hash table of the link, a read by key took 0.4 to 0.6 µs more CPU
+in three pairs of runs, so only requests without buffers use that table. `COMMIT` never expires, since failing it
 would waste its transaction. Nor does a request that may use the reserve, or a session with a short timeout could not change it.

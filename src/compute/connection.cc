@@ -238,7 +238,8 @@ void Connection::SetPauseExemptionLocked(bool is_exempt) {
 }
 
 void Connection::Run() {
-  const std::optional<State::Turn> turn = BeginTurn();
+  const int64_t now_ns = io::GetMonotonicNs();
+  const std::optional<State::Turn> turn = BeginTurn(now_ns);
   if (!turn) return;
   const Work work = turn->work;
   if (work == Work::kHandOver) return Detach();
@@ -246,7 +247,7 @@ void Connection::Run() {
   // It ends before the link's lock is taken, because a release of memory in it may wake other connections.
   std::optional<memory::AccountScope> account_scope;
   if (work != Work::kDelete) {
-    const int64_t now_ms = io::GetMonotonicNs() / kMillisecond;
+    const int64_t now_ms = now_ns / kMillisecond;
     const uint32_t age_ms =
         turn->begins_transaction ? 0 : static_cast<uint32_t>(now_ms) - transaction_start_ms_;
     account_scope.emplace(link_->GetServer().GetAccountant(), buffers.account,
@@ -326,11 +327,11 @@ void Connection::Run() {
   EndTurn(result, input_window_bytes);
 }
 
-std::optional<ConnectionState::Turn> Connection::BeginTurn() {
+std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   const std::lock_guard lock(link_->GetLock());
   if (ReturnToGateIfFullLocked()) return std::nullopt;
   ConnectionBuffers& buffers = GetBuffersLocked();
-  if (has_deadline_) ApplyDeadlineLocked(io::GetMonotonicNs());
+  if (HasDeadlineLocked()) ApplyDeadlineLocked(now_ns);
   FinishRecallLocked();
   if (std::exchange(buffers.is_awaiting_admission, false))
     link_->CountAdmissionWaitLocked(state_.HasSchedulingPriority(), -1);
@@ -620,6 +621,10 @@ void Connection::ReleaseBuffersIfEmptyLocked() {
   if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty() &&
       buffers_->undo == nullptr && buffers_->account.IsEmpty() && buffers_->large_pause_start_ns == 0 &&
       !(buffers_->can_use_reserve && IsStatementPaused())) {
+    if (const int64_t deadline_ns = std::exchange(buffers_->queue_deadline_ns, 0)) {
+      link_->GetRequestDeadlinesLocked()[GetId()] = deadline_ns;
+      is_deadline_in_link_ = true;
+    }
     link_->ReleaseBuffersLocked(std::move(buffers_));
   } else {
     link_->ChargeBuffersLocked(*buffers_);

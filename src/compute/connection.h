@@ -37,9 +37,10 @@ struct CompletedReplies {
 
 // Exists only while its connection has unprocessed input, unsent output or a large statement.
 struct ConnectionBuffers {
-  // These two are guarded by the link's lock.
+  // These three are guarded by the link's lock.
   std::string arrived;
-  size_t turn_input_bytes = 0;  // The size of `input` when the last turn began.
+  int64_t queue_deadline_ns = 0;  // Of the request that waits for its turn. Zero: none.
+  size_t turn_input_bytes = 0;    // The size of `input` when the last turn began.
 
   // The rest belongs to the connection's job while that is scheduled, and otherwise to the link's lock.
   std::string input;  // Starts at a message.
@@ -188,6 +189,9 @@ class Connection final : public ProtocolSession, public Job {
   bool CanFailWithoutWaiting(std::string_view input);
   // Returns the deadline of the queued request. Its statement_timeout runs from the first call.
   int64_t StartDeadlineLocked(int64_t now_ns);
+  bool HasDeadlineLocked() const {
+    return is_deadline_in_link_ || (buffers_ != nullptr && buffers_->queue_deadline_ns != 0);
+  }
   void ApplyDeadlineLocked(int64_t now_ns);
   void ClearDeadlineLocked();
   bool ShouldReturnInputLocked() const;
@@ -200,7 +204,7 @@ class Connection final : public ProtocolSession, public Job {
   // So that the session can end without its gateway.
   void DropReturnedInputLocked();
   // Returns nothing if the job has gone back to the transaction gate.
-  std::optional<State::Turn> BeginTurn();
+  std::optional<State::Turn> BeginTurn(int64_t now_ns);
   // Sets `detached`, and does nothing else, if the gateway resumes a detached session.
   Result OpenOrRestore(Connection*& detached);
   // Sends an application gateway the ticket with which it can resume the claimed session.
@@ -250,7 +254,7 @@ class Connection final : public ProtocolSession, public Job {
   bool has_used_all_credit_ : 1 = false;  // The client may have more to send.
   // These describe the input that waits for its first turn.
   bool has_long_message_ : 1 = false;
-  bool has_deadline_ : 1 = false;  // In the link.
+  bool is_deadline_in_link_ : 1 = false;  // Otherwise it is in buffers_, if there is one.
   bool is_reserve_kind_known_ : 1 = false;
   ReserveKind reserve_kind_ : 2 = ReserveKind::kNone;
   bool is_write_kind_known_ : 1 = false;

@@ -41,7 +41,7 @@ bool IsOneOf(char type, std::string_view types) { return types.find(type) != std
 }  // namespace
 
 void Connection::RecordArrivalLocked(std::string_view input) {
-  if (has_deadline_ && state_.HasOnlyBegin()) {
+  if (state_.HasOnlyBegin() && HasDeadlineLocked()) {
     ClearDeadlineLocked();
     StartDeadlineLocked(io::GetMonotonicNs());
   }

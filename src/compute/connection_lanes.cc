@@ -22,11 +22,12 @@ std::string_view Connection::PeekInputLocked() const {
 }
 
 int64_t Connection::StartDeadlineLocked(int64_t now_ns) {
-  has_deadline_ = true;
-  const int64_t arrival_ns = now_ns - (buffers_ != nullptr ? buffers_->queue_time_ns : 0);
-  return link_->GetRequestDeadlinesLocked()
-      .try_emplace(GetId(), arrival_ns + GetSession().GetStatementTimeoutNs())
-      .first->second;
+  const int64_t deadline_ns = now_ns + GetSession().GetStatementTimeoutNs();
+  is_deadline_in_link_ |= buffers_ == nullptr;
+  if (is_deadline_in_link_)
+    return link_->GetRequestDeadlinesLocked().try_emplace(GetId(), deadline_ns).first->second;
+  if (buffers_->queue_deadline_ns == 0) buffers_->queue_deadline_ns = deadline_ns - buffers_->queue_time_ns;
+  return buffers_->queue_deadline_ns;
 }
 
 void Connection::ApplyDeadlineLocked(int64_t now_ns) {
@@ -38,8 +39,9 @@ void Connection::ApplyDeadlineLocked(int64_t now_ns) {
 }
 
 void Connection::ClearDeadlineLocked() {
-  link_->GetRequestDeadlinesLocked().erase(GetId());
-  has_deadline_ = false;
+  if (is_deadline_in_link_) link_->GetRequestDeadlinesLocked().erase(GetId());
+  is_deadline_in_link_ = false;
+  if (buffers_ != nullptr) buffers_->queue_deadline_ns = 0;
 }
 
 WriteKind Connection::GetWriteKindLocked() {

@@ -209,7 +209,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   RecallQueue urgent_recall_queue_;
   RecallQueue reserved_recall_queue_;
   int64_t last_interruption_check_ns_ = 0;
-  // Of the queued requests that have a statement_timeout.
+  // Of the queued requests that have a statement_timeout and no buffers.
   absl::flat_hash_map<pgwire::SessionId, int64_t> request_deadlines_ns_;
   // Of the failed requests whose end has yet to arrive.
   absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<DiscardedMessages>> discarded_messages_;
