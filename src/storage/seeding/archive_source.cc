@@ -10,6 +10,10 @@ namespace tusker::storage {
 namespace {
 
 constexpr size_t kConcurrentLeafCount = 4;  // Each takes up to 16 MiB.
+// Log objects are read in concurrent batches within these limits, because most are small and S3's latency is
+// high.
+constexpr size_t kMaxBatchObjectCount = 32;
+constexpr uint64_t kMaxBatchBytes = 40 * kMiB;
 constexpr int64_t kOutageTimeoutNs = 60 * kSecond;
 
 class ArchiveSource final : public SeedSource {
@@ -77,6 +81,19 @@ class ArchiveSource final : public SeedSource {
     return newest_images;
   }
 
+  // Reads the first of `logs`, and those of its successors that fit the limits.
+  void ReadBatch(std::span<const archive::LogObject> logs) {
+    size_t count = 1;
+    while (count < std::min(logs.size(), kMaxBatchObjectCount) &&
+           logs[count].start.lsn < origin_.archive_end_lsn &&
+           logs[count].end.lsn - logs[0].start.lsn <= kMaxBatchBytes)
+      ++count;
+    batch_frames_.clear();
+    io::ForEachConcurrently(count, count, [&](size_t index) {
+      batch_frames_.emplace(logs[index].start.lsn, store_.ReadObject(logs[index].FormatName()));
+    });
+  }
+
   absl::StatusOr<std::string> ReadLogObject(Lsn start_lsn) {
     if (const auto image = archive::ImageObject::ParseName(origin_.image_name);
         image.has_value() && logs_.empty()) {
@@ -88,7 +105,9 @@ class ArchiveSource final : public SeedSource {
     if (matches.empty())
       return absl::DataLossError(fmt::format("the archive's log object at LSN {} is missing", start_lsn));
     const archive::LogObject& log = matches.front();
-    TUSKER_ASSIGN_OR_RETURN(std::string frame, store_.ReadObject(log.FormatName()));
+    if (!batch_frames_.contains(start_lsn)) ReadBatch({matches.begin(), logs_.end()});
+    TUSKER_ASSIGN_OR_RETURN(std::string frame,
+                            absl::StatusOr(std::move(batch_frames_.extract(start_lsn).mapped())));
     if (frame.size() != log.end.lsn - start_lsn || !IsWellFormedFrame(start_lsn, frame))
       return store_.MakeDamageError(log.FormatName());
     return frame;
@@ -98,6 +117,7 @@ class ArchiveSource final : public SeedSource {
   const SeedOrigin origin_;
   const archive::ObjectStore store_;
   std::vector<archive::LogObject> logs_;
+  std::map<Lsn, absl::StatusOr<std::string>> batch_frames_;  // By start LSN.
 };
 
 }  // namespace
