@@ -33,3 +33,20 @@ A controller does not exit when the bucket refuses it. A revoked key would other
 The archiver reports its position only while it is behind, and the controller relays that to the volume's other nodes, so an idle database adds nothing to the messages.
 A new leader has no reports yet, and its first assignment leaves the holds alone. A node that restarts with more log than its limit keeps it until it hears from a
 controller, for at most `--retained-log-seconds`. Holds are not stored, because that would put a journal write behind each log object.
+
+## Restores
+
+A restore first read one log object at a time. 133 MiB took 8.0 to 11.5 s from MinIO, and 3.6 to 5.5 s from a directory. With concurrent batches it took 3.4 to 4.4 s and
+3.3 to 6.7 s. The machine was overloaded, and the archives differed: each node downloaded 132 MB for each round before, and 187 MB after.
+
+## The archive as a default
+
+`tusker bench fleet --variant idle --scale full`, once each, on the same overloaded machine:
+
+| Idle cores for 3,000 databases | `--no-archive` | Default |
+| --- | --- | --- |
+| Controller | 0.023 | 0.037 |
+| Storage nodes | 0.037 | 0.043 |
+| Whole cluster | 0.221 | 0.257 |
+
+The archive took 124 MB. The first query's median was 1.8 and 1.9 ms. Its p99 was 16 and 41 ms, which one run under a varying load cannot attribute.
