@@ -11,6 +11,7 @@
 #include "storage/journal/journal.h"
 #include "storage/log/retained_log.h"
 #include "storage/pages/page_store.h"
+#include "storage/runs/run_resources.h"
 #include "storage/scheduling/checkpoint_queue.h"
 #include "storage/scheduling/disk_reserve.h"
 #include "storage/scheduling/rate_limiter.h"
@@ -54,6 +55,9 @@ struct NodeContext {
   BlockCache cache{options.page_cache_bytes};
   StoreResources store_resources{environment.disk, fibers, cache, options,
                                  GetPagesDirectory(options.data_directory)};
+  RunResources run_resources{store_resources, background_workers, [this](const absl::Status& error) {
+                               fibers.StartOn(environment.loop, [this, error] { fail(error); });
+                             }};
   PeerPool peers{
       {background_workers.GetLoop(UINT64_MAX), environment.network, environment.disk, environment.random},
       fibers,
@@ -93,6 +97,8 @@ struct NodeContext {
   std::function<void()> note_activity;
   // Has a volume fetch its damaged pages.
   std::function<void(VolumeId)> start_repair;
+  // Has a volume publish the changes that its page store has made in the background.
+  std::function<void(VolumeId)> start_publication;
   // Stops the node for good.
   std::function<void(const absl::Status&)> fail;
 };

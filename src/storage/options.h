@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/units.h"
+#include "storage/runs/run_options.h"
 
 namespace tusker::storage {
 
@@ -63,6 +64,7 @@ struct StorageNodeOptions {
 
   JournalOptions journal;
   RetentionOptions retention;
+  RunOptions runs;
 
   // Redo that no checkpoint covers yet, with its index and repaired pages. Appends wait at this limit.
   int64_t redo_memory_bytes = 384 * kMiB;

@@ -29,13 +29,36 @@ bool HaveSameDamage(const RecoveredJournal& left, const RecoveredJournal& right)
          left.last_header.number == right.last_header.number;
 }
 
+struct RequiredFile {
+  VolumeId volume_id = 0;
+  std::string name;
+  uint64_t min_bytes = 0;
+};
+
+std::vector<RequiredFile> ListRequiredFiles(VolumeId volume_id, const StoreRoot& root) {
+  std::vector<RequiredFile> files;
+  if (root.runs != nullptr) {
+    for (const RunFileRecord& file : root.runs->ListFiles())
+      files.push_back({volume_id, GetRunFileName(volume_id, file.number), GetRunFileBytes(file)});
+  } else if (root.page_id_limit > 0) {
+    uint64_t slot_count = root.block_count;
+    for (const auto* blocks : {&root.image_directories, &root.delta_directories, &root.bitmap_blocks}) {
+      for (const Location& block : *blocks)
+        slot_count = std::max(slot_count, block.HasSlot() ? block.slot + uint64_t{1} : 0);
+    }
+    files.push_back({volume_id, GetPageFileName(volume_id), slot_count * page::kPageBytes});
+  }
+  return files;
+}
+
 }  // namespace
 
 absl::Status VolumeTable::Recover() {
   const StorageNodeOptions& options = context_.options;
+  const uint16_t format_version = options.runs.is_enabled ? kRunFormatVersion : kFormatVersion;
   absl::StatusOr<uint64_t> salt;
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
-    salt = OpenDataDirectory(context_.environment, options.data_directory, options.name);
+    salt = OpenDataDirectory(context_.environment, options.data_directory, options.name, format_version);
     return salt.status();
   }));
 
@@ -45,8 +68,9 @@ absl::Status VolumeTable::Recover() {
   if (!recovered.ok()) return recovered.status();
   TUSKER_ASSIGN_OR_RETURN(const absl::btree_set<VolumeId> incomplete_ids, ListVolumesWithoutPages(volumes));
   // This follows every check of the formats, and precedes every write in the new one.
-  TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull(
-      [&] { return RaiseFormatVersion(context_.environment, options.data_directory, options.name); }));
+  TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
+    return RaiseFormatVersion(context_.environment, options.data_directory, options.name, format_version);
+  }));
   const bool is_damaged = recovered->is_damaged;
   const bool may_lack_records = recovered->may_lack_several_batches;
   if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
@@ -115,6 +139,7 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
                           disk.ListDirectory(context_.store_resources.directory));
   const auto has_pages = [&](const std::string& name) {
     const auto file = disk.Open(context_.store_resources.directory + "/" + name, {});
+    if (ParseRunFileVolume(name).has_value()) return true;
     return name.ends_with(".pages") &&
            (!file.ok() || (*file)->GetSize().value_or(UINT64_MAX) > page::kPageBytes);
   };
@@ -128,26 +153,20 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
 
 absl::StatusOr<absl::btree_set<VolumeId>> VolumeTable::ListVolumesWithoutPages(
     const ReplayedVolumes& volumes) const {
-  std::vector<std::pair<VolumeId, uint64_t>> slot_counts;
+  std::vector<RequiredFile> files;
   for (const auto& [volume_id, replayed] : volumes) {
-    if (!replayed.record.has_value() || replayed.record->root.page_id_limit == 0) continue;
-    const StoreRoot& root = replayed.record->root;
-    uint64_t slot_count = root.block_count;
-    for (const auto* blocks : {&root.image_directories, &root.delta_directories, &root.bitmap_blocks}) {
-      for (const Location& block : *blocks)
-        slot_count = std::max(slot_count, block.HasSlot() ? block.slot + uint64_t{1} : 0);
-    }
-    slot_counts.emplace_back(volume_id, slot_count);
+    if (replayed.record.has_value())
+      std::ranges::move(ListRequiredFiles(volume_id, replayed.record->root), std::back_inserter(files));
   }
   absl::btree_set<VolumeId> volume_ids;
   absl::Status status;
-  io::ForEachConcurrently(slot_counts.size(), kConcurrentOpenCount, [&](size_t index) {
-    const auto [volume_id, slot_count] = slot_counts[index];
-    const std::string path = context_.store_resources.directory + "/" + GetPageFileName(volume_id);
+  io::ForEachConcurrently(files.size(), kConcurrentOpenCount, [&](size_t index) {
+    const auto& [volume_id, name, min_bytes] = files[index];
+    const std::string path = context_.store_resources.directory + "/" + name;
     const auto file = context_.environment.disk.Open(path, {});
     const absl::StatusOr<uint64_t> size_bytes = file.ok() ? (*file)->GetSize() : file.status();
     if (!absl::IsNotFound(size_bytes.status())) status.Update(size_bytes.status());
-    if (size_bytes.value_or(0) >= slot_count * page::kPageBytes) return;
+    if (size_bytes.value_or(0) >= min_bytes) return;
     LogError("{} is missing or truncated; this copy will not vote until its peers have rebuilt it", path);
     volume_ids.insert(volume_id);
   });
@@ -187,9 +206,14 @@ void VolumeTable::RemoveOrphanedPageFiles() {
   io::Disk& disk = context_.environment.disk;
   const std::string& directory = context_.store_resources.directory;
   absl::btree_set<std::string> used_names;
-  for (const auto& [volume_id, volume_copy] : volume_copies_) used_names.insert(GetPageFileName(volume_id));
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    used_names.insert(GetPageFileName(volume_id));
+    for (RequiredFile& file : ListRequiredFiles(volume_id, volume_copy->GetStored().GetRecord().root))
+      used_names.insert(std::move(file.name));
+  }
   for (const std::string& name : disk.ListDirectory(directory).value_or(std::vector<std::string>())) {
-    if (used_names.contains(name) || !name.ends_with(".pages")) continue;
+    if (used_names.contains(name) || !(name.ends_with(".pages") || ParseRunFileVolume(name).has_value()))
+      continue;
     CountRarePath("orphaned_page_file_removed");
     disk.Remove(directory + "/" + name).IgnoreError();
   }

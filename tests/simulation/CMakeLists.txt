@@ -15,6 +15,14 @@ if(TARGET simulation_test)
     set_tests_properties(simulation_test_${index} PROPERTIES
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=${index}")
   endforeach()
+  # The directed schedules of storage again, in format 3. Those of NodeLimitsTest that are left out fill a disk
+  # with compressible pages, or damage a page file by its name.
+  if(NOT TUSKER_SANITIZER)
+    string(JOIN : run_file_tests Archiver* CatchUp* CopyIntegrity* DiskOutage* StorageFault*
+                NodeLimitsTest.*SpaceOfADrop* NodeLimitsTest.FreedPages* NodeLimitsTest.TheStoredSize*)
+    add_test(NAME simulation_test_run_files COMMAND simulation_test --gtest_filter=${run_file_tests})
+    set_tests_properties(simulation_test_run_files PROPERTIES ENVIRONMENT TUSKER_SIMULATE_RUN_FILES=1)
+  endif()
 endif()
 
 tusker_enable_mutations(simulation memory storage volume buffer transaction)

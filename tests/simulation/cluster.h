@@ -31,9 +31,13 @@ struct ClusterOptions {
 };
 
 // Sizes at which a few KiB of log cause checkpoints and recycling, and a twentieth of the real timeouts.
+// The environment variable TUSKER_SIMULATE_RUN_FILES selects storage format 3.
 ClusterOptions MakeSmallClusterOptions();
 // Those, with each size and limit varied.
 ClusterOptions DrawClusterOptions(Generator& generator);
+// These enable run files, with sizes at which a few pages cause merges.
+storage::RunOptions MakeSmallRunOptions();
+storage::RunOptions DrawRunOptions(Generator& generator);
 
 enum class CrashKind : uint8_t { kProcess, kPowerLoss };
 

@@ -10,6 +10,8 @@ ClusterOptions MakeSmallClusterOptions() {
                                .disk_full_retry_ns = 10 * kMillisecond,
                                .trim_delay_ns = 20 * kMillisecond},
                    .retention = {.max_bytes = 16 * kKiB, .file_bytes = 8 * kKiB},
+                   .runs = std::getenv("TUSKER_SIMULATE_RUN_FILES") != nullptr ? MakeSmallRunOptions()
+                                                                               : storage::RunOptions(),
                    .redo_memory_bytes = 512 * kKiB,
                    .early_frame_bytes = 256 * kKiB,
                    .page_cache_bytes = 64 * kKiB,
@@ -81,6 +83,26 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   options.max_clock_drift_ppm = 45'000;  // Any two rates differ by less than the 10% that leases assume.
   options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});
   return options;
+}
+
+storage::RunOptions MakeSmallRunOptions() {
+  return {.is_enabled = true,
+          .pages_per_partition = 16,
+          .write_bytes = 8 * kKiB,
+          .image_buffer_bytes = 32 * kKiB};
+}
+
+storage::RunOptions DrawRunOptions(Generator& generator) {
+  return {.is_enabled = true,
+          .pages_per_partition = generator.DrawFrom<uint32_t>({4, 16, 256}),
+          .runs_per_tier = generator.DrawFrom<size_t>({2, 4}),
+          .max_run_count = generator.DrawFrom<size_t>({8, 64}),
+          .merged_bytes_per_saved_read = generator.DrawFrom<uint64_t>({0, 4 * kKiB}),
+          .max_inline_delta_bytes = generator.DrawFrom({0, 4000}),
+          .write_bytes = generator.DrawFrom({4, 32}) * kKiB,
+          .image_buffer_bytes = generator.DrawFrom({4, 256}) * kKiB,
+          .max_concurrent_merges = generator.DrawFrom({1, 4}),
+          .max_open_file_count = generator.DrawFrom<size_t>({2, 64})};
 }
 
 }  // namespace tusker::simulation

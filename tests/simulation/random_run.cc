@@ -84,15 +84,16 @@ void VerifyThatDamageWasInjected() {
     if (GetRarePathCount(name) > 0) return;
   }
   for (const char* name : {"page_found_damaged", "map_leaf_damaged", "map_directory_damaged",
-                           "free_space_damaged", "journal_damage_found"}) {
+                           "free_space_damaged", "run_index_damaged", "journal_damage_found"}) {
     if (GetRarePathCount(name) > 0) ReportViolation("damage without a disk fault: {}", name);
   }
 }
 
-void RunRandomSchedule(uint64_t seed, bool has_read_errors) {
+void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_run_files = false) {
   Generator options_generator(~seed);
   ClusterOptions options = DrawClusterOptions(options_generator);
   options.has_read_errors = has_read_errors;
+  if (has_run_files) options.node.runs = DrawRunOptions(options_generator);
   Cluster& cluster = Cluster::Start(seed, options);
   Generator& generator = cluster.GetGenerator();
   Workload& workload = seed % kTransactionSeedInterval == 0
@@ -125,5 +126,9 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors) {
 void RunRandomFaults(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/false); }
 
 void RunRandomFaultsWithReadErrors(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/true); }
+
+void RunRandomFaultsOnRunFiles(uint64_t seed) {
+  RunRandomSchedule(seed, /*has_read_errors=*/seed % 4 == 0, /*has_run_files=*/true);
+}
 
 }  // namespace tusker::simulation

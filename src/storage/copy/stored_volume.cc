@@ -56,6 +56,7 @@ Lsn StoredVolume::FindHighestCommittedLsn() {
       if (directory.lsn != kLostLsn) lsn = std::max(lsn, directory.lsn);
     }
   }
+  if (record_.root.runs != nullptr) lsn = std::max(lsn, record_.root.runs->max_lsn);
   return std::max(lsn, known_commit_point_);
 }
 
@@ -66,7 +67,7 @@ absl::StatusOr<std::vector<SharedBytes>> StoredVolume::ReadLog(Lsn start_lsn, Ls
   return std::vector{SharedBytes::Take(std::move(bytes))};
 }
 
-void StoredVolume::SaveRecord() { JournalMetadata(RecordType::kVolume, Encode(record_)); }
+void StoredVolume::SaveRecord() { JournalMetadata(RecordType::kVolume, EncodeVolumeRecord(record_)); }
 
 void StoredVolume::Promise(const Epoch& epoch) {
   TUSKER_CHECK(epoch > record_.promised_epoch);
@@ -150,7 +151,7 @@ void StoredVolume::JournalMetadata(RecordType type, std::string payload) {
 void StoredVolume::JournalSecondRecord(uint64_t first_batch_number) {
   if (record_batch_number_ == 0) record_batch_number_ = first_batch_number;
   if (is_deleted_) return;
-  context_.journal->Append(RecordType::kVolume, volume_id_, Encode(record_), {},
+  context_.journal->Append(RecordType::kVolume, volume_id_, EncodeVolumeRecord(record_), {},
                            [this, first_batch_number](uint64_t) {
                              record_batch_number_ = first_batch_number;
                              --unpaired_record_count_;
@@ -238,6 +239,9 @@ absl::Status StoredVolume::Checkpoint() {
   });
   const absl::Status page_status = workers.Call([&] { return pages_->StoreFrozenRedo(pacer); });
   log_writer.Join();
+  // The inputs of finished merges may take the space that the checkpoint lacks.
+  if (absl::IsResourceExhausted(page_status) && pages_->GetStore().HasSupersededFiles())
+    TUSKER_RETURN_IF_ERROR(PublishPages());
   TUSKER_RETURN_IF_ERROR(page_status);
   TUSKER_RETURN_IF_ERROR(Publish(log_.Summarize(lsn)));
 
@@ -286,7 +290,7 @@ absl::Status StoredVolume::Publish(LogSummary checkpoint) {
   record_.root = *std::move(root);
   SaveRecord();
   if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
-  pages_->GetStore().FreeSupersededSlots();
+  pages_->GetStore().FreeSupersededSpace();
   return absl::OkStatus();
 }
 
@@ -312,11 +316,11 @@ void StoredVolume::Delete() {
   is_deleted_ = true;
   pages_->Cancel();
   // On a full disk, the journal may need this space to record the deletion.
-  if (context_.journal->IsDiskFull()) pages_->GetStore().DeleteFile();
+  if (context_.journal->IsDiskFull()) pages_->GetStore().DeleteFiles();
   JournalMetadata(RecordType::kDelete, {});
   if (!WaitForMetadata()) return;
   std::lock_guard lock(store_mutex_);
-  pages_->GetStore().DeleteFile();
+  pages_->GetStore().DeleteFiles();
   if (const absl::Status status = retained_log_.Delete(); !status.ok()) context_.fail(status);
   if (context_.fibers.IsStopping()) return;
   // The destructor would free all of this in one iteration of the log thread.

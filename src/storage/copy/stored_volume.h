@@ -125,7 +125,7 @@ class StoredVolume {
 
   uint64_t record_batch_number_;              // Zero until the first record is durable.
   uint64_t copied_forward_batch_number_ = 0;  // No pending frame needs an earlier batch.
-  int64_t record_bytes_ = std::ssize(Encode(record_));
+  int64_t record_bytes_ = std::ssize(EncodeVolumeRecord(record_));
   bool is_copying_forward_ = false;
 };
 

@@ -342,8 +342,9 @@ bool VolumeCopy::ThrottleNextFrame() {
   const int64_t now_ns = context_.fibers.GetNowNs();
   const StorageNodeOptions& options = context_.options;
   const int64_t bytes_per_second =
-      std::min(is_member_catching_up_ ? options.catch_up_log_bytes_per_second : INT64_MAX,
-               context_.log_sharing.IsShared(now_ns) ? options.shared_log_bytes_per_second : INT64_MAX);
+      std::min({is_member_catching_up_ ? options.catch_up_log_bytes_per_second : INT64_MAX,
+                context_.log_sharing.IsShared(now_ns) ? options.shared_log_bytes_per_second : INT64_MAX,
+                stored_.GetPages().GetStore().GetMaxLogBytesPerSecond()});
   if (bytes_per_second == INT64_MAX) return false;
   // Holding back log that has committed would only make this copy lag. It still counts, up to a small debt,
   // or six nodes that take turns in the quorum would pass one and a half times the limit.
@@ -435,6 +436,17 @@ void VolumeCopy::StartCheckpoint() {
   StartBackgroundTask(
       context_.checkpoint_tasks, is_checkpointing_,
       [](VolumeCopy& volume_copy) { volume_copy.RunCheckpoint(); }, [this] { return IsCheckpointUrgent(); });
+}
+
+// If this does nothing or fails, the next checkpoint publishes the changes.
+void VolumeCopy::StartPublication() {
+  context_.note_activity();
+  if (is_copying_pages_ || lacks_page_file_ || !stored_.GetPages().GetStore().HasUnflushedChanges()) return;
+  StartBackgroundTask(context_.checkpoint_tasks, is_publishing_, [](VolumeCopy& volume_copy) {
+    const std::lock_guard store_lock(volume_copy.stored_.GetStoreMutex());
+    const absl::Status status = volume_copy.stored_.PublishPages();
+    if (!status.ok() && !IsRecoverableStoreError(status)) volume_copy.context_.fail(status);
+  });
 }
 
 void VolumeCopy::StartCheckpointIfRedoIsOld() {

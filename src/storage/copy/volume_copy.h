@@ -80,6 +80,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   void StartCheckpointIfRedoIsOld();
   bool IsCheckpointing() const { return is_checkpointing_; }
   void StartRepair();
+  void StartPublication();
   // Does nothing unless the copy has no writer, and a large tail that it does not know to be committed.
   void StartSettlingTail();
   // Does nothing unless the page file has clearly more than `kept_bytes` of free space to return.
@@ -167,6 +168,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool is_spooling_ = false;
   bool is_checkpointing_ = false;
   bool is_punching_holes_ = false;
+  bool is_publishing_ = false;
   bool is_repairing_ = false;
   bool is_fetching_commit_point_ = false;
   bool is_fetching_freed_pages_ = false;

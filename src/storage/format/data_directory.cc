@@ -1,12 +1,12 @@
 #include "storage/format/data_directory.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include "common/checksum.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "io/parallel.h"
-#include "storage/format/disk_format.h"
 
 namespace tusker::storage {
 namespace {
@@ -45,7 +45,7 @@ std::optional<NodeIdentity> DecodeIdentityFile(std::string_view contents) {
 }
 
 absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, const std::string& path,
-                                          const std::string& node_name) {
+                                          const std::string& node_name, uint16_t format_version) {
   const auto contents = io::ReadFile(environment.disk, path + "/identity");
   if (contents.ok()) {
     if (auto identity = DecodeIdentityFile(*contents)) return *identity;
@@ -58,7 +58,7 @@ absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, co
         "{} has a journal but no identity file; empty the directory to rebuild the node from its peers",
         path));
   }
-  return NodeIdentity{kFormatVersion, node_name, environment.random.GenerateUint64()};
+  return NodeIdentity{format_version, node_name, environment.random.GenerateUint64()};
 }
 
 // A header that is unreadable or damaged says nothing. The next scrub rewrites it.
@@ -82,16 +82,35 @@ absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory) {
   return status;
 }
 
+absl::Status CheckIdentityFormat(const std::string& path, uint32_t stored_version, uint16_t format_version) {
+  if (stored_version == format_version) return absl::OkStatus();
+  if (format_version != kRunFormatVersion) return CheckFileFormat(path, {stored_version});
+  return absl::FailedPreconditionError(
+      fmt::format("{} has storage format {}, but a node with run files reads only format {}", path,
+                  stored_version, format_version));
+}
+
 }  // namespace
 
+std::string GetRunFileName(VolumeId volume_id, uint64_t file_number) {
+  return fmt::format("{}-{}.run", volume_id, file_number);
+}
+
+std::optional<VolumeId> ParseRunFileVolume(std::string_view name) {
+  VolumeId volume_id = 0;
+  if (!name.ends_with(".run") || !absl::SimpleAtoi(std::string(name.substr(0, name.find('-'))), &volume_id))
+    return std::nullopt;
+  return volume_id;
+}
+
 absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
-                                           const std::string& node_name) {
+                                           const std::string& node_name, uint16_t format_version) {
   if (node_name.empty() || node_name.size() > kMaxNameBytes) {
     return absl::InvalidArgumentError(fmt::format("the node name must have 1 to {} bytes", kMaxNameBytes));
   }
-  const auto identity = ReadIdentity(environment, path, node_name);
+  const auto identity = ReadIdentity(environment, path, node_name, format_version);
   if (!identity.ok()) return identity.status();
-  TUSKER_RETURN_IF_ERROR(CheckFileFormat(path + "/identity", {identity->format_version}));
+  TUSKER_RETURN_IF_ERROR(CheckIdentityFormat(path + "/identity", identity->format_version, format_version));
   if (identity->node_name != node_name) {
     return absl::FailedPreconditionError(
         fmt::format("{} belongs to node \"{}\", not to \"{}\"", path, identity->node_name, node_name));
@@ -126,11 +145,11 @@ bool CanReadIdentity(io::Disk& disk, const std::string& path) {
 }
 
 absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path,
-                                const std::string& node_name) {
-  TUSKER_ASSIGN_OR_RETURN(NodeIdentity identity, ReadIdentity(environment, path, node_name));
-  if (identity.format_version == kFormatVersion) return absl::OkStatus();
-  LogInfo("migrating {} from storage format {} to {}", path, identity.format_version, kFormatVersion);
-  identity.format_version = kFormatVersion;
+                                const std::string& node_name, uint16_t format_version) {
+  TUSKER_ASSIGN_OR_RETURN(NodeIdentity identity, ReadIdentity(environment, path, node_name, format_version));
+  if (identity.format_version == format_version) return absl::OkStatus();
+  LogInfo("migrating {} from storage format {} to {}", path, identity.format_version, format_version);
+  identity.format_version = format_version;
   return io::ReplaceFile(environment.disk, path + "/identity", EncodeIdentityFile(identity));
 }
 

@@ -3,12 +3,13 @@
 //   identity                  format version, node name and journal salt, in three copies
 //   journal/NNNNNN.segment
 //   retained/VOLUME_ID-START_LSN.log
-//   pages/VOLUME_ID.pages
+//   pages/VOLUME_ID.pages     or in format 3, pages/VOLUME_ID-NUMBER.run
 #pragma once
 
 #include <string>
 
 #include "io/environment.h"
+#include "storage/format/disk_format.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::storage {
@@ -19,17 +20,22 @@ inline std::string GetJournalDirectory(const std::string& data_directory) {
 inline std::string GetLogDirectory(const std::string& data_directory) { return data_directory + "/retained"; }
 inline std::string GetPagesDirectory(const std::string& data_directory) { return data_directory + "/pages"; }
 inline std::string GetPageFileName(VolumeId volume_id) { return std::to_string(volume_id) + ".pages"; }
+std::string GetRunFileName(VolumeId volume_id, uint64_t file_number);
+// Returns nothing unless `name` is that of a run file.
+std::optional<VolumeId> ParseRunFileVolume(std::string_view name);
 
 // Initializes an unused directory, and returns the journal's salt. Refuses, without changing it, a directory
-// of another node or of an unknown format. Parks.
+// of another node or of a format that a node of `format_version` cannot read. Parks.
 absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
-                                           const std::string& node_name);
+                                           const std::string& node_name,
+                                           uint16_t format_version = kFormatVersion);
 
 // True if a read of an opened directory's identity file, past the page cache, is valid now. Parks.
 bool CanReadIdentity(io::Disk& disk, const std::string& path);
 
-// Migrates an opened directory to kFormatVersion, atomically. Earlier releases refuse it from then on. Parks.
+// Migrates an opened directory to `format_version`, atomically. Earlier releases refuse it from then on.
+// Parks.
 absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path,
-                                const std::string& node_name);
+                                const std::string& node_name, uint16_t format_version);
 
 }  // namespace tusker::storage

@@ -65,7 +65,8 @@ class DiskFormatTest : public testing::Test {
       const auto node = StorageNode::Start(environment_, {.name = "node",
                                                           .listen_address = "127.0.0.1:0",
                                                           .data_directory = GetPath(),
-                                                          .cluster_key = "key"});
+                                                          .cluster_key = "key",
+                                                          .runs = run_options_});
       status = node.status();
       if (node.ok()) (*node)->Stop();
     });
@@ -92,6 +93,7 @@ class DiskFormatTest : public testing::Test {
   io::LoopThread thread_{"node"};
   const io::Environment environment_ = io::MakeSystemEnvironment(thread_.GetLoop());
   uint64_t salt_ = 0;
+  RunOptions run_options_;
 };
 
 TEST_F(DiskFormatTest, AcceptsTheCurrentFormat) {
@@ -109,6 +111,15 @@ TEST_F(DiskFormatTest, RefusesANewerIdentityFile) {
   Store<uint32_t>(copy.data(), ComputeChecksum(std::string_view(copy).substr(sizeof(uint32_t))));
   WriteFile(GetPath() + "/identity", copy + copy + copy);
   WritePageFile({});
+  ExpectRefusal("/identity has storage format 3, but this release reads formats 1 to 2");
+}
+
+TEST_F(DiskFormatTest, NodesWithAndWithoutRunFilesRefuseEachOthersDirectory) {
+  run_options_.is_enabled = true;
+  ExpectRefusal("/identity has storage format 2, but a node with run files reads only format 3");
+  std::filesystem::remove(GetPath() + "/identity");
+  ASSERT_EQ(StartAndStopNode(), absl::OkStatus());
+  run_options_.is_enabled = false;
   ExpectRefusal("/identity has storage format 3, but this release reads formats 1 to 2");
 }
 

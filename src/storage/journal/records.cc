@@ -5,11 +5,23 @@
 namespace tusker::storage {
 namespace {
 
+std::optional<VolumeRecord> DecodeVolumeRecord(std::string_view payload) {
+  ByteReader reader(payload);
+  VolumeRecord record;
+  ReadEncoded(reader, record);
+  if (!reader.IsValid()) return std::nullopt;
+  if (reader.IsAtEnd()) return record;
+  std::optional<RunRoot> runs = Decode<RunRoot>(reader.GetRemaining());
+  if (!runs.has_value() || runs->pages_per_partition == 0) return std::nullopt;
+  record.root.runs = std::make_shared<const RunRoot>(*std::move(runs));
+  return record;
+}
+
 bool ReplayVolumeRecord(std::string_view payload, uint64_t batch_number, ReplayedVolume& volume) {
-  std::optional<VolumeRecord> record = Decode<VolumeRecord>(payload);
+  std::optional<VolumeRecord> record = DecodeVolumeRecord(payload);
   if (!record.has_value() || FindRedoVersion(record->checkpoint.history) > page::kRedoVersion) return false;
   volume.frames.erase(volume.frames.begin(), volume.frames.lower_bound(record->checkpoint.end_lsn));
-  if (!volume.record.has_value() || Encode(*volume.record) != payload) {
+  if (!volume.record.has_value() || EncodeVolumeRecord(*volume.record) != payload) {
     volume.earlier_copy_batch_number = 0;
   } else if (volume.record_batch_number != batch_number) {
     volume.earlier_copy_batch_number = volume.record_batch_number;
@@ -57,6 +69,12 @@ bool ReplayRecord(const JournalRecord& record, uint64_t batch_number, ReplayedVo
 }
 
 }  // namespace
+
+std::string EncodeVolumeRecord(const VolumeRecord& record) {
+  std::string payload = Encode(record);
+  if (record.root.runs != nullptr) AppendEncoded(payload, *record.root.runs);
+  return payload;
+}
 
 bool ReplayBatch(const Batch& batch, ReplayedVolumes& volumes) {
   bool are_records_valid = true;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/journal/journal.h"
+#include "storage/runs/run_root.h"
 #include "storage_protocol/messages.h"
 
 namespace tusker::storage {
@@ -29,13 +30,15 @@ struct Location {
 struct StoreRoot {
   std::vector<Location> image_directories;
   uint64_t page_id_limit = 0;  // Above every stored page.
-  uint64_t block_count = 0;    // Slots in use.
+  uint64_t block_count = 0;    // Slots in use, or in format 3 the pages that are not blank.
   // Format 1 ends here: it has no deltas, and its free space is derived from the map.
   std::vector<Location> delta_directories;
   std::vector<Location> bitmap_blocks;
   uint64_t reclaimable_slot_count = 0;  // About how many free slots still take disk space.
   TUSKER_FIELDS(image_directories, page_id_limit, block_count, delta_directories, bitmap_blocks,
                 reclaimable_slot_count)
+
+  std::shared_ptr<const RunRoot> runs;  // Only in format 3. See EncodeVolumeRecord.
 };
 
 // Everything durable about a volume except its pages and the frames after its checkpoint.
@@ -54,6 +57,10 @@ struct VolumeRecord {
   TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry, is_root_current,
                 checked_epoch)
 };
+
+// The record, and then `root.runs` if it is set. A reader of format 2 refuses those bytes, whereas it would
+// skip a field.
+std::string EncodeVolumeRecord(const VolumeRecord& record);
 
 struct FrameRecord {
   Lsn start_lsn = 0;

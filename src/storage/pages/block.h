@@ -23,6 +23,13 @@ inline std::shared_ptr<Block> CopyBlock(const char* source) {
   return block;
 }
 
+// The rest of the block is uninitialized.
+inline BlockPointer CopyToBlock(std::string_view bytes) {
+  std::shared_ptr<Block> block = std::make_unique_for_overwrite<Block>();
+  bytes.copy(block->bytes, sizeof(Block));
+  return block;
+}
+
 inline BlockPointer GetZeroBlock() {
   static constexpr Block kZeroBlock{};
   return {BlockPointer(), &kZeroBlock};  // Without an owner, threads share no reference count.

@@ -47,9 +47,9 @@ uint32_t BlockFile::ComputeBlockChecksum(BlockKind kind, uint32_t index, std::st
 
 std::vector<BlockPointer> BlockFile::ReadBlocks(std::span<const uint32_t> slots) {
   std::vector<BlockPointer> blocks(slots.size());
-  resources_.read_block_count += slots.size();
   TransferRuns(slots, [&](size_t first_index, size_t count) {
     const auto buffer = std::make_shared<io::AlignedBuffer>(count * kPageBytes);
+    resources_.CountRead(buffer->size());
     const size_t read_bytes =
         file_->Read(uint64_t{slots[first_index]} * kPageBytes, {buffer->data(), buffer->size()}).value_or(0);
     for (size_t index = 0; index < read_bytes / kPageBytes; ++index)
@@ -162,13 +162,12 @@ absl::Status BlockFile::WriteSlots(std::span<const uint32_t> slots, std::span<co
     const io::AlignedBuffer buffer(count * kPageBytes);
     for (size_t index = 0; index < count; ++index)
       std::memcpy(buffer.data() + index * kPageBytes, blocks[first_index + index]->bytes, kPageBytes);
-    ++resources_.write_count;
     const absl::Status result =
         file_->Write(uint64_t{slots[first_index]} * kPageBytes, {buffer.data(), buffer.size()});
+    if (result.ok()) resources_.CountWrite(buffer.size());
     // A full disk must not hide an error that stops the node.
     if (!result.ok() && (status.ok() || absl::IsResourceExhausted(status))) status = result;
   });
-  if (status.ok()) resources_.written_block_count += blocks.size();
   return status;
 }
 

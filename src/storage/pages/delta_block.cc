@@ -12,16 +12,15 @@ bool ApplyRecord(char* page, const LoggedRecord& record) {
 
 }  // namespace
 
-std::optional<std::string> EncodeDeltaRecords(page::Lsn base_lsn, std::span<const LoggedRecord> records) {
-  std::string bytes;
+bool AppendDeltaRecords(std::string& bytes, page::Lsn base_lsn, std::span<const LoggedRecord> records) {
   page::Lsn lsn = base_lsn;
   for (const LoggedRecord& record : records) {
-    if (record.redo.previous_lsn != lsn) return std::nullopt;
+    if (record.redo.previous_lsn != lsn) return false;
     AppendVarint(bytes, record.lsn - lsn);
     AppendLengthPrefixed(bytes, record.redo.body);
     lsn = record.lsn;
   }
-  return bytes;
+  return true;
 }
 
 std::optional<PageDelta> FindDelta(std::string_view content, page::PageId page_id) {

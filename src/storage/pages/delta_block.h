@@ -34,8 +34,9 @@ inline constexpr size_t kMaxDeltaHeaderBytes = 4 * kMaxVarintBytes;
 // Longer records would not fit in one block.
 inline constexpr size_t kMaxDeltaRecordBytes = sizeof(Block) - kDeltaChecksumBytes - kMaxDeltaHeaderBytes;
 
-// Returns nothing unless each record continues its predecessor, and the first one `base_lsn`.
-std::optional<std::string> EncodeDeltaRecords(page::Lsn base_lsn, std::span<const LoggedRecord> records);
+// Returns false unless each record continues its predecessor, and the first one `base_lsn`.
+[[nodiscard]] bool AppendDeltaRecords(std::string& bytes, page::Lsn base_lsn,
+                                      std::span<const LoggedRecord> records);
 
 // `content` is a block without its checksum, and may be any bytes. The result points into it.
 std::optional<PageDelta> FindDelta(std::string_view content, page::PageId page_id);

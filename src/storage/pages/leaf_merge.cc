@@ -76,10 +76,10 @@ class LeafMerge {
       page.records = {std::ranges::upper_bound(page.records, page.delta_base_lsn, {}, &LoggedRecord::lsn),
                       page.records.end()};
       if (page.records.empty()) return;
-      std::optional<std::string> delta_records = EncodeDeltaRecords(page.delta_base_lsn, page.records);
-      page.is_damaged = !delta_records.has_value();
-      page.is_folded = !page.is_damaged && std::ssize(*delta_records) > options_.max_delta_bytes;
-      if (!page.is_damaged && !page.is_folded) page.delta_records = *std::move(delta_records);
+      std::string delta_records;
+      page.is_damaged = !AppendDeltaRecords(delta_records, page.delta_base_lsn, page.records);
+      page.is_folded = !page.is_damaged && std::ssize(delta_records) > options_.max_delta_bytes;
+      if (!page.is_damaged && !page.is_folded) page.delta_records = std::move(delta_records);
     }
     pages_.push_back(std::move(page));
   }

@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "io/parallel.h"
 #include "storage/pages/page_id_list.h"
+#include "storage/pages/slot_store.h"
 
 namespace tusker::storage {
 namespace {
@@ -55,10 +56,25 @@ PageService::PageService(NodeContext& context, VolumeId volume_id, const VolumeR
     : context_(context),
       volume_id_(volume_id),
       lineage_id_(record.identity.lineage_id),
-      store_(context.store_resources, volume_id, lineage_id_, record.root),
+      store_(MakeStore(record.root)),
       index_(record.checkpoint.end_lsn, context.redo_bytes),
       damaged_pages_(record.checkpoint.end_lsn, context.redo_bytes),
       end_lsn_(record.checkpoint.end_lsn) {}
+
+std::unique_ptr<PageStore> PageService::MakeStore(const StoreRoot& root) {
+  if (!context_.options.runs.is_enabled)
+    return std::make_unique<SlotStore>(context_.store_resources, volume_id_, lineage_id_, root);
+  return std::make_unique<RunStore>(context_.run_resources, volume_id_, lineage_id_, root,
+                                    [this] { return weak_from_this(); });
+}
+
+void PageService::HandleDamagedPage(page::PageId page_id) {
+  if (damaged_pages_.GetState(page_id).replacement == nullptr) ReportDamage(page_id).IgnoreError();
+}
+
+void PageService::HandleCompaction() {
+  context_.fibers.StartOn(context_.environment.loop, std::bind_front(context_.start_publication, volume_id_));
+}
 
 absl::Status PageService::CheckRunning() const {
   if (!is_cancelled_ && !context_.fibers.IsStopping()) return absl::OkStatus();
@@ -103,13 +119,13 @@ absl::StatusOr<BlockPointer> PageService::BuildPage(page::PageId page_id, Lsn ls
   BlockPointer base =
       damaged_pages_.GetMemoryBytes() > 0 ? damaged_pages_.GetState(page_id).replacement : nullptr;
   const BlockPointer cached_image =
-      base == nullptr && policy != CachePolicy::kBypass ? store_.GetCache().Find(page_id) : nullptr;
+      base == nullptr && policy != CachePolicy::kBypass ? store_->GetCache().Find(page_id) : nullptr;
   const std::vector<LoggedRecord> records =
       snapshot.CollectRecordsAfter(cached_image != nullptr ? page::GetPageLsn(cached_image->bytes) : 0);
   if (!records.empty() && records.front().redo.InitializesPage()) {
     base = GetZeroBlock();
   } else if (base == nullptr) {
-    absl::StatusOr<BlockPointer> stored = store_.Read(page_id, cached_image);
+    absl::StatusOr<BlockPointer> stored = store_->Read(page_id, cached_image);
     if (!stored.ok()) return absl::IsDataLoss(stored.status()) ? ReportDamage(page_id) : stored.status();
     base = *std::move(stored);
   }
@@ -118,7 +134,7 @@ absl::StatusOr<BlockPointer> PageService::BuildPage(page::PageId page_id, Lsn ls
   BlockPointer image = ApplyToCopy(base, records, lineage_id_);
   if (image == nullptr) return ReportDamage(page_id);
   if (policy == CachePolicy::kFill && image != cached_image && image != GetZeroBlock())
-    store_.GetCache().Insert(page_id, image, cached_image != nullptr);
+    store_->GetCache().Insert(page_id, image, cached_image != nullptr);
   return image;
 }
 
@@ -150,7 +166,7 @@ absl::StatusOr<std::vector<page::PageId>> PageService::ListPagesAfter(Lsn lsn, u
   index_.IndexThrough(end_lsn_);
   std::vector<page::PageId> page_ids = index_.ListPagesAfter(lsn, first_page_id, max_count);
   page_ids = MergePageIds(page_ids, damaged_pages_.ListReplacedPages(lsn + 1, first_page_id, max_count));
-  TUSKER_ASSIGN_OR_RETURN(const auto stored_ids, store_.ListPagesAfter(lsn, first_page_id, max_count));
+  TUSKER_ASSIGN_OR_RETURN(const auto stored_ids, store_->ListPagesAfter(lsn, first_page_id, max_count));
   TUSKER_RETURN_IF_ERROR(CheckRunning());
   return MergePageIds(page_ids, stored_ids, max_count);
 }
@@ -163,8 +179,64 @@ Lsn PageService::FreezeRedo() {
 }
 
 absl::Status PageService::StoreFrozenRedo(const CheckpointPacer& pacer) {
-  const std::vector<page::PageId> page_ids =
+  std::vector<page::PageId> page_ids =
       MergePageIds(index_.ListFrozenPages(), damaged_pages_.ListReplacedPages());
+  TUSKER_RETURN_IF_ERROR(context_.options.runs.is_enabled ? StoreRedoAsRun(std::move(page_ids), pacer)
+                                                          : StoreRedoByLeaf(page_ids, pacer));
+  index_.DropFrozenRecords();
+  return absl::OkStatus();
+}
+
+std::optional<PageUpdate> PageService::MakeFrozenUpdate(page::PageId page_id) const {
+  const DamagedPages::PageState state = damaged_pages_.GetState(page_id);
+  PageUpdate update{page_id, state.replacement, index_.TakeFrozenSnapshot(page_id).CollectRecordsAfter(0)};
+  update.is_repair = state.is_damaged || state.replacement != nullptr;
+  update.has_peer_image = state.replacement != nullptr;
+  if (!update.records.empty() && update.records.front().redo.InitializesPage()) {
+    update.base = GetZeroBlock();
+  } else if (state.is_damaged) {
+    // The replacement that is being fetched may be older than these records, so the index must keep them.
+    return std::nullopt;
+  }
+  return update;
+}
+
+absl::Status PageService::StoreRedoAsRun(std::vector<page::PageId> page_ids, const CheckpointPacer& pacer) {
+  absl::Status damage;
+  // A checkpoint that is bound to fail stores only the replacements, or each retry would add all its redo
+  // again.
+  if (damaged_pages_.GetDamagedCount() > 0) {
+    const auto damaged_id = std::ranges::find_if(
+        page_ids, [&](page::PageId page_id) { return !MakeFrozenUpdate(page_id).has_value(); });
+    if (damaged_id != page_ids.end()) {
+      damage = MakeDamageError(*damaged_id);
+      page_ids = damaged_pages_.ListReplacedPages();
+    }
+  }
+  absl::btree_map<page::PageId, Lsn> repaired_lsns;
+  const auto make_update = [&](page::PageId page_id) {
+    std::optional<PageUpdate> update = MakeFrozenUpdate(page_id);
+    if (!update.has_value()) damage = MakeDamageError(page_id);
+    if (update.has_value() && update->is_repair) repaired_lsns[page_id] = update->GetEndLsn();
+    return update;
+  };
+  double progress = 0;
+  const auto pace = [&](int64_t written_bytes, double added_progress) {
+    pacer.Pace(written_bytes, progress += added_progress);
+  };
+  TUSKER_RETURN_IF_ERROR(CheckRunning());
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> damaged_ids,
+                          static_cast<RunStore&>(*store_).WriteRun(page_ids, make_update, pace));
+  for (const page::PageId page_id : damaged_ids) {
+    repaired_lsns.erase(page_id);
+    damage = ReportDamage(page_id);
+  }
+  for (const auto& [page_id, lsn] : repaired_lsns) damaged_pages_.MarkStored(page_id, lsn);
+  return damage;
+}
+
+absl::Status PageService::StoreRedoByLeaf(const std::vector<page::PageId>& page_ids,
+                                          const CheckpointPacer& pacer) {
   std::vector<std::span<const page::PageId>> leaves;
   for (auto first = page_ids.begin(); first != page_ids.end(); first += std::ssize(leaves.back()))
     leaves.emplace_back(first, std::upper_bound(first, page_ids.end(), *first | (kMapFanout - 1)));
@@ -183,7 +255,6 @@ absl::Status PageService::StoreFrozenRedo(const CheckpointPacer& pacer) {
     if (!status.ok() && !IsRecoverableStoreError(status)) return status;
     first_error.Update(status);
   }
-  if (first_error.ok()) index_.DropFrozenRecords();
   return first_error;
 }
 
@@ -192,18 +263,11 @@ absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids, 
   absl::Status damage;
   std::vector<PageUpdate> updates;
   for (const page::PageId page_id : page_ids) {
-    const DamagedPages::PageState state = damaged_pages_.GetState(page_id);
-    PageUpdate update{page_id, state.replacement, index_.TakeFrozenSnapshot(page_id).CollectRecordsAfter(0)};
-    update.is_repair = state.is_damaged || state.replacement != nullptr;
-    update.has_peer_image = state.replacement != nullptr;
-    if (!update.records.empty() && update.records.front().redo.InitializesPage()) {
-      update.base = GetZeroBlock();
-    } else if (state.is_damaged) {
-      // The replacement that is being fetched may be older than these records, so the index must keep them.
+    if (std::optional<PageUpdate> update = MakeFrozenUpdate(page_id)) {
+      updates.push_back(*std::move(update));
+    } else {
       damage = MakeDamageError(page_id);
-      continue;
     }
-    updates.push_back(std::move(update));
   }
   TUSKER_RETURN_IF_ERROR(StoreUpdates(updates, CachePolicy::kFill, on_written));
   return damage;
@@ -226,7 +290,7 @@ absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn
 absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
                                        WriteCallback on_written) {
   if (updates.empty()) return absl::OkStatus();
-  TUSKER_ASSIGN_OR_RETURN(std::vector<page::PageId> damaged_ids, store_.Update(updates, policy, on_written));
+  TUSKER_ASSIGN_OR_RETURN(std::vector<page::PageId> damaged_ids, store_->Update(updates, policy, on_written));
   absl::Status status;
   for (const PageUpdate& update : updates) {
     if (std::ranges::binary_search(damaged_ids, update.page_id)) {
@@ -236,7 +300,7 @@ absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, Cach
     }
   }
   // After a fault of the whole device, checkpoints would wait for the repair of thousands of intact pages.
-  if (damaged_ids.size() > 1 && !store_.IsHeaderIntact())
+  if (damaged_ids.size() > 1 && !store_->IsHeaderIntact())
     damaged_ids.resize(damaged_pages_.GetDamagedCount() == 0 ? 1 : 0);
   for (const page::PageId page_id : damaged_ids) ReportDamage(page_id).IgnoreError();
   return status;

@@ -5,6 +5,7 @@
 #include "storage/pages/checkpoint_pacer.h"
 #include "storage/pages/damaged_pages.h"
 #include "storage/pages/redo_index.h"
+#include "storage/runs/run_store.h"
 
 namespace tusker::storage {
 
@@ -13,11 +14,11 @@ struct PageImage {
   BlockPointer block;  // With its checksum set, unless it is at LSN 0.
 };
 
-class PageService : public std::enable_shared_from_this<PageService> {
+class PageService final : public std::enable_shared_from_this<PageService>, public CompactionListener {
  public:
   PageService(NodeContext& context, VolumeId volume_id, const VolumeRecord& record);
 
-  PageStore& GetStore() { return store_; }
+  PageStore& GetStore() { return *store_; }
   DamagedPages& GetDamagedPages() { return damaged_pages_; }
 
   // The log thread's calls. They never park, and wait for no long critical section.
@@ -67,8 +68,15 @@ class PageService : public std::enable_shared_from_this<PageService> {
   absl::Status CheckRunning() const;
 
  private:
+  void HandleDamagedPage(page::PageId page_id) override;
+  void HandleCompaction() override;
+  std::unique_ptr<PageStore> MakeStore(const StoreRoot& root);
   absl::Status MakeDamageError(page::PageId page_id) const;
   bool IsReader(const Epoch& epoch);
+  // Returns nothing while the page is damaged.
+  std::optional<PageUpdate> MakeFrozenUpdate(page::PageId page_id) const;
+  absl::Status StoreRedoAsRun(std::vector<page::PageId> page_ids, const CheckpointPacer& pacer);
+  absl::Status StoreRedoByLeaf(const std::vector<page::PageId>& page_ids, const CheckpointPacer& pacer);
   absl::Status StoreLeafRedo(std::span<const page::PageId> page_ids, WriteCallback on_written);
   absl::Status StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
                             WriteCallback on_written);
@@ -76,7 +84,7 @@ class PageService : public std::enable_shared_from_this<PageService> {
   NodeContext& context_;
   const VolumeId volume_id_;
   const uint64_t lineage_id_;
-  PageStore store_;
+  const std::unique_ptr<PageStore> store_;
   RedoIndex index_;
   DamagedPages damaged_pages_;
   std::atomic<Lsn> end_lsn_;

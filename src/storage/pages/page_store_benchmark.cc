@@ -5,7 +5,7 @@
 #include "common/check.h"
 #include "io/fiber.h"
 #include "storage/format/data_directory.h"
-#include "storage/pages/page_store.h"
+#include "storage/pages/slot_store.h"
 #include "storage/testing/local_nodes.h"
 
 namespace tusker::storage {
@@ -48,15 +48,15 @@ void IdleVolume(benchmark::State& state) {
   StoreRoot root;
   io::RunOnFiber(thread.GetLoop(), [&] { root = WriteSparseVolume(resources, page_count); });
 
-  const auto measure_step = [&](const std::string& name, absl::FunctionRef<void(PageStore&)> step) {
+  const auto measure_step = [&](const std::string& name, absl::FunctionRef<void(SlotStore&)> step) {
     const int64_t start_ns = io::GetMonotonicNs();
-    resources.read_block_count = 0;
-    PageStore store(resources, kVolumeId, kLineageId, root);
+    resources.read_bytes = 0;
+    SlotStore store(resources, kVolumeId, kLineageId, root);
     io::RunOnFiber(thread.GetLoop(), [&] { step(store); });
     state.counters[name + "_ms"] = static_cast<double>(io::GetMonotonicNs() - start_ns) / kMillisecond;
-    state.counters[name + "_reads"] = static_cast<double>(resources.read_block_count);
+    state.counters[name + "_reads"] = static_cast<double>(resources.GetReadBlockCount());
   };
-  const auto checkpoint_page = [&](PageStore& store) {
+  const auto checkpoint_page = [&](SlotStore& store) {
     const std::vector<PageUpdate> updates{
         {page_count - 1, CopyBlock(std::string(page::kPageBytes, 1).data())}};
     TUSKER_CHECK(store.Update(updates, CachePolicy::kNoFill, [](int64_t, double) {}).ok());
@@ -64,7 +64,7 @@ void IdleVolume(benchmark::State& state) {
   };
   for (auto _ : state) {
     measure_step("checkpoint", checkpoint_page);
-    measure_step("page", [&](PageStore& store) { TUSKER_CHECK(store.Read(page_count - 1).ok()); });
+    measure_step("page", [&](SlotStore& store) { TUSKER_CHECK(store.Read(page_count - 1, nullptr).ok()); });
     state.counters["root_bytes"] = static_cast<double>(Encode(root).size());
     root.bitmap_blocks.clear();
     measure_step("format_1_checkpoint", checkpoint_page);

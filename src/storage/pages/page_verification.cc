@@ -30,7 +30,7 @@ absl::Status ScrubPages(NodeContext& context, PageService& pages) {
       const page::PageId page_id = (*page_ids)[index];
       if (HasReplacement(pages, page_id)) return;
       read_bytes += page::kPageBytes;
-      if (absl::IsDataLoss(pages.GetStore().Read(page_id).status())) {
+      if (absl::IsDataLoss(pages.GetStore().Read(page_id, nullptr).status())) {
         CountRarePath("scrub_found_damage");
         pages.ReportDamage(page_id).IgnoreError();
       }

@@ -51,9 +51,11 @@ absl::StatusOr<VolumeRecord> Seeding::BuildVolume() {
     context_.fail(status);
     status_.Update(status);
   }
+  pages_->GetStore().StopMerging();  // The volume's own store takes over the files.
   if (status_.ok()) status_.Update(FlushPages());
+  pages_->GetStore().StopMerging();  // Waits for the removal of superseded files.
   if (status_.ok()) return record_;
-  pages_->GetStore().DeleteFile();
+  pages_->GetStore().DeleteFiles();
   return status_;
 }
 
@@ -152,7 +154,7 @@ absl::Status Seeding::ApplyLog() {
 absl::Status Seeding::FlushPages() {
   PageStore& store = pages_->GetStore();
   TUSKER_ASSIGN_OR_RETURN(record_.root, context_.background_workers.Call([&] { return store.Flush(); }));
-  store.FreeSupersededSlots();  // No durable record refers to an earlier root.
+  store.FreeSupersededSpace();  // No durable record refers to an earlier root.
   return absl::OkStatus();
 }
 

@@ -1,9 +1,8 @@
-#include "storage/pages/page_store.h"
+#include "storage/pages/slot_store.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include <deque>
 #include <filesystem>
 #include <map>
 #include <random>
@@ -11,49 +10,14 @@
 
 #include "storage/format/data_directory.h"
 #include "storage/testing/local_nodes.h"
+#include "storage/testing/page_model.h"
 
 namespace tusker::storage {
 namespace {
 
 constexpr VolumeId kVolumeId = 3;
-constexpr uint64_t kLineageId = 5;
 
-PageUpdate MakeImage(page::PageId page_id, Lsn lsn, bool is_blank = false) {
-  std::shared_ptr<Block> block = CopyBlock(GetZeroBlock()->bytes);
-  page::SetPageLsn(block->bytes, lsn);
-  block->bytes[page::kPageHeaderBytes] = is_blank ? 0 : 1;
-  return {page_id, block};
-}
-
-// Makes random redo, and applies it to its own copy of each page.
-class PageModel {
- public:
-  PageUpdate MakeRedo(page::PageId page_id, size_t record_count, size_t record_bytes) {
-    PageUpdate update{page_id};
-    Block& image = images_[page_id];
-    for (size_t index = 0; index < record_count; ++index) {
-      std::string& redo = redo_.emplace_back();
-      page::AppendWriteRecord(redo, page_id, page::GetPageLsn(image.bytes),
-                              page::kPageHeaderBytes + generator_() % 4000,
-                              std::string(record_bytes, static_cast<char>(1 + generator_() % 255)));
-      LoggedRecord& record = update.records.emplace_back(LoggedRecord{lsn_ += redo.size()});
-      page::RedoReader(redo).ReadRecord(record.redo);
-      EXPECT_EQ(page::ApplyRedo(image.bytes, record.redo, record.lsn), page::ApplyResult::kApplied);
-    }
-    page::SetPageChecksum(image.bytes, kLineageId, page_id);
-    return update;
-  }
-  const std::map<page::PageId, Block>& GetImages() const { return images_; }
-  Lsn GetLogBytes() const { return lsn_; }
-
- private:
-  std::mt19937_64 generator_{1};
-  std::map<page::PageId, Block> images_;
-  std::deque<std::string> redo_;
-  Lsn lsn_ = 0;
-};
-
-class PageStoreTest : public testing::Test {
+class SlotStoreTest : public testing::Test {
  protected:
   void RunOnFiber(io::Task body) { io::RunOnFiber(thread_.GetLoop(), std::move(body)); }
   std::string GetPath() const { return directory_.GetPath() + "/" + GetPageFileName(kVolumeId); }
@@ -63,7 +27,7 @@ class PageStoreTest : public testing::Test {
     return attributes.st_blocks * 512;
   }
 
-  static void StoreUpdates(PageStore& store, std::vector<PageUpdate> updates) {
+  static void StoreUpdates(SlotStore& store, std::vector<PageUpdate> updates) {
     std::ranges::sort(updates, {}, &PageUpdate::page_id);
     std::map<uint32_t, std::vector<PageUpdate>> leaves;
     for (const PageUpdate& update : updates) leaves[update.page_id / kMapFanout].push_back(update);
@@ -71,15 +35,15 @@ class PageStoreTest : public testing::Test {
       ASSERT_TRUE(store.Update(leaf_updates, CachePolicy::kFill, [](int64_t, double) {}).value().empty());
   }
 
-  static StoreRoot Publish(PageStore& store) {
+  static StoreRoot Publish(SlotStore& store) {
     StoreRoot root = store.Flush().value();
-    store.FreeSupersededSlots();
+    store.FreeSupersededSpace();
     return root;
   }
 
-  static void ExpectPages(PageStore& store, const std::map<page::PageId, Lsn>& expected_lsns) {
+  static void ExpectPages(SlotStore& store, const std::map<page::PageId, Lsn>& expected_lsns) {
     for (const auto& [page_id, lsn] : expected_lsns) {
-      const auto image = store.Read(page_id);
+      const auto image = store.Read(page_id, nullptr);
       ASSERT_EQ(image.status(), absl::OkStatus());
       ASSERT_EQ(page::GetPageLsn((*image)->bytes), lsn) << "page " << page_id;
     }
@@ -93,13 +57,13 @@ class PageStoreTest : public testing::Test {
   StoreResources resources_{io::GetSystemDisk(), fibers_, cache_, options_, directory_.GetPath()};
 };
 
-TEST_F(PageStoreTest, RandomUpdatesTakeFewWritesAndAPageAtMostThreeReads) {
+TEST_F(SlotStoreTest, RandomUpdatesTakeFewWritesAndAPageAtMostThreeReads) {
   RunOnFiber([&] {
     std::mt19937_64 generator(1);
     PageModel model;
     StoreRoot root;
     for (int round = 0; round < 60; ++round) {
-      PageStore store(resources_, kVolumeId, kLineageId, root);
+      SlotStore store(resources_, kVolumeId, kLineageId, root);
       std::vector<PageUpdate> updates;
       for (page::PageId page_id = 0; page_id < kMapFanout; ++page_id) {
         if (const size_t count = generator() % 6) updates.push_back(model.MakeRedo(page_id, count, 115));
@@ -107,21 +71,21 @@ TEST_F(PageStoreTest, RandomUpdatesTakeFewWritesAndAPageAtMostThreeReads) {
       StoreUpdates(store, updates);
       root = Publish(store);
       if (round % 7 != 0) continue;
-      ASSERT_TRUE(store.Read(0).ok());  // Caches the leaves.
+      ASSERT_TRUE(store.Read(0, nullptr).ok());  // Caches the leaves.
       for (const auto& [page_id, image] : model.GetImages()) {
-        const uint64_t read_count_before = resources_.read_block_count;
-        ASSERT_TRUE(store.Read(page_id).value()->GetView() == image.GetView()) << "page " << page_id;
-        ASSERT_LE(resources_.read_block_count - read_count_before, 3);
+        const uint64_t read_count_before = resources_.GetReadBlockCount();
+        ASSERT_TRUE(store.Read(page_id, nullptr).value()->GetView() == image.GetView()) << "page " << page_id;
+        ASSERT_LE(resources_.GetReadBlockCount() - read_count_before, 3);
       }
     }
-    EXPECT_LT(resources_.written_block_count * page::kPageBytes, 6 * model.GetLogBytes());
+    EXPECT_LT(resources_.GetWrittenBlockCount() * page::kPageBytes, 6 * model.GetLogBytes());
   });
 }
 
-TEST_F(PageStoreTest, DetectsADamagedOrStaleDeltaBlock) {
+TEST_F(SlotStoreTest, DetectsADamagedOrStaleDeltaBlock) {
   RunOnFiber([&] {
     PageModel model;
-    PageStore store(resources_, kVolumeId, kLineageId, {});
+    SlotStore store(resources_, kVolumeId, kLineageId, {});
     const auto make_redo = [&] {
       return std::vector{model.MakeRedo(1, 1, 9), model.MakeRedo(2, 1, 9), model.MakeRedo(3, 1, 9)};
     };
@@ -129,35 +93,35 @@ TEST_F(PageStoreTest, DetectsADamagedOrStaleDeltaBlock) {
     // in 1.
     StoreUpdates(store, make_redo());
     StoreUpdates(store, make_redo());
-    ASSERT_TRUE(store.Read(2).ok());
+    ASSERT_TRUE(store.Read(2, nullptr).ok());
     FlipBit(GetPath(), 3 * page::kPageBytes + 20);
-    EXPECT_TRUE(absl::IsDataLoss(store.Read(2).status()));
+    EXPECT_TRUE(absl::IsDataLoss(store.Read(2, nullptr).status()));
 
     const std::string stale_block =
         io::ReadFile(resources_.disk, GetPath())->substr(page::kPageBytes, page::kPageBytes);
     ASSERT_TRUE(
         resources_.disk.Open(GetPath(), {}).value()->WriteDurably(3 * page::kPageBytes, stale_block).ok());
-    EXPECT_TRUE(absl::IsDataLoss(store.Read(2).status()));
+    EXPECT_TRUE(absl::IsDataLoss(store.Read(2, nullptr).status()));
     EXPECT_EQ(*store.Update(make_redo(), CachePolicy::kFill, [](int64_t, double) {}),
               (std::vector<page::PageId>{1, 2, 3}));
   });
 }
 
-TEST_F(PageStoreTest, TheFirstWriteReadsTheWholeMapOnlyWithoutAStoredBitmap) {
+TEST_F(SlotStoreTest, TheFirstWriteReadsTheWholeMapOnlyWithoutAStoredBitmap) {
   RunOnFiber([&] {
     constexpr size_t kLeafCount = 200;
     std::map<page::PageId, Lsn> lsns;
-    PageStore first_store(resources_, kVolumeId, kLineageId, {});
+    SlotStore first_store(resources_, kVolumeId, kLineageId, {});
     for (page::PageId page_id = 0; page_id < kLeafCount * kMapFanout; page_id += kMapFanout)
       StoreUpdates(first_store, {MakeImage(page_id, lsns[page_id] = 1)});
     StoreRoot root = Publish(first_store);
     const auto count_reads_of_first_write = [&] {
-      const uint64_t read_count_before = resources_.read_block_count;
-      PageStore store(resources_, kVolumeId, kLineageId, root);
+      const uint64_t read_count_before = resources_.GetReadBlockCount();
+      SlotStore store(resources_, kVolumeId, kLineageId, root);
       StoreUpdates(store, {MakeImage(0, ++lsns[0])});
       const uint64_t block_count = std::exchange(root, Publish(store)).block_count;
       EXPECT_EQ(root.block_count, block_count);
-      const uint64_t read_count = resources_.read_block_count - read_count_before;
+      const uint64_t read_count = resources_.GetReadBlockCount() - read_count_before;
       ExpectPages(store, lsns);
       return read_count;
     };
@@ -170,10 +134,10 @@ TEST_F(PageStoreTest, TheFirstWriteReadsTheWholeMapOnlyWithoutAStoredBitmap) {
   });
 }
 
-TEST_F(PageStoreTest, FreedPagesKeepTheirLsnAndTakeNoSpace) {
+TEST_F(SlotStoreTest, FreedPagesKeepTheirLsnAndTakeNoSpace) {
   RunOnFiber([&] {
     std::map<page::PageId, Lsn> lsns;
-    PageStore store(resources_, kVolumeId, kLineageId, {});
+    SlotStore store(resources_, kVolumeId, kLineageId, {});
     for (const bool is_blank : {false, true}) {
       std::vector<PageUpdate> updates;
       for (page::PageId page_id = is_blank ? 10 : 0; page_id < 1000; ++page_id)
@@ -189,14 +153,14 @@ TEST_F(PageStoreTest, FreedPagesKeepTheirLsnAndTakeNoSpace) {
   });
 }
 
-TEST_F(PageStoreTest, ThePublishedRootSurvivesLaterWrites) {
+TEST_F(SlotStoreTest, ThePublishedRootSurvivesLaterWrites) {
   RunOnFiber([&] {
     std::mt19937_64 generator(1);
     StoreRoot published_root;
     std::map<page::PageId, Lsn> published_lsns;
     Lsn lsn = 0;
     for (int boot = 0; boot < 12; ++boot) {
-      PageStore store(resources_, kVolumeId, kLineageId, published_root);
+      SlotStore store(resources_, kVolumeId, kLineageId, published_root);
       ASSERT_NO_FATAL_FAILURE(ExpectPages(store, published_lsns));
       std::map<page::PageId, Lsn> lsns = published_lsns;
       for (int round = 0; round < 5; ++round) {
@@ -213,7 +177,7 @@ TEST_F(PageStoreTest, ThePublishedRootSurvivesLaterWrites) {
         if (generator() % 4 == 0) continue;  // As if the journal had not taken the root.
         published_root = root;
         published_lsns = lsns;
-        store.FreeSupersededSlots();
+        store.FreeSupersededSpace();
         if (generator() % 2 == 0) store.Unload();
       }
     }
@@ -221,32 +185,33 @@ TEST_F(PageStoreTest, ThePublishedRootSurvivesLaterWrites) {
   });
 }
 
-TEST_F(PageStoreTest, ListsThePagesThatChanged) {
+TEST_F(SlotStoreTest, ListsThePagesThatChanged) {
   RunOnFiber([&] {
-    PageStore store(resources_, kVolumeId, kLineageId, {});
+    SlotStore store(resources_, kVolumeId, kLineageId, {});
     const std::vector images = {MakeImage(1, 10), MakeImage(2, 30), MakeImage(600, 10), MakeImage(9000, 40)};
     StoreUpdates(store, images);
     EXPECT_EQ(*store.ListPagesAfter(10, 0, 10), (std::vector<page::PageId>{2, 9000}));
-    PageStore reopened(resources_, kVolumeId, kLineageId, *store.Flush());
+    SlotStore reopened(resources_, kVolumeId, kLineageId, *store.Flush());
     EXPECT_EQ(*reopened.ListPagesAfter(10, 0, 10), (std::vector<page::PageId>{2, 9000}));
     EXPECT_EQ(*reopened.ListPagesAfter(0, 2, 2), (std::vector<page::PageId>{2, 600}));
   });
 }
 
-TEST_F(PageStoreTest, DetectsAFlippedBitInAPageALeafOrADirectory) {
+TEST_F(SlotStoreTest, DetectsAFlippedBitInAPageALeafOrADirectory) {
   RunOnFiber([&] {
-    PageStore store(resources_, kVolumeId, kLineageId, {});
+    SlotStore store(resources_, kVolumeId, kLineageId, {});
     StoreUpdates(store, {MakeImage(1, 10)});
     const StoreRoot root = *store.Flush();
     for (uint64_t slot = 1; slot <= 3; ++slot) {
       for (const size_t offset : {size_t{0}, page::kChecksumOffset, page::kPageBytes - 1}) {
         FlipBit(GetPath(), slot * page::kPageBytes + offset);
-        EXPECT_TRUE(absl::IsDataLoss(PageStore(resources_, kVolumeId, kLineageId, root).Read(1).status()));
+        EXPECT_TRUE(
+            absl::IsDataLoss(SlotStore(resources_, kVolumeId, kLineageId, root).Read(1, nullptr).status()));
         FlipBit(GetPath(), slot * page::kPageBytes + offset);
       }
     }
-    EXPECT_TRUE(PageStore(resources_, kVolumeId, kLineageId, root).Read(1).ok());
-    EXPECT_FALSE(PageStore(resources_, kVolumeId, kLineageId + 1, root).Read(1).ok());
+    EXPECT_TRUE(SlotStore(resources_, kVolumeId, kLineageId, root).Read(1, nullptr).ok());
+    EXPECT_FALSE(SlotStore(resources_, kVolumeId, kLineageId + 1, root).Read(1, nullptr).ok());
   });
 }
 

@@ -1,0 +1,170 @@
+#include "storage/runs/merge_policy.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr int64_t kMaxFoldsPerVolume = 2;
+constexpr size_t kMaxInputCount = 16;
+// A run is rewritten alone once folds have left less than this fraction of it.
+constexpr uint64_t kMinLiveDivisor = 8;
+// A partition is folded as if it had at least this fraction of its pages. So a small volume has only runs.
+constexpr uint32_t kMinFoldedPageDivisor = 4;
+// Fewer freed pages than this fraction of a partition cause no fold.
+constexpr uint32_t kMinFreedPageDivisor = 32;
+
+class MergePlanner {
+ public:
+  MergePlanner(const RunVolume& volume, const RunLayout& layout, const MergeConstraints& constraints)
+      : volume_(volume),
+        options_(volume.resources.store.options),
+        layout_(layout),
+        constraints_(constraints) {
+    for (const RunFilePointer& run : layout.runs) live_bytes_.push_back(AddUsage(*run));
+  }
+
+  std::optional<MergePlan> PlanRunMerge() const {
+    for (size_t index = 0; index < layout_.runs.size(); ++index) {
+      if (IsAvailable(index) && NeedsRewrite(index)) return MakeRunPlan(index, index + 1);
+    }
+    for (size_t end = layout_.runs.size(); end > 1; --end) {
+      if (const size_t first = FindFirstInput(end); first != end) return MakeRunPlan(first, end);
+    }
+    return std::nullopt;
+  }
+
+  std::optional<MergePlan> PlanFold() const {
+    if (std::ranges::count_if(constraints_.running_plans, &MergePlan::is_fold) >= kMaxFoldsPerVolume)
+      return std::nullopt;
+    std::optional<uint32_t> best_index;
+    double best_urgency = 1;
+    for (const auto& [index, partition] : layout_.partitions) {
+      const double urgency = ComputeFoldUrgency(index, partition);
+      if (urgency < best_urgency || !CanFold(index)) continue;
+      best_urgency = urgency;
+      best_index = index;
+    }
+    if (!best_index.has_value()) return std::nullopt;
+    return MergePlan{true, layout_.ListFiles(volume_, *best_index), {*best_index}, layout_.last_sequence};
+  }
+
+ private:
+  // Returns the bytes of the run that no fold has taken.
+  uint64_t AddUsage(RunFile& run) {
+    const absl::StatusOr<const RunDirectory*> directory = run.ReadDirectory();
+    if (!directory.ok()) return GetRunFileBytes(run.GetRecord());
+    uint64_t live_bytes = 0;
+    for (const PartitionUsage& usage : (*directory)->partitions) {
+      const auto partition = layout_.partitions.find(usage.index);
+      if (partition == layout_.partitions.end() ||
+          partition->second.folded_sequence >= run.GetRecord().sequence)
+        continue;
+      PartitionUsage& total = unfolded_usage_[usage.index];
+      total.byte_count += usage.byte_count;
+      total.freed_page_count += usage.freed_page_count;
+      live_bytes += usage.byte_count;
+    }
+    return live_bytes;
+  }
+
+  bool IsAvailable(size_t index) const {
+    const RunFilePointer& run = layout_.runs[index];
+    return !constraints_.failed_file_numbers.contains(run->GetRecord().number) &&
+           std::ranges::none_of(constraints_.running_plans, [&](const MergePlan& plan) {
+             return !plan.is_fold && std::ranges::count(plan.inputs, run) > 0;
+           });
+  }
+
+  bool NeedsRewrite(size_t index) const {
+    const RunFile& run = *layout_.runs[index];
+    const uint64_t file_bytes = run.GetRecord().directory_offset;
+    return run.needs_rewrite || live_bytes_[index] == 0 ||
+           file_bytes > kMinLiveDivisor * live_bytes_[index] + options_.runs.write_bytes;
+  }
+
+  // A run must be wholly inside or outside of what a fold takes.
+  bool IsSplitByFold(size_t first, size_t end) const {
+    return std::ranges::any_of(constraints_.running_plans, [&](const MergePlan& plan) {
+      return plan.is_fold && layout_.runs[first]->GetRecord().sequence <= plan.sequence &&
+             plan.sequence < layout_.runs[end - 1]->GetRecord().sequence;
+    });
+  }
+
+  // The start of the longest range of runs before `end` that is worth merging, or else `end`.
+  size_t FindFirstInput(size_t end) const {
+    const RunOptions& options = options_.runs;
+    const bool has_backlog = layout_.runs.size() >= options.max_run_count / 2;
+    size_t best_first = end;
+    uint64_t newer_bytes = 0;
+    uint64_t saved_read_count = 0;
+    for (size_t count = 1; count <= std::min(end, kMaxInputCount); ++count) {
+      const size_t first = end - count;
+      if (!IsAvailable(first) || IsSplitByFold(first, end)) break;
+      // A smaller file costs as much as one write.
+      const uint64_t byte_count = std::max<uint64_t>(live_bytes_[first], options.write_bytes);
+      if (count > 1) saved_read_count += layout_.runs[first]->shared_read_count;
+      // The oldest run of a tier may be half as large again as the mean of the others.
+      const bool is_tier =
+          count >= options.runs_per_tier && 2 * (options.runs_per_tier - 1) * byte_count <= 3 * newer_bytes;
+      newer_bytes += byte_count;
+      const bool saves_reads =
+          end == layout_.runs.size() && saved_read_count * options.merged_bytes_per_saved_read >= newer_bytes;
+      if (is_tier || saves_reads || (has_backlog && count == options.runs_per_tier)) best_first = first;
+    }
+    return best_first;
+  }
+
+  MergePlan MakeRunPlan(size_t first, size_t end) const {
+    MergePlan plan{.sequence = layout_.runs[end - 1]->GetRecord().sequence};
+    for (size_t index = end; index-- > first;) plan.inputs.push_back(layout_.runs[index]);
+    for (const auto& [index, partition] : layout_.partitions) {
+      if (partition.folded_sequence < plan.sequence) plan.partition_indexes.push_back(index);
+    }
+    return plan;
+  }
+
+  bool CanFold(uint32_t index) const {
+    return !constraints_.failed_partition_indexes.contains(index) &&
+           std::ranges::none_of(constraints_.running_plans, [&](const MergePlan& plan) {
+             return plan.is_fold && plan.partition_indexes.front() == index;
+           });
+  }
+
+  // A fold is due from 1 on: for the amount of redo, or because it would free half of the partition.
+  double ComputeFoldUrgency(uint32_t index, const Partition& partition) const {
+    if (partition.base != nullptr && partition.base->needs_rewrite) return 1;
+    const auto usage = unfolded_usage_.find(index);
+    if (usage == unfolded_usage_.end()) return 0;
+    // Under uniform writes, all partitions would otherwise be due at once.
+    const double jitter =
+        0.5 + static_cast<double>(HashInteger(partition.folded_sequence << 32 | index) % 1024) / 1024;
+    const double max_bytes =
+        jitter * static_cast<double>(options_.max_delta_bytes) *
+        std::max(partition.page_count, volume_.pages_per_partition / kMinFoldedPageDivisor);
+    const double max_freed_count =
+        std::max(partition.page_count, volume_.pages_per_partition / kMinFreedPageDivisor);
+    return std::max(static_cast<double>(usage->second.byte_count) / std::max(max_bytes, 1.0),
+                    usage->second.freed_page_count / std::max(max_freed_count, 1.0));
+  }
+
+  const RunVolume& volume_;
+  const StorageNodeOptions& options_;
+  const RunLayout& layout_;
+  const MergeConstraints& constraints_;
+  std::vector<uint64_t> live_bytes_;  // Of each run.
+  absl::flat_hash_map<uint32_t, PartitionUsage> unfolded_usage_;
+};
+
+}  // namespace
+
+std::optional<MergePlan> PlanMerge(const RunVolume& volume, const RunLayout& layout,
+                                   const MergeConstraints& constraints) {
+  const MergePlanner planner(volume, layout, constraints);
+  std::optional<MergePlan> plan = planner.PlanRunMerge();
+  return plan.has_value() ? plan : planner.PlanFold();
+}
+
+}  // namespace tusker::storage

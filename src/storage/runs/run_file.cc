@@ -1,0 +1,167 @@
+#include "storage/runs/run_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "common/fault_injection.h"
+#include "common/status.h"
+#include "storage/format/data_directory.h"
+
+namespace tusker::storage {
+
+std::string RunVolume::GetFilePath(uint64_t file_number) const {
+  return resources.store.directory + "/" + GetRunFileName(volume_id, file_number);
+}
+
+RunFile::RunFile(const RunVolume& volume, const RunFileRecord& record, uint64_t cache_namespace_id,
+                 std::optional<RunDirectory> directory)
+    : volume_(volume),
+      record_(record),
+      cache_namespace_id_(cache_namespace_id),
+      directory_(std::move(directory)),
+      has_directory_(directory_.has_value()) {}
+
+RunFile::~RunFile() {
+  volume_.resources.open_files.CloseFile(cache_namespace_id_);
+  if (!directory_.has_value()) return;
+  for (const IndexBlockRecord& block : directory_->index_blocks)
+    volume_.resources.store.cache.Erase({cache_namespace_id_, block.offset});
+}
+
+absl::Status RunFile::MakeDamageError(uint64_t offset) const {
+  return absl::DataLossError(
+      fmt::format("{} is unreadable or damaged at offset {}", volume_.GetFilePath(record_.number), offset));
+}
+
+absl::StatusOr<std::string_view> RunFile::ReadBytes(uint64_t offset, uint64_t byte_count,
+                                                    ReadWindow& window) {
+  const uint64_t file_bytes = GetRunFileBytes(record_);
+  if (offset > file_bytes || byte_count > file_bytes - offset) return MakeDamageError(offset);
+  const auto is_in_window = [&] {
+    return offset >= window.offset && offset + byte_count <= window.offset + window.byte_count;
+  };
+  if (!is_in_window()) {
+    const auto file = volume_.resources.open_files.OpenFile(
+        cache_namespace_id_, [&] { return volume_.GetFilePath(record_.number); });
+    if (!file.ok()) return absl::IsResourceExhausted(file.status()) ? file.status() : MakeDamageError(offset);
+    window.offset = offset - offset % io::kDirectIoAlignment;
+    window.byte_count = 0;
+    const auto read_through = [&](uint64_t end_offset) {
+      const size_t read_bytes = std::min(AlignForDirectIo(end_offset), file_bytes) - window.offset;
+      if (window.buffer.size() < read_bytes) window.buffer = io::AlignedBuffer(read_bytes);
+      window.byte_count = (*file)->Read(window.offset, {window.buffer.data(), read_bytes}).value_or(0);
+      volume_.resources.store.CountRead(read_bytes);
+    };
+    if (window.read_ahead_bytes > byte_count + io::kDirectIoAlignment)
+      read_through(window.offset + window.read_ahead_bytes);
+    // An unreadable block further on also fails the longer read.
+    if (!is_in_window()) read_through(offset + byte_count);
+    if (!is_in_window()) return MakeDamageError(offset);
+  }
+  return std::string_view(window.buffer.data() + (offset - window.offset), byte_count);
+}
+
+absl::StatusOr<std::string_view> RunFile::ReadIndexBytes(uint64_t offset, uint32_t byte_count,
+                                                         uint32_t checksum, ReadWindow& window) {
+  absl::StatusOr<std::string_view> bytes = ReadBytes(offset, byte_count, window);
+  if (bytes.ok() && ComputeChecksum(*bytes, volume_.lineage_id) != checksum) bytes = MakeDamageError(offset);
+  const std::lock_guard lock(mutex_);
+  if (bytes.ok()) index_error_offsets_.erase(offset);
+  if (absl::IsDataLoss(bytes.status())) {
+    CountRarePath("run_index_damaged");
+    index_error_offsets_.insert(offset);
+  }
+  return bytes;
+}
+
+absl::StatusOr<const RunDirectory*> RunFile::ReadDirectory() {
+  if (has_directory_) return &*directory_;
+  ReadWindow window;
+  auto bytes =
+      ReadIndexBytes(record_.directory_offset, record_.directory_bytes, record_.directory_checksum, window);
+  if (!bytes.ok())
+    bytes = ReadIndexBytes(GetSecondDirectoryOffset(record_), record_.directory_bytes,
+                           record_.directory_checksum, window);
+  TUSKER_RETURN_IF_ERROR(bytes.status());
+  std::optional<RunDirectory> directory = Decode<RunDirectory>(*bytes);
+  if (!directory.has_value()) return MakeDamageError(record_.directory_offset);
+  const std::lock_guard lock(mutex_);
+  if (!directory_.has_value()) directory_ = std::move(directory);
+  has_directory_ = true;
+  return &*directory_;
+}
+
+absl::StatusOr<BlockPointer> RunFile::ReadIndexBlock(const IndexBlockRecord& block, CachePolicy policy) {
+  BlockCache& cache = volume_.resources.store.cache;
+  const BlockCache::Key key{cache_namespace_id_, block.offset};
+  if (BlockPointer cached = policy != CachePolicy::kBypass ? cache.Find(key) : nullptr) return cached;
+  ReadWindow window;
+  TUSKER_ASSIGN_OR_RETURN(const std::string_view bytes,
+                          ReadIndexBytes(block.offset, block.byte_count, block.checksum, window));
+  BlockPointer copy = CopyToBlock(bytes);
+  if (policy != CachePolicy::kBypass)
+    cache.Insert(key, copy,
+                 policy == CachePolicy::kFill ? BlockCache::kProtected : BlockCache::kProbationary);
+  return copy;
+}
+
+absl::StatusOr<std::string_view> RunFile::ReadPieces(const RunEntry& entry, ReadWindow& window) {
+  if (entry.kind == RunEntryKind::kBlank) return std::string_view();
+  if (entry.kind == RunEntryKind::kUnknown || entry.byte_count < kEntryChecksumBytes)
+    return MakeDamageError(entry.offset);
+  TUSKER_ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(entry.offset, entry.byte_count, window));
+  const std::string_view pieces = bytes.substr(kEntryChecksumBytes);
+  if (Load<uint32_t>(bytes.data()) != ComputeEntryChecksum(volume_.lineage_id, entry, pieces))
+    return MakeDamageError(entry.offset);
+  return pieces;
+}
+
+bool RunFile::HasIndexError() {
+  const std::lock_guard lock(mutex_);
+  return !index_error_offsets_.empty();
+}
+
+absl::Status RunFile::VerifyIndex() {
+  for (const uint64_t offset : {record_.directory_offset, GetSecondDirectoryOffset(record_)}) {
+    ReadWindow window;
+    TUSKER_RETURN_IF_ERROR(
+        ReadIndexBytes(offset, record_.directory_bytes, record_.directory_checksum, window).status());
+  }
+  TUSKER_ASSIGN_OR_RETURN(const RunDirectory* const directory, ReadDirectory());
+  for (const IndexBlockRecord& block : directory->index_blocks)
+    TUSKER_RETURN_IF_ERROR(ReadIndexBlock(block, CachePolicy::kBypass).status());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> RunCursor::SeekEntry(uint64_t page_id, uint64_t end_page_id) {
+  const RunFileRecord& record = file_.GetRecord();
+  page_id = std::max<uint64_t>({page_id, record.first_page_id, entry_.page_id});
+  if (page_id > record.last_page_id || page_id >= end_page_id) return kPageIdLimit;
+  if (page_id >= block_end_page_id_) {
+    const absl::StatusOr<const RunDirectory*> directory = file_.ReadDirectory();
+    if (absl::IsResourceExhausted(directory.status())) return directory.status();
+    block_ = nullptr;
+    page::PageId last_page_id = record.last_page_id;
+    if (directory.ok()) {
+      const std::vector<IndexBlockRecord>& blocks = (*directory)->index_blocks;
+      auto block = std::ranges::lower_bound(blocks, page_id, {}, &IndexBlockRecord::last_page_id);
+      while (block != blocks.end() && block->first_page_id < end_page_id && block->max_lsn < min_lsn_)
+        ++block;
+      if (block == blocks.end() || block->first_page_id >= end_page_id) return kPageIdLimit;
+      absl::StatusOr<BlockPointer> content = file_.ReadIndexBlock(*block, policy_);
+      if (absl::IsResourceExhausted(content.status())) return content.status();
+      block_ = std::move(content).value_or(nullptr);
+      if (block_ != nullptr) reader_ = IndexBlockReader(block_->GetView().substr(0, block->byte_count));
+      page_id = std::max<uint64_t>(page_id, block->first_page_id);
+      last_page_id = block->last_page_id;
+    }
+    block_end_page_id_ = uint64_t{last_page_id} + 1;
+  }
+  entry_ = {.page_id = static_cast<page::PageId>(page_id)};
+  if (block_ != nullptr) entry_ = reader_.SeekEntry(entry_.page_id).value_or(entry_);
+  return entry_.page_id;
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,138 @@
+// An immutable file of entries that ascend by page id:
+//
+//   PageFileHeader, (entries, their index block)..., directory, padding, the directory again, padding
+//
+// The volume's record has the directory's checksum, the directory has those of the index blocks, and an
+// entry's checksum is seeded with its index entry.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "storage/pages/page_cache.h"
+#include "storage/runs/run_index.h"
+#include "storage/runs/run_resources.h"
+
+namespace tusker::storage {
+
+struct IndexBlockRecord {
+  page::PageId first_page_id = 0;
+  page::PageId last_page_id = 0;
+  Lsn max_lsn = 0;
+  uint64_t offset = 0;
+  uint32_t byte_count = 0;
+  uint32_t checksum = 0;
+  TUSKER_FIELDS(first_page_id, last_page_id, max_lsn, offset, byte_count, checksum)
+};
+
+// A file's entries in one partition.
+struct PartitionUsage {
+  uint32_t index = 0;
+  uint32_t freed_page_count = 0;
+  uint64_t byte_count = 0;  // With an estimate for their index entries, so never zero.
+  TUSKER_FIELDS(index, freed_page_count, byte_count)
+};
+
+struct RunDirectory {
+  std::vector<IndexBlockRecord> index_blocks;
+  std::vector<PartitionUsage> partitions;
+  TUSKER_FIELDS(index_blocks, partitions)
+};
+
+// What the files of one volume have in common.
+struct RunVolume {
+  RunResources& resources;
+  VolumeId volume_id = 0;
+  uint64_t lineage_id = 0;
+  uint32_t pages_per_partition = 0;
+
+  std::string GetFilePath(uint64_t file_number) const;
+  uint64_t GetFirstPageId(uint64_t partition_index) const { return partition_index * pages_per_partition; }
+};
+
+constexpr uint64_t AlignForDirectIo(uint64_t byte_count) {
+  return (byte_count + io::kDirectIoAlignment - 1) / io::kDirectIoAlignment * io::kDirectIoAlignment;
+}
+
+inline uint64_t GetSecondDirectoryOffset(const RunFileRecord& record) {
+  return AlignForDirectIo(record.directory_offset + record.directory_bytes);
+}
+
+inline uint64_t GetRunFileBytes(const RunFileRecord& record) {
+  return GetSecondDirectoryOffset(record) + AlignForDirectIo(record.directory_bytes);
+}
+
+// The bytes of one file that were read last.
+struct ReadWindow {
+  size_t read_ahead_bytes = 0;
+  io::AlignedBuffer buffer;
+  uint64_t offset = 0;
+  size_t byte_count = 0;
+};
+
+// Thread-safe. The reads park. They fail with kDataLoss after a read error or a wrong checksum, either of
+// which may pass, and with kResourceExhausted if the process has no free descriptor.
+class RunFile {
+ public:
+  // `cache_namespace_id` is unique to the file. Without `directory`, that is read on first use.
+  RunFile(const RunVolume& volume, const RunFileRecord& record, uint64_t cache_namespace_id,
+          std::optional<RunDirectory> directory = std::nullopt);
+  ~RunFile();
+
+  const RunFileRecord& GetRecord() const { return record_; }
+  // The result is valid as long as the file.
+  absl::StatusOr<const RunDirectory*> ReadDirectory();
+  absl::StatusOr<BlockPointer> ReadIndexBlock(const IndexBlockRecord& block, CachePolicy policy);
+  // The result points into `window`.
+  absl::StatusOr<std::string_view> ReadPieces(const RunEntry& entry, ReadWindow& window);
+  // Reads both directories and every index block from the disk.
+  absl::Status VerifyIndex();
+  // True if the last read of a directory or of an index block has failed.
+  bool HasIndexError();
+
+  // The misses that read both this run and a newer one.
+  std::atomic<uint64_t> shared_read_count{0};
+  std::atomic<bool> needs_rewrite{false};
+  // A journal record may list it.
+  std::atomic<bool> is_published{false};
+
+ private:
+  absl::StatusOr<std::string_view> ReadBytes(uint64_t offset, uint64_t byte_count, ReadWindow& window);
+  absl::StatusOr<std::string_view> ReadIndexBytes(uint64_t offset, uint32_t byte_count, uint32_t checksum,
+                                                  ReadWindow& window);
+  absl::Status MakeDamageError(uint64_t offset) const;
+
+  const RunVolume volume_;
+  const RunFileRecord record_;
+  const uint64_t cache_namespace_id_;
+  std::mutex mutex_;
+  absl::btree_set<uint64_t> index_error_offsets_;  // Guarded by `mutex_`.
+  std::optional<RunDirectory> directory_;          // Set once, under `mutex_`.
+  std::atomic<bool> has_directory_;
+};
+
+using RunFilePointer = std::shared_ptr<RunFile>;
+
+// Iterates over the index of a file. Where that is damaged, it yields a kUnknown entry for every page id.
+class RunCursor {
+ public:
+  // It may skip the entries below `min_lsn`.
+  RunCursor(RunFile& file, CachePolicy policy, Lsn min_lsn = 0)
+      : file_(file), policy_(policy), min_lsn_(min_lsn) {}
+
+  // Moves to the first entry from `page_id` on, and returns its page id. A result from `end_page_id` on says
+  // only that no entry is before that. `page_id` must not decrease between calls. Parks.
+  absl::StatusOr<uint64_t> SeekEntry(uint64_t page_id, uint64_t end_page_id);
+  const RunEntry& GetEntry() const { return entry_; }
+  RunFile& GetFile() const { return file_; }
+
+ private:
+  RunFile& file_;
+  const CachePolicy policy_;
+  const Lsn min_lsn_;
+  uint64_t block_end_page_id_ = 0;
+  BlockPointer block_;  // Null if the index is damaged up to `block_end_page_id_`.
+  IndexBlockReader reader_;
+  RunEntry entry_;
+};
+
+}  // namespace tusker::storage

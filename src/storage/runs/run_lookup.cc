@@ -1,0 +1,106 @@
+#include "storage/runs/run_lookup.h"
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/status.h"
+#include "io/parallel.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr size_t kMaxConcurrentEntryReads = 8;
+
+absl::StatusOr<std::optional<RunEntry>> FindEntry(RunFile& file, page::PageId page_id) {
+  RunCursor cursor(file, CachePolicy::kFill);
+  TUSKER_ASSIGN_OR_RETURN(const uint64_t found_page_id, cursor.SeekEntry(page_id, uint64_t{page_id} + 1));
+  return found_page_id == page_id ? std::optional(cursor.GetEntry()) : std::nullopt;
+}
+
+struct EntryRead {
+  RunFile* file = nullptr;
+  RunEntry entry;
+  ReadWindow window;
+  absl::StatusOr<std::string_view> pieces = std::string_view();
+};
+
+}  // namespace
+
+absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> files, uint64_t lineage_id,
+                                              page::PageId page_id, const BlockPointer& cached_image) {
+  BlockPointer base = cached_image != nullptr ? cached_image : GetZeroBlock();
+  absl::InlinedVector<EntryRead, 4> reads;
+  for (const RunFilePointer& file : files) {
+    TUSKER_ASSIGN_OR_RETURN(const std::optional<RunEntry> entry, FindEntry(*file, page_id));
+    if (!entry.has_value()) continue;
+    if (entry->kind != RunEntryKind::kUnknown && entry->lsn <= page::GetPageLsn(base->bytes)) break;
+    if (!reads.empty()) ++file->shared_read_count;
+    reads.push_back({file.get(), *entry});
+    if (entry->kind == RunEntryKind::kDeltas) continue;
+    base = GetZeroBlock();
+    break;
+  }
+  if (reads.empty()) return base;
+
+  const auto read_entry = [&](size_t index) {
+    reads[index].pieces = reads[index].file->ReadPieces(reads[index].entry, reads[index].window);
+  };
+  if (reads.size() == 1) {
+    read_entry(0);
+  } else {
+    io::ForEachConcurrently(reads.size(), kMaxConcurrentEntryReads, read_entry);
+  }
+  const std::shared_ptr<Block> image = CopyBlock(base->bytes);
+  for (auto read = reads.rbegin(); read != reads.rend(); ++read) {
+    TUSKER_RETURN_IF_ERROR(read->pieces.status());
+    if (read->entry.kind == RunEntryKind::kBlank) page::SetPageLsn(image->bytes, read->entry.lsn);
+    if (!ApplyPieces(*read->pieces, page_id, *image) || page::GetPageLsn(image->bytes) < read->entry.lsn) {
+      return absl::DataLossError(
+          fmt::format("the redo of page {} through LSN {} does not apply", page_id, read->entry.lsn));
+    }
+  }
+  page::SetPageChecksum(image->bytes, lineage_id, page_id);
+  return image;
+}
+
+bool HasImageInRuns(std::span<const RunFilePointer> files, page::PageId page_id) {
+  return std::ranges::any_of(files, [&](const RunFilePointer& file) {
+    const RunEntryKind kind = FindEntry(*file, page_id).value_or(std::nullopt).value_or(RunEntry{}).kind;
+    return kind == RunEntryKind::kImage || kind == RunEntryKind::kBlank;
+  });
+}
+
+absl::Status ScanPages(std::span<RunCursor* const> cursors, uint64_t first_page_id, uint64_t end_page_id,
+                       PageVisitor visit) {
+  std::vector<uint64_t> page_ids(cursors.size());
+  std::vector<RunCursor*> page_cursors;
+  for (uint64_t next_page_id = first_page_id; !cursors.empty();) {
+    for (size_t index = 0; index < cursors.size(); ++index) {
+      if (next_page_id != first_page_id && page_ids[index] >= next_page_id) continue;
+      TUSKER_ASSIGN_OR_RETURN(page_ids[index], cursors[index]->SeekEntry(next_page_id, end_page_id));
+    }
+    const uint64_t page_id = std::ranges::min(page_ids);
+    if (page_id >= end_page_id) break;
+    page_cursors.clear();
+    for (size_t index = 0; index < cursors.size(); ++index) {
+      if (page_ids[index] != page_id) continue;
+      page_cursors.push_back(cursors[index]);
+      if (cursors[index]->GetEntry().kind != RunEntryKind::kDeltas) break;
+    }
+    if (!visit(page_cursors)) break;
+    next_page_id = page_id + 1;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ScanPages(std::span<const RunFilePointer> files, const ScanRange& range, PageVisitor visit) {
+  std::deque<RunCursor> cursors;
+  std::vector<RunCursor*> pointers;
+  for (const RunFilePointer& file : files)
+    pointers.push_back(&cursors.emplace_back(*file, range.policy, range.min_lsn));
+  return ScanPages(pointers, range.first_page_id, range.end_page_id, visit);
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,166 @@
+#include "storage/runs/run_merge.h"
+
+#include <algorithm>
+
+#include "common/fault_injection.h"
+#include "common/status.h"
+#include "io/parallel.h"
+#include "storage/runs/run_lookup.h"
+
+namespace tusker::storage {
+namespace {
+
+// Of the pages whose images are in files that the merge does not read sequentially.
+constexpr size_t kMaxConcurrentPageReads = 4;
+// Of max_delta_bytes. Such a page costs random reads, so its deltas may grow longer.
+constexpr int64_t kRandomReadDeltaFactor = 2;
+
+class RunMerge {
+ public:
+  RunMerge(const MergeEnvironment& environment, const MergePlan& plan, RunWriter& writer)
+      : environment_(environment),
+        options_(environment.volume.resources.store.options),
+        plan_(plan),
+        writer_(writer) {
+    cursors_.reserve(plan.inputs.size());
+    for (const RunFilePointer& file : plan.inputs) {
+      cursors_.emplace_back(*file, CachePolicy::kNoFill);
+      // The runs share two writes' worth of buffers.
+      const size_t divisor = file->GetRecord().sequence == 0 ? 1 : (plan.inputs.size() + 1) / 2;
+      windows_.push_back({.read_ahead_bytes = options_.runs.write_bytes / divisor});
+    }
+  }
+
+  absl::Status MergePartition(uint32_t partition_index) {
+    // A fold that has ended since the plan was made leaves none of the inputs in this list.
+    files_ = plan_.is_fold ? plan_.inputs : environment_.list_files(partition_index);
+    std::vector<RunCursor*> cursors;
+    for (RunCursor& cursor : cursors_) {
+      const auto file = std::ranges::find(files_, &cursor.GetFile(), &RunFilePointer::get);
+      if (file == files_.end()) continue;
+      cursors.push_back(&cursor);
+      older_files_ = {file + 1, files_.end()};
+    }
+    const RunVolume& volume = environment_.volume;
+    absl::Status status;
+    TUSKER_RETURN_IF_ERROR(ScanPages(cursors, volume.GetFirstPageId(partition_index),
+                                     volume.GetFirstPageId(uint64_t{partition_index} + 1),
+                                     [&](std::span<RunCursor* const> page_cursors) {
+                                       ConcatenateEntries(page_cursors);
+                                       if (page_count_ == pages_.size()) status = WritePages();
+                                       return status.ok();
+                                     }));
+    return status.ok() ? WritePages() : status;
+  }
+
+ private:
+  struct MergedPage {
+    EncodedPage encoded;
+    absl::Status status;
+  };
+
+  void ConcatenateEntries(std::span<RunCursor* const> cursors) {
+    MergedPage& page = pages_[page_count_++];
+    EncodedPage& encoded = page.encoded;
+    const RunEntry& oldest = cursors.back()->GetEntry();
+    page.status = absl::OkStatus();
+    encoded = {oldest.page_id, oldest.kind};
+    size_t byte_count = 0;
+    for (const RunCursor* cursor : cursors) byte_count += cursor->GetEntry().byte_count;
+    encoded.pieces.reserve(byte_count);
+    for (auto cursor = cursors.rbegin(); cursor != cursors.rend(); ++cursor) {
+      const RunEntry& entry = (*cursor)->GetEntry();
+      const auto pieces = (*cursor)->GetFile().ReadPieces(entry, windows_[*cursor - cursors_.data()]);
+      if (!pieces.ok()) return page.status.Update(pieces.status());
+      encoded.pieces += *pieces;
+      encoded.lsn = std::max(encoded.lsn, entry.lsn);
+    }
+    const auto delta_bytes = static_cast<int64_t>(CountDeltaBytes(encoded.pieces));
+    if (oldest.kind == RunEntryKind::kDeltas) {
+      if (plan_.is_fold || delta_bytes > kRandomReadDeltaFactor * options_.max_delta_bytes)
+        pages_without_image_.push_back(&page);
+    } else if (delta_bytes >
+               (oldest.kind == RunEntryKind::kBlank ? 0 : options_.runs.max_inline_delta_bytes)) {
+      Block image{};
+      page::SetPageLsn(image.bytes, oldest.lsn);
+      ReplaceByImage(page, image);
+    }
+  }
+
+  static void ReplaceByImage(MergedPage& page, Block& image) {
+    EncodedPage& encoded = page.encoded;
+    if (ApplyPieces(encoded.pieces, encoded.page_id, image) && page::GetPageLsn(image.bytes) >= encoded.lsn) {
+      encoded = EncodeImage(encoded.page_id, image);
+    } else {
+      page.status = absl::DataLossError("the stored redo of a page does not apply");
+    }
+  }
+
+  void ReadAndReplaceByImage(MergedPage& page) const {
+    CountRarePath("run_page_folded");
+    const page::PageId page_id = page.encoded.page_id;
+    const uint64_t lineage_id = environment_.volume.lineage_id;
+    BlockPointer cached_image = environment_.cache.Find(page_id);
+    // The root's highest LSN must cover the output.
+    const bool is_cache_ahead =
+        cached_image != nullptr && page::GetPageLsn(cached_image->bytes) > page.encoded.lsn;
+    const auto base =
+        ReadPageFromRuns(older_files_, lineage_id, page_id, is_cache_ahead ? nullptr : cached_image);
+    if (!base.ok()) return page.status.Update(base.status());
+    Block image = **base;
+    ReplaceByImage(page, image);
+  }
+
+  absl::Status WritePages() {
+    if (environment_.is_cancelled()) return absl::CancelledError("the merge was cancelled");
+    io::ForEachConcurrently(pages_without_image_.size(), kMaxConcurrentPageReads,
+                            [&](size_t index) { ReadAndReplaceByImage(*pages_without_image_[index]); });
+    pages_without_image_.clear();
+    absl::Status damage;
+    for (const auto& [encoded, status] : std::span(pages_).first(std::exchange(page_count_, 0))) {
+      if (status.ok()) {
+        // A blank page at LSN 0 only hides older entries.
+        if (encoded.lsn != 0 || !plan_.is_fold) TUSKER_RETURN_IF_ERROR(writer_.AddPage(encoded));
+      } else if (!absl::IsDataLoss(status)) {
+        return status;
+      } else if (HasNewerImage(encoded.page_id)) {
+        CountRarePath("damaged_run_entry_dropped");
+      } else {
+        environment_.report_damage(encoded.page_id);
+        damage = status;
+      }
+    }
+    return damage;
+  }
+
+  bool HasNewerImage(page::PageId page_id) const {
+    std::vector<RunFilePointer> files =
+        environment_.list_files(page_id / environment_.volume.pages_per_partition);
+    std::erase_if(files,
+                  [&](const RunFilePointer& file) { return file->GetRecord().sequence <= plan_.sequence; });
+    return HasImageInRuns(files, page_id);
+  }
+
+  const MergeEnvironment& environment_;
+  const StorageNodeOptions& options_;
+  const MergePlan& plan_;
+  RunWriter& writer_;
+  std::vector<RunCursor> cursors_;  // One for each input, as in `windows_`.
+  std::vector<ReadWindow> windows_;
+  std::vector<RunFilePointer> files_;            // Of the current partition.
+  std::span<const RunFilePointer> older_files_;  // Those of `files_` after the inputs.
+  std::vector<MergedPage> pages_{static_cast<size_t>(options_.pages_per_transfer)};
+  size_t page_count_ = 0;  // In `pages_`, not yet written.
+  std::vector<MergedPage*> pages_without_image_;
+};
+
+}  // namespace
+
+absl::Status MergeRuns(const MergeEnvironment& environment, const MergePlan& plan, RunWriter& writer) {
+  RunMerge merge(environment, plan, writer);
+  for (const uint32_t partition_index : plan.partition_indexes)
+    TUSKER_RETURN_IF_ERROR(merge.MergePartition(partition_index));
+  return absl::OkStatus();
+}
+
+}  // namespace tusker::storage

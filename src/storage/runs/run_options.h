@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/units.h"
+
+namespace tusker::storage {
+
+// Storage format 3. journal/storage-run-files.md has the measurements behind these values.
+struct RunOptions {
+  // Run files take a fraction of the CPU time and disk traffic of format 2 under random writes. They are off
+  // because their format may still change, and no directory migrates. Enable them only for data that may be
+  // discarded, as the CMake option TUSKER_RUN_FILES does.
+  bool is_enabled = false;
+  uint32_t pages_per_partition = 4096;  // Of a new volume.
+  // This many runs of similar size are merged. At least 2. More save writes, and cost reads for each miss.
+  size_t runs_per_tier = 4;
+  // A volume's log is slowed from half of this on, and its checkpoints wait at this.
+  size_t max_run_count = 64;
+  // Runs are also merged once the misses that read several of them have cost as much as the merge.
+  uint64_t merged_bytes_per_saved_read = 4 * kKiB;
+  // Up to this much redo is copied behind its page's image in a merge, which saves compressing that again.
+  int64_t max_inline_delta_bytes = kKiB;
+  int64_t write_bytes = 512 * kKiB;
+  int64_t image_buffer_bytes = 4 * kMiB;  // Sorts the pages that come from peers, for all volumes together.
+  int max_concurrent_merges = 4;
+  size_t max_open_file_count = 4096;
+};
+
+}  // namespace tusker::storage

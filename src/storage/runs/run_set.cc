@@ -1,0 +1,189 @@
+#include "storage/runs/run_set.h"
+
+#include <algorithm>
+
+#include "common/fault_injection.h"
+
+namespace tusker::storage {
+
+std::vector<RunFilePointer> RunLayout::ListFiles(const RunVolume& volume, uint32_t partition_index) const {
+  std::vector<RunFilePointer> files;
+  const auto position = partitions.find(partition_index);
+  if (position == partitions.end()) return files;
+  const Partition& partition = position->second;
+  files.reserve(runs.size() + 1);
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    const RunFileRecord& record = (*run)->GetRecord();
+    if (record.sequence <= partition.folded_sequence) break;
+    if (record.last_page_id >= volume.GetFirstPageId(partition_index) &&
+        record.first_page_id < volume.GetFirstPageId(uint64_t{partition_index} + 1))
+      files.push_back(*run);
+  }
+  if (partition.base != nullptr) files.push_back(partition.base);
+  return files;
+}
+
+RunSet::RunSet(const RunVolume& volume, const StoreRoot& root)
+    : volume_(volume), page_id_limit_(root.page_id_limit) {
+  if (root.runs == nullptr) return;
+  const auto make_file = [&](const RunFileRecord& record) {
+    auto file = std::make_shared<RunFile>(volume, record, volume.resources.store.cache.AllocateNamespaceId());
+    file->is_published = true;
+    return file;
+  };
+  for (const RunFileRecord& record : root.runs->runs) layout_.runs.push_back(make_file(record));
+  for (const PartitionRecord& record : root.runs->partitions) {
+    layout_.partitions[record.index] = {record.base.has_value() ? make_file(*record.base) : nullptr,
+                                        record.folded_sequence, record.page_count, record.uncounted_sequence};
+  }
+  layout_.last_sequence = root.runs->last_sequence;
+  last_file_number_ = root.runs->last_file_number;
+  max_lsn_ = root.runs->max_lsn;
+  run_count_ = layout_.runs.size();
+}
+
+RunLayout RunSet::CopyLayout() const {
+  const std::lock_guard lock(mutex_);
+  return layout_;
+}
+
+std::vector<RunFilePointer> RunSet::ListFiles(uint32_t partition_index) const {
+  const std::lock_guard lock(mutex_);
+  return layout_.ListFiles(volume_, partition_index);
+}
+
+std::optional<uint32_t> RunSet::FindPartition(uint64_t partition_index) const {
+  if (volume_.GetFirstPageId(partition_index) >= kPageIdLimit) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  const auto position = layout_.partitions.lower_bound(partition_index);
+  return position != layout_.partitions.end() ? std::optional(position->first) : std::nullopt;
+}
+
+uint64_t RunSet::GetLastSequence() const {
+  const std::lock_guard lock(mutex_);
+  return layout_.last_sequence;
+}
+
+void RunSet::AddRun(const RunFilePointer& run, const RunDirectory& directory,
+                    std::span<const uint32_t> image_partitions) {
+  const RunFileRecord& record = run->GetRecord();
+  const std::lock_guard lock(mutex_);
+  for (const PartitionUsage& usage : directory.partitions)
+    layout_.partitions.try_emplace(usage.index, Partition{.folded_sequence = layout_.last_sequence});
+  for (const uint32_t index : image_partitions)
+    layout_.partitions[index].uncounted_sequence = record.sequence;
+  for (const IndexBlockRecord& block : directory.index_blocks) max_lsn_ = std::max(max_lsn_, block.max_lsn);
+  page_id_limit_ = std::max(page_id_limit_, uint64_t{record.last_page_id} + 1);
+  layout_.last_sequence = record.sequence;
+  layout_.runs.push_back(run);
+  run_count_ = layout_.runs.size();
+  ++change_count_;
+}
+
+void RunSet::ApplyMerge(const MergePlan& plan, const RunFilePointer& output) {
+  const std::lock_guard lock(mutex_);
+  ++change_count_;
+  if (plan.is_fold) {
+    Partition& partition = layout_.partitions[plan.partition_indexes.front()];
+    if (partition.base != nullptr) SupersedeFile(partition.base);
+    partition.base = output;
+    partition.folded_sequence = plan.sequence;
+    // Deltas may have filled blank pages.
+    partition.uncounted_sequence = layout_.last_sequence;
+    return;
+  }
+  std::vector<RunFilePointer>& runs = layout_.runs;
+  if (output != nullptr) runs.insert(std::ranges::find(runs, plan.inputs.front()), output);
+  for (const RunFilePointer& input : plan.inputs) {
+    std::erase(runs, input);
+    SupersedeFile(input);
+  }
+  run_count_ = runs.size();
+}
+
+void RunSet::SupersedeFile(RunFilePointer file) {
+  if (file->is_published && !IsMutationEnabled("remove_run_before_publication")) {
+    superseded_files_.emplace_back(change_count_, std::move(file));
+  } else {
+    released_files_.push_back(std::move(file));
+  }
+}
+
+std::optional<std::pair<uint32_t, uint64_t>> RunSet::FindUncountedPartition() {
+  const std::lock_guard lock(mutex_);
+  auto position = layout_.partitions.upper_bound(last_counted_index_);
+  for (size_t count = 0; count < layout_.partitions.size(); ++count, ++position) {
+    if (position == layout_.partitions.end()) position = layout_.partitions.begin();
+    if (position->second.uncounted_sequence == 0) continue;
+    last_counted_index_ = position->first;
+    return std::pair(position->first, position->second.uncounted_sequence);
+  }
+  return std::nullopt;
+}
+
+void RunSet::SetPageCount(uint32_t partition_index, uint64_t uncounted_sequence, uint32_t page_count) {
+  const std::lock_guard lock(mutex_);
+  Partition& partition = layout_.partitions[partition_index];
+  if (partition.uncounted_sequence == uncounted_sequence) partition.uncounted_sequence = 0;
+  if (std::exchange(partition.page_count, page_count) != page_count) ++change_count_;
+}
+
+StoreRoot RunSet::MakeRoot(uint64_t& change_count) {
+  const auto publish_file = [](RunFile& file) {
+    file.is_published = true;
+    return file.GetRecord();
+  };
+  const std::lock_guard lock(mutex_);
+  change_count = change_count_;
+  RunRoot runs{volume_.pages_per_partition, last_file_number_, layout_.last_sequence, max_lsn_};
+  StoreRoot root{.page_id_limit = page_id_limit_};
+  for (const RunFilePointer& run : layout_.runs) runs.runs.push_back(publish_file(*run));
+  runs.partitions.reserve(layout_.partitions.size());
+  for (const auto& [index, partition] : layout_.partitions) {
+    runs.partitions.push_back(
+        {index, partition.base != nullptr ? std::optional(publish_file(*partition.base)) : std::nullopt,
+         partition.folded_sequence, partition.page_count, partition.uncounted_sequence});
+    root.block_count += partition.page_count;
+  }
+  root.runs = std::make_shared<const RunRoot>(std::move(runs));
+  return root;
+}
+
+void RunSet::MarkFlushed(uint64_t change_count) {
+  const std::lock_guard lock(mutex_);
+  flushed_change_count_ = change_count;
+}
+
+void RunSet::ReleaseSupersededFiles() {
+  const std::lock_guard lock(mutex_);
+  auto file = superseded_files_.begin();
+  for (; file != superseded_files_.end() && file->first <= flushed_change_count_; ++file)
+    released_files_.push_back(std::move(file->second));
+  superseded_files_.erase(superseded_files_.begin(), file);
+}
+
+bool RunSet::HasSupersededFiles() const {
+  const std::lock_guard lock(mutex_);
+  return !superseded_files_.empty();
+}
+
+std::vector<uint64_t> RunSet::TakeRemovableFiles() {
+  std::vector<uint64_t> numbers;
+  std::vector<RunFilePointer> files;  // Closed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  for (RunFilePointer& file : released_files_) {
+    // The layout no longer has the file, so a count of one cannot rise.
+    if (file.use_count() > 1) continue;
+    numbers.push_back(file->GetRecord().number);
+    files.push_back(std::move(file));
+  }
+  std::erase(released_files_, nullptr);
+  return numbers;
+}
+
+bool RunSet::HasReleasedFiles() const {
+  const std::lock_guard lock(mutex_);
+  return !released_files_.empty();
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,287 @@
+#include "storage/runs/run_store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/check.h"
+#include "common/fault_injection.h"
+#include "common/status.h"
+#include "storage/format/data_directory.h"
+
+namespace tusker::storage {
+namespace {
+
+// Between half of max_run_count and all of it, the limit of the log's rate falls from the first to the
+// second.
+constexpr double kMaxThrottledBytesPerSecond = 128 * kMiB;
+constexpr double kMinThrottledBytesPerSecond = kMiB;
+
+bool HasIndexError(const RunFilePointer& file) { return file->HasIndexError(); }
+
+}  // namespace
+
+RunStore::RunStore(RunResources& resources, VolumeId volume_id, uint64_t lineage_id, StoreRoot root,
+                   std::function<std::weak_ptr<CompactionListener>()> get_listener)
+    : PageStore(resources.store.cache),
+      volume_{resources, volume_id, lineage_id,
+              root.runs != nullptr ? root.runs->pages_per_partition
+                                   : resources.store.options.runs.pages_per_partition},
+      options_(resources.store.options),
+      get_listener_(std::move(get_listener)),
+      root_(std::move(root)) {}
+
+std::shared_ptr<RunStore::State> RunStore::FindState() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+absl::StatusOr<std::shared_ptr<RunStore::State>> RunStore::LoadState() {
+  const std::lock_guard lock(mutex_);
+  if (is_deleted_) return absl::CancelledError("the volume was deleted");
+  if (state_ == nullptr) {
+    state_.reset(new State{std::make_shared<Compactor>(volume_, root_, GetCache(), get_listener_()),
+                           MemoryCharge(volume_.resources.buffered_image_bytes)});
+  }
+  return state_;
+}
+
+absl::StatusOr<BlockPointer> RunStore::Read(page::PageId page_id, const BlockPointer& cached_image) {
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
+  return ReadPageFromRuns(state->GetFiles().ListFiles(page_id / volume_.pages_per_partition),
+                          volume_.lineage_id, page_id, cached_image);
+}
+
+absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& range, Lsn lsn,
+                                                              size_t max_count, FileFilter filter) {
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
+  const RunSet& run_set = state->GetFiles();
+  std::vector<page::PageId> page_ids;
+  const auto visit_page = [&](std::span<RunCursor* const> cursors) {
+    const auto is_listed = [&](const RunCursor* cursor) {
+      return cursor->GetEntry().lsn > lsn || cursor->GetEntry().kind == RunEntryKind::kUnknown;
+    };
+    if (std::ranges::any_of(cursors, is_listed)) page_ids.push_back(cursors.front()->GetEntry().page_id);
+    return page_ids.size() < max_count;
+  };
+  for (auto index = run_set.FindPartition(range.first_page_id / volume_.pages_per_partition);
+       index.has_value() && volume_.GetFirstPageId(*index) < range.end_page_id && page_ids.size() < max_count;
+       index = run_set.FindPartition(uint64_t{*index} + 1)) {
+    const std::vector<RunFilePointer> files = run_set.ListFiles(*index);
+    if (std::ranges::none_of(files, filter)) continue;
+    ScanRange part = range;
+    part.first_page_id = std::max(range.first_page_id, volume_.GetFirstPageId(*index));
+    part.end_page_id = std::min(range.end_page_id, volume_.GetFirstPageId(uint64_t{*index} + 1));
+    TUSKER_RETURN_IF_ERROR(ScanPages(files, part, visit_page));
+  }
+  return page_ids;
+}
+
+absl::StatusOr<std::vector<page::PageId>> RunStore::ListPagesAfter(Lsn lsn, uint64_t first_page_id,
+                                                                   size_t max_count) {
+  return ListPages({.first_page_id = first_page_id, .min_lsn = lsn}, lsn, max_count,
+                   [](const RunFilePointer&) { return true; });
+}
+
+absl::StatusOr<std::vector<page::PageId>> RunStore::ListLostPages(uint64_t first_page_id, size_t max_count) {
+  return ListPages({.first_page_id = first_page_id}, kLostLsn, max_count, HasIndexError);
+}
+
+absl::Status RunStore::CheckLeafIntact(uint32_t leaf_index) {
+  const ScanRange range{leaf_index * kMapFanout, (uint64_t{leaf_index} + 1) * kMapFanout};
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> lost_ids,
+                          ListPages(range, kLostLsn, 1, HasIndexError));
+  if (lost_ids.empty()) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("an index block for page {} of volume {} is unreadable",
+                                         lost_ids.front(), volume_.volume_id));
+}
+
+std::optional<EncodedPage> RunStore::EncodeUpdate(const PageUpdate& update) const {
+  const BlockPointer base =
+      update.base == nullptr && update.records.front().redo.previous_lsn == 0 ? GetZeroBlock() : update.base;
+  if (base == nullptr) {
+    EncodedPage page{update.page_id, RunEntryKind::kDeltas, update.records.back().lsn};
+    if (!AppendDeltaPiece(page.pieces, update.records)) return std::nullopt;
+    return page;
+  }
+  Block image = *base;
+  if (!ApplyRecords(image.bytes, update.records)) return std::nullopt;
+  return EncodeImage(update.page_id, image);
+}
+
+absl::StatusOr<std::vector<page::PageId>> RunStore::WriteRun(std::span<const page::PageId> page_ids,
+                                                             UpdateSource make_update,
+                                                             WriteCallback on_written) {
+  std::vector<page::PageId> damaged_ids;
+  if (page_ids.empty()) return damaged_ids;
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
+  const std::lock_guard lock(state->write_mutex);
+  // An image hides all older entries, so it must not be written after redo that it lacks.
+  TUSKER_RETURN_IF_ERROR(WriteBufferedPages(*state));
+  double added_progress = 0;
+  RunWriter writer(volume_, state->GetFiles().AllocateFileNumber(), [&](int64_t byte_count, int64_t) {
+    on_written(byte_count, std::exchange(added_progress, 0));
+  });
+  for (const page::PageId page_id : page_ids) {
+    added_progress += 1 / static_cast<double>(page_ids.size());
+    const std::optional<PageUpdate> update = make_update(page_id);
+    if (!update.has_value()) continue;
+    if (const std::optional<EncodedPage> page = EncodeUpdate(*update)) {
+      TUSKER_RETURN_IF_ERROR(writer.AddPage(*page));
+    } else {
+      damaged_ids.push_back(page_id);
+    }
+  }
+  TUSKER_RETURN_IF_ERROR(FinishRun(*state, writer));
+  return damaged_ids;
+}
+
+absl::StatusOr<std::vector<page::PageId>> RunStore::Update(std::span<const PageUpdate> updates, CachePolicy,
+                                                           WriteCallback) {
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
+  std::vector<page::PageId> damaged_ids;
+  std::vector<EncodedPage> pages;
+  for (const PageUpdate& update : updates) {
+    TUSKER_CHECK(update.base != nullptr);
+    if (std::optional<EncodedPage> page = EncodeUpdate(update)) {
+      pages.push_back(*std::move(page));
+    } else {
+      damaged_ids.push_back(update.page_id);
+    }
+  }
+  const std::lock_guard lock(state->write_mutex);
+  for (EncodedPage& page : pages) {
+    const auto [position, is_new] = state->buffered_pages.try_emplace(page.page_id);
+    state->buffer_charge.Add(std::ssize(page.pieces) - std::ssize(position->second.pieces) +
+                             (is_new ? int64_t{sizeof(EncodedPage)} : 0));
+    position->second = std::move(page);
+  }
+  if (volume_.resources.buffered_image_bytes >= options_.runs.image_buffer_bytes ||
+      std::ranges::any_of(updates, &PageUpdate::is_repair))
+    TUSKER_RETURN_IF_ERROR(WriteBufferedPages(*state));
+  return damaged_ids;
+}
+
+absl::Status RunStore::WriteBufferedPages(State& state) {
+  if (state.buffered_pages.empty()) return absl::OkStatus();
+  // Pages that stayed after a failure would block the publication that frees space on a full disk.
+  const absl::Cleanup clear_buffer = [&] {
+    state.buffered_pages.clear();
+    state.buffer_charge.Add(-state.buffer_charge.GetBytes());
+  };
+  RunWriter writer(volume_, state.GetFiles().AllocateFileNumber(), [](int64_t, int64_t) {});
+  for (const auto& [page_id, page] : state.buffered_pages) TUSKER_RETURN_IF_ERROR(writer.AddPage(page));
+  return FinishRun(state, writer);
+}
+
+absl::Status RunStore::FinishRun(State& state, RunWriter& writer) const {
+  TUSKER_ASSIGN_OR_RETURN(const RunFilePointer run,
+                          writer.FinishFile(state.GetFiles().GetLastSequence() + 1));
+  if (run == nullptr) return absl::OkStatus();
+  state.GetFiles().AddRun(run, *run->ReadDirectory().value(), writer.GetImagePartitions());
+  state.compactor->RequestReview();
+  // The limit of the log's rate does not apply to log that the other copies have committed.
+  state.compactor->WaitForRunCountBelow(options_.runs.max_run_count);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<StoreRoot> RunStore::Flush() {
+  if (!HasUnflushedChanges()) {
+    const std::lock_guard lock(mutex_);
+    return root_;
+  }
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
+  const std::lock_guard write_lock(state->write_mutex);
+  TUSKER_RETURN_IF_ERROR(WriteBufferedPages(*state));
+  uint64_t change_count = 0;
+  StoreRoot root = state->GetFiles().MakeRoot(change_count);
+  const StoreResources& resources = volume_.resources.store;
+  if (!IsMutationEnabled("publish_before_directory_sync"))
+    TUSKER_RETURN_IF_ERROR(resources.disk.SyncDirectory(resources.directory));
+  const std::lock_guard lock(mutex_);
+  state->GetFiles().MarkFlushed(change_count);
+  return root_ = std::move(root);
+}
+
+void RunStore::FreeSupersededSpace() {
+  const std::shared_ptr<State> state = FindState();
+  if (state == nullptr) return;
+  state->GetFiles().ReleaseSupersededFiles();
+  if (state->GetFiles().HasReleasedFiles()) state->compactor->RequestReview();
+}
+
+absl::Status RunStore::VerifyMap() {
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
+  const RunLayout layout = state->GetFiles().CopyLayout();
+  std::vector<RunFilePointer> files = layout.runs;
+  for (const auto& [index, partition] : layout.partitions) {
+    if (partition.base != nullptr) files.push_back(partition.base);
+  }
+  for (const RunFilePointer& file : files) {
+    const absl::Status status = file->VerifyIndex();
+    if (!absl::IsDataLoss(status)) TUSKER_RETURN_IF_ERROR(status);
+    file->needs_rewrite = !status.ok();
+  }
+  state->compactor->RequestReview();
+  return absl::OkStatus();
+}
+
+void RunStore::StopMerging() {
+  if (const std::shared_ptr<State> state = FindState()) state->compactor->StopMerging();
+}
+
+void RunStore::DeleteFiles() {
+  StoreResources& resources = volume_.resources.store;
+  std::unique_lock lock(mutex_);
+  if (std::exchange(is_deleted_, true)) return;
+  std::shared_ptr<State> state = std::move(state_);
+  lock.unlock();
+  if (state != nullptr) {
+    state->compactor->StopMerging();
+    while (state.use_count() > 1) {
+      if (!resources.fibers.Sleep(kDeletionPauseNs)) return;
+    }
+    state->compactor->StopMerging();  // Those calls may have started further removals.
+    state = nullptr;
+  }
+  for (const std::string& name :
+       resources.disk.ListDirectory(resources.directory).value_or(std::vector<std::string>())) {
+    if (ParseRunFileVolume(name) == volume_.volume_id)
+      RemoveFileInSteps(resources, resources.directory + "/" + name);
+  }
+}
+
+bool RunStore::HasUnflushedChanges() const {
+  const std::shared_ptr<State> state = FindState();
+  return state != nullptr && (state->buffer_charge.GetBytes() > 0 || state->GetFiles().HasUnflushedChanges());
+}
+
+bool RunStore::HasSupersededFiles() const {
+  const std::shared_ptr<State> state = FindState();
+  return state != nullptr && state->GetFiles().HasSupersededFiles();
+}
+
+int64_t RunStore::GetMaxLogBytesPerSecond() const {
+  const std::shared_ptr<State> state = FindState();
+  const size_t run_count = state != nullptr ? state->GetFiles().GetRunCount() : 0;
+  const double backlog =
+      2 * static_cast<double>(run_count) / static_cast<double>(options_.runs.max_run_count) - 1;
+  if (backlog <= 0) return INT64_MAX;
+  return static_cast<int64_t>(
+      kMaxThrottledBytesPerSecond *
+      std::pow(kMinThrottledBytesPerSecond / kMaxThrottledBytesPerSecond, std::min(backlog, 1.0)));
+}
+
+void RunStore::Unload() {
+  std::shared_ptr<State> state;  // Freed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  // A new reference needs `mutex_`, so counts of one cannot rise.
+  if (state_.use_count() != 1 || state_->compactor.use_count() != 1) return;
+  const RunSet& files = state_->GetFiles();
+  if (state_->buffer_charge.GetBytes() == 0 && !files.HasUnflushedChanges() && !files.HasSupersededFiles())
+    state = std::move(state_);
+}
+
+}  // namespace tusker::storage

@@ -1,0 +1,79 @@
+// The page store of format 3. A checkpoint writes its redo as one run, sorted by page, and reads nothing. The
+// compactor merges runs in tiers, and folds them into one base file for each partition.
+#pragma once
+
+#include "storage/pages/page_store.h"
+#include "storage/runs/compactor.h"
+#include "storage/runs/run_lookup.h"
+#include "storage/scheduling/memory_charge.h"
+
+namespace tusker::storage {
+
+class RunStore final : public PageStore {
+ public:
+  RunStore(RunResources& resources, VolumeId volume_id, uint64_t lineage_id, StoreRoot root,
+           std::function<std::weak_ptr<CompactionListener>()> get_listener);
+
+  // Returns nothing for a page that is to be left out.
+  using UpdateSource = absl::FunctionRef<std::optional<PageUpdate>(page::PageId)>;
+  // Like Update, for ascending `page_ids` of the whole volume.
+  absl::StatusOr<std::vector<page::PageId>> WriteRun(std::span<const page::PageId> page_ids,
+                                                     UpdateSource make_update, WriteCallback on_written);
+
+  absl::StatusOr<BlockPointer> Read(page::PageId page_id, const BlockPointer& cached_image) override;
+  absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id,
+                                                           size_t max_count) override;
+  absl::StatusOr<std::vector<page::PageId>> ListLostPages(uint64_t first_page_id, size_t max_count) override;
+  absl::Status CheckLeafIntact(uint32_t leaf_index) override;
+
+  // Each update must have a base. Unless one is a repair, they are sorted in a buffer, and may become current
+  // only with the next WriteRun or Flush. An error of any of the three discards the whole buffer, so the
+  // caller must then start its copy of pages again.
+  absl::StatusOr<std::vector<page::PageId>> Update(std::span<const PageUpdate> updates, CachePolicy policy,
+                                                   WriteCallback on_written) override;
+  absl::StatusOr<StoreRoot> Flush() override;
+  void FreeSupersededSpace() override;
+  absl::Status VerifyMap() override;
+  void StopMerging() override;
+  void DeleteFiles() override;
+
+  bool HasUnflushedChanges() const override;
+  bool HasSupersededFiles() const override;
+  int64_t GetMaxLogBytesPerSecond() const override;
+  bool IsLoaded() const override { return FindState() != nullptr; }
+  void Unload() override;
+
+ private:
+  // What an idle volume does not have.
+  struct State {
+    RunSet& GetFiles() const { return compactor->GetFiles(); }
+
+    const std::shared_ptr<Compactor> compactor;
+    MemoryCharge buffer_charge;
+    io::FiberMutex write_mutex;  // Held while a run is added. Guards `buffered_pages`.
+    absl::btree_map<page::PageId, EncodedPage> buffered_pages;
+  };
+  using FileFilter = absl::FunctionRef<bool(const RunFilePointer&)>;
+
+  std::shared_ptr<State> FindState() const;
+  absl::StatusOr<std::shared_ptr<State>> LoadState();
+  // Up to `max_count` pages in `range` with an entry that is unknown or after `lsn`. It skips the partitions
+  // in which no file passes `filter`.
+  absl::StatusOr<std::vector<page::PageId>> ListPages(const ScanRange& range, Lsn lsn, size_t max_count,
+                                                      FileFilter filter);
+  std::optional<EncodedPage> EncodeUpdate(const PageUpdate& update) const;
+  // These need `write_mutex`.
+  absl::Status WriteBufferedPages(State& state);
+  absl::Status FinishRun(State& state, RunWriter& writer) const;
+
+  const RunVolume volume_;
+  const StorageNodeOptions& options_;
+  const std::function<std::weak_ptr<CompactionListener>()> get_listener_;
+
+  mutable std::mutex mutex_;  // Guards the members below.
+  StoreRoot root_;            // As of the last Flush.
+  std::shared_ptr<State> state_;
+  bool is_deleted_ = false;
+};
+
+}  // namespace tusker::storage

@@ -1,0 +1,196 @@
+#include "storage/runs/run_store.h"
+
+#include <filesystem>
+#include <fstream>
+#include <numeric>
+
+#include "storage/format/data_directory.h"
+#include "storage/testing/local_nodes.h"
+#include "storage/testing/page_model.h"
+
+namespace tusker::storage {
+namespace {
+
+constexpr VolumeId kVolumeId = 3;
+constexpr page::PageId kPageCount = 512;
+
+void IgnoreProgress(int64_t, double) {}
+
+class RunStoreTest : public testing::Test {
+ protected:
+  // Merges run on other threads than `body`.
+  void RunWithStore(absl::FunctionRef<void()> body) {
+    io::RunOnFiber(thread_.GetLoop(), [&] {
+      OpenStore({});
+      body();
+      fibers_.Join();
+      store_.reset();
+    });
+  }
+
+  void OpenStore(StoreRoot root) {
+    store_.emplace(run_resources_, kVolumeId, kLineageId, std::move(root),
+                   [] { return std::weak_ptr<CompactionListener>(); });
+  }
+
+  // Follows the last merge, and precedes a restart.
+  StoreRoot PublishAndReopen() {
+    store_->Flush().value();
+    fibers_.Join();
+    StoreRoot root = store_->Flush().value();
+    store_->FreeSupersededSpace();
+    fibers_.Join();
+    store_->Unload();
+    EXPECT_FALSE(store_->IsLoaded());
+    OpenStore(root);
+    return root;
+  }
+
+  void WriteRun(page::PageId page_count, RunStore::UpdateSource make_update) {
+    std::vector<page::PageId> page_ids(page_count);
+    std::iota(page_ids.begin(), page_ids.end(), 0);
+    ASSERT_TRUE(store_->WriteRun(page_ids, make_update, IgnoreProgress).value().empty());
+  }
+
+  void WriteRedo(page::PageId page_count, size_t record_bytes) {
+    WriteRun(page_count, [&](page::PageId page_id) { return model_.MakeRedo(page_id, 1, record_bytes); });
+  }
+
+  void ExpectModelPages() {
+    for (const auto& [page_id, expected] : model_.GetImages()) {
+      const absl::StatusOr<BlockPointer> image = store_->Read(page_id, nullptr);
+      ASSERT_EQ(image.status(), absl::OkStatus());
+      ASSERT_TRUE((*image)->GetView() == expected.GetView()) << "page " << page_id;
+    }
+  }
+
+  uint64_t MeasureFileBytes() const {
+    uint64_t byte_count = 0;
+    for (const auto& file : std::filesystem::directory_iterator(directory_.GetPath()))
+      byte_count += file.file_size();
+    return byte_count;
+  }
+
+  void DamageByte(const RunFileRecord& record, uint64_t offset) const {
+    std::fstream file(directory_.GetPath() + "/" + GetRunFileName(kVolumeId, record.number));
+    const int byte = file.seekg(static_cast<int64_t>(offset)).peek();
+    ASSERT_TRUE(file.seekp(static_cast<int64_t>(offset)).put(static_cast<char>(~byte)).flush());
+  }
+
+  const TemporaryDirectory directory_;
+  io::LoopThread thread_{"store"};
+  FiberScope fibers_{thread_.GetLoop()};
+  BlockCache cache_{128 * page::kPageBytes};
+  StorageNodeOptions options_{
+      .runs = {.pages_per_partition = 128, .write_bytes = 16 * kKiB, .max_open_file_count = 8}};
+  StoreResources resources_{io::GetSystemDisk(), fibers_, cache_, options_, directory_.GetPath()};
+  WorkerPool workers_{thread_.GetLoop(), 2, "background"};
+  RunResources run_resources_{resources_, workers_, [](const absl::Status& error) { FAIL() << error; }};
+  std::optional<RunStore> store_;
+  PageModel model_;
+};
+
+TEST_F(RunStoreTest, PagesAreCorrectDuringMergesAndRandomUpdatesTakeFewWrites) {
+  RunWithStore([&] {
+    std::mt19937_64 generator(1);
+    for (int round = 0; round < 40; ++round) {
+      WriteRun(kPageCount, [&](page::PageId page_id) -> std::optional<PageUpdate> {
+        const size_t count = page_id % 200 == 0 ? 50 : generator() % 6;
+        return count == 0 ? std::nullopt : std::optional(model_.MakeRedo(page_id, count, 115));
+      });
+      if (round % 13 == 3) ExpectModelPages();
+    }
+    EXPECT_EQ(PublishAndReopen().block_count, kPageCount);
+    ExpectModelPages();
+    EXPECT_LT(resources_.written_bytes, 6 * model_.GetLogBytes());
+    EXPECT_LT(MeasureFileBytes(), kPageCount * page::kPageBytes);
+  });
+}
+
+TEST_F(RunStoreTest, WritingARunReadsNothing) {
+  RunWithStore([&] {
+    WriteRedo(kPageCount, 10);
+    PublishAndReopen();
+    resources_.read_count = 0;
+    WriteRedo(kPageCount, 10);
+    fibers_.Join();
+    EXPECT_EQ(resources_.read_count, 1);  // The compactor reads the first run's directory.
+  });
+}
+
+TEST_F(RunStoreTest, MissesThatReadSeveralRunsCauseTheirMerge) {
+  RunWithStore([&] {
+    WriteRedo(kPageCount, 10);
+    WriteRedo(kPageCount, 10);
+    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 2);
+    ExpectModelPages();
+    WriteRedo(1, 10);
+    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 1);
+  });
+}
+
+TEST_F(RunStoreTest, FreedPagesReturnTheirSpaceAndKeepTheirLsn) {
+  RunWithStore([&] {
+    for (int round = 0; round < 8; ++round) WriteRedo(kPageCount, 900);
+    const Lsn lsn = model_.GetLogBytes() + 1;
+    WriteRun(kPageCount, [&](page::PageId page_id) { return MakeImage(page_id, lsn, /*is_blank=*/true); });
+    EXPECT_EQ(PublishAndReopen().block_count, 0);
+    EXPECT_LT(MeasureFileBytes(), 64 * kKiB);
+    EXPECT_EQ(page::GetPageLsn(store_->Read(7, nullptr).value()->bytes), lsn);
+    EXPECT_EQ(store_->ListPagesAfter(lsn - 1, 100, SIZE_MAX).value().size(), kPageCount - 100);
+    EXPECT_TRUE(store_->ListPagesAfter(lsn, 0, SIZE_MAX).value().empty());
+    store_->DeleteFiles();
+    EXPECT_EQ(MeasureFileBytes(), 0);
+  });
+}
+
+TEST_F(RunStoreTest, ImagesFromPeersAreSortedUpToTheHighestPageId) {
+  RunWithStore([&] {
+    for (const page::PageId page_id : {UINT32_MAX, 5U, 70'000U})
+      store_->Update(std::vector{MakeImage(page_id, 9)}, CachePolicy::kNoFill, IgnoreProgress).value();
+    EXPECT_EQ(PublishAndReopen().block_count, 3);
+    EXPECT_EQ(store_->ListPagesAfter(0, 0, 10).value(), (std::vector<page::PageId>{5, 70'000, UINT32_MAX}));
+    EXPECT_EQ(page::GetPageLsn(store_->Read(UINT32_MAX, nullptr).value()->bytes), 9);
+  });
+}
+
+TEST_F(RunStoreTest, ADamagedIndexBlockNeverExposesAnOlderPage) {
+  RunWithStore([&] {
+    WriteRedo(20, 10);
+    WriteRedo(10, 10);
+    const RunFileRecord run = PublishAndReopen().runs->runs.back();
+    DamageByte(run, run.directory_offset);
+    ExpectModelPages();  // The directory has a second copy.
+    PublishAndReopen();
+    DamageByte(run, run.directory_offset - 1);
+    EXPECT_TRUE(absl::IsDataLoss(store_->Read(9, nullptr).status()));
+    EXPECT_TRUE(store_->Read(10, nullptr).ok());
+    EXPECT_TRUE(absl::IsDataLoss(store_->CheckLeafIntact(0)));
+    EXPECT_EQ(store_->ListLostPages(0, 100).value().size(), 10);
+    WriteRun(10, [&](page::PageId page_id) {
+      return PageUpdate{page_id, CopyBlock(model_.GetImages().at(page_id).bytes)};
+    });
+    EXPECT_TRUE(store_->ListLostPages(0, 100).value().empty());
+    ExpectModelPages();
+  });
+}
+
+TEST_F(RunStoreTest, EachRunOfABacklogLowersTheLogRate) {
+  options_.runs.max_run_count = 8;
+  RunWithStore([&] {
+    WriteRedo(1, 10);
+    store_->StopMerging();
+    for (size_t run_count = 2; run_count <= options_.runs.max_run_count; ++run_count) {
+      const int64_t previous_rate = store_->GetMaxLogBytesPerSecond();
+      WriteRedo(1, 10);
+      EXPECT_EQ(store_->GetMaxLogBytesPerSecond() < previous_rate, run_count > 4);
+    }
+    PublishAndReopen();
+    WriteRedo(1, 10);
+    fibers_.Join();
+    EXPECT_EQ(store_->GetMaxLogBytesPerSecond(), INT64_MAX);
+  });
+}
+
+}  // namespace
+}  // namespace tusker::storage

@@ -1,0 +1,192 @@
+// Storage format 3. CMakeLists.txt also runs the directed schedules of the other files in that format.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/simulation/page_workload.h"
+#include "tests/simulation/random_run.h"
+#include "tests/simulation/report.h"
+#include "tests/simulation/script.h"
+#include "tests/simulation/volume_script.h"
+
+namespace tusker::simulation {
+namespace {
+
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+constexpr bool kIsSanitized = true;
+#else
+constexpr bool kIsSanitized = false;
+#endif
+
+constexpr std::string_view kAllNames = "ABCDEF";
+constexpr uint64_t kStepCount = 120;
+
+class RunFileScript {
+ public:
+  explicit RunFileScript(uint64_t seed, const ClusterOptions& options = MakeOptions())
+      : cluster_(Cluster::Start(seed, options)),
+        node_(cluster_.GetNode('A')),
+        workload_(*new PageWorkload(cluster_, {.page_count = 32})),
+        script_(cluster_, workload_),
+        writer_(script_.OpenWriter(kAllNames)) {
+    for (int round = 0; round < 3; ++round) {
+      workload_.Append(writer_, 40);
+      WaitUntilIdle();
+    }
+  }
+
+  static ClusterOptions MakeOptions() {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.runs = MakeSmallRunOptions();
+    options.node.runs.runs_per_tier = 2;
+    options.node.max_delta_bytes = 500;
+    return options;
+  }
+
+  // The steps are those of an idle checkpoint, and of the merges, folds, publication and
+  // removals that follow it.
+  void CrashAtStep(int64_t step, CrashKind kind) {
+    workload_.Append(writer_, 40);
+    cluster_.GetScheduler().RunFor(100 * kMillisecond);
+    script_.Attempt(
+        [&, end_count = node_.disk.GetStepCount() + step] { return node_.disk.GetStepCount() > end_count; });
+    CrashNodes(cluster_, kAllNames, kind);
+    StartNodes(cluster_, kAllNames);
+    for (const Node& node : cluster_.GetNodes()) {
+      if (Cluster::GetStatus(node)->trust == storage::Trust::kEmpty)
+        ReportViolation("node {} lacks a file of its durable root", node.member.name);
+    }
+    script_.Finish();
+    if (GetRarePathCount("page_found_damaged") > 0) ReportViolation("a crash damaged a page");
+  }
+
+  void CheckThatStepsCoverMerges() {
+    workload_.Append(writer_, 40);
+    cluster_.GetScheduler().RunFor(100 * kMillisecond);
+    const int64_t first_step = node_.disk.GetStepCount();
+    WaitUntilIdle();
+    if (const int64_t count = node_.disk.GetStepCount() - first_step; std::cmp_greater(count, kStepCount))
+      FailRun("the checkpoint and its merges take {} steps", count);
+    if (GetRarePathCount("runs_merged") == 0 || GetRarePathCount("partition_folded") == 0)
+      FailRun("the load causes no merge or no fold");
+    if (GetRarePathCount("idle_volume_unloaded") == 0) FailRun("the idle volume stays loaded");
+    CrashNodes(cluster_, kAllNames, CrashKind::kProcess);
+    StartNodes(cluster_, kAllNames);
+    if (GetRarePathCount("orphaned_page_file_removed") > 0) FailRun("an idle node kept an unreferenced file");
+  }
+
+  // Damages every file of one node at the same fraction of its size.
+  void DamageFiles(uint64_t percent) {
+    CrashNodes(cluster_, "A");
+    for (const auto& [path, content] : node_.disk.TakeSnapshot()) {
+      if (path.ends_with(".run")) node_.disk.FlipBit(path, content.size_bytes * percent / 100);
+    }
+    StartNodes(cluster_, "A");
+    for (int round = 0; round < 4; ++round) {
+      workload_.Append(writer_, 40);
+      WaitUntilIdle();
+    }
+    cluster_.VerifyCopies(writer_, cluster_.GetMembers(kAllNames));
+    WaitUntilIdle();
+    const int64_t failure_count = GetRarePathCount("run_merge_failed");
+    workload_.Append(writer_, 100);
+    WaitUntilIdle();
+    if (GetRarePathCount("run_merge_failed") > failure_count) FailRun("merges still fail after the repair");
+    script_.Finish();
+  }
+
+ private:
+  void WaitUntilIdle() { cluster_.GetScheduler().RunFor(1500 * kMillisecond); }
+
+  Cluster& cluster_;
+  Node& node_;
+  PageWorkload& workload_;
+  Script script_;
+  Writer& writer_;
+};
+
+void CrashAtStep(uint64_t seed) {
+  RunFileScript(seed).CrashAtStep(static_cast<int64_t>(seed % kStepCount),
+                                  seed < kStepCount ? CrashKind::kPowerLoss : CrashKind::kProcess);
+}
+
+TEST(RunFilesTest, RandomFaultsBreakNoPromise) {
+  std::set<std::string> reached_paths;
+  RunSeeds({.seed_count = kIsSanitized ? 15U : 400U, .job_count = 4}, RunRandomFaultsOnRunFiles,
+           [&](const RunResult& result) {
+             EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed)
+                 << "simulate --verbose --scenario random_on_run_files --seed " << result.seed << "\n"
+                 << result.output;
+             for (const auto& [name, count] : result.counters) reached_paths.insert(name);
+             return true;
+           });
+  if (kIsSanitized) return;
+  for (const char* name :
+       {"damaged_run_entry_dropped", "orphaned_page_file_removed", "page_repaired", "pages_fetched_from_peer",
+        "partition_folded", "run_index_damaged", "run_merge_failed", "run_page_folded", "runs_merged"})
+    EXPECT_TRUE(reached_paths.contains(name)) << "no seed reached " << name;
+}
+
+TEST(RunFilesTest, CrashAtEveryStepOfACheckpointAndItsMerges) {
+  EXPECT_EQ(FindFailure(kIsSanitized ? 8 : 2 * kStepCount, CrashAtStep), "");
+}
+
+TEST(RunFilesTest, MergesEndAndLeaveNoUnreferencedFile) {
+  EXPECT_EQ(FindFailure(4, [](uint64_t seed) { RunFileScript(seed).CheckThatStepsCoverMerges(); }), "");
+}
+
+TEST(RunFilesTest, CrashesCatchEachMutationOfThePublication) {
+  if (kIsSanitized) GTEST_SKIP() << "the search takes too long under a sanitizer";
+  for (const char* mutation :
+       {"publish_unsynced_run", "publish_before_directory_sync", "remove_run_before_publication"}) {
+    bool is_caught = false;
+    RunSeeds({.first_seed = 0, .seed_count = kStepCount, .job_count = 4, .mutation = mutation}, CrashAtStep,
+             [&](const RunResult& result) {
+               is_caught = is_caught || result.outcome == RunResult::Outcome::kViolation;
+               return !is_caught;
+             });
+    EXPECT_TRUE(is_caught) << mutation;
+  }
+}
+
+TEST(RunFilesTest, MergesResumeAfterDamageIsRepaired) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = RunFileScript::MakeOptions();
+    options.has_read_errors = seed % 2 == 0;
+    RunFileScript(seed, options).DamageFiles(seed * 5 / 2);
+  };
+  EXPECT_EQ(FindFailure(kIsSanitized ? 4 : 40, body), "");
+}
+
+TEST(RunFilesTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
+  const auto body = [](uint64_t seed) {
+    constexpr page::PageId kPageCount = 600;
+    ClusterOptions options = RunFileScript::MakeOptions();
+    options.node.reserve_bytes = 256 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    node.disk.SetCapacity(3 * kMiB + static_cast<int64_t>(seed) * 20 * kKiB);
+    for (page::PageId page_id = 1; page_id <= kPageCount; ++page_id) {
+      std::string incompressible;
+      while (incompressible.size() < 8000)
+        Append<uint64_t>(incompressible, HashInteger(incompressible.size()));
+      std::string redo;
+      page::AppendWriteRecord(redo, page_id, 0, page::kPageHeaderBytes, incompressible,
+                              /*initializes_page=*/true);
+      writer.volume->Append(redo);
+      if (page_id % 5 == 0) CommitPages(cluster, writer, kPageCount + 1, 1, 'a');
+    }
+    cluster.GetScheduler().RunFor(kSecond);
+    if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
+    CommitPages(cluster, writer, 1, kPageCount, '\0', 1);
+    cluster.RequireCatchUp(writer, node);
+    cluster.RequireProgress("the space returns",
+                            [&] { return node.disk.MeasureUsedBytes("/pages/") < kMiB; });
+    cluster.VerifyCopies(writer, cluster.GetMembers(kAllNames));
+  };
+  EXPECT_EQ(FindFailure(kIsSanitized ? 1 : 8, body), "");
+}
+
+}  // namespace
+}  // namespace tusker::simulation
