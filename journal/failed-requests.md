@@ -17,6 +17,9 @@ its Execute. The block opens at the request's ReadyForQuery if those messages wo
 
 Also found: a refused Parse of the unnamed statement left the previous one, which a pipelined Bind then executed. It is now dropped.
 
+At first nothing cleared the filter. Random pipelines on one connection showed that after a single canceled `BEGIN`, every later Bind of that missing name left a failed block, where
+PostgreSQL and c96bea4 are idle. Now whatever removes the unnamed statement clears its bit, and `DEALLOCATE ALL` and `DISCARD ALL` clear the names. A Bloom filter cannot remove one name.
+
 **Cost.** A successful request no longer classifies each Parse and Bind. The scan of discarded text is linear and yields.
 
 **Tests.** `src/compute/failed_request_test.cc` fails 13 pipelines at each byte, and discards their replies after each message. `test_discarded_begin.py` uses real processes.

@@ -127,6 +127,23 @@ TEST_F(FailedRequestTest, BeginIsLostIfItIsPreparedInABlockThatTheServerHasFaile
   EXPECT_TRUE(Refuse(session_, MakeQuery("BEGIN") + later_requests, 5).ends_with("E(26000) Z(E)"));
 }
 
+TEST_F(FailedRequestTest, LostBeginIsForgottenOnceTheClientHasRemovedIt) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"", MakeQuery("SELECT 1")},
+      {"", MakeParse("", "SELEC") + sync_},
+      {"", MakeMessage('C', {"S\0", 2}) + sync_},
+      {"b", MakeQuery("DEALLOCATE ALL")},
+      {"b", MakeQuery("DISCARD ALL")},
+  };
+  for (const auto& [name, removal] : cases) {
+    const std::string execution = MakeBind("", name) + MakeExecute("") + sync_;
+    Refuse(session_, MakeParse(name, "BEGIN") + sync_, 5);
+    Exchange(removal);
+    EXPECT_EQ(Exchange(execution), "E(26000) Z(I)") << removal;
+    Exchange(MakeQuery("ROLLBACK"));
+  }
+}
+
 TEST_F(FailedRequestTest, RefusedParseDoesNotLeaveThePreviousUnnamedStatement) {
   Exchange(MakeParse("", "SELECT 1") + sync_);
   EXPECT_EQ(

@@ -25,9 +25,12 @@ struct LostStatements {
 
   void AddUnknown() { bits |= kAnyStatementMask; }
   void Add(std::string_view name, bool is_begin) {
-    if (name.empty()) bits &= ~kUnnamedBeginMask;
+    if (name.empty()) RemoveUnnamed();
     bits |= kAnyStatementMask | (is_begin ? GetBeginMask(name) : 0);
   }
+  // For statements that the client would no longer have in any case.
+  void RemoveUnnamed() { bits &= ~kUnnamedBeginMask; }
+  void RemoveAllNamed() { bits &= kAnyStatementMask | kUnnamedBeginMask; }
   bool IsEmpty() const { return bits == 0; }
   bool MayBeBegin(std::string_view name) const { return (~bits & GetBeginMask(name)) == 0; }
 

@@ -56,6 +56,7 @@ void SessionData::RemoveAllStatements() {
   for (const NamedStatement* named : statements.GetAll())
     SessionUndo::AppendToReplySegment(*this, PreparedStatementsChange(*this, named->name));
   statements.Clear(database.GetPlanCache());
+  lost_statements.RemoveAllNamed();
 }
 
 void SessionData::Terminate(TerminationReason reason) {

@@ -61,7 +61,7 @@ Progress Session::Parse(std::string_view name, std::string_view text, std::span<
   const MessageInterruption interruption(data_);
   StartParseTimeout(data_, text);
   const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
-  if (name.empty()) data_.unnamed_statement.reset();
+  if (name.empty()) CloseStatement(name);
   std::shared_ptr<PreparedStatement> statement =
       PrepareClientStatement(session, text, parameter_types, /*is_unnamed=*/name.empty(),
                              [&](const TableLockList& locks) { return LockTablesForParse(text, locks); });
@@ -231,6 +231,7 @@ Progress Session::ContinueExecute() {
 void Session::CloseStatement(std::string_view name) {
   if (name.empty()) {
     data_.unnamed_statement.reset();
+    data_.lost_statements.RemoveUnnamed();
   } else {
     data_.RemoveStatement(name);
   }

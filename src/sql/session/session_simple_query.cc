@@ -37,7 +37,7 @@ bool RecognizeText(ActiveSession& session, Portal& portal) {
 Progress Session::RunQuery(std::string_view text) {
   ActiveSession& session = Activate();
   memory::Accountant& accountant = data_.database.GetAccountant();
-  data_.unnamed_statement.reset();
+  CloseStatement("");
   session.unnamed_portal.reset();
   Script& script = session.script.emplace();
   ValidateUtf8(text);
