@@ -71,6 +71,8 @@ paths:
                 name: {type: string}
                 min_units: {type: integer}
                 max_units: {type: integer}
+                min_replicas: &replicas {type: integer, minimum: 0, maximum: 1, description: One keeps a warm standby. The two counts must be equal.}
+                max_replicas: *replicas
                 hold_seconds: &hold {type: integer, minimum: 0, maximum: 300}
                 cpu_percent: &cpu {type: integer, minimum: 20, maximum: 90}
                 storage_quota_mib: &quota {type: integer, description: Zero means none.}
@@ -89,7 +91,7 @@ paths:
           application/json:
             schema:
               type: object
-              properties: {min_units: {type: integer}, max_units: {type: integer}, hold_seconds: *hold, cpu_percent: *cpu, storage_quota_mib: *quota, archive_retention_seconds: *retention}
+              properties: {min_units: {type: integer}, max_units: {type: integer}, min_replicas: *replicas, max_replicas: *replicas, hold_seconds: *hold, cpu_percent: *cpu, storage_quota_mib: *quota, archive_retention_seconds: *retention}
       responses: *responses
     delete:
       summary: Drop the database. The name may be NAME.ID. The reply has its `id`, and `waiting_for` if its compute may still serve.
@@ -259,6 +261,7 @@ components:
         id: {type: string}
         hour: {type: string, format: date-time, description: The start of the hour. Only in the usage by hour.}
         unit_seconds: {type: number}
+        replica_unit_seconds: {type: number, description: The part of unit_seconds that a standby used.}
         stored_bytes: {type: integer, description: The largest sampled size of one copy.}
         stored_byte_hours: {type: integer, description: The sum of the hours' stored_bytes. Only in the sums.}
   securitySchemes:

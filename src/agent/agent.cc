@@ -60,11 +60,12 @@ absl::Status Agent::Start() {
       control::ControllerClient::Handlers{
           on_message, std::bind_front(&Agent::MakeHeartbeat, this), [this](control::RegisterNode& request) {
             request.storage_nodes = ListStorageNodes();
+            request.supports_replicas = true;
             request.serving_generations.clear();
             // Just after a restart, the computes that still run have yet to report.
             const bool awaits_reports = io::GetMonotonicNs() < first_grant_ns_;
             for (const auto& [id, compute] : computes_) {
-              if (awaits_reports || !compute.report.address.empty())
+              if ((awaits_reports && !compute.config.assignment.replica) || !compute.report.address.empty())
                 request.serving_generations.emplace_back(id, compute.config.assignment.generation);
             }
           }});
@@ -100,6 +101,8 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
     return controller->Call(request, kCallTimeoutNs);
   });
   rpc::AnswerCall<control::LocateCompute>(channel, message, std::bind_front(&Agent::LocateCompute, this));
+  rpc::AnswerCall<control::OpenReplicaStream>(channel, message,
+                                              std::bind_front(&Agent::OpenReplicaStream, this));
   rpc::AnswerCall<control::ForwardAssignment>(channel, message, [this](const auto& request) {
     return MakeAcknowledgement(AcceptForwardedAssignment(request));
   });
@@ -145,21 +148,29 @@ void Agent::AnswerControllerCall(rpc::Channel& channel, const rpc::Message& mess
 void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& report) {
   Compute* const compute = FindCompute(report.database_id);
   if (compute == nullptr) return;
-  if (report.generation != compute->config.assignment.generation) return compute->process->Restart();
+  const control::Assignment& assignment = compute->config.assignment;
+  const bool awaits_promotion = control::IsReplicaId(report.generation) && !assignment.replica;
+  if (report.generation != assignment.GetReportedGeneration() && !awaits_promotion)
+    return compute->process->Restart();
   const control::DatabaseId id = report.database_id;
-  if (!report.address.empty() || report.waiting_for == control::kWaitingForLease) start_limiter_.Release(id);
+  const bool has_started = !report.address.empty() || report.replica.has_value();
+  if (has_started || report.waiting_for == control::kWaitingForLease) start_limiter_.Release(id);
   usage_->GetMeter().Record(compute->config.assignment.database_name, report, usage_->GetTime());
   const bool is_new_channel = compute->channel.get() != &channel;
   if (is_new_channel) {
     compute->channel = channel.shared_from_this();
     channel_owners_[&channel] = id;
-    channel.Send(control::AssignmentUpdate{compute->config.assignment});
+    SendAssignment(*compute);
     SendStorageShare(*compute);
   }
-  if (!report.address.empty()) compute->start_attempt_count = 0;
+  if (has_started) compute->start_attempt_count = 0;
+  if (compute->report.replica && !report.replica)
+    compute->config.handover = {};  // The promotion has used it.
+  if (!report.address.empty()) compute->serving_generation = report.generation;
   if (!report.address.empty()) compute->is_load_stalled = false;
   compute->has_served |= !report.address.empty();
-  if ((report.lacks_quorum && !compute->report.lacks_quorum) || report.address != compute->report.address)
+  if ((report.lacks_quorum && !compute->report.lacks_quorum) || report.address != compute->report.address ||
+      report.replica != compute->report.replica)
     controller_->SendHeartbeatSoon();
   // A report shows activity, so the next check does not wait for the interval of an idle compute.
   if (compute->next_check_ns != io::kNoDeadline) compute->next_check_ns = 0;
@@ -221,6 +232,7 @@ control::Heartbeat Agent::MakeHeartbeat(bool is_first) {
     }
   }
   DescribeBudget(heartbeat);
+  DescribeReplicas(heartbeat);
   for (const control::DatabaseId id : heartbeat.movable_ids)
     heartbeat.movable_bytes.push_back(budget_.GetShare(id).GetBytes());
   heartbeat.faults = ListFaults();

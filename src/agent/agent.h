@@ -14,6 +14,7 @@
 #include "agent/usage_reporter.h"
 #include "control/controller_client.h"
 #include "control/pause_detector.h"
+#include "control/replica_messages.h"
 #include "rpc/server.h"
 #include "service/metrics.h"
 
@@ -59,8 +60,9 @@ class Agent {
     int64_t shrink_request_ns = 0;
 
     bool has_served = false;
-    int start_attempt_count = 0;  // Since it last served.
-    std::string start_error;      // Of the last attempt, if it failed before the process was spawned.
+    uint64_t serving_generation = 0;  // Of the last process, if that has served.
+    int start_attempt_count = 0;      // Since it last served.
+    std::string start_error;          // Of the last attempt, if it failed before the process was spawned.
     int64_t start_time_ns = 0;
     bool is_configuring = false;  // The last attempt is still writing its start configuration.
     int64_t next_check_ns = 0;
@@ -97,6 +99,7 @@ class Agent {
   absl::Status ApplyPendingUpdates(const std::vector<control::DatabaseId>& ids);
   absl::Status ApplyPendingUpdate(control::DatabaseId id);
   absl::Status ApplyAssignment(const control::Assignment& assignment, PendingUpdate& pending);
+  static void SendAssignment(const Compute& compute);
   absl::StatusOr<std::string> ChooseListenAddress() const;
   void StartCompute(control::ComputeConfig config);
   bool PrepareStart(Compute& compute);
@@ -123,6 +126,14 @@ class Agent {
   // The controller's update overrides what this agent expects of the handovers of its databases.
   void CancelHandovers(const control::HostUpdate& update);
   absl::StatusOr<control::ComputeLocation> LocateCompute(const control::LocateCompute& request);
+
+  // In agent_replicas.cc. The first three park.
+  absl::StatusOr<control::ReplicaStreamLocation> OpenReplicaStream(control::OpenReplicaStream request);
+  // Delays the restart of a writer that has crashed, if the controller promotes its standby instead.
+  void RequestPromotionAfterCrash(Compute& compute);
+  absl::Status PromoteStandby(Compute& compute, const control::Assignment& assignment,
+                              PendingUpdate& pending);
+  void DescribeReplicas(control::Heartbeat& heartbeat) const;
 
   // In agent_health.cc.
   [[noreturn]] void CheckComputesPeriodically();

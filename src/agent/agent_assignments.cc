@@ -85,11 +85,19 @@ absl::Status Agent::ApplyUpdate(const control::HostUpdate& update) {
   for (const control::DatabaseId id : update.removed_database_ids) changes[id] = nullptr;
   for (const control::Assignment& assignment : update.assignments)
     changes[assignment.database_id] = &assignment;
+  for (const control::Assignment& assignment : update.replica_assignments) {
+    // A ForwardAssignment, which promotes the standby, can overtake the controller's earlier updates.
+    const Compute* const compute = FindCompute(assignment.database_id);
+    const bool is_outdated = compute != nullptr && assignment.replica &&
+                             assignment.replica->writer_generation < compute->config.assignment.generation;
+    if (!is_outdated || changes.contains(assignment.database_id))
+      changes[assignment.database_id] = &assignment;
+  }
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, assignment] : changes) {
     PendingUpdate& pending = pending_updates_[id];
     pending.assignment = assignment != nullptr ? std::optional(*assignment) : std::nullopt;
-    if (assignment == nullptr) pending.handover = {};
+    if (assignment == nullptr || assignment->replica) pending.handover = {};
     if (update.handover.database_id == id) pending.handover = update.handover;
     ids.push_back(id);
   }
@@ -134,7 +142,11 @@ absl::Status Agent::ApplyAssignment(const control::Assignment& assignment, Pendi
     return absl::OkStatus();
   }
   if (compute->config.assignment == assignment && pending.error.empty()) return absl::OkStatus();
-  const bool is_new_generation = compute->config.assignment.generation != assignment.generation;
+  if (compute->config.assignment.replica && !assignment.replica)
+    return PromoteStandby(*compute, assignment, pending);
+  if (assignment.replica) compute->config.handover = {};
+  const bool is_new_generation =
+      compute->config.assignment.GetReportedGeneration() != assignment.GetReportedGeneration();
   const bool must_reopen =
       compute->report.address.empty() && assignment.opening_max_rollback_nodes.has_value();
   compute->config.assignment = assignment;
@@ -145,11 +157,15 @@ absl::Status Agent::ApplyAssignment(const control::Assignment& assignment, Pendi
     compute->report = {};
     compute->process->Restart();
   } else if (compute->channel != nullptr) {
-    compute->channel->Send(control::AssignmentUpdate{assignment});
+    SendAssignment(*compute);
   }
   absl::Status status = SaveConfig(environment_.disk, compute->config);
   if (is_new_generation) compute->earliest_start_ns = 0;
   return status;
+}
+
+void Agent::SendAssignment(const Compute& compute) {
+  compute.channel->Send(control::AssignmentUpdate{compute.config.assignment, compute.config.handover});
 }
 
 absl::StatusOr<std::string> Agent::ChooseListenAddress() const {
@@ -184,6 +200,7 @@ void Agent::StartCompute(control::ComputeConfig config) {
 bool Agent::PrepareStart(Compute& compute) {
   const control::Assignment& assignment = compute.config.assignment;
   const control::DatabaseId id = assignment.database_id;
+  RequestPromotionAfterCrash(compute);
   if (io::GetMonotonicNs() < compute.earliest_start_ns) return false;
   // Clients are waiting after a crash, and for a database that was large on its last host.
   const bool is_urgent = compute.process->GetExitCount() > 0 || compute.config.handover.units > 1;

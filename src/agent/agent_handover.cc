@@ -111,8 +111,11 @@ absl::Status Agent::AcceptForwardedAssignment(const control::ForwardAssignment& 
   // After a restart it waits for the controller, which this agent may have told that it lacks the database.
   const bool is_expected =
       prepared != prepared_generations_.end() && prepared->second == request.previous_generation;
-  if (!is_expected || computes_.contains(id) ||
-      (pending_updates_.contains(id) && pending_updates_.at(id).assignment))
+  const auto is_writer = [](const std::optional<control::Assignment>& assignment) {
+    return assignment && !assignment->replica;
+  };
+  if (!is_expected || (computes_.contains(id) && is_writer(computes_.at(id).config.assignment)) ||
+      (pending_updates_.contains(id) && is_writer(pending_updates_.at(id).assignment)))
     return absl::OkStatus();
   prepared_generations_.erase(id);
   CountRarePath("agent.forwarded_assignment_accepted");

@@ -91,6 +91,9 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
   usage_->GetMeter().ConfirmRunning(id, probe_time_ns, usage_->GetTime());
   if (probe->description->worker_stall_ns >= kWorkerHangTimeoutNs)
     KillHungCompute(*compute, "a worker hangs");
+  // A promotion must not bring back the release that the writer is being upgraded from.
+  if (compute->config.assignment.replica && !launcher_.IsRunningProgram(pid, options_.compute_program))
+    compute->process->Restart();
   const control::ComputeStatus& status = probe->description->status;
   const int64_t access_count = status.page_hits + status.page_misses;
   return std::exchange(compute->page_access_count, access_count) == access_count && status.units == 1;
@@ -138,7 +141,7 @@ std::optional<control::ComputeFault> Agent::FindFault(const Compute& compute) {
     fault.required_units = compute.report.requested_units;
     return fault;
   }
-  const bool is_opening_stalled = !compute.report.waiting_for.empty() &&
+  const bool is_opening_stalled = !compute.config.assignment.replica && !compute.report.waiting_for.empty() &&
                                   compute.report.waiting_for != control::kLoadingSessions &&
                                   io::GetMonotonicNs() - compute.start_time_ns > kOpeningTimeoutNs;
   if (compute.report.lacks_quorum || compute.is_restart_blocked || is_opening_stalled)

@@ -46,6 +46,15 @@ std::vector<service::Sample> Agent::CollectMetrics() {
       samples.push_back(
           {name, static_cast<double>(value), {{"database", compute->config.assignment.database_name}}});
     };
+    if (compute->config.assignment.replica) {
+      add_sample("tusker_replica_ready", description.replica && description.replica->is_ready);
+      if (!description.replica) return;
+      add_sample("tusker_replica_lag_bytes", description.replica->lag_bytes);
+      add_sample("tusker_replica_units", description.status.units);
+      add_sample("tusker_replica_buffer_pool_bytes", description.status.buffer_pool_bytes);
+      add_sample("tusker_replica_memory_used_bytes", description.status.memory_used_bytes);
+      return;
+    }
     add_sample("tusker_compute_up", description.waiting_for.empty());
     add_sample("tusker_compute_exits_total", compute->process->GetExitCount());
     add_sample("tusker_compute_granted_memory_bytes", budget_.GetShare(id).GetBytes());

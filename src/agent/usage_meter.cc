@@ -126,7 +126,7 @@ void UsageMeter::Advance(Counter& counter, Time now) {
 void UsageMeter::AddIncrease(control::DatabaseId id, uint64_t generation, const Increase& increase) {
   const control::UsageReport empty{id, increase.database_name, increase.hour, meter_id_};
   totals_.try_emplace({meter_id_, increase.hour, id, increase.database_name}, empty)
-      .first->second.unit_seconds += increase.unit_seconds;
+      .first->second.AddUnitSeconds(generation, increase.unit_seconds);
   UnconfirmedUsage& unconfirmed = unconfirmed_[id];
   if (unconfirmed.database_id != id || unconfirmed.generation != generation) unconfirmed = {id, generation};
   std::vector<Increase>& increases = unconfirmed.increases;
@@ -181,8 +181,7 @@ void UsageMeter::ConfirmProgress(const std::vector<control::UsageEnd>& ends) {
       if (increase.end_time_us <= end.time_us || total == totals_.end()) continue;
       const double share = static_cast<double>(increase.end_time_us - end.time_us) /
                            static_cast<double>(increase.end_time_us - increase.start_time_us);
-      total->second.unit_seconds =
-          std::max(total->second.unit_seconds - increase.unit_seconds * std::min(share, 1.0), 0.0);
+      total->second.AddUnitSeconds(end.generation, -increase.unit_seconds * std::min(share, 1.0));
     }
     unconfirmed_.erase(entry);
   }

@@ -29,6 +29,13 @@ std::string FormatField(const std::string& name, const json& object) {
     }
     return text;
   }
+  if (name == "replicas") {
+    std::string text;
+    for (const json& replica : value)
+      text += fmt::format("{}{} {}", text.empty() ? "" : ", ", FormatField("host", replica),
+                          FormatField("state", replica));
+    return text.empty() ? "-" : text;
+  }
   if (name == "restorable") {
     std::string text;
     for (const json& range : value) {

@@ -71,6 +71,10 @@ class DatabaseCommands {
     const auto add_bounds = [&](CLI::App* command) {
       command->add_option("--min-units", self->min_units_, "The smallest size");
       command->add_option("--max-units", self->max_units_, "The largest size");
+      command->add_option("--min-replicas", self->min_replicas_,
+                          "1 keeps a warm standby on another host (0)");
+      command->add_option("--max-replicas", self->max_replicas_,
+                          "Must equal --min-replicas, which is the default");
       command->add_option("--hold-seconds", self->hold_seconds_,
                           "How long demand must be low before a shrink (30)");
       command->add_option("--cpu-percent", self->cpu_percent_,
@@ -174,6 +178,8 @@ class DatabaseCommands {
     json bounds = json::object();
     if (min_units_) bounds["min_units"] = *min_units_;
     if (max_units_) bounds["max_units"] = *max_units_;
+    if (min_replicas_) bounds["min_replicas"] = *min_replicas_;
+    if (max_replicas_) bounds["max_replicas"] = *max_replicas_;
     if (hold_seconds_) bounds["hold_seconds"] = *hold_seconds_;
     if (cpu_percent_) bounds["cpu_percent"] = *cpu_percent_;
     if (storage_quota_mib_) bounds["storage_quota_mib"] = *storage_quota_mib_;
@@ -315,7 +321,8 @@ class DatabaseCommands {
   void Resize() {
     if (GetBounds().empty() && !waits_)
       throw std::runtime_error(
-          "give --min-units, --max-units, --hold-seconds, --cpu-percent, --storage-quota-mib, "
+          "give --min-units, --max-units, --min-replicas, --hold-seconds, --cpu-percent, "
+          "--storage-quota-mib, "
           "--archive-retention or --wait");
     if (archive_retention_ && !is_confirmed_)
       ConfirmRetention(GetApi(), name_, ParseRetentionFlag(*archive_retention_));
@@ -356,6 +363,8 @@ class DatabaseCommands {
   std::string name_;
   std::optional<int> min_units_;
   std::optional<int> max_units_;
+  std::optional<int> min_replicas_;
+  std::optional<int> max_replicas_;
   std::optional<int> hold_seconds_;
   std::optional<int> cpu_percent_;
   std::optional<int> storage_quota_mib_;

@@ -31,8 +31,11 @@ void PrintUsage(Context& context, const UsageArguments& arguments) {
   context.GetApi().Call("GET", "/v1/nodes");  // Fails quickly if no controller answers.
   const nlohmann::json reply = context.GetApi().Call("GET", path, nullptr, kTimeoutNs);
   if (arguments.database_name)
-    return context.PrintRows(reply, "usage", {"hour", "id", "unit_seconds", "stored_bytes"});
-  context.PrintRows(reply, "usage", {"name", "id", "unit_seconds", "stored_bytes", "stored_byte_hours"});
+    return context.PrintRows(reply, "usage",
+                             {"hour", "id", "unit_seconds", "stored_bytes", "replica_unit_seconds"});
+  context.PrintRows(
+      reply, "usage",
+      {"name", "id", "unit_seconds", "stored_bytes", "stored_byte_hours", "replica_unit_seconds"});
 }
 
 }  // namespace

@@ -37,10 +37,15 @@ ComputeNode::ComputeNode(control::ComputeConfig config, io::SystemLoop& backgrou
 
 absl::Status ComputeNode::Start() {
   absl::Status status;
+  std::unique_ptr<resizing::ReplicaSizer> stopped_sizer;
   io::RunOnFiber(volume_thread_.GetLoop(), [&] {
     ConnectToAgent();
+    if (config_.assignment.replica) RunAsStandby();
+    stopped_sizer = std::move(replica_sizer_);
     status = OpenVolume();
+    if (status.ok() && standby_ != nullptr) standby_->Promote(*volume_);
   });
+  stopped_sizer.reset();  // On this loop, where the pool reserves its spare chunks.
   if (absl::IsAborted(status)) {
     // This assignment can never open the volume. If the process exited, the agent of a host that was cut off
     // would restart hundreds of them without end, and be too busy to learn that they have moved.
@@ -59,7 +64,7 @@ absl::Status ComputeNode::Start() {
           .release = [this] { agent_->ReleaseCpuSlot(); },
           .has_waiting_statements = [this] { return scheduler_.GetParkedJobCount() > 0; },
           .has_uncommitted_log = [this] { return volume_->GetCommitPoint() < volume_->GetAppendedLsn(); }});
-  pool_.emplace(*volume_, accountant_, resizing::MakePoolOptions(config_, background_loop_));
+  if (!pool_) pool_.emplace(*volume_, accountant_, resizing::MakePoolOptions(config_, background_loop_));
   resizer_.emplace(background_loop_, *pool_, accountant_, static_cast<ResizeHost&>(*this), config_);
   resizing::SetGuardedAccountant(&accountant_);  // The process ends without destroying this object.
   scheduler_.SetPressureHandler([this] { resizer_->NotifyCpuPressure(); });
@@ -110,7 +115,19 @@ void ComputeNode::ConnectToAgent() {
   handlers.on_assignment = [this](const control::Assignment& assignment) { ApplyAssignment(assignment); };
   handlers.on_grant = [this](int units, const std::string& shortage) {
     if (ready_resizer_ != nullptr) return ready_resizer_->SetGrant(units, shortage);
+    if (replica_sizer_ != nullptr) return replica_sizer_->SetGrant(units);
     pending_grant_units_ = units;
+  };
+  handlers.on_promotion = [this](const control::Assignment& assignment, const control::Handover& handover) {
+    config_.assignment = assignment;
+    config_.handover = handover;
+    promoted_.Set();
+  };
+  handlers.get_lag_bytes = [this] { return replica_volume_->GetLagBytes(); };
+  handlers.listen_for_replicas = [this](const std::string& address) {
+    return volume_->ListenForReplicas(address, [this](rpc::Channel& channel, const rpc::Message& message) {
+      AnswerStandbyCall(channel, message, *pool_, ready_resizer_->GetStatus().units);
+    });
   };
   handlers.on_memory_grant = [this](int64_t bytes) {
     accountant_.SetGrant(bytes == control::kWholeCap ? memory::Accountant::kUnlimited : bytes);
@@ -122,6 +139,7 @@ void ComputeNode::ConnectToAgent() {
   };
   handlers.on_shrink_request = [this](int max_units) {
     if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(max_units);
+    if (replica_sizer_ != nullptr) replica_sizer_->RequestShrink(max_units);
   };
   handlers.hand_over = std::bind_front(&ComputeNode::HandOver, this);
   handlers.on_storage_share = [this](int64_t limit_bytes) {
@@ -134,7 +152,9 @@ void ComputeNode::ConnectToAgent() {
     return status;
   };
   handlers.probe_worker = [this] { return ProbeWorker(); };
-  handlers.get_status = [this] { return ready_resizer_->GetStatus(); };
+  handlers.get_status = [this] {
+    return replica_sizer_ != nullptr ? replica_sizer_->GetStatus() : ready_resizer_->GetStatus();
+  };
   handlers.get_space_usage = [this] { return MeasureSpaceUsage(*database_, buffer::GetSpaceLimit(*pool_)); };
   handlers.get_history = [this] { return ready_resizer_->GetHistory(); };
   handlers.list_former_logins = [this] { return link_server_->GetLoginNames().ListFormerLogins(); };
@@ -161,7 +181,21 @@ absl::StatusOr<control::Handover> ComputeNode::HandOver(const control::HandOverS
   return control::Handover{config_.assignment.database_id, ready_resizer_->GetStatus().units};
 }
 
-absl::Status ComputeNode::OpenVolume() {
+void ComputeNode::RunAsStandby() {
+  const io::Environment environment = io::MakeSystemEnvironment(volume_thread_.GetLoop());
+  replica_volume_ = std::make_unique<volume::ReplicaVolume>(environment, MakeVolumeOptions());
+  pool_.emplace(*replica_volume_, accountant_, resizing::MakePoolOptions(config_, background_loop_));
+  replica_sizer_ =
+      std::make_unique<resizing::ReplicaSizer>(*pool_, accountant_, static_cast<ResizeHost&>(*this), config_);
+  standby_ = std::make_unique<Standby>(environment, config_, *replica_volume_, *pool_, *agent_,
+                                       [this](int units) { replica_sizer_->FollowWriter(units); });
+  LogInfo("following database {} as its standby", config_.assignment.database_name);
+  promoted_.Wait();
+  standby_->StopFollowing();
+  config_.initial_units = replica_sizer_->Stop();
+}
+
+volume::QuorumVolumeOptions ComputeNode::MakeVolumeOptions() {
   const control::Assignment& assignment = config_.assignment;
   volume::QuorumVolumeOptions options;
   options.volume_id = assignment.database_id;
@@ -180,13 +214,23 @@ absl::Status ComputeNode::OpenVolume() {
   options.max_rollback_nodes = assignment.max_rollback_nodes;
   options.opening_max_rollback_nodes = assignment.opening_max_rollback_nodes;
   options.commit_timeout_ns = assignment.commit_timeout_ns;
+  return options;
+}
+
+absl::Status ComputeNode::OpenVolume() {
   TUSKER_ASSIGN_OR_RETURN(
       volume_, volume::QuorumVolume::Open(io::MakeSystemEnvironment(volume_thread_.GetLoop()), accountant_,
-                                          std::move(options)));
+                                          MakeVolumeOptions()));
   return absl::OkStatus();
 }
 
 void ComputeNode::ApplyAssignment(const control::Assignment& assignment) {
+  if (assignment.replica) {
+    // The agent restarts a writer that is to become a standby.
+    if (replica_sizer_ == nullptr) return;
+    replica_sizer_->SetAssignment(assignment);
+    return standby_->SetAssignment(assignment);
+  }
   if (ready_resizer_ == nullptr) {
     pending_assignment_ = assignment;
     return;

@@ -13,10 +13,12 @@
 #include "compute/link_server.h"
 #include "compute/scheduler.h"
 #include "compute/session_load.h"
+#include "compute/standby.h"
 #include "control/agent_client.h"
 #include "control/assignment.h"
 #include "io/system_loop.h"
 #include "io/watchdog_timer.h"
+#include "resizing/replica_sizer.h"
 #include "resizing/resizer.h"
 #include "sql/session/database.h"
 #include "sql/table/spill_file.h"
@@ -32,11 +34,15 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   // The caller holds the assignment's file lock. Purge, timeouts and resizing run on `background_loop`.
   ComputeNode(control::ComputeConfig config, io::SystemLoop& background_loop);
 
-  // Opens the volume, recovers the engine and starts serving. Call it on a fiber of the background loop.
+  // Opens the volume, recovers the engine and starts serving. A standby first waits for its promotion. Call
+  // it on a fiber of the background loop.
   absl::Status Start();
 
  private:
   void ConnectToAgent();
+  // On the volume's thread. Parks until `config_` is that of a writer.
+  void RunAsStandby();
+  volume::QuorumVolumeOptions MakeVolumeOptions();
   absl::Status OpenVolume();
   absl::StatusOr<control::Handover> HandOver(const control::HandOverSessions& request);
   void ApplyAssignment(const control::Assignment& assignment);
@@ -60,7 +66,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
 
   void OnQuorumState(volume::QuorumState state) override;
 
-  const control::ComputeConfig config_;
+  control::ComputeConfig config_;  // Constant once the volume is open.
   io::SystemLoop& background_loop_;
   // Does the volume's and the agent's I/O. The CPU limit never pauses it, since commits and growth depend on
   // it.
@@ -83,6 +89,11 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   std::unique_ptr<volume::QuorumVolume> volume_;
   std::optional<CpuSlot> cpu_slot_;
   std::optional<buffer::BufferPool> pool_;
+  // Null unless the process has started as a standby. The sizer exists only until there is a Resizer.
+  std::unique_ptr<volume::ReplicaVolume> replica_volume_;
+  std::unique_ptr<resizing::ReplicaSizer> replica_sizer_;  // Used only on the volume's thread.
+  std::unique_ptr<Standby> standby_;
+  io::Event promoted_;
   std::optional<resizing::Resizer> resizer_;
   std::optional<transaction::Engine> engine_;
   std::optional<sql::Catalog> catalog_;

@@ -24,8 +24,9 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
       usage_path_(GetUnreportedUsagePath(config.directory)),
       handlers_(std::move(handlers)),
       pid_(pid),
+      is_billed_replica_(config.assignment.replica && config.assignment.replica->is_billed),
       report_{.database_id = config.assignment.database_id,
-              .generation = config.assignment.generation,
+              .generation = config.assignment.GetReportedGeneration(),
               .waiting_for = "starting",
               .held_units = config.initial_units,
               .requested_units = config.initial_units,
@@ -64,10 +65,36 @@ void AgentClient::ReportServing(std::string address) {
   loop_.Post([this, address = std::move(address)] {
     report_.address = address;
     report_.waiting_for.clear();
-    report_.start_time_us = loop_.GetClock().GetWallTimeUs();
-    accumulated_through_ns_ = loop_.GetClock().GetMonotonicNs();
+    StartMetering();
     SendReport();
   });
+}
+
+// A promoted replica continues its counter.
+void AgentClient::StartMetering() {
+  if (report_.start_time_us != 0) return;
+  report_.start_time_us = loop_.GetClock().GetWallTimeUs();
+  accumulated_through_ns_ = loop_.GetClock().GetMonotonicNs();
+}
+
+void AgentClient::ReportReplicaState(const ReplicaState& state) {
+  if (!IsReplicaId(report_.generation) || std::exchange(report_.replica, state) == state) return;
+  report_.waiting_for = "its standby has yet to be promoted";
+  if (is_billed_replica_) StartMetering();
+  SendReport();
+}
+
+void AgentClient::ApplyAssignment(const AssignmentUpdate& update) {
+  if (!IsReplicaId(report_.generation) || update.assignment.replica) {
+    if (handlers_.on_assignment) handlers_.on_assignment(update.assignment);
+    return;
+  }
+  SendReport();  // The usage up to here is the replica's.
+  report_.generation = update.assignment.generation;
+  report_.replica.reset();
+  report_.waiting_for = "its standby is being promoted";
+  SendReport();
+  if (handlers_.on_promotion) handlers_.on_promotion(update.assignment, update.handover);
 }
 
 void AgentClient::ReportQuorum(bool has_quorum) {
@@ -227,8 +254,15 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
     loop_.CancelTimer(cpu_request_timer_);
     SetShortage(cpu_shortage_, grant->shortage);
   } else if (message.type == AssignmentUpdate::kType) {
-    const auto update = Decode<AssignmentUpdate>(message.payload);
-    if (update && handlers_.on_assignment) handlers_.on_assignment(update->assignment);
+    if (const auto update = Decode<AssignmentUpdate>(message.payload)) ApplyAssignment(*update);
+  } else if (message.type == OpenReplicaStream::kType) {
+    rpc::AnswerCall<OpenReplicaStream>(
+        channel, message, [this](const OpenReplicaStream& request) -> absl::StatusOr<ReplicaStreamLocation> {
+          if (report_.address.empty() || !handlers_.listen_for_replicas)
+            return absl::AbortedError("the compute does not serve");
+          TUSKER_ASSIGN_OR_RETURN(std::string address, handlers_.listen_for_replicas(request.listen_address));
+          return ReplicaStreamLocation{std::move(address)};
+        });
   } else if (message.type == ShrinkRequest::kType) {
     const auto request = Decode<ShrinkRequest>(message.payload);
     if (request && handlers_.on_shrink_request) handlers_.on_shrink_request(request->max_units);
@@ -255,6 +289,7 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
     if (!report_.address.empty()) {
       const auto request = Decode<DescribeCompute>(message.payload);
       if (handlers_.get_status) description.status = handlers_.get_status();
+      description.can_stream_log = handlers_.listen_for_replicas != nullptr;
       if (handlers_.probe_worker) description.worker_stall_ns = handlers_.probe_worker();
       if (request && request->includes_history && handlers_.get_history)
         description.history = handlers_.get_history();
@@ -262,6 +297,11 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
         description.former_logins = handlers_.list_former_logins();
       if (request && request->includes_space_usage && handlers_.get_space_usage)
         description.space_usage = handlers_.get_space_usage();
+    }
+    if (report_.replica && handlers_.get_status && handlers_.get_lag_bytes) {
+      description.replica = {report_.replica->is_warm && !report_.replica->is_writer_silent,
+                             handlers_.get_lag_bytes()};
+      description.status = handlers_.get_status();
     }
     channel.Reply(message.call_id, Encode(description));
   }

@@ -6,8 +6,8 @@
 #include <functional>
 #include <string>
 
-#include "control/agent_messages.h"
 #include "control/reconnecting_channel.h"
+#include "control/replica_messages.h"
 
 namespace tusker::control {
 
@@ -31,11 +31,15 @@ class AgentClient {
     std::function<void(const std::string& shortage)> on_shortage;
     std::function<void(int max_units)> on_shrink_request;
     std::function<void(int64_t limit_bytes)> on_storage_share;
+    // These two are for a replica. The first is called instead of on_assignment.
+    std::function<void(const Assignment&, const Handover&)> on_promotion;
+    std::function<int64_t()> get_lag_bytes;
     // These are called only after ReportServing, the first two on a fiber.
     std::function<absl::StatusOr<Handover>(const HandOverSessions&)> hand_over;
     std::function<absl::Status(const std::string& sql)> check_prewarm_sql;
-    std::function<int64_t()> probe_worker;  // Returns ComputeDescription::worker_stall_ns.
-    std::function<ComputeStatus()> get_status;
+    std::function<absl::StatusOr<std::string>(const std::string& address)> listen_for_replicas;
+    std::function<int64_t()> probe_worker;      // Returns ComputeDescription::worker_stall_ns.
+    std::function<ComputeStatus()> get_status;  // Also after ReportReplicaState.
     std::function<std::vector<ResizeEvent>()> get_history;
     std::function<std::vector<FormerLogins>()> list_former_logins;
     std::function<SpaceUsage()> get_space_usage;
@@ -50,6 +54,8 @@ class AgentClient {
   // `address` is that of the listener for gateway links.
   void ReportServing(std::string address);
   void ReportQuorum(bool has_quorum);
+  // Loop thread only. Ignored after the promotion.
+  void ReportReplicaState(const ReplicaState& state);
 
   // Replaces the previous call. The compute gives back its grant above `held_units`, which must not exceed
   // its last grant, and asks for `requested_units` if that is larger. on_grant answers, possibly in several
@@ -74,6 +80,8 @@ class AgentClient {
 
  private:
   void OnMessage(rpc::Channel& channel, const rpc::Message& message);
+  void ApplyAssignment(const AssignmentUpdate& update);
+  void StartMetering();
   void ApplyGrant(const UnitGrant& grant);
   void SetMemoryGrant(int64_t bytes);
   void WatchMemoryRequest(int unanswered_seconds);
@@ -94,6 +102,7 @@ class AgentClient {
   const std::shared_ptr<bool> is_saving_usage_ = std::make_shared<bool>(false);
   const Handlers handlers_;
   const int pid_;
+  const bool is_billed_replica_;
   ComputeReport report_;
   int64_t accumulated_through_ns_ = 0;
   bool is_memory_request_answered_ = false;

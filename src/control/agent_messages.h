@@ -14,6 +14,14 @@ struct Acknowledgement {
 inline constexpr const char* kWaitingForLease = "waiting for the previous writer's read lease to expire";
 inline constexpr const char* kLoadingSessions = "loading the sessions of the previous compute";
 
+struct ReplicaState {
+  bool is_warm = false;  // It has cached the writer's pages, as far as its size allows.
+  bool is_writer_silent = false;
+  TUSKER_FIELDS(is_warm, is_writer_silent)
+
+  bool operator==(const ReplicaState&) const = default;
+};
+
 // Compute to agent, after connecting and whenever a field changes.
 struct ComputeReport {
   static constexpr uint16_t kType = 150;
@@ -32,8 +40,10 @@ struct ComputeReport {
   bool lacks_quorum = false;  // It serves, and its commits are stalled.
   // The size without which a waiting statement cannot go on, or zero. At most requested_units.
   int required_units = 0;
+  std::optional<ReplicaState> replica;  // Until its promotion.
   TUSKER_FIELDS(database_id, generation, address, waiting_for, held_units, requested_units, request_sequence,
-                held_memory_bytes, needs_memory, start_time_us, unit_seconds, lacks_quorum, required_units)
+                held_memory_bytes, needs_memory, start_time_us, unit_seconds, lacks_quorum, required_units,
+                replica)
 };
 
 // Agent to compute: the answer to the request with this sequence. A partial grant may be raised later.
@@ -48,12 +58,13 @@ struct UnitGrant {
   TUSKER_FIELDS(request_sequence, units, shortage, memory_bytes, max_cap_bytes)
 };
 
-// Agent to compute.
+// Agent to compute. A writer's assignment promotes a replica.
 struct AssignmentUpdate {
   static constexpr uint16_t kType = 152;
 
   Assignment assignment;
-  TUSKER_FIELDS(assignment)
+  Handover handover;  // For a promotion.
+  TUSKER_FIELDS(assignment, handover)
 };
 
 // Agent to compute: the host is short, so shrink to the current demand without the usual hold.
@@ -83,6 +94,12 @@ struct SpaceUsage {
                 oldest_transaction_seconds)
 };
 
+struct ReplicaDescription {
+  bool is_ready = false;  // It is warm, and follows the writer.
+  int64_t lag_bytes = 0;
+  TUSKER_FIELDS(is_ready, lag_bytes)
+};
+
 struct ComputeDescription {
   int pid = 0;
   std::string waiting_for;  // Not empty if the compute does not serve.
@@ -92,8 +109,11 @@ struct ComputeDescription {
   bool is_outdated = false;  // Set by the agent: the process does not run the program that is installed now.
   // No value unless it was requested, or if the agent or compute is of an older release.
   std::optional<std::vector<FormerLogins>> former_logins;
-  std::optional<SpaceUsage> space_usage;  // Likewise.
-  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated, former_logins, space_usage)
+  std::optional<SpaceUsage> space_usage;      // Likewise.
+  std::optional<ReplicaDescription> replica;  // Its `status` has only the size and the memory.
+  bool can_stream_log = false;  // It answers OpenReplicaStream, unlike a writer of an older release.
+  TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated, former_logins, space_usage,
+                replica, can_stream_log)
 };
 
 // Controller to agent, and agent to compute.

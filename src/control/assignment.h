@@ -29,6 +29,20 @@ struct Schedule {
   bool operator==(const Schedule&) const = default;
 };
 
+// Set in the id of every replica, and in no generation.
+inline constexpr uint64_t kReplicaIdBit = uint64_t{1} << 63;
+inline bool IsReplicaId(uint64_t generation) { return (generation & kReplicaIdBit) != 0; }
+
+struct ReplicaRole {
+  uint64_t id = 0;  // Rises with each placement. It replaces the generation in reports and in usage.
+  uint64_t writer_generation = 0;
+  std::string writer_agent_address;
+  bool is_billed = true;  // False if it only warms the destination of a move.
+  TUSKER_FIELDS(id, writer_generation, writer_agent_address, is_billed)
+
+  bool operator==(const ReplicaRole&) const = default;
+};
+
 // One database on one host. Bounds, schedules and members can change while the compute runs.
 struct Assignment {
   DatabaseId database_id = 0;
@@ -52,11 +66,18 @@ struct Assignment {
   int cpu_percent = 70;   // The part of its cores that a size is chosen to use.
   // Rises when the password or the name changes. The agent refuses a gateway whose route has a lower one.
   uint64_t login_version = 0;
+  int min_replicas = 0;
+  // Set for a replica, whose `generation` is zero and whose `members` are empty. So a program of an older
+  // release, which skips this field, cannot open the volume with it.
+  std::optional<ReplicaRole> replica;
   TUSKER_FIELDS(database_id, database_name, owner_name, generation, members, min_units, max_units, schedules,
                 pool_bytes_per_unit, commit_timeout_ns, max_rollback_nodes, opening_max_rollback_nodes,
-                storage_quota_bytes, initial_isolation, hold_seconds, cpu_percent, login_version)
+                storage_quota_bytes, initial_isolation, hold_seconds, cpu_percent, login_version,
+                min_replicas, replica)
 
   bool operator==(const Assignment&) const = default;
+  // The value of ComputeReport::generation.
+  uint64_t GetReportedGeneration() const { return replica ? replica->id : generation; }
 };
 
 inline constexpr int64_t kMinScheduleLeadUs = 15 * kSecond / kMicrosecond;

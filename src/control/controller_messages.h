@@ -27,7 +27,9 @@ struct RegisterNode {
   std::optional<uint32_t> gateway_index;
   // The database and generation of each of an agent's computes that serves, and so may have sessions.
   std::vector<std::pair<DatabaseId, uint64_t>> serving_generations;
-  TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes, gateway_index, serving_generations)
+  bool supports_replicas = false;
+  TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes, gateway_index, serving_generations,
+                supports_replicas)
 };
 
 struct ComputeSummary {
@@ -76,6 +78,13 @@ struct SilentHost {
   TUSKER_FIELDS(agent_address, silence_ns)
 };
 
+struct WarmReplica {
+  DatabaseId database_id = 0;
+  uint64_t id = 0;
+  bool is_writer_silent = false;
+  TUSKER_FIELDS(database_id, id, is_writer_silent)
+};
+
 // Agent or gateway to controller.
 struct Heartbeat {
   static constexpr uint16_t kType = 171;
@@ -98,8 +107,9 @@ struct Heartbeat {
   // From a gateway: the computes that it has linked to since its last heartbeat on this connection, or all of
   // them in the first. Their agents may be down.
   std::vector<ComputeSummary> linked_computes;
+  std::vector<WarmReplica> warm_replicas;  // Always all of them.
   TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids, budget_bytes,
-                faults, has_unreported_usage, movable_bytes, silent_hosts, linked_computes)
+                faults, has_unreported_usage, movable_bytes, silent_hosts, linked_computes, warm_replicas)
 };
 
 // What one database has used in one hour, as one meter has counted it so far.
@@ -109,7 +119,14 @@ struct UsageReport {
   int64_t hour = 0;       // Unix time in seconds, divided by 3600.
   uint64_t meter_id = 0;  // Random and nonzero. A meter's count never decreases.
   double unit_seconds = 0;
-  TUSKER_FIELDS(database_id, database_name, hour, meter_id, unit_seconds)
+  double replica_unit_seconds = 0;  // The part of `unit_seconds` that replicas used.
+  TUSKER_FIELDS(database_id, database_name, hour, meter_id, unit_seconds, replica_unit_seconds)
+
+  // For the compute of `generation`, which may be the id of a replica. No total falls below zero.
+  void AddUnitSeconds(uint64_t generation, double increase) {
+    unit_seconds = std::max(unit_seconds + increase, 0.0);
+    if (IsReplicaId(generation)) replica_unit_seconds = std::max(replica_unit_seconds + increase, 0.0);
+  }
 };
 
 // The total of a database's current hour, and how fast it grows.
@@ -165,7 +182,10 @@ struct HostUpdate {
   Handover handover;  // Of an assignment that has moved here.
   // A state that is too large for one message comes in several. The last names the databases of the others.
   std::vector<DatabaseId> retained_database_ids;
-  TUSKER_FIELDS(is_complete, assignments, removed_database_ids, handover, retained_database_ids)
+  // Not among `assignments`, where an agent of an older release would take them for those of writers.
+  std::vector<Assignment> replica_assignments;
+  TUSKER_FIELDS(is_complete, assignments, removed_database_ids, handover, retained_database_ids,
+                replica_assignments)
 };
 
 // Controller to agent, before a database leaves its host. Fails with kFailedPrecondition unless this host can

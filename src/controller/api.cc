@@ -16,6 +16,7 @@
 #include "controller/clone_plan.h"
 #include "controller/copy_health.h"
 #include "controller/erasure_check.h"
+#include "controller/standby_manager.h"
 #include "io/parallel.h"
 #include "service/database_url.h"
 #include "storage_protocol/copy_comparison.h"
@@ -40,6 +41,7 @@ namespace {
 constexpr int kMaxJsonDepth = 16;
 constexpr size_t kMaxFiberCount = 64;
 constexpr size_t kSecretBytes = 16;
+constexpr int64_t kReplicaTimeoutNs = 500 * kMillisecond;
 constexpr int64_t kLogTimeoutNs = 5 * kSecond;
 constexpr char kUnfencedWarning[] =
     "its agent is down and its storage nodes have not fenced it yet, so its compute may still serve";
@@ -107,6 +109,7 @@ json DescribeUsage(const UsageEntry& entry) {
   return {{"name", entry.database_name},
           {"id", fmt::format("{:016x}", entry.database_id)},
           {"unit_seconds", static_cast<double>(entry.unit_milliseconds) / 1000},
+          {"replica_unit_seconds", static_cast<double>(entry.replica_unit_milliseconds) / 1000},
           {"stored_bytes", entry.stored_bytes}};
 }
 
@@ -154,6 +157,26 @@ json DescribeStatus(const control::ComputeStatus& status) {
           {"unit_seconds", status.unit_seconds}};
 }
 
+// Parks.
+json DescribeReplicas(NodeRegistry& nodes, const DatabaseRecord& record) {
+  const std::string& host = record.standby.host;
+  if (host.empty()) return json::array();
+  control::ComputeDescription compute;
+  if (nodes.IsUp(host))
+    compute =
+        nodes.CallAgent(host, control::DescribeCompute{record.assignment.database_id}, kReplicaTimeoutNs)
+            .value_or(compute);
+  const control::ReplicaDescription replica = compute.replica.value_or(control::ReplicaDescription());
+  const auto get_if_answered = [&](int64_t value) { return compute.replica ? json(value) : json(); };
+  return json::array({{{"host", host},
+                       {"state", replica.is_ready && HasWarmStandby(nodes, record) ? "ready" : "warming"},
+                       {"pid", get_if_answered(compute.pid)},
+                       {"units", get_if_answered(compute.status.units)},
+                       {"lag_bytes", get_if_answered(replica.lag_bytes)},
+                       {"buffer_pool_bytes", get_if_answered(compute.status.buffer_pool_bytes)},
+                       {"statement_count", 0}}});  // A standby runs none.
+}
+
 absl::StatusOr<json> MakeEmptyReply(const absl::Status& status) {
   TUSKER_RETURN_IF_ERROR(status);
   return json::object();
@@ -171,14 +194,17 @@ absl::StatusOr<json> MakeHandoverReply(const absl::Status& status) {
 
 // Appends the fields that ParseSettings reads.
 std::string AddSettingFields(const std::string& fields) {
-  return fields + " min_units max_units storage_quota_mib hold_seconds cpu_percent archive_retention_seconds";
+  return fields +
+         " min_units max_units storage_quota_mib hold_seconds cpu_percent archive_retention_seconds "
+         "min_replicas max_replicas";
 }
 
 DatabaseSettings ParseSettings(const json& body) {
   return {
       GetOptionalInteger(body, "min_units"),         GetOptionalInteger(body, "max_units"),
       GetOptionalInteger(body, "storage_quota_mib"), GetOptionalInteger(body, "hold_seconds"),
-      GetOptionalInteger(body, "cpu_percent"),       GetOptionalInteger(body, "archive_retention_seconds")};
+      GetOptionalInteger(body, "cpu_percent"),       GetOptionalInteger(body, "archive_retention_seconds"),
+      GetOptionalInteger(body, "min_replicas"),      GetOptionalInteger(body, "max_replicas")};
 }
 
 // `accepted_names` is separated by spaces.
@@ -458,6 +484,8 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
                       {"generation", assignment.generation},
                       {"min_units", assignment.min_units},
                       {"max_units", assignment.max_units},
+                      {"min_replicas", assignment.min_replicas},
+                      {"max_replicas", assignment.min_replicas},
                       {"hold_seconds", assignment.hold_seconds},
                       {"cpu_percent", assignment.cpu_percent}};
   if (archives_.IsEnabled()) description["archive_retention_seconds"] = record.archive_retention_seconds;
@@ -473,6 +501,7 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
   const control::ComputeDescription compute = fleet_.DescribeCompute(record, false);
   description["pid"] = compute.pid != 0 ? json(compute.pid) : json();
   description["is_outdated"] = compute.is_outdated;
+  description["replicas"] = DescribeReplicas(nodes_, record);
   if (record.is_rebuilding) {
     description.update(
         {{"state", "starting"}, {"waiting_for", "its volume is being rebuilt from three copies"}});
@@ -742,7 +771,8 @@ Api::Result Api::GetTotalUsage(const Call& call) {
         total.usage = {entry.database_id,
                        hour == total.last_hour ? entry.database_name : total.usage.database_name,
                        std::max(total.usage.stored_bytes, entry.stored_bytes),
-                       total.usage.unit_milliseconds + entry.unit_milliseconds};
+                       total.usage.unit_milliseconds + entry.unit_milliseconds,
+                       total.usage.replica_unit_milliseconds + entry.replica_unit_milliseconds};
         uint64_t& stored_bytes = total.stored_bytes_by_hour[hour];
         stored_bytes = std::max(stored_bytes, entry.stored_bytes);
       }));

@@ -68,7 +68,11 @@ absl::Status Controller::Start() {
   RunWhileLeading(200 * kMillisecond, [this] { nodes_.PublishComputeAddresses(); });
   RunWhileLeading(200 * kMillisecond, [this] { ResolveInterruptedHandovers(store_, nodes_, fleet_); });
   RunWhileLeading(50 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
-  RunWhileLeading(50 * kMillisecond, [this] { reconciler_.StartRepairs(); });
+  RunWhileLeading(50 * kMillisecond, [this] {
+    failover_.StartEarlyFailovers();
+    reconciler_.StartRepairs();
+  });
+  RunWhileLeading(500 * kMillisecond, [this] { standbys_.PlaceStandbys(); });
   RunWhileLeading(1 * kSecond, [this] { storage_rebalancer_.StartMoves(); });
   RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
   // These two act on unaudited records too, so the inventory must first have replaced those of an old backup.
@@ -115,6 +119,10 @@ void Controller::HandleMessage(rpc::Channel& channel, const rpc::Message& messag
     TUSKER_RETURN_IF_ERROR(failover_.ConfirmGeneration(request));
     return control::Acknowledgement();
   });
+  rpc::AnswerCall<control::RequestPromotion>(channel, message, [this](const auto& request) -> Acknowledged {
+    TUSKER_RETURN_IF_ERROR(standbys_.StartPromotion(request));
+    return control::Acknowledgement();
+  });
   rpc::AnswerCall<control::ReportUsage>(
       channel, message, [this](const auto& request) -> absl::StatusOr<control::UsageReply> {
         if (request.progress)
@@ -159,16 +167,22 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
   archives_.AddSamples(samples);
   double changing_count = 0;
   double degraded_count = 0;
+  double missing_standby_count = 0;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state != DatabaseState::kReady) continue;
     changing_count += record.next_members.empty() ? 0 : 1;
     degraded_count += ListCurrentCopies(nodes_, record.assignment).size() <= storage::kWriteQuorum ? 1 : 0;
+    missing_standby_count += record.assignment.min_replicas > 0 && !HasWarmStandby(nodes_, record) ? 1 : 0;
     AddCopyLagSamples(nodes_, record.assignment, samples);
   }
   samples.push_back({"tusker_controller_membership_changes", changing_count});
   samples.push_back({"tusker_controller_databases_without_spare_copy", degraded_count});
   samples.push_back({"tusker_controller_failovers_total",
-                     static_cast<double>(failover_.GetFailoverCount() + reconciler_.GetFailoverCount())});
+                     static_cast<double>(failover_.GetFailoverCount() + reconciler_.GetFailoverCount() +
+                                         standbys_.GetFailoverCount())});
+  samples.push_back({"tusker_controller_premature_failovers_total",
+                     static_cast<double>(failover_.GetPrematureFailoverCount())});
+  samples.push_back({"tusker_controller_databases_without_warm_standby", missing_standby_count});
   for (const auto& [name, node] : store_.GetNodes()) {
     samples.push_back(
         {"tusker_node_up", static_cast<double>(nodes_.IsUp(name)), {{"node", name}, {"zone", node.zone}}});

@@ -9,6 +9,7 @@
 #include "controller/failover.h"
 #include "controller/rebalancer.h"
 #include "controller/reconciler.h"
+#include "controller/standby_manager.h"
 #include "controller/storage_rebalancer.h"
 #include "controller/usage_estimator.h"
 #include "service/metrics.h"
@@ -75,6 +76,7 @@ class Controller {
   Auditor auditor_;
   Failover failover_;
   Reconciler reconciler_;
+  StandbyManager standbys_{environment_.GetClock(), store_, nodes_, hosts_, fleet_};
   Rebalancer rebalancer_;
   StorageRebalancer storage_rebalancer_;
   Seeder seeder_;

@@ -21,6 +21,9 @@ constexpr int64_t kProbeIntervalNs = 1 * kSecond;
 // The live agents find a new leader within this time of each other.
 constexpr int64_t kRegistrationSpreadNs = 200 * kMillisecond;
 constexpr int64_t kGatewayRegistrationTimeoutNs = 10 * kSecond;
+// With a standby's report. See journal/warm-standby.md for the choice.
+constexpr int64_t kEarlySilenceTimeoutNs = 1250 * kMillisecond;
+constexpr int64_t kEarlyFailoverSuspensionNs = 600 * kSecond;
 constexpr size_t kMaxConcurrentMoveCount = 64;
 // A probe of a host that is cut off takes its whole timeout, so many run at once.
 constexpr size_t kMaxConcurrentProbeCount = 512;
@@ -67,14 +70,7 @@ void Failover::MoveDatabasesOffDeadHosts() {
     if (!has_live_gateway && nodes_.GetComputeSummary(id).address.empty() &&
         io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() < kGatewayRegistrationTimeoutNs)
       continue;
-    control::ComputeSummary& compute =
-        probes
-            .emplace_back(Probe{nodes_.GetComputeSummary(id), record.assignment,
-                                !hosts_without_gateways.contains(record.host)})
-            .compute;
-    compute.database_id = id;
-    compute.generation = record.assignment.generation;
-    compute.granted_units = std::max(compute.granted_units, record.assignment.min_units);
+    probes.push_back(MakeProbe(record, !hosts_without_gateways.contains(record.host)));
   }
   std::ranges::sort(probes, std::greater(), [](const Probe& probe) { return probe.compute.granted_units; });
   // The largest databases do not wait for the probes of the others.
@@ -85,6 +81,59 @@ void Failover::MoveDatabasesOffDeadHosts() {
     ProbeAndMove(remaining.first(batch_size), timeout_time_ns);
     remaining = remaining.subspan(batch_size);
   }
+}
+
+// The standby's report only shortens the timeout. The agent must be silent too, and the probe must fail, so a
+// partition between the writer and its standby causes no failover.
+void Failover::StartEarlyFailovers() {
+  for (const auto& [name, node] : store_.GetNodes()) {
+    for (const control::WarmReplica& replica : nodes_.GetLastHeartbeat(name).warm_replicas) {
+      const control::DatabaseId id = replica.database_id;
+      const DatabaseRecord* const record = replica.is_writer_silent ? store_.FindDatabase(id) : nullptr;
+      if (record == nullptr || record->state != DatabaseState::kReady || record->standby.id != replica.id ||
+          !hosts_.CanTakeDatabases(node) || !store_.IsAudited(id) || suspended_ids_.contains(id))
+        continue;
+      const int64_t silence_ns = GetSilenceNs(record->host);
+      if (silence_ns < kEarlySilenceTimeoutNs - kProbeTimeoutNs ||
+          silence_ns >= control::kHeartbeatTimeoutNs - kProbeTimeoutNs ||
+          early_failover_ids_.size() >= kMaxConcurrentProbeCount || !early_failover_ids_.insert(id).second)
+        continue;
+      Probe probe = MakeProbe(*record, /*is_needed=*/!IsMutationEnabled("trust_standby_without_probe"));
+      probe.silence_timeout_ns = kEarlySilenceTimeoutNs;
+      const int64_t timeout_time_ns = io::GetMonotonicNs() + kEarlySilenceTimeoutNs - silence_ns;
+      io::EventLoop::GetCurrent()->SpawnFiber([=, this]() mutable {
+        ProbeAndMove({&probe, 1}, timeout_time_ns);
+        early_failover_ids_.erase(id);
+      });
+    }
+  }
+}
+
+void Failover::DetectPrematureFailover(control::DatabaseId id, const std::string& host) {
+  io::EventLoop::GetCurrent()->SpawnFiber([=, this, term = store_.GetTerm()] {
+    const int64_t remaining_ns = control::kHeartbeatTimeoutNs - nodes_.GetSilenceNs(host);
+    // An agent that was killed has closed its connection, and one that stalls has not.
+    if (!nodes_.IsUp(host)) return;
+    io::SleepFor(remaining_ns);
+    if (term != store_.GetTerm() || nodes_.GetSilenceNs(host) > remaining_ns ||
+        IsMutationEnabled("repeat_early_failovers"))
+      return;
+    LogWarning("host {} had only stalled: database {:016x} gets no early failover for {} s", host, id,
+               kEarlyFailoverSuspensionNs / kSecond);
+    ++premature_failover_count_;
+    const auto position = suspended_ids_.insert(id);
+    io::SleepFor(kEarlyFailoverSuspensionNs);
+    suspended_ids_.erase(position);
+  });
+}
+
+Failover::Probe Failover::MakeProbe(const DatabaseRecord& record, bool is_needed) const {
+  const control::Assignment& assignment = record.assignment;
+  Probe probe{nodes_.GetComputeSummary(assignment.database_id), assignment, is_needed};
+  probe.compute.database_id = assignment.database_id;
+  probe.compute.generation = assignment.generation;
+  probe.compute.granted_units = std::max(probe.compute.granted_units, assignment.min_units);
+  return probe;
 }
 
 int64_t Failover::GetSilenceNs(const std::string& host) const {
@@ -184,8 +233,7 @@ bool Failover::IsProbeCurrent(const Probe& probe, const std::string& host) {
       (!writer.address.empty() && writer.address != probe.writer_address))
     return false;
   return nodes_.IsUnreachable(host) ||
-         GetSilenceNs(host) >=
-             std::max(control::kHeartbeatTimeoutNs, io::GetMonotonicNs() - probe.start_time_ns);
+         GetSilenceNs(host) >= std::max(probe.silence_timeout_ns, io::GetMonotonicNs() - probe.start_time_ns);
 }
 
 absl::Status Failover::MoveOffDeadHost(const Probe& probe) {
@@ -195,7 +243,7 @@ absl::Status Failover::MoveOffDeadHost(const Probe& probe) {
   // A move may have held the name's lock since the probe.
   if (current.state != DatabaseState::kReady || !store_.IsAudited(id) ||
       current.assignment.generation != probe.compute.generation ||
-      GetSilenceNs(current.host) < control::kHeartbeatTimeoutNs) {
+      GetSilenceNs(current.host) < probe.silence_timeout_ns) {
     return absl::AbortedError("the database is no longer on the failed host");
   }
   const auto check_probe = [&] {
@@ -212,7 +260,8 @@ absl::Status Failover::MoveOffDeadHost(const Probe& probe) {
   }
   // Hosts that are cut off together reach the timeout up to a heartbeat apart, so being up is not enough.
   const auto is_responsive = [&](const std::string& name) {
-    return nodes_.GetSilenceNs(name) < control::kHeartbeatTimeoutNs / 2 ||
+    return nodes_.GetSilenceNs(name) < std::min(control::kHeartbeatTimeoutNs / 2,
+                                                probe.silence_timeout_ns - control::kHeartbeatIntervalNs) ||
            IsMutationEnabled("fail_over_to_silent_host");
   };
   absl::StatusOr<std::string> host = hosts_.ChooseHost(current.assignment, is_responsive);
@@ -225,7 +274,9 @@ absl::Status Failover::MoveOffDeadHost(const Probe& probe) {
     if (absl::IsAborted(status)) TUSKER_RETURN_IF_ERROR(CallOffHandover(store_, nodes_, id));
     TUSKER_RETURN_IF_ERROR(status);
     LogWarning("host {} is {}: database {} fails over to {}", current.host,
-               nodes_.IsUp(current.host) ? "unreachable" : "dead", current.assignment.database_name, *host);
+               nodes_.IsUnreachable(current.host) ? "unreachable" : "dead", current.assignment.database_name,
+               *host);
+    if (probe.silence_timeout_ns == kEarlySilenceTimeoutNs) DetectPrematureFailover(id, current.host);
     return FinishFailover(probe);
   };
   return fleet_.UpdateLocked(id, {.handover = {.id = kSilentHostHandoverId}, .decide_failover = decide},

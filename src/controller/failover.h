@@ -20,7 +20,13 @@ class Failover {
   void MoveDatabasesOffDeadHosts();
   absl::Status ConfirmGeneration(const control::ConfirmGeneration& request);
 
+  // Called periodically. Fails over sooner, each on a fiber of its own, the databases whose standbys have
+  // lost their writers too.
+  void StartEarlyFailovers();
+
   uint64_t GetFailoverCount() const { return failover_count_; }
+  // The early failovers whose host then answered within the heartbeat timeout.
+  uint64_t GetPrematureFailoverCount() const { return premature_failover_count_; }
 
  private:
   // Of the compute of a silent or unreachable host.
@@ -31,13 +37,16 @@ class Failover {
     int64_t start_time_ns = 0;
     std::string writer_address;        // That the storage nodes had then.
     bool is_host_unreachable = false;  // A connection to the compute's known address got no answer at all.
+    int64_t silence_timeout_ns = control::kHeartbeatTimeoutNs;
   };
   enum class Liveness : uint8_t { kAlive, kDead, kUnknown };
 
   int64_t GetSilenceNs(const std::string& host) const;
   // Moves nothing before `timeout_time_ns`, when the heartbeat timeout of their hosts ends.
   void ProbeAndMove(std::span<Probe> probes, int64_t timeout_time_ns);
+  Probe MakeProbe(const DatabaseRecord& record, bool is_needed) const;
   Liveness ProbeCompute(Probe& probe);
+  void DetectPrematureFailover(control::DatabaseId id, const std::string& host);
   // For a compute whose volume thread answers, although its link server has not. False once that has lasted
   // too long.
   bool WaitsForLinkServer(const control::ComputeSummary& compute);
@@ -60,6 +69,9 @@ class Failover {
   int64_t term_ = 0;
   int64_t isolation_end_ns_ = 0;  // When no agent was last connected.
   uint64_t failover_count_ = 0;
+  uint64_t premature_failover_count_ = 0;
+  std::set<control::DatabaseId> early_failover_ids_;  // Those that are running.
+  std::multiset<control::DatabaseId> suspended_ids_;  // They get no early failover, after a premature one.
 };
 
 }  // namespace tusker::controller

@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "controller/copy_health.h"
 #include "controller/handover_commit.h"
+#include "controller/standby_manager.h"
 #include "io/blocking.h"
 
 namespace tusker::controller {
@@ -257,6 +258,8 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
                                               previous.host, previous.assignment.database_name));
   }
   UpdateNameHistory(previous, record, GetWallTimeUs());
+  if (record.state != DatabaseState::kReady || record.standby.host == record.host)
+    ReplaceStandby(record, "", GetWallTimeUs());
   if (std::vector<uint64_t>& generations = record.previous_generations;
       record.assignment.generation != previous.assignment.generation) {
     generations.push_back(previous.assignment.generation);

@@ -26,6 +26,8 @@ struct DatabaseSettings {
   std::optional<int> hold_seconds;
   std::optional<int> cpu_percent;
   std::optional<int> archive_retention_seconds;
+  std::optional<int> min_replicas;
+  std::optional<int> max_replicas;
   std::optional<std::string> isolation;  // Only for a new database.
 };
 
@@ -161,6 +163,7 @@ class Fleet {
   };
 
   absl::Status ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record) const;
+  absl::Status ApplyReplicaSettings(const DatabaseSettings& settings, control::Assignment& assignment) const;
   // For how long the purge of a dropped database has been due under this leader. Negative before that.
   int64_t GetPurgeWaitTimeUs(const DatabaseRecord& record) const;
   void MeasureGracePeriod(const DatabaseRecord& record);

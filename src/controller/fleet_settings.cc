@@ -13,6 +13,26 @@ constexpr size_t kMaxPrewarmBytes = 256 * kKiB;  // Of all schedules; an etcd va
 
 }  // namespace
 
+absl::Status Fleet::ApplyReplicaSettings(const DatabaseSettings& settings,
+                                         control::Assignment& assignment) const {
+  const int min_replicas = settings.min_replicas.value_or(assignment.min_replicas);
+  const int max_replicas = settings.max_replicas.value_or(min_replicas);
+  if (min_replicas < 0 || min_replicas > 1 || max_replicas != min_replicas) {
+    return absl::InvalidArgumentError(
+        fmt::format("min_replicas is {} and max_replicas is {}, but both must be 0, or both 1 for a standby; "
+                    "read replicas are not supported",
+                    min_replicas, max_replicas));
+  }
+  const auto host_count = std::ranges::count_if(
+      store_.GetNodes(), [](const auto& entry) { return entry.second.supports_replicas; });
+  if (min_replicas > std::exchange(assignment.min_replicas, min_replicas) && host_count < 2) {
+    return absl::FailedPreconditionError(fmt::format(
+        "a standby needs 2 compute hosts of a release that supports replicas, and the cluster has {}",
+        host_count));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status Fleet::ApplySettings(const DatabaseSettings& settings, DatabaseRecord& record) const {
   if (!options_.has_archive && settings.archive_retention_seconds > 0) {
     return absl::FailedPreconditionError(
@@ -23,6 +43,7 @@ absl::Status Fleet::ApplySettings(const DatabaseSettings& settings, DatabaseReco
   if (record.archive_retention_seconds < 0)
     return absl::InvalidArgumentError("archive_retention_seconds is negative");
   control::Assignment& assignment = record.assignment;
+  TUSKER_RETURN_IF_ERROR(ApplyReplicaSettings(settings, assignment));
   if (settings.storage_quota_mib) {
     if (*settings.storage_quota_mib < 0) return absl::InvalidArgumentError("storage_quota_mib is negative");
     assignment.storage_quota_bytes = *settings.storage_quota_mib * kMiB;

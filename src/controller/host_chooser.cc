@@ -51,11 +51,14 @@ std::map<std::string, HostChooser::HostLoad> HostChooser::SumLoads(control::Data
   for (const auto& [host, units] : pending_units_) loads[host].units = units;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state > DatabaseState::kReady || id == excluded_id) continue;
-    HostLoad& load = loads[record.host];
-    load.units += std::max(record.assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
-    ++load.database_count;
-    if (record.assignment.min_units > 1 || !record.assignment.schedules.empty())
-      load.reserving_assignments.push_back(&record.assignment);
+    for (const std::string* host : {&record.host, &record.standby.host}) {
+      if (host->empty()) continue;
+      HostLoad& load = loads[*host];
+      load.units += std::max(record.assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
+      ++load.database_count;
+      if (record.assignment.min_units > 1 || !record.assignment.schedules.empty())
+        load.reserving_assignments.push_back(&record.assignment);
+    }
   }
   return loads;
 }
@@ -102,7 +105,8 @@ absl::Status HostChooser::CheckRoom(const std::string& host, HostLoad load,
 
 absl::StatusOr<std::string> HostChooser::ChooseHost(
     const control::Assignment& assignment, absl::FunctionRef<bool(const std::string&)> is_allowed) const {
-  std::map<std::string, HostLoad> loads = SumLoads(assignment.database_id);
+  const DatabaseRecord* const record = store_.FindDatabase(assignment.database_id);
+  std::map<std::string, HostLoad> loads;
   const uint16_t required_version = GetRequiredVersion(assignment.database_id);
   bool has_older_host = false;
   std::vector<std::tuple<bool, int, double, std::string>> ranks;
@@ -112,6 +116,8 @@ absl::StatusOr<std::string> HostChooser::ChooseHost(
       has_older_host = true;
       continue;
     }
+    if (record != nullptr && record->standby.host == name && !IsAvoided(name)) return name;
+    if (ranks.empty()) loads = SumLoads(assignment.database_id);
     // An old agent starts new computes once the package is replaced, so its databases may need a new host
     // too.
     ranks.emplace_back(IsAvoided(name), -node.protocol_version,

@@ -20,8 +20,8 @@ class HostChooser {
   // format: that of its host. Without a host, it is the highest in the cluster.
   uint16_t GetRequiredVersion(control::DatabaseId id) const;
   // Of the hosts that can take databases, have the required version and that `is_allowed` accepts, it prefers
-  // those without a recent fault, then those with room for the assignment's reservations, then the newest
-  // version, and then the least loaded.
+  // those without a recent fault, then that of the standby, then those with room for the assignment's
+  // reservations, then the newest version, and then the least loaded.
   absl::StatusOr<std::string> ChooseHost(
       const control::Assignment& assignment,
       absl::FunctionRef<bool(const std::string&)> is_allowed = [](const std::string&) { return true; }) const;

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "controller/name_reuse.h"
+#include "controller/standby_manager.h"
 #include "io/fiber.h"
 
 namespace tusker::controller {
@@ -13,6 +14,12 @@ constexpr int64_t kPrepareTimeoutNs = 5 * kSecond;
 constexpr int64_t kHandoverTimeoutNs = 10 * kSecond;
 constexpr int64_t kServingTimeoutNs = 5 * kSecond;
 constexpr int64_t kPollIntervalNs = 10 * kMillisecond;
+// A smaller cache refills in a fraction of a second.
+constexpr int64_t kMinWarmedPoolBytes = 64 * kMiB;
+// A move waits for its destination's cache for this long, and for the time that the pool takes at this rate.
+constexpr int64_t kBaseWarmingTimeoutSeconds = 5;
+constexpr int64_t kMinWarmingBytesPerSecond = 32 * kMiB;
+constexpr int kMaxWarmingCountPerHost = 4;
 
 absl::Status MakeDestinationError(const std::string& host, const absl::Status& cause) {
   return absl::FailedPreconditionError(
@@ -76,7 +83,36 @@ absl::Status Mover::HandOver(DatabaseRecord& record, control::Handover& handover
   return absl::OkStatus();
 }
 
-absl::Status Mover::MoveDatabase(const std::string& name, const std::string& host) {
+absl::Status Mover::WarmDestination(const DatabaseRecord& current, const std::string& host,
+                                    int64_t pool_bytes) {
+  const StandbyRecord& standby = current.standby;
+  const int64_t now_us = io::EventLoop::GetCurrent()->GetClock().GetWallTimeUs();
+  const bool has_started = standby.host == host && standby.move_deadline_us != 0;
+  if (pool_bytes <= kMinWarmedPoolBytes || (standby.host == host && HasWarmStandby(nodes_, current)) ||
+      (has_started && now_us >= standby.move_deadline_us))
+    return absl::OkStatus();
+  for (const std::string& name : {current.host, host}) {
+    if (const NodeRecord* node = store_.FindNode(name); node == nullptr || !node->supports_replicas)
+      return absl::OkStatus();
+  }
+  const auto is_warming = [&](const auto& entry) {
+    const DatabaseRecord& record = entry.second;
+    return now_us < record.standby.move_deadline_us && record.standby.host == host &&
+           !HasWarmStandby(nodes_, record);
+  };
+  if (!has_started && std::ranges::count_if(store_.GetDatabases(), is_warming) < kMaxWarmingCountPerHost) {
+    TUSKER_RETURN_IF_ERROR(
+        fleet_.UpdateLocked(current.assignment.database_id, {}, [&](DatabaseRecord& record) {
+          if (record.standby.host != host) ReplaceStandby(record, host, now_us);
+          const int64_t timeout_seconds = kBaseWarmingTimeoutSeconds + pool_bytes / kMinWarmingBytesPerSecond;
+          record.standby.move_deadline_us = now_us + timeout_seconds * (kSecond / kMicrosecond);
+          return absl::OkStatus();
+        }));
+  }
+  return absl::AbortedError(fmt::format("host {} is warming its cache", host));
+}
+
+absl::Status Mover::MoveDatabase(const std::string& name, const std::string& host, bool is_urgent) {
   const auto lock = fleet_.LockName(name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetMovableDatabase(name));
   // The new compute serves only once the sessions are loaded, so their memory counts like a minimum size.
@@ -90,7 +126,13 @@ absl::Status Mover::MoveDatabase(const std::string& name, const std::string& hos
   TUSKER_RETURN_IF_ERROR(CheckDestination(current, demand, required_units, new_host));
   // The size of its sessions is unknown.
   if (!compute.waiting_for.empty()) return absl::AbortedError(compute.waiting_for);
+  if (!is_urgent && compute.can_stream_log)
+    TUSKER_RETURN_IF_ERROR(WarmDestination(current, new_host, compute.status.buffer_pool_bytes));
+  return HandOverToHost(current, new_host);
+}
 
+absl::Status Mover::HandOverToHost(const DatabaseRecord& current, const std::string& new_host) {
+  const std::string& name = current.assignment.database_name;
   const control::DatabaseId id = current.assignment.database_id;
   absl::Status refusal;
   Fleet::Update update{.agent_refusal = &refusal};
@@ -138,6 +180,15 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
   });
 }
 
+bool Mover::CanUpgradeThroughStandby(const DatabaseRecord& record, int required_units) {
+  if (!HasWarmStandby(nodes_, record)) return false;
+  const std::string& host = record.standby.host;
+  const auto standby =
+      nodes_.CallLiveAgent(host, control::DescribeCompute{record.assignment.database_id}, kPrepareTimeoutNs);
+  return standby.ok() && standby->replica && !standby->is_outdated &&
+         CheckDestination(record, record.assignment, required_units, host).ok();
+}
+
 absl::Status Mover::UpgradeCompute(const std::string& name) {
   const auto lock = fleet_.LockName(name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetMovableDatabase(name));
@@ -154,6 +205,8 @@ absl::Status Mover::UpgradeCompute(const std::string& name) {
   // An agent that does not answer has not said that the compute is current.
   if (!compute.waiting_for.empty()) return absl::AbortedError(compute.waiting_for);
   if (!compute.is_outdated) return absl::OkStatus();
+  if (CanUpgradeThroughStandby(current, control::EstimateRequiredUnits(compute.status)))
+    return HandOverToHost(current, current.standby.host);
   TUSKER_RETURN_IF_ERROR(PrepareHost(current.host, current.assignment));
   Fleet::Update update;
   TUSKER_RETURN_IF_ERROR(

@@ -12,7 +12,8 @@ class Mover {
       : store_(store), nodes_(nodes), hosts_(hosts), fleet_(fleet) {}
 
   // To `host` or, if that is empty, the best one.
-  absl::Status MoveDatabase(const std::string& name, const std::string& host);
+  // Unless `is_urgent`, it also fails with kAborted while the destination warms a large cache.
+  absl::Status MoveDatabase(const std::string& name, const std::string& host, bool is_urgent = false);
   absl::Status RenameDatabase(const std::string& name, const std::string& new_name, const Receipt& receipt);
   // Replaces the compute on the same host, unless it runs the installed program already.
   absl::Status UpgradeCompute(const std::string& name);
@@ -29,6 +30,11 @@ class Mover {
   absl::Status HandOver(DatabaseRecord& record, control::Handover& handover);
   absl::Status CheckDestination(const DatabaseRecord& record, const control::Assignment& demand,
                                 int required_units, const std::string& host);
+  // These three need the lock of the database's name. The first places a standby on `host`, and fails with
+  // kAborted until that is warm or has had its time.
+  absl::Status WarmDestination(const DatabaseRecord& current, const std::string& host, int64_t pool_bytes);
+  absl::Status HandOverToHost(const DatabaseRecord& current, const std::string& new_host);
+  bool CanUpgradeThroughStandby(const DatabaseRecord& record, int required_units);
 
   StateStore& store_;
   NodeRegistry& nodes_;

@@ -1,5 +1,6 @@
 #include "controller/node_registry.h"
 
+#include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "control/state_file.h"
@@ -71,6 +72,7 @@ void NodeRegistry::HandleLeadershipChange() {
     if (state.channel != nullptr) server_->CloseChannel(*state.channel);
   }
   are_routes_complete_ = false;
+  standby_hosts_.clear();
   if (!store_.IsLeader()) return;
   // An address from an earlier term may be the only one, if the compute's agent has stopped since.
   std::erase_if(computes_, [&](const auto& entry) {
@@ -288,6 +290,7 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   record.address = request.address;
   record.budget_units = request.budget_units;
   record.protocol_version = channel->GetPeerVersion();
+  record.supports_replicas = request.supports_replicas;
   if (stored == nullptr && request.role == NodeRole::kGateway) {
     std::set<uint32_t> used_indexes;
     for (const control::GatewayPeer& peer : MakeRouteUpdate(false).gateways) used_indexes.insert(peer.index);
@@ -301,6 +304,10 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
     TUSKER_RETURN_IF_ERROR(store_.PutNode(record));
     // Routes name the agents, and every gateway knows the others.
     SendToGateways(MakeRouteUpdate(request.role == NodeRole::kAgent));
+    // So do the assignments of standbys.
+    for (const auto& [id, database] : store_.GetDatabases()) {
+      if (database.host == request.name) PublishStandby(id);
+    }
   }
   if (!store_.IsLeader()) return MakeNotLeaderError();
 
@@ -322,14 +329,43 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   return absl::OkStatus();
 }
 
-void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& host) const {
+control::Assignment NodeRegistry::MakeStandbyAssignment(const DatabaseRecord& record) const {
+  const NodeRecord* const writer_host = store_.FindNode(record.host);
+  control::Assignment assignment = record.assignment;
+  assignment.replica = {record.standby.id, std::exchange(assignment.generation, 0),
+                        writer_host != nullptr ? writer_host->address : "", record.standby.is_billed};
+  assignment.members.clear();
+  assignment.opening_max_rollback_nodes.reset();
+  for (control::Schedule& schedule : assignment.schedules) schedule.prewarm_sql.clear();
+  return assignment;
+}
+
+void NodeRegistry::PublishStandby(control::DatabaseId id) {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  const bool is_served = record != nullptr && record->state == DatabaseState::kReady;
+  const std::string host = is_served ? record->standby.host : "";
+  if (const auto previous = standby_hosts_.extract(id); previous && previous.mapped() != host &&
+                                                        !(is_served && previous.mapped() == record->host) &&
+                                                        !IsMutationEnabled("keep_replaced_standby"))
+    WithdrawAssignment(id, previous.mapped());
+  if (!is_served || host.empty() || states_[host].retained_generations.contains(id)) return;
+  standby_hosts_[id] = host;
+  if (const auto& agent = states_[host].channel)
+    SendWithoutWaiting(*agent, control::HostUpdate{.replica_assignments = {MakeStandbyAssignment(*record)}});
+}
+
+void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& host) {
   // An etcd without storage nodes has lost its state, and none of the agent's storage nodes has answered.
   control::HostUpdate update{.is_complete = HasStorageNodes()};
   const auto& retained_generations = states_.at(host).retained_generations;
   size_t update_bytes = 0;
   for (const auto& [id, database] : store_.GetDatabases()) {
-    if (database.state != DatabaseState::kReady || database.host != host || retained_generations.contains(id))
-      continue;
+    if (database.state != DatabaseState::kReady || retained_generations.contains(id)) continue;
+    if (database.standby.host == host) {
+      update.replica_assignments.push_back(MakeStandbyAssignment(database));
+      standby_hosts_[id] = host;
+    }
+    if (database.host != host) continue;
     update.assignments.push_back(database.assignment);
     update_bytes += Encode(database.assignment).size();
     if (update_bytes < kMaxUpdateBytes) continue;
@@ -506,13 +542,17 @@ absl::Status NodeRegistry::PublishDatabase(control::DatabaseId id, const std::st
     computes_.erase(id);
     send_update(previous_host, control::HostUpdate{.removed_database_ids = {id}});
   }
+  PublishStandby(id);
   if (pending_count > 0) answered.Wait();
   return refusal;
 }
 
 void NodeRegistry::WithdrawAssignment(control::DatabaseId id, const std::string& host) {
-  if (const auto& agent = states_[host].channel)
-    SendWithoutWaiting(*agent, control::HostUpdate{.removed_database_ids = {id}});
+  control::HostUpdate update{.removed_database_ids = {id}};
+  if (const DatabaseRecord* record = store_.FindDatabase(id);
+      record != nullptr && record->state == DatabaseState::kReady && record->standby.host == host)
+    update.replica_assignments.push_back(MakeStandbyAssignment(*record));
+  if (const auto& agent = states_[host].channel) SendWithoutWaiting(*agent, update);
 }
 
 void NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {

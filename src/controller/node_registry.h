@@ -63,7 +63,7 @@ class NodeRegistry {
   // Fails only if the database's agent has answered that it cannot apply the record.
   absl::Status PublishDatabase(control::DatabaseId id, const std::string& previous_host,
                                control::Handover handover = {});
-  // Tells a host, without waiting, that a database which it may expect does not come.
+  // Tells a host, without waiting, that a database which it may expect does not come. A standby stays.
   void WithdrawAssignment(control::DatabaseId id, const std::string& host);
   control::Route MakeRoute(const DatabaseRecord& record) const;
   // Copies the record to its storage nodes, and parks until a write quorum has it or a timeout has passed.
@@ -126,7 +126,10 @@ class NodeRegistry {
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void RecordHeartbeat(const rpc::Channel& channel, const control::Heartbeat& heartbeat);
   absl::Status Register(const std::shared_ptr<rpc::Channel>& channel, const control::RegisterNode& request);
-  void SendAssignments(rpc::Channel& channel, const std::string& host) const;
+  void SendAssignments(rpc::Channel& channel, const std::string& host);
+  control::Assignment MakeStandbyAssignment(const DatabaseRecord& record) const;
+  // Updates the hosts of the present and the previous standby, without waiting for them.
+  void PublishStandby(control::DatabaseId id);
   void SendStorageSpace() const;
   // For how long `gateway` has had no answer from the agent of `host`, which is up.
   int64_t GetGatewaySilenceNs(const NodeState& gateway, const NodeRecord& host) const;
@@ -151,6 +154,7 @@ class NodeRegistry {
   // Every live agent has had time to register, and so to reveal the databases that etcd lacks.
   bool are_routes_complete_ = false;
   std::map<std::string, NodeState> states_;
+  std::map<control::DatabaseId, std::string> standby_hosts_;  // As last published.
   std::map<control::DatabaseId, control::ComputeSummary> computes_;
 };
 

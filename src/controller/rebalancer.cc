@@ -44,7 +44,7 @@ void Rebalancer::MoveDatabasesOffDrainingHosts() {
     if (!nodes_.IsCutOffFromSomeGateway(host->name)) return;
     const absl::StatusOr<std::string> destination = hosts_.ChooseHost(
         record->assignment, [&](const std::string& candidate) { return !cut_off_hosts.contains(candidate); });
-    if (destination.ok() && mover_.MoveDatabase(name, *destination).ok())
+    if (destination.ok() && mover_.MoveDatabase(name, *destination, /*is_urgent=*/true).ok())
       LogInfo("moved database {} because a gateway cannot reach its host", name);
   });
 }
@@ -82,7 +82,7 @@ void Rebalancer::MoveIdleDatabasesOff(const std::string& host,
         destination = &name;
     }
     const std::string name = record->assignment.database_name;
-    if (destination == nullptr || !mover_.MoveDatabase(name, *destination).ok()) continue;
+    if (destination == nullptr || !mover_.MoveDatabase(name, *destination, /*is_urgent=*/true).ok()) continue;
     LogInfo("moved idle database {} because host {} is short", name, host);
     source.short_units -= needed_units;
     if (!IsMutationEnabled("keep_short_bytes"))

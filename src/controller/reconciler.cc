@@ -102,6 +102,8 @@ std::map<std::string, Reconciler::DatabaseIds> Reconciler::ProbeOtherHosts(
     probed_names.push_back(names[(offset + index) % names.size()]);
   for (const control::VolumeProbe& volume : volumes) {
     const DatabaseRecord& record = *store_.FindDatabase(volume.database_id);
+    if (nodes_.IsUp(record.standby.host) && std::ranges::count(probed_names, record.standby.host) == 0)
+      probed_names.push_back(record.standby.host);
     if (probed_names.size() < 2 * kMaxProbedHostCount && hosts_.CanReturnToSource(record) &&
         nodes_.CanReconcile(record.move_source_host) &&
         std::ranges::count(probed_names, record.move_source_host) == 0)

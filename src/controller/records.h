@@ -24,6 +24,14 @@ struct NameInterval {
   TUSKER_FIELDS(name, start_time_us, end_time_us)
 };
 
+struct StandbyRecord {
+  std::string host;  // Empty if there is no standby. Never the writer's.
+  uint64_t id = 0;   // These two are those of control::ReplicaRole.
+  bool is_billed = false;
+  int64_t move_deadline_us = 0;  // A move to `host` waits until then for it to become warm.
+  TUSKER_FIELDS(host, id, is_billed, move_deadline_us)
+};
+
 struct DatabaseRecord {
   control::Assignment assignment;
   DatabaseState state = DatabaseState::kCreating;
@@ -64,11 +72,15 @@ struct DatabaseRecord {
   // `name_history` starts when it first became ready, so it had no name before.
   bool is_name_history_complete = false;
   control::DatabaseId replaced_id = 0;  // The database that it was restored in place of, or zero.
+  StandbyRecord standby;
+  // The latest ones by replica id, oldest first. Like `previous_generations`, they end the usage of a lost
+  // host.
+  std::vector<std::pair<uint64_t, int64_t>> replica_end_times_us;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
-                is_name_history_complete, replaced_id)
+                is_name_history_complete, replaced_id, standby, replica_end_times_us)
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.
@@ -132,7 +144,9 @@ struct NodeRecord {
   // Of an agent or gateway: rpc::Channel::GetPeerVersion at its last registration. A release whose computes
   // raise a stored format must raise it too.
   uint16_t protocol_version = 1;
-  TUSKER_FIELDS(name, role, zone, address, budget_units, gateway_index, is_draining, protocol_version)
+  bool supports_replicas = false;
+  TUSKER_FIELDS(name, role, zone, address, budget_units, gateway_index, is_draining, protocol_version,
+                supports_replicas)
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -1,5 +1,6 @@
 #include "controller/usage_estimator.h"
 
+#include "common/fault_injection.h"
 #include "io/fiber.h"
 
 namespace tusker::controller {
@@ -7,10 +8,20 @@ namespace {
 
 constexpr int64_t kMeterRetentionNs = 600 * kSecond;
 
+std::optional<int64_t> FindReplicaEndTimeUs(const DatabaseRecord& record, uint64_t replica_id) {
+  // A replica that is no longer listed has ended before the oldest one that is.
+  for (const auto& [id, time_us] : record.replica_end_times_us) {
+    if (id >= replica_id && !IsMutationEnabled("bill_replaced_standby")) return time_us;
+  }
+  return record.state == DatabaseState::kDropped ? std::optional(record.drop_time_us) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<int64_t> UsageEstimator::FindEndTimeUs(const control::UsageRate& rate) const {
   const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(rate.total.database_id);
+  if (record != nullptr && control::IsReplicaId(rate.generation))
+    return FindReplicaEndTimeUs(*record, rate.generation);
   if (record == nullptr || rate.generation == 0 || record->assignment.generation < rate.generation)
     return std::nullopt;
   int64_t end_time_us = record->state == DatabaseState::kDropped ? record->drop_time_us : INT64_MAX;
@@ -34,8 +45,10 @@ std::optional<int64_t> UsageEstimator::FindEndTimeUs(const control::UsageRate& r
 }
 
 void UsageEstimator::QueueEstimate(const Meter& meter, const Sample& sample) {
-  estimates_.emplace_back(sample.rate.total).unit_seconds +=
-      sample.rate.units * static_cast<double>(meter.monotonic_ns - sample.monotonic_ns) / kSecond;
+  estimates_.emplace_back(sample.rate.total)
+      .AddUnitSeconds(
+          sample.rate.generation,
+          sample.rate.units * static_cast<double>(meter.monotonic_ns - sample.monotonic_ns) / kSecond);
 }
 
 std::vector<control::UsageEnd> UsageEstimator::RecordProgress(const control::UsageProgress& progress) {

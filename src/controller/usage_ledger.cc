@@ -40,7 +40,9 @@ absl::Status UsageLedger::RecordUnitSeconds(const std::vector<control::UsageRepo
     entries_by_key[{GetShard(report.database_name), report.hour, report.meter_id}].push_back(
         {.database_id = report.database_id,
          .database_name = report.database_name,
-         .unit_milliseconds = static_cast<uint64_t>(std::llround(report.unit_seconds * 1000))});
+         .unit_milliseconds = static_cast<uint64_t>(std::llround(report.unit_seconds * 1000)),
+         .replica_unit_milliseconds =
+             static_cast<uint64_t>(std::llround(report.replica_unit_seconds * 1000))});
   }
   return MergeEntries(entries_by_key);
 }
@@ -120,6 +122,8 @@ absl::Status UsageLedger::MergeIntoKey(const Key& key, const std::vector<UsageEn
     UsageEntry& merged = record.entries[position->second];
     merged.stored_bytes = std::max(merged.stored_bytes, entry.stored_bytes);
     merged.unit_milliseconds = std::max(merged.unit_milliseconds, entry.unit_milliseconds);
+    merged.replica_unit_milliseconds =
+        std::max(merged.replica_unit_milliseconds, entry.replica_unit_milliseconds);
   }
   const std::string value = control::EncodeState(record);
   if (!stored.empty() && stored[0].value == value) return absl::OkStatus();
@@ -157,6 +161,7 @@ absl::Status UsageLedger::ReadHours(uint32_t shard, int64_t first_hour, int64_t 
       if (is_new) continue;
       position->second.stored_bytes += entry.stored_bytes;
       position->second.unit_milliseconds += entry.unit_milliseconds;
+      position->second.replica_unit_milliseconds += entry.replica_unit_milliseconds;
     }
   }
   for (const auto& [key, entry] : sums) visit(std::get<0>(key), entry);

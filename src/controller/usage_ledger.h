@@ -19,7 +19,8 @@ struct UsageEntry {
   std::string database_name;
   uint64_t stored_bytes = 0;  // The largest sample of one copy.
   uint64_t unit_milliseconds = 0;
-  TUSKER_FIELDS(database_id, database_name, stored_bytes, unit_milliseconds)
+  uint64_t replica_unit_milliseconds = 0;  // A part of `unit_milliseconds`.
+  TUSKER_FIELDS(database_id, database_name, stored_bytes, unit_milliseconds, replica_unit_milliseconds)
 };
 
 // The hourly usage of each database, for billing. It is in etcd, under a key for each shard of names, hour

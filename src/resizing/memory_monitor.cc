@@ -77,7 +77,9 @@ MemoryMonitor::MemoryMonitor(memory::Accountant& accountant)
       residual_(accountant, memory::Consumer::kRuntime) {
   Purge();
   // A reservation that is not yet touched hides as much residual. What the process starts with never goes.
-  min_residual_bytes_ = MeasureProcessMemoryBytes();
+  // The exception is the pool of a promoted standby.
+  min_residual_bytes_ = std::max<int64_t>(
+      MeasureProcessMemoryBytes() - accountant.GetUsedBytes(memory::Consumer::kBufferPool), 0);
   initial_slack_bytes_ = MeasureAllocatorSlackBytes();
   accountant.SetMeasureHandler([this](int64_t pending_bytes) {
     // While one thread measures, the others go on with small charges: the fixed reserve covers that moment.

@@ -7,6 +7,8 @@ namespace tusker::simulation {
 // Overlapping random faults beside an operator's commands. Afterwards every database must serve from exactly
 // one compute, and each command must have taken effect once.
 void RunRandomFleetFaults(uint64_t seed);
+// The same, with one more compute for each of the first databases.
+void RunRandomFleetFaultsWithStandbys(uint64_t seed);
 
 // In handover_scenarios.cc. None of their faults may close a session.
 void FailControllerDuringMove(uint64_t seed);
@@ -25,6 +27,8 @@ void MoveUnderRandomFaults(uint64_t seed);
 void PauseHostDuringMove(uint64_t seed);
 void DrainFormerSource(uint64_t seed);
 
+std::vector<Scenario> ListStandbyScenarios();
+// Includes the former.
 std::vector<Scenario> ListFleetScenarios();
 
 }  // namespace tusker::simulation

@@ -184,12 +184,12 @@ class Operator {
   bool has_stopped_ = false;
 };
 
-}  // namespace
-
-void RunRandomFleetFaults(uint64_t seed) {
+void RunRandomFaults(uint64_t seed, size_t standby_count) {
   SimulatedFleet& fleet = SimulatedFleet::Start(seed);
   Generator& generator = fleet.GetGenerator();
   Operator commands(fleet);
+  for (size_t index = 0; index < standby_count; ++index)
+    fleet.RunApiCall("PATCH", fmt::format("/v1/databases/d{}", index), {{"min_replicas", 1}});
   std::deque<Undo> undos;
   const auto end_faults = [&](size_t remaining_count) {
     for (; undos.size() > remaining_count; undos.pop_front()) {
@@ -205,14 +205,15 @@ void RunRandomFleetFaults(uint64_t seed) {
   end_faults(0);
   commands.StopAndVerify();
   fleet.RequireCommits(kRecoveryTimeoutNs);
-  const auto count_computes = [&] {
-    size_t count = 0;
-    for (const Machine& machine : fleet.GetMachines()) count += machine.ListComputes().size();
-    return count;
-  };
-  if (!fleet.RunUntil([&] { return count_computes() == commands.GetDatabaseCount(); }, kRecoveryTimeoutNs))
-    ReportViolation("{} computes run for {} databases", count_computes(), commands.GetDatabaseCount());
+  const size_t expected_count = commands.GetDatabaseCount() + standby_count;
+  if (!fleet.RunUntil([&] { return fleet.CountComputes() == expected_count; }, kRecoveryTimeoutNs))
+    ReportViolation("{} computes run instead of {}", fleet.CountComputes(), expected_count);
   fleet.RequireCommits(kRecoveryTimeoutNs);
 }
+
+}  // namespace
+
+void RunRandomFleetFaults(uint64_t seed) { RunRandomFaults(seed, 0); }
+void RunRandomFleetFaultsWithStandbys(uint64_t seed) { RunRandomFaults(seed, kInitialDatabaseCount); }
 
 }  // namespace tusker::simulation

@@ -13,6 +13,8 @@ using pgwire::RecordKind;
 
 constexpr std::string_view kReadyForQuery("Z\0\0\0\5I", 6);
 constexpr page::PageId kSavedSessionsPage = 2;
+constexpr buffer::BufferPoolOptions kPoolOptions{
+    .limit_bytes = kMiB, .max_limit_bytes = kMiB, .frames_per_chunk = 16};
 
 void SendRecord(rpc::Channel& channel, const pgwire::LinkRecord& record) {
   std::string batch;
@@ -57,17 +59,46 @@ void WriterOracle::CheckSessionState(control::DatabaseId id, pgwire::SessionId s
                     request_count, expected_count);
 }
 
+control::AgentClient::Handlers SimulatedCompute::MakeAgentHandlers() {
+  control::AgentClient::Handlers handlers;
+  handlers.hand_over = std::bind_front(&SimulatedCompute::HandOver, this);
+  handlers.get_status = [] { return control::ComputeStatus{.units = 2}; };
+  handlers.on_assignment = [this](const control::Assignment& assignment) {
+    if (standby_) standby_->SetAssignment(assignment);
+  };
+  handlers.on_promotion = [this](const control::Assignment& assignment, const control::Handover& handover) {
+    config_.assignment = assignment;
+    config_.handover = handover;
+    promoted_.Set();
+  };
+  handlers.get_lag_bytes = [this] { return replica_volume_->GetLagBytes(); };
+  handlers.listen_for_replicas = [this](const std::string& address) {
+    if (!pool_) pool_.emplace(*volume_, accountant_, kPoolOptions);
+    return volume_->ListenForReplicas(address, [this](rpc::Channel& channel, const rpc::Message& message) {
+      compute::AnswerStandbyCall(channel, message, *pool_, config_.initial_units);
+    });
+  };
+  return handlers;
+}
+
+void SimulatedCompute::RunAsStandby() {
+  replica_volume_ = std::make_unique<volume::ReplicaVolume>(
+      environment_, volume::QuorumVolumeOptions{.volume_id = config_.assignment.database_id,
+                                                .cluster_key = config_.cluster_key});
+  pool_.emplace(*replica_volume_, accountant_, kPoolOptions);
+  standby_.emplace(environment_, config_, *replica_volume_, *pool_, *agent_, [](int) {});
+  promoted_.Wait();
+  standby_->StopFollowing();
+}
+
 void SimulatedCompute::Start(const std::string& config_path) {
   const auto config = control::LoadState<control::ComputeConfig>(config_path, environment_.disk);
   has_exited_ = !config.ok();
   if (has_exited_) return;
   config_ = *config;
   CountRarePath("simulator.compute_started");
-  agent_.emplace(
-      environment_, config_,
-      control::AgentClient::Handlers{.hand_over = std::bind_front(&SimulatedCompute::HandOver, this),
-                                     .get_status = [] { return control::ComputeStatus{.units = 2}; }},
-      /*pid=*/1);
+  agent_.emplace(environment_, config_, MakeAgentHandlers(), /*pid=*/1);
+  if (config_.assignment.replica) RunAsStandby();
   const control::Assignment& assignment = config_.assignment;
   auto volume =
       volume::QuorumVolume::Open(environment_, accountant_,
@@ -80,6 +111,10 @@ void SimulatedCompute::Start(const std::string& config_path) {
                                   .confirm_generation = [this] { return agent_->ConfirmGeneration(); }});
   if (!volume.ok()) return agent_->ReportWaiting(GetStatusMessage(volume.status()));
   volume_ = *std::move(volume);
+  if (standby_) {
+    standby_->Promote(*volume_);
+    CountRarePath("simulator.standby_promoted");
+  }
   volume_->AddListener(this);
   OnQuorumState(volume_->GetQuorumState());
   // A writer that was paused can finish its opening after its successor has.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "compute/handover_steps.h"
+#include "compute/standby.h"
 #include "control/agent_client.h"
 #include "pgwire/link.h"
 #include "volume/quorum_volume.h"
@@ -29,8 +30,8 @@ class WriterOracle {
   std::map<control::DatabaseId, Volume> volumes_;
 };
 
-// A compute without SQL: the real agent client, volume and handover steps, and a link server that commits one
-// record for each message of a session. It is never destroyed.
+// A compute without SQL: the real agent client, volume, standby and handover steps, and a link server that
+// commits one record for each message of a session. It is never destroyed.
 class SimulatedCompute final : private volume::VolumeListener, private compute::HandoverParticipant {
  public:
   SimulatedCompute(const io::Environment& environment, WriterOracle& oracle)
@@ -58,6 +59,8 @@ class SimulatedCompute final : private volume::VolumeListener, private compute::
     bool HasSessions() const { return !channel->IsClosed() && (!sessions.empty() || has_detached_sessions); }
   };
 
+  control::AgentClient::Handlers MakeAgentHandlers();
+  void RunAsStandby();
   bool LoadSessions();
   void WriteSavedSessions(std::string_view encoded_sessions);
   void AcceptLink(std::unique_ptr<io::Stream> stream);
@@ -85,6 +88,10 @@ class SimulatedCompute final : private volume::VolumeListener, private compute::
   memory::Accountant accountant_;
   std::optional<control::AgentClient> agent_;
   std::unique_ptr<volume::QuorumVolume> volume_;
+  std::unique_ptr<volume::ReplicaVolume> replica_volume_;
+  std::optional<buffer::BufferPool> pool_;  // Only a standby and its writer have one.
+  std::optional<compute::Standby> standby_;
+  io::Event promoted_;
   std::unique_ptr<io::Listener> listener_;
   std::vector<Link> links_;
   Sessions detached_sessions_;

@@ -143,6 +143,16 @@ json SimulatedFleet::RunApiCall(const std::string& method, const std::string& pa
   return reply;
 }
 
+json SimulatedFleet::GetUsage(const std::string& name) {
+  const json reply = RunApiCall(
+      "GET", "/v1/usage?end_time=" +
+                 archive::FormatTime(operator_.GetWallTimeUs() + controller::kMicrosecondsPerHour));
+  for (const json& usage : reply.value("usage", json::array())) {
+    if (usage.at("name") == name) return usage;
+  }
+  FailRun("database {} has no usage: {}", name, reply.dump());
+}
+
 size_t SimulatedFleet::FindLeaderZone() {
   RunApiCall("GET", "/v1/leader");
   return leader_zone_;
@@ -166,6 +176,12 @@ int SimulatedFleet::CountSessions() const {
   int session_count = 0;
   for (const SimulatedClient& client : clients_) session_count += client.GetSessionCount();
   return session_count;
+}
+
+size_t SimulatedFleet::CountComputes() const {
+  size_t count = 0;
+  for (const Machine& machine : machines_) count += machine.ListComputes().size();
+  return count;
 }
 
 bool SimulatedFleet::RunUntil(absl::FunctionRef<bool()> is_done, int64_t timeout_ns) {

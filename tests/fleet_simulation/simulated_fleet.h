@@ -42,6 +42,8 @@ class SimulatedFleet {
   // The same from outside every process.
   nlohmann::json RunApiCall(const std::string& method, const std::string& path,
                             const nlohmann::json& body = nullptr);
+  // The total of the last day.
+  nlohmann::json GetUsage(const std::string& name);
   size_t FindLeaderZone();
   size_t FindDatabaseZone(const std::string& name);
 
@@ -49,6 +51,7 @@ class SimulatedFleet {
   void CreateDatabaseWithClient(const std::string& name, size_t gateway_zone);
   void AddClient(const std::string& url, size_t gateway_zone);
   int CountSessions() const;
+  size_t CountComputes() const;
   // Returns false after `timeout_ns`.
   bool RunUntil(absl::FunctionRef<bool()> is_done, int64_t timeout_ns);
   void RunFor(int64_t duration_ns);

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from history.campaign import CampaignOptions, run_campaign
 from history.checker import Report, check_round
-from history.nemesis import FAULT_WEIGHTS
+from history.nemesis import ALL_FAULT_WEIGHTS, FAULT_WEIGHTS
 from history.recorder import Recorder
 from history.workload import WorkloadOptions
 
@@ -22,8 +22,8 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--recovery-timeout", type=float, default=600,
                         help="seconds for which the database may be unavailable between rounds")
     run = commands.add_parser("run", help="start a local cluster, inject faults, record and check")
-    run.add_argument("--faults", nargs="*", choices=FAULT_WEIGHTS, default=list(FAULT_WEIGHTS),
-                     metavar="NAME", help="default: all; without names, only resizes")
+    run.add_argument("--faults", nargs="*", choices=ALL_FAULT_WEIGHTS, default=list(FAULT_WEIGHTS),
+                     metavar="NAME", help="default: all but those of a standby; without names, only resizes")
     run.add_argument("--restores", type=int, default=0,
                      help="after each round, restore so many random moments of it from the archive")
     run.add_argument("--keep-going", action="store_true", help="continue after a violation")

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from history.check_restores import record_restores
 from history.checker import Report, check_round
-from history.nemesis import RECOVERY_TIMEOUT_SECONDS, Nemesis, Resizer
+from history.nemesis import RECOVERY_TIMEOUT_SECONDS, STANDBY_FAULT_WEIGHTS, Nemesis, Resizer
 from history.recorder import Recorder
 from history.records import Round
 from history.resource_monitor import ResourceMonitor
@@ -42,6 +42,8 @@ class Campaign:
 
     def __init__(self, cluster: Cluster, workload: WorkloadOptions, options: CampaignOptions) -> None:
         url = cluster.create_database(DATABASE_NAME)
+        if STANDBY_FAULT_WEIGHTS.keys() & options.fault_names:
+            cluster.run("db", "resize", DATABASE_NAME, "--min-replicas=1")
         self.total = Report()
         self._cluster = cluster
         self._url = url

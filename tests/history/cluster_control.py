@@ -13,6 +13,7 @@ from typing import Any
 from support.cluster import Cluster, wait_until
 
 COMPUTE = "compute"  # Accepted wherever a node name is.
+STANDBY = "standby"  # Likewise, if the database has a minimum of one replica.
 
 
 def _read_thread_states(pid: int) -> set[str]:
@@ -42,6 +43,11 @@ class ClusterControl:
         for name in set(self.get_names("storage")) - set(self.database_status["storage_nodes"]):
             self.nodes[name]["role"] = "spare-storage"
         self.nodes[COMPUTE] = {"role": COMPUTE, "pid": self.database_status["pid"]}
+        if self.database_status.get("min_replicas"):
+            self.nodes[STANDBY] = {"role": STANDBY, "pid": self.get_standby().get("pid")}
+
+    def get_standby(self) -> Any:
+        return next(iter(self.database_status["replicas"]), {})
 
     def try_refresh(self) -> bool:
         try:

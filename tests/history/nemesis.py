@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-from history.cluster_control import COMPUTE, ClusterControl
+from history.cluster_control import COMPUTE, STANDBY, ClusterControl
 from history.records import Fault, Impact, Round, SizeSample
 from history.schema import INDEX_DEFINITIONS, commit_probe, load_bulk_rows
 from history.session import Session, run_with_retries
@@ -35,6 +35,12 @@ FAULT_WEIGHTS = {
     "rebuild_index": 1, "rebuild_index_and_crash": 2, "move_database": 3, "move_database_and_crash": 3,
     "wipe_etcd": 1, "wipe_etcd_and_crash": 2, "load_without_storage_minority": 3, "load_and_crash": 3,
 }
+# A run with any of these gives its database a standby. They are not among the default faults.
+STANDBY_FAULT_WEIGHTS = {
+    "stop_standby": 4, "promote_after_crash": 4, "promote_after_host_loss": 4, "promote_lagging_standby": 4,
+    "promote_without_quorum": 4,
+}
+ALL_FAULT_WEIGHTS = FAULT_WEIGHTS | STANDBY_FAULT_WEIGHTS
 
 
 class Nemesis:
@@ -54,7 +60,7 @@ class Nemesis:
         while (remaining_seconds := record.start + seconds - time.monotonic()) > 0:
             time.sleep(generator.uniform(0.5, 2.5) if names else remaining_seconds)
             if names:
-                name = generator.choices(names, [FAULT_WEIGHTS[name] for name in names])[0]
+                name = generator.choices(names, [ALL_FAULT_WEIGHTS[name] for name in names])[0]
                 if not self.run_fault(record, name):
                     return
 
@@ -316,6 +322,38 @@ class Nemesis:
         self._control.pause(self._get_host_processes()[:self._random.choice([2, 3, 3])])
         self._wait_for_commit(FAILOVER_TIMEOUT_SECONDS)
         self._hold(0.2, 1)
+
+    def _wait_for_standby(self) -> None:
+        control = self._control
+        wait_until(lambda: control.try_refresh() and control.get_standby().get("state") == "ready",
+                   RECOVERY_TIMEOUT_SECONDS, "the standby is ready")
+
+    def stop_standby(self) -> None:
+        self._set_impact("none")
+        self._wait_for_standby()
+        self._kill_or_pause([STANDBY, self._control.get_standby()["host"]][:self._random.randint(1, 2)])
+        self._hold(1, 8)
+
+    def promote_after_crash(self) -> None:
+        self._wait_for_standby()
+        self._control.kill([COMPUTE])
+        self._wait_for_commit(FAILOVER_TIMEOUT_SECONDS)
+
+    def promote_after_host_loss(self) -> None:
+        self._wait_for_standby()
+        self._random.choice([self.kill_host, self.pause_host])()
+
+    def promote_lagging_standby(self) -> None:
+        """The standby must fetch the end of the log from the storage nodes."""
+        self._wait_for_standby()
+        self._control.pause([STANDBY])
+        self._hold(0.2, 1.5)
+        self._control.kill([COMPUTE, *self._choose("storage", 0, 2)])
+        self._hold(0, 0.3)
+
+    def promote_without_quorum(self) -> None:
+        self._wait_for_standby()
+        self.kill_compute_without_quorum()
 
     def kill_all_storage(self) -> None:
         self._control.kill(self._control.get_names("storage", "spare-storage"))

@@ -17,6 +17,7 @@ SCHEDULES = {
     "storage": ["pause_storage_minority", "replace_storage", "roll_back_storage", "lose_quorum_past_timeout"],
     "crashes": ["kill_compute", "kill_compute_without_quorum", "wipe_zone_and_node", "kill_everything"],
     "control_plane": ["move_database", "pause_host", "stop_gateways", "kill_compute_without_control_plane"],
+    "standby": ["promote_after_crash", "stop_standby", "promote_lagging_standby", "promote_after_host_loss"],
     "bulk_loads": ["load_without_storage_minority", "load_and_crash"],
 }
 

@@ -36,3 +36,22 @@ def test_only_outdated_computes_are_replaced_and_a_transaction_delays_only_its_o
         cluster.run("upgrade")
         assert list_values("pid") == pids and not any(list_values("is_outdated").values())
         assert "does not exist" in cluster.run("upgrade", "dropped", check=False).stderr
+
+
+def test_a_database_with_a_standby_is_upgraded_by_its_promotion(tmp_path):
+    def list_ready_pids():
+        replicas = cluster.get_database_status("a")["replicas"]
+        return {replica["pid"] for replica in replicas if replica["state"] == "ready"}
+
+    install_programs(BIN_DIRECTORY, tmp_path)
+    with Cluster("--compute-hosts", "2", bin_directory=tmp_path) as cluster:
+        url = cluster.run("db", "create", "a", "--min-units=2", "--min-replicas=1").stdout.strip()
+        outdated_pids = wait_until(list_ready_pids)
+        replace_compute(BIN_DIRECTORY, tmp_path)
+        [pid] = wait_until(lambda: list_ready_pids() - outdated_pids)
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute("CREATE TEMPORARY TABLE t AS SELECT 1")
+            cluster.run("upgrade")
+            assert connection.execute("TABLE t").fetchall() == [(1,)]
+        status = cluster.get_database_status("a")
+        assert (status["pid"], status["is_outdated"]) == (pid, False)

@@ -1,0 +1,134 @@
+#include "compute/standby.h"
+
+#include "common/log.h"
+#include "common/status.h"
+#include "io/fiber.h"
+
+namespace tusker::compute {
+namespace {
+
+// Listing them delays the writer's commits by about 50 us.
+constexpr size_t kFramesPerListing = 4096;
+constexpr int64_t kListingIntervalNs = 25 * kMillisecond;
+constexpr int64_t kSweepIntervalNs = 250 * kMillisecond;
+constexpr int64_t kReportIntervalNs = 100 * kMillisecond;
+constexpr int64_t kCallTimeoutNs = kSecond;
+constexpr int64_t kMaxReadsInFlight = 64;
+constexpr int64_t kReadPollIntervalNs = 200 * kMicrosecond;
+// Above this rate the standby skips the pages that the writer has used only once, or it would double the
+// reads of the storage nodes.
+constexpr int64_t kMaxStableEvictionsPerSecond = 2000;
+
+}  // namespace
+
+void AnswerStandbyCall(rpc::Channel& channel, const rpc::Message& message, buffer::BufferPool& pool,
+                       int units) {
+  rpc::AnswerCall<control::ListCache>(channel, message, [&pool, units](const control::ListCache& request) {
+    control::CacheListing listing{units, pool.GetStatistics().eviction_count};
+    std::vector<buffer::RankedPage> pages;
+    listing.next_frame_index =
+        buffer::ListCachedPages(pool, request.first_frame_index, kFramesPerListing, pages);
+    for (const buffer::RankedPage& page : pages) listing.pages.emplace_back(page.page_id, page.frequency);
+    return listing;
+  });
+}
+
+Standby::Standby(const io::Environment& environment, const control::ComputeConfig& config,
+                 volume::ReplicaVolume& volume, buffer::BufferPool& pool, control::AgentClient& agent,
+                 std::function<void(int)> follow_size)
+    : database_id_(config.assignment.database_id),
+      volume_(volume),
+      pool_(pool),
+      agent_(agent),
+      follow_size_(std::move(follow_size)),
+      mirror_(pool),
+      agents_(environment, config.cluster_key),
+      writer_units_(config.initial_units) {
+  SetAssignment(config.assignment);
+  volume_.StartFollowing(mirror_, [this] { return LocateWriter(); });
+  fibers_.Spawn(environment.loop, [this] { MirrorCachePeriodically(); });
+  fibers_.Spawn(environment.loop, [this] { ReportStatePeriodically(); });
+}
+
+void Standby::SetAssignment(const control::Assignment& assignment) {
+  if (assignment.replica) writer_agent_address_ = assignment.replica->writer_agent_address;
+}
+
+void Standby::StopFollowing() {
+  stop_requested_.Set();
+  volume_.StopFollowing();
+  agents_.CloseChannels();
+  fibers_.Join();
+}
+
+void Standby::Promote(volume::QuorumVolume& successor) {
+  const page::Lsn applied_lsn = volume_.GetCommitPoint();
+  volume_.CatchUpForPromotion(successor.GetLogPosition());
+  pool_.ReplaceVolume(successor);
+  LogInfo("promoted with {} MiB of cached pages, after a lag of {} bytes",
+          pool_.GetStatistics().resident_bytes / kMiB,
+          static_cast<int64_t>(volume_.GetCommitPoint() - applied_lsn));
+}
+
+absl::StatusOr<std::string> Standby::LocateWriter() {
+  if (writer_agent_address_.empty()) return absl::UnavailableError("the writer's host has not registered");
+  TUSKER_ASSIGN_OR_RETURN(
+      const control::ReplicaStreamLocation location,
+      agents_.Call(writer_agent_address_, control::OpenReplicaStream{database_id_}, kCallTimeoutNs));
+  return location.address;
+}
+
+void Standby::MirrorCachePeriodically() {
+  control::ListCache request;
+  for (int64_t delay_ns = 0; !stop_requested_.WaitUntil(io::GetMonotonicNs() + delay_ns);) {
+    const std::shared_ptr<rpc::Channel> writer = volume_.GetWriterChannel();
+    absl::StatusOr<control::CacheListing> listing;
+    if (writer != nullptr && volume_.CanReadPages()) listing = writer->Call(request, kCallTimeoutNs);
+    if (listing.ok()) writer_units_ = listing->units;
+    follow_size_(writer_units_);
+    delay_ns = kListingIntervalNs;
+    if (!listing.ok()) continue;
+    const int64_t read_count = MirrorPages(*listing);
+    request.first_frame_index = listing->next_frame_index;
+    if (request.first_frame_index == 0) {
+      FinishSweep(listing->eviction_count);
+      delay_ns = kSweepIntervalNs;
+    }
+    if (read_count > 0 && !mirror_.IsWarm()) delay_ns = 0;
+  }
+}
+
+int64_t Standby::MirrorPages(const control::CacheListing& listing) {
+  int64_t read_count = 0;
+  int64_t allowed_count = 0;
+  for (const auto& [page_id, frequency] : listing.pages) {
+    while (allowed_count <= 0) {
+      allowed_count = kMaxReadsInFlight - pool_.GetStatistics().reads_in_flight;
+      if (allowed_count <= 0) io::SleepFor(kReadPollIntervalNs);
+    }
+    if (stop_requested_.IsSet()) break;
+    if (!mirror_.MirrorPage({page_id, frequency}, is_writer_cache_stable_ || frequency > 1)) continue;
+    ++read_count;
+    --allowed_count;
+  }
+  return read_count;
+}
+
+void Standby::FinishSweep(int64_t writer_eviction_count) {
+  // The rest of the listing was skipped, and its pages would be evicted.
+  if (stop_requested_.IsSet()) return;
+  mirror_.FinishSweep();
+  const int64_t now_ns = io::GetMonotonicNs();
+  const int64_t duration_ms = (now_ns - std::exchange(sweep_time_ns_, now_ns)) / kMillisecond;
+  const int64_t eviction_count =
+      writer_eviction_count - writer_eviction_count_.value_or(writer_eviction_count);
+  is_writer_cache_stable_ = eviction_count <= kMaxStableEvictionsPerSecond * duration_ms / 1000;
+  writer_eviction_count_ = writer_eviction_count;
+}
+
+void Standby::ReportStatePeriodically() {
+  do agent_.ReportReplicaState({.is_warm = mirror_.IsWarm(), .is_writer_silent = volume_.IsWriterSilent()});
+  while (!stop_requested_.WaitUntil(io::GetMonotonicNs() + kReportIntervalNs));
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,52 @@
+// Calls that exist only for databases with replicas (types 190-199). A peer of an older release ignores them.
+#pragma once
+
+#include "control/agent_messages.h"
+
+namespace tusker::control {
+
+struct ReplicaStreamLocation {
+  std::string address;
+  TUSKER_FIELDS(address)
+};
+
+// Replica to the writer's agent, and that agent to the writer, which listens only from the first call on.
+struct OpenReplicaStream {
+  static constexpr uint16_t kType = 190;
+  using Reply = ReplicaStreamLocation;
+
+  DatabaseId database_id = 0;
+  std::string listen_address;  // Set by the agent.
+  TUSKER_FIELDS(database_id, listen_address)
+};
+
+struct CacheListing {
+  int units = 0;
+  int64_t eviction_count = 0;
+  std::vector<std::pair<uint32_t, uint8_t>> pages;  // The id and the frequency of each.
+  uint64_t next_frame_index = 0;                    // Zero after the last part.
+  TUSKER_FIELDS(units, eviction_count, pages, next_frame_index)
+};
+
+// Replica to writer, on the connection of the stream: the writer's size, and a part of its cache.
+struct ListCache {
+  static constexpr uint16_t kType = 191;
+  using Reply = CacheListing;
+
+  uint64_t first_frame_index = 0;
+  TUSKER_FIELDS(first_frame_index)
+};
+
+// Agent to controller: the writer has exited. Succeeds if the controller has begun to promote the standby,
+// for which it calls CommitHandover with `handover_id`.
+struct RequestPromotion {
+  static constexpr uint16_t kType = 192;
+  using Reply = Acknowledgement;
+
+  DatabaseId database_id = 0;
+  uint64_t generation = 0;
+  uint64_t handover_id = 0;
+  TUSKER_FIELDS(database_id, generation, handover_id)
+};
+
+}  // namespace tusker::control

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "control/replica_messages.h"
+#include "controller/fleet.h"
+
+namespace tusker::controller {
+
+// Ends the standby of `record`, if it has one, and places a new one on `host` unless that is empty.
+void ReplaceStandby(DatabaseRecord& record, const std::string& host, int64_t time_us);
+// Whether its host is up, and has reported its cache as warm.
+bool HasWarmStandby(const NodeRegistry& nodes, const DatabaseRecord& record);
+
+// Keeps a standby placed for each database with min_replicas, and promotes it after a crash of the writer's
+// process. Failover and Reconciler promote it after other faults, because HostChooser prefers its host.
+class StandbyManager {
+ public:
+  StandbyManager(io::Clock& clock, StateStore& store, NodeRegistry& nodes, HostChooser& hosts, Fleet& fleet)
+      : clock_(clock), store_(store), nodes_(nodes), hosts_(hosts), fleet_(fleet) {}
+
+  // Called periodically. Parks.
+  void PlaceStandbys();
+  // Never parks. The promotion runs on a fiber of its own.
+  absl::Status StartPromotion(const control::RequestPromotion& request);
+
+  uint64_t GetFailoverCount() const { return failover_count_; }
+
+ private:
+  bool IsResponsive(const std::string& host) const;
+  bool CanKeepStandby(const DatabaseRecord& record) const;
+  // The host that should have the standby, or an empty name.
+  std::string ChooseStandbyHost(const DatabaseRecord& record) const;
+  absl::Status CheckPromotion(const control::RequestPromotion& request) const;
+
+  io::Clock& clock_;
+  StateStore& store_;
+  NodeRegistry& nodes_;
+  HostChooser& hosts_;
+  Fleet& fleet_;
+  std::map<std::string, int64_t> retry_times_ns_;  // Of the hosts on which a standby could not run.
+  uint64_t failover_count_ = 0;
+};
+
+}  // namespace tusker::controller

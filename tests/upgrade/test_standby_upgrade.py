@@ -1,0 +1,35 @@
+"""A standby in a cluster that still has programs of the previous release."""
+
+import time
+from pathlib import Path
+
+import psycopg
+
+from support.cluster import wait_until
+from upgrade import test_rolling_upgrade
+from upgrade.test_rolling_upgrade import DATABASE_NAME, OLD_DIRECTORY, MixedCluster
+
+pytestmark = test_rolling_upgrade.pytestmark
+
+
+def test_an_old_agent_starts_no_writer_from_the_files_of_a_standby():
+    with MixedCluster("--compute-hosts", "2") as cluster:
+        for node in cluster.get_nodes("controller") + cluster.get_nodes("agent"):
+            cluster.restart_node(node["name"])
+        cluster.bin_directory = test_rolling_upgrade.BIN_DIRECTORY
+        wait_until(lambda: not cluster.run("db", "resize", DATABASE_NAME, "--min-replicas=1",
+                                           check=False).returncode)
+        cluster.run("upgrade")
+        control = cluster.control
+        wait_until(lambda: control.try_refresh() and control.get_standby().get("state") == "ready")
+        writer, standby = control.database_status, control.get_standby()
+
+        with psycopg.connect(cluster.url, autocommit=True) as connection:
+            # Without a controller, the old agent has only the assignment on its disk.
+            control.kill([*control.get_names("controller"), standby["host"], "standby"])
+            cluster.start_node(standby["host"], OLD_DIRECTORY)
+            log_path = Path(control.nodes[standby["host"]]["data_dir"]) / "computes" / writer["id"] / "log"
+            wait_until(lambda: "cannot serve" in log_path.read_text())
+            time.sleep(1)
+            connection.execute("CREATE TABLE t AS SELECT 1")
+        assert Path(f"/proc/{writer['pid']}/exe").exists()
