@@ -96,6 +96,11 @@ void VisitNestedQueries(BoundQuery& query, absl::FunctionRef<void(BoundQuery&)> 
 
 namespace {
 
+bool OnlyWaits(const Function& function) {
+  return function.routine == nullptr &&
+         (function.name.starts_with("pg_sleep") || function.name.starts_with("pg_advisory_xact_lock"));
+}
+
 bool CallsFunction(BoundQuery& query, bool (*is_match)(const Function&)) {
   bool is_found = false;
   const auto check_function = [&](const Function* function) {
@@ -124,6 +129,20 @@ bool IsVolatile(BoundQuery& query) {
 bool CallsVolatileRoutine(BoundQuery& query) {
   return CallsFunction(query, [](const Function& function) {
     return function.volatility == Volatility::kVolatile && function.routine != nullptr;
+  });
+}
+
+bool CallsWaitingFunction(BoundQuery& query) {
+  return CallsFunction(query, [](const Function& function) {
+    return function.volatility == Volatility::kVolatile &&
+           (function.routine != nullptr || OnlyWaits(function) ||
+            function.name.starts_with("pg_advisory_lock"));
+  });
+}
+
+bool CallsUnrepeatableFunction(BoundQuery& query) {
+  return CallsFunction(query, [](const Function& function) {
+    return function.volatility == Volatility::kVolatile && !OnlyWaits(function);
   });
 }
 

@@ -261,6 +261,11 @@ bool IsVolatile(BoundQuery& query);
 bool HasSideEffects(BoundQuery& query);
 // The same, for user-defined functions only.
 bool CallsVolatileRoutine(BoundQuery& query);
+// Whether one of its functions may sleep or wait for a lock.
+bool CallsWaitingFunction(BoundQuery& query);
+// Whether it calls a volatile function, other than one that only sleeps or takes a transaction-level advisory
+// lock.
+bool CallsUnrepeatableFunction(BoundQuery& query);
 // Whether it calls only immutable functions.
 bool IsImmutable(BoundQuery& query);
 

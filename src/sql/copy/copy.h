@@ -10,6 +10,8 @@
 
 namespace tusker::sql {
 
+struct BoundStatement;
+
 namespace ast {
 struct CopyStatement;
 }  // namespace ast
@@ -50,6 +52,8 @@ class CopyOut {
   // Reads the remaining rows into a temporary file, as far as the disk has room. ReadMessage continues from
   // there. May be repeated.
   void SpillRemainingMessages();
+  // Null if it copies a table.
+  const BoundStatement* FindQuery() const;
   int64_t GetRowCount() const;
 
  private:

@@ -44,6 +44,8 @@ class CopyOut::Implementation {
     return true;
   }
 
+  const BoundStatement* FindQuery() const { return plan_ ? &plan_->GetStatement() : nullptr; }
+
   void SpillRemainingMessages() {
     spilled_reader_.ReleaseMemory();
     if (spilled_index_ == spilled_messages_.GetRecordCount()) {
@@ -199,6 +201,7 @@ bool CopyOut::IsBinary() const { return implementation_->IsBinary(); }
 int CopyOut::GetColumnCount() const { return implementation_->GetColumnCount(); }
 bool CopyOut::ReadMessage(std::string& output) { return implementation_->ReadMessage(output); }
 void CopyOut::SpillRemainingMessages() { implementation_->SpillRemainingMessages(); }
+const BoundStatement* CopyOut::FindQuery() const { return implementation_->FindQuery(); }
 int64_t CopyOut::GetRowCount() const { return implementation_->GetRowCount(); }
 
 }  // namespace tusker::sql

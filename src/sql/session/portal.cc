@@ -77,6 +77,7 @@ void ReleaseWorkspace(ObjectPool<Workspace>& pool, ObjectPool<Workspace>::Entry*
   workspace->arena.Reset();
   workspace->scratch_arena.Reset();
   workspace->is_scanned = false;
+  workspace->streaming_slot.Release();
   if (workspace->scanned.key.capacity() > kMaxRetainedKeyBytes ||
       workspace->scanned.literals.capacity() > kMaxRetainedLiteralCount) {
     const ScannedStatement discarded = std::move(workspace->scanned);

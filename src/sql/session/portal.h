@@ -15,6 +15,7 @@
 #include "sql/parser/literal_scanner.h"
 #include "sql/session/object_pool.h"
 #include "sql/session/prepared_statement.h"
+#include "sql/session/streaming_slot.h"
 #include "sql/session/transaction_block.h"
 #include "transaction/transaction.h"
 
@@ -30,6 +31,7 @@ struct Workspace {
   memory::Arena scratch_arena;  // Only a RoutineCall uses it.
   ScannedStatement scanned;
   bool is_scanned = false;
+  StreamingSlot streaming_slot;
   std::optional<Execution> execution;
 };
 

@@ -1,5 +1,6 @@
 #include "sql/session/portal_runner.h"
 
+#include "common/checksum.h"
 #include "io/fiber.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/parser/parser.h"
@@ -54,6 +55,14 @@ void StartPortal(ActiveSession& session, Portal& portal) {
                  {});
 }
 
+bool SpillRequestedRows(const ActiveSession& session, Portal& portal, uint64_t requested_count) {
+  // Notices stay in memory until the rows before them have been sent.
+  constexpr size_t kMaxNoticeBytes = kMiB;
+  SessionClient& client = session.data.client;
+  const size_t output_limit = client.GetOutputMark() + kMaxNoticeBytes;
+  return SpillPortal(portal, requested_count, [&] { return client.GetOutputMark() > output_limit; });
+}
+
 // A query that may yet meet a conflict computes the rows that have been asked for while it can still be
 // rerun. Returns whether that has completed its statement.
 bool SpillRowsBeforeOutput(const ActiveSession& session, Portal& portal, uint64_t requested_count) {
@@ -65,11 +74,7 @@ bool SpillRowsBeforeOutput(const ActiveSession& session, Portal& portal, uint64_
   const BoundStatement& statement = portal.plan->plan.GetStatement();
   if (statement.has_modification || !(statement.has_row_locks || CallsVolatileRoutine(*statement.query)))
     return false;
-  // Notices stay in memory until the rows before them have been sent.
-  constexpr size_t kMaxNoticeBytes = kMiB;
-  SessionClient& client = session.data.client;
-  const size_t output_limit = client.GetOutputMark() + kMaxNoticeBytes;
-  return SpillPortal(portal, requested_count, [&] { return client.GetOutputMark() > output_limit; });
+  return SpillRequestedRows(session, portal, requested_count);
 }
 
 uint64_t CountRequestedRows(const ActiveSession& session) {
@@ -78,6 +83,7 @@ uint64_t CountRequestedRows(const ActiveSession& session) {
 
 // Returns false if the query cannot be rerun once the output from `output_mark` on has left.
 bool RecordSentRows(const ActiveSession& session, Portal& portal, size_t output_mark) {
+  if (portal.source == Portal::Source::kCopyOut) return true;  // SendCopyData has recorded them.
   if (portal.source != Portal::Source::kRows || portal.stored_rows != nullptr || session.row_limit != 0 ||
       portal.produced_count != session.sent_row_count) {
     return false;
@@ -95,15 +101,22 @@ bool IsRerunAfterOutput(const Portal& portal) {
 // The client has those rows, and the row description and notices before them.
 void SkipSentRows(ActiveSession& session, Portal& portal, size_t output_mark) {
   SessionClient& client = session.data.client;
-  uint64_t hash = 0;
-  for (; session.sent_row_count < portal.sent_rows->row_count; ++session.sent_row_count) {
-    const Value* const row = StepPortal(portal, /*is_backward=*/false);
-    if (row == nullptr) break;
-    client.SendRow(portal.GetShape(), row, session.context);
-    hash = client.HashRows(output_mark, hash).value_or(0);
+  SentRows repeated;
+  for (std::string message; repeated.row_count < portal.sent_rows->row_count; ++repeated.row_count) {
+    if (portal.source == Portal::Source::kCopyOut) {
+      message.clear();
+      if (!portal.copy_out->ReadMessage(message)) break;
+      repeated.hash = HashBytes(message, repeated.hash);
+    } else {
+      const Value* const row = StepPortal(portal, /*is_backward=*/false);
+      if (row == nullptr) break;
+      client.SendRow(portal.GetShape(), row, session.context);
+      ++session.sent_row_count;
+      repeated.hash = client.HashRows(output_mark, repeated.hash).value_or(0);
+    }
     client.DiscardOutput(output_mark);
   }
-  if (session.sent_row_count == portal.sent_rows->row_count && hash == portal.sent_rows->hash) return;
+  if (repeated.row_count == portal.sent_rows->row_count && repeated.hash == portal.sent_rows->hash) return;
   client.DiscardOutput(output_mark);
   throw Error(sqlstate::kDeadlockDetected, "deadlock detected")
       .WithDetail(
@@ -112,10 +125,35 @@ void SkipSentRows(ActiveSession& session, Portal& portal, size_t output_mark) {
       .WithHint("Retry the transaction, or raise max_units.");
 }
 
+// True before the first output of a query that needs a StreamingSlot.
+bool NeedsStreamingSlot(const ActiveSession& session, const Portal& portal) {
+  if (CountRequestedRows(session) == 0 ||
+      !portal.transaction->FindRerunFrame(transaction::RerunReason::kMemoryWait))
+    return false;
+  const BoundStatement* statement = portal.source == Portal::Source::kCopyOut ? portal.copy_out->FindQuery()
+                                    : portal.source == Portal::Source::kRows && portal.plan != nullptr
+                                        ? &portal.plan->plan.GetStatement()
+                                        : nullptr;
+  if (statement == nullptr || statement->has_modification) return false;
+  const bool checks_sent_rows = portal.source == Portal::Source::kCopyOut || session.row_limit == 0;
+  return statement->has_row_locks || (CallsWaitingFunction(*statement->query) &&
+                                      (!checks_sent_rows || CallsUnrepeatableFunction(*statement->query)));
+}
+
 // Called before output of an unfinished statement leaves the session.
 void PrepareToPause(const ActiveSession& session, Portal& portal, size_t output_mark) {
   if (SpillRowsBeforeOutput(session, portal, CountRequestedRows(session))) EndEngineStatement(portal);
   if (!portal.statement.IsOpen()) return;
+  const bool needs_slot = NeedsStreamingSlot(session, portal);
+  if (needs_slot && !portal.GetWorkspace(session.IsLockHolder()).streaming_slot.TryAcquire()) {
+    if (portal.source == Portal::Source::kCopyOut) {
+      portal.copy_out->SpillRemainingMessages();
+    } else if (SpillRequestedRows(session, portal, CountRequestedRows(session))) {
+      return EndEngineStatement(portal);
+    }
+  }
+  if (portal.source == Portal::Source::kCopyOut && IsRerunAfterOutput(portal))
+    portal.copy_out->SpillRemainingMessages();
   // A client that sets a row limit may never ask for the rest.
   const bool must_stay_rerunnable =
       session.row_limit == 0 && (IsRerunAfterOutput(portal) || !memory::AccountScope::TryPinStatement());
@@ -125,7 +163,7 @@ void PrepareToPause(const ActiveSession& session, Portal& portal, size_t output_
     portal.workspace->execution->BufferRemainingRows(
         /*defers_error=*/!portal.plan->plan.GetStatement().has_modification);
     EndEngineStatement(portal);
-  } else if (RecordSentRows(session, portal, output_mark)) {
+  } else if (!needs_slot && RecordSentRows(session, portal, output_mark)) {
     portal.transaction->ForbidRerun(transaction::RerunBarrier::kSentRows);
   } else {
     portal.transaction->ForbidRerun();
@@ -183,9 +221,14 @@ Progress SendRows(ActiveSession& session, Portal& portal, size_t output_mark) {
 
 Progress SendCopyData(ActiveSession& session, Portal& portal, size_t output_mark) {
   std::string message;
+  SentRows sent = portal.sent_rows != nullptr ? *portal.sent_rows : SentRows();
   for (; portal.copy_out->ReadMessage(message); message.clear()) {
+    ++sent.row_count;
+    sent.hash = HashBytes(message, sent.hash);
     if (session.data.client.SendCopyData(message)) continue;
     PrepareToPause(session, portal, output_mark);
+    // Not earlier, because a rerun from there discards these messages.
+    portal.sent_rows = std::make_unique<SentRows>(SentRows{sent.row_count, sent.hash});
     return Progress::kOutputFull;
   }
   session.data.client.SendCopyDone();

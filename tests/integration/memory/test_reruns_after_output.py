@@ -14,6 +14,8 @@ pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="meas
 
 SESSION_COUNT = 250
 ROW_COUNT = 300
+# It differs in a second run, although the query calls no volatile function for it.
+CHANGING_VALUE = "(SELECT count(*) FROM pg_locks)"
 # It sends 200 KB of rows, waits for a lock, and then needs more memory than the others leave.
 QUERY = (
     "SELECT n, repeat(md5({value}::text), 30), CASE WHEN n = 200 THEN "
@@ -29,7 +31,7 @@ def test_hundreds_of_queries_send_rows_then_wait_and_then_grow(cluster, database
         (b"%d" % n, hashlib.md5(b"%d" % n).hexdigest().encode() * 30) for n in range(1, ROW_COUNT + 1)]
 
     def run_query(session, index):
-        value = "random()" if index % 25 == 24 else "n"
+        value = CHANGING_VALUE if index % 25 == 24 else "n"
         text = QUERY.format(value=value).encode()
         session.send_query_params(text, []) if index % 3 else session.send_query(text)
         result = yield
@@ -55,4 +57,5 @@ def test_hundreds_of_queries_send_rows_then_wait_and_then_grow(cluster, database
     command_status = b"SELECT %d" % ROW_COUNT
     assert outcomes.pop(("n", command_status)) == SESSION_COUNT - 10
     # The rows of two different runs must never make up one result.
-    assert outcomes.pop(("random()", b"40P01")) + outcomes.pop(("random()", command_status), 0) == 10
+    error_count = outcomes.pop((CHANGING_VALUE, b"40P01"))
+    assert error_count + outcomes.pop((CHANGING_VALUE, command_status), 0) == 10
