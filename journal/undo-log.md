@@ -17,6 +17,14 @@ A frame that begins before the log is allocated has position 0, so a statement w
 
 Barriers are not entries. The engine has to know them before it moves a snapshot, and sending rows must not allocate. A statement keeps the index of the first frame after the last irreversible effect, and one bit for each other barrier.
 
+Callgrind counted these instructions for each statement of `sql_session_benchmark`. The two builds also differ in unrelated commits. Timings on the busy machine varied by 30%, and showed no difference.
+
+| Statement | Before | After |
+| --- | --- | --- |
+| `constant` | 7,394 | 7,417 |
+| `point` | 11,755 | 11,809 |
+| `function_with_10_points` | 134,700 | 134,977 |
+
 ## `setval`
 
 | Option | Result |
