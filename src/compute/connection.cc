@@ -350,7 +350,8 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   buffers.arrived.clear();
   if (buffers.large_input && !IsCopyingIn()) buffers.arrived.shrink_to_fit();
   buffers.turn_input_bytes = buffers.input.size();
-  if (!IsStatementPaused()) buffers.can_use_reserve = turn.lane == Lane::kReserved && CanUseReserveLocked();
+  if (!ContinuesReservedRequest())
+    buffers.can_use_reserve = turn.lane == Lane::kReserved && CanUseReserveLocked();
   is_reserve_kind_known_ = false;
   return turn;
 }
@@ -385,7 +386,8 @@ Connection::Result Connection::OpenOrRestore(Connection*& detached) {
 Connection::Result Connection::ProcessInput() {
   ConnectionBuffers& buffers = *buffers_;
   const bool has_failure = buffers.failure.load(std::memory_order_relaxed) != State::Failure::kNone;
-  if (UsesReserve() && !IsStatementPaused() && !GetSession().GetTerminationError()) {
+  if (UsesReserve() && !IsStatementPaused() && !ContinuesReservedRequest() &&
+      !GetSession().GetTerminationError()) {
     // The lane was chosen without the input, or more of that has arrived since.
     if (has_failure ? !CanFailWithoutWaiting(buffers.input) : !buffers.can_use_reserve) {
       return RequeueInput(Process({}, buffers.output));
@@ -620,7 +622,7 @@ void Connection::ReleaseBuffersIfEmptyLocked() {
   if (buffers_ == nullptr) return;
   if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty() &&
       buffers_->undo == nullptr && buffers_->account.IsEmpty() && buffers_->large_pause_start_ns == 0 &&
-      !(buffers_->can_use_reserve && IsStatementPaused())) {
+      !ContinuesReservedRequest()) {
     if (const int64_t deadline_ns = std::exchange(buffers_->queue_deadline_ns, 0)) {
       link_->GetRequestDeadlinesLocked()[GetId()] = deadline_ns;
       is_deadline_in_link_ = true;

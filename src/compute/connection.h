@@ -185,6 +185,9 @@ class Connection final : public ProtocolSession, public Job {
   void ClassifyReserveLocked(std::string_view input);
   Lane FindBestLaneLocked(int64_t now_ns, bool lacks_memory);
   bool CanUseReserveLocked();
+  bool ContinuesReservedRequest() const {
+    return buffers_ != nullptr && buffers_->can_use_reserve && IsRequestOpen();
+  }
   // Whether failing the request at the start of `input` runs nothing that may wait for a lock.
   bool CanFailWithoutWaiting(std::string_view input);
   // Returns the deadline of the queued request. Its statement_timeout runs from the first call.

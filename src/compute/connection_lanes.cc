@@ -106,10 +106,8 @@ Lane Connection::FindBestLaneLocked(int64_t now_ns, bool lacks_memory) {
   if (state_.GetAttachment() == State::Attachment::kOpening)
     return lacks_memory && CanUseReserveLocked() ? Lane::kReserved : Lane::kNormal;
   if (state_.OnlyCleansUp(HasInputLocked())) return Lane::kReserved;
-  if (IsStatementPaused()) {
-    const bool can_use_reserve = lacks_memory && buffers_ != nullptr && buffers_->can_use_reserve;
-    return can_use_reserve || state_.IsInterrupted() ? Lane::kReserved : Lane::kNormal;
-  }
+  if (lacks_memory && ContinuesReservedRequest()) return Lane::kReserved;
+  if (IsStatementPaused()) return state_.IsInterrupted() ? Lane::kReserved : Lane::kNormal;
   if (!HasInputLocked()) return Lane::kNormal;
   if (IsCopyingIn()) return state_.IsInterrupted() ? Lane::kUrgent : Lane::kNormal;
   const std::string_view input = PeekInputLocked();
