@@ -257,6 +257,7 @@ void Connection::Run() {
     return buffers.large_output ? buffers.large_output->GetBytes() : 0;
   };
   const int64_t earlier_output_bytes = get_large_output_bytes();
+  if (UsesReserve()) memory::AccountScope::SetUrgent(true);
   Result result;
   switch (work) {
     case Work::kHandOver:
@@ -270,7 +271,6 @@ void Connection::Run() {
       return;
     case Work::kOpen: {
       Connection* detached = nullptr;
-      memory::AccountScope::SetUrgent(UsesReserve());
       result = OpenOrRestore(detached);
       if (detached == nullptr) break;
       account_scope.reset();

@@ -14,6 +14,8 @@
 namespace tusker::memory {
 namespace {
 
+// What a large urgent statement leaves for the small ones.
+constexpr int64_t kMinUrgentHeadroomBytes = 512 * kKiB;
 // Budgets grow in these steps, and shrink only by the larger amount, so that few rows take the arbiter's
 // mutex.
 constexpr int64_t kBudgetStepBytes = 64 * kKiB;
@@ -200,6 +202,11 @@ void AccountScope::Add(int64_t bytes) {
     // Whoever needs this much is about to compute for a while, whether or not it has checks of its own.
     io::InterruptionScope::CheckInterruption();
     io::YieldAfterLongStep();
+  }
+  // Open transactions have left no capacity for a budget. The bytes are charged, but count as their state.
+  if (is_urgent_ && !IsCovered(bytes) && !accountant_.HasRoomForNewWork(0, /*yields_to_waiter=*/false) &&
+      accountant_.GetHeadroomBytes() - bytes >= kMinUrgentHeadroomBytes) {
+    return;
   }
   while (!IsCovered(bytes)) {
     const int64_t required_bytes = RoundUpToStep(held_bytes_ + bytes);
