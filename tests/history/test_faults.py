@@ -26,14 +26,15 @@ def make_workload_options():
     return WorkloadOptions([], seed=1, account_count=40_000, process_count=2, transactions_per_second=600)
 
 
+@pytest.mark.parametrize("restores_per_round", [4, 0])  # With 0, the cluster has no archive.
 @pytest.mark.parametrize("schedule", SCHEDULES)
 @pytest.mark.heavy
-def test_faults_under_load(schedule, tmp_path):
+def test_faults_under_load(schedule, restores_per_round, tmp_path):
     report = run_campaign(make_workload_options(), CampaignOptions(
         tmp_path, None, SCHEDULES[schedule], commit_timeout_seconds=3, max_hold_seconds=1,
-        restores_per_round=4))
+        restores_per_round=restores_per_round))
     assert not report.violation_counts, report.examples
-    assert report.counts["restores"] == 4
+    assert report.counts["restores"] == restores_per_round
     assert set(report.fault_counts) == set(SCHEDULES[schedule])
     assert report.counts["acknowledged writers"] > 0
 
