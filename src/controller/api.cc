@@ -169,7 +169,7 @@ json DescribeReplicas(NodeRegistry& nodes, const DatabaseRecord& record) {
   const control::ReplicaDescription replica = compute.replica.value_or(control::ReplicaDescription());
   const auto get_if_answered = [&](int64_t value) { return compute.replica ? json(value) : json(); };
   return json::array({{{"host", host},
-                       {"state", replica.is_ready && HasWarmStandby(nodes, record) ? "ready" : "warming"},
+                       {"state", replica.is_ready && HasReadyStandby(nodes, record) ? "ready" : "warming"},
                        {"pid", get_if_answered(compute.pid)},
                        {"units", get_if_answered(compute.status.units)},
                        {"lag_bytes", get_if_answered(replica.lag_bytes)},

@@ -172,7 +172,7 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
     if (record.state != DatabaseState::kReady) continue;
     changing_count += record.next_members.empty() ? 0 : 1;
     degraded_count += ListCurrentCopies(nodes_, record.assignment).size() <= storage::kWriteQuorum ? 1 : 0;
-    missing_standby_count += record.assignment.min_replicas > 0 && !HasWarmStandby(nodes_, record) ? 1 : 0;
+    missing_standby_count += record.assignment.min_replicas > 0 && !HasReadyStandby(nodes_, record) ? 1 : 0;
     AddCopyLagSamples(nodes_, record.assignment, samples);
   }
   samples.push_back({"tusker_controller_membership_changes", changing_count});

@@ -88,7 +88,7 @@ absl::Status Mover::WarmDestination(const DatabaseRecord& current, const std::st
   const StandbyRecord& standby = current.standby;
   const int64_t now_us = io::EventLoop::GetCurrent()->GetClock().GetWallTimeUs();
   const bool has_started = standby.host == host && standby.move_deadline_us != 0;
-  if (pool_bytes <= kMinWarmedPoolBytes || (standby.host == host && HasWarmStandby(nodes_, current)) ||
+  if (pool_bytes <= kMinWarmedPoolBytes || (standby.host == host && HasReadyStandby(nodes_, current)) ||
       (has_started && now_us >= standby.move_deadline_us))
     return absl::OkStatus();
   for (const std::string& name : {current.host, host}) {
@@ -98,7 +98,7 @@ absl::Status Mover::WarmDestination(const DatabaseRecord& current, const std::st
   const auto is_warming = [&](const auto& entry) {
     const DatabaseRecord& record = entry.second;
     return now_us < record.standby.move_deadline_us && record.standby.host == host &&
-           !HasWarmStandby(nodes_, record);
+           !HasReadyStandby(nodes_, record);
   };
   if (!has_started && std::ranges::count_if(store_.GetDatabases(), is_warming) < kMaxWarmingCountPerHost) {
     TUSKER_RETURN_IF_ERROR(
@@ -181,7 +181,7 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
 }
 
 bool Mover::CanUpgradeThroughStandby(const DatabaseRecord& record, int required_units) {
-  if (!HasWarmStandby(nodes_, record)) return false;
+  if (!HasReadyStandby(nodes_, record)) return false;
   const std::string& host = record.standby.host;
   const auto standby =
       nodes_.CallLiveAgent(host, control::DescribeCompute{record.assignment.database_id}, kPrepareTimeoutNs);

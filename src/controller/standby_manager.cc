@@ -17,6 +17,15 @@ constexpr int64_t kRetryDelayNs = 15 * kSecond;
 // For how long after its warming the destination of a move is kept, while the move waits for transactions.
 constexpr int64_t kMoveRetentionUs = 30 * kSecond / kMicrosecond;
 
+const control::WarmReplica* FindWarmStandby(const NodeRegistry& nodes, const DatabaseRecord& record) {
+  if (!nodes.IsUp(record.standby.host)) return nullptr;
+  for (const control::WarmReplica& replica : nodes.GetLastHeartbeat(record.standby.host).warm_replicas) {
+    if (replica.database_id == record.assignment.database_id && replica.id == record.standby.id)
+      return &replica;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void ReplaceStandby(DatabaseRecord& record, const std::string& host, int64_t time_us) {
@@ -28,12 +37,9 @@ void ReplaceStandby(DatabaseRecord& record, const std::string& host, int64_t tim
       host.empty() ? StandbyRecord() : StandbyRecord{host, id, record.assignment.min_replicas > 0};
 }
 
-bool HasWarmStandby(const NodeRegistry& nodes, const DatabaseRecord& record) {
-  return nodes.IsUp(record.standby.host) &&
-         std::ranges::any_of(
-             nodes.GetLastHeartbeat(record.standby.host).warm_replicas, [&](const auto& replica) {
-               return replica.database_id == record.assignment.database_id && replica.id == record.standby.id;
-             });
+bool HasReadyStandby(const NodeRegistry& nodes, const DatabaseRecord& record) {
+  const control::WarmReplica* const standby = FindWarmStandby(nodes, record);
+  return standby != nullptr && !standby->is_writer_silent;
 }
 
 bool StandbyManager::IsResponsive(const std::string& host) const {
@@ -122,7 +128,7 @@ absl::Status StandbyManager::CheckPromotion(const control::RequestPromotion& req
   if (!store_.IsAudited(id)) return MakeUnauditedError();
   const NodeRecord* const host = store_.FindNode(record->standby.host);
   if (host == nullptr || record->is_rebuilding || store_.FindTentativeChange(id) != nullptr ||
-      !HasWarmStandby(nodes_, *record) || !IsResponsive(host->name) || !CanKeepStandby(*record) ||
+      FindWarmStandby(nodes_, *record) == nullptr || !IsResponsive(host->name) || !CanKeepStandby(*record) ||
       !hosts_.CanTakeDatabases(*host))
     return absl::FailedPreconditionError("no standby can be promoted");
   return absl::OkStatus();

@@ -7,8 +7,8 @@ namespace tusker::controller {
 
 // Ends the standby of `record`, if it has one, and places a new one on `host` unless that is empty.
 void ReplaceStandby(DatabaseRecord& record, const std::string& host, int64_t time_us);
-// Whether its host is up, and has reported its cache as warm.
-bool HasWarmStandby(const NodeRegistry& nodes, const DatabaseRecord& record);
+// Whether its host is up, and has reported that it is warm and follows the writer.
+bool HasReadyStandby(const NodeRegistry& nodes, const DatabaseRecord& record);
 
 // Keeps a standby placed for each database with min_replicas, and promotes it after a crash of the writer's
 // process. Failover and Reconciler promote it after other faults, because HostChooser prefers its host.
