@@ -11,7 +11,7 @@ result of one run. All 240 repeatable queries then finished, and so did both dat
 
 **Second fix.** That left queries with `random()`, row locks, a row limit or a session-level lock, and `COPY TO`. A `COPY TO` now keeps such a hash too. Of the others that may sleep or wait for a lock, four send rows
 as they go, and the rest compute their requested rows first, so they can still be undone. Doing that for all was rejected, because a lone query that reports progress between sleeps would stop streaming.
-All 250 queries with `random()` then finished, in 93 s on a busy machine, and so did 200 `COPY TO`.
+All 250 queries with `random()` then finished, and so did 200 `COPY TO`. The first test took 93 and 133 s on a busy machine, including its setup. That leaves its deadline of 120 s no margin, and the cause of the spread is open.
 
 **Why some deadlock remains.** Take two statements that cannot be undone and cannot be repeated: a `COPY FROM` whose input is gone, or a result of which the client has a random part. Each holds more than the
 memory that the other's next row leaves, and that row's size was unknown when they began. Neither can go on within the cap, and neither can free its memory and keep its result. Only these would prevent it:

@@ -23,6 +23,8 @@ QUERY = (
     f"FROM generate_series(1, {ROW_COUNT}) n")
 
 
+@pytest.mark.timing
+@pytest.mark.heavy
 def test_hundreds_of_queries_send_rows_then_wait_and_then_grow(cluster, database_name, database_url):
     cluster.resize_database(database_name, 1, 1)
     loop = RequestLoop()
