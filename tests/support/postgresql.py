@@ -13,7 +13,8 @@ POSTGRESQL_BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 
 
 class PostgreSql:
-    def __init__(self) -> None:
+    def __init__(self, primary: "PostgreSql | None" = None) -> None:
+        """With `primary`, starts a streaming standby of it."""
         self._ports = PortBlock()
         self._database_numbers = itertools.count(1)
         self.port = self._ports.first_port
@@ -22,10 +23,14 @@ class PostgreSql:
         self._user = "nobody" if os.geteuid() == 0 else None
         if self._user:
             shutil.chown(self._directory, self._user)
-        self._run(
-            "initdb", "-D", "data", "-U", "tusker", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync",
-            "--lc-ctype=C.UTF-8",
-        )
+        if primary:
+            primary_url = f"postgresql://tusker@127.0.0.1:{primary.port}"
+            self._run("pg_basebackup", "-D", "data", "-d", primary_url, "-R", "-c", "fast", "--no-sync")
+        else:
+            self._run(
+                "initdb", "-D", "data", "-U", "tusker", "-A", "trust", "-E", "UTF8", "--locale=C",
+                "--no-sync", "--lc-ctype=C.UTF-8",
+            )
         settings = f"-p {self.port} -h 127.0.0.1 -k {self._directory} -c fsync=off -c jit=off -c timezone=UTC"
         self._run("pg_ctl", "-D", "data", "-l", "log", "-o", settings, "-w", "start")
 

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "cli/import/source_privileges.h"
 #include "cli/import/table_copy.h"
@@ -15,8 +16,9 @@ namespace {
 using bench::Connection;
 using ValuesByName = std::map<std::string, std::string>;
 
-// A further round follows only writes that rolled back, or that the statistics counted late.
-constexpr int kMaxRoundCount = 10;
+// A further round follows only a commit that may belong to another database, or to a temporary table.
+constexpr int kMaxRoundCount = 5;
+constexpr auto kWaiterCheckInterval = std::chrono::seconds(1);
 
 ValuesByName ReadPairs(Connection& source, const std::string& sql) {
   const bench::QueryResult rows = source.Execute(sql);
@@ -47,24 +49,44 @@ ValuesByName ReadSequenceStates(Connection& source) {
   return states;
 }
 
-ValuesByName ReadWriteCounts(Connection& source) {
-  return ReadPairs(source, fmt::format(R"(
-      SELECT c.oid::regclass,
-        pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid) + pg_stat_get_tuples_deleted(c.oid)
-      FROM {} AND c.relkind = 'r')",
-                                       kUserRelations));
-}
-
 // The import's snapshot and locks keep each row version that it has seen in place. So every write changes the
 // set of visible tuple identifiers.
 std::string ReadTableDigest(Connection& source, const std::string& table) {
   return source.Execute("SELECT (count(*), sum(hashtext(ctid::text))) FROM ONLY " + table).GetText();
 }
 
-// Changes whenever a transaction that wrote ends, in any database. Empty on a standby, where it may not.
+// Changes with every definition, also that of a temporary table, but not by VACUUM or ANALYZE.
+ValuesByName ReadCatalogDigests(Connection& source) {
+  ValuesByName digests = ReadPairs(source, R"(
+      SELECT oid::regclass, '' FROM pg_class
+      WHERE relnamespace = 'pg_catalog'::regnamespace AND relkind = 'r' AND relname NOT LIKE 'pg_statistic%'
+        AND (NOT relisshared OR relname IN ('pg_database', 'pg_db_role_setting'))
+        AND has_table_privilege(oid, 'SELECT'))");
+  for (auto& [table, digest] : digests) digest = ReadTableDigest(source, table);
+  return digests;
+}
+
+// Changes whenever a transaction that wrote ends, in any database. Empty if it may not: a standby does not
+// list the running transactions between xmin and xmax.
 std::string ReadTransactionState(Connection& source) {
-  return source.Execute("SELECT CASE WHEN NOT pg_is_in_recovery() THEN txid_current_snapshot() END")
-      .GetText();
+  const bench::QueryResult state = source.Execute(R"(
+      SELECT CASE WHEN NOT pg_is_in_recovery() OR txid_snapshot_xmin(s) = txid_snapshot_xmax(s) THEN s END
+      FROM txid_current_snapshot() s)");
+  return state.GetText();
+}
+
+// Returns a session that excludes writers from `tables`. Returns null on a standby, without the privilege, or
+// after a lock timeout.
+std::unique_ptr<Connection> TryLockTables(const std::string& url, const std::vector<std::string>& tables) {
+  std::unique_ptr<Connection> holder = OpenImportSession(url);
+  std::string sql = "SET lock_timeout = '3s'; BEGIN;";
+  for (const std::string& table : tables) sql += fmt::format("LOCK TABLE {} IN SHARE MODE;", table);
+  try {
+    holder->Execute(sql);
+  } catch (const std::runtime_error&) {
+    return nullptr;
+  }
+  return holder;
 }
 
 std::optional<std::string> FindDifference(const ValuesByName& expected, const ValuesByName& actual) {
@@ -84,6 +106,20 @@ std::optional<std::string> FindOpenWrite(Connection& source) {
   return fmt::format("an open transaction writes to TABLE {}", tables.GetText());
 }
 
+std::optional<std::string> FindChangedTable(Connection& source, Connection& current,
+                                            const std::vector<std::string>& tables) {
+  auto check_time = std::chrono::steady_clock::now();
+  for (const std::string& table : tables) {
+    if (ReadTableDigest(current, table) != ReadTableDigest(source, table))
+      return fmt::format("the rows of TABLE {} have changed", table);
+    // A writer that waits behind TryLockTables need not wait for the remaining tables.
+    if (std::chrono::steady_clock::now() - check_time < kWaiterCheckInterval) continue;
+    if (auto change = FindOpenWrite(current)) return change;
+    check_time = std::chrono::steady_clock::now();
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 SourceChangeDetector::SourceChangeDetector(Connection& source, std::string url,
@@ -96,31 +132,37 @@ SourceChangeDetector::SourceChangeDetector(Connection& source, std::string url,
 std::optional<std::string> SourceChangeDetector::FindChange(const SchemaDump& copied_schema) {
   const ValuesByName definitions = ReadDefinitions(source_, copied_schema, restrictions_);
   const std::unique_ptr<Connection> current = OpenImportSession(url_);
+  const std::unique_ptr<Connection> latest = OpenImportSession(url_);  // Never in a transaction block.
   // Waiting behind a schema change, which itself waits for the locks of `source_`, would never end.
-  current->Execute("SET lock_timeout = '3s'");
+  for (Connection* session : {current.get(), latest.get()}) session->Execute("SET lock_timeout = '3s'");
+  const std::vector<std::string> tables = ListTables(source_);
+  // Of the last snapshot that is known to equal the copy.
   std::string compared_state = ReadTransactionState(source_);
-  ValuesByName compared_write_counts;
-  for (int round = 0; round < kMaxRoundCount; ++round) {
-    if (auto change = FindOpenWrite(*current)) return change;
-    if (auto change = FindDifference(sequence_states_, ReadSequenceStates(*current))) return change;
-    const ValuesByName write_counts = ReadWriteCounts(*current);
+  ValuesByName compared_catalog;
+  std::unique_ptr<Connection> lock_holder;
+  for (int round = 0;; ++round) {
+    if (auto change = FindOpenWrite(*latest)) return change;
+    if (auto change = FindDifference(sequence_states_, ReadSequenceStates(*latest))) return change;
+    if (!compared_state.empty() && ReadTransactionState(*latest) == compared_state) return std::nullopt;
+    if (lock_holder != nullptr && ReadCatalogDigests(*latest) == compared_catalog)
+      return FindOpenWrite(*latest);
+    if (round == kMaxRoundCount) {
+      return "its server keeps committing, perhaps in other databases. To rule out a write to this one, the "
+             "URL "
+             "must name the primary and a user who may lock every table";
+    }
+    // The first round finds a running application without blocking it.
+    if (round > 0 && lock_holder == nullptr) lock_holder = TryLockTables(url_, tables);
     const std::string snapshot = BeginSnapshot(*current);
-    const std::string state = ReadTransactionState(*current);
-    if (std::exchange(compared_state, state) == state && !state.empty()) return std::nullopt;
+    compared_state = ReadTransactionState(*current);
+    if (lock_holder != nullptr) compared_catalog = ReadCatalogDigests(*current);
     const SchemaDump schema = DumpSchema(url_, snapshot);
     if (auto change =
             FindDifference(definitions, ReadDefinitions(*current, schema, ReadRestrictions(*current))))
       return change;
-    // The scans can take long, so the next round repeats those of the tables that were written meanwhile.
-    if (write_counts == compared_write_counts) return std::nullopt;
-    for (const auto& [table, write_count] : write_counts) {
-      if (std::exchange(compared_write_counts[table], write_count) != write_count &&
-          ReadTableDigest(*current, table) != ReadTableDigest(source_, table))
-        return fmt::format("the rows of TABLE {} have changed", table);
-    }
+    if (auto change = FindChangedTable(source_, *current, tables)) return change;
     current->Execute("COMMIT");
   }
-  return "transactions keep writing to its tables";
 }
 
 }  // namespace tusker::cli

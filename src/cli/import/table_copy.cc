@@ -29,8 +29,6 @@ std::vector<std::string> ListRelations(Connection& source, char kind) {
   return names;
 }
 
-std::vector<std::string> ListTables(Connection& source) { return ListRelations(source, 'r'); }
-
 // Independent of the order of the rows.
 struct Digest {
   int64_t row_count = 0;
@@ -191,6 +189,8 @@ CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
   for (std::future<void>& job : jobs) job.get();
   return {table_count, row_count};
 }
+
+std::vector<std::string> ListTables(Connection& source) { return ListRelations(source, 'r'); }
 
 std::vector<std::string> ListSequences(Connection& source) { return ListRelations(source, 'S'); }
 

@@ -34,6 +34,7 @@ struct CopyOptions {
 std::string BeginSnapshot(bench::Connection& source);
 // Copies every table, and then reads it back and compares the number of its rows and a digest of them.
 CopyTotals CopyTables(bench::Connection& source, const CopyOptions& options);
+std::vector<std::string> ListTables(bench::Connection& source);
 std::vector<std::string> ListSequences(bench::Connection& source);
 void CopySequences(bench::Connection& source, bench::Connection& target);
 

@@ -253,13 +253,15 @@ def test_a_restriction_that_cannot_be_copied_opens_nothing(run_import, reference
 
 @pytest.fixture
 def run_after_snapshot(tmp_path, monkeypatch):
-    """Has the next import run a psql command once it has dumped the schema."""
-    def install_wrapper(url, sql):
-        (tmp_path / "script.sql").write_text(sql)
+    """Has the next import run one of the psql scripts after each dump of a snapshot's schema."""
+    def install_wrapper(url, *scripts):
+        for index, sql in enumerate(scripts):
+            (tmp_path / f"{index:02}.sql").write_text(sql)
         (tmp_path / "pg_dump").write_text(f"""#!/bin/sh -e
             {shutil.which("pg_dump")} "$@"
             case "$*" in *post-data*)
-              psql -v ON_ERROR_STOP=1 -f {tmp_path}/script.sql {url}; : > {tmp_path}/script.sql
+              set -- {tmp_path}/*.sql
+              if [ -e "$1" ]; then psql -v ON_ERROR_STOP=1 -f "$1" {url} >&2; rm "$1"; fi
             esac
             """)
         (tmp_path / "pg_dump").chmod(0o755)
@@ -307,3 +309,61 @@ def test_writes_that_change_no_data_do_not_fail_the_import(run_import, reference
         BEGIN; UPDATE sale SET price = 0; ROLLBACK;
         VACUUM (FREEZE, ANALYZE) sale; CREATE TEMP TABLE report AS TABLE sale""")
     check_equal_copy(run_import, reference_url, "SELECT sum(price) FROM sale")
+
+
+UNRELATED_COMMITS = ["SELECT txid_current()"] * 12
+# The statistics omit this write, as they do while its session has yet to report them.
+UNCOUNTED_WRITE = "SET track_counts = off; INSERT INTO sale VALUES (9, 9)"
+
+
+@pytest.mark.parametrize("snapshot_index, sql, expected_change", [
+    (1, UNCOUNTED_WRITE, "rows of TABLE public.sale"),
+    (2, "CREATE TABLE refund AS SELECT 1 AS id", "TABLE public.refund"),
+    (2, "SELECT nextval('sale_id_seq')", "SEQUENCE public.sale_id_seq"),
+])
+def test_a_write_during_a_comparison_fails_the_import(
+    run_import, reference_url, run_after_snapshot, snapshot_index, sql, expected_change
+):
+    run_psql(reference_url, SALE_SCHEMA)
+    run_after_snapshot(reference_url, *UNRELATED_COMMITS[:snapshot_index], sql)
+    result = run_import(reference_url)
+    assert result.returncode == 1 and expected_change in result.stderr.partition("still in use")[2]
+
+
+def test_no_row_changes_during_the_last_comparison_on_a_busy_server(
+    run_import, reference_url, run_after_snapshot
+):
+    run_psql(reference_url, SALE_SCHEMA)
+    attempted_write = """
+        SELECT txid_current(); SET lock_timeout = 10;
+        DO 'BEGIN DELETE FROM sale; EXCEPTION WHEN lock_not_available THEN NULL; END'"""
+    run_after_snapshot(reference_url, *UNRELATED_COMMITS[:2], attempted_write, *UNRELATED_COMMITS)
+    check_equal_copy(run_import, reference_url, "SELECT count(*) FROM sale")
+
+
+def test_a_comparison_without_the_privilege_to_lock_needs_an_idle_server(
+    run_import, reference_url, run_after_snapshot
+):
+    user = f"reader_{get_database_name(reference_url)}"
+    run_psql(reference_url, f"{SALE_SCHEMA}; CREATE USER {user} IN ROLE pg_read_all_data")
+    run_after_snapshot(reference_url, *UNRELATED_COMMITS[:7])
+    url = reference_url.replace("//tusker", f"//{user}")
+    result = run_import(url)
+    assert result.returncode == 1 and "may lock every table" in result.stderr
+    check_equal_copy(run_import, url, "SELECT count(*) FROM sale")
+
+
+def test_a_write_during_a_comparison_on_a_standby_fails_the_import(run_import, run_after_snapshot):
+    with contextlib.closing(PostgreSql()) as primary:
+        url = primary.create_database()
+        run_psql(url, SALE_SCHEMA)
+        with contextlib.closing(PostgreSql(primary)) as standby:
+            run_psql(url, "ALTER SYSTEM SET synchronous_standby_names = '*'")
+            run_psql(url, "SELECT pg_reload_conf()")
+            wait_until(lambda: query_value(url, "SELECT max(sync_state) FROM pg_stat_replication") == "sync")
+            scripts = ("CREATE TEMP TABLE report ()", UNCOUNTED_WRITE)
+            run_after_snapshot(url, *("SET synchronous_commit = remote_apply;" + sql for sql in scripts))
+            standby_url = url.replace(f":{primary.port}/", f":{standby.port}/")
+            result = run_import(standby_url)
+            assert result.returncode == 1 and "rows of TABLE public.sale" in result.stderr
+            check_equal_copy(run_import, standby_url, "SELECT count(*) FROM sale")
