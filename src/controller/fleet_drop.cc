@@ -330,16 +330,23 @@ absl::Status Fleet::PurgeLocked(control::DatabaseId id, const Receipt& receipt) 
     TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt, /*is_abandoned_creation=*/false));
   pending_purges_.erase(id);
   const std::vector<storage::Member> members = record.ListAllMembers();
-  bool is_deleted = true;
+  size_t remaining_count = 0;
   io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
     if (store_.FindNode(members[index].name) != nullptr && !DeleteCopy(record, members[index]))
-      is_deleted = false;
+      ++remaining_count;
   });
-  // Otherwise the record stays, and PurgeIfDue tries the remaining copies again.
   const DatabaseRecord* const stored = store_.FindDatabase(id);
-  return is_deleted && stored != nullptr && stored->state == DatabaseState::kPurging
-             ? store_.DeleteDatabase(id)
-             : absl::OkStatus();
+  if (stored == nullptr || stored->state != DatabaseState::kPurging) return absl::OkStatus();
+  if (remaining_count == 0) return store_.DeleteDatabase(id);
+  // PurgeIfDue tries the remaining copies again. A compute that its agent has not stopped can commit to them.
+  const bool needs_fencing =
+      remaining_count >= storage::kWriteQuorum &&
+      (stored->needs_fencing || (record.state == DatabaseState::kReady && !nodes_.IsUp(record.host)));
+  if (needs_fencing == stored->needs_fencing) return absl::OkStatus();
+  return UpdateLocked(id, {}, [&](DatabaseRecord& purged) {
+    purged.needs_fencing = needs_fencing;
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace tusker::controller

@@ -4,6 +4,7 @@
 
 #include "archive/restore_point.h"
 #include "common/status.h"
+#include "controller/database_names.h"
 #include "io/fiber.h"
 
 namespace tusker::controller {
@@ -12,13 +13,40 @@ namespace {
 constexpr int64_t kDescribeTimeoutNs = 3 * kSecond;
 // For a compute that is starting after the rename, and for sessions that their clients have just closed.
 constexpr int64_t kWaitTimeoutNs = 2 * kSecond;
+constexpr int64_t kFencingTimeoutNs = 5 * kSecond;
 constexpr int64_t kPollIntervalNs = 50 * kMillisecond;
+
+bool AwaitsFencing(const StateStore& store, control::DatabaseId id) {
+  const DatabaseRecord* const record = store.FindDatabase(id);
+  return record != nullptr && record->state != DatabaseState::kReady && record->needs_fencing;
+}
+
+// A volume that has lost its quorum cannot be fenced, but its name must be available for a restore.
+absl::Status CheckComputeHasEnded(const StateStore& store, NodeRegistry& nodes, const std::string& name,
+                                  const DatabaseRecord& dropped) {
+  const control::DatabaseId id = dropped.assignment.database_id;
+  if (store.FindNode(dropped.host) == nullptr) return absl::OkStatus();
+  // An agent deletes the log once the process has exited. That covers a compute that has yet to reconnect.
+  if (const auto compute = nodes.CallAgent(dropped.host, control::DescribeCompute{id}, kDescribeTimeoutNs);
+      compute.ok() && compute->pid == 0) {
+    const auto log = nodes.CallAgent(dropped.host, control::ReadComputeLog{id, 1}, kDescribeTimeoutNs);
+    if (log.ok() && log->text.empty()) return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "the name \"{0}\" is not free, because its clients could write to two databases: the dropped database "
+      "{1} "
+      "is not fenced, and may still serve on {2}. Retry when that agent or 4 of its storage nodes are up, or "
+      "power off the host and run \"tusker node remove {2}\"",
+      name, FormatQualifiedName(dropped.assignment.database_name, id), dropped.host));
+}
 
 absl::Status CheckFormerHolder(const StateStore& store, NodeRegistry& nodes, const std::string& name,
                                control::DatabaseId id) {
   const DatabaseRecord* const stored = store.FindDatabase(id);
-  if (stored == nullptr || stored->state != DatabaseState::kReady) return absl::OkStatus();
+  if (stored == nullptr) return absl::OkStatus();
   const DatabaseRecord record = *stored;
+  if (AwaitsFencing(store, id)) return CheckComputeHasEnded(store, nodes, name, record);
+  if (record.state != DatabaseState::kReady) return absl::OkStatus();
   const auto make_error = [&](const std::string& reason) {
     return absl::FailedPreconditionError(
         fmt::format("the name \"{}\" is not free, because its clients could write to two databases: database "
@@ -50,15 +78,17 @@ absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes
                                     control::DatabaseId claimant_id) {
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store.GetDatabases()) {
-    if (id != claimant_id && std::ranges::count(record.name_history, name, &NameInterval::name) > 0)
+    if (id != claimant_id && (std::ranges::count(record.name_history, name, &NameInterval::name) > 0 ||
+                              (record.needs_fencing && record.assignment.database_name == name)))
       ids.push_back(id);
   }
-  const int64_t deadline_ns = io::GetMonotonicNs() + kWaitTimeoutNs;
+  const int64_t start_ns = io::GetMonotonicNs();
   while (!ids.empty()) {
+    const int64_t timeout_ns = AwaitsFencing(store, ids.back()) ? kFencingTimeoutNs : kWaitTimeoutNs;
     absl::Status status = CheckFormerHolder(store, nodes, name, ids.back());
     if (status.ok()) {
       ids.pop_back();
-    } else if (io::GetMonotonicNs() < deadline_ns) {
+    } else if (io::GetMonotonicNs() - start_ns < timeout_ns) {
       io::SleepFor(kPollIntervalNs);
     } else {
       return status;

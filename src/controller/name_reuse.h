@@ -6,7 +6,7 @@
 namespace tusker::controller {
 
 // Parks, under the lock of `name`, before the database `claimant_id` takes that name. Fails while another
-// database, which was renamed, may have a session that logged in under it.
+// database, which was renamed or dropped, may have a session that logged in under it.
 absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes, const std::string& name,
                                     control::DatabaseId claimant_id);
 

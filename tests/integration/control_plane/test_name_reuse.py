@@ -8,6 +8,7 @@ from control_plane_support import create_with_row, move_database, query_value, s
 from psycopg.conninfo import make_conninfo
 from psycopg.pq import PollingStatus
 from test_application_gateway import ApplicationGateway
+from test_server_waits import pause_storage_nodes
 
 from support.clients import run_psql
 from support.cluster import wait_until
@@ -55,6 +56,38 @@ def test_a_session_of_an_application_gateway_holds_the_name_for_its_database(sta
     start_nodes(cluster, "agent-1")
     wait_until(lambda: cluster.get_database_status("a")["state"] == "ready")
     cluster.create_database("b")
+
+
+def test_a_dropped_database_holds_its_name_until_it_is_fenced(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    cluster.create_database("shop")
+    first_name = "shop." + cluster.get_database_status("shop")["id"]
+    cluster.run("db", "drop", "shop")
+    gateway = ApplicationGateway(cluster, tmp_path / "urls")
+    with gateway.serve(create_with_row(cluster, "shop")) as url:
+        session = psycopg.connect(url, autocommit=True)
+        host = cluster.get_database_status("shop")["host"]
+        cluster.signal_node(host)
+        wait_until(lambda: cluster.get_node(host)["state"] == "down")
+        with pause_storage_nodes(cluster, 3):
+            assert "may still serve" in cluster.run("db", "drop", "shop").stderr
+            for command in (["undrop", first_name], ["create", "shop"]):
+                assert "is not fenced" in get_refusal(cluster, *command)
+        wait_until(lambda: cluster.run("db", "undrop", first_name, check=False).returncode == 0)
+        with pytest.raises(psycopg.OperationalError):
+            session.execute("INSERT INTO t VALUES (2)")
+
+
+def test_an_agent_frees_the_name_of_a_dropped_database_without_a_quorum(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "shop")
+    first_name = "shop." + cluster.get_database_status("shop")["id"]
+    cluster.run("db", "drop", "shop")
+    create_with_row(cluster, "shop", 2)
+    with pause_storage_nodes(cluster, 3):
+        cluster.run("db", "drop", "shop")
+        assert "the change is saved" in cluster.run("db", "undrop", first_name, check=False).stderr
+    assert query_value(url, "TABLE t") == 1
 
 
 def test_a_login_that_spans_a_rename_fails(cluster):
