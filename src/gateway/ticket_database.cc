@@ -54,9 +54,17 @@ absl::Status TicketDatabase::ResumeSession(const WaitingClient& waiting) {
   if (FindLink(waiting) != nullptr) return absl::OkStatus();
   const IdBlock block = waiting.token_block.value_or(IdBlock());
   const auto session = Decode<pgwire::OpenSession>(waiting.handover).value_or(pgwire::OpenSession());
-  const absl::StatusOr<pgwire::LinkTicket> ticket = FetchResumptionTicket(
-      login_.url, {block.database_id, block.first_session_id + waiting.id, session.session_image},
-      session.handover_signature);
+  const pgwire::ResumptionClaim claim{block.database_id, block.first_session_id + waiting.id,
+                                      session.session_image};
+  // The current URL may name another cluster, and the earlier one may name hosts that are gone.
+  const std::string url = urls_.try_emplace(block.database_id, login_.url).first->second;
+  absl::StatusOr<pgwire::LinkTicket> ticket = FetchResumptionTicket(url, claim, session.handover_signature);
+  if (const std::string current_url = login_.url; !ticket.ok() && current_url != url) {
+    if (auto retried = FetchResumptionTicket(current_url, claim, session.handover_signature); retried.ok()) {
+      urls_[block.database_id] = current_url;
+      ticket = std::move(retried);
+    }
+  }
   if (ticket.ok()) return Connect(*ticket).status();
   if (!absl::IsPermissionDenied(ticket.status())) return ticket.status();
   // The session has ended, or a gateway or compute of an older release has answered.
@@ -79,6 +87,7 @@ absl::Status TicketDatabase::LogIn(pgwire::SessionId preferred_first_id) {
   }
   TUSKER_ASSIGN_OR_RETURN(const pgwire::LinkTicket ticket,
                           FetchTicket(login.url, {renewed.ticket.id, preferred_first_id}));
+  urls_[ticket.database_id] = login.url;
   if (ticket.id != renewed.ticket.id) {
     TUSKER_ASSIGN_OR_RETURN(renewed, Connect(ticket));
   }

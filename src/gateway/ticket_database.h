@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "gateway/database.h"
 #include "gateway/ticket_source.h"
 
@@ -32,6 +34,8 @@ class TicketDatabase final : public Database {
   void WatchLink(const std::weak_ptr<Link>& watched_link);
 
   DatabaseLogin login_;
+  // The last URL that has led to each database, by its id in its cluster.
+  std::map<control::DatabaseId, std::string> urls_;
   TicketLink current_;                    // Of the last login.
   std::vector<TicketLink> ticket_links_;  // Oldest first.
   int64_t renewal_due_ns_ = 0;

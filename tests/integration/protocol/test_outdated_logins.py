@@ -74,6 +74,20 @@ def test_sessions_keep_their_user_and_database_when_the_url_changes(two_hosts, t
         assert query_value(other_url, "SELECT current_database()") == "c"
 
 
+def test_sessions_follow_a_move_after_the_url_has_changed_to_another_cluster(
+    two_hosts, cluster, database_name, database_url, tmp_path
+):
+    gateway = ApplicationGateway(two_hosts, tmp_path / "urls")
+    url = create_with_row(two_hosts, database_name)
+    with gateway.serve(url) as local_url, psycopg.connect(local_url, autocommit=True) as session:
+        gateway.cluster = cluster
+        new_url = reload_url(gateway, database_url)
+        for _ in range(2):
+            move_database(two_hosts, database_name)
+            assert get_value(session, "TABLE t") == 1
+            assert query_value(new_url, "SELECT to_regclass('t')") is None
+
+
 def test_a_resumption_login_needs_the_signature_of_a_session(database_url):
     claim = "--tusker-resume=" + base64.b64encode(bytes(4)).decode()
     assert "password authentication failed" in get_connection_error(database_url, options=claim)
