@@ -30,6 +30,8 @@ constexpr size_t kHandshakeThreadCount = 2;
 // On a busy CPU, handshakes get a tenth of what a gateway's loop or a compute's worker does.
 constexpr int kHandshakeNiceValue = 10;
 constexpr int64_t kCancelTimeoutNs = 2 * kSecond;
+// A cancel request outlives its connection, so the connection limit does not bound their fibers.
+constexpr int kMaxCancelFiberCount = 64;
 constexpr int64_t kRoutePollIntervalNs = 2 * kMillisecond;
 constexpr int64_t kSaveIntervalNs = 1 * kSecond;
 
@@ -234,18 +236,27 @@ void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id)
 }
 
 void Gateway::CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id) {
-  GetLoop().SpawnFiber([=, this] {
+  GetLoop().Post([=, this] {
     if (IsOnApplicationHost()) {
       if (Client* client = FindClient(request.session_id % pgwire::kTicketSessionIdCount))
         client->Cancel(request.secret);
     }
     const auto owner =
-        std::find_if(gateways_.begin(), gateways_.end(), [&](const control::GatewayPeer& peer) {
-          return peer.index == request.session_id >> kSessionNumberBits;
-        });
+        std::ranges::find(gateways_, request.session_id >> kSessionNumberBits, &control::GatewayPeer::index);
+    if (owner == gateways_.end()) return RemoveClient(sender_id);
     // The protocol has no way to report that a cancel request failed.
-    if (owner != gateways_.end()) peers_.Call(owner->address, request, kCancelTimeoutNs).IgnoreError();
-    RemoveClient(sender_id);
+    if (cancel_fiber_count_ == kMaxCancelFiberCount) {
+      return peers_.GetChannel(owner->address)
+          ->StartCall(request.kType, Encode(request), kCancelTimeoutNs,
+                      [=, this](const auto&) { GetLoop().Post([=, this] { RemoveClient(sender_id); }); });
+    }
+    // Unlike StartCall, the pool's Call replaces a connection that has become silent.
+    ++cancel_fiber_count_;
+    GetLoop().SpawnFiber([=, this, address = owner->address] {
+      peers_.Call(address, request, kCancelTimeoutNs).IgnoreError();
+      --cancel_fiber_count_;
+      RemoveClient(sender_id);
+    });
   });
 }
 

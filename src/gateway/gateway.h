@@ -147,6 +147,7 @@ class Gateway {
   int64_t queued_bytes_ = 0;
   int64_t buffered_bytes_ = 0;
   bool is_eviction_scheduled_ = false;
+  int cancel_fiber_count_ = 0;
   bool is_draining_ = false;
   Counters counters_;
 };

@@ -280,6 +280,11 @@ absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& re
     return absl::AbortedError(fmt::format("the source has redo version {}, but this node applies version {}",
                                           request.origin.redo_version, page::kRedoVersion));
   }
+  // A queue could deadlock, because a seeding waits for those of its volume on the other nodes.
+  if (std::ssize(seedings_) >= context_.options.max_concurrent_tasks) {
+    return absl::AbortedError(fmt::format("the node is at its limit of {} clones and restores; retry later",
+                                          context_.options.max_concurrent_tasks));
+  }
   const Member& local_node = *FindMember(request.volume.members, context_.options.name);
   const auto seeding = std::make_shared<Seeding>(context_, request,
                                                  request.origin.members.empty()

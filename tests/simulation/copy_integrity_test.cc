@@ -116,6 +116,33 @@ TEST(CopyIntegrityTest, AVolumeThatAZoneNeverHadOpensAfterAColdStart) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
+TEST(CopyIntegrityTest, ASeedingBeyondTheLimitIsRefusedUntilAnotherEnds) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.max_concurrent_tasks = 2;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& source = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    const page::Lsn start_lsn = CommitPages(cluster, source, 1, 8, 'a');
+    const std::vector<storage::Member> members = cluster.GetMembers("ABCDEF");
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      const std::string& address = members[0].address;
+      const uint64_t lineage_id =
+          channels.Call(address, storage::InspectRequest{kVolumeId}, kSecond)->identity.lineage_id;
+      const auto poll_seeding = [&](uint64_t offset) {
+        const storage::SeedVolumeRequest request{
+            {kVolumeId + offset, "clone", members},
+            {kVolumeId, lineage_id, page::kRedoVersion, start_lsn, members}};
+        return channels.Call(address, request, kSecond).status();
+      };
+      if (!poll_seeding(1).ok() || !poll_seeding(2).ok()) FailRun("a seeding within the limit failed");
+      if (!absl::IsAborted(poll_seeding(3))) FailRun("a seeding beyond the limit has started");
+      TUSKER_CHECK(channels.Call(address, storage::DeleteVolumeRequest{kVolumeId + 1}, 10 * kSecond).ok());
+      if (!poll_seeding(3).ok() || !poll_seeding(2).ok()) FailRun("a seeding failed after a deletion");
+    });
+  };
+  EXPECT_EQ(FindFailure(1, body), "");
+}
+
 TEST(CopyIntegrityTest, AVolumeWaitsIfAZoneWasAdmittedAndThenWiped) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);

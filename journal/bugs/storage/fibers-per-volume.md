@@ -9,6 +9,7 @@
 | Rebuilds, spooling, checkpoints, hole punching, repairs, scrubs, fetching a commit point or freed pages | 256 volumes for each kind. The others wait in a `TaskQueue`, without a fiber. |
 | Closing a gap in an intact copy | 1,024 volumes. One that finds no source queues again. |
 | The further fibers of page copies, repairs and clones | 256 in all. A task never waits for them, and takes them as they become free. |
+| Clones and restores | 256 volumes, each with up to 38 fibers. A further one is refused: nodes that queued them in different orders would wait for each other. |
 | Storing fetched pages | 32 at once |
 | Searching for a source | Callbacks, and no fiber that waits |
 
@@ -16,6 +17,6 @@
 One queue for gaps and rebuilds: a commit can need a gap to be closed, and rebuilds hold their slots for minutes.
 
 **The other programs** multiply nothing by the number of databases. A controller works on at most 512 at once in each activity. An agent has two fibers for each compute and a third during its handover, and its descriptors allow
-fewer than 10,000 computes. A gateway has at most one for each waiting client. A request in progress has a fiber in every server.
+fewer than 10,000 computes. A gateway has at most one for each waiting client, and 64 for cancel requests. Those outlive their connections by up to 2 s, so further ones use callbacks. A request in progress has a fiber in every server.
 
 **Test.** `NodeLimitsTest.ManyVolumesCatchUpOnABoundedNumberOfFibers` checks the count itself, because the crash needed a race. With 24 volumes and a limit of 2, the node stays within 40 fibers. Without the limit it had 366.

@@ -1,9 +1,15 @@
 """CONNECTION LIMIT of roles and databases, and the sessions that each limit reserves for the owner."""
 
 import contextlib
+import os
+import signal
+import socket
+import struct
+from pathlib import Path
 
 import psycopg
 import pytest
+from control_plane_support import start_nodes, stop_nodes
 from test_application_gateway import ApplicationGateway, get_connection_error
 
 from support.clients import run_client
@@ -104,3 +110,27 @@ def test_sessions_above_a_limit_survive_a_move_and_still_count(start_cluster, st
         assert [session.execute("SELECT 1").fetchone() for session in sessions] == [(1,)] * 3
         owner.execute("ALTER ROLE app CONNECTION LIMIT 4")
         assert len(connect_until_refused(stack, local_url, "too many connections for role")) == 1
+
+
+def test_cancel_requests_for_a_silent_gateway_take_a_bounded_number_of_mappings(start_cluster, stack):
+    request_count = 600
+    cluster = start_cluster("--gateways", "2")
+    url = cluster.create_database("shop")
+    stop_nodes(cluster, "gateway-2")
+    session = stack.enter_context(psycopg.connect(url))
+    start_nodes(cluster, "gateway-2")
+    # A draining gateway keeps its session, and leaves new connections to the other one.
+    silent_pid, pid = (cluster.get_node(name)["pid"] for name in ("gateway-1", "gateway-2"))
+    descriptors = set(os.listdir(f"/proc/{silent_pid}/fd"))
+    os.kill(silent_pid, signal.SIGUSR1)
+    wait_until(lambda: descriptors - set(os.listdir(f"/proc/{silent_pid}/fd")))
+    os.kill(silent_pid, signal.SIGSTOP)
+    stack.callback(os.kill, silent_pid, signal.SIGCONT)
+    mappings_path = Path(f"/proc/{pid}/maps")
+    initial_count = mappings_path.read_text().count("\n")
+    for _ in range(request_count):
+        sender = stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port), timeout=30))
+        sender.sendall(struct.pack("!IHHII", 16, 1234, 5678, session.info.backend_pid, 0))
+    assert not get_connection_error(url)
+    assert mappings_path.read_text().count("\n") - initial_count < request_count
+    assert sender.recv(1) == b""
