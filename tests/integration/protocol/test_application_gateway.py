@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from control_plane_support import is_stopped
 
 from support.cluster import BIN_DIRECTORY, wait_until
 
@@ -124,6 +125,7 @@ def test_follows_moves_failovers_and_password_changes(start_cluster, tmp_path):
             for pid in paused_pids:
                 os.kill(pid, signal.SIGSTOP)
                 stack.callback(os.kill, pid, signal.SIGCONT)
+            wait_until(lambda: all(map(is_stopped, paused_pids)))
             with pytest.raises(psycopg.OperationalError, match="compute process ended"):
                 session.execute("SELECT 1")
         with psycopg.connect(url, autocommit=True) as survivor:
