@@ -20,7 +20,7 @@ new schema, and rows are assigned by position.
 statement. The comparison is with the compiled fields, so a change that the call made and rolled back cannot rerun it forever.
 
 Without a rerun, a variable takes the new columns only when its whole value is replaced or is NULL. Nothing is rearranged and `%TYPE` never changes, which avoids the three faults of
-the withdrawn attempt. An earlier row can be read by field, and fails with 0A000 when it is used whole. A statement that uses a whole row locks the table before that check, because the
+the withdrawn attempt. An earlier row can be read by field, and fails with 0A000 when it is used whole, except after `ADD COLUMN` (below). A statement that uses a whole row locks the table before that check, because the
 statement itself might wait for a migration. By then the routine has usually read the table, so the lock is rarely new.
 
 **Compared with PostgreSQL 18.** It gives the same rows for an assignment after adding, dropping, renaming or retyping a column. It does not follow a table swap, and it rounds a `%TYPE` variable.
@@ -34,6 +34,22 @@ PostgreSQL's one waiting call fills the old ones. Locking at the start would do 
 | The replacing table is in another schema of the search path | Only the declared schema was searched, so values still shifted. | An unqualified name that has left its schema is looked up in the path. Always searching the path would make a routine fail that shadows the table with a temporary one. |
 | The transaction has created any schema, or its first temporary table | That counted as its own change, so the call failed instead of running again. | A schema counts only if another table has the name. |
 | `varchar(2)` becomes `varchar(9)` beside a procedure that commits | Its next whole row failed. | That check ignores type modifiers. |
+
+**An earlier row after `ADD COLUMN`.** The fix made a batch procedure fail with 0A000 if it read a row, committed, and used the row whole after another session had added a column.
+For a row `(100,5)`, `seat::text` gives:
+
+| Added column | PostgreSQL 15 and 18 | Now |
+| --- | --- | --- |
+| `tax int` | `(100,5,)` | The same |
+| `tax int DEFAULT 19` | `(100,5,19)` | The same. c96bea4 gave `(100,5)`, which loses the value. |
+| `tax float8 DEFAULT random()` | `(100,5,)`, although the stored row has a value | 0A000, because archiving that row would lose the value |
+
+A statement now gets a copy of the row that is extended with each added column's `missing_value`, which is what a scan of the stored row returns. That needs the same table and tree,
+no further dropped column, and the row's names and types as a prefix of the columns. Names alone would not do: `DROP fee, ADD fee int` keeps the prefix, and a rewrite clears `missing_value`.
+Extending the variable itself was rejected, because a rolled-back `ADD COLUMN` would leave it too long.
+
+A short row that is assigned after the change may be from another table, and PostgreSQL pads it with NULL. It may also be from an earlier cursor, where NULL loses the default.
+So it still fails if the two differ. A `FOR` loop's rows count as assigned with its first.
 
 **Cost.** Routines with such types compare one catalog version for each statement and assignment. Each whole row in a statement, and each call with a table's result type, adds
 one table lock. `NEW` and `OLD` add nothing.

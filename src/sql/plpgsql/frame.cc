@@ -66,9 +66,12 @@ void Frame::UpdateFieldsIfNull(Slot slot) {
     states_[slot].fields = table_types_.ChooseNullFields(slot, states_[slot].fields);
 }
 
-void Frame::AssignRecord(Slot slot, const Row& row) {
+void Frame::AssignRecord(Slot slot, const Row& row, bool is_next_row) {
   RowShape fields = program_.variables[slot].is_dynamic ? InternShape(row.fields) : states_[slot].fields;
-  if (table_types_.DetectChanges()) fields = table_types_.ChooseAssignedFields(slot, fields, row.fields);
+  if (table_types_.DetectChanges()) {
+    fields = table_types_.ChooseAssignedFields(slot, fields, row.fields);
+    if (!is_next_row) states_[slot].assigned_column_count = table_types_.GetChangedColumnCount(slot);
+  }
   CheckFieldCount(fields.size(), row);
   const std::span<Value> values = scratch_.NewArray<Value>(fields.size());
   for (size_t index = 0; index < std::min(fields.size(), row.fields.size()); ++index)
@@ -162,10 +165,10 @@ void Frame::Assign(const Target& target, TypedValue source) {
   }
 }
 
-void Frame::AssignRow(std::span<const Target> targets, const Row& row) {
+void Frame::AssignRow(std::span<const Target> targets, const Row& row, bool is_next_row) {
   if (targets.size() == 1 && targets[0].field.empty() &&
       program_.variables[targets[0].slot].type.oid == oid::kRecord)
-    return AssignRecord(targets[0].slot, row);
+    return AssignRecord(targets[0].slot, row, is_next_row);
   CheckFieldCount(targets.size(), row);
   for (size_t index = 0; index < targets.size(); ++index) {
     Assign(targets[index], index < row.fields.size() ? TypedValue{row.values[index], row.fields[index].type}
@@ -173,7 +176,7 @@ void Frame::AssignRow(std::span<const Target> targets, const Row& row) {
   }
 }
 
-std::span<const Value> Frame::GatherValues(const Fragment& fragment) {
+std::span<Value> Frame::GatherValues(const Fragment& fragment) {
   const std::span<Value> values = scratch_.NewArray<Value>(fragment.slots.size());
   for (size_t index = 0; index < values.size(); ++index)
     values[index] = states_[fragment.slots[index]].value.Get();
@@ -209,8 +212,6 @@ void Frame::PrepareRowVariables(const Fragment& fragment) {
   for (const Slot slot : fragment.whole_row_slots) table_types_.LockVariableTable(slot);
   if (!table_types_.DetectChanges()) return;
   for (const Slot slot : fragment.slots) UpdateFieldsIfNull(slot);
-  for (const Slot slot : fragment.whole_row_slots)
-    table_types_.RequireCurrentFields(slot, states_[slot].fields);
 }
 
 StatementResult Frame::ExecuteRequest(const StatementRequest& request, RowSink& sink) {
@@ -233,17 +234,22 @@ StatementResult Frame::Execute(const Query& query, RowSink& sink) {
   if (query.is_dynamic) return ExecuteDynamic(query, sink);
   const Fragment& fragment = *query.fragment;
   PrepareRowVariables(fragment);
-  StatementRequest request{fragment.text,
-                           {fragment.variables, program_.conflict, program_.is_standard_body},
-                           GatherValues(fragment)};
+  const std::span<Value> values = GatherValues(fragment);
+  StatementRequest request{
+      fragment.text, {fragment.variables, program_.conflict, program_.is_standard_body}, values};
   if (fragment.has_dynamic_variables || table_types_.HasChanges()) {
     const std::span<StatementVariable> variables =
         scratch_.NewArray<StatementVariable>(fragment.slots.size());
     for (size_t index = 0; index < variables.size(); ++index) {
-      const VariableState& state = states_[fragment.slots[index]];
+      const Slot slot = fragment.slots[index];
+      const VariableState& state = states_[slot];
+      TypedValue variable{values[index], state.type, state.fields};
+      if (std::ranges::count(fragment.whole_row_slots, slot) != 0)
+        variable = table_types_.ExtendToCurrentFields(slot, variable, state.assigned_column_count);
+      values[index] = variable.value;
       variables[index] = fragment.variables[index];
-      variables[index].type = state.type;
-      variables[index].fields = state.fields;
+      variables[index].type = variable.type;
+      variables[index].fields = variable.fields;
     }
     request.variables.variables = variables;
   }

@@ -24,8 +24,9 @@ class Frame {
   // At the start of the variable's block.
   void Initialize(Slot slot);
   void Assign(const Target& target, TypedValue source);
-  // A single record takes the whole row. Targets past the row's end become NULL.
-  void AssignRow(std::span<const Target> targets, const Row& row);
+  // A single record takes the whole row. Targets past the row's end become NULL. With `is_next_row`, the
+  // targets have already been assigned a row of the same query result.
+  void AssignRow(std::span<const Target> targets, const Row& row, bool is_next_row = false);
 
   TypedValue Evaluate(const Fragment& expression);
   Value EvaluateAs(const Fragment& expression, Type type) {
@@ -39,17 +40,18 @@ class Frame {
   struct VariableState {
     OwnedValue value;
     Type type;
-    RowShape fields;  // A record that is not NULL has exactly these.
+    RowShape fields;                   // A record that is not NULL has exactly these.
+    size_t assigned_column_count = 0;  // See TableTypes::ExtendToCurrentFields.
   };
 
   StatementResult ExecuteDynamic(const Query& query, RowSink& sink);
   StatementResult ExecuteRequest(const StatementRequest& request, RowSink& sink);
   void PrepareRowVariables(const Fragment& fragment);
   void UpdateFieldsIfNull(Slot slot);
-  std::span<const Value> GatherValues(const Fragment& fragment);
+  std::span<Value> GatherValues(const Fragment& fragment);
   void Store(Slot slot, Value value);
   void CheckFieldCount(size_t target_count, const Row& row);
-  void AssignRecord(Slot slot, const Row& row);
+  void AssignRecord(Slot slot, const Row& row, bool is_next_row = false);
   Value ConvertForTarget(const Target& target, TypedValue current, TypedValue source);
   Value ConvertForColumn(Slot slot, const RowField& column, TypedValue source, bool is_element = false);
   RowShape InternShape(RowShape fields);

@@ -270,7 +270,7 @@ class Interpreter {
     return RunLoop(loop, [&] {
       // Without any row, the targets become NULL.
       if (rows->position < std::max<int64_t>(rows->GetRowCount(), 1))
-        frame_.AssignRow(loop.targets, rows->ReadRow(rows->position));
+        frame_.AssignRow(loop.targets, rows->ReadRow(rows->position), /*is_next_row=*/rows->position > 0);
       return rows->position++ < rows->GetRowCount();
     });
   }

@@ -41,6 +41,8 @@ struct TypeSource {
   std::string_view table_name;
   std::string_view column_name;  // Empty for the row type.
   TableReference reference = TableReference::kOid;
+  uint32_t tree_id = 0;  // A rewrite or TRUNCATE replaces it. 0 for a view.
+  int64_t dropped_column_count = 0;
 };
 
 struct Variable {

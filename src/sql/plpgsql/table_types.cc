@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/routine.h"
+#include "sql/table/key_codec.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql::plpgsql {
@@ -14,6 +15,12 @@ bool HaveSameNames(RowShape left, RowShape right) {
 
 bool HaveSameColumns(RowShape left, RowShape right) {
   return HaveSameNames(left, right) && std::ranges::equal(left, right, {}, &RowField::type, &RowField::type);
+}
+
+// A value is valid whatever the length or precision of its column is now.
+bool HaveCompatibleColumns(RowShape left, RowShape right) {
+  const auto identify_field = [](const RowField& field) { return std::pair(field.name, field.type.oid); };
+  return std::ranges::equal(left, right, {}, identify_field, identify_field);
 }
 
 bool HasColumns(const Table& table, RowShape fields) {
@@ -43,6 +50,13 @@ bool IsOutdated(const Variable& variable, const Table& table) {
     return !column.is_dropped && column.name == variable.source->column_name &&
            column.GetType() != variable.type;
   });
+}
+
+// Whether each field still denotes the same column, and each added column has one value in all earlier rows.
+bool HasSameStoredRows(const TypeSource& source, const Table& table) {
+  return table.kind == TableKind::kTable && table.oid == source.table_oid &&
+         table.tree_id == source.tree_id &&
+         std::ranges::count_if(table.columns, &Column::is_dropped) == source.dropped_column_count;
 }
 
 // Visits the result itself if it has a table's row type, or else each output parameter that has one.
@@ -166,11 +180,37 @@ RowShape TableTypes::ChooseAssignedFields(Slot slot, RowShape fields, RowShape r
 
 void TableTypes::RequireCurrentFields(Slot slot, RowShape fields) const {
   const Change* change = FindChange(slot);
-  // A value is valid whatever the length or precision of its column is now.
-  const auto identify_field = [](const RowField& field) { return std::pair(field.name, field.type.oid); };
-  if (change != nullptr &&
-      !std::ranges::equal(fields, change->current_fields, {}, identify_field, identify_field))
+  if (change != nullptr && !HaveCompatibleColumns(fields, change->current_fields))
     ThrowOutdatedVariable(slot);
+}
+
+size_t TableTypes::GetChangedColumnCount(Slot slot) const {
+  const Change* change = FindChange(slot);
+  return change == nullptr ? 0 : change->current_fields.size();
+}
+
+TypedValue TableTypes::ExtendToCurrentFields(Slot slot, TypedValue row, size_t assigned_column_count) const {
+  const Change* change = FindChange(slot);
+  if (change == nullptr || row.value.IsNull() || row.fields.size() >= change->current_fields.size()) {
+    RequireCurrentFields(slot, row.fields);
+    return row;
+  }
+  const RowShape fields = change->current_fields;
+  const TypeSource& source = *program_.variables[slot].source;
+  const std::shared_ptr<const CatalogSnapshot> catalog = functions_.GetCatalogTransaction().GetSnapshot();
+  const Table* table = FindCurrentTable(source, *catalog, functions_);
+  if (table == nullptr || !HasSameStoredRows(source, *table) || !HasColumns(*table, fields) ||
+      !HaveCompatibleColumns(row.fields, fields.first(row.fields.size())))
+    ThrowOutdatedVariable(slot);
+  memory::Arena& arena = host_.GetScratchArena();
+  const std::span<Value> values = arena.NewArray<Value>(fields.size());
+  std::ranges::copy(UnpackRecord(row.value, arena).values, values.begin());
+  for (size_t index = row.fields.size(); index < fields.size(); ++index) {
+    values[index] = GetMissingValue(table->columns[GetFieldColumnIndex(*table, index)]);
+    // A row that was assigned without an existing column need not be from the table.
+    if (index < assigned_column_count && !values[index].IsNull()) ThrowOutdatedVariable(slot);
+  }
+  return {PackRecord(fields, values.data(), arena), row.type, fields};
 }
 
 void TableTypes::RequireNoLoss(Slot slot, const RowField& target, TypedValue source, Value converted,

@@ -43,6 +43,12 @@ class TableTypes {
   RowShape ChooseAssignedFields(Slot slot, RowShape fields, RowShape row_fields) const;
   // Throws unless `fields` are the columns of the variable's table.
   void RequireCurrentFields(Slot slot, RowShape fields) const;
+  // The number of columns of the variable's table, or 0 if they have never changed.
+  size_t GetChangedColumnCount(Slot slot) const;
+  // Returns `row`, a variable's value, with the columns that were appended to its table. They have the values
+  // that ADD COLUMN gave the stored rows. Throws after any other change. `assigned_column_count` is the
+  // result of GetChangedColumnCount when the row was assigned.
+  TypedValue ExtendToCurrentFields(Slot slot, TypedValue row, size_t assigned_column_count) const;
   // `converted` is `source` as `target`, which is a column as the variable knows it. Throws if that
   // conversion has lost something that the column's current type would keep. With `is_element`, they are
   // elements of its array.

@@ -123,10 +123,65 @@ def test_earlier_row_fails_after_commit(run_during_migration, statement):
         run_during_migration(f"{DROP}, ADD tax int", "DO " + body)
 
 
-@pytest.mark.parametrize("migration", MIGRATIONS)
+@pytest.mark.parametrize("migration", [migration for migration in MIGRATIONS if migration != ADD] + [
+    f"{RENAME}; {ADD}",
+    f"{RETYPE}; {ADD}",
+    f"ALTER TABLE seats DROP fee, ADD fee int; {ADD}",
+    f"{ADD}; ALTER TABLE seats ALTER tax TYPE int USING price",
+    "ALTER TABLE seats ADD tax serial",
+    "ALTER TABLE seats ADD tax int GENERATED ALWAYS AS (price / 5) STORED",
+    "ALTER TABLE seats RENAME TO old_seats; CREATE TABLE seats AS SELECT *, 19 AS tax FROM old_seats",
+])
 def test_earlier_row_fails_after_own_change(connection, migration):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="changed during the call"):
         connection.execute("DO " + make_body(f"{READ}; {migration}; PERFORM to_jsonb(seat)"))
+
+
+@pytest.mark.parametrize("migration, expected", [
+    (ADD, (19,)),
+    (f"{ADD}; ALTER TABLE seats ALTER tax SET DEFAULT 7", (19,)),
+    ("ALTER TABLE seats ADD tax int, ADD label text NOT NULL DEFAULT 'stalls'", (None, "stalls")),
+])
+@pytest.mark.parametrize("statement", WHOLE_ROW_USES)
+def test_earlier_row_gains_added_columns(connection, run_during_migration, statement, migration, expected):
+    connection.execute(f"CREATE PROCEDURE run_body() LANGUAGE plpgsql AS "
+                       f"{make_body(f'SELECT * INTO seat FROM archived; COMMIT; {statement}')}")
+    run_during_migration(migration, "CALL run_body()")
+    assert connection.execute("TABLE seats").fetchall() == [(0, 100, 5, *expected)] * 2
+
+
+def test_committing_loop_gains_another_sessions_column(connection, database_url):
+    connection.execute(f"{DROP}; INSERT INTO seats VALUES (200, 6)")
+    body = make_body("""FOR seat IN TABLE seats LOOP
+        COMMIT; PERFORM pg_advisory_lock(1); COMMIT; INSERT INTO audit VALUES (to_jsonb(seat)); END LOOP""")
+    with ThreadPoolExecutor(1) as executor, psycopg.connect(database_url) as migrator:
+        migrator.execute("SELECT pg_advisory_xact_lock(1)")
+        call = executor.submit(connection.execute, "DO " + body)
+        wait_until(lambda: migrator.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchall())
+        migrator.execute(ADD)
+    call.result()
+    assert connection.execute("TABLE audit ORDER BY 1").fetchall() == [
+        ({"price": 100, "fee": 5, "tax": 19},), ({"price": 200, "fee": 6, "tax": 19},)]
+
+
+def test_earlier_row_follows_a_rolled_back_column(connection):
+    connection.execute("DO " + make_body(f"""{READ};
+        BEGIN {ADD}; ASSERT seat::text = '(0,100,5,19)'; RAISE 'undo';
+        EXCEPTION WHEN raise_exception THEN END;
+        INSERT INTO archived VALUES (seat.*)"""))
+    assert connection.execute("TABLE archived").fetchall() == [(0, 100, 5)] * 2
+
+
+def test_shorter_row_assigned_after_the_change_gets_no_default(connection):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="changed during the call"):
+        connection.execute("DO " + make_body(f"{ADD}; SELECT * INTO seat FROM archived; PERFORM seat"))
+
+
+def test_earlier_row_of_a_view_gains_no_column(connection):
+    connection.execute("CREATE VIEW prices AS SELECT price FROM seats")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="changed during the call"):
+        connection.execute("""DO $$ DECLARE item prices%ROWTYPE; BEGIN SELECT * INTO item FROM prices;
+            CREATE OR REPLACE VIEW prices AS SELECT price, fee FROM seats; PERFORM item; END $$""")
 
 
 def test_earlier_row_survives_a_longer_column(connection, run_during_migration):
