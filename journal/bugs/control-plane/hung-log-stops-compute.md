@@ -1,6 +1,6 @@
 # A compute stopped at its next log line if its host's disk hung
 
-**Found by** the independent test of the core, with [the hung disk of a host](../storage/hung-host-disk.md).
+**Found by** the independent test of the core, with [the hung disk of a host](hung-host-disk.md).
 
 **Symptom.** The compute was replaced on another host after about 25 s, and its sessions closed.
 
