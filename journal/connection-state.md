@@ -35,7 +35,8 @@ With the holder idle, on a loaded machine, one run each:
 | 2 units | 8,000 for a row lock | 0.01 s | 0.05 s | 0.11 s | 0.07 s |
 
 Sorting all columns of those 8,000 sessions needs 0.7 MiB, and got 53200, because the waiters had also used up the arbiter's bonus. So while there is no capacity, an urgent or reserved statement needs no budget,
-and may take all but 512 KiB of the headroom. That sort now takes 1 s. Behind 4,000 deferred checks at 8 units, it or a listing of all of `pg_locks` can still stall for 10 s or more.
+and may take all but 512 KiB of the headroom. That sort now takes 1 s. Behind 4,000 deferred checks at 8 units, it or a listing of all of `pg_locks` can still stall for 10 s or more:
+the measured `runtime` memory then rises by 7 to 9 MiB, for a reason that was not found, and leaves no headroom. That also stopped logins, so each link now admits 32 without headroom.
 
 ## Timeouts in queues
 

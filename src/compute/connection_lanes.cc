@@ -13,6 +13,8 @@ namespace {
 // A login or a BEGIN in Lane::kReserved leaves state behind. This much stays for the stacks of the sessions
 // whose locks are awaited: see FiberBudget::CanStartAwaitedJob.
 constexpr int64_t kMinHeadroomBytes = 384 * kKiB;
+// A running statement may overdraw the headroom for seconds. Meanwhile, each link admits this many logins.
+constexpr int kMaxOverdrawnLoginCount = 32;
 
 }  // namespace
 
@@ -72,7 +74,11 @@ bool Connection::CanUseReserveLocked() {
   const auto has_headroom = [this] {
     return link_->GetServer().GetAccountant().GetHeadroomBytes() >= kMinHeadroomBytes;
   };
-  if (state_.GetAttachment() == State::Attachment::kOpening) return has_headroom();
+  if (state_.GetAttachment() == State::Attachment::kOpening) {
+    int& login_count = link_->GetOverdrawnLoginCountLocked();
+    login_count = has_headroom() ? 0 : std::min(login_count, kMaxOverdrawnLoginCount) + 1;
+    return login_count <= kMaxOverdrawnLoginCount;
+  }
   // The Sync of an open request may commit.
   if (!IsBeforeStatement() || IsRequestOpen()) return false;
   const std::string_view input = PeekInputLocked();

@@ -99,6 +99,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void SendLocked(pgwire::LinkRecord record);
   // The connections that hold input of a kUncreditedData record.
   int& GetUncreditedCountLocked() { return uncredited_count_; }
+  int& GetOverdrawnLoginCountLocked() { return overdrawn_login_count_; }
   auto& GetDiscardedMessagesLocked() { return discarded_messages_; }
   void HoldOutputLocked(Connection& connection);
   // Until it is removed, calls the running connection's TrySendCompletedRepliesLocked every few milliseconds.
@@ -218,6 +219,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;
   std::vector<memory::Reservation> unsent_reservations_;
   int uncredited_count_ = 0;
+  int overdrawn_login_count_ = 0;
   int64_t buffered_bytes_ = 0;
   memory::Reservation reservation_;
 };
