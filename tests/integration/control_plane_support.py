@@ -93,4 +93,4 @@ def signal_all(pids, signal_number=signal.SIGKILL):
 
 
 def list_page_files(cluster, node_name="storage-*"):
-    return list(cluster.data_directory.glob(f"nodes/{node_name}/data/pages/*.pages"))
+    return list(cluster.data_directory.glob(f"nodes/{node_name}/data/pages/*"))

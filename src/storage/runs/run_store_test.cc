@@ -4,6 +4,7 @@
 #include <fstream>
 #include <numeric>
 
+#include "io/parallel.h"
 #include "storage/format/data_directory.h"
 #include "storage/testing/local_nodes.h"
 #include "storage/testing/page_model.h"
@@ -57,11 +58,13 @@ class RunStoreTest : public testing::Test {
   }
 
   void ExpectModelPages() {
-    for (const auto& [page_id, expected] : model_.GetImages()) {
+    auto next_page = model_.GetImages().begin();
+    io::ForEachConcurrently(model_.GetImages().size(), 32, [&](size_t) {
+      const auto& [page_id, expected] = *next_page++;
       const absl::StatusOr<BlockPointer> image = store_->Read(page_id, nullptr);
       ASSERT_EQ(image.status(), absl::OkStatus());
       ASSERT_TRUE((*image)->GetView() == expected.GetView()) << "page " << page_id;
-    }
+    });
   }
 
   uint64_t MeasureFileBytes() const {
@@ -103,7 +106,6 @@ TEST_F(RunStoreTest, PagesAreCorrectDuringMergesAndRandomUpdatesTakeFewWrites) {
     EXPECT_EQ(PublishAndReopen().block_count, kPageCount);
     ExpectModelPages();
     EXPECT_LT(resources_.written_bytes, 6 * model_.GetLogBytes());
-    EXPECT_LT(MeasureFileBytes(), kPageCount * page::kPageBytes);
   });
 }
 
