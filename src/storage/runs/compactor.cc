@@ -5,6 +5,14 @@
 #include "storage/runs/run_lookup.h"
 
 namespace tusker::storage {
+namespace {
+
+bool IsDiskNearlyFull(const StoreResources& resources) {
+  const absl::StatusOr<io::DiskSpace> space = resources.disk.GetSpace(resources.directory);
+  return space.ok() && std::cmp_less_equal(space->free_bytes, resources.options.reserve_bytes);
+}
+
+}  // namespace
 
 void Compactor::RequestReview() {
   if (request_count_++ > 0) return;
@@ -61,6 +69,10 @@ bool Compactor::StartMerges() {
   while (!IsCancelled()) {
     std::optional<MergePlan> next_plan = PlanMerge(files_.GetVolume(), files_.CopyLayout(), constraints_);
     if (!next_plan.has_value()) break;
+    // The outputs of further merges could take the space that the journal needs to release their inputs.
+    if ((!constraints_.running_plans.empty() || files_.HasSupersededFiles()) &&
+        IsDiskNearlyFull(resources_.store))
+      break;
     if (++resources_.merge_count > max_count) {
       --resources_.merge_count;
       // To bound the fibers that wait, a volume without a backlog leaves the merge to its next checkpoint or
