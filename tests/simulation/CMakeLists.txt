@@ -15,7 +15,7 @@ if(TARGET simulation_test)
     set_tests_properties(simulation_test_${index} PROPERTIES
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=${index}")
   endforeach()
-  # The directed schedules of storage again, in format 3. Those of NodeLimitsTest that are left out fill a disk
+  # The directed schedules of storage again, in format 3. Some others of NodeLimitsTest fill a disk
   # with compressible pages, or damage a page file by its name.
   if(NOT TUSKER_SANITIZER)
     string(JOIN : run_file_tests Archiver* CatchUp* CopyIntegrity* DiskOutage* StorageFault*
