@@ -9,7 +9,7 @@
 namespace tusker::cli {
 
 // Only reads. It blocks writers only if a comparison has found no change while the server kept committing.
-// See journal/bugs/sql/import-of-live-source.md.
+// See journal/bugs/tools/import-of-live-source.md.
 class SourceChangeDetector {
  public:
   // `source` stays in the transaction of BeginSnapshot, in which `restrictions` were read.
