@@ -26,7 +26,9 @@ def make_workload_options():
     return WorkloadOptions([], seed=1, account_count=40_000, process_count=2, transactions_per_second=600)
 
 
-@pytest.mark.parametrize("restores_per_round", [4, 0])  # With 0, the cluster has no archive.
+# With 0, the cluster has no archive. The groups keep these runs from saturating the one disk together.
+@pytest.mark.parametrize("restores_per_round", [
+    pytest.param(count, marks=pytest.mark.xdist_group(f"faults_{count}")) for count in (4, 0)])
 @pytest.mark.parametrize("schedule", SCHEDULES)
 @pytest.mark.heavy
 def test_faults_under_load(schedule, restores_per_round, tmp_path):
