@@ -102,6 +102,9 @@ absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t 
         std::ranges::find_if(logs, [&](const LogObject& log) { return log.GetEndTimeUs() > time_us; });
     const Position end = index.FindLogEnd(image->start);
     RestorePoint point{*image, end.lsn, time_us, gap_start.has_value(), end};
+    point.precedes_first_commit =
+        image->start.generation == 0 &&
+        std::all_of(logs.begin(), later, [](const LogObject& log) { return log.GetEndTimeUs() == 0; });
     if (time_us == kLatestTimeUs) {
       point.is_abandoned = end.lsn > 0 && end <= index.GetAbandonedEnd();
       const std::optional<Position> purge_end = index.FindPurgeEnd(0);
@@ -113,6 +116,7 @@ absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t 
       TUSKER_ASSIGN_OR_RETURN(LaterCommit commit,
                               FindLaterCommit(store, logs, later - logs.begin(), time_us));
       if (commit.start_lsn < image->min_end_lsn) continue;
+      if (commit.previous_time_us != 0) point.precedes_first_commit = false;
       commit.previous_time_us = std::max(commit.previous_time_us, image_time_us);
       TUSKER_RETURN_IF_ERROR(CheckCommitIsLater(commit, *later, time_us));
       point.end_lsn = commit.start_lsn;

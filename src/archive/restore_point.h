@@ -17,6 +17,8 @@ struct RestorePoint {
   Position end;
   bool is_abandoned = false;       // A marker shows that a forced recovery discarded the log before `end`.
   bool reaches_purge_end = false;  // A marker shows that the volume ended here.
+
+  bool precedes_first_commit = false;  // The volume is still as it was created, cloned or restored.
 };
 
 // Finds the longest prefix of the log without a commit after `time_us`. `volume_end`, if it is known, covers

@@ -104,6 +104,12 @@ int64_t VolumeIndex::FindCommitTimeUsBefore(Position position) const {
   return later != commit_times_us_.begin() ? std::prev(later)->second : 0;
 }
 
+bool VolumeIndex::HasCommitBetween(int64_t start_time_us, int64_t end_time_us) const {
+  return std::ranges::any_of(commit_times_us_, [&](const auto& item) {
+    return start_time_us < item.second && item.second < end_time_us;
+  });
+}
+
 std::vector<VolumeIndex::TimeRange> VolumeIndex::ListTimeRanges() const {
   std::vector<TimeRange> ranges;
   std::optional<Position> previous_end;

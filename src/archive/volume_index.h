@@ -44,6 +44,8 @@ class VolumeIndex {
   Position FindLogEnd(Position start) const;
   // Of the last log object with a commit that ends by `position`, or zero.
   int64_t FindCommitTimeUsBefore(Position position) const;
+  // True if the last commit of a log object is strictly between the two times.
+  bool HasCommitBetween(int64_t start_time_us, int64_t end_time_us) const;
   // The times that can be restored. There are gaps between them.
   std::vector<TimeRange> ListTimeRanges() const;
   // Removes the objects that no restore to `time_us` or later needs. Parks.

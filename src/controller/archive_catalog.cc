@@ -382,6 +382,8 @@ absl::StatusOr<ArchiveCatalog::Source> ArchiveCatalog::FindDatabase(const Databa
         fmt::format("the archive has no database \"{}\" that existed at that time", reference.name));
   }
   Source source{.is_purged = candidates[0].expiry_time_us != 0};
+  if (!reference.id && time_us != archive::kLatestTimeUs)
+    source.name_history = ReadNameHistory(candidates[0]).value_or(std::vector<NameInterval>());
   if (const DatabaseRecord* record = store_.FindDatabaseOrTombstone(candidates[0].id)) {
     source.assignment = record->assignment;
   } else {

@@ -28,6 +28,7 @@ class ArchiveCatalog {
   struct Source {
     control::Assignment assignment;
     bool is_purged = false;
+    std::vector<NameInterval> name_history;  // Empty unless it was found by its name at a given time.
   };
 
   ArchiveCatalog(const io::Environment& environment, StateStore& store,

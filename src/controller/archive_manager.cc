@@ -249,6 +249,25 @@ std::optional<archive::Position> ArchiveManager::WaitForArchive(control::Databas
   return *volume_end;
 }
 
+absl::StatusOr<std::optional<control::DatabaseId>> ArchiveManager::FindServingPredecessor(
+    const ArchiveCatalog::Source& source, const std::string& name, int64_t time_us) const {
+  if (source.name_history.empty()) return std::nullopt;
+  const auto& [first_name, swap_time_us, end_time_us] = source.name_history.front();
+  if (first_name != name || time_us < swap_time_us || time_us >= end_time_us) return std::nullopt;
+  const auto predecessor = FindDatabase(name, swap_time_us - 1);
+  if (absl::IsUnavailable(predecessor.status())) return predecessor.status();
+  if (!predecessor.ok()) return std::nullopt;
+  const std::vector<NameInterval>& history = predecessor->name_history;
+  const auto interval = std::ranges::find(history, swap_time_us, &NameInterval::end_time_us);
+  if (interval == history.end()) return std::nullopt;
+  const int64_t undrop_time_us = interval + 1 != history.end() ? (interval + 1)->start_time_us : INT64_MAX;
+  const control::DatabaseId id = predecessor->assignment.database_id;
+  WaitForArchive(id);
+  TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
+                          archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, id)));
+  return index.HasCommitBetween(time_us, undrop_time_us) ? std::optional(id) : std::nullopt;
+}
+
 absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, int64_t time_us) const {
   const bool is_latest = time_us == archive::kLatestTimeUs;
   if (!is_latest && time_us > environment_.GetClock().GetWallTimeUs())
@@ -275,6 +294,10 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, in
     ends_in_abandoned_log = (point.ok() && point->end == abandoned_end) || is_abandoned();
   }
   if (!point.ok()) return absl::FailedPreconditionError(point.status().message());
+  if (point->precedes_first_commit) {
+    TUSKER_ASSIGN_OR_RETURN(const auto predecessor_id, FindServingPredecessor(found, name, time_us));
+    if (predecessor_id) return PlanRestore(FormatQualifiedName(name, *predecessor_id), time_us);
+  }
   if (ends_in_abandoned_log) {
     return absl::FailedPreconditionError(
         fmt::format("the archive ends in commits that \"db recover\" abandoned, and has no image of the "

@@ -54,6 +54,10 @@ class ArchiveManager {
   // Waits, for a limited time, until the archive has what the volume has committed. Returns the end of that,
   // if the volume's nodes can tell.
   std::optional<archive::Position> WaitForArchive(control::DatabaseId id) const;
+  // A restore in place records its time before the replaced compute stops. Returns the database that `source`
+  // replaced, if that still committed after `time_us`. Parks.
+  absl::StatusOr<std::optional<control::DatabaseId>> FindServingPredecessor(
+      const ArchiveCatalog::Source& source, const std::string& name, int64_t time_us) const;
   bool IsAbandoned(control::DatabaseId id, const archive::RestorePoint& latest_point) const;
   // The lower of this controller's wall-clock time and the median of the storage nodes', or zero without any.
   int64_t GetConfirmedTimeUs() const;

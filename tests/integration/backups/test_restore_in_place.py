@@ -1,5 +1,7 @@
 """db restore --in-place."""
 
+import contextlib
+import signal
 import subprocess
 
 import psycopg
@@ -11,6 +13,11 @@ from support.clients import run_psql
 from support.cluster import wait_until
 
 FILLER_SQL = "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 4000) n"
+COMMIT_LOOP_SQL = b"""DO $$ BEGIN
+    ALTER TABLE t ADD insert_time timestamptz;
+    FOR row_id IN 2..100000 LOOP
+        INSERT INTO t (id, insert_time) VALUES (row_id, clock_timestamp()); COMMIT; PERFORM pg_sleep(0.002);
+    END LOOP; END $$"""
 
 
 def make_arguments(moment):
@@ -52,6 +59,37 @@ def test_the_name_url_settings_and_replaced_state_are_kept(start_cluster, tmp_pa
     assert "--to source" in cluster.run(*make_arguments(first_moment), check=False).stderr
     cluster.run("db", "undrop", f"source.{old_id}")
     assert query_value(cluster.run("db", "url", "source").stdout.strip(), IDS_SQL) == [1, 2]
+
+
+def test_a_restore_has_the_commits_that_were_acknowledged_during_the_swap(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    url = create_with_row(cluster, "source")
+    old_id = cluster.get_database_status("source")["id"]
+    moment = get_time()
+    command = cluster.make_command(*make_arguments(moment))
+    with contextlib.closing(psycopg.connect(url, autocommit=True)) as session:
+        session.pgconn.send_query(COMMIT_LOOP_SQL)
+        wait_until(lambda: query_value(url, "SELECT count(*) > 2 FROM t"))
+        # The compute goes on committing until its volume is fenced.
+        for name in ("agent-1", "gateway-1"):
+            cluster.signal_node(name, signal.SIGSTOP)
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until(lambda: list_databases(cluster, "dropped"), 120)
+            finally:
+                for name in ("agent-1", "gateway-1"):
+                    cluster.signal_node(name, signal.SIGCONT)
+    assert process.returncode == 0
+    old_url = cluster.run("db", "restore", f"source.{old_id}", "--at", "latest", "--to", "old").stdout.strip()
+    # The last row's time is between the last two commits.
+    during_swap = query_value(old_url, "SELECT max(insert_time) FROM t").isoformat()
+    assert read_restored(cluster, during_swap) == query_value(old_url, IDS_SQL)[:-1]
+
+    after_swap = get_time()
+    cluster.run("db", "drop", "source")
+    cluster.run("db", "undrop", f"source.{old_id}")
+    run_psql(url, "INSERT INTO t VALUES (0)")
+    assert read_restored(cluster, after_swap) == [1]
 
 
 def test_a_failover_changes_nothing_and_an_interrupted_command_goes_on(start_cluster, tmp_path):
