@@ -258,7 +258,12 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
                                               previous.host, previous.assignment.database_name));
   }
   UpdateNameHistory(previous, record, GetWallTimeUs());
-  if (record.state != DatabaseState::kReady || record.standby.host == record.host)
+  const bool has_new_reservation = record.assignment.min_units > previous.assignment.min_units ||
+                                   record.last_schedule_id != previous.last_schedule_id;
+  // StandbyManager then places the standby on another host.
+  const bool displaces_schedule = has_new_reservation && !record.standby.host.empty() &&
+                                  !hosts_.CheckSchedulesKeepRoom(record.standby.host, record.assignment).ok();
+  if (record.state != DatabaseState::kReady || record.standby.host == record.host || displaces_schedule)
     ReplaceStandby(record, "", GetWallTimeUs());
   if (std::vector<uint64_t>& generations = record.previous_generations;
       record.assignment.generation != previous.assignment.generation) {

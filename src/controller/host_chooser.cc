@@ -70,7 +70,7 @@ absl::Status HostChooser::CheckHostHasRoom(const std::string& host,
 
 absl::Status HostChooser::CheckSchedulesKeepRoom(const std::string& host,
                                                  const control::Assignment& assignment) const {
-  if (assignment.min_units <= 1) return absl::OkStatus();
+  if (assignment.min_units <= 1 && assignment.schedules.empty()) return absl::OkStatus();
   const HostLoad load = SumLoads(assignment.database_id)[host];
   for (const control::Assignment* neighbor : load.reserving_assignments) {
     if (control::GetScheduledUnits(*neighbor, clock_.GetWallTimeUs(), INT64_MAX) == 0) continue;

@@ -120,8 +120,12 @@ absl::Status Mover::MoveDatabase(const std::string& name, const std::string& hos
   const control::ComputeDescription compute = fleet_.DescribeCompute(current, false);
   const int required_units = control::EstimateRequiredUnits(compute.status);
   demand.min_units = std::max(demand.min_units, required_units);
-  TUSKER_ASSIGN_OR_RETURN(const std::string new_host,
-                          host.empty() ? hosts_.ChooseHost(demand) : absl::StatusOr<std::string>(host));
+  // ChooseHost prefers the standby's host even without room, which CheckDestination would refuse.
+  const auto is_allowed = [&](const std::string& candidate) {
+    return candidate != current.standby.host || hosts_.CheckHostHasRoom(candidate, demand).ok();
+  };
+  TUSKER_ASSIGN_OR_RETURN(const std::string new_host, host.empty() ? hosts_.ChooseHost(demand, is_allowed)
+                                                                   : absl::StatusOr<std::string>(host));
   if (new_host == current.host) return absl::OkStatus();
   TUSKER_RETURN_IF_ERROR(CheckDestination(current, demand, required_units, new_host));
   // The size of its sessions is unknown.

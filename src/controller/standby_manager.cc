@@ -83,7 +83,7 @@ std::string StandbyManager::ChooseStandbyHost(const DatabaseRecord& record) cons
              store_.FindNode(name)->supports_replicas && IsResponsive(name) &&
              !retry_times_ns_.contains(name);
     });
-    if (host.ok()) return *host;
+    if (host.ok() && hosts_.CheckSchedulesKeepRoom(*host, assignment).ok()) return *host;
   }
   return "";
 }
@@ -131,6 +131,10 @@ absl::Status StandbyManager::CheckPromotion(const control::RequestPromotion& req
       FindWarmStandby(nodes_, *record) == nullptr || !IsResponsive(host->name) || !CanKeepStandby(*record) ||
       !hosts_.CanTakeDatabases(*host))
     return absl::FailedPreconditionError("no standby can be promoted");
+  // A cold cache refills in seconds, but a host without room would withhold the reserved units.
+  if (!hosts_.CheckHostHasRoom(host->name, record->assignment).ok() &&
+      hosts_.CheckHostHasRoom(record->host, record->assignment).ok())
+    return absl::FailedPreconditionError("only the writer's host has room for min_units and the schedules");
   return absl::OkStatus();
 }
 
