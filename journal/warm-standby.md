@@ -50,6 +50,12 @@ None of the rejected options was built.
 
 `MemoryMonitor` takes the process's memory at its construction as a floor of unreserved memory. After a promotion that would have charged the whole pool twice.
 
+Concurrent moves of one database replaced each other's standby at every retry, and had not finished after 45 s. A move now waits until the earlier warming ends.
+Skipping its own warming instead would make a move cold whenever it follows a cancelled one.
+
+The agent kills a hung compute only if its volume can be opened, and a standby's assignment has no members to probe. So a hung standby was reported as a fault of
+its host, which then got no standby for 15 s. The agent now restarts it without the probe.
+
 ## Left for read replicas
 
 `CacheMirror` holds all latches of a mini-transaction, reads are delivered as of the applied LSN, and `WaitForCommitPoint` waits for it. Still missing are

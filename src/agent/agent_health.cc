@@ -78,8 +78,10 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
   for (int64_t silence_ns = 0; is_silent(); silence_ns += kTickNs) {
     if (silence_ns >= kRunnableHangTimeoutNs ||
         (silence_ns >= kHangTimeoutNs && channel != nullptr && !compute->process->IsRunnable())) {
-      // A restart closes every session, so it waits until a successor could serve.
-      const bool can_open = storage_.CanOpenVolume(compute->config.assignment);
+      // A restart closes every session, so it waits until a successor could serve. A standby has
+      // no sessions, and no members to probe.
+      const bool can_open =
+          compute->config.assignment.replica || storage_.CanOpenVolume(compute->config.assignment);
       if (!is_silent()) break;
       compute->is_restart_blocked = !can_open;
       if (can_open) KillHungCompute(*compute, "it does not answer");

@@ -95,6 +95,9 @@ absl::Status Mover::WarmDestination(const DatabaseRecord& current, const std::st
     if (const NodeRecord* node = store_.FindNode(name); node == nullptr || !node->supports_replicas)
       return absl::OkStatus();
   }
+  // Two moves that replaced each other's standby would never finish.
+  if (standby.host != host && now_us < standby.move_deadline_us)
+    return absl::AbortedError(fmt::format("host {} is warming its cache for an earlier move", standby.host));
   const auto is_warming = [&](const auto& entry) {
     const DatabaseRecord& record = entry.second;
     return now_us < record.standby.move_deadline_us && record.standby.host == host &&

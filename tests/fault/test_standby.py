@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -121,6 +122,13 @@ def test_commits_go_on_while_the_standby_is_paused_or_killed(database):
     database.check_promotion(standby, 80_000)
 
 
+def test_a_hung_standby_is_restarted_on_its_host(database):
+    hung_standby = database.wait_for_standby()
+    os.kill(hung_standby["pid"], signal.SIGSTOP)
+    successor = database.wait_for_standby(lambda standby: standby["pid"] != hung_standby["pid"])
+    assert successor["host"] == hung_standby["host"]
+
+
 def test_the_standby_follows_the_size_and_is_metered_until_it_is_removed(database):
     cluster = database.cluster
     standby = database.wait_for_standby()
@@ -163,6 +171,21 @@ def test_a_move_warms_its_destination_without_billing_a_replica(cluster):
     time.sleep(2)  # An agent reports the usage of a compute about a second after its end.
     rows = wait_until(lambda: cluster.run_json("usage", database.name)["usage"])
     assert {row["replica_unit_seconds"] for row in rows} == {0}
+
+
+def test_concurrent_moves_to_different_hosts_finish(cluster):
+    database = Database(cluster, row_count=80_000, min_replicas=0)
+    hosts = {node["name"] for node in cluster.get_nodes("agent")} - {database.get_status()["host"]}
+
+    def move_database(host):
+        return cluster.run("db", "move", database.name, "--host", host, check=False, timeout=45).returncode
+
+    with ThreadPoolExecutor() as executor:
+        # A move fails if the next one takes the database away before it serves.
+        assert 0 in list(executor.map(move_database, hosts))
+    assert database.get_status()["host"] in hosts
+    assert database.execute("select count(*) from items") == (80_000,)
+    cluster.drop_database(database.name)
 
 
 @pytest.mark.parametrize("flag", ["--min-replicas=2", "--min-replicas=-1", "--max-replicas=1"])
