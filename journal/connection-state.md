@@ -35,8 +35,34 @@ With the holder idle, on a loaded machine, one run each:
 | 2 units | 8,000 for a row lock | 0.01 s | 0.05 s | 0.11 s | 0.07 s |
 
 Sorting all columns of those 8,000 sessions needs 0.7 MiB, and got 53200, because the waiters had also used up the arbiter's bonus. So while there is no capacity, an urgent or reserved statement needs no budget,
-and may take all but 512 KiB of the headroom. That sort now takes 1 s. Behind 4,000 deferred checks at 8 units, it or a listing of all of `pg_locks` can still stall for 10 s or more:
-the measured `runtime` memory then rises by 7 to 9 MiB, for a reason that was not found, and leaves no headroom. That also stopped logins, so each link now admits 32 without headroom.
+and may take all but 512 KiB of the headroom. That sort now takes 1 s. Each link also admits 32 logins without headroom, which a running statement may overdraw.
+
+### Listings that stalled behind parked stacks
+
+**Problem.** Behind 5,000 deferred checks at 8 units, some listings of `pg_locks` or `pg_stat_activity` still stalled, while the `runtime` memory rose by 7 to 9 MiB.
+
+**Cause.** The first suspect was the scan, which stores all rows, but it holds only about 1 MiB. A trace of `MemoryMonitor` showed 155 MiB of stack charges in a process of 68 MiB. Their untouched part hid 7 to 9 MiB of
+allocator slack (17 MiB at 16 units), and waiters were admitted until 6 MiB of headroom remained. Once statements held 512 KiB, the monitor asked jemalloc for the slack, and charged all of it.
+So the listing lost its headroom although the process had not grown.
+
+| Option | Result |
+| --- | --- |
+| Count the slack whenever stacks are parked | Admits fewer waiters, and reads jemalloc's statistics in every measurement under load. Not built. |
+| Charge less than 48 KiB for a stack | Deeper statements touch more. Not built. |
+| Let untouched stack charges cover the slack | Chosen. |
+
+The slack counts as covered only as far as the reservations exceed the measured process plus all that large statements hold or request, and for at most a quarter of the stacks' charge.
+So a statement's untouched reservation still hides nothing.
+
+Six queries (counts, the filtered query of the manual, both full listings and a sort of the sessions) ran four times each, in one run for each row on a loaded machine, with a limit of 4 s:
+
+| Maximum | Waiters | Stalls before | Most accounted memory before | Stalls after | Slowest after |
+| --- | --- | --- | --- | --- | --- |
+| 4 units | 3,600 | 0 of 24 | 9.3 MiB below the cap | 0 | 0.39 s |
+| 8 units | 5,000 | 3 of 24 | 0.7 MiB above the cap | 0 | 0.48 s |
+| 16 units | 10,000 | 2 of 24 | 7.6 MiB above the cap | 0 | 0.63 s |
+
+The accounted memory, sampled after each query, now stays at least 8.7 MiB below the cap.
 
 ## Timeouts in queues
 

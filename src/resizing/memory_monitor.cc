@@ -27,6 +27,8 @@ constexpr int64_t kMaxUnmeasuredChargeBytes = 64 * kKiB;
 // With less than this free, a purge is due as soon as the residual has grown by kMinPurgeGainBytes.
 constexpr int64_t kPurgeThresholdBytes = 4 * kMiB;
 constexpr int64_t kMinPurgeGainBytes = kMiB;
+// At most this share of the stacks' charge may cover the allocator's slack.
+constexpr int64_t kUntouchedStackDivisor = 4;
 
 void PurgeAllocator() {
 #ifdef TUSKER_HAS_JEMALLOC
@@ -109,10 +111,19 @@ void MemoryMonitor::UpdateResidual(int64_t pending_bytes) {
   // Reserved memory that is not yet touched hides as much of the allocator's slack, until it is touched.
   // Asking the allocator costs more than the measurement, and matters only while statements hold or request
   // much.
-  const bool may_hide_slack = pending_bytes + accountant_.GetStatementBytes() >= kMinMeasureIntervalBytes;
-  const int64_t known_bytes =
-      min_residual_bytes_ +
-      (may_hide_slack ? std::max<int64_t>(MeasureAllocatorSlackBytes() - initial_slack_bytes_, 0) : 0);
+  const int64_t statement_bytes = pending_bytes + accountant_.GetStatementBytes();
+  const bool may_hide_slack = statement_bytes >= kMinMeasureIntervalBytes;
+  int64_t known_bytes = min_residual_bytes_;
+  if (may_hide_slack) {
+    const int64_t slack_bytes = MeasureAllocatorSlackBytes() - initial_slack_bytes_;
+    // Parked stacks use less than their charge, and no statement touches the rest. The slack that they cover
+    // was not counted when they were admitted, so counting it now would take all headroom from the statement.
+    const int64_t max_residual_bytes = process_bytes - reserved_bytes + statement_bytes;
+    const int64_t covered_bytes =
+        std::clamp<int64_t>(known_bytes + slack_bytes - max_residual_bytes, 0,
+                            accountant_.GetUsedBytes(memory::Consumer::kStacks) / kUntouchedStackDivisor);
+    known_bytes += std::max<int64_t>(slack_bytes - covered_bytes, 0);
+  }
   const int64_t change_bytes = std::max(process_bytes - reserved_bytes, known_bytes) - residual_.GetBytes();
   if (change_bytes > 0) {
     residual_.ForceGrow(change_bytes);

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <string>
+#include <vector>
+
 #include "common/units.h"
 #include "memory/mapped_region.h"
 
@@ -22,6 +25,32 @@ TEST(MemoryMonitorTest, ChargeWithPendingPageFaultHidesNoUnreservedMemory) {
   accountant.AddFaultingBytes(kRegionBytes);
   monitor.Measure();
   EXPECT_GT(accountant.GetUsedBytes(memory::Consumer::kRuntime), initial_bytes + kRegionBytes / 2);
+}
+
+// Leaves about 16 MiB of slack that no purge can return, for as long as the result exists.
+std::vector<std::string> FragmentHeap() {
+  std::vector<std::string> blocks(32 * kKiB, std::string(1000, 'x'));
+  for (size_t index = 0; index < blocks.size(); index += 2) std::string().swap(blocks[index]);
+  return blocks;
+}
+
+TEST(MemoryMonitorTest, OnlyUntouchedStacksCoverAllocatorSlack) {
+  if (MeasureProcessMemoryBytes() == 0) GTEST_SKIP() << "sanitizer builds measure no memory";
+  memory::Accountant accountant(1024 * kMiB);
+  MemoryMonitor monitor(accountant);
+  const std::vector<std::string> blocks = FragmentHeap();
+  constexpr int64_t kChargeBytes = 128 * kMiB;
+  // How much a request of 1 MiB adds to Consumer::kRuntime beside an untouched charge of `consumer`.
+  const auto measure_runtime_growth_bytes = [&](memory::Consumer consumer) {
+    memory::Reservation charge(accountant, consumer);
+    charge.ForceGrow(kChargeBytes);
+    monitor.Purge();
+    const int64_t initial_bytes = accountant.GetUsedBytes(memory::Consumer::kRuntime);
+    monitor.Measure(/*pending_bytes=*/kMiB);
+    return accountant.GetUsedBytes(memory::Consumer::kRuntime) - initial_bytes;
+  };
+  EXPECT_EQ(measure_runtime_growth_bytes(memory::Consumer::kStacks), 0);
+  EXPECT_GT(measure_runtime_growth_bytes(memory::Consumer::kOperators), 12 * kMiB);
 }
 
 }  // namespace
