@@ -14,26 +14,29 @@ namespace tusker::cli {
 namespace {
 
 // pg_dump writes these only with --create, and then under the source's name. The isolation level is always
-// written, because PostgreSQL's built-in one differs.
+// written, because PostgreSQL's built-in one differs. pg_dump never revokes a system schema from PUBLIC.
 std::string ReadDatabaseStatements(bench::Connection& source) {
   const bench::QueryResult rows = source.Execute(R"(
       WITH setting AS (
         SELECT setrole, split_part(item, '=', 1) AS name, substr(item, strpos(item, '=') + 1) AS value
         FROM pg_db_role_setting, unnest(setconfig) item
         UNION SELECT 0, 'default_transaction_isolation', current_setting('default_transaction_isolation')),
+      object (name, items) AS (
+        SELECT 'DATABASE :"DBNAME"', datacl FROM pg_database WHERE datname = current_database()
+        UNION ALL SELECT 'SCHEMA ' || nspname, nspacl FROM pg_namespace
+        WHERE nspname IN ('pg_catalog', 'information_schema')),
       acl AS (
-        SELECT substring(item::text, '^(.*)=') AS grantee, substring(item::text, '^.*=(.*)/') AS codes
-        FROM pg_database, unnest(datacl) item WHERE datname = current_database())
+        SELECT name, substring(item::text, '^(.*)=') AS grantee, substring(item::text, '^.*=(.*)/') AS codes
+        FROM object, unnest(items) item)
       SELECT 1, format('ALTER %s SET %I = %s',
         coalesce((SELECT format('ROLE %I', rolname) FROM pg_roles WHERE oid = setrole), 'DATABASE :"DBNAME"'), name,
         CASE WHEN name = 'search_path' AND value NOT IN ('', '""') THEN value ELSE quote_literal(value) END)
       FROM setting
-      UNION SELECT 2, 'REVOKE ALL ON DATABASE :"DBNAME" FROM PUBLIC'
-      FROM pg_database WHERE datname = current_database() AND datacl IS NOT NULL
-      UNION SELECT 3, format('GRANT %s ON DATABASE :"DBNAME" TO %s', privilege,
+      UNION SELECT 2, format('REVOKE ALL ON %s FROM PUBLIC', name) FROM object WHERE items IS NOT NULL
+      UNION SELECT 3, format('GRANT %s ON %s TO %s', privilege, name,
         CASE WHEN grantee = '' THEN 'PUBLIC' WHEN grantee LIKE '"%' THEN grantee ELSE quote_ident(grantee) END)
-      FROM acl JOIN (VALUES ('C', 'CREATE'), ('T', 'TEMPORARY'), ('c', 'CONNECT')) names (code, privilege)
-        ON strpos(codes, code) > 0
+      FROM acl JOIN (VALUES ('C', 'CREATE'), ('T', 'TEMPORARY'), ('c', 'CONNECT'), ('U', 'USAGE'))
+        names (code, privilege) ON strpos(codes, code) > 0
       WHERE grantee <> current_user
       ORDER BY 1, 2)");
   std::string statements;

@@ -141,3 +141,28 @@ def test_dump_keeps_the_defaults_and_privileges_of_the_database(cluster, referen
         assert read_state(url) == read_state(source_url)
     for name in ("dump-source", "dump-copy"):
         cluster.drop_database(name)
+
+
+def test_dump_keeps_the_privileges_of_system_schemas_and_extensions(cluster, reference_url, tmp_path):
+    names = ("acl-source", "acl-copy")
+    source_url, copy_url = (cluster.run("db", "create", name).stdout.strip() for name in names)
+    for url in (source_url, copy_url, reference_url):
+        run_psql(url, 'CREATE ROLE "Schema reader"; CREATE ROLE ungranted')
+    run_psql(source_url, """
+        CREATE EXTENSION "uuid-ossp";
+        REVOKE ALL ON FUNCTION uuid_nil FROM PUBLIC;
+        GRANT EXECUTE ON FUNCTION uuid_nil TO "Schema reader";
+        REVOKE ALL ON SCHEMA pg_catalog, information_schema FROM PUBLIC;
+        GRANT USAGE ON SCHEMA pg_catalog, information_schema TO "Schema reader";""")
+    cluster.run("db", "dump", "acl-source", str(tmp_path / "dump.sql"))
+    for url in (copy_url, reference_url):
+        subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", tmp_path / "dump.sql", url], check=True)
+        with psycopg.connect(url) as connection:
+            for role, expected in (("Schema reader", True), ("ungranted", False)):
+                assert connection.execute(f"""
+                    SELECT has_schema_privilege('{role}', 'pg_catalog', 'USAGE'),
+                      has_schema_privilege('{role}', 'information_schema', 'USAGE'),
+                      has_function_privilege('{role}', 'uuid_nil()', 'EXECUTE')
+                    """).fetchone() == (expected,) * 3
+    for name in names:
+        cluster.drop_database(name)
