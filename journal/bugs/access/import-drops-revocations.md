@@ -14,4 +14,11 @@ their passwords. Refusing a source with a revoked system function even under `--
 **Missed at first.** An independent test found two more: a revoked `USAGE` on a language, and an owner that has revoked its own privileges on a table, which also binds its routines.
 A routine of an unrestricted owner still gains what only the copy's owner can do, such as `CREATE ROLE`. Stopping at that would stop at nearly every `SECURITY DEFINER` routine, so the manual states it.
 
-**Tests.** `test_a_role_without_grants_can_do_the_same_in_the_copy` and `test_a_restriction_that_cannot_be_copied_opens_nothing`.
+**Functions of extensions.** The import did copy these revocations, but nothing enforced them: routines are authorized when they are compiled, and the binder replaces a native one with its built-in
+implementation. The binder now authorizes it, at no cost per execution, since plans are cached per role. A table's compiled checks, generated columns, indexes and trigger conditions are shared by all roles, so a check there would
+apply only to the first role that uses the table. They are authorized when they are defined, which closes temporary tables as a way around. A view or default needs no `USAGE` on the extension's schema, as in PostgreSQL.
+Enforcement exposed that the import's revocation of a whole schema includes the extensions' functions. The target lists them for the new grants, because a grant on one that Tusker lacks would stop the import.
+
+**System schemas in a dump.** `pg_dump` skips `information_schema`, and compares `pg_catalog` with `pg_init_privs`, which is empty in Tusker. Filling that table would fix only the latter, so `db dump` appends both.
+
+**Tests.** `test_extension_functions_keep_their_privileges_in_the_copy`, `test_extension_function_needs_execute`, `test_dump_keeps_the_privileges_of_system_schemas_and_extensions`, `test_a_role_without_grants_can_do_the_same_in_the_copy` and `test_a_restriction_that_cannot_be_copied_opens_nothing`.

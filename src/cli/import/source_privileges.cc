@@ -32,6 +32,7 @@ constexpr char kUserRoutines[] = R"(
       FROM dumped_routine))";
 
 // A schema's routines are revoked together and granted singly, so a statement that fails opens nothing.
+// The target lists the functions of extensions itself, because it lacks some of the source's.
 // `object` has each other privilege that PUBLIC holds unless pg_init_privs says otherwise.
 constexpr char kRestrictions[] = R"(
     routine_access AS (
@@ -57,6 +58,12 @@ constexpr char kRestrictions[] = R"(
     FROM restricted_schema
     UNION SELECT 2, 'ROUTINE ' || oid::regprocedure, format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', oid::regprocedure)
     FROM routine_access WHERE is_public AND pronamespace IN (TABLE restricted_schema)
+    UNION SELECT 2, 'FUNCTIONS OF EXTENSIONS', $sql$DO $$DECLARE signature text; BEGIN
+        FOR signature IN SELECT objid::regprocedure::text FROM pg_depend
+            WHERE deptype = 'e' AND classid = 'pg_proc'::regclass LOOP
+          EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', signature);
+        END LOOP;
+      END$$ $sql$ FROM restricted_schema
     UNION SELECT 3, name, format('REVOKE %s ON %s FROM PUBLIC', privilege, name)
     FROM object o LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class_oid, o.oid, 0)
     WHERE is_public IS NOT TRUE AND (initprivs IS NULL

@@ -5,6 +5,7 @@
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_function_context.h"
+#include "sql/catalog/privileges.h"
 #include "sql/functions/extensions/extensions.h"
 #include "sql/types/character_locale.h"
 #include "sql/types/record.h"
@@ -323,6 +324,17 @@ std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast:
             "trigger functions can only be called as triggers");
   statement_.routine_calls.push_back({signature->oid, syntax.location});
   if (const Routine& routine = *candidates[0].routine; routine.language == RoutineLanguage::kNative) {
+    // Other routines are authorized when they are compiled. All roles share a table's WriteProgram, so its
+    // expressions are authorized only when they are defined.
+    const bool is_shared = binder_.IsBindingDefinition() &&
+                           (scope_->clause == Clause::kCheck || scope_->clause == Clause::kGenerated ||
+                            scope_->clause == Clause::kIndexKey || scope_->clause == Clause::kIndexPredicate);
+    if (context_.bindings == nullptr && !is_shared) {
+      const PrivilegeChecker checker(*context_.catalog, context_.functions);
+      const bool needs_schema_usage = !binder_.IsBindingDefinition();
+      if (needs_schema_usage || checker.GetPrivileges(SecuredKind::kRoutine, routine.oid) == 0)
+        checker.RequireExecution(routine);
+    }
     resolved.function = &GetExtensionFunction(routine.name, signature->argument_types);
     return ResolvedCall{std::move(resolved), std::move(arguments)};
   }

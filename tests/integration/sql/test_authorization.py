@@ -121,3 +121,42 @@ def test_slow_statement_log_has_no_password(cluster, database_name, connection):
     log = cluster.run("db", "logs", database_name).stdout
     assert "hunter" not in log
     assert log.count("may contain a password") == 3
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT uuid_nil()",
+    "TABLE nil_view",
+    "INSERT INTO ticket DEFAULT VALUES",
+    "SELECT get_nil()",
+    "CREATE TEMP TABLE t (id uuid GENERATED ALWAYS AS (uuid_nil()) STORED) ON COMMIT DROP",
+])
+def test_extension_function_needs_execute(database_url, connection, statement):
+    connection.execute("""CREATE EXTENSION "uuid-ossp";
+        CREATE VIEW nil_view AS SELECT uuid_nil(); CREATE TABLE ticket (id uuid DEFAULT uuid_nil());
+        CREATE FUNCTION get_nil() RETURNS uuid LANGUAGE plpgsql AS 'BEGIN RETURN uuid_nil(); END';
+        CREATE FUNCTION get_nil_as_owner() RETURNS uuid LANGUAGE sql SECURITY DEFINER AS 'SELECT get_nil()';
+        CREATE USER app PASSWORD 'p'; GRANT ALL ON nil_view, ticket TO app""")
+    with connect_as(database_url, "app") as app:
+        app.execute(statement, prepare=True)
+        connection.execute("REVOKE ALL ON FUNCTION uuid_nil FROM PUBLIC")
+        connection.execute(statement, prepare=True)
+        app.execute("SELECT get_nil_as_owner(), pg_get_viewdef('nil_view')")
+        app.execute("SELECT column_default FROM information_schema.columns WHERE table_name = 'ticket'")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="function uuid_nil"):
+            app.execute(statement, prepare=True)
+        connection.execute("GRANT EXECUTE ON FUNCTION uuid_nil TO app")
+        app.execute(statement, prepare=True)
+
+
+def test_stored_calls_of_extension_functions_need_no_schema_usage(database_url, connection):
+    connection.execute("""CREATE SCHEMA extensions; CREATE EXTENSION "uuid-ossp" SCHEMA extensions;
+        CREATE TABLE ticket (id uuid DEFAULT extensions.uuid_generate_v4());
+        CREATE INDEX ON ticket (id) WHERE id <> extensions.uuid_nil();
+        CREATE VIEW new_id AS SELECT extensions.uuid_generate_v4();
+        REVOKE ALL ON FUNCTION extensions.uuid_nil FROM PUBLIC;
+        CREATE USER app PASSWORD 'p'; GRANT ALL ON ticket, new_id TO app""")
+    with connect_as(database_url, "app") as app:
+        app.execute("INSERT INTO ticket DEFAULT VALUES; INSERT INTO ticket TABLE new_id")
+        assert app.execute("SELECT count(*) FROM ticket WHERE id IS NOT NULL").fetchone() == (2,)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="schema extensions"):
+            app.execute("SELECT extensions.uuid_generate_v4()")

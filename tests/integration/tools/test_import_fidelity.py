@@ -229,6 +229,25 @@ def test_a_role_without_grants_can_do_the_same_in_the_copy(run_import, reference
     assert "42501" in sqlstates[0] and sqlstates[1] == sqlstates[0]
 
 
+@pytest.mark.parametrize("revocation", [
+    "REVOKE ALL ON FUNCTION uuid_generate_v4 FROM PUBLIC",
+    "REVOKE ALL ON FUNCTION get_id, digest(text, text) FROM PUBLIC",
+    "REVOKE ALL ON SCHEMA public FROM PUBLIC",
+])
+def test_extension_functions_keep_their_privileges_in_the_copy(run_import, reference_url, revocation):
+    run_psql(reference_url, f"""
+        CREATE EXTENSION "uuid-ossp"; CREATE EXTENSION pgcrypto; CREATE EXTENSION pg_trgm;
+        CREATE FUNCTION get_id() RETURNS int LANGUAGE sql AS 'SELECT 1'; {revocation}""")
+    result = run_import(reference_url)
+    assert result.returncode == 0, result.stderr
+    calls = ("uuid_generate_v4()", "uuid_nil()", "digest('a'::text, 'md5')", "show_limit()", "get_id()")
+    statements = [f"SELECT public.{call}" for call in calls]
+    role = f"user_{get_database_name(reference_url)}"
+    expected = list_sqlstates_of_new_role(reference_url, role, statements)
+    assert "42501" in expected
+    assert list_sqlstates_of_new_role(result.stdout.strip(), role, statements) == expected
+
+
 @pytest.mark.parametrize("sql, expected_problem", [
     ("CREATE ROLE owner_{name}; ALTER FUNCTION get_email OWNER TO owner_{name}", "public.get_email()"),
     ("""CREATE ROLE owner_{name}; ALTER FUNCTION get_email OWNER TO owner_{name};
