@@ -105,7 +105,8 @@ void SizeController::RunDecisions() {
     const int min_units =
         std::min(std::max(assignment_.min_units, schedules.min_units), assignment_.max_units);
     const bool is_out_of_bounds = target_units_ < min_units || target_units_ > assignment_.max_units;
-    min_units_ = min_units;
+    // The step below is skipped just after a sleep, so a lower minimum must prevent the next sleep.
+    if (std::exchange(min_units_, min_units) > min_units) is_settled_ = false;
     if (now_ns - policy_.last_step_ns >= kMinDecisionIntervalNs || is_out_of_bounds || is_host_short_) {
       RunAutoscaler(now_ns, schedules);
     }

@@ -373,3 +373,12 @@ def test_idle_compute_does_not_wake(empty):
     pid = empty.get_pid()
     assert empty.get_status().units == 1
     wait_until(is_quiet_for_three_seconds)
+
+
+def test_idle_database_shrinks_after_its_minimum_is_lowered(start_cluster):
+    cluster = start_cluster()
+    cluster.create_database("idle", 12, 64)
+    cluster.run("db", "resize", "idle", "--hold-seconds", 0)
+    time.sleep(12)  # The size controller stops its timer once it has released the idle memory.
+    cluster.run("db", "resize", "idle", "--min-units", 1)
+    wait_until(lambda: cluster.get_database_status("idle")["units"] < 12)
