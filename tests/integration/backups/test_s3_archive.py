@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from control_plane_support import create_with_row, query_value, read_metric, start_nodes, stop_nodes
+from fault_support import FaultShim
 from s3_server import ACCESS_KEY_ID, BUCKET, MINIO_PATH, SECRET_ACCESS_KEY, FaultProxy, S3Server
 from test_archive import get_time, insert_and_archive, list_ranges, read_restored
 
@@ -119,7 +120,16 @@ def test_every_request_survives_errors_resets_and_truncated_replies(start_cluste
         assert s3.send_signed("HEAD", paths[-1])[0] == 404
 
 
-def test_an_outage_beyond_the_retained_log_leaves_no_gap_despite_lost_nodes(start_cluster, s3):
+def test_an_outage_beyond_the_retained_log_leaves_no_gap_despite_lost_nodes(start_cluster, s3, tmp_path,
+                                                                            monkeypatch):
+    def get_hold_counts():
+        return [read_metric(node, "tusker_storage_archive_held_volumes") for node in nodes]
+
+    # Log is held only while the disk has room, which must not depend on the machine that runs the test.
+    shim = FaultShim(tmp_path)
+    shim.set_fault("free-bytes", 64 * 2**30)
+    for name, value in shim.get_environment().items() - os.environ.items():
+        monkeypatch.setenv(name, value)
     limits = ("--retained-log-mib=1", "--redo-memory-mib=16")
     with contextlib.closing(FaultProxy(s3, [None])) as proxy:
         cluster = start_cluster(*make_flags(proxy.endpoint, "outage"),
@@ -127,10 +137,12 @@ def test_an_outage_beyond_the_retained_log_leaves_no_gap_despite_lost_nodes(star
         url = create_with_row(cluster, "source")
         insert_and_archive(cluster, url, 2)
         archive_node = cluster.get_database_status("source")["archive_node"]
+        nodes = cluster.get_nodes("storage")
+        # The hold for row 2 would satisfy the next wait while its release is still being relayed.
+        wait_until(lambda: not any(get_hold_counts()))
         proxy.faults = ["503"]
         run_psql(url, "INSERT INTO t VALUES (3)")
-        nodes = cluster.get_nodes("storage")
-        wait_until(lambda: all(read_metric(node, "tusker_storage_archive_held_volumes") for node in nodes))
+        wait_until(lambda: all(get_hold_counts()))
         run_psql(url, FILLER_SQL)
         during_outage = get_time()
         run_psql(url, "INSERT INTO t VALUES (4)")
