@@ -31,7 +31,7 @@ A controller does not exit when the bucket refuses it. A revoked key would other
 | Every copy holds it while its disk has room | Chosen. |
 
 The archiver reports its position only while it is behind, and the controller relays that to the volume's other nodes, so an idle database adds nothing to the messages.
-A new leader has no reports yet, and its first assignment leaves the holds alone. A node that restarts with more log than its limit keeps it until it hears from a
+A new leader has no reports yet, and its first assignment leaves the holds alone. A node that restarts keeps all log until it hears from a
 controller, for at most `--retained-log-seconds`. Holds are not stored, because that would put a journal write behind each log object.
 
 ## Restores
@@ -50,3 +50,10 @@ A restore first read one log object at a time. 133 MiB took 8.0 to 11.5 s from M
 | Whole cluster | 0.221 | 0.257 |
 
 The archive took 124 MB. The first query's median was 1.8 and 1.9 ms. Its p99 was 16 and 41 ms, which one run under a varying load cannot attribute.
+
+At first only a node that restarted with more log than its limit kept it. One that was still below the limit, because it lagged or had the log in its journal, then
+removed unarchived log before the holds arrived. That hold also ignored the free space. Tests without a controller switch it off, so that they still remove log.
+
+The outage test once found a gap on a shared machine whose free space was near 32 GiB, the threshold for holds. Faking 20 GiB gave the same two ranges, so the test
+now fakes 64 GiB. A second suspect did not reproduce in six runs with varied delays, but exists by design: after an idle period a hold takes up to 3 s to reach the other
+copies, and only the retained log covers that time. The test's 1 MiB does not, so it waits for the previous hold to end before it waits for that of the outage.

@@ -41,6 +41,8 @@ struct RetentionOptions {
   int64_t max_bytes = kGiB;  // Of all volumes together.
   int64_t max_age_ns = 120 * kSecond;
   int64_t file_bytes = 16 * kMiB;
+  // A node that starts keeps all log until a controller has sent its holds, for at most `max_age_ns`.
+  bool waits_for_holds = true;
 };
 
 struct StorageNodeOptions {

@@ -195,8 +195,9 @@ absl::Status VolumeTable::AdoptLogFiles() {
       TUSKER_RETURN_IF_ERROR(orphaned_log.Delete());
     }
   }
-  // Only log that the archive lacks exceeds the limit, and the controller has yet to say which.
-  if (RetentionResources& retention = context_.retention; retention.file_bytes > retention.options.max_bytes)
+  // Holds are not stored, and the journal or a catch-up can take the log past its limit before they arrive.
+  RetentionResources& retention = context_.retention;
+  if (retention.options.waits_for_holds && retention.options.max_bytes > 0)
     retention.startup_hold_deadline_ns = context_.fibers.GetNowNs() + retention.options.max_age_ns;
   // The previous process may have ended between a removal and its sync.
   return disk.SyncDirectory(context_.retention.directory);

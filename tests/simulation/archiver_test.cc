@@ -25,6 +25,7 @@ class ArchiverScript {
   static ClusterOptions MakeOptions() {
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.retention.max_bytes = kMiB;
+    options.node.retention.waits_for_holds = true;
     options.node.scrub_bytes_per_second = 64 * kKiB;  // An image then ends between two polls.
     return options;
   }
@@ -86,6 +87,28 @@ class ArchiverScript {
     }
     cluster_.RequireProgress("the log is released",
                              [&] { return GetNodeCounter(node_, "retained_log_bytes") <= kMiB; });
+  }
+
+  // The node restarts with less log than its limit, and exceeds that before a controller repeats the hold.
+  void RestartWithoutController(bool has_room) {
+    CommitPages(cluster_, writer_, 1, 1, 'a');
+    CrashNodes(cluster_, "A");
+    StartNodes(cluster_, "A");
+    cluster_.GetScheduler().RunFor(kSecond);
+    for (int round = 0; round < 6; ++round) {
+      CommitPages(cluster_, writer_, 100, 100, 'a', 4000);
+      cluster_.GetScheduler().RunFor(kSecond);
+    }
+    if (GetNodeCounter(node_, "retained_log_bytes") < 2 * kMiB) FailRun("the log was removed");
+    if (has_room) {
+      CallNode(storage::AssignArchiveTasksRequest{});
+    } else {
+      node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() * 9 / 8);
+      CommitPages(cluster_, writer_, 100, 20, 'b', 4000);
+    }
+    cluster_.GetScheduler().RunFor(5 * kSecond);
+    if (const auto byte_count = GetNodeCounter(node_, "retained_log_bytes"); byte_count >= 2 * kMiB)
+      FailRun("{} bytes of log remain", byte_count);
   }
 
  private:
@@ -166,6 +189,13 @@ TEST(ArchiverTest, UnarchivedLogIsHeldWhileTheDiskHasRoom) {
   EXPECT_EQ(FindFailure(
                 2, [](uint64_t seed) { ArchiverScript(seed).HoldUnarchivedLog(/*has_room=*/seed % 2 == 0); }),
             "");
+}
+
+TEST(ArchiverTest, ARestartedNodeHoldsItsLogUntilAControllerCallsOrTheDiskFills) {
+  const auto body = [](uint64_t seed) {
+    ArchiverScript(seed).RestartWithoutController(/*has_room=*/seed % 2 == 0);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
 }
 
 TEST(ArchiverTest, ABulkLoadIsSlowedOnlyIfItOutrunsTheArchive) {

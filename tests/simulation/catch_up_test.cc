@@ -14,7 +14,7 @@ constexpr std::string_view kReturningNames = "AB";
 
 void ReturnUnderLoad(uint64_t seed, int64_t retained_bytes, int64_t expected_page_copy_count) {
   ClusterOptions options = MakeSmallClusterOptions();
-  options.node.retention = {.max_bytes = retained_bytes, .file_bytes = 64 * kKiB};
+  options.node.retention = {.max_bytes = retained_bytes, .file_bytes = 64 * kKiB, .waits_for_holds = false};
   options.node.early_frame_bytes = 64 * kKiB;
   options.node.repair_bytes_per_second = 256 * kKiB;
   Cluster& cluster = Cluster::Start(seed, options);
@@ -70,7 +70,7 @@ TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfNoLogIsRetained) {
 TEST(CatchUpTest, ACopyOnASlowDiskGainsOnlyUnderALowerLimit) {
   const auto body = [](int64_t bytes_per_second, uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
-    options.node.retention = {.max_bytes = 64 * kMiB, .file_bytes = kMiB};
+    options.node.retention = {.max_bytes = 64 * kMiB, .file_bytes = kMiB, .waits_for_holds = false};
     options.node.catch_up_log_bytes_per_second = bytes_per_second;
     Cluster& cluster = Cluster::Start(seed, options);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));

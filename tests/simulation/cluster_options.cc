@@ -9,7 +9,7 @@ ClusterOptions MakeSmallClusterOptions() {
                                .prewrite_after_batch_count = 4,
                                .disk_full_retry_ns = 10 * kMillisecond,
                                .trim_delay_ns = 20 * kMillisecond},
-                   .retention = {.max_bytes = 16 * kKiB, .file_bytes = 8 * kKiB},
+                   .retention = {.max_bytes = 16 * kKiB, .file_bytes = 8 * kKiB, .waits_for_holds = false},
                    .runs = std::getenv("TUSKER_SIMULATE_RUN_FILES") != nullptr ? MakeSmallRunOptions()
                                                                                : storage::RunOptions(),
                    .redo_memory_bytes = 512 * kKiB,

@@ -170,7 +170,8 @@ TEST(NodeLimitsTest, TheTailOfACopyWithoutAWriterLeavesMemory) {
 TEST(NodeLimitsTest, ExpiredLogIsFreedInSmallSteps) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
-    options.node.retention = {.max_bytes = 16 * kMiB, .max_age_ns = kSecond, .file_bytes = 128 * kKiB};
+    options.node.retention = {
+        .max_bytes = 16 * kMiB, .max_age_ns = kSecond, .file_bytes = 128 * kKiB, .waits_for_holds = false};
     options.node.reclaim_step_bytes = 16 * kKiB;
     Cluster& cluster = Cluster::Start(seed, options);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));

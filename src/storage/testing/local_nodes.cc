@@ -39,7 +39,7 @@ StorageNodeOptions MakeSmallNodeOptions() {
                       .target_bytes = 2 * kMiB,
                       .max_batch_bytes = 64 * kKiB,
                       .trim_delay_ns = 20 * kMillisecond},
-          .retention = {.max_bytes = 256 * kKiB, .file_bytes = 64 * kKiB},
+          .retention = {.max_bytes = 256 * kKiB, .file_bytes = 64 * kKiB, .waits_for_holds = false},
           .redo_memory_bytes = 4 * kMiB,
           .early_frame_bytes = kMiB,
           .page_cache_bytes = 512 * kKiB,
