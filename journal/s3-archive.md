@@ -54,6 +54,7 @@ The archive took 124 MB. The first query's median was 1.8 and 1.9 ms. Its p99 wa
 At first only a node that restarted with more log than its limit kept it. One that was still below the limit, because it lagged or had the log in its journal, then
 removed unarchived log before the holds arrived. That hold also ignored the free space. Tests without a controller switch it off, so that they still remove log.
 
-The outage test once found a gap on a shared machine whose free space was near 32 GiB, the threshold for holds. Faking 20 GiB gave the same two ranges, so the test
-now fakes 64 GiB. A second suspect did not reproduce in six runs with varied delays, but exists by design: after an idle period a hold takes up to 3 s to reach the other
+The outage test once found a gap on a shared machine with 27 GB free, while holds ended below 32 GiB. Faking 20 GiB gave the same two ranges. Now they end
+below 8 GiB, still before a directory archive refuses writes (4 GiB) and before databases do (2 GiB). To be independent of the machine, the test
+always fakes 20 GiB. A second suspect did not reproduce in six runs with varied delays, but exists by design: after an idle period a hold takes up to 3 s to reach the other
 copies, and only the retained log covers that time. The test's 1 MiB does not, so it waits for the previous hold to end before it waits for that of the outage.

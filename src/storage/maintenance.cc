@@ -133,8 +133,8 @@ std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog() const {
 }
 
 void Maintenance::UpdateRoomForHolds() {
-  // Held log leaves the smaller of these free.
-  constexpr uint64_t kReservedDiskBytes = 32 * kGiB;
+  // Held log leaves the smaller of these free: twice what an archive on the same disk needs to resume.
+  constexpr uint64_t kReservedDiskBytes = 8 * kGiB;
   constexpr uint64_t kReservedDiskDivisor = 5;
   RetentionResources& retention = context_.retention;
   if (retention.archived_lsns.empty() && context_.fibers.GetNowNs() >= retention.startup_hold_deadline_ns)

@@ -127,7 +127,7 @@ def test_an_outage_beyond_the_retained_log_leaves_no_gap_despite_lost_nodes(star
 
     # Log is held only while the disk has room, which must not depend on the machine that runs the test.
     shim = FaultShim(tmp_path)
-    shim.set_fault("free-bytes", 64 * 2**30)
+    shim.set_fault("free-bytes", 20 * 2**30)
     for name, value in shim.get_environment().items() - os.environ.items():
         monkeypatch.setenv(name, value)
     limits = ("--retained-log-mib=1", "--redo-memory-mib=16")
