@@ -6,7 +6,7 @@ from pathlib import Path
 BLOCK_SIZE = 201
 # An outgoing connection can take an ephemeral port while the node that listens on it is down.
 FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-FIRST_PORT = max(1024, FIRST_EPHEMERAL_PORT - 12768)
+FIRST_PORT = max(1024, FIRST_EPHEMERAL_PORT - 24888)
 LAST_PORT = FIRST_EPHEMERAL_PORT - 768
 
 
