@@ -9,8 +9,19 @@ Undoing a mistake took a restore under another name, a drop, a rename and a new 
 | Drop, wait for the fence, and then make the copy ready | No moment has two writers. But the name is unused meanwhile, a new leader needs a state machine to finish, and a volume that has lost its quorum can never be fenced. |
 | Build the copy, and swap both records in one etcd transaction | Chosen. Before it, the copy is an ordinary unfinished creation, which any leader purges. After it, both records are ordinary too. |
 
-The swap has the limit of a drop: a compute whose agent and gateway are both cut off serves until its volume is fenced. The command waits up to 10 s for that, and
-then warns. Such commits go to the dropped database, like all others after the restored time.
+The copy first started right after the swap, and the command only warned if the old volume was not fenced within 10 s. But a compute whose agent is down serves
+application gateways until the fence, so one connection string could commit to both databases.
+
+| Option | Verdict |
+| --- | --- |
+| Fence before the swap | A change of leader in between leaves a ready database without a writer, and a volume without a quorum cannot be fenced. |
+| Refuse to confirm the copy's generation | A compute asks for that only to readmit restarted nodes, so it opens without. |
+| Withhold the route | Application gateways do not depend on published routes, and clients would be told that the database does not exist. |
+| Withhold the assignment | Chosen. The swap stores `is_assignment_withheld`, so it survives a change of leader, and a database without a compute commits nothing. |
+
+The leader checks every 100 ms, and clears the flag on the evidence that frees a [dropped database's name](bugs/control-plane/name-swap-splits-writes.md): the fence, the agent's
+answer, or `node remove`. It checks every dropped database of the name, because a second restore can replace a copy that never started, and also the destination of a move that was undecided.
+The copy still fails over while it waits; otherwise its dead host could not be removed. A leader of an older release ignores the flag. The test is `test_restore_fencing.py`.
 
 The time of the swap is part of the records, so it precedes the write to etcd, and the replaced compute commits until its agent hears of it. That takes about 10 ms,
 or as long as no controller leads. A later restore to a time in that interval chose the copy, and so lacked every commit since the first restore's time.

@@ -16,6 +16,7 @@
 #include "controller/clone_plan.h"
 #include "controller/copy_health.h"
 #include "controller/erasure_check.h"
+#include "controller/name_reuse.h"
 #include "controller/standby_manager.h"
 #include "io/parallel.h"
 #include "service/database_url.h"
@@ -505,6 +506,10 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
   if (record.is_rebuilding) {
     description.update(
         {{"state", "starting"}, {"waiting_for", "its volume is being rebuilt from three copies"}});
+  } else if (record.is_assignment_withheld) {
+    const absl::Status status = CheckDroppedWritersHaveEnded(store_, nodes_, assignment.database_name);
+    description.update({{"state", "starting"},
+                        {"waiting_for", status.ok() ? compute.waiting_for : GetStatusMessage(status)}});
   } else if (compute.waiting_for.empty()) {
     description.update(DescribeStatus(compute.status));
     if (compute.space_usage) description.update(DescribeSpaceUsage(*compute.space_usage));

@@ -75,7 +75,11 @@ absl::Status Controller::Start() {
   RunWhileLeading(500 * kMillisecond, [this] { standbys_.PlaceStandbys(); });
   RunWhileLeading(1 * kSecond, [this] { storage_rebalancer_.StartMoves(); });
   RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
-  // These two act on unaudited records too, so the inventory must first have replaced those of an old backup.
+  // These three act on unaudited records too, so the inventory must first replace those of an old backup.
+  RunWhileLeading(100 * kMillisecond, [this] {
+    auditor_.WaitForInventory();
+    fleet_.ReleaseWithheldAssignments();
+  });
   RunWhileLeading(200 * kMillisecond, [this] {
     auditor_.WaitForInventory();
     membership_.ReplaceMembers();

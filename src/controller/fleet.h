@@ -104,6 +104,8 @@ class Fleet {
   absl::Status StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt);
   // Removes the settings that are for one opening from the databases that now serve.
   void ClearOpeningSettings();
+  // Starts the databases that were restored in place, once no dropped database of their names can commit.
+  void ReleaseWithheldAssignments();
 
   absl::Status CheckNameIsFree(const std::string& name) const;
   absl::StatusOr<DatabaseRecord> GetReadyDatabase(const std::string& name) const;
@@ -179,6 +181,8 @@ class Fleet {
   // Drops the replaced database and makes the seeded one ready, in one transaction.
   absl::Status ReplaceDatabase(const Creation& creation);
   absl::StatusOr<DatabaseRecord> GetReplacedDatabase(const Creation& creation) const;
+  // The other host to which the database's tentative change moves it, or an empty text.
+  std::string GetUndecidedHost(const DatabaseRecord& record) const;
   void RaiseVersion(DatabaseRecord& record) const;
   absl::Status UpdateReadyDatabase(const std::string& name, const Receipt& receipt, const Mutation& mutate);
   absl::Status StoreAndPublish(const DatabaseRecord& record, const Update& update);

@@ -94,6 +94,11 @@ absl::StatusOr<control::DatabaseId> Fleet::DropDatabase(const DatabaseReference&
   return id;
 }
 
+std::string Fleet::GetUndecidedHost(const DatabaseRecord& record) const {
+  const TentativeChange* const change = store_.FindTentativeChange(record.assignment.database_id);
+  return change != nullptr && change->record.host != record.host ? change->record.host : "";
+}
+
 absl::Status Fleet::DropLocked(control::DatabaseId id, bool purges, const Receipt& receipt) {
   const DatabaseRecord current = *store_.FindDatabase(id);
   const bool is_ready = current.state == DatabaseState::kReady;
@@ -106,6 +111,7 @@ absl::Status Fleet::DropLocked(control::DatabaseId id, bool purges, const Receip
     if (is_ready) {
       dropped.drop_time_us = GetWallTimeUs();
       dropped.elapsed_grace_ns = 0;
+      dropped.undecided_host = GetUndecidedHost(current);
     }
     if (purges) dropped.purge_request_time_us = GetWallTimeUs();
     dropped.needs_fencing = needs_fencing;

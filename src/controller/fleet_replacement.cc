@@ -3,9 +3,15 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "controller/fleet.h"
+#include "controller/name_reuse.h"
 #include "io/parallel.h"
 
 namespace tusker::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentCheckCount = 64;
+
+}  // namespace
 
 absl::StatusOr<control::Assignment> Fleet::StoreReplacementRecord(const Creation& creation,
                                                                   const Receipt& receipt) {
@@ -47,6 +53,7 @@ absl::Status Fleet::ReplaceDatabase(const Creation& creation) {
   dropped.drop_time_us = time_us;
   dropped.elapsed_grace_ns = 0;
   dropped.needs_fencing = true;
+  dropped.undecided_host = GetUndecidedHost(replaced);
   dropped.assignment.opening_max_rollback_nodes.reset();
   UpdateNameHistory(replaced, dropped, time_us);
   RaiseVersion(dropped);
@@ -63,13 +70,13 @@ absl::Status Fleet::ReplaceDatabase(const Creation& creation) {
   ready.last_schedule_id = replaced.last_schedule_id;
   ready.archive_retention_seconds = replaced.archive_retention_seconds;
   ready.replaced_id = creation.replaced_id;
+  ready.is_assignment_withheld = true;
   UpdateNameHistory(*seeded, ready, time_us);
   RaiseVersion(ready);
 
   // The write calls off a move that is still undecided.
-  if (const TentativeChange* change = store_.FindTentativeChange(creation.replaced_id);
-      change != nullptr && change->record.host != replaced.host)
-    nodes_.WithdrawAssignment(creation.replaced_id, change->record.host);
+  if (!dropped.undecided_host.empty())
+    nodes_.WithdrawAssignment(creation.replaced_id, dropped.undecided_host);
   const std::vector<DatabaseRecord> records = {dropped, ready};
   TUSKER_RETURN_IF_ERROR(store_.PutDatabases(records));
   LogInfo("restored database {} in place of {}", creation.name,
@@ -81,6 +88,22 @@ absl::Status Fleet::ReplaceDatabase(const Creation& creation) {
     nodes_.SaveCatalogEntry(records[index]);
   });
   return absl::OkStatus();
+}
+
+void Fleet::ReleaseWithheldAssignments() {
+  std::vector<DatabaseRecord> records;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.state == DatabaseState::kReady && record.is_assignment_withheld) records.push_back(record);
+  }
+  io::ForEachConcurrently(records.size(), kMaxConcurrentCheckCount, [&](size_t index) {
+    const DatabaseRecord& record = records[index];
+    if (!CheckDroppedWritersHaveEnded(store_, nodes_, record.assignment.database_name).ok()) return;
+    UpdateDatabase(record.assignment.database_id, [&](DatabaseRecord& released) {
+      released.is_assignment_withheld = false;
+      return released.version == record.version ? absl::OkStatus()
+                                                : absl::AbortedError("the record has changed");
+    }).IgnoreError();  // The next round tries again.
+  });
 }
 
 }  // namespace tusker::controller

@@ -27,10 +27,14 @@ std::optional<bool> RequestCommit(NodeRegistry& nodes, const DatabaseRecord& rec
   return reply.ok() ? std::optional(reply->is_committed) : std::nullopt;
 }
 
-control::Successor MakeSuccessor(NodeRegistry& nodes, const DatabaseRecord& previous,
-                                 const DatabaseRecord& record, const control::Handover& handover) {
+std::optional<control::Successor> MakeSuccessor(NodeRegistry& nodes, const DatabaseRecord& previous,
+                                                const DatabaseRecord& record,
+                                                const control::Handover& handover) {
+  // The agent would forward the assignment to the new host.
+  if (record.is_assignment_withheld) return std::nullopt;
   const control::Route route = nodes.MakeRoute(record);
-  return {route.agent_address, {previous.assignment.generation, record.assignment, handover}, Encode(route)};
+  return control::Successor{
+      route.agent_address, {previous.assignment.generation, record.assignment, handover}, Encode(route)};
 }
 
 // If etcd refuses, the tentative record stays there, and the next leader reaches the same decision.

@@ -23,13 +23,13 @@ bool AwaitsFencing(const StateStore& store, control::DatabaseId id) {
 
 // A volume that has lost its quorum cannot be fenced, but its name must be available for a restore.
 absl::Status CheckComputeHasEnded(const StateStore& store, NodeRegistry& nodes, const std::string& name,
-                                  const DatabaseRecord& dropped) {
+                                  const DatabaseRecord& dropped, const std::string& host) {
   const control::DatabaseId id = dropped.assignment.database_id;
-  if (store.FindNode(dropped.host) == nullptr) return absl::OkStatus();
+  if (store.FindNode(host) == nullptr) return absl::OkStatus();
   // An agent deletes the log once the process has exited. That covers a compute that has yet to reconnect.
-  if (const auto compute = nodes.CallAgent(dropped.host, control::DescribeCompute{id}, kDescribeTimeoutNs);
+  if (const auto compute = nodes.CallAgent(host, control::DescribeCompute{id}, kDescribeTimeoutNs);
       compute.ok() && compute->pid == 0) {
-    const auto log = nodes.CallAgent(dropped.host, control::ReadComputeLog{id, 1}, kDescribeTimeoutNs);
+    const auto log = nodes.CallAgent(host, control::ReadComputeLog{id, 1}, kDescribeTimeoutNs);
     if (log.ok() && log->text.empty()) return absl::OkStatus();
   }
   return absl::FailedPreconditionError(fmt::format(
@@ -37,7 +37,14 @@ absl::Status CheckComputeHasEnded(const StateStore& store, NodeRegistry& nodes, 
       "{1} "
       "is not fenced, and may still serve on {2}. Retry when that agent or 4 of its storage nodes are up, or "
       "power off the host and run \"tusker node remove {2}\"",
-      name, FormatQualifiedName(dropped.assignment.database_name, id), dropped.host));
+      name, FormatQualifiedName(dropped.assignment.database_name, id), host));
+}
+
+absl::Status CheckComputesHaveEnded(const StateStore& store, NodeRegistry& nodes, const std::string& name,
+                                    const DatabaseRecord& dropped) {
+  TUSKER_RETURN_IF_ERROR(CheckComputeHasEnded(store, nodes, name, dropped, dropped.host));
+  if (dropped.undecided_host.empty()) return absl::OkStatus();
+  return CheckComputeHasEnded(store, nodes, name, dropped, dropped.undecided_host);
 }
 
 absl::Status CheckFormerHolder(const StateStore& store, NodeRegistry& nodes, const std::string& name,
@@ -45,7 +52,7 @@ absl::Status CheckFormerHolder(const StateStore& store, NodeRegistry& nodes, con
   const DatabaseRecord* const stored = store.FindDatabase(id);
   if (stored == nullptr) return absl::OkStatus();
   const DatabaseRecord record = *stored;
-  if (AwaitsFencing(store, id)) return CheckComputeHasEnded(store, nodes, name, record);
+  if (AwaitsFencing(store, id)) return CheckComputesHaveEnded(store, nodes, name, record);
   if (record.state != DatabaseState::kReady) return absl::OkStatus();
   const auto make_error = [&](const std::string& reason) {
     return absl::FailedPreconditionError(
@@ -94,6 +101,17 @@ absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes
       return status;
     }
   }
+  return absl::OkStatus();
+}
+
+absl::Status CheckDroppedWritersHaveEnded(const StateStore& store, NodeRegistry& nodes,
+                                          const std::string& name) {
+  std::vector<DatabaseRecord> records;
+  for (const auto& [id, record] : store.GetDatabases()) {
+    if (record.assignment.database_name == name && AwaitsFencing(store, id)) records.push_back(record);
+  }
+  for (const DatabaseRecord& record : records)
+    TUSKER_RETURN_IF_ERROR(CheckComputesHaveEnded(store, nodes, record.assignment.database_name, record));
   return absl::OkStatus();
 }
 

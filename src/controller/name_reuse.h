@@ -10,4 +10,8 @@ namespace tusker::controller {
 absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes, const std::string& name,
                                     control::DatabaseId claimant_id);
 
+// Parks. Fails while a dropped database named `name` is not fenced and may have a compute.
+absl::Status CheckDroppedWritersHaveEnded(const StateStore& store, NodeRegistry& nodes,
+                                          const std::string& name);
+
 }  // namespace tusker::controller

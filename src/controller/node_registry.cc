@@ -365,7 +365,7 @@ void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& hos
       update.replica_assignments.push_back(MakeStandbyAssignment(database));
       standby_hosts_[id] = host;
     }
-    if (database.host != host) continue;
+    if (database.host != host || database.is_assignment_withheld) continue;
     update.assignments.push_back(database.assignment);
     update_bytes += Encode(database.assignment).size();
     if (update_bytes < kMaxUpdateBytes) continue;
@@ -533,7 +533,9 @@ absl::Status NodeRegistry::PublishDatabase(control::DatabaseId id, const std::st
   control::RouteUpdate route_update = MakeRouteUpdate(false);
   if (is_served) {
     route_update.routes.push_back(MakeRoute(*record));
-    send_update(record->host, control::HostUpdate{.assignments = {record->assignment}, .handover = handover});
+    if (!record->is_assignment_withheld)
+      send_update(record->host,
+                  control::HostUpdate{.assignments = {record->assignment}, .handover = handover});
   } else {
     route_update.removed_database_ids.push_back(id);
   }

@@ -76,11 +76,18 @@ struct DatabaseRecord {
   // The latest ones by replica id, oldest first. Like `previous_generations`, they end the usage of a lost
   // host.
   std::vector<std::pair<uint64_t, int64_t>> replica_end_times_us;
+  // It was restored in place, and a dropped database of its name may still commit. No agent gets its
+  // assignment until this is cleared.
+  bool is_assignment_withheld = false;
+  // Of a dropped database: the destination of a move that was undecided at the drop. It may have a compute
+  // too.
+  std::string undecided_host;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
-                is_name_history_complete, replaced_id, standby, replica_end_times_us)
+                is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
+                undecided_host)
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.

@@ -18,6 +18,6 @@ is open or the compute does not answer. The count can only fall, because a gatew
 **A dropped database** freed its name at once too, although its compute serves application gateways until its agent stops it or its volume is fenced. It now holds the name until one of those is confirmed,
 or a purge has left fewer than 4 copies. Waiting for the fence alone would block the restore of a database that has lost its quorum. If its host is lost too, `node remove` is the operator's statement that the compute has ended.
 
-**Limits.** A rename that a compute of an older release handed over recorded no name. `db restore --in-place` passes the name before the fence, and only warns after 10 s.
+**Limits.** A rename that a compute of an older release handed over recorded no name. `db restore --in-place` passes the name before the fence, but [starts no compute](../../restore-in-place.md) until then.
 
 **Test.** `test_name_reuse.py`.
