@@ -683,7 +683,9 @@ Api::Result Api::GetCreation(const Call& call) {
   if (const DatabaseRecord* const record = store_.FindDatabase(id);
       record != nullptr && record->replaced_id != 0) {
     reply["replaced_id"] = fmt::format("{:016x}", record->replaced_id);
-    if (!fleet_.WaitUntilFenced(record->replaced_id)) reply["waiting_for"] = kUnfencedWarning;
+    if (const DatabaseRecord* const replaced = store_.FindDatabase(record->replaced_id);
+        replaced != nullptr && replaced->needs_fencing && !nodes_.IsUp(replaced->host))
+      reply["waiting_for"] = kUnfencedWarning;
   }
   return reply;
 }
