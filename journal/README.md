@@ -92,7 +92,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Baseline](baseline.md)
 - [The tail of the on-sale](onsale-tail.md)
 - [The load generator's share of the tail](load-generator.md)
-- [Measurements against release 0.1.0](release-measurements.md)
+- [Measurements against earlier releases](release-measurements.md)
 - [Measuring the on-sale beside bulk work, logins, takeovers and overload](disturbance-benchmarks.md)
 - [The on-sale with random keys, and its roofline](random-key-benchmark.md)
 - [Timing many features beside PostgreSQL](feature-timings.md)

@@ -1,4 +1,4 @@
-# Measurements against release 0.1.0
+# Measurements against earlier releases
 
 A local cluster's storage nodes went from 640 MiB to 64 MiB, and got deltas and a retained log. These runs show what all changes since 0.1.0
 cost together. `docs/performance.md` has the method and the current figures.
@@ -98,3 +98,49 @@ is pgbench's at scale 270 (4 GB). Where two numbers of clients are given, they a
 | sysbench `oltp_read_write`, 192 and 192 clients | 10,191 (9,226-10,667) | 5,042 (4,441-5,372) | 2.0 |
 
 With 32 clients, the hot row does one update for each client and commit round trip: 32 in 0.93 ms, where the target needs 0.84 ms.
+
+## What the correctness fixes after ce991b7 cost
+
+`onsale --scale full --variant peak-only` on `ce991b7` and on `d2beb76`, which lacks the last few fixes of `c96bea4`: alternately, three runs each, in that order. No connection
+closed, no transaction failed, and every check passed. The compute uses about 4% more CPU. The host was contended, so these runs show no difference in latency.
+
+| Figure | `ce991b7` | `d2beb76` |
+| --- | --- | --- |
+| Worst 5-second p99, ms | 35, 369, 15 | 168, 6.5, 3.6 |
+| p50 of the peak, ms | 0.18, 0.22, 0.16 | 0.23, 0.19, 0.17 |
+| p99 of the peak, ms | 3.2, 6.0, 2.6 | 5.3, 3.0, 2.6 |
+| The compute's cores at the peak | 4.35, 4.37, 4.28 | 4.39, 4.55, 4.53 |
+| The virtual CPUs' wait for the host, s | 133, 101, 6 | 109, 29, 4 |
+
+## Against release c96bea4
+
+New clusters now archive by default. The question was whether that and the other changes up to `94d8fa0` slow the on-sale. That commit does not have the default yet,
+so its clusters got `--archive-dir` inside their data directory, which is what the default does. `c96bea4` ran without an archive, as its default is.
+
+`onsale --scale full --variant peak-only --data-mib 1536 --ramp-seconds 45 --peak-seconds 60`, alternately, `c96bea4` first. Each run had a new cluster, and the load generator
+of `94d8fa0`. No connection closed, no transaction failed, and every check passed.
+
+| Figure | `c96bea4` | `94d8fa0`, with an archive |
+| --- | --- | --- |
+| Worst 5-second p99, ms | 4.0, 34, 14 | 6.7, 6.7, 3.4 |
+| That window's first second | 30, 2, 61 | 2, 34, 93 |
+| Stolen CPU in that window, s | 3.0, 0.04, 0.03 | 1.6, 6.7, 0.06 |
+| Stolen CPU in the run, s | 5.5, 2.0, 5.1 | 3.6, 42, 0.8 |
+| p50 of the peak, ms | 0.17, 0.17, 0.15 | 0.14, 0.24, 0.16 |
+| p99 of the peak, ms | 2.4, 2.5, 5.2 | 2.3, 4.1, 2.5 |
+| Slowest write, ms | 76, 117, 84 | 22, 25, 12 |
+| Cores at the peak: compute | 4.50, 4.49, 4.26 | 4.19, 4.32, 4.25 |
+| Gateways | 6.00, 6.02, 5.99 | 6.01, 5.78, 6.02 |
+| Storage | 2.24, 2.30, 2.14 | 2.37, 2.50, 2.43 |
+| Largest size, units | 26, 28, 28 | 25, 29, 28 |
+| Unit-seconds | 2,225, 2,266, 2,172 | 2,143, 2,256, 2,206 |
+| Storage's reads for each transaction, KB | 1.8, 1.8, 1.9 | 2.6, 2.6, 2.6 |
+| Its writes, KB | 5.5, 5.5, 5.5 | 5.9, 5.8, 5.8 |
+| The cluster's directory at the end, GiB | 18.1, 18.1, 18.1 | 19.8, 19.9, 19.8 |
+| The whole case, with loading and checks, s | 137, 133, 142 | 142, 151, 151 |
+
+Latency is no worse. The ranges of the p99 overlap, so these runs do not show a gain either. Storage uses 8% more CPU, and loading and checking take 5 to 18 s longer.
+The archive is the likely cause of both, but no run separated it from the other changes.
+
+Two of the old release's worst windows had almost no stolen CPU, and each of its runs had a write above 75 ms. The new runs had none above 25 ms. The cause is not known.
+`94d8fa0` precedes the session's undo log and the warm standby, so their cost is not in these figures.
