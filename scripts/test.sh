@@ -73,8 +73,8 @@ install_clients() {
 build_release() { build_variant release all -DTUSKER_BUILD_TESTS=ON; }
 run_timing_tests() { run_python_tests release "$worker_count" -m timing tests; }
 run_release_unit_tests() { run_unit_tests release; }
-# These mostly wait for timeouts, so they get more workers.
-run_untimed_tests() { run_python_tests release $((worker_count * 7 / 4)) -m 'not timing' tests; }
+# These mostly wait for timeouts, so they get more workers. Still more would saturate the disk.
+run_untimed_tests() { run_python_tests release $((worker_count * 5 / 4)) -m 'not timing' tests; }
 
 run_lint() {
   cmake -S . -B build/release -G Ninja --log-level=WARNING -DTUSKER_BUILD_TESTS=ON
