@@ -105,6 +105,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [The history checker](history-checker.md)
 - [Differential testing against PostgreSQL](differential-testing.md)
 - [Fuzzing: the leak check, coverage, and long runs](fuzzing.md)
+- [The duration of CI](ci-duration.md)
 - [A review of the design](design-review.md)
 
 ## Bugs
