@@ -3,11 +3,17 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/check.h"
+#include "common/fault_injection.h"
 #include "transaction/engine_core.h"
 #include "transaction/nested_statement.h"
 
 namespace tusker::transaction {
 namespace {
+
+// Every stackless wait leaves undone sequences, whether or not a spilled lock has one, and releasing them
+// wakes the transaction's waiters, which then have their own. Without this limit, the members of a real
+// deadlock would release in turn and none would fail.
+constexpr int kMaxDeadlockReleaseCount = 2;
 
 LockName GetName(const AdvisoryLock& lock) {
   return {lock.key, lock.is_key_pair ? LockKind::kAdvisoryPair : LockKind::kAdvisory};
@@ -21,6 +27,8 @@ RowLockMode GetMode(const AdvisoryLock& lock) {
 struct LockOwner::SpillState {
   TreeId lock_tree = 0;
   int spillable_count = 0;  // Of the requests with a spill key.
+  // Deadlocks answered by releasing unclaimed locks. Only a rerun for a stackless wait keeps the count.
+  int deadlock_release_count = 0;
   // A spilled lock with such a sequence is unclaimed. No claimed request has one.
   SequenceRanges undone_sequences;
   // For each tree, the highest sequence of an implicit lock whose request has been released.
@@ -361,6 +369,7 @@ void LockOwner::UnclaimRequestsFrom(uint32_t first_sequence) {
 
 void LockOwner::UnclaimSpilledLocksFrom(uint32_t first_sequence) {
   if (spill_ == nullptr) return;
+  if (!IsWaiting()) spill_->deadlock_release_count = 0;
   AdvanceSequence();  // SpillImplicitLock needs an undone sequence that has not been released.
   spill_->undone_sequences.Add(first_sequence, next_lock_sequence_);
 }
@@ -381,9 +390,38 @@ void LockOwner::ReleaseUnclaimedRequestsFrom(uint32_t first_sequence) {
   }
 }
 
+LockWait& LockOwner::NewRepeatableWait() {
+  LockWait& wait = NewWait();
+  const Statement& statement = transaction_.GetStatement();
+  bool is_rerun = statement.attempt_number_ > 1;
+  for (const NestedStatement* nested = transaction_.nested_; nested != nullptr; nested = nested->parent_)
+    is_rerun |= nested->attempt_number_ > 1;
+  if (!is_rerun) return wait;
+  wait.has_unclaimed_locks =
+      HasLockTree() && HasUndoneSequences() && spill_->deadlock_release_count < kMaxDeadlockReleaseCount;
+  for (const LockRequest* request = requests_; !wait.has_unclaimed_locks && request != nullptr &&
+                                               request->sequence >= statement.start_.first_lock_sequence;
+       request = request->owner_next) {
+    wait.has_unclaimed_locks = IsUnclaimed(*request);
+  }
+  return wait;
+}
+
+void LockOwner::CompleteWait() {
+  while (!GetCore().locks.TryFinishWait(*wait_)) ParkUntilWaitEnds();
+  const std::unique_ptr<LockWait> wait = SettleWait();
+  if (wait->result != WaitResult::kDeadlock || !wait->has_unclaimed_locks) return ThrowIfFailed(*wait);
+  // They are held out of the statement's order. If the cycle has another cause, the next wait closes it
+  // again.
+  CountRarePath("transaction.unclaimed_locks_released");
+  if (spill_ != nullptr) ++spill_->deadlock_release_count;
+  ReleaseUnclaimedRequestsFrom(transaction_.GetStatement().start_.first_lock_sequence);
+}
+
 // Releases what only earlier attempts of the current statement needed.
 void LockOwner::EndStatement() {
   if (wait_ != nullptr) SettleWait();
+  if (spill_ != nullptr) spill_->deadlock_release_count = 0;
   if (transaction_.statement_->attempt_number_ == 1 && !has_unclaimed_session_locks_ &&
       !HasUndoneSequences()) {
     return;

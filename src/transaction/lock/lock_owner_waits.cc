@@ -27,22 +27,6 @@ LockWait& LockOwner::NewWait() {
   return *wait_;
 }
 
-LockWait& LockOwner::NewRepeatableWait() {
-  LockWait& wait = NewWait();
-  const Statement& statement = transaction_.GetStatement();
-  bool is_rerun = statement.attempt_number_ > 1;
-  for (const NestedStatement* nested = transaction_.nested_; nested != nullptr; nested = nested->parent_)
-    is_rerun |= nested->attempt_number_ > 1;
-  if (!is_rerun) return wait;
-  wait.has_unclaimed_locks = HasLockTree() && HasUndoneSequences();
-  for (const LockRequest* request = requests_; !wait.has_unclaimed_locks && request != nullptr &&
-                                               request->sequence >= statement.start_.first_lock_sequence;
-       request = request->owner_next) {
-    wait.has_unclaimed_locks = IsUnclaimed(*request);
-  }
-  return wait;
-}
-
 // wait_ is queued. Returns once it has ended without an error.
 void LockOwner::AwaitLock() {
   const Statement& statement = transaction_.GetStatement();
@@ -77,16 +61,6 @@ void LockOwner::ParkUntilWaitEnds() {
   NotifyWhenLockWaitEnds([&wait_ended] { wait_ended.Set(); });
   wait_ended.Wait();
   GetCore().parked_waiter_count.fetch_sub(1, std::memory_order_relaxed);
-}
-
-void LockOwner::CompleteWait() {
-  while (!GetCore().locks.TryFinishWait(*wait_)) ParkUntilWaitEnds();
-  const std::unique_ptr<LockWait> wait = SettleWait();
-  if (wait->result != WaitResult::kDeadlock || !wait->has_unclaimed_locks) return ThrowIfFailed(*wait);
-  // They are held out of the statement's order. If the cycle has another cause, the next wait closes it
-  // again.
-  CountRarePath("transaction.unclaimed_locks_released");
-  ReleaseUnclaimedRequestsFrom(transaction_.GetStatement().start_.first_lock_sequence);
 }
 
 void LockOwner::NotifyWhenLockWaitEnds(absl::AnyInvocable<void()> task) {

@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
 #include <deque>
 
 #include "transaction/testing/engine_fixture.h"
@@ -124,6 +127,25 @@ TEST_P(LockTest, DeadlockFailsTheLastWaiter) {
   EXPECT_EQ(lock.get(), "");
   second_.Abort();
   EXPECT_EQ(insert.get(), "");
+}
+
+TEST_P(LockTest, DeadlockOnSpilledLocksFailsAfterFewAttempts) {
+  InsertNumberedRows(80);
+  for (int index = 0; index < 80; ++index)
+    (index < 40 ? first_ : second_).LockRow(tree_, MakeNumberKey(index), RowLockMode::kUpdate);
+  std::atomic<int> attempt_count = 0;
+  const auto lock_and_abort = [&](TestSession& session, int index) {
+    const absl::Cleanup abort = [&] { session.Abort(); };
+    bool is_rerun = false;
+    session.Run([&](Transaction& transaction) {
+      ASSERT_LT(++attempt_count, 20);
+      if (!std::exchange(is_rerun, true)) transaction.TryRerun(RerunReason::kConflict, /*max_frame=*/0);
+      transaction.LockRow(tree_, MakeNumberKey(index), {});
+    });
+  };
+  auto first_lock = StartBlocked(first_, [&] { lock_and_abort(first_, 60); });
+  const std::string second_sqlstate = GetSqlState([&] { lock_and_abort(second_, 20); });
+  EXPECT_EQ(first_lock.get() + second_sqlstate, "40P01");
 }
 
 TEST_P(LockTest, CycleThroughQueueOrderNeedsNoVictim) {
