@@ -137,26 +137,34 @@ def test_a_database_fails_over_although_another_compute_has_taken_its_address(tw
     assert query_value(url, "SELECT id FROM t") == 1
 
 
-def count_writer_wakeups(pid):
-    thread = find_thread(pid, "volume")
+def count_wakeups(thread):
     return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", (thread / "status").read_text(), re.M)[1])
+
+
+def wait_until_idle(thread, idle_seconds):
+    def is_idle():
+        wakeup_count = count_wakeups(thread)
+        time.sleep(idle_seconds)
+        return count_wakeups(thread) == wakeup_count
+
+    wait_until(is_idle)
 
 
 def test_a_new_leader_does_not_wake_an_idle_writer(start_cluster):
     cluster = start_cluster("--gateways", "1")
     cluster.create_database("idle")
     pid = cluster.get_database_status("idle")["pid"]
-
-    def is_writer_idle():
-        wakeup_count = count_writer_wakeups(pid)
-        time.sleep(1.5)
-        return count_writer_wakeups(pid) == wakeup_count
+    writer_thread = find_thread(pid, "volume")
+    # The size controller runs every second until it has returned the unused memory grant, 5 s after the last
+    # work. The report of that and the agent's following check wake writer_thread.
+    wait_until_idle(find_thread(pid, "tusker-compute"), idle_seconds=3)
 
     stop_nodes(cluster, "controller-1")
-    wait_until(is_writer_idle)
-    first_count = count_writer_wakeups(pid)
+    wait_until_idle(writer_thread, idle_seconds=1.5)
+    first_count = count_wakeups(writer_thread)
     start_nodes(cluster, "controller-1")
     find_leader(cluster)
-    wait_until(is_writer_idle)
-    # A probe of the nodes takes at least three: for the notice, the replies and the monitor.
-    assert count_writer_wakeups(pid) - first_count < 3
+    wait_until_idle(writer_thread, idle_seconds=1.5)
+    # A probe of the nodes takes at least three: for the notice, the replies and the monitor. The agent's
+    # health check takes one every 4 to 5 s.
+    assert count_wakeups(writer_thread) - first_count < 3
