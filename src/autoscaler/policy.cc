@@ -31,9 +31,12 @@ constexpr int64_t kMaxJobNs = 15 * kSecond;
 constexpr int64_t kMinQuietBeforeJobNs = 10 * kSecond;
 constexpr int64_t kQuietPerJobFactor = 3;
 constexpr int64_t kBurstEndDelayNs = 150 * kMillisecond;
-// A stream of requests has at least this rate, and has been interrupted if that falls by this factor.
+// A stream of requests has at least this rate, per second of elapsed time or of CPU time, and has been
+// interrupted if its rate falls by this factor.
 constexpr int64_t kMinStreamRequestsPerSecond = 50;
 constexpr int64_t kInterruptionFactor = 4;
+// The end of a job beside a stream divides the CPU time per request by more than this.
+constexpr double kJobCpuFactor = 2;
 constexpr int kNewLoadFactor = 2;
 constexpr double kMaxExcessMissRatio = 0.01;
 
@@ -76,28 +79,43 @@ bool ExceedsMinimumCpu(const Settings& settings, const Inputs& inputs) {
 }
 
 // If a gateway, the network or the application stalls, no work waits here. The requests of several sessions
-// then stop together, whereas a job is a few long statements or the script of one session.
+// then stop or slow together, whereas a job is a few long statements or the script of one session.
 bool IsStreamInterrupted(const State& state, const Inputs& inputs) {
   const int64_t burst_rate =
       state.burst_request_count * kSecond / std::max(state.burst_end_ns - state.burst_start_ns, kSecond);
   const int64_t present_rate =
       state.request_count_since_burst * kSecond / (inputs.now_ns - state.burst_end_ns);
-  return inputs.sessions.session_count > 1 &&
-         burst_rate >= std::max(kMinStreamRequestsPerSecond, kInterruptionFactor * present_rate);
+  const auto get_cpu_seconds_per_request = [](double cpu_seconds, int64_t request_count) {
+    return cpu_seconds / static_cast<double>(std::max<int64_t>(request_count, 1));
+  };
+  const double burst_cost_seconds =
+      get_cpu_seconds_per_request(state.burst_cpu_seconds, state.burst_request_count);
+  const double present_cost_seconds =
+      get_cpu_seconds_per_request(state.cpu_seconds_since_burst, state.request_count_since_burst);
+  const bool is_stream =
+      burst_rate >= kMinStreamRequestsPerSecond || burst_cost_seconds <= 1.0 / kMinStreamRequestsPerSecond;
+  return inputs.sessions.session_count > 1 && is_stream &&
+         (burst_rate >= kInterruptionFactor * present_rate ||
+          burst_cost_seconds <= kJobCpuFactor * present_cost_seconds);
 }
 
 // Returns true if a job has just ended.
-bool UpdateBurst(const Settings& settings, State& state, const Inputs& inputs) {
-  if (state.is_in_burst) state.request_count_since_burst += inputs.request_count;
+bool UpdateBurst(const Settings& settings, State& state, const Inputs& inputs, int64_t interval_ns) {
+  if (!state.is_in_burst) {
+    state.burst_request_count = state.request_count_since_burst = 0;
+    state.burst_cpu_seconds = state.cpu_seconds_since_burst = 0;
+  }
+  state.request_count_since_burst += inputs.request_count;
+  state.cpu_seconds_since_burst += inputs.cpu_cores * static_cast<double>(interval_ns) / kSecond;
   if (ExceedsMinimumCpu(settings, inputs)) {
     if (!std::exchange(state.is_in_burst, true)) {
       state.burst_start_ns = inputs.now_ns;
       state.quiet_before_burst_ns = inputs.now_ns - state.burst_end_ns;
       state.units_before_burst = state.target_units;
-      state.burst_request_count = state.request_count_since_burst = 0;
     }
     state.burst_end_ns = inputs.now_ns;
     state.burst_request_count += std::exchange(state.request_count_since_burst, 0);
+    state.burst_cpu_seconds += std::exchange(state.cpu_seconds_since_burst, 0);
   }
   const int64_t pause_ns = inputs.now_ns - state.burst_end_ns;
   if (!state.is_in_burst || pause_ns < kBurstEndDelayNs) return false;
@@ -174,7 +192,8 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
     state.target_units = inputs.units;
     state.reason = "initial size";
   }
-  const double weight = 1 - std::exp(-static_cast<double>(now_ns - state.last_step_ns) / kCpuAveragingNs);
+  const int64_t interval_ns = now_ns - state.last_step_ns;
+  const double weight = 1 - std::exp(-static_cast<double>(interval_ns) / kCpuAveragingNs);
   state.average_cpu_cores += (inputs.cpu_cores - state.average_cpu_cores) * weight;
   // Load that the maximum has already refused must not cause growth when the maximum is raised later.
   state.average_cpu_cores =
@@ -201,7 +220,7 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   const int peak_units = UpdatePeaks(state.peaks, now_ns, demand.units, hold_ns);
   const int peak_cache_units =
       UpdatePeaks(state.cache_peaks, now_ns, std::min(inputs.cache_units, inputs.units), hold_ns);
-  const bool has_job_ended = UpdateBurst(settings, state, inputs);
+  const bool has_job_ended = UpdateBurst(settings, state, inputs, interval_ns);
   const int units_after_job =
       std::max({state.units_before_burst, peak_cache_units, inputs.memory_units, inputs.min_units});
   const int goal_units = std::max(static_cast<int>(peak_units * kShrinkMargin), inputs.min_units);

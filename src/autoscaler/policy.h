@@ -63,6 +63,8 @@ struct State {
   int64_t quiet_before_burst_ns = 0;
   int64_t burst_request_count = 0;
   int64_t request_count_since_burst = 0;
+  double burst_cpu_seconds = 0;
+  double cpu_seconds_since_burst = 0;
   int units_before_burst = 0;
   int hold_doubling_count = 0;
   int64_t hold_start_ns = 0;

@@ -125,6 +125,32 @@ TEST(PolicyTest, InterruptedRequestsOfSeveralSessionsAreNoJob) {
   EXPECT_EQ(get_units_after_burst(8, 20), 1);
 }
 
+TEST(PolicyTest, RequestRateThatFallsWithCpuUseIsNoJob) {
+  for (const double burst_seconds : {0.3, 2.0, 7.0}) {
+    for (const int later_request_count : {0, 1, 4, 8}) {
+      TraceReplay replay;
+      replay.inputs.sessions.session_count = 8;
+      const auto run_requests = [&](double seconds, int request_count) {
+        replay.inputs.request_count = request_count;
+        replay.Run(seconds, 0.02 * request_count);
+      };
+      run_requests(burst_seconds, 16);
+      run_requests(2, later_request_count);
+      EXPECT_EQ(replay.inputs.units, 2) << burst_seconds << " s, " << later_request_count << " requests";
+    }
+  }
+}
+
+TEST(PolicyTest, JobBesideSteadyRequestsIsNotHeld) {
+  TraceReplay replay;
+  replay.inputs.sessions.session_count = 8;
+  replay.inputs.request_count = 8;
+  replay.Run(2, 1.16);
+  ASSERT_GT(replay.inputs.units, 4);
+  replay.Run(0.3, 0.16);
+  EXPECT_EQ(replay.inputs.units, 1);
+}
+
 TEST(PolicyTest, FrequentBurstsFromIdleAreHeld) {
   TraceReplay replay;
   replay.Run(600, [](double seconds) { return static_cast<int>(seconds) % 10 < 2 ? 4.0 : 0.0; });
