@@ -31,6 +31,8 @@ constexpr int64_t kMaxJobNs = 15 * kSecond;
 constexpr int64_t kMinQuietBeforeJobNs = 10 * kSecond;
 constexpr int64_t kQuietPerJobFactor = 3;
 constexpr int64_t kBurstEndDelayNs = 150 * kMillisecond;
+// When a stall ends, all sessions are idle until their clients have read the replies and sent new requests.
+constexpr int64_t kWaitEndDelayNs = 450 * kMillisecond;
 // A stream of requests has at least this rate, per second of elapsed time or of CPU time, and has been
 // interrupted if its rate falls by this factor.
 constexpr int64_t kMinStreamRequestsPerSecond = 50;
@@ -116,12 +118,21 @@ bool UpdateBurst(const Settings& settings, State& state, const Inputs& inputs, i
     state.burst_end_ns = inputs.now_ns;
     state.burst_request_count += std::exchange(state.request_count_since_burst, 0);
     state.burst_cpu_seconds += std::exchange(state.cpu_seconds_since_burst, 0);
+    state.has_work_waited = false;
+    state.wait_end_ns = 0;
   }
   const int64_t pause_ns = inputs.now_ns - state.burst_end_ns;
   if (!state.is_in_burst || pause_ns < kBurstEndDelayNs) return false;
   const bool may_be_job = MayJobHaveEnded(settings, state, inputs);
-  state.is_in_burst = may_be_job && inputs.sessions.has_unfinished_work && pause_ns <= kMaxJobNs;
-  return may_be_job && !inputs.sessions.has_unfinished_work && !IsStreamInterrupted(state, inputs);
+  bool may_resume = inputs.sessions.has_unfinished_work;
+  if (may_resume) {
+    state.has_work_waited = true;
+  } else if (state.has_work_waited) {
+    if (state.wait_end_ns == 0) state.wait_end_ns = inputs.now_ns;
+    may_resume = inputs.now_ns - state.wait_end_ns < kWaitEndDelayNs;
+  }
+  state.is_in_burst = may_be_job && may_resume && pause_ns <= kMaxJobNs;
+  return may_be_job && !may_resume && !IsStreamInterrupted(state, inputs);
 }
 
 void Grow(const Settings& settings, State& state, int64_t now_ns, const Demand& demand) {

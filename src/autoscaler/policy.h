@@ -65,6 +65,8 @@ struct State {
   int64_t request_count_since_burst = 0;
   double burst_cpu_seconds = 0;
   double cpu_seconds_since_burst = 0;
+  bool has_work_waited = false;  // A step since `burst_end_ns` has seen unfinished work.
+  int64_t wait_end_ns = 0;       // The first later step that saw none, or 0.
   int units_before_burst = 0;
   int hold_doubling_count = 0;
   int64_t hold_start_ns = 0;

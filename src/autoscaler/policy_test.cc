@@ -103,6 +103,8 @@ TEST(PolicyTest, JobDoesNotEndWhileItsWorkWaits) {
   EXPECT_GE(replay.inputs.units, 16);
   TraceReplay endless_wait = replay;
   replay.inputs.sessions.has_unfinished_work = false;
+  replay.Run(0.5, 0.0);
+  EXPECT_GE(replay.inputs.units, 16);  // The clients may still send their next requests.
   replay.Run(0.1, 0.0);
   EXPECT_EQ(replay.inputs.units, 1);
   endless_wait.Run(60, 0.0);

@@ -17,6 +17,9 @@ when they were sampled. And a burst of under a second had its requests divided b
 The policy now also compares the CPU time per request. A slower stream keeps it, whereas the end of a job beside a stream must more than halve it. A burst with at most 20 ms of CPU per request is a stream at any rate.
 All 42 runs then passed. A factor nearer to 1 for the rate was rejected: a burst just above the threshold ends with an arbitrarily small fall. A job that uses less CPU than the stream beside it is now held.
 
+**The end of a stall.** Under the same contention, the storage case failed too (6 of 56 runs of the file). All waiting commits finished together, and a step saw every session idle before the next requests arrived.
+A job whose work has waited now ends no sooner than 0.5 s after the first step without unfinished work. The delay does not restart, since a steady stream beside a job would restart it for ever.
+
 **Cost.** A short burst of many small requests is now held for the usual 30 s, because its end cannot be told from a stall. Counting requests adds one load to each batch of input, and at most 256 increments to each step.
 
 **Tests.** `test_stalled_load.py`, `PolicyTest.JobDoesNotEndWhileItsWorkWaits`, `PolicyTest.InterruptedRequestsOfSeveralSessionsAreNoJob`,
