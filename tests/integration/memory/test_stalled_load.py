@@ -34,8 +34,13 @@ def test_a_stall_does_not_shrink_a_database_under_load(start_cluster, paused_nam
         connection.execute("CREATE TABLE sale (code text)")
         futures = [executor.submit(insert_orders, url, hash_count, stop_event) for _ in range(SESSION_COUNT)]
         try:
+            if "gateway-1" not in paused_names:
+                # Long statements followed by 0.2 s without a request are a finished job. The open
+                # transaction prevents that if this process gets no CPU before the stall.
+                connection.execute("BEGIN")
             wait_until(lambda: connection.execute("SELECT units > 1 FROM tusker_status").fetchone()[0])
             time.sleep(1.5)
+            connection.rollback()
             for signal_number in (signal.SIGSTOP, signal.SIGCONT):
                 for pid in pids:
                     os.kill(pid, signal_number)
