@@ -55,7 +55,8 @@ struct NodeContext {
   BlockCache cache{options.page_cache_bytes};
   StoreResources store_resources{environment.disk, fibers, cache, options,
                                  GetPagesDirectory(options.data_directory)};
-  RunResources run_resources{store_resources, background_workers, [this](const absl::Status& error) {
+  RunResources run_resources{store_resources, background_workers, environment.random,
+                             [this](const absl::Status& error) {
                                fibers.StartOn(environment.loop, [this, error] { fail(error); });
                              }};
   PeerPool peers{

@@ -20,7 +20,8 @@ absl::Status ValidateOptions(const StorageNodeOptions& options) {
   if (options.max_history_length < 1 || options.pages_per_transfer < 1) {
     return absl::InvalidArgumentError("max_history_length and pages_per_transfer must be positive");
   }
-  if (options.runs.pages_per_partition < 1 || options.runs.runs_per_tier < 2 || options.runs.write_bytes < 1)
+  if (!MakeEmptyRunRoot(options.runs)->IsReadable() || options.runs.runs_per_tier < 2 ||
+      options.runs.write_bytes < 1)
     return absl::InvalidArgumentError(
         "runs.pages_per_partition and runs.write_bytes must be positive, and runs.runs_per_tier at least 2");
   if (std::cmp_greater(options.max_delta_bytes, kMaxDeltaRecordBytes) ||

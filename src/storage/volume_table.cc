@@ -39,7 +39,7 @@ std::vector<RequiredFile> ListRequiredFiles(VolumeId volume_id, const StoreRoot&
   std::vector<RequiredFile> files;
   if (root.runs != nullptr) {
     for (const RunFileRecord& file : root.runs->ListFiles())
-      files.push_back({volume_id, GetRunFileName(volume_id, file.number), GetRunFileBytes(file)});
+      files.push_back({volume_id, GetRunFileName(file.owner_id, file.number), GetRunFileBytes(file)});
   } else if (root.page_id_limit > 0) {
     uint64_t slot_count = root.block_count;
     for (const auto* blocks : {&root.image_directories, &root.delta_directories, &root.bitmap_blocks}) {

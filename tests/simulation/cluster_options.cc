@@ -95,6 +95,7 @@ storage::RunOptions MakeSmallRunOptions() {
 storage::RunOptions DrawRunOptions(Generator& generator) {
   return {.is_enabled = true,
           .pages_per_partition = generator.DrawFrom<uint32_t>({4, 16, 256}),
+          .partitions_per_doubling = generator.DrawFrom<uint32_t>({2, 128}),
           .runs_per_tier = generator.DrawFrom<size_t>({2, 4}),
           .max_run_count = generator.DrawFrom<size_t>({8, 64}),
           .merged_bytes_per_saved_read = generator.DrawFrom<uint64_t>({0, 4 * kKiB}),

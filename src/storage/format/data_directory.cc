@@ -70,14 +70,17 @@ absl::Status CheckPageFile(io::Disk& disk, const std::string& path) {
   }
   const auto header = Load<PageFileHeader>(buffer.data());
   if (header.checksum != header.ComputeChecksum()) return absl::OkStatus();
-  return CheckFileFormat(path, {.version = header.format_version, .key_id = header.key_id});
+  const bool is_run_file = path.ends_with(".run") && header.format_version == kRunFormatVersion;
+  return CheckFileFormat(
+      path, {.version = is_run_file ? kFormatVersion : header.format_version, .key_id = header.key_id});
 }
 
 absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory) {
   const std::vector<std::string> names = disk.ListDirectory(directory).value_or(std::vector<std::string>());
   absl::Status status;
   io::ForEachConcurrently(names.size(), kConcurrentCheckCount, [&](size_t index) {
-    if (names[index].ends_with(".pages")) status.Update(CheckPageFile(disk, directory + "/" + names[index]));
+    if (names[index].ends_with(".pages") || names[index].ends_with(".run"))
+      status.Update(CheckPageFile(disk, directory + "/" + names[index]));
   });
   return status;
 }
@@ -93,7 +96,7 @@ absl::Status CheckIdentityFormat(const std::string& path, uint32_t stored_versio
 }  // namespace
 
 std::string GetRunFileName(VolumeId volume_id, uint64_t file_number) {
-  return fmt::format("{}-{}.run", volume_id, file_number);
+  return fmt::format("{}-{:016x}.run", volume_id, file_number);
 }
 
 std::optional<VolumeId> ParseRunFileVolume(std::string_view name) {

@@ -12,7 +12,7 @@ std::optional<VolumeRecord> DecodeVolumeRecord(std::string_view payload) {
   if (!reader.IsValid()) return std::nullopt;
   if (reader.IsAtEnd()) return record;
   std::optional<RunRoot> runs = Decode<RunRoot>(reader.GetRemaining());
-  if (!runs.has_value() || runs->pages_per_partition == 0) return std::nullopt;
+  if (!runs.has_value() || !runs->IsReadable()) return std::nullopt;
   record.root.runs = std::make_shared<const RunRoot>(*std::move(runs));
   return record;
 }

@@ -96,7 +96,7 @@ bool Compactor::StartMerges() {
 absl::Status Compactor::ExecuteMerge(const MergePlan& plan) {
   // A merge has one transfer in flight. Without a backlog it also pauses for as long as each write took, so
   // it yields most when the journal and the misses keep the disk busy.
-  RunWriter writer(files_.GetVolume(), files_.AllocateFileNumber(), [&](int64_t, int64_t duration_ns) {
+  RunWriter writer(files_.GetVolume(), [&](int64_t, int64_t duration_ns) {
     if (!HasBacklog()) resources_.store.fibers.Sleep(duration_ns);
   });
   const auto list_files = [&](uint32_t partition_index) { return files_.ListFiles(partition_index); };
@@ -116,11 +116,11 @@ bool Compactor::CountNextPartition() {
   const auto uncounted = files_.FindUncountedPartition();
   if (!uncounted.has_value()) return false;
   const auto [index, sequence] = *uncounted;
-  const RunVolume& volume = files_.GetVolume();
+  const Partitioning& partitioning = files_.GetVolume().partitioning;
   uint32_t page_count = 0;
   bool is_complete = true;
   const absl::Status status = ScanPages(
-      files_.ListFiles(index), {volume.GetFirstPageId(index), volume.GetFirstPageId(uint64_t{index} + 1)},
+      files_.ListFiles(index), {partitioning.GetFirstPageId(index), partitioning.GetEndPageId(index)},
       [&](std::span<RunCursor* const> cursors) {
         const RunEntryKind kind = cursors.front()->GetEntry().kind;
         page_count += kind != RunEntryKind::kBlank ? 1 : 0;
@@ -133,8 +133,8 @@ bool Compactor::CountNextPartition() {
 
 // The next start removes a file that survives a failure here, or a power loss.
 void Compactor::RemoveReleasedFiles() {
-  for (const uint64_t number : files_.TakeRemovableFiles())
-    resources_.store.disk.Remove(files_.GetVolume().GetFilePath(number)).IgnoreError();
+  for (const RunFileRecord& record : files_.TakeRemovableFiles())
+    resources_.store.disk.Remove(files_.GetVolume().GetFilePath(record)).IgnoreError();
 }
 
 }  // namespace tusker::storage

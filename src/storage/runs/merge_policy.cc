@@ -138,14 +138,13 @@ class MergePlanner {
     if (partition.base != nullptr && partition.base->needs_rewrite) return 1;
     const auto usage = unfolded_usage_.find(index);
     if (usage == unfolded_usage_.end()) return 0;
+    const auto page_capacity = static_cast<uint32_t>(volume_.partitioning.GetPageCapacity(index));
     // Under uniform writes, all partitions would otherwise be due at once.
     const double jitter =
         0.5 + static_cast<double>(HashInteger(partition.folded_sequence << 32 | index) % 1024) / 1024;
-    const double max_bytes =
-        jitter * static_cast<double>(options_.max_delta_bytes) *
-        std::max(partition.page_count, volume_.pages_per_partition / kMinFoldedPageDivisor);
-    const double max_freed_count =
-        std::max(partition.page_count, volume_.pages_per_partition / kMinFreedPageDivisor);
+    const double max_bytes = jitter * static_cast<double>(options_.max_delta_bytes) *
+                             std::max(partition.page_count, page_capacity / kMinFoldedPageDivisor);
+    const double max_freed_count = std::max(partition.page_count, page_capacity / kMinFreedPageDivisor);
     return std::max(static_cast<double>(usage->second.byte_count) / std::max(max_bytes, 1.0),
                     usage->second.freed_page_count / std::max(max_freed_count, 1.0));
   }

@@ -2,8 +2,6 @@
 
 #include <lz4.h>
 
-#include "common/checksum.h"
-
 namespace tusker::storage {
 namespace {
 
@@ -38,13 +36,13 @@ void AppendPiece(std::string& pieces, bool is_image, std::string_view decoded) {
     }
   }
   AppendVarint(pieces,
-               piece.decoded_bytes << 3 | static_cast<uint64_t>(piece.codec) << 1 | (is_image ? 1 : 0));
+               piece.decoded_bytes << 4 | static_cast<uint64_t>(piece.codec) << 1 | (is_image ? 1 : 0));
   AppendLengthPrefixed(pieces, piece.stored);
 }
 
 Piece ReadPiece(ByteReader& reader) {
   const uint64_t header = reader.ReadVarint();
-  return {(header & 1) != 0, static_cast<Codec>(header >> 1 & 3), header >> 3, reader.ReadLengthPrefixed()};
+  return {(header & 1) != 0, static_cast<Codec>(header >> 1 & 7), header >> 4, reader.ReadLengthPrefixed()};
 }
 
 // The result points into `piece` or `buffer`.
@@ -63,11 +61,6 @@ std::optional<std::string_view> DecodePiece(const Piece& piece, std::string& buf
 }
 
 }  // namespace
-
-uint32_t ComputeEntryChecksum(uint64_t lineage_id, const RunEntry& entry, std::string_view pieces) {
-  return ComputeChecksum(pieces) ^
-         static_cast<uint32_t>(HashInteger(HashInteger(lineage_id + entry.page_id) + entry.lsn));
-}
 
 void AppendImagePiece(std::string& pieces, const Block& image) {
   AppendPiece(pieces, /*is_image=*/true, image.GetView());

@@ -1,7 +1,7 @@
 // What a run file stores of one page:
 //
-//   entry: uint32 checksum, pieces, oldest first
-//   piece: varint (decoded length << 3 | codec << 1 | is image), varint stored length, stored bytes
+//   entry: pieces, oldest first, as one sealed block
+//   piece: varint (decoded length << 4 | codec << 1 | is image), varint stored length, stored bytes
 //
 // A decoded piece is a page's image, or a delta: varint base LSN, varint end LSN - base LSN, and records as
 // in pages/delta_block.h. Only the first piece can be an image. So entries merge by concatenating their
@@ -29,10 +29,6 @@ struct RunEntry {
 
   bool operator==(const RunEntry&) const = default;
 };
-
-inline constexpr size_t kEntryChecksumBytes = sizeof(uint32_t);
-
-uint32_t ComputeEntryChecksum(uint64_t lineage_id, const RunEntry& entry, std::string_view pieces);
 
 void AppendImagePiece(std::string& pieces, const Block& image);
 // Returns false unless each of `records`, which must not be empty, continues its predecessor.

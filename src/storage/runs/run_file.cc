@@ -4,21 +4,21 @@
 
 #include <algorithm>
 
-#include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
 #include "storage/format/data_directory.h"
 
 namespace tusker::storage {
 
-std::string RunVolume::GetFilePath(uint64_t file_number) const {
-  return resources.store.directory + "/" + GetRunFileName(volume_id, file_number);
+std::string RunVolume::GetFilePath(const RunFileRecord& record) const {
+  return resources.store.directory + "/" + GetRunFileName(record.owner_id, record.number);
 }
 
 RunFile::RunFile(const RunVolume& volume, const RunFileRecord& record, uint64_t cache_namespace_id,
                  std::optional<RunDirectory> directory)
     : volume_(volume),
       record_(record),
+      sealer_(volume.resources, record),
       cache_namespace_id_(cache_namespace_id),
       directory_(std::move(directory)),
       has_directory_(directory_.has_value()) {}
@@ -32,7 +32,7 @@ RunFile::~RunFile() {
 
 absl::Status RunFile::MakeDamageError(uint64_t offset) const {
   return absl::DataLossError(
-      fmt::format("{} is unreadable or damaged at offset {}", volume_.GetFilePath(record_.number), offset));
+      fmt::format("{} is unreadable or damaged at offset {}", volume_.GetFilePath(record_), offset));
 }
 
 absl::StatusOr<std::string_view> RunFile::ReadBytes(uint64_t offset, uint64_t byte_count,
@@ -43,8 +43,8 @@ absl::StatusOr<std::string_view> RunFile::ReadBytes(uint64_t offset, uint64_t by
     return offset >= window.offset && offset + byte_count <= window.offset + window.byte_count;
   };
   if (!is_in_window()) {
-    const auto file = volume_.resources.open_files.OpenFile(
-        cache_namespace_id_, [&] { return volume_.GetFilePath(record_.number); });
+    const auto file = volume_.resources.open_files.OpenFile(cache_namespace_id_,
+                                                            [&] { return volume_.GetFilePath(record_); });
     if (!file.ok()) return absl::IsResourceExhausted(file.status()) ? file.status() : MakeDamageError(offset);
     window.offset = offset - offset % io::kDirectIoAlignment;
     window.byte_count = 0;
@@ -63,10 +63,17 @@ absl::StatusOr<std::string_view> RunFile::ReadBytes(uint64_t offset, uint64_t by
   return std::string_view(window.buffer.data() + (offset - window.offset), byte_count);
 }
 
+absl::StatusOr<std::string_view> RunFile::ReadBlock(uint64_t offset, uint64_t byte_count,
+                                                    ReadWindow& window) {
+  TUSKER_ASSIGN_OR_RETURN(const std::string_view sealed, ReadBytes(offset, byte_count, window));
+  const std::optional<std::string_view> content = sealer_.OpenBlock(offset, sealed, window.opened_block);
+  if (!content.has_value()) return MakeDamageError(offset);
+  return *content;
+}
+
 absl::StatusOr<std::string_view> RunFile::ReadIndexBytes(uint64_t offset, uint32_t byte_count,
-                                                         uint32_t checksum, ReadWindow& window) {
-  absl::StatusOr<std::string_view> bytes = ReadBytes(offset, byte_count, window);
-  if (bytes.ok() && ComputeChecksum(*bytes, volume_.lineage_id) != checksum) bytes = MakeDamageError(offset);
+                                                         ReadWindow& window) {
+  absl::StatusOr<std::string_view> bytes = ReadBlock(offset, byte_count, window);
   const std::lock_guard lock(mutex_);
   if (bytes.ok()) index_error_offsets_.erase(offset);
   if (absl::IsDataLoss(bytes.status())) {
@@ -79,11 +86,8 @@ absl::StatusOr<std::string_view> RunFile::ReadIndexBytes(uint64_t offset, uint32
 absl::StatusOr<const RunDirectory*> RunFile::ReadDirectory() {
   if (has_directory_) return &*directory_;
   ReadWindow window;
-  auto bytes =
-      ReadIndexBytes(record_.directory_offset, record_.directory_bytes, record_.directory_checksum, window);
-  if (!bytes.ok())
-    bytes = ReadIndexBytes(GetSecondDirectoryOffset(record_), record_.directory_bytes,
-                           record_.directory_checksum, window);
+  auto bytes = ReadIndexBytes(record_.directory_offset, record_.directory_bytes, window);
+  if (!bytes.ok()) bytes = ReadIndexBytes(GetSecondDirectoryOffset(record_), record_.directory_bytes, window);
   TUSKER_RETURN_IF_ERROR(bytes.status());
   std::optional<RunDirectory> directory = Decode<RunDirectory>(*bytes);
   if (!directory.has_value()) return MakeDamageError(record_.directory_offset);
@@ -99,7 +103,7 @@ absl::StatusOr<BlockPointer> RunFile::ReadIndexBlock(const IndexBlockRecord& blo
   if (BlockPointer cached = policy != CachePolicy::kBypass ? cache.Find(key) : nullptr) return cached;
   ReadWindow window;
   TUSKER_ASSIGN_OR_RETURN(const std::string_view bytes,
-                          ReadIndexBytes(block.offset, block.byte_count, block.checksum, window));
+                          ReadIndexBytes(block.offset, block.byte_count, window));
   BlockPointer copy = CopyToBlock(bytes);
   if (policy != CachePolicy::kBypass)
     cache.Insert(key, copy,
@@ -109,13 +113,8 @@ absl::StatusOr<BlockPointer> RunFile::ReadIndexBlock(const IndexBlockRecord& blo
 
 absl::StatusOr<std::string_view> RunFile::ReadPieces(const RunEntry& entry, ReadWindow& window) {
   if (entry.kind == RunEntryKind::kBlank) return std::string_view();
-  if (entry.kind == RunEntryKind::kUnknown || entry.byte_count < kEntryChecksumBytes)
-    return MakeDamageError(entry.offset);
-  TUSKER_ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(entry.offset, entry.byte_count, window));
-  const std::string_view pieces = bytes.substr(kEntryChecksumBytes);
-  if (Load<uint32_t>(bytes.data()) != ComputeEntryChecksum(volume_.lineage_id, entry, pieces))
-    return MakeDamageError(entry.offset);
-  return pieces;
+  if (entry.kind == RunEntryKind::kUnknown) return MakeDamageError(entry.offset);
+  return ReadBlock(entry.offset, entry.byte_count, window);
 }
 
 bool RunFile::HasIndexError() {
@@ -126,8 +125,7 @@ bool RunFile::HasIndexError() {
 absl::Status RunFile::VerifyIndex() {
   for (const uint64_t offset : {record_.directory_offset, GetSecondDirectoryOffset(record_)}) {
     ReadWindow window;
-    TUSKER_RETURN_IF_ERROR(
-        ReadIndexBytes(offset, record_.directory_bytes, record_.directory_checksum, window).status());
+    TUSKER_RETURN_IF_ERROR(ReadIndexBytes(offset, record_.directory_bytes, window).status());
   }
   TUSKER_ASSIGN_OR_RETURN(const RunDirectory* const directory, ReadDirectory());
   for (const IndexBlockRecord& block : directory->index_blocks)
@@ -153,11 +151,16 @@ absl::StatusOr<uint64_t> RunCursor::SeekEntry(uint64_t page_id, uint64_t end_pag
       absl::StatusOr<BlockPointer> content = file_.ReadIndexBlock(*block, policy_);
       if (absl::IsResourceExhausted(content.status())) return content.status();
       block_ = std::move(content).value_or(nullptr);
-      if (block_ != nullptr) reader_ = IndexBlockReader(block_->GetView().substr(0, block->byte_count));
+      if (block_ != nullptr)
+        reader_ = IndexBlockReader(block_->GetView().substr(0, block->byte_count - file_.GetTagBytes()));
       page_id = std::max<uint64_t>(page_id, block->first_page_id);
       last_page_id = block->last_page_id;
     }
     block_end_page_id_ = uint64_t{last_page_id} + 1;
+  }
+  if (block_ == nullptr) {
+    page_id = file_.GetPartitioning().FindPageInSlice(page_id);
+    if (page_id >= block_end_page_id_) return SeekEntry(block_end_page_id_, end_page_id);
   }
   entry_ = {.page_id = static_cast<page::PageId>(page_id)};
   if (block_ != nullptr) entry_ = reader_.SeekEntry(entry_.page_id).value_or(entry_);

@@ -1,18 +1,26 @@
 // An immutable file of entries that ascend by page id:
 //
-//   PageFileHeader, (entries, their index block)..., directory, padding, the directory again, padding
+//   RunFileHeader, (entries, their index block)..., directory, padding, the directory again, padding
 //
-// The volume's record has the directory's checksum, the directory has those of the index blocks, and an
-// entry's checksum is seeded with its index entry.
+// BlockSealer protects each entry, index block and directory. Their stored lengths include its tag.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
+#include "storage/format/disk_format.h"
 #include "storage/pages/page_cache.h"
+#include "storage/runs/block_sealer.h"
 #include "storage/runs/run_index.h"
 #include "storage/runs/run_resources.h"
 
 namespace tusker::storage {
+
+struct RunFileHeader {
+  PageFileHeader common;  // Its `volume_id` is the owner's.
+  uint64_t number = 0;
+  char salt[16] = {};  // Zeros without encryption.
+};
+static_assert(sizeof(RunFileHeader) == 56);
 
 struct IndexBlockRecord {
   page::PageId first_page_id = 0;
@@ -20,8 +28,7 @@ struct IndexBlockRecord {
   Lsn max_lsn = 0;
   uint64_t offset = 0;
   uint32_t byte_count = 0;
-  uint32_t checksum = 0;
-  TUSKER_FIELDS(first_page_id, last_page_id, max_lsn, offset, byte_count, checksum)
+  TUSKER_FIELDS(first_page_id, last_page_id, max_lsn, offset, byte_count)
 };
 
 // A file's entries in one partition.
@@ -43,10 +50,9 @@ struct RunVolume {
   RunResources& resources;
   VolumeId volume_id = 0;
   uint64_t lineage_id = 0;
-  uint32_t pages_per_partition = 0;
+  Partitioning partitioning;
 
-  std::string GetFilePath(uint64_t file_number) const;
-  uint64_t GetFirstPageId(uint64_t partition_index) const { return partition_index * pages_per_partition; }
+  std::string GetFilePath(const RunFileRecord& record) const;
 };
 
 constexpr uint64_t AlignForDirectIo(uint64_t byte_count) {
@@ -67,6 +73,7 @@ struct ReadWindow {
   io::AlignedBuffer buffer;
   uint64_t offset = 0;
   size_t byte_count = 0;
+  std::string opened_block;  // See BlockSealer::OpenBlock.
 };
 
 // Thread-safe. The reads park. They fail with kDataLoss after a read error or a wrong checksum, either of
@@ -79,10 +86,12 @@ class RunFile {
   ~RunFile();
 
   const RunFileRecord& GetRecord() const { return record_; }
+  const Partitioning& GetPartitioning() const { return volume_.partitioning; }
+  size_t GetTagBytes() const { return sealer_.GetTagBytes(); }
   // The result is valid as long as the file.
   absl::StatusOr<const RunDirectory*> ReadDirectory();
   absl::StatusOr<BlockPointer> ReadIndexBlock(const IndexBlockRecord& block, CachePolicy policy);
-  // The result points into `window`.
+  // The result points into `window`, until its next use.
   absl::StatusOr<std::string_view> ReadPieces(const RunEntry& entry, ReadWindow& window);
   // Reads both directories and every index block from the disk.
   absl::Status VerifyIndex();
@@ -97,12 +106,13 @@ class RunFile {
 
  private:
   absl::StatusOr<std::string_view> ReadBytes(uint64_t offset, uint64_t byte_count, ReadWindow& window);
-  absl::StatusOr<std::string_view> ReadIndexBytes(uint64_t offset, uint32_t byte_count, uint32_t checksum,
-                                                  ReadWindow& window);
+  absl::StatusOr<std::string_view> ReadBlock(uint64_t offset, uint64_t byte_count, ReadWindow& window);
+  absl::StatusOr<std::string_view> ReadIndexBytes(uint64_t offset, uint32_t byte_count, ReadWindow& window);
   absl::Status MakeDamageError(uint64_t offset) const;
 
   const RunVolume volume_;
   const RunFileRecord record_;
+  const BlockSealer sealer_;
   const uint64_t cache_namespace_id_;
   std::mutex mutex_;
   absl::btree_set<uint64_t> index_error_offsets_;  // Guarded by `mutex_`.

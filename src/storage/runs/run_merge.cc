@@ -41,10 +41,10 @@ class RunMerge {
       cursors.push_back(&cursor);
       older_files_ = {file + 1, files_.end()};
     }
-    const RunVolume& volume = environment_.volume;
+    const Partitioning& partitioning = environment_.volume.partitioning;
     absl::Status status;
-    TUSKER_RETURN_IF_ERROR(ScanPages(cursors, volume.GetFirstPageId(partition_index),
-                                     volume.GetFirstPageId(uint64_t{partition_index} + 1),
+    TUSKER_RETURN_IF_ERROR(ScanPages(cursors, partitioning.GetFirstPageId(partition_index),
+                                     partitioning.GetEndPageId(partition_index),
                                      [&](std::span<RunCursor* const> page_cursors) {
                                        ConcatenateEntries(page_cursors);
                                        if (page_count_ == pages_.size()) status = WritePages();
@@ -135,7 +135,7 @@ class RunMerge {
 
   bool HasNewerImage(page::PageId page_id) const {
     std::vector<RunFilePointer> files =
-        environment_.list_files(page_id / environment_.volume.pages_per_partition);
+        environment_.list_files(environment_.volume.partitioning.GetPartitionIndex(page_id));
     std::erase_if(files,
                   [&](const RunFilePointer& file) { return file->GetRecord().sequence <= plan_.sequence; });
     return HasImageInRuns(files, page_id);

@@ -13,7 +13,9 @@ struct RunOptions {
   // because their format may still change, and no directory migrates. Enable them only for data that may be
   // discarded, as the CMake option TUSKER_RUN_FILES does.
   bool is_enabled = false;
-  uint32_t pages_per_partition = 4096;  // Of a new volume.
+  // Of a new volume. See Partitioning.
+  uint32_t pages_per_partition = 4096;
+  uint32_t partitions_per_doubling = 128;
   // This many runs of similar size are merged. At least 2. More save writes, and cost reads for each miss.
   size_t runs_per_tier = 4;
   // A volume's log is slowed from half of this on, and its checkpoints wait at this.

@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "io/random.h"
 #include "storage/pages/block_file.h"
 #include "storage/scheduling/worker_pool.h"
 
@@ -32,6 +33,7 @@ class OpenFileCache {
 struct RunResources {
   StoreResources& store;
   WorkerPool& workers;
+  io::Random& random;
   // Stops the node after a failed write. Any thread may call it.
   std::function<void(const absl::Status&)> fail;
   OpenFileCache open_files{store.disk, store.options.runs.max_open_file_count};

@@ -11,15 +11,23 @@ std::vector<RunFilePointer> RunLayout::ListFiles(const RunVolume& volume, uint32
   const auto position = partitions.find(partition_index);
   if (position == partitions.end()) return files;
   const Partition& partition = position->second;
+  const uint64_t first_page_id = volume.partitioning.GetFirstPageId(partition_index);
+  const uint64_t end_page_id = volume.partitioning.GetEndPageId(partition_index);
   files.reserve(runs.size() + 1);
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     const RunFileRecord& record = (*run)->GetRecord();
     if (record.sequence <= partition.folded_sequence) break;
-    if (record.last_page_id >= volume.GetFirstPageId(partition_index) &&
-        record.first_page_id < volume.GetFirstPageId(uint64_t{partition_index} + 1))
-      files.push_back(*run);
+    if (record.last_page_id >= first_page_id && record.first_page_id < end_page_id) files.push_back(*run);
   }
   if (partition.base != nullptr) files.push_back(partition.base);
+  return files;
+}
+
+std::vector<RunFilePointer> RunLayout::ListAllFiles() const {
+  std::vector<RunFilePointer> files = runs;
+  for (const auto& [index, partition] : partitions) {
+    if (partition.base != nullptr) files.push_back(partition.base);
+  }
   return files;
 }
 
@@ -37,7 +45,6 @@ RunSet::RunSet(const RunVolume& volume, const StoreRoot& root)
                                         record.folded_sequence, record.page_count, record.uncounted_sequence};
   }
   layout_.last_sequence = root.runs->last_sequence;
-  last_file_number_ = root.runs->last_file_number;
   max_lsn_ = root.runs->max_lsn;
   run_count_ = layout_.runs.size();
 }
@@ -53,7 +60,7 @@ std::vector<RunFilePointer> RunSet::ListFiles(uint32_t partition_index) const {
 }
 
 std::optional<uint32_t> RunSet::FindPartition(uint64_t partition_index) const {
-  if (volume_.GetFirstPageId(partition_index) >= kPageIdLimit) return std::nullopt;
+  if (volume_.partitioning.GetFirstPageId(partition_index) >= kPageIdLimit) return std::nullopt;
   const std::lock_guard lock(mutex_);
   const auto position = layout_.partitions.lower_bound(partition_index);
   return position != layout_.partitions.end() ? std::optional(position->first) : std::nullopt;
@@ -135,7 +142,8 @@ StoreRoot RunSet::MakeRoot(uint64_t& change_count) {
   };
   const std::lock_guard lock(mutex_);
   change_count = change_count_;
-  RunRoot runs{volume_.pages_per_partition, last_file_number_, layout_.last_sequence, max_lsn_};
+  RunRoot runs{
+      .partitioning = volume_.partitioning, .last_sequence = layout_.last_sequence, .max_lsn = max_lsn_};
   StoreRoot root{.page_id_limit = page_id_limit_};
   for (const RunFilePointer& run : layout_.runs) runs.runs.push_back(publish_file(*run));
   runs.partitions.reserve(layout_.partitions.size());
@@ -167,18 +175,27 @@ bool RunSet::HasSupersededFiles() const {
   return !superseded_files_.empty();
 }
 
-std::vector<uint64_t> RunSet::TakeRemovableFiles() {
-  std::vector<uint64_t> numbers;
+std::vector<RunFileRecord> RunSet::TakeRemovableFiles() {
+  std::vector<RunFileRecord> records;
   std::vector<RunFilePointer> files;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
   for (RunFilePointer& file : released_files_) {
     // The layout no longer has the file, so a count of one cannot rise.
     if (file.use_count() > 1) continue;
-    numbers.push_back(file->GetRecord().number);
+    records.push_back(file->GetRecord());
     files.push_back(std::move(file));
   }
   std::erase(released_files_, nullptr);
-  return numbers;
+  return records;
+}
+
+std::vector<RunFileRecord> RunSet::ListAllRecords() const {
+  std::vector<RunFileRecord> records;
+  const std::lock_guard lock(mutex_);
+  for (const RunFilePointer& file : layout_.ListAllFiles()) records.push_back(file->GetRecord());
+  for (const auto& [change_count, file] : superseded_files_) records.push_back(file->GetRecord());
+  for (const RunFilePointer& file : released_files_) records.push_back(file->GetRecord());
+  return records;
 }
 
 bool RunSet::HasReleasedFiles() const {

@@ -19,6 +19,7 @@ struct Partition {
 struct RunLayout {
   // Those that may have current entries of the partition, newest first.
   std::vector<RunFilePointer> ListFiles(const RunVolume& volume, uint32_t partition_index) const;
+  std::vector<RunFilePointer> ListAllFiles() const;
 
   std::vector<RunFilePointer> runs;  // Oldest first.
   absl::btree_map<uint32_t, Partition> partitions;
@@ -36,7 +37,6 @@ class RunSet {
   std::optional<uint32_t> FindPartition(uint64_t partition_index) const;
   size_t GetRunCount() const { return run_count_; }
   uint64_t GetLastSequence() const;
-  uint64_t AllocateFileNumber() { return ++last_file_number_; }
 
   // `run` has the next sequence. See RunWriter for `image_partitions`.
   void AddRun(const RunFilePointer& run, const RunDirectory& directory,
@@ -57,16 +57,17 @@ class RunSet {
   // Whether a publication would release a file.
   bool HasSupersededFiles() const;
 
-  // Forgets the released files that nothing reads any more, and returns their numbers.
-  std::vector<uint64_t> TakeRemovableFiles();
+  // Forgets the released files that nothing reads any more, and returns their records.
+  std::vector<RunFileRecord> TakeRemovableFiles();
   bool HasReleasedFiles() const;
+  // The current, superseded and released ones.
+  std::vector<RunFileRecord> ListAllRecords() const;
 
  private:
   // Needs `mutex_`.
   void SupersedeFile(RunFilePointer file);
 
   const RunVolume volume_;
-  std::atomic<uint64_t> last_file_number_{0};
   // These change under `mutex_`.
   std::atomic<size_t> run_count_{0};
   std::atomic<uint64_t> change_count_{0};

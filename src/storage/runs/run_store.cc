@@ -9,7 +9,6 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
-#include "storage/format/data_directory.h"
 
 namespace tusker::storage {
 namespace {
@@ -26,9 +25,9 @@ bool HasIndexError(const RunFilePointer& file) { return file->HasIndexError(); }
 RunStore::RunStore(RunResources& resources, VolumeId volume_id, uint64_t lineage_id, StoreRoot root,
                    std::function<std::weak_ptr<CompactionListener>()> get_listener)
     : PageStore(resources.store.cache),
-      volume_{resources, volume_id, lineage_id,
-              root.runs != nullptr ? root.runs->pages_per_partition
-                                   : resources.store.options.runs.pages_per_partition},
+      volume_{
+          resources, volume_id, lineage_id,
+          (root.runs != nullptr ? root.runs : MakeEmptyRunRoot(resources.store.options.runs))->partitioning},
       options_(resources.store.options),
       get_listener_(std::move(get_listener)),
       root_(std::move(root)) {}
@@ -50,7 +49,7 @@ absl::StatusOr<std::shared_ptr<RunStore::State>> RunStore::LoadState() {
 
 absl::StatusOr<BlockPointer> RunStore::Read(page::PageId page_id, const BlockPointer& cached_image) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
-  return ReadPageFromRuns(state->GetFiles().ListFiles(page_id / volume_.pages_per_partition),
+  return ReadPageFromRuns(state->GetFiles().ListFiles(volume_.partitioning.GetPartitionIndex(page_id)),
                           volume_.lineage_id, page_id, cached_image);
 }
 
@@ -58,6 +57,7 @@ absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& r
                                                               size_t max_count, FileFilter filter) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
   const RunSet& run_set = state->GetFiles();
+  const Partitioning& partitioning = volume_.partitioning;
   std::vector<page::PageId> page_ids;
   const auto visit_page = [&](std::span<RunCursor* const> cursors) {
     const auto is_listed = [&](const RunCursor* cursor) {
@@ -66,14 +66,15 @@ absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& r
     if (std::ranges::any_of(cursors, is_listed)) page_ids.push_back(cursors.front()->GetEntry().page_id);
     return page_ids.size() < max_count;
   };
-  for (auto index = run_set.FindPartition(range.first_page_id / volume_.pages_per_partition);
-       index.has_value() && volume_.GetFirstPageId(*index) < range.end_page_id && page_ids.size() < max_count;
+  for (auto index = run_set.FindPartition(partitioning.GetPartitionIndex(range.first_page_id));
+       index.has_value() && partitioning.GetFirstPageId(*index) < range.end_page_id &&
+       page_ids.size() < max_count;
        index = run_set.FindPartition(uint64_t{*index} + 1)) {
     const std::vector<RunFilePointer> files = run_set.ListFiles(*index);
     if (std::ranges::none_of(files, filter)) continue;
     ScanRange part = range;
-    part.first_page_id = std::max(range.first_page_id, volume_.GetFirstPageId(*index));
-    part.end_page_id = std::min(range.end_page_id, volume_.GetFirstPageId(uint64_t{*index} + 1));
+    part.first_page_id = std::max(range.first_page_id, partitioning.GetFirstPageId(*index));
+    part.end_page_id = std::min(range.end_page_id, partitioning.GetEndPageId(*index));
     TUSKER_RETURN_IF_ERROR(ScanPages(files, part, visit_page));
   }
   return page_ids;
@@ -121,7 +122,7 @@ absl::StatusOr<std::vector<page::PageId>> RunStore::WriteRun(std::span<const pag
   // An image hides all older entries, so it must not be written after redo that it lacks.
   TUSKER_RETURN_IF_ERROR(WriteBufferedPages(*state));
   double added_progress = 0;
-  RunWriter writer(volume_, state->GetFiles().AllocateFileNumber(), [&](int64_t byte_count, int64_t) {
+  RunWriter writer(volume_, [&](int64_t byte_count, int64_t) {
     on_written(byte_count, std::exchange(added_progress, 0));
   });
   for (const page::PageId page_id : page_ids) {
@@ -171,7 +172,7 @@ absl::Status RunStore::WriteBufferedPages(State& state) {
     state.buffered_pages.clear();
     state.buffer_charge.Add(-state.buffer_charge.GetBytes());
   };
-  RunWriter writer(volume_, state.GetFiles().AllocateFileNumber(), [](int64_t, int64_t) {});
+  RunWriter writer(volume_, [](int64_t, int64_t) {});
   for (const auto& [page_id, page] : state.buffered_pages) TUSKER_RETURN_IF_ERROR(writer.AddPage(page));
   return FinishRun(state, writer);
 }
@@ -214,12 +215,7 @@ void RunStore::FreeSupersededSpace() {
 
 absl::Status RunStore::VerifyMap() {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
-  const RunLayout layout = state->GetFiles().CopyLayout();
-  std::vector<RunFilePointer> files = layout.runs;
-  for (const auto& [index, partition] : layout.partitions) {
-    if (partition.base != nullptr) files.push_back(partition.base);
-  }
-  for (const RunFilePointer& file : files) {
+  for (const RunFilePointer& file : state->GetFiles().CopyLayout().ListAllFiles()) {
     const absl::Status status = file->VerifyIndex();
     if (!absl::IsDataLoss(status)) TUSKER_RETURN_IF_ERROR(status);
     file->needs_rewrite = !status.ok();
@@ -237,6 +233,8 @@ void RunStore::DeleteFiles() {
   std::unique_lock lock(mutex_);
   if (std::exchange(is_deleted_, true)) return;
   std::shared_ptr<State> state = std::move(state_);
+  std::vector<RunFileRecord> records;
+  if (root_.runs != nullptr) records = root_.runs->ListFiles();
   lock.unlock();
   if (state != nullptr) {
     state->compactor->StopMerging();
@@ -244,13 +242,10 @@ void RunStore::DeleteFiles() {
       if (!resources.fibers.Sleep(kDeletionPauseNs)) return;
     }
     state->compactor->StopMerging();  // Those calls may have started further removals.
+    records = state->GetFiles().ListAllRecords();
     state = nullptr;
   }
-  for (const std::string& name :
-       resources.disk.ListDirectory(resources.directory).value_or(std::vector<std::string>())) {
-    if (ParseRunFileVolume(name) == volume_.volume_id)
-      RemoveFileInSteps(resources, resources.directory + "/" + name);
-  }
+  for (const RunFileRecord& record : records) RemoveFileInSteps(resources, volume_.GetFilePath(record));
 }
 
 bool RunStore::HasUnflushedChanges() const {

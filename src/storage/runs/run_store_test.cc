@@ -88,7 +88,8 @@ class RunStoreTest : public testing::Test {
       .runs = {.pages_per_partition = 128, .write_bytes = 16 * kKiB, .max_open_file_count = 8}};
   StoreResources resources_{io::GetSystemDisk(), fibers_, cache_, options_, directory_.GetPath()};
   WorkerPool workers_{thread_.GetLoop(), 2, "background"};
-  RunResources run_resources_{resources_, workers_, [](const absl::Status& error) { FAIL() << error; }};
+  RunResources run_resources_{resources_, workers_, io::GetSystemRandom(),
+                              [](const absl::Status& error) { FAIL() << error; }};
   std::optional<RunStore> store_;
   PageModel model_;
 };
@@ -174,6 +175,18 @@ TEST_F(RunStoreTest, ADamagedIndexBlockNeverExposesAnOlderPage) {
     });
     EXPECT_TRUE(store_->ListLostPages(0, 100).value().empty());
     ExpectModelPages();
+  });
+}
+
+TEST_F(RunStoreTest, ADamagedIndexBlockOfASliceLosesOnlyPagesOfTheSlice) {
+  RunWithStore([&] {
+    OpenStore({.runs = MakeEmptyRunRoot(options_.runs, 64, 1)});
+    for (const page::PageId page_id : {1022, 65 * 512})
+      store_->Update(std::vector{MakeImage(page_id, 9)}, CachePolicy::kNoFill, IgnoreProgress).value();
+    const RunFileRecord run = PublishAndReopen().runs->runs.back();
+    DamageByte(run, run.directory_offset - 1);
+    EXPECT_TRUE(absl::IsDataLoss(store_->Read(1022, nullptr).status()));
+    EXPECT_EQ(store_->ListLostPages(0, 100).value(), (std::vector<page::PageId>{1022, 1023, 65 * 512}));
   });
 }
 

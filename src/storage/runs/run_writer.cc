@@ -1,10 +1,8 @@
 #include "storage/runs/run_writer.h"
 
 #include "common/check.h"
-#include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
-#include "storage/format/disk_format.h"
 #include "storage/pages/leaf_merge.h"
 
 namespace tusker::storage {
@@ -22,23 +20,24 @@ EncodedPage EncodeImage(page::PageId page_id, const Block& image) {
   return page;
 }
 
-RunWriter::RunWriter(const RunVolume& volume, uint64_t file_number, PaceFunction pace)
+RunWriter::RunWriter(const RunVolume& volume, PaceFunction pace)
     : volume_(volume),
       resources_(volume.resources.store),
       pace_(std::move(pace)),
-      file_number_(file_number),
+      record_(BlockSealer::MakeFileRecord(volume.resources, volume.volume_id)),
+      sealer_(volume.resources, record_),
       cache_namespace_id_(resources_.cache.AllocateNamespaceId()),
       buffer_(AlignForDirectIo(resources_.options.runs.write_bytes)) {}
 
 RunWriter::~RunWriter() {
   if (std::exchange(file_, nullptr) != nullptr)
-    resources_.disk.Remove(volume_.GetFilePath(file_number_)).IgnoreError();
+    resources_.disk.Remove(volume_.GetFilePath(record_)).IgnoreError();
 }
 
 absl::Status RunWriter::AddPage(const EncodedPage& page) {
   if (GetOffset() == 0) TUSKER_RETURN_IF_ERROR(AppendHeader());
   RunEntry entry{page.page_id, page.kind, page.lsn, GetOffset(),
-                 page.kind == RunEntryKind::kBlank ? 0 : kEntryChecksumBytes + page.pieces.size()};
+                 page.kind == RunEntryKind::kBlank ? 0 : sealer_.GetTagBytes() + page.pieces.size()};
   if (index_.GetBytes().empty() || !index_.TryAdd(entry)) {
     TUSKER_RETURN_IF_ERROR(AppendIndexBlock());
     index_record_ = {.first_page_id = entry.page_id};
@@ -49,14 +48,11 @@ absl::Status RunWriter::AddPage(const EncodedPage& page) {
   index_record_.max_lsn = std::max(index_record_.max_lsn, entry.lsn);
   RecordUsage(entry);
   if (entry.byte_count == 0) return absl::OkStatus();
-  char checksum[kEntryChecksumBytes];
-  Store<uint32_t>(checksum, ComputeEntryChecksum(volume_.lineage_id, entry, page.pieces));
-  TUSKER_RETURN_IF_ERROR(AppendBytes({checksum, sizeof checksum}));
-  return AppendBytes(page.pieces);
+  return AppendBlock(page.pieces);
 }
 
 void RunWriter::RecordUsage(const RunEntry& entry) {
-  const uint32_t index = entry.page_id / volume_.pages_per_partition;
+  const uint32_t index = volume_.partitioning.GetPartitionIndex(entry.page_id);
   std::vector<PartitionUsage>& partitions = directory_.partitions;
   if (partitions.empty() || partitions.back().index != index) partitions.push_back({index});
   partitions.back().byte_count += entry.byte_count + kEstimatedIndexEntryBytes;
@@ -69,15 +65,13 @@ absl::StatusOr<RunFilePointer> RunWriter::FinishFile(uint64_t sequence) {
   if (GetOffset() == 0) return RunFilePointer();
   TUSKER_RETURN_IF_ERROR(AppendIndexBlock());
   const std::string directory = Encode(directory_);
-  const RunFileRecord record{.number = file_number_,
-                             .sequence = sequence,
-                             .first_page_id = directory_.index_blocks.front().first_page_id,
-                             .last_page_id = directory_.index_blocks.back().last_page_id,
-                             .directory_offset = GetOffset(),
-                             .directory_bytes = static_cast<uint32_t>(directory.size()),
-                             .directory_checksum = ComputeChecksum(directory, volume_.lineage_id)};
+  record_.sequence = sequence;
+  record_.first_page_id = directory_.index_blocks.front().first_page_id;
+  record_.last_page_id = directory_.index_blocks.back().last_page_id;
+  record_.directory_offset = GetOffset();
+  record_.directory_bytes = directory.size() + sealer_.GetTagBytes();
   for (int copy = 0; copy < 2; ++copy) {
-    TUSKER_RETURN_IF_ERROR(AppendBytes(directory));
+    TUSKER_RETURN_IF_ERROR(AppendBlock(directory));
     TUSKER_RETURN_IF_ERROR(AppendBytes(std::string(AlignForDirectIo(GetOffset()) - GetOffset(), '\0')));
   }
   if (buffered_bytes_ > 0) TUSKER_RETURN_IF_ERROR(WriteBuffer());
@@ -85,12 +79,15 @@ absl::StatusOr<RunFilePointer> RunWriter::FinishFile(uint64_t sequence) {
   file_ = nullptr;
   directory_.index_blocks.shrink_to_fit();
   directory_.partitions.shrink_to_fit();
-  return std::make_shared<RunFile>(volume_, record, cache_namespace_id_, std::move(directory_));
+  return std::make_shared<RunFile>(volume_, record_, cache_namespace_id_, std::move(directory_));
 }
 
 absl::Status RunWriter::AppendHeader() {
-  PageFileHeader header{kRunFileMagic, kRunFormatVersion, volume_.volume_id, volume_.lineage_id};
-  header.checksum = header.ComputeChecksum();
+  RunFileHeader header{
+      {kRunFileMagic, kRunFormatVersion, record_.owner_id, volume_.lineage_id, record_.key_id},
+      record_.number};
+  header.common.checksum = header.common.ComputeChecksum();
+  record_.salt.copy(header.salt, sizeof header.salt);
   return AppendBytes({reinterpret_cast<const char*>(&header), sizeof header});
 }
 
@@ -99,12 +96,16 @@ absl::Status RunWriter::AppendIndexBlock() {
   const std::string_view bytes = index.GetBytes();
   if (bytes.empty()) return absl::OkStatus();
   index_record_.offset = GetOffset();
-  index_record_.byte_count = bytes.size();
-  index_record_.checksum = ComputeChecksum(bytes, volume_.lineage_id);
+  index_record_.byte_count = bytes.size() + sealer_.GetTagBytes();
   directory_.index_blocks.push_back(index_record_);
   resources_.cache.Insert({cache_namespace_id_, index_record_.offset}, CopyToBlock(bytes),
                           BlockCache::kProtected);
-  return AppendBytes(bytes);
+  return AppendBlock(bytes);
+}
+
+absl::Status RunWriter::AppendBlock(std::string_view content) {
+  sealer_.SealBlock(GetOffset(), content, sealed_block_);
+  return AppendBytes(sealed_block_);
 }
 
 absl::Status RunWriter::AppendBytes(std::string_view bytes) {
@@ -121,7 +122,7 @@ absl::Status RunWriter::AppendBytes(std::string_view bytes) {
 absl::Status RunWriter::WriteBuffer() {
   if (file_ == nullptr) {
     TUSKER_ASSIGN_OR_RETURN(
-        file_, resources_.disk.Open(volume_.GetFilePath(file_number_), {.create = true, .direct = true}));
+        file_, resources_.disk.Open(volume_.GetFilePath(record_), {.create = true, .direct = true}));
   }
   const int64_t start_ns = resources_.fibers.GetNowNs();
   TUSKER_RETURN_IF_ERROR(file_->Write(written_bytes_, {buffer_.data(), buffered_bytes_}));

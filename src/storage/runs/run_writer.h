@@ -21,7 +21,7 @@ class RunWriter {
   // Follows each write. May park, to pace the writer.
   using PaceFunction = std::function<void(int64_t byte_count, int64_t duration_ns)>;
 
-  RunWriter(const RunVolume& volume, uint64_t file_number, PaceFunction pace);
+  RunWriter(const RunVolume& volume, PaceFunction pace);
   RunWriter(const RunWriter&) = delete;
   RunWriter& operator=(const RunWriter&) = delete;
   ~RunWriter();
@@ -37,6 +37,7 @@ class RunWriter {
  private:
   uint64_t GetOffset() const { return written_bytes_ + buffered_bytes_; }
   absl::Status AppendBytes(std::string_view bytes);
+  absl::Status AppendBlock(std::string_view content);
   absl::Status AppendHeader();
   absl::Status AppendIndexBlock();
   absl::Status WriteBuffer();
@@ -45,7 +46,9 @@ class RunWriter {
   const RunVolume volume_;
   StoreResources& resources_;
   const PaceFunction pace_;
-  const uint64_t file_number_;
+  RunFileRecord record_;
+  const BlockSealer sealer_;
+  std::string sealed_block_;
   const uint64_t cache_namespace_id_;
   std::unique_ptr<io::File> file_;  // Set from the first write until the file is finished.
   const io::AlignedBuffer buffer_;
