@@ -1,0 +1,88 @@
+// The API's routes for clones, restores and archives.
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include "archive/restore_point.h"
+#include "common/crypto.h"
+#include "common/status.h"
+#include "controller/api_call.h"
+#include "controller/clone_plan.h"
+
+namespace tusker::controller {
+
+using nlohmann::json;
+
+Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr<SeedPlan>()> make_plan) {
+  const bool is_in_place = call.body.value("in_place", false);
+  if (is_in_place) TUSKER_RETURN_IF_ERROR(CheckKeys(call.body, "time in_place", "field"));
+  // Like the password, the id is the same for every attempt.
+  Fleet::Creation creation{Load<uint64_t>(ComputeSha256(call.receipt.salt).data()) | 1,
+                           is_in_place ? call.arguments[0] : call.body.at("name").get<std::string>(),
+                           ParseSettings(call.body), call.password};
+  Receipt receipt = call.receipt;
+  if (!call.is_applied) {
+    if (is_in_place) {
+      // With NAME.ID, the source is an earlier database of the name.
+      creation.name = DatabaseReference::Parse(creation.name).name;
+      const DatabaseRecord* const replaced = store_.FindLiveDatabase(creation.name);
+      if (replaced == nullptr) {
+        return absl::NotFoundError(fmt::format(
+            "no database \"{0}\" serves, so none can be replaced; restore it with --to {0}", creation.name));
+      }
+      creation.replaced_id = replaced->assignment.database_id;
+    }
+    TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan, make_plan());
+    if (std::optional<int>& retention_seconds = creation.settings.archive_retention_seconds;
+        !retention_seconds)
+      retention_seconds = archives_.FindRetentionSeconds(plan.settings.database_id);
+    receipt.restored_moment = plan.moment;
+    TUSKER_RETURN_IF_ERROR(seeder_.StartSeeding(creation, plan, receipt));
+  }
+  TUSKER_RETURN_IF_ERROR(seeder_.GetProgress(creation.id).status());
+  const DatabaseRecord* const record = store_.FindDatabase(creation.id);
+  if (record == nullptr) return absl::FailedPreconditionError("the new database was dropped");
+  json reply = {{"id", fmt::format("{:016x}", creation.id)}};
+  if (!is_in_place) reply["url"] = FormatUrl(record->assignment, call.password);
+  if (const std::optional<RestoredMoment>& moment = receipt.restored_moment) {
+    reply["restored_time"] = archive::FormatTime(moment->time_us);
+    reply["lacks_later_commits"] = moment->lacks_later_commits;
+  }
+  return reply;
+}
+
+Api::Result Api::CloneDatabase(const Call& call) {
+  return StartSeeding(call, [&]() -> absl::StatusOr<SeedPlan> {
+    TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord source, fleet_.GetReadyDatabase(call.arguments[0]));
+    return PlanClone(nodes_, source);
+  });
+}
+
+Api::Result Api::RestoreDatabase(const Call& call) {
+  const int64_t time_us =
+      call.body.at("time") == "latest" ? archive::kLatestTimeUs : ParseTimeUs(call.body, "time");
+  return StartSeeding(call, [&] { return archives_.PlanRestore(call.arguments[0], time_us); });
+}
+
+Api::Result Api::GetArchive(const Call& call) { return archives_.DescribeArchive(call.arguments[0]); }
+
+Api::Result Api::GetCreation(const Call& call) {
+  constexpr const char* kStageNames[] = {"copying pages", "applying log", "complete"};
+  control::DatabaseId id = 0;
+  if (!absl::SimpleHexAtoi(call.arguments[0], &id))
+    return absl::InvalidArgumentError("a database's id has 16 hexadecimal digits");
+  TUSKER_ASSIGN_OR_RETURN(const Seeder::Progress progress, seeder_.GetProgress(id));
+  json reply = {
+      {"stage", progress.is_archiving ? "archiving" : kStageNames[static_cast<int>(progress.stage)]},
+      {"done_bytes", progress.done_bytes},
+      {"total_bytes", progress.total_bytes}};
+  if (const DatabaseRecord* const record = store_.FindDatabase(id);
+      record != nullptr && record->replaced_id != 0) {
+    reply["replaced_id"] = fmt::format("{:016x}", record->replaced_id);
+    if (const DatabaseRecord* const replaced = store_.FindDatabase(record->replaced_id);
+        replaced != nullptr && replaced->needs_fencing && !nodes_.IsUp(replaced->host))
+      reply["waiting_for"] = kUnfencedWarning;
+  }
+  return reply;
+}
+
+}  // namespace tusker::controller
