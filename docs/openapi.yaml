@@ -19,7 +19,7 @@ paths:
       responses: &responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}
         default: &error
-          description: 400 for bad input, 401, 404, 409 for a conflict with the current state, 500 or 503.
+          description: 400 for bad input, 401, 403 outside the token's scope, 404, 409 for a conflict with the current state, 500 or 503.
           content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
     post:
       summary: Register a storage node
@@ -250,6 +250,59 @@ paths:
       - {name: id, in: path, required: true, schema: {type: integer}}
     delete:
       summary: Cancel a schedule
+      responses: *responses
+  /v1/databases/{name}/sessions:
+    parameters: *name
+    get:
+      summary: List `sessions` with their `wait` and `blocked_by`, blockers first, and their `total_count`
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
+      responses: *responses
+  /v1/databases/{name}/sessions/{pid}/cancel:
+    parameters: &session
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: pid, in: path, required: true, schema: {type: integer}}
+    post:
+      summary: Cancel a session's statement. A repeated request cancels the statement that runs then.
+      responses: *responses
+  /v1/databases/{name}/sessions/{pid}/terminate:
+    parameters: *session
+    post:
+      summary: End a session. A repeated request may get 404.
+      responses: *responses
+  /v1/databases/{name}/restart:
+    parameters: *name
+    post:
+      summary: Kill the compute. The reply follows its exit, and its successor starts by itself.
+      responses: *responses
+  /v1/tokens:
+    get:
+      summary: List the scoped tokens, without their secrets
+      responses: *responses
+    post:
+      summary: Create a token. Only this reply has the `token`.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, scope]
+              properties:
+                name: {type: string}
+                scope: {type: string, enum: [read, resize, admin]}
+                database: {type: string, description: A glob for the names of its databases.}
+      responses: *responses
+  /v1/tokens/{name}:
+    parameters: *name
+    delete:
+      summary: Revoke a token
+      responses: *responses
+  /v1/audit:
+    get:
+      summary: List the latest `entries` of the audit log, oldest first
+      parameters:
+        - {name: database, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
       responses: *responses
 components:
   schemas:

@@ -77,6 +77,8 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [A warm standby](warm-standby.md)
 - [The fleet](fleet.md)
 - [The CPU of an idle cluster](idle-cpu.md)
+- [Wait events and activity metrics](wait-events.md)
+- [Scoped tokens and the audit log](scoped-tokens.md)
 - [Rolling upgrade](rolling-upgrade.md)
 - [Packaging, and the first trial as a user](packaging.md)
 

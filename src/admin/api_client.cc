@@ -25,15 +25,6 @@ constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
 constexpr size_t kMaxNameBytes = 63;
 constexpr char kPendingSuffix[] = ".pending";
 
-std::string EscapePathSegment(const std::string& text) {
-  std::string escaped;
-  for (const unsigned char byte : text) {
-    const bool is_plain = absl::ascii_isalnum(byte) || byte == '_' || byte == '-';
-    escaped += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
-  }
-  return escaped;
-}
-
 std::string GetUnqualifiedName(const std::string& reference) {
   return reference.substr(0, reference.find('.'));
 }
@@ -65,6 +56,15 @@ std::string GenerateIdempotencyKey() {
 }
 
 }  // namespace
+
+std::string EscapeUrlComponent(const std::string& text) {
+  std::string escaped;
+  for (const unsigned char byte : text) {
+    const bool is_plain = absl::ascii_isalnum(byte) || byte == '_' || byte == '-';
+    escaped += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return escaped;
+}
 
 ApiClient::ApiClient(ApiEndpoint endpoint) : endpoint_(std::move(endpoint)) {
   const bool uses_tls = std::any_of(endpoint_.urls.begin(), endpoint_.urls.end(),
@@ -128,13 +128,15 @@ std::map<std::string, bool> ApiClient::ProbeControllers() {
 }
 
 std::string ApiClient::GetDatabasePath(const std::string& name) {
-  return "/v1/databases/" + EscapePathSegment(name);
+  return "/v1/databases/" + EscapeUrlComponent(name);
 }
 
-std::string ApiClient::GetNodePath(const std::string& name) { return "/v1/nodes/" + EscapePathSegment(name); }
+std::string ApiClient::GetNodePath(const std::string& name) {
+  return "/v1/nodes/" + EscapeUrlComponent(name);
+}
 
 std::string ApiClient::GetUrlPath(const std::string& name, const std::string& suffix) const {
-  const std::string file_name = "/" + EscapePathSegment(name) + suffix;
+  const std::string file_name = "/" + EscapeUrlComponent(name) + suffix;
   // The newest file, or else the first directory. A missing file has the lowest time.
   return std::ranges::max(endpoint_.url_directories, {},
                           [&](const std::string& directory) {

@@ -20,6 +20,9 @@ struct ApiEndpoint {
   std::vector<std::string> url_directories;
 };
 
+// For a path segment or a query value.
+std::string EscapeUrlComponent(const std::string& text);
+
 // A blocking, thread-safe client of the controller's HTTP API. Failures throw std::runtime_error.
 class ApiClient {
  public:

@@ -95,6 +95,7 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
     if (const auto space = Decode<control::StorageSpace>(message.payload)) storage_.SetSpace(*space);
   }
   AnswerControllerCall(channel, message);
+  AnswerSessionCall(channel, message);
   rpc::AnswerCall<control::ConfirmGeneration>(channel, message, [this](const auto& request) -> Acknowledged {
     const std::shared_ptr<rpc::Channel> controller = controller_->GetChannel();
     if (controller == nullptr) return absl::UnavailableError("no controller is reachable");
@@ -174,6 +175,7 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
     controller_->SendHeartbeatSoon();
   // A report shows activity, so the next check does not wait for the interval of an idle compute.
   if (compute->next_check_ns != io::kNoDeadline) compute->next_check_ns = 0;
+  compute->idle_description.reset();
   const uint64_t old_sequence = std::exchange(compute->report, report).request_sequence;
   unreported_ids_.insert(id);
   // Without a new request, what the report holds may predate a grant that is on its way.
@@ -195,6 +197,7 @@ void Agent::HandleClose(rpc::Channel& channel) {
   usage_->ReportSoon();
   cpu_limiter_.Release(owner.mapped());
   compute->channel.reset();
+  compute->idle_description.reset();
   compute->report = {};
 }
 

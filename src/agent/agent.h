@@ -69,6 +69,11 @@ class Agent {
     int64_t page_access_count = 0;    // At the last check.
     bool is_restart_blocked = false;  // It hangs, and this host cannot open its volume.
     std::optional<int64_t> kill_time_ns;
+    std::string restart_request_id;           // Of the last RestartCompute.
+    uint64_t activity_version = 0;            // At the last check or scrape.
+    std::optional<int64_t> activity_time_ns;  // When that last changed.
+    // From the last check, while the database is idle. A scrape uses it, and does not wake the compute.
+    std::unique_ptr<control::ComputeDescription> idle_description;
   };
 
   // The controller's latest word on a database, until it has been applied.
@@ -134,6 +139,16 @@ class Agent {
   absl::Status PromoteStandby(Compute& compute, const control::Assignment& assignment,
                               PendingUpdate& pending);
   void DescribeReplicas(control::Heartbeat& heartbeat) const;
+
+  // In agent_sessions.cc.
+  void AnswerSessionCall(rpc::Channel& channel, const rpc::Message& message);
+  // Parks until the process has exited.
+  absl::Status RestartCompute(control::DatabaseId id, const std::string& request_id);
+
+  // In agent_metrics.cc.
+  static void RecordActivity(Compute& compute, const control::ComputeDescription& description);
+  static bool WasActiveWithin(const Compute& compute, int64_t period_ns);
+  control::ComputeDescription DescribeForScrape(control::DatabaseId id);
 
   // In agent_health.cc.
   [[noreturn]] void CheckComputesPeriodically();

@@ -11,6 +11,8 @@ namespace {
 using Kind = control::ComputeFault::Kind;
 
 constexpr int64_t kTickNs = 250 * kMillisecond;
+// After this long without an active session, the checks also collect what a scrape needs.
+constexpr int64_t kMinIdleNs = 10 * kSecond;
 constexpr int64_t kHangTimeoutNs = 2 * kSecond;
 // A process that is runnable may only lack a CPU or be paging, and a restart would add to the overload.
 constexpr int64_t kRunnableHangTimeoutNs = 15 * kSecond;
@@ -64,8 +66,11 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
   const std::shared_ptr<rpc::Channel> channel = compute->channel;
   if (channel != nullptr) {
     SendStorageShare(*compute);
-    channel->StartCall(control::DescribeCompute::kType, Encode(control::DescribeCompute{id}),
-                       2 * kRunnableHangTimeoutNs, [probe](absl::StatusOr<std::string_view> reply) {
+    const control::DescribeCompute request{
+        .database_id = id,
+        .includes_space_usage = compute->report.held_units == 1 && !WasActiveWithin(*compute, kMinIdleNs)};
+    channel->StartCall(control::DescribeCompute::kType, Encode(request), 2 * kRunnableHangTimeoutNs,
+                       [probe](absl::StatusOr<std::string_view> reply) {
                          if (reply.ok()) probe->description = Decode<control::ComputeDescription>(*reply);
                          probe->finished.Set();
                        });
@@ -76,6 +81,7 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
   };
   // Counting ticks leaves out the time for which the agent itself, or its whole machine, was paused.
   for (int64_t silence_ns = 0; is_silent(); silence_ns += kTickNs) {
+    if (silence_ns > 0) compute->idle_description.reset();
     if (silence_ns >= kRunnableHangTimeoutNs ||
         (silence_ns >= kHangTimeoutNs && channel != nullptr && !compute->process->IsRunnable())) {
       // A restart closes every session, so it waits until a successor could serve. A standby has
@@ -98,7 +104,13 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
     compute->process->Restart();
   const control::ComputeStatus& status = probe->description->status;
   const int64_t access_count = status.page_hits + status.page_misses;
-  return std::exchange(compute->page_access_count, access_count) == access_count && status.units == 1;
+  const bool is_idle =
+      std::exchange(compute->page_access_count, access_count) == access_count && status.units == 1;
+  RecordActivity(*compute, *probe->description);
+  compute->idle_description.reset();
+  if (is_idle && probe->description->space_usage && !WasActiveWithin(*compute, kMinIdleNs))
+    compute->idle_description = std::make_unique<control::ComputeDescription>(*std::move(probe->description));
+  return is_idle;
 }
 
 void Agent::DetectStalledLoad(Compute& compute) {

@@ -1,13 +1,53 @@
 // The metrics of a host and of its computes.
 #include "agent/agent.h"
+#include "io/fiber.h"
 #include "io/parallel.h"
 
 namespace tusker::agent {
 namespace {
 
 constexpr size_t kMaxFiberCount = 32;
+// A database has its 90 series of activity for this long after a session was active.
+constexpr int64_t kActivityRetentionNs = 300 * kSecond;
+
+void AddActivitySamples(const std::string& database_name, const control::ComputeActivity& activity,
+                        std::vector<service::Sample>& samples) {
+  const std::pair<std::string, std::string> label = {"database", database_name};
+  const auto add_sample = [&](const char* name, auto value) {
+    samples.push_back({name, static_cast<double>(value), {label}});
+  };
+  add_sample("tusker_compute_transactions_total", activity.transaction_count);
+  add_sample("tusker_compute_cpu_seconds_total", static_cast<double>(activity.cpu_ns) / kSecond);
+  add_sample("tusker_compute_cpu_throttled_seconds_total",
+             static_cast<double>(activity.throttled_ns) / kSecond);
+  add_sample("tusker_compute_log_bytes_total", activity.log_bytes);
+  for (const auto& [error_class, count] : activity.error_counts)
+    samples.push_back(
+        {"tusker_compute_errors_total", static_cast<double>(count), {label, {"class", error_class}}});
+  for (const auto& [wait, seconds] : activity.wait_seconds)
+    samples.push_back({"tusker_compute_wait_seconds_total", seconds, {label, {"wait", wait}}});
+  samples.push_back({"tusker_compute_statement_seconds", 0, {label}, activity.statement_latency});
+  samples.push_back({"tusker_compute_commit_seconds", 0, {label}, activity.commit_latency});
+  samples.push_back({"tusker_compute_page_read_seconds", 0, {label}, activity.page_read_latency});
+}
 
 }  // namespace
+
+void Agent::RecordActivity(Compute& compute, const control::ComputeDescription& description) {
+  if (std::exchange(compute.activity_version, description.activity_version) != description.activity_version)
+    compute.activity_time_ns = io::GetMonotonicNs();
+}
+
+bool Agent::WasActiveWithin(const Compute& compute, int64_t period_ns) {
+  return compute.activity_time_ns && io::GetMonotonicNs() - *compute.activity_time_ns < period_ns;
+}
+
+control::ComputeDescription Agent::DescribeForScrape(control::DatabaseId id) {
+  if (const Compute* const compute = FindCompute(id);
+      compute != nullptr && compute->idle_description != nullptr)
+    return *compute->idle_description;
+  return *DescribeCompute({.database_id = id, .includes_space_usage = true});
+}
 
 std::vector<service::Sample> Agent::CollectMetrics() {
   std::vector<service::Sample> samples;
@@ -38,9 +78,8 @@ std::vector<service::Sample> Agent::CollectMetrics() {
   for (const auto& [id, compute] : computes_) ids.push_back(id);
   io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
     const control::DatabaseId id = ids[index];
-    const control::ComputeDescription description =
-        *DescribeCompute({.database_id = id, .includes_space_usage = true});
-    const Compute* const compute = FindCompute(id);
+    const control::ComputeDescription description = DescribeForScrape(id);
+    Compute* const compute = FindCompute(id);
     if (compute == nullptr) return;
     const auto add_sample = [&](const char* name, auto value) {
       samples.push_back(
@@ -59,6 +98,11 @@ std::vector<service::Sample> Agent::CollectMetrics() {
     add_sample("tusker_compute_exits_total", compute->process->GetExitCount());
     add_sample("tusker_compute_granted_memory_bytes", budget_.GetShare(id).GetBytes());
     if (!description.waiting_for.empty()) return;
+    RecordActivity(*compute, description);
+    if (description.activity && WasActiveWithin(*compute, kActivityRetentionNs)) {
+      AddActivitySamples(compute->config.assignment.database_name, *description.activity, samples);
+      add_sample("tusker_compute_max_units", description.status.max_units);
+    }
     const control::ComputeStatus& status = description.status;
     add_sample("tusker_compute_units", status.units);
     add_sample("tusker_compute_target_units", status.target_units);

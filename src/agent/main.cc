@@ -96,8 +96,12 @@ int main(int argument_count, char** arguments) {
   std::unique_ptr<io::Listener> metrics;
   loop.SpawnFiber([&] {
     service::ExitOnError(agent.Start());
-    metrics = service::ExitOnError(service::ServeMetrics(io::MakeSystemEnvironment(loop), metrics_options,
-                                                         [&] { return agent.CollectMetrics(); }));
+    metrics =
+        service::ExitOnError(service::ServeMetrics(io::MakeSystemEnvironment(loop), metrics_options, [&] {
+          std::vector<service::Sample> samples = agent.CollectMetrics();
+          service::AddDiskSamples(options.data_directory, samples);
+          return samples;
+        }));
   });
   loop.Run();
 }

@@ -8,6 +8,7 @@
 
 #include "buffer/pool_state.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 
 namespace tusker::buffer {
 namespace {
@@ -91,6 +92,7 @@ void BufferPool::AdmitWrite() {
   const absl::Cleanup stop_parking = [&] {
     if (may_park) queue.AddParkedCount(-1);
   };
+  const io::WaitEventScope wait_event(io::WaitEvent::kLogSpace);
   state_->volume->WaitForLogSpace();
   state_->uncommitted_pages.WaitForRoom(max_page_count);
 }

@@ -8,7 +8,9 @@
 #include "common/check.h"
 #include "common/error.h"
 #include "common/fault_injection.h"
+#include "common/process_metrics.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 
 namespace tusker::buffer {
 namespace {
@@ -52,8 +54,9 @@ void PageLoader::StartRead(Frame& frame) {
                          [&frame, lifetime = pool_.lifetime, start_ns = io::GetMonotonicNs(),
                           this](absl::StatusOr<std::string_view> content) {
                            lifetime->RunIfAlive([&] {
-                             read_time_ns_.fetch_add(io::GetMonotonicNs() - start_ns,
-                                                     std::memory_order_relaxed);
+                             const int64_t duration_ns = io::GetMonotonicNs() - start_ns;
+                             RecordLatency(Latency::kPageRead, duration_ns);
+                             read_time_ns_.fetch_add(duration_ns, std::memory_order_relaxed);
                              FinishRead(frame, content);
                            });
                          });
@@ -80,6 +83,7 @@ Frame* PageLoader::TryAcquireFrame(const PageRequest& request) {
 }
 
 void PageLoader::WaitForFrame(const PageRequest& request) {
+  const io::WaitEventScope wait_event(io::WaitEvent::kBufferFrame);
   CountRarePath("buffer_wait_for_frame");
   pool_.volume->RequestFlush(pool_.volume->GetAppendedLsn());
   parked_latch_count_ += request.held_latch_count;
@@ -110,6 +114,7 @@ OptimisticPage PageLoader::WaitForPage(const PageRequest& request) {
       if (is_loading && request.pool_for_miss_scope != nullptr)
         MissScope::NotifyMiss(*request.pool_for_miss_scope);
       if (request.held_latch_count > 0) parked_latch_count_ += request.held_latch_count;
+      const io::WaitEventScope wait_event(is_loading ? io::WaitEvent::kPageRead : io::WaitEvent::kPageLatch);
       pool_.frames.ParkOnLatch(*frame, version);
       if (request.held_latch_count > 0) parked_latch_count_ -= request.held_latch_count;
       continue;
@@ -120,6 +125,7 @@ OptimisticPage PageLoader::WaitForPage(const PageRequest& request) {
         ThrowError(sqlstate::kSystemError, "could not read page {}: no storage node delivered it in time",
                    request.page_id);
       }
+      const io::WaitEventScope wait_event(io::WaitEvent::kPageRead);
       io::SleepFor(kFailedReadIntervalNs);
       known_failed_read_count = failed_read_count_.load();
     }
@@ -144,6 +150,7 @@ bool PageLoader::WaitForParkedLatches() {
   };
   if (has_room()) return false;
   CountRarePath("buffer_wait_for_parked_latches");
+  const io::WaitEventScope wait_event(io::WaitEvent::kBufferFrame);
   while (!has_room()) io::SleepFor(kRetryIntervalNs);
   return true;
 }

@@ -6,6 +6,7 @@
 
 #include "common/units.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 
 namespace tusker::buffer {
 namespace {
@@ -43,6 +44,7 @@ bool WriterQueue::State::WakeWriters(bool checks_interruptions) {
 }
 
 void WriterQueue::Enqueue(memory::WaitCallbacks callbacks) {
+  io::SetStacklessWaitEvent(io::WaitEvent::kLogSpace);
   {
     const std::lock_guard lock(state_->mutex);
     state_->writers.push_back(std::move(callbacks));

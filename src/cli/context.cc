@@ -18,7 +18,12 @@ using nlohmann::json;
 std::string FormatField(const std::string& name, const json& object) {
   const json value = object.value(name, json());
   if (value.is_null()) return "-";
-  if (value.is_string()) return value;
+  if (value.is_string()) {
+    // A client's text must not break the table's lines or control the terminal.
+    std::string text = value;
+    std::ranges::replace_if(text, absl::ascii_iscntrl, ' ');
+    return text;
+  }
   if (name == "copies") {
     std::string text;
     for (const json& copy : value) {
@@ -122,6 +127,9 @@ admin::ApiClient& Context::GetApi() {
 void Context::PrintRows(const json& document, const std::string& rows_key,
                         const std::vector<std::string>& columns) const {
   if (prints_json_) return fmt::print("{}\n", document.dump(2));
+  if (const size_t total_count = document.value("total_count", 0); total_count > document.at(rows_key).size())
+    fmt::print(stderr, "showing {} of {} {}; --limit shows more\n", document.at(rows_key).size(), total_count,
+               rows_key);
   std::vector<std::vector<std::string>> lines(1);
   for (const std::string& column : columns) {
     lines[0].push_back(
@@ -144,7 +152,10 @@ void Context::PrintRows(const json& document, const std::string& rows_key,
 
 void Context::PrintFields(const json& object) const {
   if (prints_json_) return fmt::print("{}\n", object.dump(2));
-  for (const auto& [name, value] : object.items()) fmt::print("{:<24} {}\n", name, FormatField(name, object));
+  for (const auto& [name, value] : object.items()) {
+    // "tusker top" presents the counters in "activity".
+    if (name != "activity") fmt::print("{:<24} {}\n", name, FormatField(name, object));
+  }
 }
 
 }  // namespace tusker::cli

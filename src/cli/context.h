@@ -47,6 +47,8 @@ class Context {
 void AddClusterCommands(CLI::App& app, Context& context);
 void AddConfigureCommand(CLI::App& app);
 void AddDatabaseCommands(CLI::App& app, Context& context);
+void AddSessionCommands(CLI::App& database_group, Context& context);
+void AddAccessCommands(CLI::App& app, Context& context);
 void AddUpgradeCommand(CLI::App& app, Context& context);
 void AddUsageCommand(CLI::App& app, Context& context);
 void AddDumpCommand(CLI::App& app, Context& context);

@@ -37,6 +37,8 @@ int main(int argument_count, char** arguments) {
   cli::AddClusterCommands(app, context);
   cli::AddConfigureCommand(app);
   cli::AddDatabaseCommands(app, context);
+  cli::AddSessionCommands(*app.get_subcommand("db"), context);
+  cli::AddAccessCommands(app, context);
   cli::AddUpgradeCommand(app, context);
   cli::AddUsageCommand(app, context);
   cli::AddDumpCommand(app, context);

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/context.h"
+#include "common/process_metrics.h"
 #include "io/fiber.h"
 
 namespace tusker::cli {
@@ -13,11 +14,31 @@ namespace {
 
 using nlohmann::json;
 
-// Adds the page rates since `previous`, the same database's last status.
+json CompareActivity(const json& activity, const json& previous, double interval_seconds) {
+  const double transaction_count =
+      activity.value("transaction_count", 0.0) - previous.value("transaction_count", 0.0);
+  json rates = {{"transactions_per_second", std::llround(transaction_count / interval_seconds)}};
+  LatencyHistogram histogram{activity.at("statement_bucket_counts")};
+  for (size_t index = 0; index < histogram.bucket_counts.size(); ++index)
+    histogram.bucket_counts[index] -= previous.at("statement_bucket_counts").at(index).get<uint64_t>();
+  if (const std::optional<double> seconds = histogram.EstimateQuantileSeconds(0.99))
+    rates["p99_ms"] = *seconds * 1000;
+  double max_seconds = 0;
+  for (const auto& [wait, total_seconds] : activity.at("wait_seconds").items()) {
+    const double seconds = total_seconds.get<double>() - previous.at("wait_seconds").value(wait, 0.0);
+    if (seconds > max_seconds) rates["main_wait"] = wait;
+    max_seconds = std::max(max_seconds, seconds);
+  }
+  return rates;
+}
+
+// Adds the rates since `previous`, the same database's last status.
 void AddRates(json& database, const json& previous, double interval_seconds) {
   if (!database.contains("page_hits") || !previous.contains("page_hits") ||
       database.at("pid") != previous.at("pid"))
     return;
+  if (database.contains("activity") && previous.contains("activity"))
+    database.update(CompareActivity(database.at("activity"), previous.at("activity"), interval_seconds));
   const double hit_count = database.value("page_hits", 0.0) - previous.value("page_hits", 0.0);
   const double miss_count = database.value("page_misses", 0.0) - previous.value("page_misses", 0.0);
   database["misses_per_second"] = std::llround(miss_count / interval_seconds);
@@ -52,9 +73,10 @@ void RunTop(Context& context) {
     } else if (round == 0) {
       continue;
     }
-    context.PrintRows(reply, "databases",
-                      {"name", "units", "resize_state", "session_count", "buffer_pool_bytes",
-                       "working_set_bytes", "hit_percent", "misses_per_second", "resize_reason"});
+    context.PrintRows(
+        reply, "databases",
+        {"name", "units", "resize_state", "session_count", "transactions_per_second", "p99_ms", "main_wait",
+         "buffer_pool_bytes", "working_set_bytes", "hit_percent", "misses_per_second", "resize_reason"});
     std::fflush(stdout);
   }
 }

@@ -5,6 +5,7 @@
 #include "buffer/space_limit.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "compute/monitoring/session_list.h"
 #include "compute/prewarm_script.h"
 #include "compute/space_usage.h"
 #include "io/environment.h"
@@ -75,11 +76,14 @@ absl::Status ComputeNode::Start() {
   sql::RegisterSystemCatalog(*catalog_);
   resizer_->RegisterSqlObjects(catalog_->GetVirtualTables());
   database_.emplace(config_.assignment.database_name, *catalog_, spill_space_, background_loop_);
+  wait_sampler_.emplace(*database_, background_loop_);
   StoreInitialIsolation();
-  link_server_.emplace(
-      scheduler_, *database_, *pool_, *volume_,
-      LinkServerOptions{config_.assignment.database_id, config_.cluster_key,
-                        config_.assignment.commit_timeout_ns, [this] { resizer_->NotifyActivity(); }});
+  link_server_.emplace(scheduler_, *database_, *pool_, *volume_,
+                       LinkServerOptions{config_.assignment.database_id, config_.cluster_key,
+                                         config_.assignment.commit_timeout_ns, [this] {
+                                           resizer_->NotifyActivity();
+                                           wait_sampler_->NotifyActivity();
+                                         }});
   link_server_->GetGrants().SetAssignedLoginVersion(config_.assignment.login_version);
   link_server_->AwaitLockHolders(config_.handover.lock_holder_count);
   buffer::SpaceLimit& space_limit = buffer::GetSpaceLimit(*pool_);
@@ -158,9 +162,37 @@ void ComputeNode::ConnectToAgent() {
   handlers.get_space_usage = [this] { return MeasureSpaceUsage(*database_, buffer::GetSpaceLimit(*pool_)); };
   handlers.get_history = [this] { return ready_resizer_->GetHistory(); };
   handlers.list_former_logins = [this] { return link_server_->GetLoginNames().ListFormerLogins(); };
+  AddMonitoringHandlers(handlers);
   agent_.emplace(io::MakeSystemEnvironment(volume_thread_.GetLoop()), config_, std::move(handlers));
   accountant_.SetGrantHandler([this] { agent_->RequestMemory(); });
   if (config_.initial_memory_bytes != control::kWholeCap) accountant_.SetGrant(config_.initial_memory_bytes);
+}
+
+void ComputeNode::AddMonitoringHandlers(control::AgentClient::Handlers& handlers) {
+  handlers.get_activity_version = [this] { return wait_sampler_->GetSampleCount(); };
+  handlers.get_activity = [this] {
+    return control::ComputeActivity{.transaction_count = GetTransactionCount(),
+                                    .error_counts = ListClientErrorCounts(),
+                                    .wait_seconds = wait_sampler_->ListWaitSeconds(),
+                                    .statement_latency = GetLatencyHistogram(Latency::kStatement),
+                                    .commit_latency = GetLatencyHistogram(Latency::kCommit),
+                                    .page_read_latency = GetLatencyHistogram(Latency::kPageRead),
+                                    .cpu_ns = GetProcessCpuTimeNs(),
+                                    .throttled_ns = scheduler_.GetCpuLimiter().GetThrottledNs(),
+                                    .log_bytes = volume_->GetAppendedLsn()};
+  };
+  handlers.list_sessions = [this](size_t max_count) {
+    control::SessionList list;
+    io::RunOnFiber(background_loop_, [&] { list = ListSessions(*database_, max_count); });
+    return list;
+  };
+  handlers.signal_session = [this](uint32_t pid, bool terminates) {
+    bool is_found = false;
+    io::RunOnFiber(background_loop_, [&] {
+      is_found = terminates ? database_->TerminateSession(pid) : database_->CancelStatement(pid);
+    });
+    return is_found;
+  };
 }
 
 absl::StatusOr<control::Handover> ComputeNode::HandOver(const control::HandOverSessions& request) {

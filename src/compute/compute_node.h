@@ -11,6 +11,7 @@
 #include "buffer/buffer_pool.h"
 #include "compute/cpu_slot.h"
 #include "compute/link_server.h"
+#include "compute/monitoring/wait_sampler.h"
 #include "compute/scheduler.h"
 #include "compute/session_load.h"
 #include "compute/standby.h"
@@ -40,6 +41,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
 
  private:
   void ConnectToAgent();
+  void AddMonitoringHandlers(control::AgentClient::Handlers& handlers);
   // On the volume's thread. Parks until `config_` is that of a writer.
   void RunAsStandby();
   volume::QuorumVolumeOptions MakeVolumeOptions();
@@ -98,6 +100,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   std::optional<transaction::Engine> engine_;
   std::optional<sql::Catalog> catalog_;
   std::optional<sql::Database> database_;
+  std::optional<WaitSampler> wait_sampler_;
   std::optional<LinkServer> link_server_;
 };
 

@@ -57,6 +57,7 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
       ReturnInputLocked(input);
     } else {
       GetBuffersLocked().arrived.append(input);
+      if (buffers_->request_start_ns == 0) buffers_->request_start_ns = io::GetMonotonicNs();
       // It may wait long for admission. A scheduled job owns the other buffers, which the charge reads.
       if (!state_.IsScheduled()) link_->ChargeBuffersLocked(*buffers_);
     }
@@ -132,6 +133,7 @@ bool Connection::RetryHeldOutputLocked() {
                             : buffers_->gate.Decide(server.GetVolume(), server.GetCommitTimeoutNs());
   if (decision == OutputGate::Decision::kHold) {
     state_.HoldOutput();
+    if (buffers_->hold_start_ns == 0) buffers_->hold_start_ns = io::GetMonotonicNs();
     return false;
   }
   if (state_.GetOutput() == State::Output::kHeld) GetSession().RestartIdleTimeout();
@@ -258,6 +260,7 @@ void Connection::Run() {
   };
   const int64_t earlier_output_bytes = get_large_output_bytes();
   if (UsesReserve()) memory::AccountScope::SetUrgent(true);
+  io::SetWaitEventSlot(work == Work::kProcess ? &buffers.wait_event : nullptr);
   Result result;
   switch (work) {
     case Work::kHandOver:
@@ -324,6 +327,7 @@ void Connection::Run() {
                                  requirements.has_commit);
   }
   if (result.should_flush) buffers.gate.RequestRelease(link_->GetServer().GetVolume());
+  io::SetWaitEventSlot(nullptr);
   EndTurn(result, input_window_bytes);
 }
 
@@ -339,6 +343,7 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   if (state_.IsStartingTransaction()) link_->GetTransactionQueueLocked().RecordStart();
   const State::Turn turn = state_.BeginTurn(GetConditionsLocked());
   buffers.lane = turn.lane;
+  buffers.wait_event.store(io::WaitEvent::kNone, std::memory_order_relaxed);
   if (turn.failure != State::Failure::kNone) buffers.failure = turn.failure;
   if (turn.work == Work::kReplaceOutput) buffers.should_end_admission_wait = false;
   if (turn.work != Work::kProcess) return turn;
@@ -350,6 +355,7 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   buffers.arrived.clear();
   if (buffers.large_input && !IsCopyingIn()) buffers.arrived.shrink_to_fit();
   buffers.turn_input_bytes = buffers.input.size();
+  if (buffers.request_start_ns == 0 && !buffers.input.empty()) buffers.request_start_ns = now_ns;
   if (!ContinuesReservedRequest())
     buffers.can_use_reserve = turn.lane == Lane::kReserved && CanUseReserveLocked();
   is_reserve_kind_known_ = false;
@@ -606,6 +612,7 @@ void Connection::SendOutputLocked() {
     output_credit_bytes_ -= static_cast<int32_t>(buffers.output.size());
     link_->SendLocked({pgwire::RecordKind::kData, GetId(), TakeUnsentCreditLocked(), buffers.output});
   }
+  RecordLatenciesLocked();
   buffers.output.clear();
   buffers.gate = {};
   buffers.undo = nullptr;
@@ -627,6 +634,7 @@ void Connection::ReleaseBuffersIfEmptyLocked() {
       link_->GetRequestDeadlinesLocked()[GetId()] = deadline_ns;
       is_deadline_in_link_ = true;
     }
+    buffers_->request_start_ns = buffers_->hold_start_ns = 0;
     link_->ReleaseBuffersLocked(std::move(buffers_));
   } else {
     link_->ChargeBuffersLocked(*buffers_);

@@ -41,6 +41,10 @@ struct ConnectionBuffers {
   std::string arrived;
   int64_t queue_deadline_ns = 0;  // Of the request that waits for its turn. Zero: none.
   size_t turn_input_bytes = 0;    // The size of `input` when the last turn began.
+  // Likewise, for the latency histograms. Zero: none.
+  int64_t request_start_ns = 0;
+  int64_t hold_start_ns = 0;
+  std::atomic<io::WaitEvent> wait_event{io::WaitEvent::kNone};  // Written by the job.
 
   // The rest belongs to the connection's job while that is scheduled, and otherwise to the link's lock.
   std::string input;  // Starts at a message.
@@ -143,6 +147,7 @@ class Connection final : public ProtocolSession, public Job {
   sql::SessionUndoPointer* GetUndoSlot() override { return &buffers_->undo; }
   void DiscardOutput(size_t mark) override;
   bool IsAwaited() override;
+  std::optional<Wait> FindWait() override;
   bool ShouldSpillResult() override { return buffers_->should_spill; }
   int64_t TakeQueueTimeNs() override { return std::exchange(buffers_->queue_time_ns, 0); }
   void WakeAfterLockWait() override;
@@ -163,6 +168,8 @@ class Connection final : public ProtocolSession, public Job {
   void EndCompletedReplies();
 
   ConnectionBuffers& GetBuffersLocked();
+  io::WaitEvent GetWaitEventLocked() const;
+  void RecordLatenciesLocked();
   // Not while the job runs.
   State::Conditions GetConditionsLocked() const;
   // Likewise.

@@ -67,6 +67,7 @@ class OutputGate {
   }
 
   page::Lsn GetDependencyLsn() const { return dependency_lsn_; }
+  bool HasCommit() const { return has_commit_; }
 
   Error MakeTimeoutError() const {
     if (has_commit_) {

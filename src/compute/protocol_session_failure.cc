@@ -2,6 +2,7 @@
 // has expired.
 #include <algorithm>
 
+#include "common/process_metrics.h"
 #include "compute/catch_error.h"
 #include "compute/protocol_session.h"
 #include "compute/transaction_control.h"
@@ -57,6 +58,7 @@ void ProtocolSession::FailRequest(Failure failure) {
   }
   const std::optional<Error> fatal_error =
       failure.commit_point ? std::nullopt : session_.GetTerminationError();
+  CountClientError((fatal_error ? *fatal_error : error).sqlstate.GetCode());
   // A client that was told of a transaction must not have its next statements commit one by one.
   if (fatal_error || is_begin_answered_ || error.sqlstate == sqlstate::kCrashShutdown) {
     Terminate(fatal_error ? *fatal_error : error, *output_);

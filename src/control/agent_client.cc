@@ -243,6 +243,19 @@ void AgentClient::SendReport() {
   if (const auto channel = connection_.GetChannel()) channel->Send(report_);
 }
 
+void AgentClient::AnswerSessionCall(rpc::Channel& channel, const rpc::Message& message) {
+  if (report_.address.empty() || !handlers_.list_sessions || !handlers_.signal_session)
+    return channel.ReplyError(message.call_id, absl::AbortedError("the compute does not serve"));
+  rpc::AnswerCall<ListSessions>(channel, message, [this](const ListSessions& request) {
+    return handlers_.list_sessions(request.max_count);
+  });
+  rpc::AnswerCall<SignalSession>(
+      channel, message, [this](const SignalSession& request) -> absl::StatusOr<Acknowledgement> {
+        if (handlers_.signal_session(request.pid, request.terminates)) return Acknowledgement();
+        return absl::NotFoundError("no session has pid " + std::to_string(request.pid));
+      });
+}
+
 void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) {
   if (message.type == UnitGrant::kType) {
     const auto grant = Decode<UnitGrant>(message.payload);
@@ -277,6 +290,8 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
           TUSKER_RETURN_IF_ERROR(handlers_.check_prewarm_sql(request.sql));
           return Acknowledgement();
         });
+  } else if (message.type == ListSessions::kType || message.type == SignalSession::kType) {
+    AnswerSessionCall(channel, message);
   } else if (message.type == HandOverSessions::kType) {
     rpc::AnswerCall<HandOverSessions>(channel, message,
                                       [this](const HandOverSessions& request) -> absl::StatusOr<Handover> {
@@ -297,6 +312,8 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
         description.former_logins = handlers_.list_former_logins();
       if (request && request->includes_space_usage && handlers_.get_space_usage)
         description.space_usage = handlers_.get_space_usage();
+      if (handlers_.get_activity_version) description.activity_version = handlers_.get_activity_version();
+      if (description.space_usage && handlers_.get_activity) description.activity = handlers_.get_activity();
     }
     if (report_.replica && handlers_.get_status && handlers_.get_lag_bytes) {
       description.replica = {report_.replica->is_warm && !report_.replica->is_writer_silent,

@@ -8,6 +8,7 @@
 
 #include "control/reconnecting_channel.h"
 #include "control/replica_messages.h"
+#include "control/session_messages.h"
 
 namespace tusker::control {
 
@@ -43,6 +44,11 @@ class AgentClient {
     std::function<std::vector<ResizeEvent>()> get_history;
     std::function<std::vector<FormerLogins>()> list_former_logins;
     std::function<SpaceUsage()> get_space_usage;
+    std::function<uint64_t()> get_activity_version;
+    std::function<ComputeActivity()> get_activity;
+    // These two run on a fiber. The second returns false if there is no such session.
+    std::function<SessionList(size_t max_count)> list_sessions;
+    std::function<bool(uint32_t pid, bool terminates)> signal_session;
   };
 
   // Create it before opening the volume, so that status output can say what the compute waits for.
@@ -80,6 +86,7 @@ class AgentClient {
 
  private:
   void OnMessage(rpc::Channel& channel, const rpc::Message& message);
+  void AnswerSessionCall(rpc::Channel& channel, const rpc::Message& message);
   void ApplyAssignment(const AssignmentUpdate& update);
   void StartMetering();
   void ApplyGrant(const UnitGrant& grant);

@@ -1,6 +1,7 @@
 // Messages that an agent exchanges with its computes (types 150-169) and with gateways.
 #pragma once
 
+#include "common/process_metrics.h"
 #include "control/assignment.h"
 
 namespace tusker::control {
@@ -100,6 +101,21 @@ struct ReplicaDescription {
   TUSKER_FIELDS(is_ready, lag_bytes)
 };
 
+// Counters since the compute started.
+struct ComputeActivity {
+  uint64_t transaction_count = 0;
+  std::vector<std::pair<std::string, uint64_t>> error_counts;  // By SQLSTATE class.
+  std::vector<std::pair<std::string, double>> wait_seconds;    // By TYPE:EVENT.
+  LatencyHistogram statement_latency;
+  LatencyHistogram commit_latency;
+  LatencyHistogram page_read_latency;
+  int64_t cpu_ns = 0;
+  int64_t throttled_ns = 0;
+  uint64_t log_bytes = 0;  // Since the database was created.
+  TUSKER_FIELDS(transaction_count, error_counts, wait_seconds, statement_latency, commit_latency,
+                page_read_latency, cpu_ns, throttled_ns, log_bytes)
+};
+
 struct ComputeDescription {
   int pid = 0;
   std::string waiting_for;  // Not empty if the compute does not serve.
@@ -111,9 +127,11 @@ struct ComputeDescription {
   std::optional<std::vector<FormerLogins>> former_logins;
   std::optional<SpaceUsage> space_usage;      // Likewise.
   std::optional<ReplicaDescription> replica;  // Its `status` has only the size and the memory.
-  bool can_stream_log = false;  // It answers OpenReplicaStream, unlike a writer of an older release.
+  bool can_stream_log = false;    // It answers OpenReplicaStream, unlike a writer of an older release.
+  uint64_t activity_version = 0;  // Constant while no session is active.
+  std::optional<ComputeActivity> activity;  // Comes with `space_usage`.
   TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated, former_logins, space_usage,
-                replica, can_stream_log)
+                replica, can_stream_log, activity_version, activity)
 };
 
 // Controller to agent, and agent to compute.

@@ -5,6 +5,7 @@
 
 #include "common/crypto.h"
 #include "common/fault_injection.h"
+#include "common/log.h"
 #include "common/status.h"
 #include "controller/api_call.h"
 
@@ -23,6 +24,8 @@ int GetHttpStatus(const absl::Status& status) {
       return 400;
     case absl::StatusCode::kUnauthenticated:
       return 401;
+    case absl::StatusCode::kPermissionDenied:
+      return 403;
     case absl::StatusCode::kNotFound:
       return 404;
     case absl::StatusCode::kAlreadyExists:
@@ -73,9 +76,10 @@ json ParseBody(const std::string& text) {
 }  // namespace
 
 service::HttpResponse Api::HandleRequest(const service::HttpRequest& request) {
+  Call call;
   Result result;
   try {
-    result = Dispatch(request);
+    result = Dispatch(request, call);
   } catch (const json::exception& error) {
     result = absl::InvalidArgumentError(error.what());
   } catch (const std::invalid_argument& error) {
@@ -85,11 +89,12 @@ service::HttpResponse Api::HandleRequest(const service::HttpRequest& request) {
   if (absl::IsUnknown(result.status()) && !request.idempotency_key.empty())
     result = absl::UnavailableError(GetStatusMessage(result.status()));
   const json body = result.ok() ? *result : json{{"error", GetStatusMessage(result.status())}};
-  return {result.ok() ? 200 : GetHttpStatus(result.status()),
-          body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
+  const int http_status = result.ok() ? 200 : GetHttpStatus(result.status());
+  FinishAudit(call, http_status);
+  return {http_status, body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
 }
 
-Api::Result Api::Dispatch(const service::HttpRequest& request) {
+Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
   struct Route {
     const char* method;
     const char* pattern;
@@ -131,20 +136,36 @@ Api::Result Api::Dispatch(const service::HttpRequest& request) {
       {"GET", "/v1/databases/*/schedules", &Api::ListSchedules},
       {"POST", "/v1/databases/*/schedules", &Api::AddSchedule, true, "start_time end_time units prewarm_sql"},
       {"DELETE", "/v1/databases/*/schedules/*", &Api::RemoveSchedule},
+      {"GET", "/v1/databases/*/sessions", &Api::ListSessions, false, "", "limit"},
+      {"POST", "/v1/databases/*/sessions/*/cancel", &Api::SignalSession},
+      {"POST", "/v1/databases/*/sessions/*/terminate", &Api::SignalSession},
+      {"POST", "/v1/databases/*/restart", &Api::RestartDatabase},
+      {"GET", "/v1/tokens", &Api::ListTokens},
+      {"POST", "/v1/tokens", &Api::CreateToken, true, "name scope database"},
+      {"DELETE", "/v1/tokens/*", &Api::RevokeToken},
+      {"GET", "/v1/audit", &Api::ListAuditEntries, false, "", "database limit"},
   };
-  if (!AreSecretsEqual(request.bearer_token, token_)) {
-    return absl::UnauthenticatedError("the bearer token is missing or wrong");
+  if (AreSecretsEqual(request.bearer_token, token_)) {
+    call.token = {kRootTokenName, TokenScope::kAdmin};
+  } else {
+    TUSKER_ASSIGN_OR_RETURN(call.token, tokens_.AuthenticateToken(request.bearer_token));
   }
   auditor_.WaitForInventory();
   if (!store_.IsLeader()) return store_.GetElection().GetStandbyReason();
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
-  Call call;
   call.query = ParseQuery(target.second);
   call.body = ParseBody(request.body);
   for (const Route& route : kRoutes) {
     if (request.method != route.method || !MatchPath(route.pattern, target.first, call.arguments)) continue;
     TUSKER_RETURN_IF_ERROR(CheckKeys(call.body, route.body_fields, "field"));
     TUSKER_RETURN_IF_ERROR(CheckKeys(call.query, route.query_parameters, "query parameter"));
+    call.route = fmt::format("{} {}", route.method, route.pattern);
+    if (absl::Status status = AuthorizeCall(call); !status.ok()) {
+      // Not in the audit log, from which a token that may change nothing could then displace every entry.
+      LogWarning("refused {}: {}", call.route, GetStatusMessage(status));
+      return status;
+    }
+    if (request.method != "GET") TUSKER_RETURN_IF_ERROR(BeginAudit(request, call));
     // A move names the state that it is to reach, so repeating it changes nothing.
     if (request.method == "GET" || route.handle == &Api::MoveDatabase) return (this->*route.handle)(call);
     // A repeated request waits for an earlier attempt that is still running.

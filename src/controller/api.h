@@ -6,10 +6,12 @@
 #include <vector>
 
 #include "controller/archive_manager.h"
+#include "controller/audit_log.h"
 #include "controller/auditor.h"
 #include "controller/membership.h"
 #include "controller/mover.h"
 #include "controller/seeder.h"
+#include "controller/token_store.h"
 #include "service/http.h"
 
 namespace tusker::controller {
@@ -27,6 +29,8 @@ class Api {
     Seeder& seeder;
     ArchiveManager& archives;
     EtcdMembers& etcd_members;
+    TokenStore& tokens;
+    AuditLog& audit_log;
   };
 
   // The parts of the databases' URLs that they all share.
@@ -47,6 +51,8 @@ class Api {
         seeder_(components.seeder),
         archives_(components.archives),
         etcd_members_(components.etcd_members),
+        tokens_(components.tokens),
+        audit_log_(components.audit_log),
         token_(std::move(token)),
         url_options_(std::move(url_options)),
         cluster_key_(std::move(cluster_key)),
@@ -59,7 +65,10 @@ class Api {
   using Result = absl::StatusOr<nlohmann::json>;
   struct Call;
 
-  Result Dispatch(const service::HttpRequest& request);
+  Result Dispatch(const service::HttpRequest& request, Call& call);
+  static absl::Status AuthorizeCall(const Call& call);
+  absl::Status BeginAudit(const service::HttpRequest& request, Call& call);
+  void FinishAudit(Call& call, int http_status);
   absl::Status LoadReceipt(const service::HttpRequest& request, Call& call);
 
   Result ConfirmLeader(const Call& call);
@@ -93,6 +102,13 @@ class Api {
   Result ListSchedules(const Call& call);
   Result AddSchedule(const Call& call);
   Result RemoveSchedule(const Call& call);
+  Result ListSessions(const Call& call);
+  Result SignalSession(const Call& call);
+  Result RestartDatabase(const Call& call);
+  Result CreateToken(const Call& call);
+  Result ListTokens(const Call& call);
+  Result RevokeToken(const Call& call);
+  Result ListAuditEntries(const Call& call);
 
   Result StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr<SeedPlan>()> make_plan);
   std::string FormatUrl(const control::Assignment& assignment, const std::string& password) const;
@@ -109,6 +125,8 @@ class Api {
   Seeder& seeder_;
   ArchiveManager& archives_;
   EtcdMembers& etcd_members_;
+  TokenStore& tokens_;
+  AuditLog& audit_log_;
   std::string token_;
   const UrlOptions url_options_;
   const std::string cluster_key_;

@@ -1,6 +1,7 @@
 #include "controller/api_call.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
@@ -36,6 +37,14 @@ bool GetBooleanParameter(const json& query, const char* name) {
   if (text != "true" && text != "false")
     throw std::invalid_argument(fmt::format("{} must be true or false", name));
   return text == "true";
+}
+
+size_t GetCountParameter(const json& query, const char* name, size_t default_count, size_t max_count) {
+  if (!query.contains(name)) return default_count;
+  size_t count = 0;
+  if (!absl::SimpleAtoi(query.at(name).get<std::string>(), &count) || count == 0 || count > max_count)
+    throw std::invalid_argument(fmt::format("{} must be between 1 and {}", name, max_count));
+  return count;
 }
 
 std::string AddSettingFields(const std::string& fields) {

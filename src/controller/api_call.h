@@ -8,6 +8,13 @@
 namespace tusker::controller {
 
 struct Api::Call {
+  // The database of the path, and then the new name in the body.
+  std::vector<std::string> ListDatabaseNames() const;
+
+  TokenRecord token;
+  std::string route;  // Its method and pattern: "GET /v1/databases/*".
+  std::optional<AuditEntry> audit_entry;
+  std::string audit_key;
   std::vector<std::string> arguments;  // The path's segments that match "*".
   nlohmann::json query;                // An object of strings.
   nlohmann::json body;
@@ -22,6 +29,8 @@ inline constexpr char kUnfencedWarning[] =
 std::optional<int> GetOptionalInteger(const nlohmann::json& object, const char* name);
 int64_t ParseTimeUs(const nlohmann::json& object, const char* name);
 bool GetBooleanParameter(const nlohmann::json& query, const char* name);
+size_t GetCountParameter(const nlohmann::json& query, const char* name, size_t default_count,
+                         size_t max_count);
 // Appends the fields that ParseSettings reads.
 std::string AddSettingFields(const std::string& fields);
 DatabaseSettings ParseSettings(const nlohmann::json& body);

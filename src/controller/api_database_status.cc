@@ -31,6 +31,16 @@ json DescribeSpaceUsage(const control::SpaceUsage& usage) {
           {"oldest_transaction_seconds", has_transaction ? json(usage.oldest_transaction_seconds) : json()}};
 }
 
+json DescribeActivity(const control::ComputeActivity& activity) {
+  json wait_seconds = json::object();
+  for (const auto& [wait, seconds] : activity.wait_seconds) {
+    if (seconds > 0) wait_seconds[wait] = seconds;
+  }
+  return {{"transaction_count", activity.transaction_count},
+          {"statement_bucket_counts", activity.statement_latency.bucket_counts},
+          {"wait_seconds", wait_seconds}};
+}
+
 json DescribeStatus(const control::ComputeStatus& status) {
   return {{"units", status.units},
           {"target_units", status.target_units},
@@ -108,6 +118,7 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
                         {"waiting_for", status.ok() ? compute.waiting_for : GetStatusMessage(status)}});
   } else if (compute.waiting_for.empty()) {
     description.update(DescribeStatus(compute.status));
+    if (compute.activity) description["activity"] = DescribeActivity(*compute.activity);
     if (compute.space_usage) description.update(DescribeSpaceUsage(*compute.space_usage));
     if (const std::string stall = fleet_.DescribeStall(record); !stall.empty())
       description.update({{"state", "stalled"}, {"waiting_for", stall}});
@@ -120,7 +131,8 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
 Api::Result Api::ListDatabases(const Call& call) {
   std::vector<DatabaseRecord> records;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state != DatabaseState::kPurging &&
+    if (call.token.CoversDatabase(record.assignment.database_name) &&
+        record.state != DatabaseState::kPurging &&
         (record.purge_request_time_us == 0 || !fleet_.DescribePurgeDelay(record).empty()))
       records.push_back(record);
   }

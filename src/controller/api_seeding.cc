@@ -70,6 +70,9 @@ Api::Result Api::GetCreation(const Call& call) {
   control::DatabaseId id = 0;
   if (!absl::SimpleHexAtoi(call.arguments[0], &id))
     return absl::InvalidArgumentError("a database's id has 16 hexadecimal digits");
+  if (const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id);
+      record != nullptr && !call.token.CoversDatabase(record->assignment.database_name))
+    return absl::PermissionDeniedError("the token does not cover the database of this creation");
   TUSKER_ASSIGN_OR_RETURN(const Seeder::Progress progress, seeder_.GetProgress(id));
   json reply = {
       {"stage", progress.is_archiving ? "archiving" : kStageNames[static_cast<int>(progress.stage)]},

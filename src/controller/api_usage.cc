@@ -70,6 +70,7 @@ Api::Result Api::GetTotalUsage(const Call& call) {
   for (auto& [id, total] : totals) {
     if (const DatabaseRecord* record = store_.FindDatabase(id))
       total.usage.database_name = record->assignment.database_name;
+    if (!call.token.CoversDatabase(total.usage.database_name)) continue;
     uint64_t stored_byte_hours = 0;
     for (const auto& [hour, stored_bytes] : total.stored_bytes_by_hour) stored_byte_hours += stored_bytes;
     databases.emplace_back(DescribeUsage(total.usage))["stored_byte_hours"] = stored_byte_hours;

@@ -140,8 +140,9 @@ nlohmann::json ArchiveManager::DescribeLocation() const {
 void ArchiveManager::AddSamples(std::vector<service::Sample>& samples) const {
   const auto behind_count = std::ranges::count_if(
       lags_, [](const auto& item) { return item.second.lag_ns > kMaxLagNs || !item.second.error.empty(); });
-  samples.push_back({"tusker_controller_archives_behind",
-                     static_cast<double>(catalog_status_.ok() ? behind_count : std::ssize(archivers_))});
+  if (store_.IsLeader())
+    samples.push_back({"tusker_controller_archives_behind",
+                       static_cast<double>(catalog_status_.ok() ? behind_count : std::ssize(archivers_))});
   samples.push_back({"tusker_controller_archive_gaps_total", static_cast<double>(gap_count_)});
   archive::AddS3Samples(samples);
 }

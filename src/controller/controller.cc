@@ -44,7 +44,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       seeder_(store_, nodes_, fleet_, options_.archive),
       archives_(environment, store_, nodes_, options_.archive),
       api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_, archives_,
-            etcd_.GetMembers()},
+            etcd_.GetMembers(), tokens_, audit_log_},
            credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,
            environment.random) {}
 
@@ -166,9 +166,15 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
       {"tusker_controller_diverged_etcd_members",
        static_cast<double>(std::ranges::count(etcd_.GetMembers().GetAll(), EtcdMembers::State::kDiverged,
                                               &EtcdMembers::Member::state))});
+  // Also on a standby: Prometheus sees no increase of a counter that first appears above zero.
+  samples.push_back({"tusker_controller_failovers_total",
+                     static_cast<double>(failover_.GetFailoverCount() + reconciler_.GetFailoverCount() +
+                                         standbys_.GetFailoverCount())});
+  samples.push_back({"tusker_controller_premature_failovers_total",
+                     static_cast<double>(failover_.GetPrematureFailoverCount())});
+  archives_.AddSamples(samples);
   if (!store_.IsLeader()) return samples;
   samples.push_back({"tusker_controller_databases", static_cast<double>(store_.GetDatabases().size())});
-  archives_.AddSamples(samples);
   double changing_count = 0;
   double degraded_count = 0;
   double missing_standby_count = 0;
@@ -181,11 +187,6 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
   }
   samples.push_back({"tusker_controller_membership_changes", changing_count});
   samples.push_back({"tusker_controller_databases_without_spare_copy", degraded_count});
-  samples.push_back({"tusker_controller_failovers_total",
-                     static_cast<double>(failover_.GetFailoverCount() + reconciler_.GetFailoverCount() +
-                                         standbys_.GetFailoverCount())});
-  samples.push_back({"tusker_controller_premature_failovers_total",
-                     static_cast<double>(failover_.GetPrematureFailoverCount())});
   samples.push_back({"tusker_controller_databases_without_warm_standby", missing_standby_count});
   for (const auto& [name, node] : store_.GetNodes()) {
     samples.push_back(

@@ -40,6 +40,7 @@ struct ControllerOptions {
   int64_t rebalance_delay_ns = 60 * kSecond;
   int64_t inventory_interval_ns = 60 * kSecond;
   int usage_retention_days = 35;
+  uint64_t audit_entry_count = 20000;
 };
 
 // Puts the controller's parts together, and runs their periodic work while it leads. Lives as long as its
@@ -81,6 +82,8 @@ class Controller {
   StorageRebalancer storage_rebalancer_;
   Seeder seeder_;
   ArchiveManager archives_;
+  TokenStore tokens_{etcd_, election_};
+  AuditLog audit_log_{etcd_, election_, options_.audit_entry_count};
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;
 };

@@ -68,6 +68,8 @@ int main(int argument_count, char** arguments) {
          "--inventory-seconds", inventory_seconds,
          "How often the volumes are listed, to sample their sizes and repair their copies of the records")
       ->check(CLI::Range(1, 1800));
+  app.add_option("--audit-entries", options.audit_entry_count, "How many entries of the audit log etcd keeps")
+      ->check(CLI::Range(1, 200000));
   app.add_option("--usage-retention-days", options.usage_retention_days, "How long the hourly usage is kept")
       ->check(CLI::Range(1, 400));
   archive::AddLocationFlags(app, options.archive);

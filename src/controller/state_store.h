@@ -66,6 +66,10 @@ class StateStore {
   absl::Status DeleteNode(const std::string& name, const Receipt& receipt);
   // Reads etcd, which keeps a receipt for at least an hour.
   absl::StatusOr<std::optional<Receipt>> FindReceipt(const std::string& key_hash);
+  // For a request that changes no record here.
+  absl::Status PutReceipt(const Receipt& receipt) {
+    return receipt.key_hash.empty() ? absl::OkStatus() : Write({}, receipt);
+  }
 
  private:
   absl::Status Write(const std::vector<EtcdClient::Change>& record_changes, const Receipt& receipt = {});

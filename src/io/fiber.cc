@@ -148,6 +148,7 @@ void Fiber::PostResume() {
 }
 
 void Fiber::Park() {
+  const WaitEventScope wait_event(WaitEvent::kOther);
   TUSKER_IF_ASAN(void* fake_stack;
                  __sanitizer_start_switch_fiber(&fake_stack, caller_stack_bottom_, caller_stack_bytes_));
   caller_context_ = jump_fcontext(caller_context_, nullptr).fctx;
@@ -168,6 +169,7 @@ size_t Fiber::MeasureFreeStackBytes() {
 }
 
 bool Fiber::YieldIfTimeSliceIsOver() {
+  const WaitEventScope wait_event(WaitEvent::kWorkerQueue);
   const int64_t now_ns = loop_->GetClock().GetMonotonicNs();
   const int64_t elapsed_ns = slice_start_ns_ == 0 ? 0 : now_ns - slice_start_ns_;
   if (slice_start_ns_ == 0) {
@@ -254,6 +256,7 @@ void SleepFor(int64_t duration_ns) {
 }
 
 void Yield() {
+  const WaitEventScope wait_event(WaitEvent::kWorkerQueue);
   Fiber* const fiber = current_fiber;
   if (fiber == nullptr) {
     std::this_thread::yield();

@@ -9,6 +9,7 @@
 
 #include "io/event_loop.h"
 #include "io/fiber_local.h"
+#include "io/wait_event.h"
 
 namespace tusker::io {
 
@@ -47,6 +48,7 @@ class Fiber {
   buffer::MissScope* miss_scope = nullptr;
   const InterruptionScope* interruption_scope = nullptr;  // The innermost one.
   memory::AccountScope* account_scope = nullptr;
+  std::atomic<WaitEvent>* wait_event_slot = nullptr;
 
  private:
   // The C++ runtime's list of exceptions in flight (__cxa_eh_globals), which is per thread.

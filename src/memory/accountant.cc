@@ -8,6 +8,7 @@
 #include "common/units.h"
 #include "io/fiber.h"
 #include "io/fiber_local.h"
+#include "io/wait_event.h"
 #include "memory/account.h"
 #include "memory/arbiter.h"
 
@@ -244,6 +245,7 @@ bool Accountant::WaitForGrant(int64_t bytes) {
     if (request_ns == 0) continue;
     const int64_t deadline_ns = request_ns + kGrantAnswerTimeoutNs;
     if (io::GetMonotonicNs() >= deadline_ns) return false;
+    const io::WaitEventScope wait_event(io::WaitEvent::kMemory);
     memory_released_.WaitUntil(lock, deadline_ns);
   }
   return true;
@@ -359,6 +361,7 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     RequestCap(kFixedReserveBytes + GetFixedBytes() + arbiter_->GetHeldBytes(), GetMaxCapBytes(start_ns));
     ReportShortage(bytes);
     std::unique_lock lock(wait_mutex_);
+    const io::WaitEventScope wait_event(io::WaitEvent::kMemory);
     memory_released_.WaitUntil(
         lock, io::GetMonotonicNs() + (IsAwaitingGrant() ? kGrantRetryIntervalNs : kRetryIntervalNs));
   }

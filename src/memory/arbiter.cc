@@ -8,6 +8,7 @@
 #include "common/fault_injection.h"
 #include "common/units.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 #include "memory/accountant.h"
 #include "memory/arbiter_pass.h"
 
@@ -123,6 +124,7 @@ Outcome Arbiter::Extend(Claim& claim, BudgetRequest request) {
   };
   while (claim.IsWaiting()) {
     io::InterruptionScope::CheckInterruption();
+    const io::WaitEventScope wait_event(io::WaitEvent::kMemory);
     claim.decided.WaitUntil(
         lock, io::GetMonotonicNs() +
                   (accountant_.IsAwaitingGrant() ? kGrantPollIntervalNs : kInterruptionCheckIntervalNs));

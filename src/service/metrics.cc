@@ -9,10 +9,21 @@
 
 #include "common/log.h"
 #include "common/status.h"
+#include "io/blocking.h"
 #include "service/http.h"
 
 namespace tusker::service {
 namespace {
+
+prometheus::ClientMetric::Histogram ConvertHistogram(const LatencyHistogram& histogram) {
+  prometheus::ClientMetric::Histogram converted;
+  converted.sample_sum = static_cast<double>(histogram.sum_us) / 1e6;
+  for (size_t index = 0; index < histogram.bucket_counts.size(); ++index) {
+    converted.sample_count += histogram.bucket_counts[index];
+    converted.bucket.push_back({converted.sample_count, LatencyHistogram::GetUpperBoundSeconds(index)});
+  }
+  return converted;
+}
 
 std::string FormatSamples(const std::vector<Sample>& samples) {
   std::vector<prometheus::MetricFamily> families;
@@ -26,6 +37,10 @@ std::string FormatSamples(const std::vector<Sample>& samples) {
     }
     prometheus::ClientMetric& metric = families[entry->second].metric.emplace_back();
     metric.counter.value = metric.gauge.value = sample.value;
+    if (sample.histogram) {
+      families[entry->second].type = prometheus::MetricType::Histogram;
+      metric.histogram = ConvertHistogram(*sample.histogram);
+    }
     for (const auto& [name, value] : sample.labels) metric.label.push_back({name, value});
   }
   return prometheus::TextSerializer().Serialize(families);
@@ -58,6 +73,15 @@ void AddMetricsFlags(CLI::App& app, MetricsOptions& options) {
   key->needs(app.add_option("--metrics-tls-certificate", options.certificate_path,
                             "PEM file, to serve /metrics and /health over TLS")
                  ->needs(key));
+}
+
+void AddDiskSamples(const std::string& directory, std::vector<Sample>& samples) {
+  std::error_code error;
+  std::filesystem::space_info space{};
+  io::RunBlocking([&] { space = std::filesystem::space(directory, error); });
+  if (error) return;
+  samples.push_back({"tusker_disk_capacity_bytes", static_cast<double>(space.capacity)});
+  samples.push_back({"tusker_disk_available_bytes", static_cast<double>(space.available)});
 }
 
 absl::StatusOr<std::unique_ptr<io::Listener>> ServeMetrics(const io::Environment& environment,

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/process_metrics.h"
 #include "io/environment.h"
 
 namespace CLI {
@@ -29,7 +30,11 @@ struct Sample {
   std::string name;
   double value = 0;
   std::vector<std::pair<std::string, std::string>> labels;
+  std::optional<LatencyHistogram> histogram;  // If set, it replaces `value`.
 };
+
+// The space of the file system that holds `directory`.
+void AddDiskSamples(const std::string& directory, std::vector<Sample>& samples);
 
 // `collect` runs on a fiber for each scrape. Returns null if `options.address` is empty.
 absl::StatusOr<std::unique_ptr<io::Listener>> ServeMetrics(const io::Environment& environment,

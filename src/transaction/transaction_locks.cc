@@ -1,6 +1,7 @@
 // Table locks, and what the end of a lock wait means for the snapshot.
 #include "common/error.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 #include "transaction/engine_core.h"
 #include "transaction/transaction.h"
 
@@ -82,6 +83,7 @@ std::deque<LockDescription> Transaction::ListLocks() {
 
 void Transaction::WaitForTableLockHolders(uint32_t table_id, TableLockMode mode) {
   ForbidRerun();  // A rerun would wait for the holders of its own time, and so on.
+  const io::WaitEventScope wait_event(io::WaitEvent::kQuorum);
   while (!core_.volume.WaitForCommitPoint(GetSession().GetDependencyLsn(),
                                           io::GetMonotonicNs() + kInterruptionIntervalNs)) {
     CheckInterruption();

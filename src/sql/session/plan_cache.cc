@@ -130,4 +130,14 @@ absl::flat_hash_map<uint32_t, std::string> PlanCache::ListTexts(size_t max_text_
   return texts;
 }
 
+std::string PlanCache::FindText(uint32_t statement_id, size_t max_text_bytes) {
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.lock);
+    for (const auto& [key, statement] : shard.statements) {
+      if (statement->id == statement_id) return std::string(statement->text.substr(0, max_text_bytes));
+    }
+  }
+  return {};
+}
+
 }  // namespace tusker::sql

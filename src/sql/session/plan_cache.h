@@ -58,6 +58,8 @@ class PlanCache final : public memory::Reclaimer {
 
   // The text of every cached statement, by id.
   absl::flat_hash_map<uint32_t, std::string> ListTexts(size_t max_text_bytes);
+  // Empty if the statement is not cached. Visits every statement.
+  std::string FindText(uint32_t statement_id, size_t max_text_bytes);
 
   int64_t Reclaim(int64_t bytes) override;
 

@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_node.h"
@@ -346,6 +347,7 @@ Progress RunPortal(ActiveSession& session) {
     rerun_scope.WaitForMemory(MakeWaitCallbacks(session.data));  // The client treats it as a wait for a lock.
   } else {
     portal.is_waiting_for_lock = true;
+    io::SetStacklessWaitEvent(io::WaitEvent::kLock);
     portal.transaction->NotifyWhenLockWaitEnds([&client] { client.WakeAfterLockWait(); });
   }
   return Progress::kWaitingForLock;

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/error.h"
+#include "io/wait_event.h"
 #include "sql/types/type.h"
 #include "sql/types/type_context.h"
 #include "sql/types/value.h"
@@ -95,6 +96,13 @@ class SessionClient {
   // On any thread. False while a request or a reply waits for the server, so that no idle timeout applies.
   // Call Session::RestartIdleTimeout when such a wait ends.
   virtual bool IsAwaited() { return true; }
+
+  struct Wait {
+    io::WaitEvent event = io::WaitEvent::kNone;
+    bool is_before_turn = false;  // A request waits for the session to be called.
+  };
+  // On any thread. Nothing if the client does not track its waits.
+  virtual std::optional<Wait> FindWait() { return std::nullopt; }
 
   // These run on any thread, and must only schedule work.
   // Exactly once after each Progress::kWaitingForLock, possibly before the session has returned it.

@@ -6,6 +6,7 @@
 #include "common/units.h"
 #include "io/clock.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/session/active_session.h"
@@ -82,6 +83,7 @@ void SessionContext::CheckInterrupts() {
 void SessionContext::Sleep(int64_t duration_ns) {
   const int64_t start_ns = io::GetMonotonicNs();
   for (int64_t elapsed_ns = 0; elapsed_ns < duration_ns; elapsed_ns = io::GetMonotonicNs() - start_ns) {
+    const io::WaitEventScope wait_event(io::WaitEvent::kSleep);
     io::SleepFor(std::min(duration_ns - elapsed_ns, kSleepSliceNs));
     session_.data.engine_state.CheckInterruption();
   }

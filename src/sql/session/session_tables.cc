@@ -7,6 +7,7 @@
 #include "sql/functions/function.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/monitoring/session_activity.h"
 #include "sql/session/routines/routine_call.h"
 #include "sql/session/session_roles.h"
 #include "sql/session/setting_definition.h"
@@ -15,8 +16,6 @@
 
 namespace tusker::sql {
 namespace {
-
-constexpr size_t kMaxQueryTextBytes = 1024;
 
 ActiveSession& GetSession(FunctionContext& context) {
   return static_cast<SessionContext&>(context).GetSession();
@@ -29,45 +28,7 @@ Value MakeTimestampOrNull(int64_t unix_us) {
   return unix_us == 0 ? Value::Null() : MakeInteger(UnixUsToTimestamp(unix_us));
 }
 
-// Cuts at a character boundary. `text` may itself have been cut anywhere after kMaxQueryTextBytes.
-std::string_view TruncateQuery(std::string_view text) {
-  size_t size = std::min(text.size(), kMaxQueryTextBytes);
-  while (size > 0 && size < text.size() && (text[size] & 0xc0) == 0x80) --size;
-  return text.substr(0, size);
-}
-
-struct ActivityRow {
-  SettingsPointer settings;
-  ActivityState state;
-  bool is_waiting_for_lock;
-  uint32_t statement_id;
-  int64_t backend_start_us;
-  int64_t state_change_us;
-  int64_t transaction_start_us = 0;
-  int64_t statement_start_us = 0;
-  std::string statement_text;
-};
-
-ActivityRow ReadActivity(SessionData& session) {
-  const std::lock_guard lock(session.activity.lock);
-  const Activity& activity = session.activity;
-  ActivityRow row{session.settings,
-                  activity.state,
-                  session.engine_state.IsWaitingForLock(),
-                  activity.statement_id,
-                  activity.backend_start_us,
-                  activity.state_change_us};
-  if (session.active != nullptr) {
-    row.transaction_start_us = session.active->transaction_start_us.load(std::memory_order_relaxed);
-    row.statement_start_us = session.active->statement_start_us;
-    row.statement_text = TruncateQuery(session.active->statement_text);
-  }
-  return row;
-}
-
 void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
-  constexpr std::string_view kStateNames[] = {"idle", "active", "idle in transaction",
-                                              "idle in transaction (aborted)"};
   Database& database = GetSession(context.functions).data.database;
   const auto cached_texts = database.GetPlanCache().ListTexts(kMaxQueryTextBytes + 1);
   std::vector<uint32_t> process_ids = database.ListProcessIds();
@@ -78,10 +39,11 @@ void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
     if (!database.VisitSession(process_id, [&](SessionData& session) { row = ReadActivity(session); }))
       continue;
     const auto cached_text = cached_texts.find(row.statement_id);
-    if (row.statement_text.empty() && cached_text != cached_texts.end()) {
+    if (row.statement_text.empty() && !row.is_request_queued && cached_text != cached_texts.end()) {
       row.statement_text = TruncateQuery(cached_text->second);
     }
-    const bool is_idle = row.state != ActivityState::kActive;
+    const io::WaitEventName wait =
+        row.wait_event == io::WaitEvent::kNone ? io::WaitEventName() : io::GetWaitEventName(row.wait_event);
     const Oid role_oid = row.settings->session_role_oid;
     const std::string user_name = GetRoleName(GetSession(context.functions), role_oid);
     if (!CanInspectSessionsOf(GetSession(context.functions), role_oid))
@@ -100,13 +62,9 @@ void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
                  MakeTimestampOrNull(row.transaction_start_us),
                  MakeTimestampOrNull(row.statement_start_us),
                  MakeTimestampOrNull(row.state_change_us),
-                 MakeTextOrNull(is_idle                   ? "Client"
-                                : row.is_waiting_for_lock ? "Lock"
-                                                          : ""),
-                 MakeTextOrNull(is_idle                   ? "ClientRead"
-                                : row.is_waiting_for_lock ? "object"
-                                                          : ""),
-                 MakeText(kStateNames[static_cast<size_t>(row.state)]),
+                 MakeTextOrNull(wait.type),
+                 MakeTextOrNull(wait.name),
+                 MakeText(GetStateName(row.state)),
                  Value::Null(),
                  Value::Null(),
                  Value::Null(),

@@ -1,6 +1,7 @@
 #include "sql/session/transaction_block.h"
 
 #include "common/check.h"
+#include "common/process_metrics.h"
 #include "io/fiber.h"
 #include "memory/account.h"
 #include "sql/ddl/temporary_tables.h"
@@ -43,6 +44,7 @@ void TransactionBlock::BeginImplicit() {
   isolation_level_ = session_.data.settings->default_isolation;
   is_read_only_ = session_.data.settings->is_default_read_only;
   is_deferrable_ = session_.data.settings->is_default_deferrable;
+  CountTransaction();
   session_.transaction_start_us.store(session_.statement_start_us, std::memory_order_relaxed);
 }
 

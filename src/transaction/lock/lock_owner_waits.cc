@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "common/fault_injection.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 #include "memory/account.h"
 #include "transaction/engine_core.h"
 #include "transaction/lock/lock_owner.h"
@@ -59,6 +60,7 @@ void LockOwner::ParkUntilWaitEnds() {
   const memory::LockWaitScope lock_wait;
   GetCore().parked_waiter_count.fetch_add(1, std::memory_order_relaxed);
   NotifyWhenLockWaitEnds([&wait_ended] { wait_ended.Set(); });
+  const io::WaitEventScope wait_event(io::WaitEvent::kLock);
   wait_ended.Wait();
   GetCore().parked_waiter_count.fetch_sub(1, std::memory_order_relaxed);
 }

@@ -5,6 +5,7 @@
 #include "btree/cursor.h"
 #include "common/check.h"
 #include "common/fault_injection.h"
+#include "io/wait_event.h"
 #include "transaction/atomic_maximum.h"
 #include "transaction/engine_core.h"
 #include "transaction/transaction.h"
@@ -56,6 +57,7 @@ void SpilledStamps::WaitForRoom() {
     // The spill may be waiting for storage.
     if (wait_deadline_ns_ == 0) wait_deadline_ns_ = io::GetMonotonicNs() + kSecond;
     if (io::GetMonotonicNs() >= wait_deadline_ns_ || core_.locks.GetOverflowLoad() != load) return;
+    const io::WaitEventScope wait_event(io::WaitEvent::kMemory);
     progress_.WaitUntil(lock, wait_deadline_ns_);
   }
 }

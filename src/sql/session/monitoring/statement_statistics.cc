@@ -21,6 +21,20 @@ bool IsConstant(TokenKind kind) {
          kind == TokenKind::kSpecialString || kind == TokenKind::kInvalid;
 }
 
+int64_t FindLastParameterNumber(std::string_view text) {
+  uint16_t last_number = 0;
+  Lexer lexer(text);
+  for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd; token = lexer.ReadToken()) {
+    uint16_t number = 0;
+    if (token.kind == TokenKind::kParameter)
+      std::from_chars(token.text.begin() + 1, token.text.end(), number);
+    last_number = std::max(last_number, number);
+  }
+  return last_number;
+}
+
+}  // namespace
+
 // FNV-1a of the tokens.
 uint64_t ComputeQueryId(std::string_view text) {
   uint64_t hash = 0xcbf29ce484222325;
@@ -33,18 +47,6 @@ uint64_t ComputeQueryId(std::string_view text) {
     add_byte('\0');
   }
   return hash;
-}
-
-int64_t FindLastParameterNumber(std::string_view text) {
-  uint16_t last_number = 0;
-  Lexer lexer(text);
-  for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd; token = lexer.ReadToken()) {
-    uint16_t number = 0;
-    if (token.kind == TokenKind::kParameter)
-      std::from_chars(token.text.begin() + 1, token.text.end(), number);
-    last_number = std::max(last_number, number);
-  }
-  return last_number;
 }
 
 std::string NormalizeText(std::string_view text) {
@@ -61,8 +63,6 @@ std::string NormalizeText(std::string_view text) {
   if (normalized.ends_with(';')) normalized.pop_back();
   return std::string(ClipToBytes(TrimSpace(normalized), kMaxTextBytes));
 }
-
-}  // namespace
 
 void StatementStatistics::Record(std::string_view text, int64_t duration_us, int64_t row_count) {
   text = ClipToBytes(text, kMaxHashedBytes);

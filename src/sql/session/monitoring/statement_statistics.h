@@ -14,6 +14,10 @@
 
 namespace tusker::sql {
 
+uint64_t ComputeQueryId(std::string_view text);
+// Replaces constants with $n, and keeps at most 1,024 bytes.
+std::string NormalizeText(std::string_view text);
+
 // Thread-safe. Statements that differ only in constants, spacing, comments and the case of keywords share an
 // entry.
 class StatementStatistics {

@@ -1,0 +1,64 @@
+// Connection: its wait event and latencies.
+#include <mutex>
+
+#include "common/process_metrics.h"
+#include "compute/connection.h"
+#include "compute/link.h"
+#include "compute/link_server.h"
+
+namespace tusker::compute {
+
+using io::WaitEvent;
+
+std::optional<sql::SessionClient::Wait> Connection::FindWait() {
+  const std::lock_guard change_lock(link_change_lock_);
+  if (link_ == nullptr) return std::nullopt;
+  const std::lock_guard lock(link_->GetLock());
+  WaitEvent event = GetWaitEventLocked();
+  if (event == WaitEvent::kWorkerQueue &&
+      link_->GetServer().GetScheduler().GetCpuLimiter().GetLevel() <= BurstLevel::kReserve)
+    event = WaitEvent::kCpuLimit;
+  return Wait{event, state_.GetOutput() != State::Output::kHeld &&
+                         (state_.IsQueued() || event == WaitEvent::kHandover)};
+}
+
+WaitEvent Connection::GetWaitEventLocked() const {
+  if (state_.IsRunning())
+    return buffers_ != nullptr ? buffers_->wait_event.load(std::memory_order_relaxed) : WaitEvent::kNone;
+  if (state_.GetOutput() == State::Output::kHeld) {
+    const bool is_durable =
+        link_->GetServer().GetVolume().GetCommitPoint() >= buffers_->gate.GetDependencyLsn();
+    return is_durable && !buffers_->gate.HasCommit() ? WaitEvent::kReadLease : WaitEvent::kQuorum;
+  }
+  if (state_.IsQueued()) {
+    const bool is_at_gate =
+        state_.IsStartingTransaction() && link_->GetTransactionQueueLocked().HasWaitingJobs();
+    return is_at_gate ? WaitEvent::kAdmission : WaitEvent::kWorkerQueue;
+  }
+  if (IsWaitingForLockLocked()) {
+    const WaitEvent event =
+        buffers_ != nullptr ? buffers_->wait_event.load(std::memory_order_relaxed) : WaitEvent::kNone;
+    if (event != WaitEvent::kNone) return event;
+    // A connection releases its buffers, and their event, if it waits without input or output.
+    return buffers_ == nullptr && !link_->GetServer().GetVolume().HasLogSpace() ? WaitEvent::kLogSpace
+                                                                                : WaitEvent::kMemory;
+  }
+  const State::Conditions conditions = GetConditionsLocked();
+  if (!conditions.has_arrived_input && !conditions.has_returned_input &&
+      state_.GetRequest() != State::Request::kPaused)
+    return WaitEvent::kClientRead;
+  return conditions.is_link_paused ? WaitEvent::kHandover : WaitEvent::kClientWrite;
+}
+
+void Connection::RecordLatenciesLocked() {
+  const int64_t now_ns = io::GetMonotonicNs();
+  const int64_t hold_start_ns = std::exchange(buffers_->hold_start_ns, 0);
+  if (buffers_->gate.HasCommit())
+    RecordLatency(Latency::kCommit, hold_start_ns == 0 ? 0 : now_ns - hold_start_ns);
+  if (buffers_->request_start_ns == 0 || state_.GetRequest() == State::Request::kPaused ||
+      IsWaitingForLockLocked())
+    return;
+  RecordLatency(Latency::kStatement, now_ns - std::exchange(buffers_->request_start_ns, 0));
+}
+
+}  // namespace tusker::compute

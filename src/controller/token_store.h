@@ -1,0 +1,50 @@
+// Scoped API tokens. See journal/scoped-tokens.md.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/codec.h"
+#include "controller/election.h"
+
+namespace tusker::controller {
+
+// Each includes the earlier ones. The values are stored.
+enum class TokenScope : uint8_t { kRead, kResize, kAdmin };
+inline constexpr std::array<std::string_view, 3> kTokenScopeNames = {"read", "resize", "admin"};
+
+// The name of the token in the controllers' configuration.
+inline constexpr char kRootTokenName[] = "root";
+
+struct TokenRecord {
+  std::string name;
+  TokenScope scope = TokenScope::kRead;
+  std::string database_pattern;  // A glob. Empty: the whole cluster.
+  int64_t create_time_us = 0;
+  std::string token_hash;  // SHA-256.
+  TUSKER_FIELDS(name, scope, database_pattern, create_time_us, token_hash)
+
+  bool CoversDatabase(const std::string& database_name) const;
+};
+
+// Every method reads or writes etcd, so a revocation applies to the next request on any controller.
+class TokenStore {
+ public:
+  TokenStore(EtcdClient& etcd, const Election& election) : etcd_(etcd), election_(election) {}
+
+  // Returns the token. Succeeds again for the same name and `secret`.
+  absl::StatusOr<std::string> CreateToken(TokenRecord record, const std::string& secret);
+  absl::StatusOr<std::vector<TokenRecord>> ListTokens();
+  absl::Status RevokeToken(const std::string& name);
+  absl::StatusOr<TokenRecord> AuthenticateToken(const std::string& token);
+
+ private:
+  absl::StatusOr<TokenRecord> ReadToken(const std::string& name);
+
+  EtcdClient& etcd_;
+  const Election& election_;
+};
+
+}  // namespace tusker::controller
