@@ -3,6 +3,6 @@
 # discarded. See journal/storage-run-files.md.
 option(TUSKER_RUN_FILES "Make tusker-storage keep its pages in run files (experimental)" OFF)
 
-tusker_library(storage DEPENDS archive storage_protocol rpc service lz4 PROGRAM tusker-storage)
+tusker_library(storage DEPENDS archive storage_protocol rpc service lz4 zstd PROGRAM tusker-storage)
 target_link_libraries(tusker-storage PRIVATE jemalloc)
 target_compile_definitions(tusker-storage PRIVATE TUSKER_RUN_FILES=$<BOOL:${TUSKER_RUN_FILES}>)

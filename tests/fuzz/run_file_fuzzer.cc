@@ -4,6 +4,7 @@
 // a page and as index entries, which must decode unchanged.
 #include "common/check.h"
 #include "storage/runs/run_file.h"
+#include "storage/runs/tree_transform.h"
 
 namespace tusker::storage {
 namespace {
@@ -12,6 +13,9 @@ void DecodeInput(std::string_view input) {
   Block image{};
   std::ignore = ApplyPieces(input, 1, image);
   CountDeltaBytes(input);
+  IsDenseImage(input);
+  input.copy(image.bytes, sizeof image.bytes);
+  std::ignore = RestoreTreePage(image);
   IndexBlockReader reader(input);
   for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
     const std::optional<RunEntry> entry = reader.SeekEntry(page_id);
@@ -20,14 +24,20 @@ void DecodeInput(std::string_view input) {
     page_id = uint64_t{entry->page_id} + 1;
   }
   Decode<RunDirectory>(input);
-  Decode<RunRoot>(input);
+  if (const auto root = Decode<RunRoot>(input); root.has_value() && root->IsReadable()) {
+    const auto page_id = static_cast<page::PageId>(root->max_lsn);
+    const uint32_t index = root->partitioning.GetPartitionIndex(page_id);
+    TUSKER_CHECK(root->partitioning.GetFirstPageId(index) <= page_id &&
+                 page_id < root->partitioning.GetEndPageId(index));
+  }
 }
 
-void CheckImageRoundTrip(std::string_view input) {
+void CheckImageRoundTrip(std::string_view input, Compression compression) {
   Block image{};
   input.copy(image.bytes, sizeof image.bytes);
+  if (input.size() % 2 == 0) image.bytes[page::kTypeOffset] = static_cast<char>(page::PageType::kTree);
   std::string pieces;
-  AppendImagePiece(pieces, image);
+  AppendImagePiece(pieces, image, compression);
   Block decoded{};
   TUSKER_CHECK(ApplyPieces(pieces, 1, decoded) && decoded.GetView() == image.GetView());
 }
@@ -52,7 +62,8 @@ void CheckIndexRoundTrip(std::string_view input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   tusker::storage::DecodeInput(input);
-  tusker::storage::CheckImageRoundTrip(input);
+  tusker::storage::CheckImageRoundTrip(input, tusker::storage::Compression::kFast);
+  tusker::storage::CheckImageRoundTrip(input, tusker::storage::Compression::kDense);
   tusker::storage::CheckIndexRoundTrip(input);
   return 0;
 }

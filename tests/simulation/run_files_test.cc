@@ -19,7 +19,7 @@ constexpr bool kIsSanitized = false;
 #endif
 
 constexpr std::string_view kAllNames = "ABCDEF";
-constexpr uint64_t kStepCount = 120;
+constexpr uint64_t kStepCount = 480;
 
 class RunFileScript {
  public:
@@ -38,12 +38,12 @@ class RunFileScript {
   static ClusterOptions MakeOptions() {
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.runs = MakeSmallRunOptions();
-    options.node.runs.runs_per_tier = 2;
+    options.node.runs.runs_per_tier = options.node.runs.runs_in_first_tier = 2;
     options.node.max_delta_bytes = 500;
     return options;
   }
 
-  // The steps are those of an idle checkpoint, and of the merges, folds, publication and
+  // The steps are those of an idle checkpoint, and of the merges, folds, dense pass, publications and
   // removals that follow it.
   void CrashAtStep(int64_t step, CrashKind kind) {
     workload_.Append(writer_, 40);
@@ -122,8 +122,9 @@ TEST(RunFilesTest, RandomFaultsBreakNoPromise) {
            });
   if (kIsSanitized) return;
   for (const char* name :
-       {"damaged_run_entry_dropped", "orphaned_page_file_removed", "page_repaired", "pages_fetched_from_peer",
-        "partition_folded", "run_index_damaged", "run_merge_failed", "run_page_folded", "runs_merged"})
+       {"base_file_written_directly", "partition_made_dense", "damaged_run_entry_dropped",
+        "orphaned_page_file_removed", "page_repaired", "pages_fetched_from_peer", "partition_folded",
+        "run_index_damaged", "run_merge_failed", "run_page_folded", "runs_merged"})
     EXPECT_TRUE(reached_paths.contains(name)) << "no seed reached " << name;
 }
 

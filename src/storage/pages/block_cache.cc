@@ -37,7 +37,8 @@ void BlockCache::Insert(const Key& key, BlockPointer block, Segment segment) {
   shard.Erase(key);
   shard.segments[segment].push_front({key, std::move(block), segment});
   shard.positions[key] = shard.segments[segment].begin();
-  shard.EnforceCapacity(shard_capacity_);
+  const size_t reserved_count = reserved_bytes_ / sizeof(Block) / shards_.size();
+  shard.EnforceCapacity(shard_capacity_ - std::min(reserved_count, shard_capacity_ * 3 / 4));
 }
 
 void BlockCache::Erase(const Key& key) {
@@ -60,10 +61,11 @@ void BlockCache::Shard::MoveToFront(Entries::iterator entry, Segment segment) {
 
 // Protected blocks take at most three quarters of a full cache.
 void BlockCache::Shard::EnforceCapacity(size_t capacity) {
-  if (positions.size() <= capacity) return;
-  if (segments[kProtected].size() > capacity * 3 / 4)
-    MoveToFront(std::prev(segments[kProtected].end()), kProbationary);
-  Erase(segments[kProbationary].back().key);
+  while (positions.size() > capacity) {
+    if (segments[kProtected].size() > capacity * 3 / 4)
+      MoveToFront(std::prev(segments[kProtected].end()), kProbationary);
+    Erase(segments[kProbationary].back().key);
+  }
 }
 
 }  // namespace tusker::storage

@@ -1,4 +1,4 @@
-// The node's cache of pages and of the leaves of page maps. Thread-safe.
+// The node's cache of pages and of index blocks. Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -35,6 +35,10 @@ class BlockCache {
 
   uint64_t AllocateNamespaceId() { return ++last_namespace_id_; }
 
+  // Other memory of the page store, which the blocks make room for as they are inserted. They keep a quarter
+  // of the capacity in any case.
+  std::atomic<int64_t>& GetReservedBytes() { return reserved_bytes_; }
+
   // Returns null on a miss.
   BlockPointer Find(const Key& key);
   void Insert(const Key& key, BlockPointer block, Segment segment);
@@ -63,6 +67,7 @@ class BlockCache {
 
   std::vector<Shard> shards_;
   const size_t shard_capacity_;
+  std::atomic<int64_t> reserved_bytes_{0};
   std::atomic<uint64_t> last_namespace_id_{0};
 };
 

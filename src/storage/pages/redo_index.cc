@@ -8,8 +8,11 @@
 namespace tusker::storage {
 namespace {
 
-// Of a page's entries in the hash table and the set, with their unused capacity.
+// Of a page's entries in the hash table and the lists, with their unused capacity.
 constexpr int64_t kBytesPerPage = 40;
+// A checkpoint visits records in the order of their pages, which is random in memory. So it prefetches the
+// record of the page this far ahead, and the node twice as far ahead.
+constexpr size_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -58,7 +61,7 @@ void RedoIndex::IndexFrame(const SharedBytes& frame) {
     std::string_view remaining = entry.body;
     for (page::RedoRecord record; reader.ReadRecord(record); remaining = reader.GetRemaining()) {
       const auto [last_node, is_new] = table.last_nodes.FindOrAdd(record.page_id);
-      if (is_new) table.page_ids.insert(record.page_id);
+      if (is_new) table.unsorted_page_ids.push_back(record.page_id);
       *last_node = &table.nodes.emplace_back(Node{is_new ? nullptr : *last_node, remaining.data(),
                                                   remaining.size() - reader.GetRemaining().size(),
                                                   entry.end_lsn - table.start_lsn});
@@ -101,15 +104,29 @@ std::vector<page::PageId> RedoIndex::ListPagesAfter(Lsn lsn, uint64_t first_page
   const auto list_pages = [&](const std::shared_ptr<Table>& table) {
     std::vector<page::PageId> page_ids;
     if (table == nullptr) return page_ids;
-    for (auto page_id = table->page_ids.lower_bound(first_page_id);
-         page_id != table->page_ids.end() && page_ids.size() < max_count; ++page_id) {
+    SortPageIds(*table);
+    const std::lock_guard lock(mutex_);
+    for (auto page_id = std::ranges::lower_bound(table->sorted_page_ids, first_page_id);
+         page_id != table->sorted_page_ids.end() && page_ids.size() < max_count; ++page_id) {
       if (table->start_lsn + (*table->last_nodes.Find(*page_id))->lsn_offset > lsn)
         page_ids.push_back(*page_id);
     }
     return page_ids;
   };
-  const std::lock_guard lock(mutex_);
-  return MergePageIds(list_pages(active_), list_pages(frozen_), max_count);
+  const std::lock_guard sort_lock(sort_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::array tables{active_, frozen_};
+  lock.unlock();
+  return MergePageIds(list_pages(tables[0]), list_pages(tables[1]), max_count);
+}
+
+void RedoIndex::SortPageIds(Table& table) const {
+  std::unique_lock lock(mutex_);
+  std::vector<page::PageId> page_ids = std::exchange(table.unsorted_page_ids, {});
+  lock.unlock();
+  if (page_ids.empty()) return;
+  std::ranges::sort(page_ids);
+  table.sorted_page_ids = MergePageIds(table.sorted_page_ids, page_ids);
 }
 
 Lsn RedoIndex::Freeze() {
@@ -126,12 +143,29 @@ std::shared_ptr<RedoIndex::Table> RedoIndex::GetFrozenTable() const {
 std::vector<page::PageId> RedoIndex::ListFrozenPages() const {
   const std::shared_ptr<Table> table = GetFrozenTable();
   if (table == nullptr) return {};
-  return {table->page_ids.begin(), table->page_ids.end()};
+  const std::lock_guard sort_lock(sort_mutex_);
+  SortPageIds(*table);
+  table->sorted_nodes.clear();
+  table->sorted_nodes.reserve(table->sorted_page_ids.size());
+  for (const page::PageId page_id : table->sorted_page_ids)
+    table->sorted_nodes.push_back(*table->last_nodes.Find(page_id));
+  return table->sorted_page_ids;
 }
 
 RedoIndex::Snapshot RedoIndex::TakeFrozenSnapshot(page::PageId page_id) const {
   Snapshot snapshot;
-  snapshot.chains_[0] = FindChain(GetFrozenTable(), page_id);
+  const std::shared_ptr<Table> table = GetFrozenTable();
+  if (table == nullptr) return snapshot;
+  const std::vector<const Node*>& nodes = table->sorted_nodes;
+  const size_t index =
+      std::ranges::lower_bound(table->sorted_page_ids, page_id) - table->sorted_page_ids.begin();
+  if (index >= nodes.size() || table->sorted_page_ids[index] != page_id) return snapshot;
+  if (index + 2 * kPrefetchDistance < nodes.size()) {
+    __builtin_prefetch(nodes[index + 2 * kPrefetchDistance]);
+    __builtin_prefetch(nodes[index + kPrefetchDistance]->record);
+    __builtin_prefetch(nodes[index + kPrefetchDistance]->previous);
+  }
+  snapshot.chains_[0] = {table, nodes[index]};
   return snapshot;
 }
 

@@ -2,8 +2,6 @@
 // parks.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <array>
 #include <deque>
 #include <mutex>
@@ -55,6 +53,7 @@ class RedoIndex {
   // checkpoint that failed, and then freezes no more.
   Lsn Freeze();
   std::vector<page::PageId> ListFrozenPages() const;
+  // Must follow ListFrozenPages.
   Snapshot TakeFrozenSnapshot(page::PageId page_id) const;
   void DropFrozenRecords();
 
@@ -76,16 +75,23 @@ class RedoIndex {
     std::deque<std::shared_ptr<const std::string>> frames;
     std::deque<Node> nodes;
     ShardedMap<page::PageId, const Node*> last_nodes;
-    absl::btree_set<page::PageId> page_ids;  // The keys of `last_nodes`, in order.
+    // Together, the keys of `last_nodes`. Most tables are sorted only once, by their checkpoint.
+    std::vector<page::PageId> unsorted_page_ids;
+    std::vector<page::PageId> sorted_page_ids;  // Guarded by `sort_mutex_`.
+    // Of a frozen table, only for the checkpoint: the last node of each of `sorted_page_ids`.
+    std::vector<const Node*> sorted_nodes;
   };
 
   // Needs `mutex_`.
   void IndexFrame(const SharedBytes& frame);
+  // Needs `sort_mutex_`, and takes `mutex_`.
+  void SortPageIds(Table& table) const;
   static std::pair<std::shared_ptr<const Table>, const Node*> FindChain(const std::shared_ptr<Table>& table,
                                                                         page::PageId page_id);
   std::shared_ptr<Table> GetFrozenTable() const;
 
   MemoryCharge charge_;
+  mutable std::mutex sort_mutex_;  // Taken before `mutex_`, so that no read waits for a sort.
   // The only lock that the log thread takes for an append. It is held for a few instructions, and after
   // `mutex_`.
   std::mutex queue_mutex_;

@@ -7,6 +7,10 @@
 namespace tusker::storage {
 namespace {
 
+constexpr uint64_t kPageReadsPerReview = 4096;
+// Against the rate of merges. With the defaults, dense folds take up to a fifth of a core.
+constexpr double kDenseByteCost = 6;
+
 bool IsDiskNearlyFull(const StoreResources& resources) {
   const absl::StatusOr<io::DiskSpace> space = resources.disk.GetSpace(resources.directory);
   return space.ok() && std::cmp_less_equal(space->free_bytes, resources.options.reserve_bytes);
@@ -18,6 +22,29 @@ void Compactor::RequestReview() {
   if (request_count_++ > 0) return;
   resources_.store.fibers.StartOn(resources_.workers.GetLoop(files_.GetVolume().volume_id),
                                   [compactor = shared_from_this()] { compactor->ReviewUntilIdle(); });
+}
+
+void Compactor::RecordPageRead() {
+  if (files_.GetRunCount() > 1 && ++page_read_count_ % kPageReadsPerReview == 0) RequestReview();
+}
+
+bool Compactor::RequestDensePass(bool requires_idle) {
+  const uint64_t sequence = requires_idle ? files_.GetLastSequence() : UINT64_MAX;
+  if (requires_idle && idle_pass_sequence_.exchange(sequence) == sequence) return false;
+  if (!IsWorthDensePass(resources_.store.options.runs, files_.CopyLayout())) return false;
+  requested_pass_sequence_ = sequence;
+  RequestReview();
+  return true;
+}
+
+bool Compactor::UpdateDensePass() {
+  const uint64_t requested_sequence = requested_pass_sequence_.exchange(0);
+  if (requested_sequence != 0) {
+    pass_sequence_ = requested_sequence;
+    constraints_.dense_partition_index = 0;
+  }
+  if (files_.GetLastSequence() > pass_sequence_) constraints_.dense_partition_index.reset();
+  return requested_sequence != 0;
 }
 
 void Compactor::WaitForRunCountBelow(size_t run_count) {
@@ -51,6 +78,7 @@ void Compactor::ReviewUntilIdle() {
       constraints_.running_plans.erase(plan);
       needs_plan = true;
     }
+    if (UpdateDensePass()) needs_plan = true;
     RemoveReleasedFiles();
     const bool has_counted = CountNextPartition();
     if (needs_plan || has_counted) needs_plan = !StartMerges();
@@ -68,7 +96,10 @@ bool Compactor::StartMerges() {
   const int max_count = resources_.store.options.runs.max_concurrent_merges;
   while (!IsCancelled()) {
     std::optional<MergePlan> next_plan = PlanMerge(files_.GetVolume(), files_.CopyLayout(), constraints_);
-    if (!next_plan.has_value()) break;
+    if (!next_plan.has_value()) {
+      if (constraints_.running_plans.empty()) constraints_.dense_partition_index.reset();
+      break;
+    }
     // The outputs of further merges could take the space that the journal needs to release their inputs.
     if ((!constraints_.running_plans.empty() || files_.HasSupersededFiles()) &&
         IsDiskNearlyFull(resources_.store))
@@ -79,13 +110,20 @@ bool Compactor::StartMerges() {
       // scrub.
       return resources_.review_count > resources_.store.options.max_concurrent_tasks && !HasBacklog();
     }
+    if (next_plan->compression == Compression::kDense)
+      constraints_.dense_partition_index = uint64_t{next_plan->partition_indexes.front()} + 1;
     const auto plan =
         constraints_.running_plans.insert(constraints_.running_plans.end(), *std::move(next_plan));
     resources_.store.fibers.Start([this, owner = shared_from_this(), plan] {
       const absl::Status status = resources_.workers.Call([&] { return ExecuteMerge(*plan); });
       --resources_.merge_count;
       if (!status.ok()) CountRarePath("run_merge_failed");
+      if (!status.ok() && !absl::IsCancelled(status)) ++resources_.counters.failed_merge_count;
       if (!status.ok() && !IsRecoverableStoreError(status)) resources_.fail(status);
+      // An idle volume has no checkpoint that would release the inputs.
+      if (const auto listener = listener_.lock();
+          listener != nullptr && plan->compression == Compression::kDense)
+        listener->HandleCompaction();
       finished_merges_.emplace_back(plan, status);
       merge_finished_.NotifyAll();
     });
@@ -94,10 +132,15 @@ bool Compactor::StartMerges() {
 }
 
 absl::Status Compactor::ExecuteMerge(const MergePlan& plan) {
+  RunCounters& counters = resources_.counters;
   // A merge has one transfer in flight. Without a backlog it also pauses for as long as each write took, so
   // it yields most when the journal and the misses keep the disk busy.
-  RunWriter writer(files_.GetVolume(), [&](int64_t, int64_t duration_ns) {
+  RunWriter writer(files_.GetVolume(), [&](int64_t byte_count, int64_t duration_ns) {
+    (plan.is_fold ? counters.fold_written_bytes : counters.merge_written_bytes) += byte_count;
     if (!HasBacklog()) resources_.store.fibers.Sleep(duration_ns);
+    const double speedup = ComputeMergeSpeedup(resources_.store.options.runs, plan, files_.GetRunCount());
+    const double cost = plan.compression == Compression::kDense ? kDenseByteCost : 1;
+    resources_.merge_rate.Pace(static_cast<int64_t>(static_cast<double>(byte_count) * cost / speedup));
   });
   const auto list_files = [&](uint32_t partition_index) { return files_.ListFiles(partition_index); };
   const auto is_cancelled = [&] { return IsCancelled(); };
@@ -106,9 +149,12 @@ absl::Status Compactor::ExecuteMerge(const MergePlan& plan) {
   };
   TUSKER_RETURN_IF_ERROR(
       MergeRuns({files_.GetVolume(), cache_, list_files, is_cancelled, report_damage}, plan, writer));
-  TUSKER_ASSIGN_OR_RETURN(const RunFilePointer output, writer.FinishFile(plan.is_fold ? 0 : plan.sequence));
+  TUSKER_ASSIGN_OR_RETURN(const RunFilePointer output,
+                          writer.FinishFile(plan.is_fold ? 0 : plan.sequence, plan.compression));
   files_.ApplyMerge(plan, output);
   CountRarePath(plan.is_fold ? "partition_folded" : "runs_merged");
+  if (plan.compression == Compression::kDense) CountRarePath("partition_made_dense");
+  ++(plan.is_fold ? counters.fold_count : counters.merge_count);
   return absl::OkStatus();
 }
 
@@ -133,8 +179,12 @@ bool Compactor::CountNextPartition() {
 
 // The next start removes a file that survives a failure here, or a power loss.
 void Compactor::RemoveReleasedFiles() {
-  for (const RunFileRecord& record : files_.TakeRemovableFiles())
-    resources_.store.disk.Remove(files_.GetVolume().GetFilePath(record)).IgnoreError();
+  for (const RunFileRecord& record : files_.TakeRemovableFiles()) {
+    const std::string path = files_.GetVolume().GetFilePath(record);
+    resources_.store.fibers
+        .CallOnLogThread([&] { return resources_.reclaimer.RemoveFile(path, GetRunFileBytes(record)); })
+        .IgnoreError();
+  }
 }
 
 }  // namespace tusker::storage

@@ -10,7 +10,7 @@ namespace tusker::storage {
 class CompactionListener {
  public:
   virtual void HandleDamagedPage(page::PageId page_id) = 0;
-  // The background work has ended, and may have left changes to publish.
+  // The background work or a long step of it has ended, and may have left changes to publish.
   virtual void HandleCompaction() = 0;
 
  protected:
@@ -27,6 +27,12 @@ class Compactor : public std::enable_shared_from_this<Compactor> {
 
   // Follows a change of the files. Merges that have failed are tried again. Never parks.
   void RequestReview();
+  // Counts a page read. A volume that is only read needs reviews too, to merge the runs that its misses
+  // share.
+  void RecordPageRead();
+  // Starts a dense pass (see MergeConstraints) and returns true, unless that is not worthwhile. With
+  // `requires_idle`, the pass ends at the next checkpoint, and is not repeated before it. Never parks.
+  bool RequestDensePass(bool requires_idle);
   // These park.
   // Returns when the volume has fewer than `run_count` runs, or no work is left that could succeed.
   void WaitForRunCountBelow(size_t run_count);
@@ -38,6 +44,8 @@ class Compactor : public std::enable_shared_from_this<Compactor> {
   void ReviewUntilIdle();
   // Returns false if a merge waits for a free slot of the node.
   bool StartMerges();
+  // Returns true if it has started one.
+  bool UpdateDensePass();
   absl::Status ExecuteMerge(const MergePlan& plan);
   // Returns false if no partition was counted.
   bool CountNextPartition();
@@ -49,10 +57,16 @@ class Compactor : public std::enable_shared_from_this<Compactor> {
   const std::weak_ptr<CompactionListener> listener_;
   RunSet files_;
   std::atomic<bool> is_stopped_{false};
+  std::atomic<uint64_t> page_read_count_{0};
+  // Unless zero, a dense pass is to start, and to last while this is at least the last sequence.
+  std::atomic<uint64_t> requested_pass_sequence_{0};
+  std::atomic<uint64_t> idle_pass_sequence_{
+      files_.GetLastSequence()};            // At the last request that required idleness.
   std::atomic<uint64_t> request_count_{0};  // Zero while ReviewUntilIdle is not running.
 
   // Only for the thread of ReviewUntilIdle.
   MergeConstraints constraints_;
+  uint64_t pass_sequence_ = 0;  // The `requested_pass_sequence_` of the current pass, or zero.
   std::vector<std::pair<std::list<MergePlan>::iterator, absl::Status>> finished_merges_;
   io::ConditionVariable merge_finished_;
 };

@@ -1,6 +1,7 @@
 #include "storage/runs/merge_policy.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/checksum.h"
 
@@ -15,6 +16,20 @@ constexpr uint64_t kMinLiveDivisor = 8;
 constexpr uint32_t kMinFoldedPageDivisor = 4;
 // Fewer freed pages than this fraction of a partition cause no fold.
 constexpr uint32_t kMinFreedPageDivisor = 32;
+// A dense pass rewrites a partition if more than this fraction of its bytes are not dense,
+constexpr uint64_t kDensePassDivisor = 8;
+// and a run if more than this fraction of it is garbage.
+constexpr uint64_t kDensePassGarbageDivisor = 4;
+// The rate of merges doubles with each such fraction of max_run_count beyond a quarter of it.
+constexpr double kSpeedupDoublingFraction = 1.0 / 32;
+
+uint64_t SumFileBytes(std::span<const RunFilePointer> files, bool is_dense) {
+  uint64_t byte_count = 0;
+  for (const RunFilePointer& file : files) {
+    if (file->GetRecord().is_dense == is_dense) byte_count += file->GetRecord().directory_offset;
+  }
+  return byte_count;
+}
 
 class MergePlanner {
  public:
@@ -23,7 +38,10 @@ class MergePlanner {
         options_(volume.resources.store.options),
         layout_(layout),
         constraints_(constraints) {
-    for (const RunFilePointer& run : layout.runs) live_bytes_.push_back(AddUsage(*run));
+    for (const RunFilePointer& run : layout.runs)
+      live_bytes_.push_back(AddUsage(*run, garbage_bytes_.emplace_back()));
+    for (const auto& [index, partition] : layout.partitions)
+      extra_base_count_ += std::max<size_t>(partition.bases.size(), 1) - 1;
   }
 
   std::optional<MergePlan> PlanRunMerge() const {
@@ -48,20 +66,50 @@ class MergePlanner {
       best_index = index;
     }
     if (!best_index.has_value()) return std::nullopt;
-    return MergePlan{true, layout_.ListFiles(volume_, *best_index), {*best_index}, layout_.last_sequence};
+    return MakeFoldPlan(*best_index, Compression::kFast, best_urgency);
+  }
+
+  std::optional<MergePlan> PlanDenseMerge() const {
+    if (!constraints_.dense_partition_index.has_value() ||
+        std::ranges::count(constraints_.running_plans, Compression::kDense, &MergePlan::compression) > 0)
+      return std::nullopt;
+    for (const auto& [index, partition] : layout_.partitions) {
+      if (index >= *constraints_.dense_partition_index && CanFold(index) &&
+          IsWorthDenseFold(index, partition))
+        return MakeFoldPlan(index, Compression::kDense, 1);
+    }
+    for (size_t index = 0; index < layout_.runs.size(); ++index) {
+      const uint64_t file_bytes = layout_.runs[index]->GetRecord().directory_offset;
+      if (IsAvailable(index) && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor)
+        return MakeRunPlan(index, index + 1);
+    }
+    return std::nullopt;
   }
 
  private:
-  // Returns the bytes of the run that no fold has taken.
-  uint64_t AddUsage(RunFile& run) {
+  MergePlan MakeFoldPlan(uint32_t index, Compression compression, double urgency) const {
+    return {true, layout_.ListFiles(volume_, index), {index}, layout_.last_sequence, compression, urgency};
+  }
+
+  bool IsWorthDenseFold(uint32_t index, const Partition& partition) const {
+    const auto usage = unfolded_usage_.find(index);
+    const uint64_t other_bytes = SumFileBytes(partition.bases, /*is_dense=*/false) +
+                                 (usage != unfolded_usage_.end() ? usage->second.byte_count : 0);
+    return other_bytes > (other_bytes + SumFileBytes(partition.bases, /*is_dense=*/true)) / kDensePassDivisor;
+  }
+
+  // Returns the bytes of the run that no fold has taken, and adds the others to `garbage_bytes`.
+  uint64_t AddUsage(RunFile& run, uint64_t& garbage_bytes) {
     const absl::StatusOr<const RunDirectory*> directory = run.ReadDirectory();
     if (!directory.ok()) return GetRunFileBytes(run.GetRecord());
     uint64_t live_bytes = 0;
     for (const PartitionUsage& usage : (*directory)->partitions) {
       const auto partition = layout_.partitions.find(usage.index);
       if (partition == layout_.partitions.end() ||
-          partition->second.folded_sequence >= run.GetRecord().sequence)
+          partition->second.folded_sequence >= run.GetRecord().sequence) {
+        garbage_bytes += usage.byte_count;
         continue;
+      }
       PartitionUsage& total = unfolded_usage_[usage.index];
       total.byte_count += usage.byte_count;
       total.freed_page_count += usage.freed_page_count;
@@ -97,6 +145,8 @@ class MergePlanner {
   size_t FindFirstInput(size_t end) const {
     const RunOptions& options = options_.runs;
     const bool has_backlog = layout_.runs.size() >= options.max_run_count / 2;
+    // Folds can overlap without a pause, and then no range reaches from the older runs to the newest one.
+    const bool is_last = end == layout_.runs.size() || IsSplitByFold(end - 1, end + 1);
     size_t best_first = end;
     uint64_t newer_bytes = 0;
     uint64_t saved_read_count = 0;
@@ -110,9 +160,14 @@ class MergePlanner {
       const bool is_tier =
           count >= options.runs_per_tier && 2 * (options.runs_per_tier - 1) * byte_count <= 3 * newer_bytes;
       newer_bytes += byte_count;
+      const uint64_t checkpoint_count = layout_.runs[end - 1]->GetRecord().sequence -
+                                        (first > 0 ? layout_.runs[first - 1]->GetRecord().sequence : 0);
+      const bool is_wide_enough =
+          checkpoint_count >= options.runs_in_first_tier || newer_bytes == count * options.write_bytes;
       const bool saves_reads =
-          end == layout_.runs.size() && saved_read_count * options.merged_bytes_per_saved_read >= newer_bytes;
-      if (is_tier || saves_reads || (has_backlog && count == options.runs_per_tier)) best_first = first;
+          is_last && saved_read_count * options.merged_bytes_per_saved_read >= newer_bytes;
+      if ((is_tier && is_wide_enough) || saves_reads || (has_backlog && count == options.runs_per_tier))
+        best_first = first;
     }
     return best_first;
   }
@@ -133,11 +188,17 @@ class MergePlanner {
            });
   }
 
-  // A fold is due from 1 on: for the amount of redo, or because it would free half of the partition.
+  // A fold is due from 1 on: for the amount of redo or of base files, or because it would free half of the
+  // partition.
   double ComputeFoldUrgency(uint32_t index, const Partition& partition) const {
-    if (partition.base != nullptr && partition.base->needs_rewrite) return 1;
+    const bool needs_rewrite = std::ranges::any_of(
+        partition.bases, [](const RunFilePointer& base) { return base->needs_rewrite.load(); });
+    double urgency = needs_rewrite ? 1 : 0;
+    if (partition.bases.size() > 1)
+      urgency = std::max(urgency, static_cast<double>(extra_base_count_) /
+                                      static_cast<double>(options_.runs.max_extra_base_count + 1));
     const auto usage = unfolded_usage_.find(index);
-    if (usage == unfolded_usage_.end()) return 0;
+    if (usage == unfolded_usage_.end()) return urgency;
     const auto page_capacity = static_cast<uint32_t>(volume_.partitioning.GetPageCapacity(index));
     // Under uniform writes, all partitions would otherwise be due at once.
     const double jitter =
@@ -145,15 +206,18 @@ class MergePlanner {
     const double max_bytes = jitter * static_cast<double>(options_.max_delta_bytes) *
                              std::max(partition.page_count, page_capacity / kMinFoldedPageDivisor);
     const double max_freed_count = std::max(partition.page_count, page_capacity / kMinFreedPageDivisor);
-    return std::max(static_cast<double>(usage->second.byte_count) / std::max(max_bytes, 1.0),
-                    usage->second.freed_page_count / std::max(max_freed_count, 1.0));
+    return std::max({urgency, static_cast<double>(usage->second.byte_count) / std::max(max_bytes, 1.0),
+                     usage->second.freed_page_count / std::max(max_freed_count, 1.0)});
   }
 
   const RunVolume& volume_;
   const StorageNodeOptions& options_;
   const RunLayout& layout_;
   const MergeConstraints& constraints_;
-  std::vector<uint64_t> live_bytes_;  // Of each run.
+  // Of each run.
+  std::vector<uint64_t> live_bytes_;
+  std::vector<uint64_t> garbage_bytes_;
+  size_t extra_base_count_ = 0;
   absl::flat_hash_map<uint32_t, PartitionUsage> unfolded_usage_;
 };
 
@@ -163,7 +227,17 @@ std::optional<MergePlan> PlanMerge(const RunVolume& volume, const RunLayout& lay
                                    const MergeConstraints& constraints) {
   const MergePlanner planner(volume, layout, constraints);
   std::optional<MergePlan> plan = planner.PlanRunMerge();
-  return plan.has_value() ? plan : planner.PlanFold();
+  if (!plan.has_value()) plan = planner.PlanFold();
+  return plan.has_value() ? plan : planner.PlanDenseMerge();
+}
+
+double ComputeMergeSpeedup(const RunOptions& options, const MergePlan& plan, size_t run_count) {
+  const double backlog = static_cast<double>(run_count) / static_cast<double>(options.max_run_count) - 0.25;
+  return std::max(std::exp2(backlog / kSpeedupDoublingFraction), std::pow(plan.urgency, 4));
+}
+
+bool IsWorthDensePass(const RunOptions& options, const RunLayout& layout) {
+  return std::cmp_greater(SumFileBytes(layout.ListAllFiles(), /*is_dense=*/false), 2 * options.write_bytes);
 }
 
 }  // namespace tusker::storage

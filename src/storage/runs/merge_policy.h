@@ -14,7 +14,16 @@ struct MergeConstraints {
   // Of merges that have failed. They are left out, so that the others go on.
   absl::btree_set<uint64_t> failed_file_numbers;
   absl::btree_set<uint32_t> failed_partition_indexes;
+  // Set during a dense pass, which folds the partitions from this one on with Compression::kDense, one at a
+  // time, and then drops the garbage from the runs.
+  std::optional<uint64_t> dense_partition_index;
 };
+
+// The factor, from 1 on, by which a volume's merges may exceed RunOptions::merge_bytes_per_second.
+double ComputeMergeSpeedup(const RunOptions& options, const MergePlan& plan, size_t run_count);
+
+// False if a dense pass would gain too little to read the directories for. Never parks.
+bool IsWorthDensePass(const RunOptions& options, const RunLayout& layout);
 
 // Parks to read the directories of the runs.
 std::optional<MergePlan> PlanMerge(const RunVolume& volume, const RunLayout& layout,

@@ -1,4 +1,4 @@
-// Divides the page ids of a volume, or of one slice of it, into partitions. Each has its own base file.
+// Divides the page ids of a volume, or of one slice of it, into partitions. Each has its own base files.
 //
 // Partitions double in size as page ids rise. So a small volume folds in small steps, and a large one keeps a
 // small root and few open files: with the defaults, 400 GB are 1,763 partitions.

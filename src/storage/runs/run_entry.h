@@ -30,11 +30,16 @@ struct RunEntry {
   bool operator==(const RunEntry&) const = default;
 };
 
-void AppendImagePiece(std::string& pieces, const Block& image);
+// kDense takes about half of the space and six times the CPU time. The values are part of the format.
+enum class Compression : uint8_t { kFast = 0, kDense = 1 };
+
+void AppendImagePiece(std::string& pieces, const Block& image, Compression compression);
 // Returns false unless each of `records`, which must not be empty, continues its predecessor.
 [[nodiscard]] bool AppendDeltaPiece(std::string& pieces, std::span<const LoggedRecord> records);
 
-// `pieces` may be any bytes in these two.
+// `pieces` may be any bytes in these three.
+// Whether they are just one image, with Compression::kDense.
+bool IsDenseImage(std::string_view pieces);
 // The decoded length of the deltas.
 uint64_t CountDeltaBytes(std::string_view pieces);
 // An image replaces `image`, and deltas skip the records that it includes. Returns false if a piece is

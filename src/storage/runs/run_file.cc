@@ -9,6 +9,14 @@
 #include "storage/format/data_directory.h"
 
 namespace tusker::storage {
+namespace {
+
+int64_t GetMemoryBytes(const RunDirectory& directory) {
+  return static_cast<int64_t>(directory.index_blocks.capacity() * sizeof(IndexBlockRecord) +
+                              directory.partitions.capacity() * sizeof(PartitionUsage));
+}
+
+}  // namespace
 
 std::string RunVolume::GetFilePath(const RunFileRecord& record) const {
   return resources.store.directory + "/" + GetRunFileName(record.owner_id, record.number);
@@ -21,7 +29,9 @@ RunFile::RunFile(const RunVolume& volume, const RunFileRecord& record, uint64_t 
       sealer_(volume.resources, record),
       cache_namespace_id_(cache_namespace_id),
       directory_(std::move(directory)),
-      has_directory_(directory_.has_value()) {}
+      has_directory_(directory_.has_value()) {
+  charge_.Add(int64_t{sizeof(RunFile)} + (directory_.has_value() ? GetMemoryBytes(*directory_) : 0));
+}
 
 RunFile::~RunFile() {
   volume_.resources.open_files.CloseFile(cache_namespace_id_);
@@ -40,7 +50,8 @@ absl::StatusOr<std::string_view> RunFile::ReadBytes(uint64_t offset, uint64_t by
   const uint64_t file_bytes = GetRunFileBytes(record_);
   if (offset > file_bytes || byte_count > file_bytes - offset) return MakeDamageError(offset);
   const auto is_in_window = [&] {
-    return offset >= window.offset && offset + byte_count <= window.offset + window.byte_count;
+    return window.file_number == record_.number && offset >= window.offset &&
+           offset + byte_count <= window.offset + window.byte_count;
   };
   if (!is_in_window()) {
     const auto file = volume_.resources.open_files.OpenFile(cache_namespace_id_,
@@ -48,14 +59,16 @@ absl::StatusOr<std::string_view> RunFile::ReadBytes(uint64_t offset, uint64_t by
     if (!file.ok()) return absl::IsResourceExhausted(file.status()) ? file.status() : MakeDamageError(offset);
     window.offset = offset - offset % io::kDirectIoAlignment;
     window.byte_count = 0;
+    window.file_number = record_.number;
     const auto read_through = [&](uint64_t end_offset) {
       const size_t read_bytes = std::min(AlignForDirectIo(end_offset), file_bytes) - window.offset;
       if (window.buffer.size() < read_bytes) window.buffer = io::AlignedBuffer(read_bytes);
       window.byte_count = (*file)->Read(window.offset, {window.buffer.data(), read_bytes}).value_or(0);
       volume_.resources.store.CountRead(read_bytes);
     };
-    if (window.read_ahead_bytes > byte_count + io::kDirectIoAlignment)
-      read_through(window.offset + window.read_ahead_bytes);
+    const uint64_t ahead_offset =
+        std::min(window.offset + window.read_ahead_bytes, window.read_ahead_end_offset);
+    if (ahead_offset > AlignForDirectIo(offset + byte_count)) read_through(ahead_offset);
     // An unreadable block further on also fails the longer read.
     if (!is_in_window()) read_through(offset + byte_count);
     if (!is_in_window()) return MakeDamageError(offset);
@@ -92,9 +105,25 @@ absl::StatusOr<const RunDirectory*> RunFile::ReadDirectory() {
   std::optional<RunDirectory> directory = Decode<RunDirectory>(*bytes);
   if (!directory.has_value()) return MakeDamageError(record_.directory_offset);
   const std::lock_guard lock(mutex_);
-  if (!directory_.has_value()) directory_ = std::move(directory);
+  if (!directory_.has_value()) charge_.Add(GetMemoryBytes(directory_.emplace(*std::move(directory))));
   has_directory_ = true;
   return &*directory_;
+}
+
+bool RunFile::FindCachedEntry(page::PageId page_id, std::optional<RunEntry>& entry) {
+  entry.reset();
+  if (page_id < record_.first_page_id || page_id > record_.last_page_id) return true;
+  if (!has_directory_) return false;
+  const std::vector<IndexBlockRecord>& blocks = directory_->index_blocks;
+  const auto block = std::ranges::lower_bound(blocks, page_id, {}, &IndexBlockRecord::last_page_id);
+  if (block == blocks.end() || block->first_page_id > page_id) return true;
+  const BlockPointer content = volume_.resources.store.cache.Find({cache_namespace_id_, block->offset});
+  if (content == nullptr) return false;
+  entry = IndexBlockReader(content->GetView().substr(0, block->byte_count - GetTagBytes()))
+              .SeekEntry(page_id)
+              .value_or(RunEntry{.page_id = page_id});
+  if (entry->page_id != page_id) entry.reset();
+  return true;
 }
 
 absl::StatusOr<BlockPointer> RunFile::ReadIndexBlock(const IndexBlockRecord& block, CachePolicy policy) {

@@ -12,6 +12,7 @@
 #include "storage/runs/block_sealer.h"
 #include "storage/runs/run_index.h"
 #include "storage/runs/run_resources.h"
+#include "storage/scheduling/memory_charge.h"
 
 namespace tusker::storage {
 
@@ -67,10 +68,12 @@ inline uint64_t GetRunFileBytes(const RunFileRecord& record) {
   return GetSecondDirectoryOffset(record) + AlignForDirectIo(record.directory_bytes);
 }
 
-// The bytes of one file that were read last.
+// The bytes that were read last.
 struct ReadWindow {
   size_t read_ahead_bytes = 0;
+  uint64_t read_ahead_end_offset = UINT64_MAX;
   io::AlignedBuffer buffer;
+  uint64_t file_number = 0;
   uint64_t offset = 0;
   size_t byte_count = 0;
   std::string opened_block;  // See BlockSealer::OpenBlock.
@@ -90,6 +93,8 @@ class RunFile {
   size_t GetTagBytes() const { return sealer_.GetTagBytes(); }
   // The result is valid as long as the file.
   absl::StatusOr<const RunDirectory*> ReadDirectory();
+  // Sets `entry` to that of the page, or to nothing. Returns false instead if that needs a read. Never parks.
+  bool FindCachedEntry(page::PageId page_id, std::optional<RunEntry>& entry);
   absl::StatusOr<BlockPointer> ReadIndexBlock(const IndexBlockRecord& block, CachePolicy policy);
   // The result points into `window`, until its next use.
   absl::StatusOr<std::string_view> ReadPieces(const RunEntry& entry, ReadWindow& window);
@@ -98,7 +103,7 @@ class RunFile {
   // True if the last read of a directory or of an index block has failed.
   bool HasIndexError();
 
-  // The misses that read both this run and a newer one.
+  // The misses that read both this run and a newer one. Long ones count several times.
   std::atomic<uint64_t> shared_read_count{0};
   std::atomic<bool> needs_rewrite{false};
   // A journal record may list it.
@@ -114,6 +119,7 @@ class RunFile {
   const RunFileRecord record_;
   const BlockSealer sealer_;
   const uint64_t cache_namespace_id_;
+  MemoryCharge charge_{volume_.resources.store.cache.GetReservedBytes()};
   std::mutex mutex_;
   absl::btree_set<uint64_t> index_error_offsets_;  // Guarded by `mutex_`.
   std::optional<RunDirectory> directory_;          // Set once, under `mutex_`.

@@ -12,12 +12,55 @@ namespace tusker::storage {
 namespace {
 
 constexpr size_t kMaxConcurrentEntryReads = 8;
+// A page that takes more reads counts kLongReadWeight times toward the merge of its runs.
+constexpr size_t kMaxEntryReadsPerPage = 3;
+constexpr uint64_t kLongReadWeight = 2;
 
 absl::StatusOr<std::optional<RunEntry>> FindEntry(RunFile& file, page::PageId page_id) {
   RunCursor cursor(file, CachePolicy::kFill);
   TUSKER_ASSIGN_OR_RETURN(const uint64_t found_page_id, cursor.SeekEntry(page_id, uint64_t{page_id} + 1));
   return found_page_id == page_id ? std::optional(cursor.GetEntry()) : std::nullopt;
 }
+
+// The entries of one page in each of several files. The index blocks that are not cached are read
+// concurrently.
+class EntryFinder {
+ public:
+  EntryFinder(std::span<const RunFilePointer> files, page::PageId page_id)
+      : files_(files), page_id_(page_id) {}
+
+  // `index` must ascend between calls.
+  absl::StatusOr<std::optional<RunEntry>> FindInFile(size_t index) {
+    if (index >= first_index_ + entries_.size()) {
+      if (std::optional<RunEntry> entry; files_[index]->FindCachedEntry(page_id_, entry)) return entry;
+      ReadEntries(index);
+    }
+    return entries_[index - first_index_];
+  }
+
+ private:
+  void ReadEntries(size_t first_index) {
+    first_index_ = first_index;
+    entries_.clear();
+    std::vector<size_t> uncached_indexes;
+    for (size_t index = first_index;
+         index < files_.size() && uncached_indexes.size() < kMaxConcurrentEntryReads; ++index) {
+      std::optional<RunEntry> entry;
+      if (!files_[index]->FindCachedEntry(page_id_, entry)) uncached_indexes.push_back(index);
+      entries_.emplace_back(entry);
+      if (entry.has_value() && entry->kind != RunEntryKind::kDeltas) break;
+    }
+    io::ForEachConcurrently(uncached_indexes.size(), kMaxConcurrentEntryReads, [&](size_t position) {
+      const size_t index = uncached_indexes[position];
+      entries_[index - first_index] = FindEntry(*files_[index], page_id_);
+    });
+  }
+
+  const std::span<const RunFilePointer> files_;
+  const page::PageId page_id_;
+  size_t first_index_ = 0;  // Of the file of the first of `entries_`.
+  std::vector<absl::StatusOr<std::optional<RunEntry>>> entries_;
+};
 
 struct EntryRead {
   RunFile* file = nullptr;
@@ -26,23 +69,33 @@ struct EntryRead {
   absl::StatusOr<std::string_view> pieces = std::string_view();
 };
 
+void CountReads(std::span<const EntryRead> reads, RunCounters& counters) {
+  const bool is_long = reads.size() > kMaxEntryReadsPerPage;
+  for (const EntryRead& read : reads.subspan(1))
+    read.file->shared_read_count += is_long ? kLongReadWeight : 1;
+  ++counters.page_read_count;
+  counters.entry_read_count += reads.size();
+  if (is_long) ++counters.long_page_read_count;
+}
+
 }  // namespace
 
-absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> files, uint64_t lineage_id,
+absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> files, const RunVolume& volume,
                                               page::PageId page_id, const BlockPointer& cached_image) {
   BlockPointer base = cached_image != nullptr ? cached_image : GetZeroBlock();
   absl::InlinedVector<EntryRead, 4> reads;
-  for (const RunFilePointer& file : files) {
-    TUSKER_ASSIGN_OR_RETURN(const std::optional<RunEntry> entry, FindEntry(*file, page_id));
+  EntryFinder finder(files, page_id);
+  for (size_t index = 0; index < files.size(); ++index) {
+    TUSKER_ASSIGN_OR_RETURN(const std::optional<RunEntry> entry, finder.FindInFile(index));
     if (!entry.has_value()) continue;
     if (entry->kind != RunEntryKind::kUnknown && entry->lsn <= page::GetPageLsn(base->bytes)) break;
-    if (!reads.empty()) ++file->shared_read_count;
-    reads.push_back({file.get(), *entry});
+    reads.push_back({files[index].get(), *entry});
     if (entry->kind == RunEntryKind::kDeltas) continue;
     base = GetZeroBlock();
     break;
   }
   if (reads.empty()) return base;
+  CountReads(reads, volume.resources.counters);
 
   const auto read_entry = [&](size_t index) {
     reads[index].pieces = reads[index].file->ReadPieces(reads[index].entry, reads[index].window);
@@ -61,7 +114,7 @@ absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> fi
           fmt::format("the redo of page {} through LSN {} does not apply", page_id, read->entry.lsn));
     }
   }
-  page::SetPageChecksum(image->bytes, lineage_id, page_id);
+  page::SetPageChecksum(image->bytes, volume.lineage_id, page_id);
   return image;
 }
 

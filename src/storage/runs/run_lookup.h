@@ -6,7 +6,7 @@
 namespace tusker::storage {
 
 // See PageStore::Read. It reads the page's entries concurrently, from its newest image on.
-absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> files, uint64_t lineage_id,
+absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> files, const RunVolume& volume,
                                               page::PageId page_id, const BlockPointer& cached_image);
 
 // Whether one of `files` has an entry that makes the page's entries in older files obsolete.

@@ -4,6 +4,7 @@
 
 #include "common/fault_injection.h"
 #include "common/status.h"
+#include "io/fiber.h"
 #include "io/parallel.h"
 #include "storage/runs/run_lookup.h"
 
@@ -25,10 +26,17 @@ class RunMerge {
     cursors_.reserve(plan.inputs.size());
     for (const RunFilePointer& file : plan.inputs) {
       cursors_.emplace_back(*file, CachePolicy::kNoFill);
-      // The runs share two writes' worth of buffers.
-      const size_t divisor = file->GetRecord().sequence == 0 ? 1 : (plan.inputs.size() + 1) / 2;
-      windows_.push_back({.read_ahead_bytes = options_.runs.write_bytes / divisor});
     }
+    // The runs share two writes' worth of buffers. Base files are read one after the other, through the last
+    // window.
+    const size_t run_count = std::ranges::count_if(
+        plan.inputs, [](const RunFilePointer& file) { return file->GetRecord().sequence != 0; });
+    const size_t write_bytes = options_.runs.write_bytes;
+    for (size_t index = 0; index < run_count; ++index)
+      windows_.push_back({.read_ahead_bytes = write_bytes / ((run_count + 1) / 2)});
+    windows_.push_back({.read_ahead_bytes = plan.is_fold ? write_bytes : 0});
+    for (const ReadWindow& window : windows_) charge_.Add(static_cast<int64_t>(window.read_ahead_bytes));
+    charge_.Add(options_.pages_per_transfer * int64_t{sizeof(Block)});
   }
 
   absl::Status MergePartition(uint32_t partition_index) {
@@ -40,6 +48,8 @@ class RunMerge {
       if (file == files_.end()) continue;
       cursors.push_back(&cursor);
       older_files_ = {file + 1, files_.end()};
+      if (plan_.is_fold && (*file)->GetRecord().sequence != 0)
+        TUSKER_RETURN_IF_ERROR(LimitReadAhead(cursor, partition_index));
     }
     const Partitioning& partitioning = environment_.volume.partitioning;
     absl::Status status;
@@ -59,6 +69,26 @@ class RunMerge {
     absl::Status status;
   };
 
+  ReadWindow& GetWindow(const RunCursor& cursor) {
+    return windows_[std::min<size_t>(&cursor - cursors_.data(), windows_.size() - 1)];
+  }
+
+  // Keeps a fold from reading a run's entries of the next partition.
+  absl::Status LimitReadAhead(RunCursor& cursor, uint32_t partition_index) {
+    const Partitioning& partitioning = environment_.volume.partitioning;
+    TUSKER_RETURN_IF_ERROR(cursor
+                               .SeekEntry(partitioning.GetFirstPageId(partition_index),
+                                          partitioning.GetEndPageId(partition_index))
+                               .status());
+    if (cursor.GetEntry().kind == RunEntryKind::kUnknown) return absl::OkStatus();
+    TUSKER_ASSIGN_OR_RETURN(const RunDirectory* const directory, cursor.GetFile().ReadDirectory());
+    const auto usage =
+        std::ranges::lower_bound(directory->partitions, partition_index, {}, &PartitionUsage::index);
+    if (usage != directory->partitions.end())
+      GetWindow(cursor).read_ahead_end_offset = cursor.GetEntry().offset + usage->byte_count + sizeof(Block);
+    return absl::OkStatus();
+  }
+
   void ConcatenateEntries(std::span<RunCursor* const> cursors) {
     MergedPage& page = pages_[page_count_++];
     EncodedPage& encoded = page.encoded;
@@ -70,7 +100,7 @@ class RunMerge {
     encoded.pieces.reserve(byte_count);
     for (auto cursor = cursors.rbegin(); cursor != cursors.rend(); ++cursor) {
       const RunEntry& entry = (*cursor)->GetEntry();
-      const auto pieces = (*cursor)->GetFile().ReadPieces(entry, windows_[*cursor - cursors_.data()]);
+      const auto pieces = (*cursor)->GetFile().ReadPieces(entry, GetWindow(**cursor));
       if (!pieces.ok()) return page.status.Update(pieces.status());
       encoded.pieces += *pieces;
       encoded.lsn = std::max(encoded.lsn, entry.lsn);
@@ -80,17 +110,19 @@ class RunMerge {
       if (plan_.is_fold || delta_bytes > kRandomReadDeltaFactor * options_.max_delta_bytes)
         pages_without_image_.push_back(&page);
     } else if (delta_bytes >
-               (oldest.kind == RunEntryKind::kBlank ? 0 : options_.runs.max_inline_delta_bytes)) {
+                   (oldest.kind == RunEntryKind::kBlank ? 0 : options_.runs.max_inline_delta_bytes) ||
+               (plan_.compression == Compression::kDense && oldest.kind == RunEntryKind::kImage &&
+                !IsDenseImage(encoded.pieces))) {
       Block image{};
       page::SetPageLsn(image.bytes, oldest.lsn);
       ReplaceByImage(page, image);
     }
   }
 
-  static void ReplaceByImage(MergedPage& page, Block& image) {
+  void ReplaceByImage(MergedPage& page, Block& image) const {
     EncodedPage& encoded = page.encoded;
     if (ApplyPieces(encoded.pieces, encoded.page_id, image) && page::GetPageLsn(image.bytes) >= encoded.lsn) {
-      encoded = EncodeImage(encoded.page_id, image);
+      encoded = EncodeImage(encoded.page_id, image, plan_.compression);
     } else {
       page.status = absl::DataLossError("the stored redo of a page does not apply");
     }
@@ -99,13 +131,12 @@ class RunMerge {
   void ReadAndReplaceByImage(MergedPage& page) const {
     CountRarePath("run_page_folded");
     const page::PageId page_id = page.encoded.page_id;
-    const uint64_t lineage_id = environment_.volume.lineage_id;
     BlockPointer cached_image = environment_.cache.Find(page_id);
     // The root's highest LSN must cover the output.
     const bool is_cache_ahead =
         cached_image != nullptr && page::GetPageLsn(cached_image->bytes) > page.encoded.lsn;
     const auto base =
-        ReadPageFromRuns(older_files_, lineage_id, page_id, is_cache_ahead ? nullptr : cached_image);
+        ReadPageFromRuns(older_files_, environment_.volume, page_id, is_cache_ahead ? nullptr : cached_image);
     if (!base.ok()) return page.status.Update(base.status());
     Block image = **base;
     ReplaceByImage(page, image);
@@ -116,6 +147,9 @@ class RunMerge {
     io::ForEachConcurrently(pages_without_image_.size(), kMaxConcurrentPageReads,
                             [&](size_t index) { ReadAndReplaceByImage(*pages_without_image_[index]); });
     pages_without_image_.clear();
+    // The thread also indexes redo and writes checkpoints, and a transfer takes many milliseconds to
+    // compress.
+    if (plan_.compression == Compression::kDense) io::Yield();
     absl::Status damage;
     for (const auto& [encoded, status] : std::span(pages_).first(std::exchange(page_count_, 0))) {
       if (status.ok()) {
@@ -145,7 +179,8 @@ class RunMerge {
   const StorageNodeOptions& options_;
   const MergePlan& plan_;
   RunWriter& writer_;
-  std::vector<RunCursor> cursors_;  // One for each input, as in `windows_`.
+  MemoryCharge charge_{environment_.volume.resources.store.cache.GetReservedBytes()};
+  std::vector<RunCursor> cursors_;  // One for each input.
   std::vector<ReadWindow> windows_;
   std::vector<RunFilePointer> files_;            // Of the current partition.
   std::span<const RunFilePointer> older_files_;  // Those of `files_` after the inputs.

@@ -1,7 +1,7 @@
 // Merges run files into one. There are two kinds of merge:
 //
 // - Adjacent runs become one run. A page's pieces are concatenated, unless its deltas have become long.
-// - A fold turns a partition's base file and its entries in all runs into a new base file.
+// - A fold turns a partition's base files and its entries in all runs into a new base file.
 #pragma once
 
 #include "storage/runs/run_writer.h"
@@ -10,9 +10,11 @@ namespace tusker::storage {
 
 struct MergePlan {
   bool is_fold = false;
-  std::vector<RunFilePointer> inputs;       // Newest first.
-  std::vector<uint32_t> partition_indexes;  // Ascending. A fold has one.
-  uint64_t sequence = 0;                    // The output includes the runs through this one.
+  std::vector<RunFilePointer> inputs;            // Newest first.
+  std::vector<uint32_t> partition_indexes;       // Ascending. A fold has one.
+  uint64_t sequence = 0;                         // The output includes the runs through this one.
+  Compression compression = Compression::kFast;  // A fold with kDense rewrites every other image.
+  double urgency = 1;  // Of a fold: how many times its threshold the partition has reached.
 };
 
 struct MergeEnvironment {

@@ -18,13 +18,24 @@ struct RunOptions {
   uint32_t partitions_per_doubling = 128;
   // This many runs of similar size are merged. At least 2. More save writes, and cost reads for each miss.
   size_t runs_per_tier = 4;
+  // The first tier is this wide instead, unless its runs are tiny. Misses rarely read the newest runs, whose
+  // pages the writer still caches.
+  size_t runs_in_first_tier = 12;
   // A volume's log is slowed from half of this on, and its checkpoints wait at this.
-  size_t max_run_count = 64;
+  size_t max_run_count = 96;
   // Runs are also merged once the misses that read several of them have cost as much as the merge.
-  uint64_t merged_bytes_per_saved_read = 4 * kKiB;
+  uint64_t merged_bytes_per_saved_read = 12 * kKiB;
   // Up to this much redo is copied behind its page's image in a merge, which saves compressing that again.
   int64_t max_inline_delta_bytes = kKiB;
   int64_t write_bytes = 512 * kKiB;
+  // The merges of a node write at this rate, and faster as a backlog grows. All copies of a volume merge at
+  // the same time, so a burst would delay a whole quorum.
+  int64_t merge_bytes_per_second = 48 * kMiB;
+  // Replaced files are freed at this rate. See SpaceReclaimer.
+  int64_t reclaim_bytes_per_second = 256 * kMiB;
+  int64_t reclaim_step_bytes = 2 * kMiB;
+  // Partitions with several base files are folded while a volume has more than this many beyond one for each.
+  size_t max_extra_base_count = 512;
   int64_t image_buffer_bytes = 4 * kMiB;  // Sorts the pages that come from peers, for all volumes together.
   int max_concurrent_merges = 4;
   size_t max_open_file_count = 4096;

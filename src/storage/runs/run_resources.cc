@@ -31,4 +31,17 @@ void OpenFileCache::CloseFile(uint64_t key) {
   if (const auto position = positions_.extract(key)) evicted.splice(evicted.end(), files_, position.mapped());
 }
 
+std::vector<std::pair<std::string, uint64_t>> RunCounters::ListValues() const {
+  return {{"runs", run_count},
+          {"run_merges_total", merge_count},
+          {"run_merge_written_bytes_total", merge_written_bytes},
+          {"folds_total", fold_count},
+          {"fold_written_bytes_total", fold_written_bytes},
+          {"failed_merges_total", failed_merge_count},
+          {"throttled_runs_total", throttled_run_count},
+          {"run_page_reads_total", page_read_count},
+          {"run_entry_reads_total", entry_read_count},
+          {"run_long_page_reads_total", long_page_read_count}};
+}
+
 }  // namespace tusker::storage

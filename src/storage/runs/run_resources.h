@@ -7,6 +7,8 @@
 
 #include "io/random.h"
 #include "storage/pages/block_file.h"
+#include "storage/scheduling/rate_limiter.h"
+#include "storage/scheduling/space_reclaimer.h"
 #include "storage/scheduling/worker_pool.h"
 
 namespace tusker::storage {
@@ -30,6 +32,22 @@ class OpenFileCache {
   absl::flat_hash_map<uint64_t, Files::iterator> positions_;
 };
 
+struct RunCounters {
+  // The names and values of the node's metrics.
+  std::vector<std::pair<std::string, uint64_t>> ListValues() const;
+
+  std::atomic<uint64_t> run_count{0};  // Of the loaded volumes.
+  std::atomic<uint64_t> merge_count{0};
+  std::atomic<uint64_t> merge_written_bytes{0};
+  std::atomic<uint64_t> fold_count{0};
+  std::atomic<uint64_t> fold_written_bytes{0};
+  std::atomic<uint64_t> failed_merge_count{0};
+  std::atomic<uint64_t> throttled_run_count{0};   // Written while a backlog limited their volume's log.
+  std::atomic<uint64_t> page_read_count{0};       // Of pages that were read from the disk one by one.
+  std::atomic<uint64_t> entry_read_count{0};      // For those pages.
+  std::atomic<uint64_t> long_page_read_count{0};  // Of those that took more than three.
+};
+
 struct RunResources {
   StoreResources& store;
   WorkerPool& workers;
@@ -37,6 +55,11 @@ struct RunResources {
   // Stops the node after a failed write. Any thread may call it.
   std::function<void(const absl::Status&)> fail;
   OpenFileCache open_files{store.disk, store.options.runs.max_open_file_count};
+  RunCounters counters;
+  RateLimiter merge_rate{store.fibers, store.options.runs.merge_bytes_per_second};
+  // Log thread only.
+  SpaceReclaimer reclaimer{store.disk, store.fibers, store.directory, store.options.runs.reclaim_step_bytes,
+                           store.options.runs.reclaim_bytes_per_second};
   std::atomic<int> merge_count{0};
   std::atomic<int> review_count{0};  // Of compactors that have a fiber.
   std::atomic<int64_t> buffered_image_bytes{0};

@@ -25,18 +25,19 @@ struct RunFileRecord {
   // Copies of the header's fields, so that reads do not depend on it. Zero and empty without encryption.
   uint32_t key_id = 0;
   std::string salt;
+  bool is_dense = false;  // It has only images, all with Compression::kDense.
   TUSKER_FIELDS(owner_id, number, sequence, first_page_id, last_page_id, directory_offset, directory_bytes,
-                key_id, salt)
+                key_id, salt, is_dense)
 };
 
 // A range of page ids in which some page has been stored.
 struct PartitionRecord {
   uint32_t index = 0;
-  std::optional<RunFileRecord> base;
-  uint64_t folded_sequence = 0;     // The runs through this one have nothing that `base` lacks.
-  uint32_t page_count = 0;          // Without blank pages.
-  uint64_t uncounted_sequence = 0;  // Of the last run that may have outdated `page_count`, or zero.
-  TUSKER_FIELDS(index, base, folded_sequence, page_count, uncounted_sequence)
+  std::vector<RunFileRecord> bases;  // Of ascending, disjoint ranges of page ids.
+  uint64_t folded_sequence = 0;      // The runs through this one have nothing that `bases` lack.
+  uint32_t page_count = 0;           // Without blank pages.
+  uint64_t uncounted_sequence = 0;   // Of the last run that may have outdated `page_count`, or zero.
+  TUSKER_FIELDS(index, bases, folded_sequence, page_count, uncounted_sequence)
 };
 
 struct RunRoot {
@@ -53,9 +54,8 @@ struct RunRoot {
 
   std::vector<RunFileRecord> ListFiles() const {
     std::vector<RunFileRecord> files = runs;
-    for (const PartitionRecord& partition : partitions) {
-      if (partition.base.has_value()) files.push_back(*partition.base);
-    }
+    for (const PartitionRecord& partition : partitions)
+      files.insert(files.end(), partition.bases.begin(), partition.bases.end());
     return files;
   }
 };

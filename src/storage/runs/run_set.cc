@@ -13,21 +13,20 @@ std::vector<RunFilePointer> RunLayout::ListFiles(const RunVolume& volume, uint32
   const Partition& partition = position->second;
   const uint64_t first_page_id = volume.partitioning.GetFirstPageId(partition_index);
   const uint64_t end_page_id = volume.partitioning.GetEndPageId(partition_index);
-  files.reserve(runs.size() + 1);
+  files.reserve(runs.size() + partition.bases.size());
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     const RunFileRecord& record = (*run)->GetRecord();
     if (record.sequence <= partition.folded_sequence) break;
     if (record.last_page_id >= first_page_id && record.first_page_id < end_page_id) files.push_back(*run);
   }
-  if (partition.base != nullptr) files.push_back(partition.base);
+  files.insert(files.end(), partition.bases.begin(), partition.bases.end());
   return files;
 }
 
 std::vector<RunFilePointer> RunLayout::ListAllFiles() const {
   std::vector<RunFilePointer> files = runs;
-  for (const auto& [index, partition] : partitions) {
-    if (partition.base != nullptr) files.push_back(partition.base);
-  }
+  for (const auto& [index, partition] : partitions)
+    files.insert(files.end(), partition.bases.begin(), partition.bases.end());
   return files;
 }
 
@@ -41,12 +40,19 @@ RunSet::RunSet(const RunVolume& volume, const StoreRoot& root)
   };
   for (const RunFileRecord& record : root.runs->runs) layout_.runs.push_back(make_file(record));
   for (const PartitionRecord& record : root.runs->partitions) {
-    layout_.partitions[record.index] = {record.base.has_value() ? make_file(*record.base) : nullptr,
-                                        record.folded_sequence, record.page_count, record.uncounted_sequence};
+    Partition& partition = layout_.partitions[record.index];
+    partition = {{}, record.folded_sequence, record.page_count, record.uncounted_sequence};
+    for (const RunFileRecord& base : record.bases) partition.bases.push_back(make_file(base));
   }
   layout_.last_sequence = root.runs->last_sequence;
   max_lsn_ = root.runs->max_lsn;
-  run_count_ = layout_.runs.size();
+  UpdateRunCount();
+}
+
+RunSet::~RunSet() { volume_.resources.counters.run_count -= run_count_; }
+
+void RunSet::UpdateRunCount() {
+  volume_.resources.counters.run_count += layout_.runs.size() - run_count_.exchange(layout_.runs.size());
 }
 
 RunLayout RunSet::CopyLayout() const {
@@ -71,19 +77,29 @@ uint64_t RunSet::GetLastSequence() const {
   return layout_.last_sequence;
 }
 
-void RunSet::AddRun(const RunFilePointer& run, const RunDirectory& directory,
-                    std::span<const uint32_t> image_partitions) {
-  const RunFileRecord& record = run->GetRecord();
+uint64_t RunSet::GetPageIdLimit() const {
   const std::lock_guard lock(mutex_);
-  for (const PartitionUsage& usage : directory.partitions)
-    layout_.partitions.try_emplace(usage.index, Partition{.folded_sequence = layout_.last_sequence});
+  return page_id_limit_;
+}
+
+void RunSet::AddFiles(std::span<const RunFilePointer> files, std::span<const uint32_t> image_partitions) {
+  const std::lock_guard lock(mutex_);
+  for (const RunFilePointer& file : files) {
+    const RunDirectory& directory = *file->ReadDirectory().value();  // A new file has it in memory.
+    for (const PartitionUsage& usage : directory.partitions)
+      layout_.partitions.try_emplace(usage.index, Partition{.folded_sequence = layout_.last_sequence});
+    for (const IndexBlockRecord& block : directory.index_blocks) max_lsn_ = std::max(max_lsn_, block.max_lsn);
+    page_id_limit_ = std::max(page_id_limit_, uint64_t{file->GetRecord().last_page_id} + 1);
+    if (file->GetRecord().sequence == 0) {
+      layout_.partitions[directory.partitions.front().index].bases.push_back(file);
+    } else {
+      layout_.runs.push_back(file);
+    }
+  }
+  ++layout_.last_sequence;
   for (const uint32_t index : image_partitions)
-    layout_.partitions[index].uncounted_sequence = record.sequence;
-  for (const IndexBlockRecord& block : directory.index_blocks) max_lsn_ = std::max(max_lsn_, block.max_lsn);
-  page_id_limit_ = std::max(page_id_limit_, uint64_t{record.last_page_id} + 1);
-  layout_.last_sequence = record.sequence;
-  layout_.runs.push_back(run);
-  run_count_ = layout_.runs.size();
+    layout_.partitions[index].uncounted_sequence = layout_.last_sequence;
+  UpdateRunCount();
   ++change_count_;
 }
 
@@ -92,8 +108,11 @@ void RunSet::ApplyMerge(const MergePlan& plan, const RunFilePointer& output) {
   ++change_count_;
   if (plan.is_fold) {
     Partition& partition = layout_.partitions[plan.partition_indexes.front()];
-    if (partition.base != nullptr) SupersedeFile(partition.base);
-    partition.base = output;
+    // Base files that were added after the plan have higher page ids than the output.
+    for (const RunFilePointer& input : plan.inputs) {
+      if (std::erase(partition.bases, input) > 0) SupersedeFile(input);
+    }
+    if (output != nullptr) partition.bases.insert(partition.bases.begin(), output);
     partition.folded_sequence = plan.sequence;
     // Deltas may have filled blank pages.
     partition.uncounted_sequence = layout_.last_sequence;
@@ -105,7 +124,7 @@ void RunSet::ApplyMerge(const MergePlan& plan, const RunFilePointer& output) {
     std::erase(runs, input);
     SupersedeFile(input);
   }
-  run_count_ = runs.size();
+  UpdateRunCount();
 }
 
 void RunSet::SupersedeFile(RunFilePointer file) {
@@ -149,8 +168,9 @@ StoreRoot RunSet::MakeRoot(uint64_t& change_count) {
   runs.partitions.reserve(layout_.partitions.size());
   for (const auto& [index, partition] : layout_.partitions) {
     runs.partitions.push_back(
-        {index, partition.base != nullptr ? std::optional(publish_file(*partition.base)) : std::nullopt,
-         partition.folded_sequence, partition.page_count, partition.uncounted_sequence});
+        {index, {}, partition.folded_sequence, partition.page_count, partition.uncounted_sequence});
+    for (const RunFilePointer& base : partition.bases)
+      runs.partitions.back().bases.push_back(publish_file(*base));
     root.block_count += partition.page_count;
   }
   root.runs = std::make_shared<const RunRoot>(std::move(runs));

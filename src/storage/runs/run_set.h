@@ -9,8 +9,8 @@
 namespace tusker::storage {
 
 struct Partition {
-  RunFilePointer base;  // May be null.
   // As in PartitionRecord.
+  std::vector<RunFilePointer> bases;
   uint64_t folded_sequence = 0;
   uint32_t page_count = 0;
   uint64_t uncounted_sequence = 0;
@@ -29,6 +29,7 @@ struct RunLayout {
 class RunSet {
  public:
   RunSet(const RunVolume& volume, const StoreRoot& root);
+  ~RunSet();
 
   const RunVolume& GetVolume() const { return volume_; }
   RunLayout CopyLayout() const;
@@ -37,10 +38,12 @@ class RunSet {
   std::optional<uint32_t> FindPartition(uint64_t partition_index) const;
   size_t GetRunCount() const { return run_count_; }
   uint64_t GetLastSequence() const;
+  // Above every stored page.
+  uint64_t GetPageIdLimit() const;
 
-  // `run` has the next sequence. See RunWriter for `image_partitions`.
-  void AddRun(const RunFilePointer& run, const RunDirectory& directory,
-              std::span<const uint32_t> image_partitions);
+  // Each of `files` is a run with the next sequence, or a base file from GetPageIdLimit on. They ascend. See
+  // RunWriter for `image_partitions`.
+  void AddFiles(std::span<const RunFilePointer> files, std::span<const uint32_t> image_partitions);
   // `output` is null if nothing of the inputs remains.
   void ApplyMerge(const MergePlan& plan, const RunFilePointer& output);
 
@@ -64,7 +67,8 @@ class RunSet {
   std::vector<RunFileRecord> ListAllRecords() const;
 
  private:
-  // Needs `mutex_`.
+  // These need `mutex_`.
+  void UpdateRunCount();
   void SupersedeFile(RunFilePointer file);
 
   const RunVolume volume_;

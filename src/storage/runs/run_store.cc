@@ -49,8 +49,9 @@ absl::StatusOr<std::shared_ptr<RunStore::State>> RunStore::LoadState() {
 
 absl::StatusOr<BlockPointer> RunStore::Read(page::PageId page_id, const BlockPointer& cached_image) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
+  state->compactor->RecordPageRead();
   return ReadPageFromRuns(state->GetFiles().ListFiles(volume_.partitioning.GetPartitionIndex(page_id)),
-                          volume_.lineage_id, page_id, cached_image);
+                          volume_, page_id, cached_image);
 }
 
 absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& range, Lsn lsn,
@@ -109,7 +110,7 @@ std::optional<EncodedPage> RunStore::EncodeUpdate(const PageUpdate& update) cons
   }
   Block image = *base;
   if (!ApplyRecords(image.bytes, update.records)) return std::nullopt;
-  return EncodeImage(update.page_id, image);
+  return EncodeImage(update.page_id, image, Compression::kFast);
 }
 
 absl::StatusOr<std::vector<page::PageId>> RunStore::WriteRun(std::span<const page::PageId> page_ids,
@@ -122,7 +123,7 @@ absl::StatusOr<std::vector<page::PageId>> RunStore::WriteRun(std::span<const pag
   // An image hides all older entries, so it must not be written after redo that it lacks.
   TUSKER_RETURN_IF_ERROR(WriteBufferedPages(*state));
   double added_progress = 0;
-  RunWriter writer(volume_, [&](int64_t byte_count, int64_t) {
+  RunBuilder builder(state->GetFiles(), page_ids, [&](int64_t byte_count, int64_t) {
     on_written(byte_count, std::exchange(added_progress, 0));
   });
   for (const page::PageId page_id : page_ids) {
@@ -130,12 +131,12 @@ absl::StatusOr<std::vector<page::PageId>> RunStore::WriteRun(std::span<const pag
     const std::optional<PageUpdate> update = make_update(page_id);
     if (!update.has_value()) continue;
     if (const std::optional<EncodedPage> page = EncodeUpdate(*update)) {
-      TUSKER_RETURN_IF_ERROR(writer.AddPage(*page));
+      TUSKER_RETURN_IF_ERROR(builder.AddPage(*page));
     } else {
       damaged_ids.push_back(page_id);
     }
   }
-  TUSKER_RETURN_IF_ERROR(FinishRun(*state, writer));
+  TUSKER_RETURN_IF_ERROR(FinishRun(*state, builder));
   return damaged_ids;
 }
 
@@ -172,16 +173,18 @@ absl::Status RunStore::WriteBufferedPages(State& state) {
     state.buffered_pages.clear();
     state.buffer_charge.Add(-state.buffer_charge.GetBytes());
   };
-  RunWriter writer(volume_, [](int64_t, int64_t) {});
-  for (const auto& [page_id, page] : state.buffered_pages) TUSKER_RETURN_IF_ERROR(writer.AddPage(page));
-  return FinishRun(state, writer);
+  std::vector<page::PageId> page_ids;
+  page_ids.reserve(state.buffered_pages.size());
+  for (const auto& [page_id, page] : state.buffered_pages) page_ids.push_back(page_id);
+  RunBuilder builder(state.GetFiles(), page_ids, [](int64_t, int64_t) {});
+  for (const auto& [page_id, page] : state.buffered_pages) TUSKER_RETURN_IF_ERROR(builder.AddPage(page));
+  return FinishRun(state, builder);
 }
 
-absl::Status RunStore::FinishRun(State& state, RunWriter& writer) const {
-  TUSKER_ASSIGN_OR_RETURN(const RunFilePointer run,
-                          writer.FinishFile(state.GetFiles().GetLastSequence() + 1));
-  if (run == nullptr) return absl::OkStatus();
-  state.GetFiles().AddRun(run, *run->ReadDirectory().value(), writer.GetImagePartitions());
+absl::Status RunStore::FinishRun(State& state, RunBuilder& builder) const {
+  TUSKER_ASSIGN_OR_RETURN(const bool has_pages, builder.AddToRunSet());
+  if (!has_pages) return absl::OkStatus();
+  if (GetMaxLogBytesPerSecond() != INT64_MAX) ++volume_.resources.counters.throttled_run_count;
   state.compactor->RequestReview();
   // The limit of the log's rate does not apply to log that the other copies have committed.
   state.compactor->WaitForRunCountBelow(options_.runs.max_run_count);
@@ -220,7 +223,7 @@ absl::Status RunStore::VerifyMap() {
     if (!absl::IsDataLoss(status)) TUSKER_RETURN_IF_ERROR(status);
     file->needs_rewrite = !status.ok();
   }
-  state->compactor->RequestReview();
+  if (!state->compactor->RequestDensePass(/*requires_idle=*/false)) state->compactor->RequestReview();
   return absl::OkStatus();
 }
 
@@ -274,6 +277,7 @@ void RunStore::Unload() {
   const std::lock_guard lock(mutex_);
   // A new reference needs `mutex_`, so counts of one cannot rise.
   if (state_.use_count() != 1 || state_->compactor.use_count() != 1) return;
+  if (state_->compactor->RequestDensePass(/*requires_idle=*/true)) return;
   const RunSet& files = state_->GetFiles();
   if (state_->buffer_charge.GetBytes() == 0 && !files.HasUnflushedChanges() && !files.HasSupersededFiles())
     state = std::move(state_);

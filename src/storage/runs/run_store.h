@@ -4,6 +4,7 @@
 
 #include "storage/pages/page_store.h"
 #include "storage/runs/compactor.h"
+#include "storage/runs/run_builder.h"
 #include "storage/runs/run_lookup.h"
 #include "storage/scheduling/memory_charge.h"
 
@@ -64,7 +65,7 @@ class RunStore final : public PageStore {
   std::optional<EncodedPage> EncodeUpdate(const PageUpdate& update) const;
   // These need `write_mutex`.
   absl::Status WriteBufferedPages(State& state);
-  absl::Status FinishRun(State& state, RunWriter& writer) const;
+  absl::Status FinishRun(State& state, RunBuilder& builder) const;
 
   const RunVolume volume_;
   const StorageNodeOptions& options_;

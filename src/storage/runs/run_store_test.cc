@@ -36,14 +36,28 @@ class RunStoreTest : public testing::Test {
 
   // Follows the last merge, and precedes a restart.
   StoreRoot PublishAndReopen() {
+    StoreRoot root = Publish();
+    OpenStore(root);
+    return root;
+  }
+
+  // As an idle volume does. The first Unload may start a dense pass instead.
+  StoreRoot PublishAndUnload() {
+    Publish();
+    store_->Unload();
+    StoreRoot root = Publish();
+    store_->Unload();
+    EXPECT_FALSE(store_->IsLoaded());
+    OpenStore(root);
+    return root;
+  }
+
+  StoreRoot Publish() {
     store_->Flush().value();
     fibers_.Join();
     StoreRoot root = store_->Flush().value();
     store_->FreeSupersededSpace();
     fibers_.Join();
-    store_->Unload();
-    EXPECT_FALSE(store_->IsLoaded());
-    OpenStore(root);
     return root;
   }
 
@@ -104,7 +118,7 @@ TEST_F(RunStoreTest, PagesAreCorrectDuringMergesAndRandomUpdatesTakeFewWrites) {
       });
       if (round % 13 == 3) ExpectModelPages();
     }
-    EXPECT_EQ(PublishAndReopen().block_count, kPageCount);
+    EXPECT_EQ(PublishAndUnload().block_count, kPageCount);
     ExpectModelPages();
     EXPECT_LT(resources_.written_bytes, 6 * model_.GetLogBytes());
   });
@@ -112,7 +126,7 @@ TEST_F(RunStoreTest, PagesAreCorrectDuringMergesAndRandomUpdatesTakeFewWrites) {
 
 TEST_F(RunStoreTest, WritingARunReadsNothing) {
   RunWithStore([&] {
-    WriteRedo(kPageCount, 10);
+    for (int round = 0; round < 2; ++round) WriteRedo(kPageCount, 10);  // Base files, and a run.
     PublishAndReopen();
     resources_.read_count = 0;
     WriteRedo(kPageCount, 10);
@@ -123,12 +137,56 @@ TEST_F(RunStoreTest, WritingARunReadsNothing) {
 
 TEST_F(RunStoreTest, MissesThatReadSeveralRunsCauseTheirMerge) {
   RunWithStore([&] {
-    WriteRedo(kPageCount, 10);
-    WriteRedo(kPageCount, 10);
+    for (int round = 0; round < 3; ++round) WriteRedo(kPageCount, 10);
     EXPECT_EQ(PublishAndReopen().runs->runs.size(), 2);
     ExpectModelPages();
     WriteRedo(1, 10);
     EXPECT_EQ(PublishAndReopen().runs->runs.size(), 1);
+  });
+}
+
+TEST_F(RunStoreTest, ReadsAloneMergeRunsUntilAPageTakesTwoReads) {
+  RunWithStore([&] {
+    for (int round = 0; round < 6; ++round) WriteRedo(kPageCount, 40);
+    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 5);
+    for (int round = 0; round < 8; ++round) ExpectModelPages();
+    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 1);
+    run_resources_.counters.entry_read_count = 0;
+    ExpectModelPages();
+    EXPECT_EQ(run_resources_.counters.entry_read_count, 2 * kPageCount);
+    EXPECT_EQ(run_resources_.counters.run_count, 1);
+  });
+}
+
+TEST_F(RunStoreTest, NewPagesAreWrittenOnceUntilTheirFilesExceedTheLimit) {
+  options_.runs.max_extra_base_count = 6;
+  RunWithStore([&] {
+    for (page::PageId page_count = 32; page_count <= kPageCount; page_count += 32) {
+      WriteRun(page_count, [&](page::PageId page_id) {
+        return page_id + 32 < page_count ? std::nullopt : std::optional(model_.MakeRedo(page_id, 9, 99));
+      });
+      if (page_count != kPageCount / 2) continue;
+      EXPECT_EQ(PublishAndReopen().runs->ListFiles().size(), 8);
+      EXPECT_EQ(resources_.written_bytes, MeasureFileBytes());
+    }
+    EXPECT_LE(PublishAndReopen().runs->ListFiles().size(), 4 + 6);
+    ExpectModelPages();
+  });
+}
+
+TEST_F(RunStoreTest, AnIdleVolumeBecomesDenseOnceAndReleasesItsMemory) {
+  RunWithStore([&] {
+    for (int round = 0; round < 4; ++round) WriteRedo(kPageCount, 40);
+    EXPECT_GT(cache_.GetReservedBytes(), 0);
+    const std::vector<RunFileRecord> files = PublishAndUnload().runs->ListFiles();
+    EXPECT_EQ(files.size(), 4);
+    EXPECT_TRUE(std::ranges::all_of(files, &RunFileRecord::is_dense));
+    EXPECT_EQ(cache_.GetReservedBytes(), 0);
+    const uint64_t fold_count = run_resources_.counters.fold_count;
+    WriteRedo(1, 10);
+    PublishAndUnload();
+    EXPECT_EQ(run_resources_.counters.fold_count, fold_count);
+    ExpectModelPages();
   });
 }
 
@@ -137,7 +195,7 @@ TEST_F(RunStoreTest, FreedPagesReturnTheirSpaceAndKeepTheirLsn) {
     for (int round = 0; round < 8; ++round) WriteRedo(kPageCount, 900);
     const Lsn lsn = model_.GetLogBytes() + 1;
     WriteRun(kPageCount, [&](page::PageId page_id) { return MakeImage(page_id, lsn, /*is_blank=*/true); });
-    EXPECT_EQ(PublishAndReopen().block_count, 0);
+    EXPECT_EQ(PublishAndUnload().block_count, 0);
     EXPECT_LT(MeasureFileBytes(), 64 * kKiB);
     EXPECT_EQ(page::GetPageLsn(store_->Read(7, nullptr).value()->bytes), lsn);
     EXPECT_EQ(store_->ListPagesAfter(lsn - 1, 100, SIZE_MAX).value().size(), kPageCount - 100);
@@ -151,7 +209,7 @@ TEST_F(RunStoreTest, ImagesFromPeersAreSortedUpToTheHighestPageId) {
   RunWithStore([&] {
     for (const page::PageId page_id : {UINT32_MAX, 5U, 70'000U})
       store_->Update(std::vector{MakeImage(page_id, 9)}, CachePolicy::kNoFill, IgnoreProgress).value();
-    EXPECT_EQ(PublishAndReopen().block_count, 3);
+    EXPECT_EQ(PublishAndUnload().block_count, 3);
     EXPECT_EQ(store_->ListPagesAfter(0, 0, 10).value(), (std::vector<page::PageId>{5, 70'000, UINT32_MAX}));
     EXPECT_EQ(page::GetPageLsn(store_->Read(UINT32_MAX, nullptr).value()->bytes), 9);
   });

@@ -13,10 +13,10 @@ constexpr uint64_t kEstimatedIndexEntryBytes = 8;
 
 }  // namespace
 
-EncodedPage EncodeImage(page::PageId page_id, const Block& image) {
+EncodedPage EncodeImage(page::PageId page_id, const Block& image, Compression compression) {
   EncodedPage page{page_id, IsBlank(image) ? RunEntryKind::kBlank : RunEntryKind::kImage,
                    page::GetPageLsn(image.bytes)};
-  if (page.kind == RunEntryKind::kImage) AppendImagePiece(page.pieces, image);
+  if (page.kind == RunEntryKind::kImage) AppendImagePiece(page.pieces, image, compression);
   return page;
 }
 
@@ -27,7 +27,9 @@ RunWriter::RunWriter(const RunVolume& volume, PaceFunction pace)
       record_(BlockSealer::MakeFileRecord(volume.resources, volume.volume_id)),
       sealer_(volume.resources, record_),
       cache_namespace_id_(resources_.cache.AllocateNamespaceId()),
-      buffer_(AlignForDirectIo(resources_.options.runs.write_bytes)) {}
+      buffer_(AlignForDirectIo(resources_.options.runs.write_bytes)) {
+  buffer_charge_.Add(std::ssize(buffer_));
+}
 
 RunWriter::~RunWriter() {
   if (std::exchange(file_, nullptr) != nullptr)
@@ -61,11 +63,12 @@ void RunWriter::RecordUsage(const RunEntry& entry) {
     image_partitions_.push_back(index);
 }
 
-absl::StatusOr<RunFilePointer> RunWriter::FinishFile(uint64_t sequence) {
+absl::StatusOr<RunFilePointer> RunWriter::FinishFile(uint64_t sequence, Compression compression) {
   if (GetOffset() == 0) return RunFilePointer();
   TUSKER_RETURN_IF_ERROR(AppendIndexBlock());
   const std::string directory = Encode(directory_);
   record_.sequence = sequence;
+  record_.is_dense = compression == Compression::kDense;
   record_.first_page_id = directory_.index_blocks.front().first_page_id;
   record_.last_page_id = directory_.index_blocks.back().last_page_id;
   record_.directory_offset = GetOffset();

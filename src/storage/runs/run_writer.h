@@ -13,7 +13,7 @@ struct EncodedPage {
   std::string pieces;
 };
 
-EncodedPage EncodeImage(page::PageId page_id, const Block& image);
+EncodedPage EncodeImage(page::PageId page_id, const Block& image, Compression compression);
 
 // Every call parks, as does the destructor, which removes a file that was not finished.
 class RunWriter {
@@ -29,7 +29,7 @@ class RunWriter {
   // Page ids must ascend.
   absl::Status AddPage(const EncodedPage& page);
   // Syncs the file, but not its name. Returns null if no page was added.
-  absl::StatusOr<RunFilePointer> FinishFile(uint64_t sequence);
+  absl::StatusOr<RunFilePointer> FinishFile(uint64_t sequence, Compression compression);
 
   // The partitions that got an image or a blank page, ascending.
   const std::vector<uint32_t>& GetImagePartitions() const { return image_partitions_; }
@@ -52,6 +52,7 @@ class RunWriter {
   const uint64_t cache_namespace_id_;
   std::unique_ptr<io::File> file_;  // Set from the first write until the file is finished.
   const io::AlignedBuffer buffer_;
+  MemoryCharge buffer_charge_{resources_.cache.GetReservedBytes()};
   size_t buffered_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   IndexBlockBuilder index_;

@@ -18,8 +18,7 @@ constexpr uint64_t kLowSpaceDivisor = 20;
 // The open descriptor keeps the blocks allocated. If the process exits, the kernel frees them.
 absl::Status SpaceReclaimer::RemoveFile(const std::string& path, uint64_t size_bytes) {
   std::unique_ptr<io::File> file;
-  if (std::cmp_greater(size_bytes, options_.reclaim_step_bytes) && !IsUrgent())
-    file = disk_.Open(path, {}).value_or(nullptr);
+  if (std::cmp_greater(size_bytes, step_bytes_) && !IsUrgent()) file = disk_.Open(path, {}).value_or(nullptr);
   TUSKER_RETURN_IF_ERROR(disk_.Remove(path));
   if (file == nullptr) return absl::OkStatus();
   CountRarePath("file_freed_in_steps");
@@ -30,7 +29,7 @@ absl::Status SpaceReclaimer::RemoveFile(const std::string& path, uint64_t size_b
 
 bool SpaceReclaimer::IsUrgent() const {
   if (removed_files_.size() >= kMaxRemovedFileCount) return true;
-  const absl::StatusOr<io::DiskSpace> space = disk_.GetSpace(options_.data_directory);
+  const absl::StatusOr<io::DiskSpace> space = disk_.GetSpace(directory_);
   return space.ok() && space->free_bytes < space->total_bytes / kLowSpaceDivisor;
 }
 
@@ -38,10 +37,10 @@ void SpaceReclaimer::TruncateRemovedFiles() {
   while (!removed_files_.empty() && !fibers_.IsStopping()) {
     RemovedFile& removed = removed_files_.front();
     const int64_t start_ns = fibers_.GetNowNs();
-    removed.size_bytes -= std::min<uint64_t>(removed.size_bytes, options_.reclaim_step_bytes);
+    removed.size_bytes -= std::min<uint64_t>(removed.size_bytes, step_bytes_);
     // After a failure, the close frees the rest.
     if (!removed.file->Truncate(removed.size_bytes).ok()) removed.size_bytes = 0;
-    const int64_t pause_ns = options_.reclaim_step_bytes * kSecond / options_.reclaim_bytes_per_second;
+    const int64_t pause_ns = step_bytes_ * kSecond / bytes_per_second_;
     if (!IsUrgent()) fibers_.Sleep(std::max(pause_ns, fibers_.GetNowNs() - start_ns));
     if (removed.size_bytes == 0) removed_files_.pop_front();
   }

@@ -16,7 +16,16 @@ namespace tusker::storage {
 class SpaceReclaimer {
  public:
   SpaceReclaimer(io::Disk& disk, FiberScope& fibers, const StorageNodeOptions& options)
-      : disk_(disk), fibers_(fibers), options_(options) {}
+      : SpaceReclaimer(disk, fibers, options.data_directory, options.reclaim_step_bytes,
+                       options.reclaim_bytes_per_second) {}
+  // `directory` is on the file system of the files.
+  SpaceReclaimer(io::Disk& disk, FiberScope& fibers, std::string directory, int64_t step_bytes,
+                 int64_t bytes_per_second)
+      : disk_(disk),
+        fibers_(fibers),
+        directory_(std::move(directory)),
+        step_bytes_(step_bytes),
+        bytes_per_second_(bytes_per_second) {}
 
   // Removes the name at once, and frees the blocks in the background. The caller must have closed the file.
   // Parks.
@@ -33,7 +42,9 @@ class SpaceReclaimer {
 
   io::Disk& disk_;
   FiberScope& fibers_;
-  const StorageNodeOptions& options_;
+  const std::string directory_;
+  const int64_t step_bytes_;
+  const int64_t bytes_per_second_;
   std::deque<RemovedFile> removed_files_;  // A fiber truncates the first one.
 };
 

@@ -378,7 +378,9 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"retained_log_bytes", context_.retention.file_bytes},
                      {"archive_held_volumes", context_.retention.archived_lsns.size()},
                      {"redo_memory_bytes", context_.redo_bytes},
-                     {"early_frame_bytes", context_.early_frame_bytes}};
+                     {"early_frame_bytes", context_.early_frame_bytes},
+                     {"page_cache_reserved_bytes", context_.cache.GetReservedBytes()}};
+  std::ranges::move(context_.run_resources.counters.ListValues(), std::back_inserter(status.counters));
   return status;
 }
 
