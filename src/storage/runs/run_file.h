@@ -52,7 +52,6 @@ struct RunVolume {
   VolumeId volume_id = 0;
   uint64_t lineage_id = 0;
   Partitioning partitioning;
-  std::shared_ptr<class IndexedLog> log;
 
   std::string GetFilePath(const RunFileRecord& record) const;
 };

@@ -7,7 +7,6 @@
 
 #include "common/status.h"
 #include "io/parallel.h"
-#include "storage/runs/log_index.h"
 
 namespace tusker::storage {
 namespace {
@@ -110,11 +109,7 @@ absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> fi
   for (auto read = reads.rbegin(); read != reads.rend(); ++read) {
     TUSKER_RETURN_IF_ERROR(read->pieces.status());
     if (read->entry.kind == RunEntryKind::kBlank) page::SetPageLsn(image->bytes, read->entry.lsn);
-    std::string pieces(*read->pieces);
-    ReadWindow window;
-    TUSKER_ASSIGN_OR_RETURN(const size_t read_count, volume.log->ResolveReferences(pieces, window));
-    volume.resources.counters.entry_read_count += read_count;
-    if (!ApplyPieces(pieces, page_id, *image) || page::GetPageLsn(image->bytes) < read->entry.lsn) {
+    if (!ApplyPieces(*read->pieces, page_id, *image) || page::GetPageLsn(image->bytes) < read->entry.lsn) {
       return absl::DataLossError(
           fmt::format("the redo of page {} through LSN {} does not apply", page_id, read->entry.lsn));
     }

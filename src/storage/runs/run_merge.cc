@@ -6,7 +6,6 @@
 #include "common/status.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
-#include "storage/runs/log_index.h"
 #include "storage/runs/run_lookup.h"
 
 namespace tusker::storage {
@@ -110,9 +109,8 @@ class RunMerge {
     if (oldest.kind == RunEntryKind::kDeltas) {
       if (plan_.is_fold || delta_bytes > kRandomReadDeltaFactor * options_.max_delta_bytes)
         pages_without_image_.push_back(&page);
-    } else if (delta_bytes > (oldest.kind == RunEntryKind::kBlank || plan_.is_fold
-                                  ? 0
-                                  : options_.runs.max_inline_delta_bytes) ||
+    } else if (delta_bytes >
+                   (oldest.kind == RunEntryKind::kBlank ? 0 : options_.runs.max_inline_delta_bytes) ||
                (plan_.compression == Compression::kDense && oldest.kind == RunEntryKind::kImage &&
                 !IsDenseImage(encoded.pieces))) {
       Block image{};
@@ -123,9 +121,7 @@ class RunMerge {
 
   void ReplaceByImage(MergedPage& page, Block& image) const {
     EncodedPage& encoded = page.encoded;
-    ReadWindow window;
-    if (environment_.volume.log->ResolveReferences(encoded.pieces, window).ok() &&
-        ApplyPieces(encoded.pieces, encoded.page_id, image) && page::GetPageLsn(image.bytes) >= encoded.lsn) {
+    if (ApplyPieces(encoded.pieces, encoded.page_id, image) && page::GetPageLsn(image.bytes) >= encoded.lsn) {
       encoded = EncodeImage(encoded.page_id, image, plan_.compression);
     } else {
       page.status = absl::DataLossError("the stored redo of a page does not apply");

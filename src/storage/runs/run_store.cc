@@ -9,7 +9,6 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
-#include "storage/runs/log_index.h"
 
 namespace tusker::storage {
 namespace {
@@ -28,8 +27,7 @@ RunStore::RunStore(RunResources& resources, VolumeId volume_id, uint64_t lineage
     : PageStore(resources.store.cache),
       volume_{
           resources, volume_id, lineage_id,
-          (root.runs != nullptr ? root.runs : MakeEmptyRunRoot(resources.store.options.runs))->partitioning,
-          std::make_shared<IndexedLog>(resources.store)},
+          (root.runs != nullptr ? root.runs : MakeEmptyRunRoot(resources.store.options.runs))->partitioning},
       options_(resources.store.options),
       get_listener_(std::move(get_listener)),
       root_(std::move(root)) {}
@@ -107,7 +105,7 @@ std::optional<EncodedPage> RunStore::EncodeUpdate(const PageUpdate& update) cons
       update.base == nullptr && update.records.front().redo.previous_lsn == 0 ? GetZeroBlock() : update.base;
   if (base == nullptr) {
     EncodedPage page{update.page_id, RunEntryKind::kDeltas, update.records.back().lsn};
-    volume_.log->AppendReferencePiece(page.pieces, update.records);
+    if (!AppendDeltaPiece(page.pieces, update.records)) return std::nullopt;
     return page;
   }
   Block image = *base;
@@ -124,13 +122,6 @@ absl::StatusOr<std::vector<page::PageId>> RunStore::WriteRun(std::span<const pag
   const std::lock_guard lock(state->write_mutex);
   // An image hides all older entries, so it must not be written after redo that it lacks.
   TUSKER_RETURN_IF_ERROR(WriteBufferedPages(*state));
-  std::vector<LoggedRecord> records;
-  for (const page::PageId page_id : page_ids) {
-    const std::optional<PageUpdate> update = make_update(page_id);
-    if (update.has_value() && update->base == nullptr)
-      std::ranges::copy(update->records, std::back_inserter(records));
-  }
-  TUSKER_RETURN_IF_ERROR(volume_.log->AppendRecords(std::move(records)));
   double added_progress = 0;
   RunBuilder builder(state->GetFiles(), page_ids, [&](int64_t byte_count, int64_t) {
     on_written(byte_count, std::exchange(added_progress, 0));

@@ -49,9 +49,6 @@ absl::Status RunWriter::AddPage(const EncodedPage& page) {
   index_record_.last_page_id = entry.page_id;
   index_record_.max_lsn = std::max(index_record_.max_lsn, entry.lsn);
   RecordUsage(entry);
-  // Folds are due after the same amount of redo as with inline deltas.
-  if (page.kind == RunEntryKind::kDeltas)
-    directory_.partitions.back().byte_count += CountDeltaBytes(page.pieces) - page.pieces.size() + 8;
   if (entry.byte_count == 0) return absl::OkStatus();
   return AppendBlock(page.pieces);
 }
