@@ -241,7 +241,7 @@ TEST(StorageFaultTest, PartitionAndCrashAtEveryStepOfAMembershipChange) {
 }
 
 TEST(StorageFaultTest, CrashAtEveryStepOfACheckpoint) {
-  RunEveryStep(&FaultScript::CrashDuringCheckpoints, 40, 4);
+  RunEveryStep(&FaultScript::CrashDuringCheckpoints, 100, 4);
 }
 
 TEST(StorageFaultTest, FailedSyncIsNeverAcknowledged) { RunEveryStep(&FaultScript::FailSync, 2, 10); }
