@@ -176,6 +176,13 @@ class Transaction {
   // read.
   void VisitChangedEntries(TreeId tree, KeyRange range,
                            absl::FunctionRef<bool(std::string_view key, const RowView* row)> visit);
+  // Returns another unfinished transaction that has written an entry in `range` which `is_relevant` accepts,
+  // or 0.
+  // `row` is the uncommitted version, or null for a deletion. Entries with an overflow value are skipped.
+  TransactionId FindActiveWriter(
+      TreeId tree, KeyRange range,
+      absl::FunctionRef<bool(std::string_view key, const RowView* row)> is_relevant);
+  void WaitForWriter(TransactionId writer);
   // Advances the snapshot to include `writer`, which has committed, or throws 40001. For a table that
   // `writer` has truncated or rewritten.
   void RequireVisible(TransactionId writer);

@@ -33,8 +33,8 @@ RAW_FIELDS_WITHOUT_SYNTAX = """
 """
 # These only qualify a clause that is refused, or repeat what another field says.
 REDUNDANT_RAW_FIELDS = """
-    A_Const.bsval Constraint.access_method Constraint.exclusions Constraint.initially_valid
-    Constraint.where_clause CopyStmt.is_program CreateTableAsStmt.is_select_into DefElem.defaction
+    A_Const.bsval Constraint.initially_valid
+    CopyStmt.is_program CreateTableAsStmt.is_select_into DefElem.defaction
     FuncCall.funcformat GroupingSet.content RangeFunction.is_rowsfrom RenameStmt.behavior
     SelectStmt.groupDistinct TransactionStmt.gid
     CreateTrigStmt.constrrel CreateTrigStmt.deferrable CreateTrigStmt.initdeferred ObjectWithArgs.objargs

@@ -1,8 +1,10 @@
 #include "sql/binder/binder_part.h"
 
 #include "io/fiber.h"
+#include "sql/binder/statement_binder.h"
 #include "sql/binder/variables.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/row_security.h"
 #include "sql/parser/deparser.h"
 
 namespace tusker::sql {
@@ -54,8 +56,12 @@ ColumnId BinderPart::AddColumn(std::string_view name, Type type, ColumnRole role
   return id;
 }
 
+bool BinderPart::HasViewOwnerRights() const {
+  return !state_.views.empty() && !IsSecurityInvoker(*state_.views.back());
+}
+
 void BinderPart::RequirePrivileges(const Table& table, PrivilegeMask privileges) {
-  if (state_.views.empty() && context_.bindings == nullptr)
+  if (!HasViewOwnerRights() && !binder_.IsRewriting() && context_.defined_view == nullptr)
     PrivilegeChecker(*context_.catalog, context_.functions).RequireAll(table, privileges);
 }
 

@@ -102,7 +102,9 @@ class BinderPart {
   BoundExpression* MakeInteger(Oid type, int64_t value);
   ColumnId AddColumn(std::string_view name, Type type, ColumnRole role, const BoundFrom* from = nullptr);
   void AddRelation(const Table& table, int lock_mode);
-  // Does nothing inside a view, which has the privileges of its owner.
+  // Whether the text being bound is that of a view without security_invoker.
+  bool HasViewOwnerRights() const;
+  // Does nothing in such a view.
   void RequirePrivileges(const Table& table, uint16_t privileges);
   bool UsesColumn(const BoundExpression& expression, const Scope& scope, std::optional<ColumnRole> role = {});
   bool IsEquivalent(const BoundExpression* left, const BoundExpression* right);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -68,6 +69,8 @@ struct BoundFrom {
   const Table* table = nullptr;  // Also set for the kSubquery of a view, to the view.
   RowLockStrength lock_strength = RowLockStrength::kNone;
   RowLockWait lock_wait = RowLockWait::kWait;
+  bool is_inserted = false;            // The target of INSERT, or EXCLUDED. No scan reads it.
+  std::optional<ColumnId> key_column;  // The key of the row in its tree, if an expression reads it.
 
   BoundQuery* query = nullptr;  // kSubquery.
   BoundCte* cte = nullptr;      // kCte, kWorkTable.
@@ -88,6 +91,7 @@ struct BoundFrom {
   JoinKind join_kind = JoinKind::kInner;
   BoundFrom* left = nullptr;
   BoundFrom* right = nullptr;
+  // Also of a kTable: its policies, which a row passes before any other expression reads it.
   BoundExpression* condition = nullptr;
 };
 
@@ -203,6 +207,9 @@ struct BoundModification {
   // Of UPDATE or DO UPDATE. Each is evaluated once for each updated row, before the assignments.
   std::span<BoundRowSource> row_sources;
   bool has_returning = false;
+  // Of row-level security. They read the new row from the target's columns, and throw if a policy refuses it.
+  BoundExpression* insert_check = nullptr;
+  BoundExpression* update_check = nullptr;
 };
 
 // The clauses are listed in the order of their evaluation. VALUES and set operations are FROM items.

@@ -204,6 +204,7 @@ BoundFrom* FromBinder::BindNamedItem(const ast::FromItem& syntax, Namespace& nam
     item = table.kind == TableKind::kView ? BindView(table) : MakeTableItem(table, "");
   }
   binder_.names.ReserveWitness(*item);
+  if (item->kind == FromKind::kTable) binder_.policies.RestrictRows(*item, PolicyCommand::kSelect);
   if (!syntax.alias.empty()) item->alias = arena_.Copy(syntax.alias);
   RecordItem(syntax, names.emplace_back(MakeVisible(*item, syntax.column_aliases)));
   return item;

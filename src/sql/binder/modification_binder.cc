@@ -339,7 +339,10 @@ std::vector<const Index*> ModificationBinder::InferArbiters(const ast::OnConflic
       ThrowError(sqlstate::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
                  syntax.constraint_name, table.name);
     }
-    if (constraint->kind != ConstraintKind::kPrimaryKey && constraint->kind != ConstraintKind::kUnique) {
+    if (constraint->kind == ConstraintKind::kExclusion && syntax.is_update)
+      ThrowError(sqlstate::kWrongObjectType,
+                 "ON CONFLICT DO UPDATE not supported with exclusion constraints");
+    if (constraint->kind == ConstraintKind::kCheck || constraint->kind == ConstraintKind::kForeignKey) {
       ThrowError(sqlstate::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index");
     }
     return {table.FindIndex(constraint->index_oid)};
@@ -382,7 +385,8 @@ std::vector<const Index*> ModificationBinder::InferArbiters(const ast::OnConflic
   };
   std::vector<const Index*> arbiters;
   for (const Index& index : table.indexes) {
-    if ((index.is_unique || index.is_primary) && (keys.empty() || is_match(index)))
+    if (index.IsExclusion() ? keys.empty()
+                            : (index.is_unique || index.is_primary) && (keys.empty() || is_match(index)))
       arbiters.push_back(&index);
   }
   return arbiters;
@@ -403,6 +407,7 @@ BoundOnConflict* ModificationBinder::BindOnConflict(const ast::OnConflict& synta
   conflict->is_update = syntax.is_update;
   if (!syntax.is_update) return conflict;
   BoundFrom* excluded = binder_.from_items.MakeTableItem(*target.item->table, "excluded");
+  excluded->is_inserted = true;
   conflict->first_excluded_column = excluded->first_column;
   scope_->relations.push_back(binder_.from_items.MakeVisible(*excluded));
   conflict->assignments = BindAssignments(syntax.assignments, target, modification);
@@ -419,6 +424,7 @@ void ModificationBinder::BindModification(const ast::Query& syntax, BoundQuery& 
   modification.has_returning = !syntax.targets.empty();
 
   const bool is_insert = syntax.kind == ast::QueryKind::kInsert;
+  target.item->is_inserted = is_insert;
   if (is_insert) BindInsertSource(syntax, target, query);
   scope_->relations.push_back(target.relation);
   if (syntax.on_conflict != nullptr)
@@ -435,7 +441,7 @@ void ModificationBinder::BindModification(const ast::Query& syntax, BoundQuery& 
   query.visible_count = static_cast<uint32_t>(scope_->outputs.size());
   if (syntax.kind == ast::QueryKind::kUpdate)
     modification.assignments = BindAssignments(syntax.assignments, target, modification);
-  binder_.targets.RequireModificationPrivileges(target, modification);
+  binder_.targets.AuthorizeModification(target, modification);
 }
 
 }  // namespace tusker::sql

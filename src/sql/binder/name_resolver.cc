@@ -6,7 +6,9 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/earlier_definitions.h"
 #include "sql/catalog/routine.h"
+#include "sql/types/key.h"
 #include "sql/types/record.h"
+#include "sql/types/tid.h"
 
 namespace tusker::sql {
 namespace {
@@ -16,6 +18,20 @@ Value SelectField(const FunctionCall& /*call*/, const Value* arguments) {
 }
 constexpr Function kSelectField =
     DefineScalar("record_field", {oid::kRecord, oid::kInt4}, oid::kAny, SelectField);
+
+Value ConvertPrimaryKeyToTid(const FunctionCall& call, const Value* arguments) {
+  std::string key;
+  for (size_t index = 0; index < call.argument_types.size(); ++index)
+    AppendKey(GetRepresentation(call.argument_types[index].oid), arguments[index], {}, key);
+  return MakeTid(key, call.arena);
+}
+constexpr Function kPrimaryKeyTid =
+    DefineScalar("ctid", {oid::kAny}, oid::kTid, ConvertPrimaryKeyToTid).Variadic();
+
+Value ConvertRowIdToTid(const FunctionCall& call, const Value* arguments) {
+  return MakeTid(arguments[0].GetBytes(), call.arena);
+}
+constexpr Function kRowIdTid = DefineScalar("ctid", {oid::kBytea}, oid::kTid, ConvertRowIdToTid);
 
 bool IsVisible(const Scope& scope, const VisibleRelation& relation) {
   return !relation.is_lateral_only || scope.is_lateral_active;
@@ -69,6 +85,33 @@ BoundExpression* NameResolver::UseColumn(const VisibleColumn& column, int locati
   return merged;
 }
 
+BoundExpression* NameResolver::UseKeyColumn(BoundFrom& item) {
+  if (!item.key_column.has_value()) {
+    if (item.column_count == 0) ThrowNotSupported("the identity of a row without columns");
+    item.key_column = AddColumn("ctid", oid::kBytea, ColumnRole::kInput, &item);
+    origins_.back().depth = origins_[item.first_column].depth;
+  }
+  return MakeReference(*item.key_column);
+}
+
+BoundExpression* NameResolver::BindCtid(BoundFrom& item) {
+  if (scope_->clause >= Clause::kDefault)
+    ThrowNotSupported(fmt::format("ctid in {}", GetRules(*scope_).name));
+  const Index* primary_index = item.table->GetPrimaryIndex();
+  Expressions arguments;
+  if (primary_index != nullptr) {
+    for (const IndexKey& key : primary_index->keys)
+      arguments.push_back(MakeReference(item.first_column + key.column_index));
+  } else if (item.is_inserted) {
+    ThrowNotSupported("ctid in an INSERT into a table without a primary key");
+  } else {
+    arguments.push_back(UseKeyColumn(item));
+  }
+  BoundExpression* ctid = MakeExpression(arena_, Kind::kFunction, oid::kTid, arguments);
+  ctid->function = primary_index != nullptr ? &kPrimaryKeyTid : &kRowIdTid;
+  return ctid;
+}
+
 BoundExpression* NameResolver::FindColumnInRelation(const VisibleRelation& relation, std::string_view name,
                                                     int location) {
   const VisibleColumn* match = nullptr;
@@ -82,6 +125,7 @@ BoundExpression* NameResolver::FindColumnInRelation(const VisibleRelation& relat
   const Table* table = GetStoredTable(relation);
   if (table == nullptr) return nullptr;
   if (name == "tableoid") return PropagateOuterJoinNull(relation, MakeInteger(oid::kOid, table->oid));
+  if (name == "ctid" && table->kind == TableKind::kTable) return BindCtid(*relation.from);
   if (name == "ctid" || name == "xmin" || name == "xmax" || name == "cmin" || name == "cmax") {
     ThrowNotSupported(fmt::format("system column {}", name));
   }
@@ -195,6 +239,9 @@ BoundExpression* NameResolver::PropagateOuterJoinNull(const VisibleRelation& rel
           column.is_not_null || (table->kind == TableKind::kVirtual && column.name == "oid");
       if (is_witness && !column.is_dropped) witness = MakeReference(from->first_column + index);
     }
+    // AddWitness would separate the table from the expressions that read its key or apply its policies.
+    if (witness == nullptr && (from->key_column.has_value() || from->condition != nullptr))
+      witness = UseKeyColumn(*from);
   }
   if (witness == nullptr) {
     if (from == nullptr || from->kind == FromKind::kFunctions) {

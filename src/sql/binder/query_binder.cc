@@ -198,6 +198,7 @@ void QueryBinder::LockItem(BoundQuery& query, BoundFrom* item, const ast::Lockin
     query.has_row_locks = statement_.has_row_locks = true;
     AddRelation(*item->table, kRowShareLock);
     RequirePrivileges(*item->table, privilege::kUpdate);
+    binder_.policies.RestrictRows(*item, PolicyCommand::kUpdate);
   }
 }
 

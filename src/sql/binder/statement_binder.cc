@@ -114,6 +114,13 @@ BoundExpression* StatementBinder::BindStored(std::string_view text, const Expres
   return BindStandalone(*ParseExpression(text, syntax_arena, context_.accountant), request);
 }
 
+BoundExpression* StatementBinder::BindStoredCondition(const ast::Expression& condition) {
+  const ScopedAssignment search_path(context_.search_path, SearchPath());
+  const ScopedAssignment is_stored(is_stored_, true);
+  const ScopedAssignment variables(options_.variables, nullptr);
+  return expressions.BindCondition(Clause::kWhere, &condition, "POLICY");
+}
+
 BoundExpression* StatementBinder::BindStandalone(const ast::Expression& expression,
                                                  const ExpressionRequest& request) {
   static_assert(static_cast<int>(Clause::kExecuteArgument) - static_cast<int>(Clause::kDefault) ==

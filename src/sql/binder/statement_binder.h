@@ -10,6 +10,7 @@
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/name_resolver.h"
 #include "sql/binder/operator_binder.h"
+#include "sql/binder/policy_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/target_binder.h"
@@ -28,6 +29,8 @@ class StatementBinder : BindState, BinderPart {
   // For text that the catalog stores. It does not depend on the search path, and a routine that it calls need
   // no longer be IMMUTABLE.
   BoundExpression* BindStored(std::string_view text, const ExpressionRequest& request);
+  // The same for a condition, in the current scope.
+  BoundExpression* BindStoredCondition(const ast::Expression& condition);
 
   TypeConverter types{*this, state_};
   NameResolver names{*this, state_};
@@ -43,6 +46,7 @@ class StatementBinder : BindState, BinderPart {
   TargetBinder targets{*this, state_};
   ModificationBinder modifications{*this, state_};
   RoutineBinder routines{*this, state_};
+  PolicyBinder policies{*this, state_};
 
   // Whether the text is that of a stored expression or view.
   bool IsBindingDefinition() const { return is_stored_ || !views.empty(); }

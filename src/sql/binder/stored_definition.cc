@@ -99,6 +99,10 @@ std::vector<StoredDefinition> ListDefinitions(const Table& table) {
   }
   for (size_t index = 0; index < table.triggers.size(); ++index)
     add(DefinitionKind::kTrigger, table.triggers[index].condition, index);
+  for (size_t index = 0; index < table.policies.size(); ++index) {
+    add(DefinitionKind::kPolicy, table.policies[index].using_query, index);
+    add(DefinitionKind::kPolicy, table.policies[index].check_query, index);
+  }
   return definitions;
 }
 
@@ -177,7 +181,7 @@ std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, Bind
     if (definition.kind == DefinitionKind::kTrigger)
       return RewriteExpression(text, TriggerRowVariables(*definition.table).MakeRequest(), context, target,
                                options);
-    if (definition.kind == DefinitionKind::kBody)
+    if (definition.kind == DefinitionKind::kBody || definition.kind == DefinitionKind::kPolicy)
       return RewriteQueries(text, definition.routine, context, target, options);
     if (definition.kind != DefinitionKind::kView)
       return RewriteExpression(text, {ExpressionUsage::kTransform, definition.table}, context, target,

@@ -29,6 +29,7 @@ struct StoredDefinition {
     kConstraint,
     kIndex,
     kTrigger,
+    kPolicy,
     kParameterDefault,
     kBody
   };
@@ -37,7 +38,7 @@ struct StoredDefinition {
   const std::string* text = nullptr;
   const Table* table = nullptr;
   const Routine* routine = nullptr;
-  size_t index = 0;  // Of the column, constraint, index, trigger or parameter.
+  size_t index = 0;  // Of the column, constraint, index, trigger, policy or parameter.
 
   Oid GetOwnerOid() const { return table != nullptr ? table->oid : routine->oid; }
 };

@@ -86,8 +86,7 @@ void TargetBinder::BindTargetView(const ast::Query& syntax, ModificationTarget& 
   }
 }
 
-void TargetBinder::RequireModificationPrivileges(const ModificationTarget& target,
-                                                 const BoundModification& modification) {
+void TargetBinder::AuthorizeModification(const ModificationTarget& target, BoundModification& modification) {
   const bool is_insert = modification.kind == ModificationKind::kInsert;
   PrivilegeMask privileges = is_insert                                        ? privilege::kInsert
                              : modification.kind == ModificationKind::kUpdate ? privilege::kUpdate
@@ -99,7 +98,14 @@ void TargetBinder::RequireModificationPrivileges(const ModificationTarget& targe
        ++index) {
     if (statement_.columns[target.item->first_column + index].is_referenced) privileges |= privilege::kSelect;
   }
+  if (target.item->key_column.has_value()) privileges |= privilege::kSelect;
   RequirePrivileges(*target.named_table, privileges);
+  const ScopedAssignment views(state_.views, state_.views);
+  if (target.named_table != target.item->table) {
+    state_.views.push_back(target.named_table);
+    RequirePrivileges(*target.item->table, privileges);
+  }
+  binder_.policies.RestrictModification(modification, (privileges & privilege::kSelect) != 0);
 }
 
 TargetBinder::ModificationTarget TargetBinder::BindModificationTarget(const ast::Query& syntax) {

@@ -10,7 +10,7 @@ class TargetBinder : BinderPart {
  public:
   using BinderPart::BinderPart;
 
-  void RequireModificationPrivileges(const ModificationTarget& target, const BoundModification& modification);
+  void AuthorizeModification(const ModificationTarget& target, BoundModification& modification);
   ModificationTarget BindModificationTarget(const ast::Query& syntax);
   static uint32_t GetTargetColumn(const ModificationTarget& target, std::string_view name, int location);
 

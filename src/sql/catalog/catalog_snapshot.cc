@@ -41,7 +41,6 @@ bool IsUnsupportedSystemTable(std::string_view schema_name, std::string_view nam
                                             "pg_authid",
                                             "pg_shadow",
                                             "pg_group",
-                                            "pg_policies",
                                             "pg_rules",
                                             "pg_prepared_xacts",
                                             "pg_file_settings",

@@ -1,5 +1,7 @@
 #include "sql/catalog/descriptors.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 
 namespace tusker::sql {
@@ -25,12 +27,20 @@ size_t Table::EstimateMemoryBytes() const {
   for (const Constraint& constraint : constraints)
     bytes += 2 * (sizeof constraint + constraint.check_expression.size());
   for (const Trigger& trigger : triggers) bytes += 2 * (sizeof trigger + trigger.condition.size());
+  for (const Policy& policy : policies)
+    bytes += sizeof policy + policy.using_query.size() + policy.check_query.size();
   return bytes + (view.has_value() ? view->query.size() : 0);
 }
 
 std::vector<uint32_t> Index::ListOwnTrees() const {
   if (is_primary) return {};
   return reverse_tree_id == 0 ? std::vector{tree_id} : std::vector{tree_id, reverse_tree_id};
+}
+
+Index Index::GetDeclaredForm() const {
+  Index copy = *this;
+  if (IsExclusion()) std::ranges::sort(copy.keys, {}, &IndexKey::declared_position);
+  return copy;
 }
 
 int Table::FindColumn(std::string_view column_name) const {

@@ -73,6 +73,9 @@ struct Column {
   Type GetType() const { return Type{type_oid, typmod}; }
 };
 
+enum class ExclusionOperator : uint8_t { kNone, kEqual, kNotEqual, kOverlaps, kAdjacent };
+inline constexpr std::string_view kExclusionOperatorNames[] = {"", "=", "<>", "&&", "-|-"};
+
 struct IndexKey {
   int column_index = -1;  // -1: `expression`.
   std::string expression;
@@ -82,8 +85,11 @@ struct IndexKey {
   std::string operator_class;  // As written, such as varchar_pattern_ops. It never changes the order.
   // As written, or 0 without COLLATE. It never changes the order. Older releases did not record it.
   std::optional<Oid> collation_oid;
+  // Of an exclusion constraint, whose keys with = are stored first. See Index::GetDeclaredForm.
+  ExclusionOperator exclusion_operator = ExclusionOperator::kNone;
+  uint32_t declared_position = 0;
   TUSKER_FIELDS(column_index, expression, type_oid, is_descending, is_nulls_first, operator_class,
-                collation_oid)
+                collation_oid, exclusion_operator, declared_position)
 };
 
 // As declared. An index is either built as a B-tree or not built at all.
@@ -119,6 +125,9 @@ struct Index {
 
   // Empty if is_primary.
   std::vector<uint32_t> ListOwnTrees() const;
+  bool IsExclusion() const { return !keys.empty() && keys[0].exclusion_operator != ExclusionOperator::kNone; }
+  // A copy for display, with the keys in the order of the definition.
+  Index GetDeclaredForm() const;
 
   // Not stored. See CanReadIndex in table_access.h.
   uint64_t builder_transaction_id = 0;
@@ -126,7 +135,7 @@ struct Index {
   bool is_ahead_of_builder = false;  // It holds rows that the builder's own snapshot does not see.
 };
 
-enum class ConstraintKind : uint8_t { kPrimaryKey, kUnique, kCheck, kForeignKey };
+enum class ConstraintKind : uint8_t { kPrimaryKey, kUnique, kCheck, kForeignKey, kExclusion };
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
 
 struct Constraint {
@@ -162,6 +171,22 @@ struct Trigger {
   std::vector<std::string> arguments;
   std::string comment;
   TUSKER_FIELDS(oid, name, routine_oid, type, mode, columns, condition, arguments, comment)
+};
+
+// The values are those of pg_policy.polcmd.
+enum class PolicyCommand : uint8_t { kAll = '*', kSelect = 'r', kInsert = 'a', kUpdate = 'w', kDelete = 'd' };
+
+struct Policy {
+  Oid oid = 0;
+  std::string name;
+  PolicyCommand command = PolicyCommand::kAll;
+  bool is_permissive = true;
+  std::vector<Oid> role_oids;
+  // USING and WITH CHECK, each as SELECT FROM table WHERE condition, or empty.
+  std::string using_query;
+  std::string check_query;
+  std::string comment;
+  TUSKER_FIELDS(oid, name, command, is_permissive, role_oids, using_query, check_query, comment)
 };
 
 struct SequenceOptions {
@@ -244,7 +269,7 @@ struct Table {
   std::vector<Constraint> constraints;
   std::optional<SequenceOptions> sequence;
   std::optional<ViewDefinition> view;
-  std::vector<std::string> storage_options;  // "name=value". They have no effect.
+  std::vector<std::string> storage_options;  // "name=value". Only those of a view have an effect.
   std::string comment;
   std::vector<uint32_t> retired_tree_ids;  // Of indexes that DROP INDEX CONCURRENTLY has not freed yet.
   char replica_identity = 'd';             // As in pg_class.relreplident. It has no effect.
@@ -254,9 +279,12 @@ struct Table {
   // the database's owner has them, since the creator may have been a SECURITY DEFINER routine.
   Oid creator_role_oid = 0;
   uint32_t semantics_version = 0;  // Of its stored texts. See earlier_definitions.h.
+  std::vector<Policy> policies;    // Ordered by name. See row_security.h.
+  bool has_row_security = false;
+  bool forces_row_security = false;
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
                 view, storage_options, comment, retired_tree_ids, replica_identity, triggers, on_commit,
-                creator_role_oid, semantics_version)
+                creator_role_oid, semantics_version, policies, has_row_security, forces_row_security)
 
   // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
   // RequireReadable in table_access.h.
@@ -284,7 +312,7 @@ struct Table {
   const Index* FindIndex(Oid index_oid) const;
   const Constraint* FindConstraint(Oid constraint_oid) const;
   const Constraint* FindConstraint(std::string_view constraint_name) const;
-  // The primary key or unique constraint that the index enforces, or null.
+  // The primary key, unique or exclusion constraint that the index enforces, or null.
   const Constraint* FindOwningConstraint(Oid index_oid) const;
 };
 

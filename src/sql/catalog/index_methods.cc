@@ -1,5 +1,7 @@
 #include "sql/catalog/index_methods.h"
 
+#include "sql/types/range.h"
+
 namespace tusker::sql {
 namespace {
 
@@ -134,6 +136,10 @@ constexpr OperatorClass kOperatorClasses[] = {
     {10158, kBrin, "uuid_bloom_ops", kUuid, false},
     {10157, kBrin, "uuid_minmax_multi_ops", kUuid, false},
     {10156, kBrin, "uuid_minmax_ops", kUuid, true},
+    {10076, kBtree, "range_ops", kAnyRange, true},
+    {10077, kHash, "range_ops", kAnyRange, true},
+    {10078, kGist, "range_ops", kAnyRange, true},
+    {10050, kBtree, "tid_ops", kTid, true},
     {9001, kGin, "gin_trgm_ops", kText, false},
     {9002, kGist, "gist_trgm_ops", kText, false},
 };
@@ -142,6 +148,7 @@ constexpr OperatorClass kOperatorClasses[] = {
 
 bool OperatorClass::AcceptsType(Oid key_type) const {
   if (type == kAnyArray) return IsArrayType(key_type);
+  if (type == kAnyRange) return IsRangeType(key_type);
   if (type == kAnyEnum) return IsEnumType(key_type);
   return type == key_type || (type == kText && key_type == kVarchar) ||
          (type == kOid && IsOidAliasType(key_type));

@@ -27,8 +27,9 @@ struct Role {
   std::vector<Oid> parent_oids;            // The roles of which it is a direct member.
   std::vector<std::pair<std::string, std::string>> settings;  // The defaults of its sessions.
   int32_t connection_limit = -1;                              // Negative: none.
+  bool bypasses_row_security = false;
   TUSKER_FIELDS(oid, name, can_log_in, inherits, password_verifier, password_expiry, parent_oids, settings,
-                connection_limit)
+                connection_limit, bypasses_row_security)
 };
 
 using PrivilegeMask = uint16_t;
@@ -122,6 +123,7 @@ class PrivilegeChecker {
   PrivilegeChecker(const CatalogSnapshot& catalog, FunctionContext& session);
   PrivilegeChecker(const CatalogSnapshot& catalog, FunctionContext& session, Oid role_oid);
 
+  bool HasRole(Oid oid) const;
   bool IsOwner() const { return HasRole(kOwnerRoleOid); }
   bool OwnsTable(const Table& table) const { return IsOwner() || OwnsTemporaryTable(table); }
   PrivilegeMask GetPrivileges(SecuredKind kind, Oid object_oid) const;
@@ -140,7 +142,6 @@ class PrivilegeChecker {
   }
 
  private:
-  bool HasRole(Oid oid) const;
   bool OwnsTemporaryTable(const Table& table) const;
 
   const CatalogSnapshot& catalog_;

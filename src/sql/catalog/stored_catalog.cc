@@ -4,7 +4,9 @@
 #include "common/error.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/row_security.h"
 #include "sql/catalog/virtual_table.h"
+#include "sql/functions/extensions/extensions.h"
 #include "sql/types/character_locale.h"
 #include "transaction/cursor.h"
 
@@ -14,6 +16,9 @@ namespace {
 using Kind = CatalogChange::Kind;
 
 constexpr std::string_view kFormatVersion = "1";
+// The same encoding, for an entry that c96bea4 would misread because it skips unknown fields. It refuses this
+// version.
+constexpr std::string_view kGuardedFormatVersion = "2";
 // Every entry of a database with the Unicode locale names it in this column, so that creating a database
 // writes nothing and concurrent schema changes share no row. Version 0.1 had only the C locale, and no such
 // column.
@@ -28,6 +33,19 @@ struct StoredEnum {
 template <typename T>
 const T& GetObject(const CatalogChange& change) {
   return *static_cast<const T*>(change.object.get());
+}
+
+std::string_view ChooseFormatVersion(const CatalogChange& change) {
+  bool is_guarded = false;
+  if (change.object != nullptr && change.kind == Kind::kTable) {
+    const auto& table = GetObject<Table>(change);
+    is_guarded = table.has_row_security || table.forces_row_security || !table.policies.empty() ||
+                 IsSecurityInvoker(table) || std::ranges::any_of(table.indexes, &Index::IsExclusion);
+  } else if (change.object != nullptr && change.kind == Kind::kSchema) {
+    is_guarded = std::ranges::count(GetObject<Schema>(change).extensions, kBtreeGistExtensionName,
+                                    &Extension::name) > 0;
+  }
+  return is_guarded ? kGuardedFormatVersion : kFormatVersion;
 }
 
 std::string EncodeObject(const CatalogChange& change) {
@@ -93,9 +111,10 @@ std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes,
 
 CatalogChange DecodeEntry(std::string_view key, transaction::RowView row,
                           const VirtualTableRegistry& virtual_tables) {
-  if (row.GetColumnCount() < 2 || row.GetColumn(0) != kFormatVersion) {
-    ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry whose format version is not {}",
-               kFormatVersion);
+  if (row.GetColumnCount() < 2 ||
+      (row.GetColumn(0) != kFormatVersion && row.GetColumn(0) != kGuardedFormatVersion)) {
+    ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry whose format version is not {} or {}",
+               kFormatVersion, kGuardedFormatVersion);
   }
   ByteReader reader(key);
   CatalogChange change{.kind = static_cast<Kind>(reader.Read<uint8_t>())};
@@ -115,7 +134,7 @@ void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChan
   if (change.object == nullptr && change.oid != kPublicSchemaOid) return transaction.Erase(tree, key);
 
   transaction::RowBuilder row;
-  row.AddColumn(kFormatVersion);
+  row.AddColumn(ChooseFormatVersion(change));
   if (change.object == nullptr) {
     row.AddNull();
   } else {

@@ -1,12 +1,16 @@
+#include <fmt/ranges.h>
+
 #include <optional>
 
 #include "common/encoding.h"
 #include "common/error.h"
+#include "sql/catalog/object_names.h"
 #include "sql/copy/copy.h"
 #include "sql/copy/copy_target.h"
 #include "sql/copy/record_writer.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/row_store.h"
+#include "sql/parser/parser.h"
 #include "sql/table/query_locks.h"
 #include "sql/table/write_program.h"
 #include "sql/types/format.h"
@@ -94,11 +98,21 @@ class CopyOut::Implementation {
 
   void OpenTable(const ast::CopyStatement& statement) {
     target_ = OpenCopyTarget(context_, statement);
+    if (target_.has_policies) return OpenVisibleRows(std::exchange(target_, {}));
     program_ = &WriteProgram::Get(context_, *target_.table);
     for (const int index : target_.columns) types_.push_back(target_.table->columns[index].type_oid);
     table_row_.resize(types_.size());
     cursor_.emplace().Open(context_.transaction, target_.table->tree_id, {},
                            {.is_bulk = true, .reserves_buffer = true});
+  }
+
+  void OpenVisibleRows(CopyTarget target) {
+    for (std::string& name : target.column_names) name = QuoteIdentifier(name);
+    const std::string text =
+        fmt::format("SELECT {} FROM {}", fmt::join(target.column_names, ", "),
+                    FormatQualifiedName(*target.catalog, target.table->schema_oid, target.table->name));
+    memory::Arena arena(context_.accountant, memory::Consumer::kParser);
+    OpenQuery(*ParseQuery(text, arena));
   }
 
   void OpenQuery(const ast::Query& query) {

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/row_security.h"
 #include "sql/catalog/table_access.h"
 
 namespace tusker::sql {
@@ -40,6 +41,11 @@ CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& s
   PrivilegeChecker(*target.catalog, context.functions)
       .RequireAll(table, statement.is_from ? privilege::kInsert : privilege::kSelect);
   RequireReadable(context.catalog, table);
+  target.has_policies =
+      MustApplyPolicies(*target.catalog, table, GetCurrentRoleOid(context.functions), context.functions);
+  if (target.has_policies && statement.is_from)
+    throw Error(sqlstate::kFeatureNotSupported, "COPY FROM not supported with row-level security")
+        .WithHint("Use INSERT statements instead.");
 
   for (const std::string_view name : statement.columns) {
     const int index = ResolveColumn(table, name);

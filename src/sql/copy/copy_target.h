@@ -16,6 +16,7 @@ struct CopyTarget {
   const Table* table = nullptr;
   std::vector<int> columns;  // In the order of the data.
   std::vector<std::string> column_names;
+  bool has_policies = false;  // Row-level security applies to the current role.
 };
 
 // Locks the table for reading or writing, as the statement's direction requires.

@@ -20,6 +20,8 @@ using Action = ast::AlterTableAction;
 using Kind = ast::AlterTableAction::Kind;
 
 TableLockMode GetLockMode(const Action& action) {
+  if (std::ranges::count(action.options, "security_invoker", &ast::Option::name) > 0)
+    return TableLockMode::kAccessExclusive;
   if (action.kind == Kind::kValidateConstraint || IsColumnHint(action) || action.kind == Kind::kStorageHint ||
       action.kind == Kind::kClusterOn || action.kind == Kind::kSetOptions ||
       action.kind == Kind::kResetOptions) {
@@ -187,7 +189,8 @@ void RunPendingChecks(const SchemaChange& change, const Table& table, const Cons
   try {
     RunDeferredChecks(change.GetContext(), {&constraint.oid, 1});
   } catch (const Error& error) {
-    if (error.sqlstate != sqlstate::kForeignKeyViolation && error.sqlstate != sqlstate::kUniqueViolation)
+    if (error.sqlstate != sqlstate::kForeignKeyViolation && error.sqlstate != sqlstate::kUniqueViolation &&
+        error.sqlstate != sqlstate::kExclusionViolation)
       throw;
     ThrowError(sqlstate::kObjectInUse,
                "cannot ALTER TABLE \"{}\" because a deferred check of constraint \"{}\" is pending",
@@ -267,6 +270,12 @@ void RunAction(const SchemaChange& change, const Table& table, const Action& act
       // A column's constraint may name a column or a key that a later action adds.
       for (ast::Constraint& constraint : action.column->constraints)
         EnqueueAction({.kind = Kind::kAddConstraint, .constraint = &constraint}, queue);
+      return;
+    case Kind::kSetRowSecurity:
+      change.EditTable(table.oid, [&](Table& edited) { edited.has_row_security = action.is_enabled; });
+      return;
+    case Kind::kForceRowSecurity:
+      change.EditTable(table.oid, [&](Table& edited) { edited.forces_row_security = action.is_enabled; });
       return;
     case Kind::kSetTriggerMode:
       return SetTriggerMode(change, table, action);

@@ -37,6 +37,8 @@ void RequireTypeChangeable(const SchemaChange& change, const Table& table, int c
   for (const StoredDefinition& definition :
        FindDependentDefinitions(context, table.oid, table.name, uses_column)) {
     using Kind = StoredDefinition::Kind;
+    if (definition.kind == Kind::kPolicy)
+      ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of a column used in a policy definition");
     if (definition.table != nullptr && definition.table->oid == table.oid &&
         definition.kind != Kind::kTrigger)
       continue;
@@ -104,7 +106,12 @@ void RecheckConstraints(const SchemaChange& change, const Table& table, int colu
     if (may_fail && constraint.is_validated) VerifyConstraint(change, child, constraint);
   };
   for (const Constraint& constraint : table.constraints) {
-    if (Contains(constraint.columns, column_index)) recheck(table, constraint);
+    if (constraint.kind == ConstraintKind::kExclusion) {
+      // Its expressions and predicate may read the column too.
+      if (has_new_values || has_new_operators) VerifyConstraint(change, table, constraint);
+    } else if (Contains(constraint.columns, column_index)) {
+      recheck(table, constraint);
+    }
   }
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
   for (const ForeignKeyReference& reference : catalog->GetReferences(table.oid)) {

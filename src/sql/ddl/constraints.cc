@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/ddl/columns.h"
+#include "sql/ddl/index_methods.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
@@ -74,6 +75,7 @@ void RequireNoPrimaryKey(const Table& table) {
 }
 
 ConstraintKind GetKeyKind(const ast::Constraint& definition) {
+  if (definition.kind == ast::ConstraintKind::kExclusion) return ConstraintKind::kExclusion;
   return definition.kind == ast::ConstraintKind::kPrimaryKey ? ConstraintKind::kPrimaryKey
                                                              : ConstraintKind::kUnique;
 }
@@ -81,6 +83,7 @@ ConstraintKind GetKeyKind(const ast::Constraint& definition) {
 void PutKeyConstraint(const SchemaChange& change, Oid table_oid, const Index& index, Constraint constraint) {
   constraint.name = index.name;
   constraint.columns = GetKeyColumns(index);
+  std::erase(constraint.columns, -1);  // The expressions of an exclusion constraint.
   constraint.index_oid = index.oid;
   PutConstraint(change, table_oid, std::move(constraint));
 }
@@ -235,7 +238,8 @@ bool HaveSameKeys(Oid left, Oid right) {
     return (left == first || left == second) && (right == first || right == second);
   };
   return left == right || (IsIntegerType(left) && IsIntegerType(right)) ||
-         are_both(oid::kText, oid::kVarchar) || are_both(oid::kFloat4, oid::kFloat8);
+         are_both(oid::kText, oid::kVarchar) || are_both(oid::kText, oid::kBpchar) ||
+         are_both(oid::kVarchar, oid::kBpchar) || are_both(oid::kFloat4, oid::kFloat8);
 }
 
 }  // namespace
@@ -248,7 +252,10 @@ void AddConstraint(const SchemaChange& change, Oid table_oid, const ast::Constra
     if (definition.is_deferrable) ThrowNotSupported("a DEFERRABLE constraint USING INDEX");
     return AddKeyUsingIndex(change, *table, definition);
   }
-  AddKeyConstraint(change, table_oid, MakeKeyIndex(change, *table, definition),
+  AddKeyConstraint(change, table_oid,
+                   definition.kind == ast::ConstraintKind::kExclusion
+                       ? MakeExclusionIndex(change, *table, definition)
+                       : MakeKeyIndex(change, *table, definition),
                    {.kind = GetKeyKind(definition),
                     .is_deferrable = definition.is_deferrable,
                     .is_initially_deferred = definition.is_initially_deferred});
@@ -258,9 +265,10 @@ void AddKeyConstraint(const SchemaChange& change, Oid table_oid, Index index, Co
   const TablePointer table = change.FindTable(table_oid);
   const bool is_primary_key = constraint.kind == ConstraintKind::kPrimaryKey;
   if (is_primary_key) RequireNoPrimaryKey(*table);
-  NameIndex(change, *table, index, is_primary_key ? "pkey" : "key");
+  NameIndex(change, *table, index, is_primary_key ? "pkey" : index.IsExclusion() ? "excl" : "key");
   RequireUnusedConstraintName(*table, index.name);
-  index.is_unique = !constraint.is_deferrable;
+  index.is_unique =
+      !constraint.is_deferrable && index.keys.back().exclusion_operator <= ExclusionOperator::kEqual;
   index.is_primary = is_primary_key && index.is_unique;
   for (const int column : is_primary_key && !index.is_primary ? GetKeyColumns(index) : std::vector<int>()) {
     VerifyNotNull(change, *table, column);
@@ -271,7 +279,10 @@ void AddKeyConstraint(const SchemaChange& change, Oid table_oid, Index index, Co
 }
 
 void VerifyConstraint(const SchemaChange& change, const Table& table, const Constraint& constraint) {
-  if (constraint.kind <= ConstraintKind::kUnique && constraint.is_deferrable)
+  if (constraint.kind == ConstraintKind::kExclusion)
+    CheckExclusionOperators(change, *table.FindIndex(constraint.index_oid));
+  if ((constraint.kind <= ConstraintKind::kUnique || constraint.kind == ConstraintKind::kExclusion) &&
+      !table.FindIndex(constraint.index_oid)->is_unique)
     CheckDeferrableKey(change.GetContext(), table, constraint, {});
   if (constraint.kind == ConstraintKind::kCheck) VerifyCheck(change.GetContext(), table, constraint);
   if (constraint.kind == ConstraintKind::kForeignKey)

@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl.h"
 
 #include "sql/ddl/extensions.h"
+#include "sql/ddl/policies.h"
 #include "sql/ddl/roles.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/statements.h"
@@ -159,6 +160,8 @@ bool AddsDefinitions(const ast::Statement& statement) {
       });
     case Kind::kComment:
       return !statement.As<ast::CommentStatement>().comment.empty();
+    case Kind::kPolicy:
+      return statement.As<ast::PolicyStatement>().action == ast::PolicyStatement::Action::kCreate;
     case Kind::kRole:
       return statement.As<ast::RoleStatement>().action == ast::RoleStatement::Action::kCreate;
     default:
@@ -216,7 +219,7 @@ std::string ExecuteDdl(ExecutionContext& context, DdlSession& session, const ast
                        CreateView, CreateSchema, CreateEnum, AlterEnum, CreateSequence, AlterSequence,
                        AlterTable, Rename, SetSchema, AlterOwner, Drop, Truncate, CreateRoutine, AlterRoutine,
                        CreateTrigger, AlterTrigger, SetComment, Vacuum, Reindex, AlterDatabaseSet, LockTables,
-                       ChangeExtensions, SetConstraints)) {
+                       ChangePolicy, ChangeExtensions, SetConstraints)) {
     ThrowNotSupported(statement.command_tag);
   }
   if (context.catalog.GetChanges().size() > first_change_index && AddsDefinitions(statement))

@@ -34,6 +34,11 @@ void ObjectDropper::DropDefinition(const StoredDefinition& definition, const std
   } else if (definition.kind == Kind::kConstraint) {
     AllowCascade(fmt::format("constraint {} on {}", table.constraints[index].name, Describe(table)), dropped);
     DropConstraint(table.oid, table.constraints[index].oid);
+  } else if (definition.kind == Kind::kPolicy) {
+    const auto is_dropped = [&](const Policy& each) { return each.oid == table.policies[index].oid; };
+    if (std::ranges::none_of(current->policies, is_dropped)) return;
+    AllowCascade(fmt::format("policy {} on {}", table.policies[index].name, Describe(table)), dropped);
+    change_.EditTable(table.oid, [&](Table& edited) { std::erase_if(edited.policies, is_dropped); });
   } else if (definition.kind == Kind::kTrigger) {
     DropDependentTriggers(*current, dropped,
                           [&](const Trigger& each) { return each.oid == table.triggers[index].oid; });

@@ -3,6 +3,7 @@
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/index_methods.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/parser/parser.h"
@@ -81,8 +82,9 @@ void RequireNoUseOfTrigramOperators(const SchemaChange& change, const Table& tab
   }
 }
 
-bool HasTrigramClass(const Index& index) {
+bool UsesExtension(const Index& index, std::string_view name) {
   return std::ranges::any_of(index.keys, [&](const IndexKey& key) {
+    if (name == kBtreeGistExtensionName) return NeedsBtreeGist(index.method, key);
     const OperatorClass* operator_class = FindOperatorClass(index.method, key);
     return operator_class != nullptr && operator_class->BelongsToTrigramExtension();
   });
@@ -98,17 +100,18 @@ void ObjectDropper::DropExtension(const Schema& schema, const Extension& extensi
   EditExtensions(change_, schema.oid, [&](std::vector<Extension>& extensions) {
     std::erase_if(extensions, [&](const Extension& each) { return each.oid == extension.oid; });
   });
-  if (extension.name != kTrigramExtensionName) return;
+  if (extension.name != kTrigramExtensionName && extension.name != kBtreeGistExtensionName) return;
   // Whoever creates an index with one of its operator classes holds a lock on the extension.
   change_.Lock(extension.oid, TableLockMode::kAccessExclusive);
   const std::shared_ptr<const CatalogSnapshot> remaining = change_.GetCatalog();
   for (const auto& [oid, table] : remaining->GetTables()) {
     for (const Index& index : table->indexes) {
-      if (!HasTrigramClass(index)) continue;
+      if (!UsesExtension(index, extension.name)) continue;
       AllowCascade("index " + index.name, "extension " + extension.name);
       DropIndex(oid, index.oid);
     }
-    if (const TablePointer current = change_.FindTable(oid))
+    if (const TablePointer current = change_.FindTable(oid);
+        current != nullptr && extension.name == kTrigramExtensionName)
       RequireNoUseOfTrigramOperators(change_, *current);
   }
 }

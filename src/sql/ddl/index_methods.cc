@@ -2,6 +2,7 @@
 
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
+#include "sql/types/range.h"
 
 namespace tusker::sql {
 namespace {
@@ -25,22 +26,31 @@ bool DoAllKeysFit(const Table& table, const Index& index) {
   return key_bytes <= kMaxBuiltKeyBytes;
 }
 
+// Returns false if the extension is not installed.
+bool LockExtension(const SchemaChange& change, std::string_view name) {
+  bool is_installed = false;
+  change.RepeatUntilStable([&] {
+    const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+    const std::optional<InstalledExtension> installed = FindInstalledExtension(*catalog, name);
+    is_installed = installed.has_value();
+    if (installed) change.Lock(installed->extension->oid, TableLockMode::kAccessShare);
+  });
+  return is_installed;
+}
+
 }  // namespace
 
 void CheckOperatorClass(const SchemaChange& change, IndexMethod method, const IndexKey& key) {
   if (method == IndexMethod::kBtree && key.operator_class.empty()) return;
   const OperatorClass* operator_class = FindOperatorClass(method, key);
-  if (operator_class == nullptr && method == IndexMethod::kGist)
-    ThrowNotSupported("a GiST index without gist_trgm_ops");
-  if (operator_class != nullptr && operator_class->BelongsToTrigramExtension()) {
-    change.RepeatUntilStable([&] {
-      const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-      const std::optional<InstalledExtension> installed =
-          FindInstalledExtension(*catalog, kTrigramExtensionName);
-      if (installed) return change.Lock(installed->extension->oid, TableLockMode::kAccessShare);
-      operator_class = nullptr;
-    });
+  if (NeedsBtreeGist(method, key)) {
+    if (LockExtension(change, kBtreeGistExtensionName)) return;
+  } else if (operator_class == nullptr && method == IndexMethod::kGist && !key.operator_class.empty()) {
+    ThrowNotSupported(fmt::format("the GiST operator class {}", key.operator_class));
   }
+  if (operator_class != nullptr && operator_class->BelongsToTrigramExtension() &&
+      !LockExtension(change, kTrigramExtensionName))
+    operator_class = nullptr;
   const std::string type_name = FormatTypeName(key.type_oid, &change.GetContext().functions);
   if (operator_class == nullptr) {
     ThrowError(sqlstate::kUndefinedObject, "{} for access method \"{}\"",
@@ -62,7 +72,7 @@ IndexMethod ParseIndexMethod(std::string_view name) {
 }
 
 void ApplyIndexMethod(const SchemaChange& change, const Table& table, Index& index) {
-  if (index.method == IndexMethod::kBtree) return;
+  if (index.method == IndexMethod::kBtree || index.IsExclusion()) return;
   const std::string_view method_name = GetMethodInfo(index.method).name;
   const auto refuse_if = [&](bool condition, std::string_view feature) {
     if (condition) ThrowNotSupported(fmt::format("{} with access method \"{}\"", feature, method_name));
@@ -81,6 +91,31 @@ void ApplyIndexMethod(const SchemaChange& change, const Table& table, Index& ind
                                   method_name, index.name));
   }
   if (index.is_unbuilt) index.is_valid = index.is_ready = false;
+}
+
+bool NeedsBtreeGist(IndexMethod method, const IndexKey& key) {
+  return method == IndexMethod::kGist && key.operator_class.empty() &&
+         GetRepresentation(key.type_oid) <= Representation::kInterval;
+}
+
+void CheckExclusionOperators(const SchemaChange& change, const Index& index) {
+  const std::string_view method_name = GetMethodInfo(index.method).name;
+  if (index.method == IndexMethod::kBrin || index.method == IndexMethod::kGin ||
+      (index.method == IndexMethod::kHash && index.keys.size() > 1))
+    ThrowNotSupported(fmt::format("this exclusion constraint with access method \"{}\"", method_name));
+  for (const IndexKey& key : index.keys) {
+    CheckOperatorClass(change, index.method, key);
+    if (index.method != IndexMethod::kBtree && (key.is_descending || key.is_nulls_first))
+      ThrowNotSupported(fmt::format("a sort order with access method \"{}\"", method_name));
+    if (key.exclusion_operator == ExclusionOperator::kEqual ||
+        (index.method == IndexMethod::kGist &&
+         IsRangeType(key.type_oid) == (key.exclusion_operator != ExclusionOperator::kNotEqual)))
+      continue;
+    ThrowError(sqlstate::kWrongObjectType,
+               "operator {} of type {} is not in an operator class of access method \"{}\"",
+               kExclusionOperatorNames[static_cast<int>(key.exclusion_operator)],
+               FormatTypeName(key.type_oid, &change.GetContext().functions), method_name);
+  }
 }
 
 }  // namespace tusker::sql

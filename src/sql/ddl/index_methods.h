@@ -14,4 +14,10 @@ void CheckOperatorClass(const SchemaChange& change, IndexMethod method, const In
 // its columns change.
 void ApplyIndexMethod(const SchemaChange& change, const Table& table, Index& index);
 
+// Throws unless the method of an exclusion constraint's index supports its types and operators.
+void CheckExclusionOperators(const SchemaChange& change, const Index& index);
+
+// Whether the operator class of the key is one of btree_gist.
+bool NeedsBtreeGist(IndexMethod method, const IndexKey& key);
+
 }  // namespace tusker::sql

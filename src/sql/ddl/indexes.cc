@@ -9,6 +9,7 @@
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
+#include "sql/functions/resolve.h"
 #include "sql/parser/parser.h"
 #include "sql/table/table_builder.h"
 
@@ -114,6 +115,31 @@ void BuildConcurrently(SchemaChange& change, Oid table_oid, Index index) {
 
 }  // namespace
 
+Index MakeExclusionIndex(const SchemaChange& change, const Table& table, const ast::Constraint& definition) {
+  ast::CreateIndexStatement statement;
+  statement.name = definition.name;
+  statement.access_method = definition.access_method;
+  statement.elements = definition.elements;
+  statement.included_columns = definition.included_columns;
+  statement.predicate = definition.predicate;
+  statement.storage_options = definition.storage_options;
+  Index index = MakeIndex(change, table, statement);
+  for (uint32_t position = 0; position < index.keys.size(); ++position) {
+    IndexKey& key = index.keys[position];
+    const std::string_view name = definition.operators[position];
+    ResolveOperator(name, key.type_oid, key.type_oid, &change.GetContext().functions);
+    const auto* known_name = std::ranges::find(kExclusionOperatorNames, name);
+    if (known_name == std::end(kExclusionOperatorNames))
+      ThrowError(sqlstate::kWrongObjectType, "operator {} cannot be used in an exclusion constraint", name);
+    key.exclusion_operator = static_cast<ExclusionOperator>(known_name - kExclusionOperatorNames);
+    key.declared_position = position;
+  }
+  std::ranges::stable_partition(
+      index.keys, [](const IndexKey& key) { return key.exclusion_operator == ExclusionOperator::kEqual; });
+  CheckExclusionOperators(change, index);
+  return index;
+}
+
 void RequireComparable(const SchemaChange& change, Oid type) {
   if (IsComparable(type)) return;
   ThrowError(sqlstate::kUndefinedObject,
@@ -141,7 +167,8 @@ void NameIndex(const SchemaChange& change, const Table& table, Index& index, std
     ThrowError(sqlstate::kTooManyColumns, "cannot use more than {} columns in an index", kMaxIndexKeyCount);
   }
   if (index.name.empty()) {
-    index.name = change.ChooseRelationName(table, suffix == "pkey" ? "" : JoinKeyNames(table, index), suffix);
+    index.name = change.ChooseRelationName(
+        table, suffix == "pkey" ? "" : JoinKeyNames(table, index.GetDeclaredForm()), suffix);
   }
   change.ClaimRelationName(table.schema_oid, index.name);
 }

@@ -22,4 +22,7 @@ Oid AddIndex(const SchemaChange& change, Oid table_oid, Index index);
 // For a secondary index. Needs ACCESS EXCLUSIVE.
 void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid);
 
+// The index of an exclusion constraint, without an OID.
+Index MakeExclusionIndex(const SchemaChange& change, const Table& table, const ast::Constraint& definition);
+
 }  // namespace tusker::sql

@@ -46,7 +46,7 @@ void RenameIndex(const SchemaChange& change, const Table& table, Oid index_oid, 
 void RenameConstraint(const SchemaChange& change, const Table& table, std::string_view old_name,
                       std::string_view name) {
   const Constraint& constraint = GetConstraint(table, old_name);
-  if (constraint.kind <= ConstraintKind::kUnique)
+  if (constraint.kind <= ConstraintKind::kUnique || constraint.kind == ConstraintKind::kExclusion)
     return RenameIndex(change, table, constraint.index_oid, name);
   RequireUnusedConstraintName(table, name);
   change.EditTable(table.oid,

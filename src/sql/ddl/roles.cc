@@ -6,6 +6,7 @@
 
 #include "io/random.h"
 #include "pgwire/scram.h"
+#include "sql/ddl/policies.h"
 #include "sql/ddl/routines.h"
 #include "sql/types/format.h"
 #include "sql/types/text.h"
@@ -73,6 +74,8 @@ void ApplyOption(const SchemaChange& change, const ast::Option& option, Role& ro
     role.can_log_in = ast::GetBooleanOption(option);
   } else if (option.name == "inherit") {
     role.inherits = ast::GetBooleanOption(option);
+  } else if (option.name == "bypassrls") {
+    role.bypasses_row_security = ast::GetBooleanOption(option);
   } else if (option.name == "password") {
     role.password_verifier = MakePasswordVerifier(option.value, role.password_verifier);
   } else if (option.name == "validUntil") {
@@ -101,11 +104,11 @@ void DefineRole(const SchemaChange& change, const ast::RoleStatement& statement,
   }
 }
 
-// Returns whether the role had any privilege.
+// Returns whether the role had any privilege or policy.
 bool RevokeAllPrivileges(const SchemaChange& change, Oid role_oid) {
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
   const auto is_own = [&](const Grant& grant) { return grant.grantee_oid == role_oid; };
-  bool had_privileges = false;
+  bool had_privileges = RemoveRoleFromPolicies(change, role_oid);
   for (const auto& [oid, stored] : catalog->GetPrivileges()) {
     ObjectPrivileges privileges = *stored;
     size_t removed_count = privileges.grants.has_value() ? std::erase_if(*privileges.grants, is_own) : 0;
@@ -125,7 +128,7 @@ void DropRole(const SchemaChange& change, const Role& role) {
     ThrowError(sqlstate::kObjectInUse, "current user cannot be dropped");
   if (RevokeAllPrivileges(change, role.oid)) {
     throw Error(sqlstate::kDependentObjectsStillExist,
-                fmt::format("role \"{}\" cannot be dropped because it has privileges", role.name))
+                fmt::format("role \"{}\" cannot be dropped because it has privileges or policies", role.name))
         .WithHint("DROP OWNED BY revokes them.");
   }
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();

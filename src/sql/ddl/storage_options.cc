@@ -28,6 +28,14 @@ void StoreOptions(std::span<const ast::Option> options,
   }
 }
 
+void SetViewOptions(std::span<const ast::Option> options, Table& view) {
+  for (const ast::Option& option : options) {
+    if (option.name != "security_invoker") ThrowNotSupported(fmt::format("the view option {}", option.name));
+    ResetStorageOptions({&option, 1}, view.storage_options);
+    view.storage_options.push_back(fmt::format("{}={}", option.name, GetBooleanOption(option)));
+  }
+}
+
 void CheckIdentifiesRows(const Table& table, const Index& index) {
   const std::string message = fmt::format("index \"{}\" cannot be used as replica identity", index.name);
   if (!index.is_unique) throw Error(sqlstate::kWrongObjectType, message);
@@ -41,7 +49,7 @@ void CheckIdentifiesRows(const Table& table, const Index& index) {
 }  // namespace
 
 void SetStorageOptions(std::span<const ast::Option> options, Table& table) {
-  if (table.kind == TableKind::kView) ThrowNotSupported("a view with options");
+  if (table.kind == TableKind::kView) return SetViewOptions(options, table);
   if (table.kind != TableKind::kTable)
     ThrowError(sqlstate::kWrongObjectType, "\"{}\" is not a table", table.name);
   StoreOptions(options,

@@ -5,6 +5,7 @@
 #include "sql/binder/collation.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
@@ -99,6 +100,7 @@ void CreateView(SchemaChange& change, const ast::CreateViewStatement& statement)
   Table view{.schema_oid = change.OpenCreationSchema(statement.view, statement.persistence),
              .name = std::string(statement.view.name),
              .kind = TableKind::kView};
+  SetStorageOptions(statement.options, view);
   std::unique_ptr<BoundStatement> query;
   change.RepeatUntilStable([&] {
     BindContext bind_context = change.MakeBindContext();

@@ -124,7 +124,10 @@ std::vector<std::string> ExplainPlan(const Plan& plan, const ExplainOptions& opt
 
   const NodeDescription root =
       DescribePlan(plan.GetTree(), ExpressionPrinter(plan.GetStatement(), context.functions, parameters));
-  const PlanFormatter formatter(options, statistics);
+  ExplainOptions shown_options = options;
+  // Estimates count the index entries in a range, which would disclose the values of hidden rows.
+  if (plan.GetStatement().has_hidden_rows) shown_options.shows_costs = false;
+  const PlanFormatter formatter(shown_options, statistics);
   if (options.is_json) {
     nlohmann::ordered_json result = {{"Plan", formatter.ToJson(root)}};
     if (shows_summary) result["Execution Time"] = execution_ms;

@@ -135,7 +135,13 @@ class ModifyOperator : public Operator {
   ~ModifyOperator() = default;
 
   TableWriter& GetWriter() {
-    if (writer_ == nullptr) writer_ = &state_.AddWriter(*node_.modification->target->table);
+    if (writer_ != nullptr) return *writer_;
+    writer_ = &state_.AddWriter(*node_.modification->target->table);
+    if (node_.insert_check.bound != nullptr || node_.update_check.bound != nullptr) {
+      writer_->SetPolicyCheck([this](bool is_update) {
+        state_.Test(is_update ? node_.update_check : node_.insert_check, arena_);
+      });
+    }
     return *writer_;
   }
 

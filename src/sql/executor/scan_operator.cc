@@ -46,13 +46,13 @@ class ScanOperator : public Operator {
     if (is_counting_) return true;
     if (is_secondary_) return AcceptIndexEntry(key, row_bytes);
     const transaction::RowView row(row_bytes);
+    SetTableKey(key);
     if (node_.filter.compiled != nullptr) {
       arena_.Reset();
       LoadFields(node_.filter_loads, row, slots_);
       if (!state_.Evaluate(node_.filter, arena_).IsTrue()) return false;
     }
     LoadFields(node_.output_loads, row, slots_);
-    SetTableKey(key);
     return true;
   }
 
@@ -101,6 +101,7 @@ class ScanOperator : public Operator {
     arena_.Reset();
     const transaction::RowView entry(entry_bytes);
     const std::string_view table_key = GetTableKey(key, entry.GetColumn(kLocatorField));
+    SetTableKey(table_key);
     LoadKey(node_.index_key_loads, key);
     LoadKey(node_.table_key_loads, table_key);
     LoadFields(node_.included_loads, entry, slots_);
@@ -112,7 +113,6 @@ class ScanOperator : public Operator {
     } else if (!node_.output_loads.empty() && !Fetch(table_key, node_.output_loads)) {
       return false;
     }
-    SetTableKey(table_key);
     return true;
   }
 

@@ -24,6 +24,7 @@ std::span<const Function> GetNetworkFunctions();
 std::span<const Function> GetNumberTemplateFunctions();
 std::span<const Function> GetNumericFunctions();
 std::span<const Function> GetPatternFunctions();
+std::span<const Function> GetRangeFunctions();
 std::span<const Function> GetSessionFunctions();
 std::span<const Function> GetStatisticalFunctions();
 std::span<const Function> GetStringFunctions();

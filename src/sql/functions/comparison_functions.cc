@@ -78,9 +78,9 @@ constexpr auto kFunctions = JoinTables(
     DefineComparisons<Representation::kInteger>(kXid, kInt4),
     DefineEach<Representation::kNumeric, kNumeric>(), DefineEach<Representation::kText, kAclitem>(),
     DefineEach<Representation::kPaddedText, kBpchar>(),
-    DefineEach<Representation::kBytes, kBytea, kUuid, kInet, kPgLsn>(),
-    DefineEach<Representation::kInterval, kInterval>(), DefineEach<Representation::kJsonb, kJsonb>(),
-    DefineEach<Representation::kArray, kAnyArray, kOidVector>(),
+    DefineEach<Representation::kBytes, kBytea, kUuid, kInet, kPgLsn, kTid>(),
+    DefineEach<Representation::kRange, kAnyRange>(), DefineEach<Representation::kInterval, kInterval>(),
+    DefineEach<Representation::kJsonb, kJsonb>(), DefineEach<Representation::kArray, kAnyArray, kOidVector>(),
     DefineEach<Representation::kRecord, kRecord>(),
     std::to_array({
         DefineScalar("num_nulls", {kAny}, kInt4, CountArguments<true>).Variadic().NonStrict(),

@@ -6,6 +6,7 @@
 #include "sql/functions/cast.h"
 #include "sql/functions/routine_signature.h"
 #include "sql/functions/unsupported_names.h"
+#include "sql/types/range.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -26,6 +27,7 @@ Oid GetDeclaredType(const Function& function, size_t index) {
 struct PolymorphicTypes {
   Oid element = oid::kInvalid;
   Oid array = oid::kInvalid;
+  Oid range = oid::kInvalid;
   Oid compatible = oid::kInvalid;
 };
 
@@ -48,10 +50,15 @@ std::optional<PolymorphicTypes> MatchArguments(const Function& function, std::sp
       type = GetElementType(type);
       if (type == oid::kInvalid) return {};
     }
+    if (declared == oid::kAnyRange) {
+      bound.range = type;
+      type = GetRangeSubtype(type);
+      if (type == oid::kInvalid) return {};
+    }
     if (declared == oid::kAnyCompatible || declared == oid::kAnyCompatibleArray) {
       compatible_types.push_back(type);
     } else if (declared == oid::kAnyArray || declared == oid::kAnyElement || declared == oid::kAnyNonArray ||
-               declared == oid::kAnyEnum) {
+               declared == oid::kAnyEnum || declared == oid::kAnyRange) {
       if (bound.element != oid::kInvalid && bound.element != type) return {};
       bound.element = type;
     } else if (!IsImplicitlyCastable(type, declared)) {
@@ -78,11 +85,13 @@ Oid Substitute(Oid declared, const PolymorphicTypes& bound) {
     case oid::kAnyElement:
     case oid::kAnyNonArray:
     case oid::kAnyEnum:
+    case oid::kAnyRange:
     case oid::kAnyArray:
-      if (bound.element == oid::kInvalid) {
+      if ((declared == oid::kAnyRange ? bound.range : bound.element) == oid::kInvalid) {
         ThrowError(sqlstate::kDatatypeMismatch,
                    "could not determine polymorphic type because input has type unknown");
       }
+      if (declared == oid::kAnyRange) return bound.range;
       if (declared != oid::kAnyArray) return bound.element;
       return bound.array != oid::kInvalid ? bound.array : RequireArrayType(bound.element);
     case oid::kAnyCompatible:

@@ -9,7 +9,7 @@ namespace {
 
 // tests/sql/test_missing_features.py compares these lists with PostgreSQL's catalog.
 constexpr std::string_view kOperators =
-    "!! ## %> %>> &< &<| &> *< *<= *<> *= *> *>= -|- <% <-> <->> <->>> <<% <<-> <<<-> <<| <^ >^ ?# ?- ?-| "
+    "!! ## %> %>> &<| *< *<= *<> *= *> *>= <% <-> <->> <->>> <<% <<-> <<<-> <<| <^ >^ ?# ?- ?-| "
     "?|| @-@ @? @@ @@@ |&> |>> ~<=~ ~<~ ~= ~>=~ ~>~";
 
 constexpr std::string_view kSettings =

@@ -20,7 +20,7 @@ enum class Persistence : uint8_t { kPermanent, kUnlogged, kTemporary };
 enum class OnCommit : uint8_t { kUnspecified, kPreserveRows, kDeleteRows, kDrop };
 enum class Identity : uint8_t { kNone, kAlways, kByDefault };
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
-enum class ConstraintKind : uint8_t { kPrimaryKey, kUnique, kCheck, kForeignKey };
+enum class ConstraintKind : uint8_t { kPrimaryKey, kUnique, kCheck, kExclusion, kForeignKey };
 
 struct Constraint {
   ConstraintKind kind = ConstraintKind::kCheck;
@@ -36,6 +36,12 @@ struct Constraint {
   bool nulls_not_distinct = false;
   std::string_view using_index;
   std::span<Option> storage_options;
+
+  // kExclusion, which also has included_columns and storage_options.
+  std::string_view access_method;
+  std::span<IndexElement> elements;
+  NameList operators;  // Parallel to `elements`.
+  Expression* predicate = nullptr;
 
   // kForeignKey.
   QualifiedName referenced_table;
@@ -113,6 +119,7 @@ struct CreateViewStatement : StatementOf<StatementKind::kCreateView> {
   QualifiedName view;
   Persistence persistence = Persistence::kPermanent;
   bool or_replace = false;
+  std::span<Option> options;
   NameList column_names;
   Query* query = nullptr;
 };
@@ -176,9 +183,11 @@ struct AlterTableAction {
     kResetColumnOptions,  // `name`, `options`.
     kSetReplicaIdentity,  // `replica_identity`; `name` is the index of USING INDEX.
     kSetTriggerMode,      // `name`, which is empty for ALL and USER; `trigger_mode`.
+    kSetRowSecurity,      // `is_enabled`.
+    kForceRowSecurity,    // `is_enabled`.
     kClusterOn,           // `name` is the index. It has no effect.
-    // A physical hint that cannot change a result: SET STATISTICS, SET STORAGE, SET LOGGED.
-    // `name` is the column, if it has one.
+                 // A physical hint that cannot change a result: SET STATISTICS, SET STORAGE, SET LOGGED.
+                 // `name` is the column, if it has one.
     kStorageHint,
   };
   Kind kind = Kind::kStorageHint;
@@ -189,6 +198,7 @@ struct AlterTableAction {
   bool needs_variable_length = false;  // SET STORAGE other than PLAIN.
   char replica_identity = 0;           // As in pg_class.relreplident.
   char trigger_mode = 'O';             // As in pg_trigger.tgenabled.
+  bool is_enabled = false;
   ColumnDefinition* column = nullptr;
   Constraint* constraint = nullptr;
   Expression* expression = nullptr;

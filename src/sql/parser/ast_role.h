@@ -43,4 +43,18 @@ struct GrantRoleStatement : StatementOf<StatementKind::kGrantRole> {
   NameList members;
 };
 
+struct PolicyStatement : StatementOf<StatementKind::kPolicy> {
+  enum class Action : uint8_t { kCreate, kAlter, kRename, kComment, kDrop };
+  Action action = Action::kCreate;
+  std::string_view name;
+  QualifiedName table;
+  std::string_view command;  // all, select, insert, update or delete.
+  bool is_permissive = true;
+  NameList roles;  // Empty: unchanged.
+  Expression* using_condition = nullptr;
+  Expression* check_condition = nullptr;
+  std::string_view value;  // The new name or comment.
+  bool if_exists = false;
+};
+
 }  // namespace tusker::sql::ast

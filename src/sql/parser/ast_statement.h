@@ -59,6 +59,7 @@ enum class StatementKind : uint8_t {
   kRole,
   kGrant,
   kGrantRole,
+  kPolicy,
 };
 
 struct Statement {

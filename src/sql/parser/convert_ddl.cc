@@ -107,8 +107,21 @@ ast::Constraint Converter::ConvertConstraint(const Constraint& raw) {
       constraint.on_delete = ConvertReferentialAction(raw.fk_del_action);
       constraint.on_delete_columns = ConvertNames(raw.fk_del_set_cols);
       break;
+    case CONSTR_EXCLUSION:
+      CheckTablespace(raw.indexspace);
+      constraint.kind = ast::ConstraintKind::kExclusion;
+      constraint.access_method = CopyString(raw.access_method);
+      constraint.elements = ConvertList<List>(raw.exclusions, [&](const List* pair) {
+        return ConvertIndexElement(GetItems<IndexElem>(pair)[0]);
+      });
+      constraint.operators = ConvertList<List>(
+          raw.exclusions, [&](const List* pair) { return ConvertNames(GetItems<List>(pair)[1]).back(); });
+      constraint.predicate = ConvertExpression(raw.where_clause);
+      constraint.included_columns = ConvertNames(raw.including);
+      constraint.storage_options = ConvertOptions(raw.options);
+      break;
     default:
-      RefuseFeature("an exclusion constraint");
+      RefuseFeature("this kind of constraint");
   }
   return constraint;
 }
@@ -249,11 +262,11 @@ ast::Statement* Converter::ConvertCreateIndex(const IndexStmt& raw) {
 
 ast::Statement* Converter::ConvertCreateView(const ViewStmt& raw) {
   if (raw.withCheckOption != NO_CHECK_OPTION) RefuseFeature("WITH CHECK OPTION");
-  if (raw.options != nullptr) RefuseFeature("a view with options");
   auto* statement = NewStatement<ast::CreateViewStatement>("CREATE VIEW");
   statement->view = ConvertRelationName(*raw.view);
   statement->persistence = GetPersistence(*raw.view);
   statement->or_replace = raw.replace;
+  statement->options = ConvertOptions(raw.options);
   statement->column_names = ConvertNames(raw.aliases);
   statement->query = ConvertQuery(raw.query);
   return statement;
@@ -345,6 +358,12 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
     case AT_DisableTrig:
     case AT_DisableTrigUser:
       return {.kind = Kind::kSetTriggerMode, .name = CopyString(raw.name), .trigger_mode = 'D'};
+    case AT_EnableRowSecurity:
+    case AT_DisableRowSecurity:
+      return {.kind = Kind::kSetRowSecurity, .is_enabled = raw.subtype == AT_EnableRowSecurity};
+    case AT_ForceRowSecurity:
+    case AT_NoForceRowSecurity:
+      return {.kind = Kind::kForceRowSecurity, .is_enabled = raw.subtype == AT_ForceRowSecurity};
     case AT_ChangeOwner:
       action.name = CopyString(GetRoleName(*raw.newowner));
       return with_kind(Kind::kSetOwner);
@@ -384,9 +403,6 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
     default:
       if (raw.subtype >= AT_EnableTrig && raw.subtype <= AT_DisableRule) {
         RefuseFeature("DISABLE TRIGGER ALL (use DISABLE TRIGGER USER), or enabling or disabling a rule");
-      }
-      if (raw.subtype >= AT_EnableRowSecurity && raw.subtype <= AT_NoForceRowSecurity) {
-        RefuseFeature("row-level security");
       }
       RefuseFeature("this form of ALTER TABLE");
   }

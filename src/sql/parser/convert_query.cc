@@ -170,20 +170,22 @@ ast::Query* Converter::ConvertSelect(const SelectStmt& raw, bool allows_into) {
   return query;
 }
 
+ast::IndexElement Converter::ConvertIndexElement(const IndexElem* raw) {
+  if (raw->opclassopts != nullptr) RefuseFeature("an operator class with options");
+  ast::IndexElement element;
+  element.column = CopyString(raw->name);
+  element.expression = ConvertExpression(raw->expr);
+  if (raw->collation != nullptr) element.collation = ConvertNames(raw->collation).back();
+  if (raw->opclass != nullptr) element.operator_class = ConvertNames(raw->opclass).back();
+  element.is_descending = raw->ordering == SORTBY_DESC;
+  element.nulls_first = raw->nulls_ordering == SORTBY_NULLS_DEFAULT
+                            ? element.is_descending
+                            : raw->nulls_ordering == SORTBY_NULLS_FIRST;
+  return element;
+}
+
 std::span<ast::IndexElement> Converter::ConvertIndexElements(const List* list) {
-  return ConvertList<IndexElem>(list, [&](const IndexElem* raw) {
-    if (raw->opclassopts != nullptr) RefuseFeature("an operator class with options");
-    ast::IndexElement element;
-    element.column = CopyString(raw->name);
-    element.expression = ConvertExpression(raw->expr);
-    if (raw->collation != nullptr) element.collation = ConvertNames(raw->collation).back();
-    if (raw->opclass != nullptr) element.operator_class = ConvertNames(raw->opclass).back();
-    element.is_descending = raw->ordering == SORTBY_DESC;
-    element.nulls_first = raw->nulls_ordering == SORTBY_NULLS_DEFAULT
-                              ? element.is_descending
-                              : raw->nulls_ordering == SORTBY_NULLS_FIRST;
-    return element;
-  });
+  return ConvertList<IndexElem>(list, [&](const IndexElem* raw) { return ConvertIndexElement(raw); });
 }
 
 std::span<ast::Assignment> Converter::ConvertAssignments(const List* list) {

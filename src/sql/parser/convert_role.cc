@@ -62,6 +62,7 @@ ast::GrantStatement* Converter::ConvertGrant(const GrantStmt& raw) {
 }
 
 ast::Statement* Converter::ConvertRoleStatement(const Node* node) {
+  if (ast::Statement* policy = ConvertPolicyStatement(node)) return policy;
   switch (nodeTag(node)) {
     case T_CreateRoleStmt: {
       const auto& raw = CastNode<CreateRoleStmt>(node);

@@ -110,6 +110,7 @@ class Converter {
   void ConvertFunctionItem(const RangeFunction& raw, ast::FromItem& item);
   void ConvertAlias(const Alias* raw, ast::FromItem& item);
   std::span<ast::Assignment> ConvertAssignments(const List* list);
+  ast::IndexElement ConvertIndexElement(const IndexElem* raw);
   std::span<ast::IndexElement> ConvertIndexElements(const List* list);
   std::span<ast::QualifiedName> ConvertRelationNames(const List* list);
 
@@ -145,6 +146,9 @@ class Converter {
   ast::NameList ConvertPrivilegeNames(const List* list);
   ast::RoleStatement* NewRoleChange(std::string_view name, const List* options, bool is_creation = false);
   ast::GrantStatement* ConvertGrant(const GrantStmt& raw);
+
+  // convert_policy.cc. Returns null for any other statement.
+  ast::Statement* ConvertPolicyStatement(const Node* node);
 
   // convert_extension.cc. Returns null for any other statement.
   ast::Statement* ConvertExtensionStatement(const Node* node);

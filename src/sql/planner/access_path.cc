@@ -499,6 +499,10 @@ std::optional<AccessPath> ChooseAccessPath(PlanningContext& context, const Table
                                            const ExpressionList& conjuncts,
                                            std::span<const BoundSortKey> order, double fraction) {
   ExpressionList all_conjuncts = conjuncts;
+  for (BoundExpression* conjunct : table.policy_conjuncts) {
+    if (!IsVolatile(*conjunct) && std::ranges::count(conjuncts, conjunct) == 0)
+      all_conjuncts.push_back(conjunct);
+  }
   for (BoundExpression* conjunct : conjuncts) AppendDatetimeBounds(context, table, conjunct, all_conjuncts);
   AccessPlanner planner(context, table, all_conjuncts);
   std::optional<AccessPath> best = planner.ChooseIndex(order, fraction);
@@ -538,7 +542,9 @@ PlanNode* BuildAccessPath(PlanningContext& context, const AccessPath& path) {
   scan->index = path.index->index;
   static_cast<KeyAccess&>(*scan) = MakeKeyAccess(context, path);
   scan->index_condition = MakeConjunction(context.arena, path.index_conjuncts);
-  scan->filter.bound = context.MakeCondition(path.filters);
+  ExpressionList filters = path.filters;
+  for (BoundExpression* conjunct : table.policy_conjuncts) std::erase(filters, conjunct);
+  scan->filter.bound = context.GuardWithPolicies(table, context.MakeCondition(std::move(filters)));
   scan->key_column = table.key_column;
   scan->sorts_table_keys = path.sorts_table_keys;
   scan->is_bulk = !path.is_point && path.scanned_row_count >= std::max(kMinBulkRowCount, table.row_count / 4);

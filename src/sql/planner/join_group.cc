@@ -252,6 +252,7 @@ class GroupBuilder {
     item.columns.AddRange(from.first_column, from.column_count);
     if (from.kind == FromKind::kTable && from.table->kind == TableKind::kTable) {
       item.table = &context_.GetTableSource(from);
+      item.columns = item.table->columns;
       if (from.lock_strength != RowLockStrength::kNone) locked_tables_.push_back(item.table);
     } else if (query != nullptr || from.kind == FromKind::kSetOperation) {
       item.subquery = &from;
@@ -540,6 +541,11 @@ RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
   locks.targets = context.CopyArray(targets);
   std::vector<OuterJoinRecheck> outer_joins;
   locks.recheck.bound = context.MakeCondition(ListRechecks(context, group, columns, outer_joins));
+  for (const TableSource* table : tables) {
+    locks.recheck.bound = context.GuardWithPolicies(*table, locks.recheck.bound);
+    for (OuterJoinRecheck& join : outer_joins)
+      join.condition.bound = context.GuardWithPolicies(*table, join.condition.bound);
+  }
   locks.outer_joins = context.CopyArray(outer_joins);
   return locks;
 }

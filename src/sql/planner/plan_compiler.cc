@@ -503,6 +503,8 @@ class PlanCompiler {
     CompileExpressions(node.row_sources, used, is_repeated);
     CompileExpressions(node.assignments.values, used, is_repeated);
     CompileExpressions(node.conflict_assignments.values, used, is_repeated);
+    CompileExpression(node.insert_check, used, is_repeated);
+    CompileExpression(node.update_check, used, is_repeated);
     for (const BoundRowSource& source : modification.row_sources) used.Remove(source.column);
     if (modification.kind != ModificationKind::kInsert) {
       Footprint footprint = VisitLockedInput(node, node.locks, needed, used);

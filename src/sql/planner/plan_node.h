@@ -423,6 +423,8 @@ struct ModifyNode : PlanNodeOf<PlanKind::kModify> {
   Assignments assignments;
   RowLocks locks;  // UPDATE and DELETE.
   Assignments conflict_assignments;
+  PlanExpression insert_check;
+  PlanExpression update_check;
   PlanExpression conflict_condition;
   std::span<FieldLoad> conflict_loads;  // Compiled: from the conflicting row.
 };

@@ -82,7 +82,10 @@ const TableSource& PlanningContext::GetTableSource(const BoundFrom& from) {
     source->statistics = statistics.get();
     source->has_automatic_statistics = true;
   }
-  source->key_column = statement.AddColumn("key", oid::kBytea);
+  source->key_column =
+      from.key_column.has_value() ? *from.key_column : statement.AddColumn("key", oid::kBytea);
+  if (from.key_column.has_value()) source->columns.Add(*from.key_column);
+  SplitConjuncts(Simplify(*this, from.condition), source->policy_conjuncts);
   source->columns.AddRange(from.first_column, from.column_count);
   if (table.GetPrimaryIndex() == nullptr) source->indexes.emplace_back();
   for (const Index& index : table.indexes) {
@@ -100,7 +103,9 @@ const TableSource* PlanningContext::FindOrigin(ColumnId column, size_t& column_i
     column = origin->second;
   }
   const auto source = table_sources.find(statement.columns[column].from);
-  if (source == table_sources.end() || !source->second->columns.Contains(column)) return nullptr;
+  if (source == table_sources.end() || !source->second->columns.Contains(column) ||
+      column == source->second->key_column)
+    return nullptr;
   column_index = column - source->first->first_column;
   return source->second.get();
 }
@@ -149,6 +154,15 @@ BoundExpression* PlanningContext::MakeCondition(ExpressionList conjuncts) {
                    [](const auto& left, const auto& right) { return left.first < right.first; });
   for (size_t index = 0; index < ranked.size(); ++index) conjuncts[index] = ranked[index].second;
   return MakeConjunction(arena, conjuncts);
+}
+
+BoundExpression* PlanningContext::GuardWithPolicies(const TableSource& table, BoundExpression* condition) {
+  if (table.policy_conjuncts.empty()) return condition;
+  BoundExpression* policies = MakeConjunction(arena, table.policy_conjuncts);
+  // AND would go on to `condition` after a NULL.
+  return MakeConjunction(
+      arena,
+      std::array{MakeExpression(arena, ExpressionKind::kIsTrue, oid::kBool, {&policies, 1}), condition});
 }
 
 std::span<PlanExpression> PlanningContext::MakeExpressions(std::span<BoundExpression* const> expressions) {

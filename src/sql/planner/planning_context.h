@@ -54,6 +54,7 @@ struct TableSource {
   const TableStatistics* statistics = nullptr;
   bool has_automatic_statistics = false;  // They come from a smaller sample than that of ANALYZE.
   ColumnId key_column = kNoColumn;
+  ExpressionList policy_conjuncts;  // Of row-level security.
   ColumnSet columns;
   std::vector<IndexSource> indexes;  // The table's own tree comes first.
   mutable absl::flat_hash_map<size_t, IndexSample>
@@ -118,6 +119,8 @@ struct PlanningContext {
   }
   // Orders cheap conjuncts first. Null if there are none.
   BoundExpression* MakeCondition(ExpressionList conjuncts);
+  // Evaluates `condition`, which may be null, only for a row that the policies of `table` accept.
+  BoundExpression* GuardWithPolicies(const TableSource& table, BoundExpression* condition);
 
   template <typename T>
   std::span<T> CopyArray(const std::vector<T>& elements) {

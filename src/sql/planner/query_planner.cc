@@ -34,7 +34,7 @@ void RemoveUnimpliedArbiters(PlanningContext& context, const BoundFrom& target, 
   BoundExpression* condition = Simplify(context, conflict.index_predicate);
   const auto end =
       std::remove_if(conflict.arbiters.begin(), conflict.arbiters.end(), [&](const Index* index) {
-        return !index->predicate.empty() &&
+        return !index->predicate.empty() && !index->IsExclusion() &&
                (condition == nullptr ||
                 !ImpliesPredicate(
                     context, condition,
@@ -56,6 +56,8 @@ PlanNode* PlanModification(PlanningContext& context, const BoundQuery& query, co
   for (const BoundRowSource& source : modification.row_sources) row_sources.push_back(source.expression);
   node->row_sources = SimplifyAll(context, row_sources);
   node->assignments = MakeAssignments(context, modification.assignments);
+  node->insert_check.bound = Simplify(context, modification.insert_check);
+  node->update_check.bound = Simplify(context, modification.update_check);
   if (modification.kind != ModificationKind::kInsert) {
     node->locks = MakeRowLocks(context, group, {&context.GetTableSource(*modification.target)});
     node->locks.targets[0].mode = modification.kind == ModificationKind::kDelete

@@ -87,7 +87,7 @@ ColumnSet CompileScanLoads(PlanningContext& context, ScanNode& scan, const Colum
   for (const std::span<FieldLoad> loads : {scan.filter_loads, scan.output_loads}) {
     for (const FieldLoad& load : loads) scan.table_columns |= transaction::GetColumnBit(load.field);
   }
-  if (output_columns.Contains(scan.key_column)) {
+  if (output_columns.Contains(scan.key_column) || filter_columns.Contains(scan.key_column)) {
     all.Add(scan.key_column);
   } else {
     scan.key_column = kNoColumn;

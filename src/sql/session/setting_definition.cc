@@ -142,7 +142,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"recursive_worktable_factor", kReal, "10", kNoEffect},
     {"restrict_nonsystem_relation_kind", kString, "", "With view in the list, queries cannot use a view."},
     {"role", kString, "none", "The current role.", kOnlyDefault},
-    {"row_security", kBool, "on", kNoEffect},
+    {"row_security", kBool, "on", "If off, a query that a policy would affect fails."},
     {"search_path", kString, "\"$user\", public", "The schemas in which unqualified names are looked up."},
     {"seq_page_cost", kReal, "1", kNoEffect},
     {"server_encoding", kString, "UTF8", "The character encoding of the database.", kReadOnly, true},

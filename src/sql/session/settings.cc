@@ -102,8 +102,9 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
 void Settings::ExtendSearchPath() {
   constexpr std::string_view kRolePrefix = "pg_role_";
   const bool restricts_views = AreViewsRestricted(*Find("restrict_nonsystem_relation_kind"));
+  const bool refuses_policies = Find("row_security") == "off";
   // The last condition keeps a setting from imitating the extended path of another session.
-  if (role_oid == kOwnerRoleOid && temporary_schema.empty() && !restricts_views &&
+  if (role_oid == kOwnerRoleOid && temporary_schema.empty() && !restricts_views && !refuses_policies &&
       search_path.find(kRolePrefix) == std::string_view::npos)
     return;
   std::vector<std::string> names = SplitIdentifiers(search_path, ',').value_or(std::vector<std::string>());
@@ -114,6 +115,7 @@ void Settings::ExtendSearchPath() {
   for (const std::string& name : names) extended_search_path_ += QuoteIdentifier(name) + ",";
   extended_search_path_ +=
       fmt::format("{}{}_{}_{}", kRolePrefix, temporary_schema, role_oid, restricts_views);
+  if (refuses_policies) extended_search_path_ += "_off";
   search_path = extended_search_path_;
 }
 

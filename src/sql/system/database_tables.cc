@@ -6,6 +6,7 @@
 #include "sql/system/table_layouts.h"
 #include "sql/types/character_locale.h"
 #include "sql/types/format.h"
+#include "sql/types/range.h"
 
 namespace tusker::sql {
 namespace {
@@ -106,6 +107,7 @@ void AddType(SystemScan& scan, Oid type, std::string_view name, Oid schema_oid) 
                {"typlen", length},
                {"typbyval", length > 0 && length <= 8},
                {"typtype", IsEnumType(type)                     ? 'e'
+                           : IsRangeType(type)                  ? 'r'
                            : category == 'P' || category == 'X' ? 'p'
                                                                 : 'b'},
                {"typcategory", category},
@@ -159,12 +161,26 @@ void ProduceEnumLabels(SystemScan& scan) {
   }
 }
 
+void ProduceRanges(SystemScan& scan) {
+  for (const RangeType& type : kRangeTypes) {
+    scan.AddRow({{"rngtypid", type.oid},
+                 {"rngsubtype", type.subtype},
+                 {"rngsubopc", FindOperatorClass(IndexMethod::kBtree, {.type_oid = type.subtype})->oid}});
+  }
+}
+
 constexpr SystemProducer kProducers[] = {
-    {"pg_database", ProduceDatabases},   {"pg_tablespace", ProduceTablespaces},
-    {"pg_am", ProduceAccessMethods},     {"pg_opclass", ProduceOperatorClasses},
-    {"pg_extension", ProduceExtensions}, {"pg_available_extensions", ProduceAvailableExtensions},
-    {"pg_collation", ProduceCollations}, {"pg_namespace", ProduceSchemas},
-    {"pg_type", ProduceTypes},           {"pg_enum", ProduceEnumLabels},
+    {"pg_range", ProduceRanges},
+    {"pg_database", ProduceDatabases},
+    {"pg_tablespace", ProduceTablespaces},
+    {"pg_am", ProduceAccessMethods},
+    {"pg_opclass", ProduceOperatorClasses},
+    {"pg_extension", ProduceExtensions},
+    {"pg_available_extensions", ProduceAvailableExtensions},
+    {"pg_collation", ProduceCollations},
+    {"pg_namespace", ProduceSchemas},
+    {"pg_type", ProduceTypes},
+    {"pg_enum", ProduceEnumLabels},
 };
 
 }  // namespace

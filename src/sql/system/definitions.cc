@@ -167,6 +167,19 @@ std::string DefinitionFormatter::FormatIndexColumn(const Table& table, const Ind
 }
 
 std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& index, bool is_pretty) const {
+  return fmt::format(
+      "CREATE {}INDEX {} ON {} {}",
+      !index.IsExclusion() && (index.is_unique || table.FindOwningConstraint(index.oid) != nullptr)
+          ? "UNIQUE "
+          : "",
+      QuoteIdentifier(index.name),
+      is_pretty ? FormatRelationName(catalog_, table.oid, search_path_)
+                : FormatQualifiedName(catalog_, table.schema_oid, table.name),
+      FormatIndexClauses(table, index.GetDeclaredForm(), is_pretty, /*is_constraint=*/false));
+}
+
+std::string DefinitionFormatter::FormatIndexClauses(const Table& table, const Index& index, bool is_pretty,
+                                                    bool is_constraint) const {
   std::vector<std::string> keys;
   for (const IndexKey& key : index.keys) {
     std::string text = FormatIndexColumn(table, index, keys.size(), is_pretty);
@@ -174,16 +187,13 @@ std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& in
     text += FormatOperatorClass(catalog_, search_path_, FindOperatorClass(index.method, key));
     if (key.is_descending) text += " DESC";
     if (key.is_nulls_first != key.is_descending) text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+    if (is_constraint)
+      text += fmt::format(" WITH {}", kExclusionOperatorNames[static_cast<int>(key.exclusion_operator)]);
     keys.push_back(std::move(text));
   }
-  std::string text =
-      fmt::format("CREATE {}INDEX {} ON {} USING {} ({}){}{}",
-                  index.is_unique || table.FindOwningConstraint(index.oid) != nullptr ? "UNIQUE " : "",
-                  QuoteIdentifier(index.name),
-                  is_pretty ? FormatRelationName(catalog_, table.oid, search_path_)
-                            : FormatQualifiedName(catalog_, table.schema_oid, table.name),
-                  GetMethodInfo(index.method).name, fmt::join(keys, ", "), FormatIncludeClause(table, index),
-                  index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "");
+  std::string text = fmt::format("USING {} ({}){}{}", GetMethodInfo(index.method).name, fmt::join(keys, ", "),
+                                 FormatIncludeClause(table, index),
+                                 index.is_nulls_not_distinct ? " NULLS NOT DISTINCT" : "");
   std::vector<std::string> options;
   for (const std::string_view option : index.storage_options) {
     const size_t name_bytes = option.find('=');
@@ -193,7 +203,8 @@ std::string DefinitionFormatter::FormatIndex(const Table& table, const Index& in
   if (!options.empty()) text += fmt::format(" WITH ({})", fmt::join(options, ", "));
   if (index.predicate.empty()) return text;
   const std::string predicate = FormatExpression(index.predicate, &table);
-  return fmt::format("{} WHERE {}", text, is_pretty ? StripOuterParentheses(predicate) : predicate);
+  return fmt::format(fmt::runtime(is_constraint ? "{} WHERE ({})" : "{} WHERE {}"), text,
+                     is_pretty ? StripOuterParentheses(predicate) : predicate);
 }
 
 std::string DefinitionFormatter::FormatForeignKey(const Table& table, const Constraint& constraint) const {
@@ -212,6 +223,9 @@ std::string DefinitionFormatter::FormatConstraint(const Table& table, const Cons
   std::string text;
   if (constraint.kind == ConstraintKind::kForeignKey) {
     text = FormatForeignKey(table, constraint);
+  } else if (constraint.kind == ConstraintKind::kExclusion) {
+    text = "EXCLUDE " + FormatIndexClauses(table, table.FindIndex(constraint.index_oid)->GetDeclaredForm(),
+                                           is_pretty, /*is_constraint=*/true);
   } else if (constraint.kind == ConstraintKind::kCheck) {
     const std::string condition = FormatExpression(constraint.check_expression, &table);
     text = fmt::format("CHECK ({})", is_pretty ? StripOuterParentheses(condition) : condition);
@@ -273,6 +287,14 @@ void DefinitionFormatter::ShortenNames(ast::Query& query) const {
   SyntaxWalker walker;
   walker.visit_expression = [&](ast::Expression& node) { ShortenName(node); };
   walker.Walk(query);
+}
+
+std::string DefinitionFormatter::FormatPolicyCondition(std::string_view query_text) const {
+  if (query_text.empty()) return "";
+  memory::Arena arena;
+  ast::Query& query = *ParseQuery(query_text, arena);
+  ShortenNames(query);
+  return DeparseExpression(*query.where);
 }
 
 std::string DefinitionFormatter::FormatView(const Table& view) const {

@@ -33,6 +33,8 @@ class DefinitionFormatter {
                                 bool is_pretty) const;
   std::string FormatIndex(const Table& table, const Index& index, bool is_pretty) const;
   std::string FormatConstraint(const Table& table, const Constraint& constraint, bool is_pretty) const;
+  // The condition in a query of a policy, or an empty string for an empty one.
+  std::string FormatPolicyCondition(std::string_view query_text) const;
   std::string FormatView(const Table& view) const;
   // RETURN ... or BEGIN ATOMIC ... END. Nothing if the body is a string.
   std::optional<std::string> FormatStandardBody(const Routine& routine) const;
@@ -40,6 +42,9 @@ class DefinitionFormatter {
  private:
   void ShortenName(ast::Expression& node) const;
   void ShortenNames(ast::Query& query) const;
+  // From USING to the end. For a constraint, it has the exclusion operators.
+  std::string FormatIndexClauses(const Table& table, const Index& index, bool is_pretty,
+                                 bool is_constraint) const;
   std::string FormatForeignKey(const Table& table, const Constraint& constraint) const;
 
   CatalogFunctionContext& context_;

@@ -84,6 +84,8 @@ ObjectAddress GetAddress(const StoredDefinition& definition) {
       return {kPgConstraintOid, table->constraints[definition.index].oid};
     case StoredDefinition::Kind::kIndex:
       return {kPgClassOid, table->indexes[definition.index].oid};
+    case StoredDefinition::Kind::kPolicy:
+      return {kPgPolicyOid, table->policies[definition.index].oid};
     case StoredDefinition::Kind::kTrigger:
       return {kPgTriggerOid, table->triggers[definition.index].oid};
     case StoredDefinition::Kind::kParameterDefault:
@@ -190,6 +192,7 @@ void ProduceDescriptions(SystemScan& scan) {
     for (const Column& column : table.columns) add({kPgClassOid, table.oid, ++number}, column.comment);
     for (const Index& index : table.indexes) add({kPgClassOid, index.oid}, index.comment);
     for (const Trigger& trigger : table.triggers) add({kPgTriggerOid, trigger.oid}, trigger.comment);
+    for (const Policy& policy : table.policies) add({kPgPolicyOid, policy.oid}, policy.comment);
     for (const Constraint& constraint : table.constraints)
       add({kPgConstraintOid, constraint.oid}, constraint.comment);
   });

@@ -212,8 +212,10 @@ void VisitConstraints(
     const SystemScan& scan, PrivilegeMask privileges,
     absl::FunctionRef<void(const Table&, const std::string& schema_name, const Constraint&)> visit) {
   scan.VisitVisibleTables(privileges, [&](const Table& table) {
-    for (const Constraint& constraint : table.constraints)
-      visit(table, scan.GetSchemaName(table.schema_oid), constraint);
+    for (const Constraint& constraint : table.constraints) {
+      if (constraint.kind != ConstraintKind::kExclusion)
+        visit(table, scan.GetSchemaName(table.schema_oid), constraint);
+    }
   });
 }
 

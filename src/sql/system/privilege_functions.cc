@@ -4,6 +4,7 @@
 #include "common/error.h"
 #include "sql/catalog/catalog_function_context.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/row_security.h"
 #include "sql/system/system_functions.h"
 #include "sql/types/format.h"
 #include "sql/types/text.h"
@@ -83,6 +84,14 @@ Value HasRole(const FunctionCall& call, const Value* arguments) {
       std::ranges::count(ListMemberships(GetCatalog(call), member_oid, needs_inheritance), role_oid) > 0);
 }
 
+Value HasActiveRowSecurity(const FunctionCall& call, const Value* arguments) {
+  const Oid table_oid = GetObjectArgument(call, arguments, 0, SecuredKind::kTable);
+  const CatalogSnapshot& catalog = GetCatalog(call);
+  const Table* table = catalog.FindTable(table_oid);
+  return Value::FromBool(table != nullptr &&
+                         IsRowSecurityActive(catalog, *table, GetCurrentRoleOid(call.context), call.context));
+}
+
 // Each takes an optional role, an object, for has_column_privilege a column, and a list of privileges.
 constexpr auto kFunctions = [] {
   constexpr std::pair<std::string_view, ScalarFunction> kNames[] = {
@@ -93,7 +102,7 @@ constexpr auto kFunctions = [] {
       {"has_schema_privilege", HasPrivilege<SecuredKind::kSchema>},
       {"has_database_privilege", HasPrivilege<SecuredKind::kDatabase>},
       {"pg_has_role", HasRole}};
-  std::array<Function, (std::size(kNames) + 2) * 6> functions;
+  std::array<Function, (std::size(kNames) + 2) * 6 + 2> functions;
   size_t count = 0;
   const auto add = [&](std::string_view name, ScalarFunction scalar, auto... middle_types) {
     functions[count++] = DefineScalar(name, {middle_types..., oid::kText}, oid::kBool, scalar).Stable();
@@ -102,6 +111,8 @@ constexpr auto kFunctions = [] {
           DefineScalar(name, {role_type, middle_types..., oid::kText}, oid::kBool, scalar).Stable();
   };
   for (const Oid object_type : {oid::kText, oid::kOid}) {
+    functions[count++] =
+        DefineScalar("row_security_active", {object_type}, oid::kBool, HasActiveRowSecurity).Stable();
     for (const auto& [name, scalar] : kNames) add(name, scalar, object_type);
     for (const Oid column_type : {oid::kText, oid::kInt2})
       add("has_column_privilege", HasPrivilege<SecuredKind::kTable, true>, object_type, column_type);

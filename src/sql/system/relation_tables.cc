@@ -53,6 +53,8 @@ void ProduceClasses(SystemScan& scan) {
                      {"relchecks", CountConstraints(table, ConstraintKind::kCheck)},
                      {"relhasrules", kind == 'v'},
                      {"relhastriggers", HasTriggers(scan, table)},
+                     {"relrowsecurity", table.has_row_security},
+                     {"relforcerowsecurity", table.forces_row_security},
                      {"relispopulated", true},
                      {"relreplident", table.kind == TableKind::kTable ? table.replica_identity : 'n'},
                      {"reloptions", scan.MakeTextArray(table.storage_options)}});
@@ -127,7 +129,7 @@ void ProduceAttributes(SystemScan& scan) {
         for (size_t index = 0; index < table.columns.size(); ++index) {
           AddAttribute(scan, table.oid, index + 1, table.columns[index]);
         }
-        for (const Index& index : table.indexes) AddIndexAttributes(scan, table, index);
+        for (const Index& index : table.indexes) AddIndexAttributes(scan, table, index.GetDeclaredForm());
       },
       /*includes_system=*/true);
 }
@@ -169,7 +171,8 @@ void AddIndex(SystemScan& scan, const Table& table, const Index& index) {
                {"indrelid", table.oid},
                {"indnatts", column_numbers.size()},
                {"indnkeyatts", index.keys.size()},
-               {"indisunique", index.is_unique || key != nullptr},
+               {"indisunique", !index.IsExclusion() && (index.is_unique || key != nullptr)},
+               {"indisexclusion", index.IsExclusion()},
                {"indnullsnotdistinct", index.is_nulls_not_distinct},
                {"indisprimary", key != nullptr && key->kind == ConstraintKind::kPrimaryKey},
                {"indimmediate", key == nullptr || !key->is_deferrable},
@@ -187,8 +190,17 @@ void AddIndex(SystemScan& scan, const Table& table, const Index& index) {
 
 void ProduceIndexes(SystemScan& scan) {
   scan.VisitTables([&](const Table& table) {
-    for (const Index& index : table.indexes) AddIndex(scan, table, index);
+    for (const Index& index : table.indexes) AddIndex(scan, table, index.GetDeclaredForm());
   });
+}
+
+// -1 stands for an expression.
+std::vector<int> ListConstrainedColumns(const Table& table, const Constraint& constraint) {
+  if (constraint.kind != ConstraintKind::kExclusion) return constraint.columns;
+  const std::vector<IndexKey>& keys = table.FindIndex(constraint.index_oid)->keys;
+  std::vector<int> columns(keys.size());
+  for (const IndexKey& key : keys) columns[key.declared_position] = key.column_index;
+  return columns;
 }
 
 void ProduceConstraints(SystemScan& scan) {
@@ -202,7 +214,7 @@ void ProduceConstraints(SystemScan& scan) {
           {{"oid", constraint.oid},
            {"conname", constraint.name},
            {"connamespace", table.schema_oid},
-           {"contype", "pucf"[static_cast<int>(constraint.kind)]},
+           {"contype", "pucfx"[static_cast<int>(constraint.kind)]},
            {"condeferrable", constraint.is_deferrable},
            {"condeferred", constraint.is_initially_deferred},
            {"convalidated", constraint.is_validated},
@@ -216,7 +228,7 @@ void ProduceConstraints(SystemScan& scan) {
                                                         : 's'},
            {"conislocal", true},
            {"connoinherit", constraint.kind != ConstraintKind::kCheck},
-           {"conkey", scan.MakeColumnNumberArray(constraint.columns)},
+           {"conkey", scan.MakeColumnNumberArray(ListConstrainedColumns(table, constraint))},
            {"confkey", scan.MakeColumnNumberArray(constraint.referenced_columns)},
            {"confdelsetcols", scan.MakeColumnNumberArray(constraint.on_delete_columns)},
            {"conbin", scan.MakeTextOrNull(scan.formatter.FormatExpression(constraint.check_expression))}});
@@ -261,6 +273,7 @@ void ProduceTableList(SystemScan& scan) {
                      {"tablename", table.name},
                      {"tableowner", scan.owner_name},
                      {"hasindexes", !table.indexes.empty()},
+                     {"rowsecurity", table.has_row_security},
                      {"hastriggers", HasTriggers(scan, table)}});
       },
       /*includes_system=*/true);

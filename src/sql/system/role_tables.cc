@@ -1,6 +1,8 @@
 // The system tables that list roles and privileges.
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/row_security.h"
 #include "sql/system/system_scan.h"
+#include "sql/types/array.h"
 
 namespace tusker::sql {
 namespace {
@@ -25,6 +27,7 @@ void ProduceRoles(SystemScan& scan) {
                  {"rolcreaterole", role.oid == kOwnerRoleOid},
                  {"rolcanlogin", role.can_log_in},
                  {"rolconnlimit", role.connection_limit},
+                 {"rolbypassrls", role.bypasses_row_security},
                  {"rolpassword", "********"},
                  {"rolvaliduntil", MakeIntegerOrNull(role.password_expiry)},
                  {"rolconfig", MakeSettingArray(scan, role.settings)},
@@ -37,6 +40,7 @@ void ProduceUsers(SystemScan& scan) {
     if (!role.can_log_in) continue;
     scan.AddRow({{"usename", role.name},
                  {"usesysid", role.oid},
+                 {"usebypassrls", role.bypasses_row_security},
                  {"passwd", "********"},
                  {"valuntil", MakeIntegerOrNull(role.password_expiry)},
                  {"useconfig", MakeSettingArray(scan, role.settings)}});
@@ -75,7 +79,50 @@ void ProduceDefaultPrivileges(SystemScan& scan) {
   }
 }
 
-constexpr SystemProducer kProducers[] = {{"pg_roles", ProduceRoles},
+void ProducePolicies(SystemScan& scan) {
+  scan.VisitTables([&](const Table& table) {
+    for (const Policy& policy : table.policies) {
+      memory::Arena arena;
+      std::vector<Value> roles;
+      for (const Oid oid : policy.role_oids) roles.push_back(Value::FromInteger(oid));
+      scan.AddRow(
+          {{"oid", policy.oid},
+           {"polname", policy.name},
+           {"polrelid", table.oid},
+           {"polcmd", static_cast<char>(policy.command)},
+           {"polpermissive", policy.is_permissive},
+           {"polroles", MakeArray(oid::kOid, roles, arena)},
+           {"polqual", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(policy.using_query))},
+           {"polwithcheck", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(policy.check_query))}});
+    }
+  });
+}
+
+void ProducePolicyList(SystemScan& scan) {
+  scan.VisitTables([&](const Table& table) {
+    for (const Policy& policy : table.policies) {
+      std::vector<std::string> roles;
+      for (const Oid oid : policy.role_oids)
+        roles.push_back(FindRoleName(scan.catalog, oid, scan.context.functions).value_or("public"));
+      std::ranges::sort(roles);
+      const auto* command = std::ranges::find_if(
+          kPolicyCommands, [&](const auto& each) { return each.first == policy.command; });
+      scan.AddRow(
+          {{"schemaname", scan.GetSchemaName(table.schema_oid)},
+           {"tablename", table.name},
+           {"policyname", policy.name},
+           {"permissive", policy.is_permissive ? "PERMISSIVE" : "RESTRICTIVE"},
+           {"roles", scan.MakeTextArray(roles, oid::kName)},
+           {"cmd", command->second},
+           {"qual", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(policy.using_query))},
+           {"with_check", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(policy.check_query))}});
+    }
+  });
+}
+
+constexpr SystemProducer kProducers[] = {{"pg_policy", ProducePolicies},
+                                         {"pg_policies", ProducePolicyList},
+                                         {"pg_roles", ProduceRoles},
                                          {"pg_user", ProduceUsers},
                                          {"pg_auth_members", ProduceMemberships},
                                          {"pg_db_role_setting", ProduceSettings},

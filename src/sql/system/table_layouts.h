@@ -28,6 +28,7 @@ inline constexpr Oid kPgNamespaceOid = 2615;
 inline constexpr Oid kPgProcOid = 1255;
 inline constexpr Oid kPgRewriteOid = 2618;
 inline constexpr Oid kPgTriggerOid = 2620;
+inline constexpr Oid kPgPolicyOid = 3256;
 inline constexpr Oid kPgTypeOid = 1247;
 
 inline constexpr Oid kHeapAccessMethodOid = 2;

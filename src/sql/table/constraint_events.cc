@@ -146,6 +146,7 @@ class EventHandler {
     if (constraint_ == nullptr) return false;
     program_ = &WriteProgram::Get(context_, *child_);
     if (event_.kind != Kind::kKeyWritten) key_ = DecodeKeyValues(event_.key);
+    if (event_.kind == Kind::kChildWritten) ConvertToParentTypes(*child_, *constraint_, GetParent(), key_);
     return true;
   }
 
@@ -265,8 +266,11 @@ class EventHandler {
 
 uint64_t GetKeyLayout(const Table& table, std::span<const int> columns) {
   uint64_t layout = 0;
-  for (const int column : columns)
-    layout = 31 * layout + static_cast<uint64_t>(GetRepresentation(table.columns[column].type_oid));
+  for (const int column : columns) {
+    // A foreign key may link char(n) and text, which have the same stored form.
+    const Oid type = table.columns[column].type_oid;
+    layout = 31 * layout + static_cast<uint64_t>(GetRepresentation(type == oid::kBpchar ? oid::kText : type));
+  }
   return layout;
 }
 

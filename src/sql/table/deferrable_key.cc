@@ -1,6 +1,7 @@
 #include "sql/table/deferrable_key.h"
 
 #include "sql/expression/execution_context.h"
+#include "sql/table/exclusion.h"
 #include "sql/table/violations.h"
 #include "transaction/cursor.h"
 
@@ -22,6 +23,8 @@ void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Con
   constexpr transaction::ReadOptions kLatest{.view = transaction::ReadView::kLatest};
   const WriteProgram& program = WriteProgram::Get(context, table);
   const IndexProgram& index = program.GetIndexProgram(constraint.index_oid);
+  if (constraint.kind == ConstraintKind::kExclusion)
+    return ExclusionChecker(context, program, index).CheckStoredEntries(key);
   std::string previous_key;
   std::string previous_table_key;
   transaction::Cursor cursor;

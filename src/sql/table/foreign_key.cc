@@ -10,6 +10,7 @@
 #include "sql/table/external_sort.h"
 #include "sql/table/violations.h"
 #include "sql/types/compare.h"
+#include "sql/types/text.h"
 #include "transaction/cursor.h"
 
 namespace tusker::sql {
@@ -37,6 +38,40 @@ bool CoversColumns(const Index& index, std::span<const int> columns) {
   });
 }
 
+// Whether the child's column is text or varchar and the parent's is char(n), so that children match with any
+// number of trailing spaces.
+bool IgnoresChildPadding(const Table& child, const Constraint& constraint, const Table& parent,
+                         size_t position) {
+  return parent.columns[constraint.referenced_columns[position]].type_oid == oid::kBpchar &&
+         child.columns[constraint.columns[position]].type_oid != oid::kBpchar;
+}
+
+struct ChildKeyRange {
+  std::string lower;
+  std::string upper;
+  bool is_exact = false;  // Every entry in it is that of a child.
+};
+
+// The entries of `index`, which may be null, that can belong to children with `values`.
+ChildKeyRange GetChildKeyRange(const Table& child, const Constraint& constraint, const Table& parent,
+                               const Index* index, KeyValues values) {
+  if (index == nullptr) return {};
+  std::string prefix;
+  for (const IndexKey& key : std::span(index->keys).first(CountMatchingKeys(*index, constraint.columns))) {
+    const size_t position =
+        std::ranges::find(constraint.columns, key.column_index) - constraint.columns.begin();
+    if (!values[position].IsNull() && IgnoresChildPadding(child, constraint, parent, position)) {
+      // The next byte of a child's key is its terminator or a space.
+      AppendTextPrefixKey(TrimPadding(values[position].GetBytes()), GetKeyOrder(key), prefix);
+      if (key.is_descending)
+        return {prefix + static_cast<char>(~' '), transaction::GetPrefixUpperBound(prefix)};
+      return {prefix, prefix + static_cast<char>(' ' + 1)};
+    }
+    AppendKey(GetRepresentation(key.type_oid), values[position], GetKeyOrder(key), prefix);
+  }
+  return {prefix, transaction::GetPrefixUpperBound(prefix), CoversColumns(*index, constraint.columns)};
+}
+
 // Whether every child with this key has an entry, as in an index WHERE parent_id IS NOT NULL.
 bool IndexesAllChildren(ExecutionContext& context, const WriteProgram& child, const IndexProgram& index,
                         const Constraint& constraint, KeyValues values) {
@@ -46,6 +81,10 @@ bool IndexesAllChildren(ExecutionContext& context, const WriteProgram& child, co
     const auto position = std::find(constraint.columns.begin(), constraint.columns.end(), column);
     // A predicate could tell equal values of the other representations apart, such as 1.0 and 1.00.
     if (position == constraint.columns.end() || !IsKeyDecodable(child.representations[column])) return false;
+    if (IgnoresChildPadding(child.table, constraint,
+                            *context.catalog.GetSnapshot()->FindTable(constraint.referenced_table_oid),
+                            position - constraint.columns.begin()))
+      return false;
     row[column] = values[position - constraint.columns.begin()];
   }
   memory::Arena arena(context.accountant, memory::Consumer::kOperators);
@@ -85,13 +124,17 @@ const Index* ChooseChildIndex(ExecutionContext& context, const WriteProgram& chi
   return best == candidates.end() ? nullptr : *best;
 }
 
-bool HasKeyValues(const WriteProgram& child, const Constraint& constraint, transaction::RowView row,
-                  KeyValues values) {
+bool HasKeyValues(const WriteProgram& child, const Constraint& constraint, const Table& parent,
+                  transaction::RowView row, KeyValues values) {
   for (size_t position = 0; position < values.size(); ++position) {
     const int column = constraint.columns[position];
-    const Value value = child.DecodeColumn(row, column);
+    Value value = child.DecodeColumn(row, column);
+    if (!value.IsNull() && child.representations[column] == Representation::kPaddedText)
+      value = Value::FromBytes(TrimPadding(value.GetBytes()));
+    const Representation representation =
+        GetRepresentation(parent.columns[constraint.referenced_columns[position]].type_oid);
     if (value.IsNull() != values[position].IsNull() ||
-        (!value.IsNull() && CompareValues(child.representations[column], value, values[position]) != 0)) {
+        (!value.IsNull() && CompareValues(representation, value, values[position]) != 0)) {
       return false;
     }
   }
@@ -253,10 +296,11 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
   transaction::Transaction& transaction = context.transaction;
   const Index* index = ChooseChildIndex(context, child, constraint, values);
   const bool is_secondary = index != nullptr && !index->is_primary;
-  const bool finds_other_rows = is_secondary && !CoversColumns(*index, constraint.columns);
-  std::string prefix;
-  if (index != nullptr) EncodeKeyPrefix(*index, constraint.columns, values, prefix);
-  if (prefix.size() > kMaxKeyBytes) return;
+  const std::shared_ptr<const CatalogSnapshot> catalog = context.catalog.GetSnapshot();
+  const Table& parent = *catalog->FindTable(constraint.referenced_table_oid);
+  const ChildKeyRange keys = GetChildKeyRange(child.table, constraint, parent, index, values);
+  if (keys.lower.size() > kMaxKeyBytes) return;
+  const bool finds_other_rows = is_secondary && !keys.is_exact;
   const bool needs_snapshot = mode != RowLockMode::kKeyShare &&
                               transaction.GetIsolationLevel() == transaction::IsolationLevel::kSnapshot;
   const transaction::TreeId table_tree = child.table.tree_id;
@@ -268,24 +312,23 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
   const auto scan_children = [&] {
     bool is_complete = true;
     transaction::Cursor cursor;
-    cursor.Open(transaction, is_secondary ? index->tree_id : table_tree,
-                {prefix, transaction::GetPrefixUpperBound(prefix)},
+    cursor.Open(transaction, is_secondary ? index->tree_id : table_tree, {keys.lower, keys.upper},
                 {.columns = columns, .view = ReadView::kLatest});
     while (cursor.Next()) {
-      if (!is_secondary && !HasKeyValues(child, constraint, cursor.GetRow(), values)) continue;
+      if (!is_secondary && !HasKeyValues(child, constraint, parent, cursor.GetRow(), values)) continue;
       const std::string_view key =
           is_secondary ? GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField))
                        : cursor.GetKey();
       // The children of other parents must not be locked. A row that is gone takes the path below.
       if (finds_other_rows && transaction.Get(table_tree, key, row, {.view = ReadView::kLatest}) &&
-          !HasKeyValues(child, constraint, row.GetRow(), values))
+          !HasKeyValues(child, constraint, parent, row.GetRow(), values))
         continue;
       // FOR SHARE, unlike FOR KEY SHARE, waits for an update that may point the row at another parent.
       const transaction::RowLockOptions options{.mode = std::max(mode, RowLockMode::kShare),
                                                 .view = ReadView::kLatest,
                                                 .honors_stamp = needs_snapshot};
       if (!IsLocked(transaction.LockRow(table_tree, key, options, &row)) ||
-          !HasKeyValues(child, constraint, row.GetRow(), values)) {
+          !HasKeyValues(child, constraint, parent, row.GetRow(), values)) {
         is_complete = false;
         continue;
       }
@@ -308,18 +351,18 @@ void AdvancePastRemovedChildren(ExecutionContext& context, const WriteProgram& c
   if (transaction.GetIsolationLevel() != transaction::IsolationLevel::kSnapshot) return;
   const Index* index = ChooseChildIndex(context, child, constraint, values);
   if (index != nullptr && !CanReadIndex(transaction, *index)) index = nullptr;
-  std::string prefix;
-  if (index != nullptr) EncodeKeyPrefix(*index, constraint.columns, values, prefix);
-  if (prefix.size() > kMaxKeyBytes) return;
-  const std::string prefix_end = transaction::GetPrefixUpperBound(prefix);
+  const std::shared_ptr<const CatalogSnapshot> catalog = context.catalog.GetSnapshot();
+  const Table& parent = *catalog->FindTable(constraint.referenced_table_oid);
+  const ChildKeyRange keys = GetChildKeyRange(child.table, constraint, parent, index, values);
+  if (keys.lower.size() > kMaxKeyBytes) return;
   const auto advance_past_rows = [&](transaction::KeyRange range) {
     transaction.AdvancePastChangedEntries(child.table.tree_id, range, [&](auto, transaction::RowView row) {
-      return HasKeyValues(child, constraint, row, values);
+      return HasKeyValues(child, constraint, parent, row, values);
     });
   };
-  if (index == nullptr || index->is_primary) return advance_past_rows({prefix, prefix_end});
+  if (index == nullptr || index->is_primary) return advance_past_rows({keys.lower, keys.upper});
   transaction.VisitChangedEntries(
-      index->tree_id, {prefix, prefix_end}, [&](std::string_view key, const transaction::RowView* entry) {
+      index->tree_id, {keys.lower, keys.upper}, [&](std::string_view key, const transaction::RowView* entry) {
         if (entry == nullptr) return true;
         const std::string table_key(GetTableKey(key, entry->GetColumn(kLocatorField)));
         advance_past_rows({table_key, table_key + '\0'});
@@ -335,6 +378,15 @@ ChildKey GetChildKey(const Constraint& constraint, std::span<const Value> row, s
   }
   if (null_count == 0) return ChildKey::kComplete;
   return constraint.is_match_full && null_count < values.size() ? ChildKey::kPartial : ChildKey::kExempt;
+}
+
+void ConvertToParentTypes(const Table& child, const Constraint& constraint, const Table& parent,
+                          std::span<Value> values) {
+  for (size_t position = 0; position < values.size(); ++position) {
+    if (child.columns[constraint.columns[position]].type_oid == oid::kBpchar && !values[position].IsNull() &&
+        parent.columns[constraint.referenced_columns[position]].type_oid != oid::kBpchar)
+      values[position] = Value::FromBytes(TrimPadding(values[position].GetBytes()));
+  }
 }
 
 Error MakePartialKeyError(ExecutionContext& context, const Table& child, const Constraint& constraint) {
@@ -382,6 +434,7 @@ void ValidateForeignKey(ExecutionContext& context, const Table& child, const Con
     const ChildKey child_key = GetChildKey(constraint, row, values);
     if (child_key == ChildKey::kPartial) throw MakePartialKeyError(context, child, constraint);
     if (child_key == ChildKey::kExempt) continue;
+    ConvertToParentTypes(child, constraint, parent, values);
     EncodeKeyPrefix(index, constraint.referenced_columns, values, key);
     if (key == previous_key || !recent_keys.Insert(key)) continue;
     payload.Reset();
@@ -399,6 +452,7 @@ void ValidateForeignKey(ExecutionContext& context, const Table& child, const Con
       values[position] =
           DecodeStored(program.representations[constraint.columns[position]], stored.GetColumn(position));
     }
+    ConvertToParentTypes(child, constraint, parent, values);
     // During VALIDATE CONSTRAINT, the child and its parent may both have been deleted since the scan.
     LockChildRows(context, program, constraint, values, RowLockMode::kKeyShare, [&](auto, auto) {
       transaction::RowBuffer entry;

@@ -91,6 +91,11 @@ enum class ChildKey : uint8_t {
 };
 // Copies the constraint's columns of a child row to `values`.
 ChildKey GetChildKey(const Constraint& constraint, std::span<const Value> row, std::span<Value> values);
+// Converts those values to the parent's types, in which keys are compared: a char(n) loses its padding as
+// text.
+void ConvertToParentTypes(const Table& child, const Constraint& constraint, const Table& parent,
+                          std::span<Value> values);
+
 Error MakePartialKeyError(ExecutionContext& context, const Table& child, const Constraint& constraint);
 
 Error MakeMissingParentError(ExecutionContext& context, const Table& child, const Constraint& constraint,

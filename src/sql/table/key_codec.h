@@ -7,6 +7,7 @@
 // Secondary index: the key is the concatenation of AppendKey for the index's keys, followed by the table's
 // key unless the entry must be unique (the index is unique, and no key is NULL or NULLs are not distinct).
 // Field 0 of the row locates the table's key, and the fields after it hold the included columns.
+// For an exclusion constraint whose index is not unique, the stored forms of the keys follow.
 //
 // Reverse tree of a secondary index: the key is the table's key, and field 0 of the row is the entry's key.
 #pragma once

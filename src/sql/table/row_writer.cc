@@ -6,6 +6,7 @@
 #include "common/check.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
+#include "sql/table/exclusion.h"
 #include "sql/table/row_prefetch.h"
 #include "sql/table/unique_index_upgrade.h"
 #include "sql/table/violations.h"
@@ -60,6 +61,7 @@ bool RowWriter::Close() {
   for (std::string& key : deferred_keys_) key.clear();
   own_events_.Clear();
   begun_events_.clear();
+  policy_check_ = nullptr;
   triggers_ = nullptr;
   stale_entry_finders_.clear();
   loader_ = nullptr;
@@ -83,6 +85,7 @@ void RowWriter::CompleteRow(std::span<Value> row, const TriggerEvent* update) {
     if (update == nullptr || IsAssigned(*program_, *update, generated.column_index))
       row[generated.column_index] = generated.expression->Evaluate(state);
   }
+  if (policy_check_) policy_check_(update != nullptr);
   for (const int column : program_->not_null_columns) {
     if (row[column].IsNull()) ThrowNotNullViolation(*context_, program_->table, column, row);
   }
@@ -134,7 +137,7 @@ void RowWriter::Insert(std::span<Value> row) {
   const auto prefetch = [&](buffer::BufferPool& pool) { PrefetchForInsert(pool, row); };
   const buffer::MissScope miss_scope(prefetch);
   if (const IndexProgram* index = InsertEntries(row)) {
-    ThrowUniqueViolation(*context_, program_->table, *index, row);
+    ThrowConflict(*index, row);
   }
   CheckInsertedRow(row);
 }
@@ -158,11 +161,23 @@ const IndexProgram* RowWriter::InsertEntries(std::span<const Value> row) {
   return nullptr;
 }
 
+void RowWriter::ThrowConflict(const IndexProgram& index, std::span<const Value> row) {
+  if (index.HasExclusionCheck()) throw Error(exclusion_violation_.value());
+  ThrowUniqueViolation(*context_, program_->table, index, row);
+}
+
 // `entry` is that of the row under key_.
 bool RowWriter::InsertEntry(const IndexProgram& index, const IndexEntry& entry) {
   if (!index.index->is_ready) return true;
   transaction::Transaction& transaction = context_->transaction;
-  if (!entry.must_be_unique) {
+  if (index.HasExclusionCheck() && !index.deferrable_key->is_deferrable) {
+    ExclusionChecker checker(*context_, *program_, index);
+    exclusion_violation_ = checker.InsertEntry(entry);
+    if (exclusion_violation_) {
+      transaction.PrepareToReport(index.index->tree_id, checker.GetConflictKey());
+      return false;
+    }
+  } else if (!entry.must_be_unique) {
     transaction.Put(index.index->tree_id, entry.key, entry.row);
   } else if (!transaction.Insert(index.index->tree_id, entry.key, entry.row)) {
     return false;
@@ -236,7 +251,7 @@ void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_
 // No query sees the rows of a batch, so no routine may run before Finish has written them.
 bool RowWriter::CanBatch() const {
   constexpr int kBeforeRowInsert = trigger_type::kBefore | trigger_type::kRow | trigger_type::kInsert;
-  return !program_->CallsRoutines() &&
+  return !program_->CallsRoutines() && std::ranges::none_of(program_->table.indexes, &Index::IsExclusion) &&
          std::ranges::none_of(program_->table.triggers, [](const Trigger& trigger) {
            return (trigger.type & kBeforeRowInsert) == kBeforeRowInsert &&
                   (trigger.mode == 'O' || trigger.mode == 'A');
@@ -284,14 +299,17 @@ void RowWriter::ReportDuplicate(const TreeLoader::Duplicate& duplicate) {
 bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters) {
   PrepareOutdatedIndexes(EntryChange::kAdd);
   const auto is_arbiter = [&](const IndexProgram& index) {
-    if (arbiters.empty()) return index.index->is_unique && index.index->is_valid;
+    if (arbiters.empty())
+      return (index.index->is_unique || index.index->IsExclusion()) && index.index->is_valid;
     return std::any_of(arbiters.begin(), arbiters.end(),
                        [&](const Index* arbiter) { return arbiter->oid == index.index->oid; });
   };
   for (const IndexProgram& index : program_->secondary_indexes) {
-    if (index.deferrable_key == nullptr || !(arbiters.empty() || is_arbiter(index))) continue;
+    if (index.deferrable_key == nullptr || !index.deferrable_key->is_deferrable ||
+        !(arbiters.empty() || is_arbiter(index)))
+      continue;
     ThrowError(sqlstate::kObjectNotInPrerequisiteState,
-               "ON CONFLICT does not support deferrable unique constraints as arbiters");
+               "ON CONFLICT does not support deferrable unique or exclusion constraints as arbiters");
   }
   CompleteRow(row);
   EncodeRow(row);
@@ -317,7 +335,7 @@ bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const In
       context_->transaction.Get(index.index->tree_id, &index == program_->primary_index ? key_ : entry_.key,
                                 found_row_, {.columns = 0, .view = ReadView::kLatest});
     }
-    ThrowUniqueViolation(*context_, program_->table, *duplicate, row);
+    ThrowConflict(*duplicate, row);
   }
   CheckInsertedRow(row);
   return true;
@@ -331,6 +349,13 @@ bool RowWriter::FindConflict(const IndexProgram& index, std::span<const Value> r
     return transaction.FindDuplicate(program_->table.tree_id, key_);
   }
   EvaluationState state = MakeState(row);
+  if (index.HasExclusionCheck()) {
+    ExclusionChecker checker(*context_, *program_, index);
+    if (!program_->EncodeEntry(index, state, {}, entry_) || !checker.WaitAndFindConflict(entry_))
+      return false;
+    transaction.AdvanceToLatestVersion(index.index->tree_id, checker.GetConflictKey());
+    return true;
+  }
   if (!program_->EncodeEntry(index, state, key_, entry_) || !entry_.must_be_unique ||
       !transaction.FindDuplicate(index.index->tree_id, entry_.key, &found_row_)) {
     return false;
@@ -413,7 +438,7 @@ void RowWriter::CompleteUpdatedRow(RowView old_row, std::span<Value> new_row,
 
 bool RowWriter::CheckIsolatedUpdate(RowView old_row, std::span<Value> new_row,
                                     std::span<const int> assigned_columns) {
-  if (triggers_ != nullptr) return false;
+  if (triggers_ != nullptr || policy_check_) return false;
   CompleteUpdatedRow(old_row, new_row, assigned_columns);
   return std::none_of(program_->indexes.begin(), program_->indexes.end(),
                       [&](const IndexProgram& index) { return IsAnyChanged(index.input_columns); }) &&
@@ -485,8 +510,7 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
   }
   for (const IndexProgram& index : program_->secondary_indexes) {
     if (is_moved || IsAnyChanged(index.input_columns)) UpdateEntry(index, key, new_row);
-    if (index.deferrable_key != nullptr && IsAnyChanged(index.deferrable_key->columns))
-      QueueKeyCheck(index, new_row);
+    if (index.deferrable_key != nullptr && IsAnyChanged(index.input_columns)) QueueKeyCheck(index, new_row);
   }
   QueueTriggers(event, TriggerOrder::kBeforeForeignKeys, old_values_, new_row);
   if (changes_unique_column) QueueParentEvents(new_row);
@@ -509,8 +533,7 @@ void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
     return;
   }
   if (had_entry) EraseEntry(index, old_entry_);
-  if (has_entry && !InsertEntry(index, entry_))
-    ThrowUniqueViolation(*context_, program_->table, index, new_row);
+  if (has_entry && !InsertEntry(index, entry_)) ThrowConflict(index, new_row);
 }
 
 bool RowWriter::Delete(std::string_view key, RowView old_row) {
@@ -570,14 +593,17 @@ void RowWriter::EndStatement() {
 void RowWriter::QueueKeyCheck(const IndexProgram& index, std::span<const Value> row) {
   if (!index.IsKeyConstrained(row)) return;
   EvaluationState state = MakeState(row);
+  if (index.predicate != nullptr && !index.predicate->Evaluate(state).IsTrue()) return;
   program_->EncodeKey(index, state, entry_.key);
   const Constraint& constraint = *index.deferrable_key;
-  events_->Add(*context_, {ConstraintEvent::Kind::kKeyWritten,
-                           program_->table.oid,
-                           constraint.oid,
-                           entry_.key,
-                           {},
-                           GetKeyLayout(program_->table, constraint.columns)});
+  const ConstraintEvent event{ConstraintEvent::Kind::kKeyWritten,
+                              program_->table.oid,
+                              constraint.oid,
+                              entry_.key,
+                              {},
+                              GetKeyLayout(program_->table, constraint.columns)};
+  if (constraint.is_deferrable) return events_->Add(*context_, event);
+  DeferEvent(*context_, event);
 }
 
 // The parent nearly always exists already. Only a key without one waits for the end of the statement. A
@@ -593,6 +619,7 @@ void RowWriter::CheckParent(size_t foreign_key_index, std::span<const Value> row
     ParentLookup& lookup = parent_lookups_[foreign_key_index];
     if (!lookup.IsOpen() || (context_->transaction.HasNestedWrites() && !lookup.IsCurrent(context_->catalog)))
       lookup.Open(*context_, constraint);
+    ConvertToParentTypes(program_->table, constraint, lookup.GetParent(), values);
     if (lookup.LockParent(values)) return;
   }
   const ConstraintEvent event{ConstraintEvent::Kind::kChildWritten,

@@ -29,6 +29,7 @@ class RowWriter {
   void EndStatement();
   ConstraintEventQueue& GetEvents() const { return *events_; }
   bool CallsRoutines() const { return program_->CallsRoutines(); }
+  void SetPolicyCheck(std::function<void(bool is_update)> check) { policy_check_ = std::move(check); }
   void PostponeParentChecks() { postpones_parent_checks_ = true; }
   bool FireBeforeInsert(std::span<Value> row) {
     return triggers_ == nullptr || triggers_->FireBeforeRow(*program_, {trigger_type::kInsert}, {}, row);
@@ -67,6 +68,8 @@ class RowWriter {
   void EraseEntries(std::span<const IndexProgram> indexes, std::string_view key, std::span<const Value> row);
   void UpdateEntry(const IndexProgram& index, std::string_view old_key, std::span<const Value> new_row);
   bool IsAnyChanged(std::span<const int> columns) const;
+  // After InsertEntry has returned false.
+  [[noreturn]] void ThrowConflict(const IndexProgram& index, std::span<const Value> row);
   [[noreturn]] void ReportDuplicate(const TreeLoader::Duplicate& duplicate);
 
   void CheckInsertedRow(std::span<const Value> row);
@@ -102,6 +105,7 @@ class RowWriter {
   const IndexProgram* conflict_index_ = nullptr;
   std::string conflict_index_key_;
   std::string conflict_table_key_;
+  std::optional<Error> exclusion_violation_;
 
   std::unique_ptr<TreeLoader> loader_;  // For the table's tree, then those of the secondary indexes.
   std::optional<int64_t> failed_row_number_;
@@ -109,6 +113,7 @@ class RowWriter {
   std::vector<ParentLookup> parent_lookups_;  // At least one for each foreign key.
   std::vector<std::string> deferred_keys_;    // Likewise: the key of this statement's last deferred check.
   bool postpones_parent_checks_ = false;
+  std::function<void(bool is_update)> policy_check_;
   ConstraintEventQueue own_events_;
   ConstraintEventQueue* events_ = nullptr;
   std::vector<TriggerEvent> begun_events_;   // Their AFTER STATEMENT triggers are not yet queued.

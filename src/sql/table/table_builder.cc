@@ -21,6 +21,7 @@ constexpr transaction::ReadOptions kBulkRead{.view = ReadView::kLatest, .is_bulk
                                     const IndexProgram& index, RowView stored_row) {
   std::vector<Value> row(program.table.columns.size());
   program.DecodeRow(stored_row, row);
+  if (index.index->IsExclusion()) ThrowUniqueViolation(context, program.table, index, row);
   throw MakeConstraintError(context, sqlstate::kUniqueViolation, program.table, index.index->name,
                             fmt::format("could not create unique index \"{}\"", index.index->name),
                             DescribeIndexKey(context, program.table, index, row) + " is duplicated.");

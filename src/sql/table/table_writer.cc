@@ -88,4 +88,8 @@ bool TableWriter::Delete(std::string_view key, transaction::RowView old_row) {
 
 void TableWriter::Finish() { writer_->Finish(); }
 
+void TableWriter::SetPolicyCheck(std::function<void(bool is_update)> check) {
+  writer_->SetPolicyCheck(std::move(check));
+}
+
 }  // namespace tusker::sql

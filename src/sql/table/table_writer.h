@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -40,6 +41,10 @@ class TableWriter {
   // remove
   // them. The foreign key then fails, instead of cascading to a row that the statement has just written.
   void PostponeParentChecks();
+
+  // `check` runs for each new row, in the caller's span, after its BEFORE triggers and generated columns and
+  // before its constraints.
+  void SetPolicyCheck(std::function<void(bool is_update)> check);
 
   // Call it once for each row, before any of the insert methods. Returns false if a trigger cancels the
   // insert. The values that triggers set stay valid until the next call.

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/row_security.h"
 #include "sql/expression/execution_context.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
@@ -42,13 +43,37 @@ std::string FormatKeyExpression(std::string_view text) {
   return DeparseExpression(root);
 }
 
+std::vector<Value> EvaluateKeys(ExecutionContext& context, const IndexProgram& program,
+                                std::span<const Value> row, memory::Arena& arena) {
+  EvaluationState state{context.functions, &arena, row.data()};
+  std::vector<Value> keys;
+  for (const IndexProgram::Key& key : program.keys) keys.push_back(key.expression->Evaluate(state));
+  return keys;
+}
+
+std::string FormatIndexKeys(ExecutionContext& context, const Table& table, const Index& index,
+                            std::span<const Value> values) {
+  std::vector<std::string> names(values.size());
+  std::vector<std::string> texts(values.size());
+  for (size_t position = 0; position < values.size(); ++position) {
+    const IndexKey& key = index.keys[position];
+    const size_t shown_position = index.IsExclusion() ? key.declared_position : position;
+    names[shown_position] = key.column_index < 0 ? FormatKeyExpression(key.expression)
+                                                 : QuoteIdentifier(table.columns[key.column_index].name);
+    texts[shown_position] = FormatValue(context, key.type_oid, values[position]);
+  }
+  return FormatKey(names, texts);
+}
+
 }  // namespace
 
 Error MakeConstraintError(ExecutionContext& context, SqlState state, const Table& table,
                           std::string_view constraint_name, std::string message, std::string detail) {
   Error error(state, std::move(message));
   // The detail shows values of a row.
-  if (PrivilegeChecker(*context.catalog.GetSnapshot(), context.functions).CanRead(table))
+  if (PrivilegeChecker(*context.catalog.GetSnapshot(), context.functions).CanRead(table) &&
+      !IsRowSecurityActive(*context.catalog.GetSnapshot(), table, GetCurrentRoleOid(context.functions),
+                           context.functions))
     error.detail = std::move(detail);
   if (const Schema* schema = context.catalog.GetSnapshot()->FindSchema(table.schema_oid)) {
     error.schema_name = schema->name;
@@ -73,16 +98,7 @@ std::string DescribeKey(ExecutionContext& context, const Table& table, std::span
 std::string DescribeIndexKey(ExecutionContext& context, const Table& table, const IndexProgram& program,
                              std::span<const Value> row) {
   memory::Arena arena;
-  EvaluationState state{context.functions, &arena, row.data()};
-  std::vector<std::string> names;
-  std::vector<std::string> texts;
-  for (size_t position = 0; position < program.keys.size(); ++position) {
-    const IndexKey& key = program.index->keys[position];
-    names.push_back(key.column_index < 0 ? FormatKeyExpression(key.expression)
-                                         : QuoteIdentifier(table.columns[key.column_index].name));
-    texts.push_back(FormatValue(context, key.type_oid, program.keys[position].expression->Evaluate(state)));
-  }
-  return FormatKey(names, texts);
+  return FormatIndexKeys(context, table, *program.index, EvaluateKeys(context, program, row, arena));
 }
 
 void ThrowNotNullViolation(ExecutionContext& context, const Table& table, int column_index,
@@ -107,6 +123,11 @@ void ThrowCheckViolation(ExecutionContext& context, const Table& table, const Co
 
 void ThrowUniqueViolation(ExecutionContext& context, const Table& table, const IndexProgram& program,
                           std::span<const Value> row) {
+  if (program.index->IsExclusion()) {
+    memory::Arena arena;
+    const std::vector<Value> keys = EvaluateKeys(context, program, row, arena);
+    throw MakeExclusionViolation(context, table, *program.index, keys, keys);
+  }
   throw MakeConstraintError(
       context, sqlstate::kUniqueViolation, table, program.index->name,
       fmt::format("duplicate key value violates unique constraint \"{}\"", program.index->name),
@@ -117,6 +138,15 @@ void ThrowTriggeredDataChange() {
   throw Error(sqlstate::kTriggeredDataChangeViolation,
               "the row to be changed was already modified by a function or trigger that the statement called")
       .WithHint("Use an AFTER trigger to change other rows of the same table.");
+}
+
+Error MakeExclusionViolation(ExecutionContext& context, const Table& table, const Index& index,
+                             std::span<const Value> keys, std::span<const Value> existing_keys) {
+  return MakeConstraintError(
+      context, sqlstate::kExclusionViolation, table, index.name,
+      fmt::format("conflicting key value violates exclusion constraint \"{}\"", index.name),
+      fmt::format("{} conflicts with existing k{}.", FormatIndexKeys(context, table, index, keys),
+                  FormatIndexKeys(context, table, index, existing_keys).substr(1)));
 }
 
 }  // namespace tusker::sql

@@ -29,4 +29,7 @@ std::string DescribeIndexKey(ExecutionContext& context, const Table& table, cons
 // Throws 27000.
 [[noreturn]] void ThrowTriggeredDataChange();
 
+Error MakeExclusionViolation(ExecutionContext& context, const Table& table, const Index& index,
+                             std::span<const Value> keys, std::span<const Value> existing_keys);
+
 }  // namespace tusker::sql

@@ -194,6 +194,13 @@ void WriteProgram::EncodeUnfilteredEntry(const IndexProgram& program, Evaluation
   }
   entry.builder.EndColumn();
   for (const int column : index.included_columns) AddColumn(column, state.columns[column], entry.builder);
+  for (const IndexProgram::Key& part :
+       program.HasExclusionCheck() ? std::span(program.keys) : std::span<const IndexProgram::Key>()) {
+    StoredBuffer buffer;
+    const Value value = part.expression->Evaluate(state);
+    value.IsNull() ? entry.builder.AddNull()
+                   : entry.builder.AddColumn(EncodeStored(part.representation, value, buffer));
+  }
   entry.row = entry.builder.Finish();
 }
 

@@ -9,10 +9,12 @@
 #include "sql/types/json_scanner.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
+#include "sql/types/range.h"
 #include "sql/types/record.h"
 #include "sql/types/scalar_format.h"
 #include "sql/types/scratch_memory.h"
 #include "sql/types/text.h"
+#include "sql/types/tid.h"
 
 namespace tusker::sql {
 namespace {
@@ -103,6 +105,8 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
       return ParseBytea(text, arena);
     case oid::kUuid:
       return ParseUuid(text, arena);
+    case oid::kTid:
+      return ParseTid(text, arena);
     case oid::kPgLsn:
       return ParseLsn(text, arena);
     case oid::kInet:
@@ -124,6 +128,7 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
     case oid::kJsonb:
       return ParseJsonb(text, arena);
     default:
+      if (IsRangeType(type.oid)) return ParseRangeText(type.oid, text, context, arena);
       if (IsEnumType(type.oid)) return ParseEnum(type.oid, text, context);
       if (IsArrayType(type.oid)) return ParseArrayText(type, text, context, arena);
       if (IsOidAliasType(type.oid)) return Value::FromInteger(ParseObjectName(type.oid, text, context));
@@ -159,6 +164,8 @@ Value ParseFixedSizeBinary(Oid type, std::string_view bytes, memory::Arena& aren
       return Value::FromBytes(bytes);
     case oid::kUuid:
       return Value::FromBytes(bytes);
+    case oid::kTid:
+      return MakeTid(bytes, arena);
     case oid::kDate: {
       const int64_t date = LoadBigEndian<int32_t>(data);
       return Value::FromInteger(IsFiniteDate(date) ? CheckDate(date) : date);
@@ -191,6 +198,7 @@ Value ParseBinaryWithoutTypmod(Type type, std::string_view bytes, TypeContext& c
   if (GetTypeCategory(type.oid) == 'P' && type.oid != oid::kVoid)
     ThrowNotSupported(fmt::format("input of type {}", FormatTypeName(type)));
   if (type.oid == oid::kBytea) return Value::FromBytes(bytes);
+  if (IsRangeType(type.oid)) return ParseRangeBinary(type.oid, bytes, context, arena);
   if (type.oid == oid::kInet) return ParseInetBinary(bytes, arena);
   if (type.oid == oid::kNumeric) return ParseNumericBinary(bytes, arena);
   if (IsArrayType(type.oid)) return ParseArrayBinary(type, bytes, context, arena);
@@ -255,6 +263,8 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
       return AppendHex(value.GetBytes(), output);
     case oid::kUuid:
       return FormatUuid(value, output);
+    case oid::kTid:
+      return FormatTid(value, output);
     case oid::kPgLsn:
       output += fmt::format("{:X}/{:X}", GetLsn(value) >> 32, GetLsn(value) & UINT32_MAX);
       return;
@@ -279,6 +289,8 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
         FormatObjectName(type, value.GetInteger(), context, output);
       } else if (GetRepresentation(type) == Representation::kArray) {
         FormatArrayText(type, value, context, output);
+      } else if (GetRepresentation(type) == Representation::kRange) {
+        FormatRangeText(type, value, context, output);
       } else {
         output += value.GetBytes();
       }
@@ -297,6 +309,8 @@ void FormatBinary(Oid type, Value value, TypeContext& context, std::string& outp
       return FormatNumericBinary(value, output);
     case oid::kInet:
       return FormatInetBinary(value, output);
+    case oid::kTid:
+      return FormatTidBinary(value, output);
     case oid::kTimetz: {
       const Timetz time = UnpackTimetz(value.GetInteger());
       AppendBigEndian<int64_t>(output, time.time_us);
@@ -328,6 +342,8 @@ void FormatBinary(Oid type, Value value, TypeContext& context, std::string& outp
     output.append(bytes + sizeof bytes - size, size);
   } else if (representation == Representation::kArray) {
     FormatArrayBinary(type, value, context, output);
+  } else if (representation == Representation::kRange) {
+    FormatRangeBinary(type, value, context, output);
   } else {
     output += value.GetBytes();
   }
@@ -343,6 +359,7 @@ void AppendBinaryWithLength(Oid type, Value value, TypeContext& context, std::st
 
 bool IsInputImmutable(Oid type) {
   if (IsArrayType(type)) type = GetElementType(type);
+  if (IsRangeType(type)) type = GetRangeSubtype(type);
   return !IsEnumType(type) && !IsOidAliasType(type) && GetTypeCategory(type) != 'D';
 }
 

@@ -11,6 +11,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
+#include "sql/types/range.h"
 #include "sql/types/record.h"
 #include "sql/types/text.h"
 
@@ -92,6 +93,21 @@ void AppendMember(Representation representation, Value value, std::string& outpu
   if (!value.IsNull()) AppendPayload(representation, value, output);
 }
 
+// An empty range sorts first. The others sort by their lower and then their upper bound.
+void AppendRangeKey(const RangeView& range, std::string& output) {
+  enum Tag : char { kEmpty = 2, kBelow, kAt, kAbove };
+  if (range.is_empty) return output.push_back(kEmpty);
+  for (const RangeBound& bound : {range.lower, range.upper}) {
+    if (bound.value.IsNull()) {
+      output.push_back(bound.is_lower ? kBelow : kAbove);
+      continue;
+    }
+    output.push_back(kAt);
+    AppendPayload(range.representation, bound.value, output);
+    output.push_back(bound.is_inclusive ? kAt : bound.is_lower ? kAbove : kBelow);
+  }
+}
+
 // Ascending, and no payload is a prefix of another.
 void AppendPayload(Representation representation, Value value, std::string& output) {
   switch (representation) {
@@ -114,6 +130,8 @@ void AppendPayload(Representation representation, Value value, std::string& outp
     }
     case Representation::kJsonb:
       return AppendJsonbKey(JsonbView(value), /*is_root=*/true, output);
+    case Representation::kRange:
+      return AppendRangeKey(RangeView(value), output);
     case Representation::kArray: {
       const ArrayView array(value);
       for (size_t index = 0; index < array.GetElementCount(); ++index) {
@@ -178,6 +196,7 @@ void AppendKey(Representation representation, Value value, KeyOrder order, std::
     case Representation::kNumeric:
     case Representation::kJsonb:
     case Representation::kArray:
+    case Representation::kRange:
     case Representation::kRecord: {
       // Escaping lets SkipKey find the end without parsing the payload.
       std::string payload;

@@ -24,6 +24,7 @@ inline constexpr Oid kInt4 = 23;
 inline constexpr Oid kRegproc = 24;
 inline constexpr Oid kText = 25;
 inline constexpr Oid kOid = 26;
+inline constexpr Oid kTid = 27;
 inline constexpr Oid kXid = 28;
 inline constexpr Oid kCid = 29;
 inline constexpr Oid kOidVector = 30;
@@ -54,6 +55,12 @@ inline constexpr Oid kTrigger = 2279;  // Only as the result type of a function.
 inline constexpr Oid kUuid = 2950;
 inline constexpr Oid kPgLsn = 3220;
 inline constexpr Oid kJsonb = 3802;
+inline constexpr Oid kInt4Range = 3904;
+inline constexpr Oid kNumericRange = 3906;
+inline constexpr Oid kTimestampRange = 3908;
+inline constexpr Oid kTimestamptzRange = 3910;
+inline constexpr Oid kDateRange = 3912;
+inline constexpr Oid kInt8Range = 3926;
 inline constexpr Oid kRegnamespace = 4089;
 inline constexpr Oid kRegrole = 4096;
 inline constexpr Oid kXid8 = 5069;
@@ -77,6 +84,7 @@ inline constexpr Oid kAnyArray = 2277;
 inline constexpr Oid kAnyElement = 2283;
 inline constexpr Oid kAnyNonArray = 2776;
 inline constexpr Oid kAnyEnum = 3500;
+inline constexpr Oid kAnyRange = 3831;
 inline constexpr Oid kAnyCompatible = 5077;
 inline constexpr Oid kAnyCompatibleArray = 5078;
 
@@ -108,11 +116,12 @@ enum class Representation : uint8_t {
   kNumeric,     // See numeric.h.
   kText,        // GetBytes(), valid UTF-8 without NUL: text, varchar, name, unknown, json, void and others.
   kPaddedText,  // GetBytes(): char(n), whose trailing spaces do not count in comparisons.
-  kBytes,       // GetBytes(): bytea, uuid, inet and pg_lsn.
+  kBytes,       // GetBytes(): bytea, uuid, inet, tid and pg_lsn.
   kInterval,    // See datetime.h.
   kJsonb,       // See jsonb.h.
   kArray,       // See array.h. Includes int2vector and oidvector.
   kRecord,      // See record.h.
+  kRange,       // See range.h.
 };
 
 // A row of pg_type.

@@ -20,6 +20,8 @@ std::span<const Function> GetStatementStatisticsFunctions() {
 }
 
 constexpr AvailableExtension kExtensions[] = {
+    {kBtreeGistExtensionName, "1.7", "scalar types in GiST indexes and exclusion constraints",
+     [] { return std::span<const Function>(); }},
     {kStatementStatisticsExtensionName, "1.10", "calls, rows and time of each statement",
      GetStatementStatisticsFunctions},
     {kTrigramExtensionName, "1.6", "similarity of texts by their trigrams", GetTrigramFunctions},

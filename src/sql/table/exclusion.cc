@@ -1,0 +1,125 @@
+#include "sql/table/exclusion.h"
+
+#include "sql/expression/execution_context.h"
+#include "sql/table/violations.h"
+#include "sql/types/compare.h"
+#include "sql/types/range.h"
+#include "transaction/cursor.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr transaction::ReadOptions kLatest{.view = transaction::ReadView::kLatest};
+
+bool ApplyOperator(ExclusionOperator kind, Representation representation, Value left, Value right) {
+  if (kind == ExclusionOperator::kOverlaps) return DoRangesOverlap(RangeView(left), RangeView(right));
+  if (kind == ExclusionOperator::kAdjacent) return AreRangesAdjacent(RangeView(left), RangeView(right));
+  return (CompareValues(representation, left, right) == 0) == (kind == ExclusionOperator::kEqual);
+}
+
+}  // namespace
+
+ExclusionChecker::ExclusionChecker(ExecutionContext& context, const WriteProgram& program,
+                                   const IndexProgram& index)
+    : context_(context), program_(program), index_(index) {}
+
+bool ExclusionChecker::DecodeKeys(transaction::RowView entry, std::vector<Value>& keys) const {
+  keys.clear();
+  for (const IndexKey& key : index_.index->keys) {
+    const size_t field = kFirstIncludedField + index_.index->included_columns.size() + keys.size();
+    if (entry.IsNull(field)) return false;
+    keys.push_back(DecodeStored(index_.keys[keys.size()].representation, entry.GetColumn(field)));
+    if (key.exclusion_operator >= ExclusionOperator::kOverlaps && RangeView(keys.back()).is_empty)
+      return false;
+  }
+  return true;
+}
+
+bool ExclusionChecker::DoKeysConflict() const {
+  for (size_t position = 0; position < keys_.size(); ++position) {
+    if (!ApplyOperator(index_.index->keys[position].exclusion_operator, index_.keys[position].representation,
+                       keys_[position], other_keys_[position]))
+      return false;
+  }
+  return true;
+}
+
+std::optional<Error> ExclusionChecker::FindConflict(std::string_view key, transaction::RowView entry) {
+  conflict_key_.clear();
+  lower_key_ = upper_key_ = key;
+  if (!DecodeKeys(entry, keys_)) return std::nullopt;
+  const std::vector<IndexKey>& parts = index_.index->keys;
+  lower_key_.clear();
+  size_t equal_count = 0;
+  for (; equal_count < parts.size() && parts[equal_count].exclusion_operator == ExclusionOperator::kEqual;
+       ++equal_count)
+    AppendKey(index_.keys[equal_count].representation, keys_[equal_count], index_.keys[equal_count].order,
+              lower_key_);
+  upper_key_ = transaction::GetPrefixUpperBound(lower_key_);
+  const bool needs_only_neighbors =
+      equal_count + 1 == parts.size() && parts.back().exclusion_operator == ExclusionOperator::kOverlaps;
+  transaction::Cursor cursor;
+  for (const bool is_forward : {true, false}) {
+    cursor.Open(context_.transaction, index_.index->tree_id,
+                is_forward ? transaction::KeyRange{key, upper_key_} : transaction::KeyRange{lower_key_, key},
+                kLatest,
+                is_forward ? transaction::ScanDirection::kForward : transaction::ScanDirection::kBackward);
+    while (cursor.Next()) {
+      if (cursor.GetKey() == key) continue;
+      if (DecodeKeys(cursor.GetRow(), other_keys_) && DoKeysConflict()) {
+        lower_key_ = conflict_key_ = cursor.GetKey();
+        upper_key_ = conflict_key_ + '\0';
+        return MakeExclusionViolation(context_, program_.table, *index_.index, keys_, other_keys_);
+      }
+      if (!needs_only_neighbors) continue;
+      (is_forward ? upper_key_ : lower_key_) = cursor.GetKey();
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+transaction::TransactionId ExclusionChecker::FindActiveWriter() {
+  return context_.transaction.FindActiveWriter(
+      index_.index->tree_id, {lower_key_, upper_key_},
+      [&](std::string_view key, const transaction::RowView* entry) {
+        return key == conflict_key_ ||
+               (entry != nullptr && DecodeKeys(*entry, other_keys_) && DoKeysConflict());
+      });
+}
+
+std::optional<Error> ExclusionChecker::WaitAndFindConflict(const IndexEntry& entry) {
+  while (true) {
+    std::optional<Error> violation = FindConflict(entry.key, entry.row);
+    const transaction::TransactionId writer = FindActiveWriter();
+    if (writer == 0) return violation;
+    context_.transaction.WaitForWriter(writer);
+  }
+}
+
+// Each of two writers stores its entry before it looks, so at least one sees the other. It erases the entry
+// before it waits, so that they do not deadlock.
+std::optional<Error> ExclusionChecker::InsertEntry(const IndexEntry& entry) {
+  while (true) {
+    context_.transaction.Put(index_.index->tree_id, entry.key, entry.row);
+    // The second search finds a writer that has committed since the first.
+    if (!FindConflict(entry.key, entry.row) && FindActiveWriter() == 0 && !FindConflict(entry.key, entry.row))
+      return std::nullopt;
+    context_.transaction.Erase(index_.index->tree_id, entry.key);
+    if (std::optional<Error> violation = WaitAndFindConflict(entry)) return violation;
+  }
+}
+
+void ExclusionChecker::CheckStoredEntries(std::string_view index_key) {
+  transaction::Cursor cursor;
+  cursor.Open(context_.transaction, index_.index->tree_id,
+              {index_key, transaction::GetPrefixUpperBound(index_key)}, kLatest);
+  while (cursor.Next()) {
+    if (std::optional<Error> violation = FindConflict(cursor.GetKey(), cursor.GetRow())) {
+      context_.transaction.PrepareToReport(index_.index->tree_id, conflict_key_);
+      throw std::move(*violation);
+    }
+  }
+}
+
+}  // namespace tusker::sql

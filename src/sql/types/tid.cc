@@ -1,0 +1,87 @@
+#include "sql/types/tid.h"
+
+#include <algorithm>
+
+#include "common/encoding.h"
+#include "common/error.h"
+#include "sql/types/scalar_format.h"
+#include "sql/types/text.h"
+
+namespace tusker::sql {
+namespace {
+
+constexpr size_t kOffsetBytes = 2;
+constexpr size_t kBinaryBytes = 6;
+constexpr size_t kMaxTextBytes = 10'000;  // Enough for the longest key.
+
+// Both have one digit per byte, the most significant first. The result has no leading zero.
+std::string ConvertBase(std::string_view digits, int source_base, int target_base) {
+  std::string result;
+  for (const char source_digit : digits) {
+    int carry = static_cast<uint8_t>(source_digit);
+    for (char& digit : result) {
+      carry += static_cast<uint8_t>(digit) * source_base;
+      digit = static_cast<char>(carry % target_base);
+      carry /= target_base;
+    }
+    for (; carry > 0; carry /= target_base) result += static_cast<char>(carry % target_base);
+  }
+  std::ranges::reverse(result);
+  return result;
+}
+
+std::string PadWithZeros(std::string_view digits, size_t size) {
+  return std::string(size - std::min(size, digits.size()), '\0').append(digits);
+}
+
+std::string GetPaddedNumber(Value value) {
+  return PadWithZeros(value.GetBytes().substr(sizeof(uint16_t)), kBinaryBytes);
+}
+
+std::string FormatDecimal(std::string_view number) {
+  std::string text = PadWithZeros(ConvertBase(number, 256, 10), 1);
+  for (char& digit : text) digit += '0';
+  return text;
+}
+
+}  // namespace
+
+Value MakeTid(std::string_view number, memory::Arena& arena) {
+  while (number.starts_with('\0')) number.remove_prefix(1);
+  std::string bytes;
+  AppendBigEndian<uint16_t>(bytes, number.size());
+  return CopyBytes(arena, bytes.append(number));
+}
+
+Value ParseTid(std::string_view text, memory::Arena& arena) {
+  const std::string_view pair = TrimSpace(text);
+  const size_t comma = pair.find(',');
+  if (!pair.starts_with('(') || !pair.ends_with(')') || comma == std::string_view::npos ||
+      pair.size() > kMaxTextBytes)
+    ThrowInvalidSyntax("tid", text);
+  const auto parse_decimal = [&](std::string_view part) {
+    std::string digits(TrimSpace(part));
+    if (digits.empty() || !std::ranges::all_of(digits, IsDigit)) ThrowInvalidSyntax("tid", text);
+    for (char& digit : digits) digit -= '0';
+    return ConvertBase(digits, 10, 256);
+  };
+  const std::string offset = parse_decimal(pair.substr(comma + 1, pair.size() - comma - 2));
+  if (offset.size() > kOffsetBytes) ThrowInvalidSyntax("tid", text);
+  return MakeTid(parse_decimal(pair.substr(1, comma - 1)) + PadWithZeros(offset, kOffsetBytes), arena);
+}
+
+void FormatTid(Value value, std::string& output) {
+  const std::string number = GetPaddedNumber(value);
+  const size_t block_bytes = number.size() - kOffsetBytes;
+  output += fmt::format("({},{})", FormatDecimal(number.substr(0, block_bytes)),
+                        FormatDecimal(number.substr(block_bytes)));
+}
+
+void FormatTidBinary(Value value, std::string& output) {
+  const std::string number = GetPaddedNumber(value);
+  if (number.size() > kBinaryBytes)
+    ThrowNotSupported("binary output of a tid above 48 bits (cast it to text)");
+  output += number;
+}
+
+}  // namespace tusker::sql

@@ -1,0 +1,41 @@
+// Finds and awaits the unfinished writers of a key range.
+#include "btree/cursor.h"
+#include "io/fiber.h"
+#include "transaction/engine_core.h"
+#include "transaction/transaction.h"
+
+namespace tusker::transaction {
+
+TransactionId Transaction::FindActiveWriter(
+    TreeId tree, KeyRange range,
+    absl::FunctionRef<bool(std::string_view key, const RowView* row)> is_relevant) {
+  ScopedSnapshot latest_snapshot(core_.snapshots);
+  const Visibility visibility = GetVisibility(ReadView::kLatest, latest_snapshot);
+  btree::Cursor cursor(btree::Tree(core_.pool, tree));
+  for (bool has_entry = cursor.SeekAtOrAfter(range.lower); has_entry; has_entry = cursor.Next()) {
+    const btree::Entry entry = cursor.GetEntry();
+    if (!range.upper.empty() && entry.key >= range.upper) break;
+    CheckInterruption();
+    io::YieldIfNeeded();
+    const VersionHeader header = VersionHeader::Decode(entry.value.data());
+
+    if (header.writer < core_.transactions.GetSettledLimit() || header.writer == id_ ||
+        !entry.overflow.IsEmpty())
+      continue;
+    const bool is_live = !header.Has(VersionHeader::kDeleted);
+    const RowView row = is_live ? RowView(entry.value.substr(VersionHeader::kBytes)) : RowView();
+    if (!is_relevant(entry.key, is_live ? &row : nullptr)) continue;
+    std::string value(entry.value);
+    buffer::OverflowReference overflow = entry.overflow;
+    VersionTrail trail;
+    core_.reader.Resolve(visibility, value, overflow, trail);
+    if (trail.active_writer != 0) return trail.active_writer;
+  }
+  return 0;
+}
+
+void Transaction::WaitForWriter(TransactionId writer) {
+  locks_.WaitForHolders({writer, LockKind::kTransaction});
+}
+
+}  // namespace tusker::transaction
