@@ -35,14 +35,16 @@ EXCLUSIONS = [
 
 def draw_range(generator):
     lower = generator.randrange(60)
-    bounded = f"int4range({lower}, {lower + generator.randrange(7)}, '{generator.choice(['[)', '[]', '()'])}')"
+    flags = generator.choice(["[)", "[]", "()"])
+    bounded = f"int4range({lower}, {lower + generator.randrange(7)}, '{flags}')"
     return generator.choice([bounded] * 12 + ["NULL::int4range", f"int4range({lower}, NULL)"])
 
 
 def draw_condition(generator):
     return generator.choice([
         f"tenant = {generator.randrange(3)}", f"id = {generator.randrange(40)}", "id % 3 > 0", "code = 'a'",
-        f"id < {generator.randrange(40)}", f"seats {generator.choice(['&&', '<<', '&>'])} {draw_range(generator)}",
+        f"id < {generator.randrange(40)}",
+        f"seats {generator.choice(['&&', '<<', '&>'])} {draw_range(generator)}",
         "EXISTS (SELECT FROM hall WHERE hall.tenant = booking.tenant AND hall.code <> 'b')",
         "tenant IN (SELECT tenant FROM hall WHERE code > 'a')",
     ])
@@ -62,7 +64,8 @@ def draw_schema_change(generator):
 
 
 def draw_use(generator):
-    insert = (f"INSERT INTO booking VALUES ({generator.randrange(40)}, '{generator.choice(['a', 'a ', 'b', 'c'])}', "
+    code = generator.choice(["a", "a ", "b", "c"])
+    insert = (f"INSERT INTO booking VALUES ({generator.randrange(40)}, '{code}', "
               f"{generator.choice([0, 0, 1, 1, 2, 'NULL'])}, {draw_range(generator)})")
     assignment = generator.choice([f"seats = {draw_range(generator)}", f"tenant = {generator.randrange(3)}"])
     condition = draw_condition(generator)
@@ -81,14 +84,16 @@ def draw_use(generator):
 def test_bookings_agree(reference_url, database_url, seed):
     generator = random.Random(seed)
     history = []
-    with contextlib.closing(Server(reference_url)) as reference, contextlib.closing(Server(database_url)) as subject:
+    with (contextlib.closing(Server(reference_url)) as reference,
+          contextlib.closing(Server(database_url)) as subject):
         def compare(script):
             """Returns whether the last statement has succeeded."""
             for text in script.split(";"):
                 request = Request(text, ignores_typmods=True, ignores_constraint_kind=True)
                 expected, actual = reference.execute(request), subject.execute(request)
                 if expected != actual:
-                    pytest.fail(";\n".join([*history, str(Difference(request, expected, actual))]), pytrace=False)
+                    history.append(str(Difference(request, expected, actual)))
+                    pytest.fail(";\n".join(history), pytrace=False)
                 history.append(text)
             return expected.sqlstate is None
 
@@ -104,6 +109,8 @@ def test_bookings_agree(reference_url, database_url, seed):
                     compare("ROLLBACK TO s")
             compare("COMMIT; TABLE booking")
             if number == ROUND_COUNT // 2:
+                compare("ALTER TABLE booking RENAME tenant TO buyer; ALTER TABLE booking RENAME TO sale")
                 dump = run_client("pg_dump", "--no-owner", database_url)
-                run_psql(database_url, f"DROP TABLE booking, hall;\n{dump}")
+                run_psql(database_url, f"DROP TABLE sale, hall;\n{dump}")
+                compare("ALTER TABLE sale RENAME buyer TO tenant; ALTER TABLE sale RENAME TO booking")
         assert success_count > ROUND_COUNT * USES_PER_ROUND / 3, "too many generated statements fail"

@@ -97,8 +97,9 @@ class DefinitionRewriter {
   const RewriteOptions& options_;
   CanonicalTypeContext types_;
   std::optional<ItemNamer> namer_;
-  // A new column of the target of a data modification cannot be hidden, so no name may be left unqualified.
-  bool has_modification_ = false;
+  // A new column of the target of a data modification or policy cannot be hidden, so no name may be left
+  // unqualified.
+  bool qualifies_all_names_ = options_.removes_table_aliases;
   std::vector<ast::Query*> queries_;
   std::vector<ast::Expression*> nodes_;                           // Parents first.
   NameBindings::ExpressionMap<std::string_view> inferred_names_;  // Of the targets without an alias.
@@ -126,7 +127,7 @@ NameSet DefinitionRewriter::Survey() {
   SyntaxWalker walker;
   walker.visit_query = [&](ast::Query& query) {
     queries_.push_back(&query);
-    has_modification_ |= query.IsModification();
+    qualifies_all_names_ |= query.IsModification();
     for (const ast::Target& target : query.targets) {
       if (target.alias.empty()) inferred_names_[target.expression] = InferColumnName(*target.expression);
     }
@@ -164,7 +165,7 @@ std::vector<ast::Target> DefinitionRewriter::ExpandStar(ast::Expression& node, b
       const std::string_view name = namer_->GetColumnName(column);
       const bool is_unique_merged_column =
           column.item->kind == ast::FromKind::kJoin && column.item->alias.empty() && is_whole_list &&
-          !has_modification_ && std::ranges::count(*columns, name, get_bound_name) == 1;
+          !qualifies_all_names_ && std::ranges::count(*columns, name, get_bound_name) == 1;
       targets.push_back({MakeNode({.kind = Syntax::kColumn,
                                    .names = is_unique_merged_column
                                                 ? MakeNames({name})
@@ -286,7 +287,7 @@ void DefinitionRewriter::RewriteVariable(ast::Expression& node, std::string_view
     if (field != nullptr) node.names.back() = GetColumnName(*field);
     return;
   }
-  if (node.kind == Syntax::kColumn && node.names.size() == 1 && !has_modification_) return;
+  if (node.kind == Syntax::kColumn && node.names.size() == 1 && !qualifies_all_names_) return;
   const ast::Expression parameter{.kind = Syntax::kParameter,
                                   .integer = std::stoi(std::string(name.substr(1)))};
   node = field == nullptr ? parameter
@@ -304,7 +305,7 @@ void DefinitionRewriter::RewriteReference(ast::Expression& node) {
   if (const ItemColumn* column = FindBinding(bindings_.columns, &node)) {
     const bool is_system_column = column->position == bindings_.items.at(column->item).column_names.size();
     const std::string_view name = is_system_column ? node.names.back() : namer_->GetColumnName(*column);
-    node.names = node.names.size() > 1 || has_modification_
+    node.names = node.names.size() > 1 || qualifies_all_names_
                      ? MakeNames({namer_->GetQualifier(column->item), name})
                      : MakeNames({name});
     return;
@@ -423,7 +424,9 @@ void DefinitionRewriter::RenameOutputs(ast::Query& query) {
 void DefinitionRewriter::Rewrite() {
   namer_.emplace(bindings_, *definition_.context.catalog, target_, Survey(), arena_);
   SyntaxWalker walker;
-  walker.visit_query = [&](ast::Query& query) { namer_->EnterQuery(query); };
+  walker.visit_query = [&](ast::Query& query) {
+    namer_->EnterQuery(query, options_.removes_table_aliases && &query == definition_.query);
+  };
   walker.leave_query = [&](ast::Query&) { namer_->LeaveQuery(); };
   definition_.Walk(walker);
 

@@ -19,6 +19,8 @@ struct RewriteOptions {
   bool prepares_type_change = false;
   // If not empty, the names for the outputs of the outermost query, which must be a SELECT.
   std::span<const Column> output_columns;
+  // For the query of a policy: its table gets no aliases, so that the condition can be shown without FROM.
+  bool removes_table_aliases = false;
 };
 
 // One query, or one expression, with what its names mean.

@@ -38,14 +38,15 @@ std::string_view ItemNamer::MakeUniqueName(std::string_view base, const NameSet&
   return arena_.Copy(name);
 }
 
-void ItemNamer::EnterQuery(ast::Query& query) {
+void ItemNamer::EnterQuery(ast::Query& query, bool uses_current_names) {
   levels_.emplace_back();
   if (query.on_conflict != nullptr && visible_names_.insert("excluded").second)
     levels_.back().emplace_back("excluded");
   if (bindings_.items.contains(query.target)) NameItem(*query.target, /*is_target=*/true);
   for (ast::FromItem* item : query.from) {
     if (bindings_.items.contains(item))
-      NameItem(*item, /*is_target=*/false);  // An unused WINDOW is not bound.
+      NameItem(*item, /*is_target=*/uses_current_names,
+               uses_current_names);  // An unused WINDOW is not bound.
   }
 }
 
@@ -68,8 +69,10 @@ bool ItemNamer::HasNewColumns(const ast::FromItem* item) const {
   return std::ranges::count(items_.at(item).columns, -1, &NamedColumn::bound_position) > 0;
 }
 
-std::string_view ItemNamer::ChooseItemName(const ast::FromItem& item, const NameBindings::Item& bound) {
+std::string_view ItemNamer::ChooseItemName(const ast::FromItem& item, const NameBindings::Item& bound,
+                                           bool uses_current_name) {
   std::string_view name = bound.name.empty() ? item.using_alias : bound.name;
+  if (uses_current_name) name = target_.FindTable(bound.ranges[0].table->oid)->name;
   if (name.empty() && bound.merged_count == 0) return name;
   if (name.empty() || visible_names_.contains(name) ||
       (whole_row_items_.contains(&item) && target_column_names_.contains(name))) {
@@ -193,7 +196,7 @@ void ItemNamer::SetAliases(ast::FromItem& item, const NameBindings::Item& bound,
 }
 
 // The target of a data modification can have no column aliases, so its columns take their current names.
-void ItemNamer::NameItem(ast::FromItem& item, bool is_target) {
+void ItemNamer::NameItem(ast::FromItem& item, bool is_target, bool uses_current_name) {
   io::CheckStackDepth();
   const NameBindings::Item& bound = bindings_.items.at(&item);
   const bool is_join = item.kind == ItemKind::kJoin;
@@ -205,11 +208,12 @@ void ItemNamer::NameItem(ast::FromItem& item, bool is_target) {
                                       .columns = is_join ? ListJoinColumns(item, bound) : ListColumns(bound)};
   for (NamedColumn& column : is_target ? std::span(named.columns) : std::span<NamedColumn>())
     target_column_names_.insert(column.name = column.default_name);
-  named.name = ChooseItemName(item, bound);
+  named.name = ChooseItemName(item, bound, uses_current_name);
   if (is_join && item.alias.empty()) {
     if (!item.using_alias.empty()) item.using_alias = named.name;
   } else {
     if (!is_target) ResolveNameConflicts(item, named.columns);
+    if (uses_current_name) item.alias = {};
     SetAliases(item, bound, named);
   }
   named.bound_column_names = bound.column_names;

@@ -24,7 +24,8 @@ class ItemNamer {
             NameSet reserved_names, memory::Arena& arena);
 
   // Call these around the children of each query. EnterQuery edits the query's items.
-  void EnterQuery(ast::Query& query);
+  // With `uses_current_names`, its tables and their columns take their names in the target catalog.
+  void EnterQuery(ast::Query& query, bool uses_current_names);
   void LeaveQuery();
 
   // Gives a join without an alias one for its merged columns.
@@ -48,8 +49,9 @@ class ItemNamer {
     std::vector<std::string_view> bound_column_names;  // By position in the bindings.
   };
 
-  void NameItem(ast::FromItem& item, bool is_target);
-  std::string_view ChooseItemName(const ast::FromItem& item, const NameBindings::Item& bound);
+  void NameItem(ast::FromItem& item, bool is_target, bool uses_current_name = false);
+  std::string_view ChooseItemName(const ast::FromItem& item, const NameBindings::Item& bound,
+                                  bool uses_current_name);
   std::vector<NamedColumn> ListColumns(const NameBindings::Item& bound) const;
   std::vector<NamedColumn> ListJoinColumns(ast::FromItem& join, const NameBindings::Item& bound);
   void ResolveNameConflicts(const ast::FromItem& item, std::vector<NamedColumn>& columns) const;

@@ -139,6 +139,8 @@ constexpr OperatorClass kOperatorClasses[] = {
     {10076, kBtree, "range_ops", kAnyRange, true},
     {10077, kHash, "range_ops", kAnyRange, true},
     {10078, kGist, "range_ops", kAnyRange, true},
+    {10080, kBtree, "multirange_ops", kAnyMultirange, true},
+    {10082, kGist, "multirange_ops", kAnyMultirange, true},
     {10050, kBtree, "tid_ops", kTid, true},
     {9001, kGin, "gin_trgm_ops", kText, false},
     {9002, kGist, "gist_trgm_ops", kText, false},
@@ -149,6 +151,7 @@ constexpr OperatorClass kOperatorClasses[] = {
 bool OperatorClass::AcceptsType(Oid key_type) const {
   if (type == kAnyArray) return IsArrayType(key_type);
   if (type == kAnyRange) return IsRangeType(key_type);
+  if (type == kAnyMultirange) return IsMultirangeType(key_type);
   if (type == kAnyEnum) return IsEnumType(key_type);
   return type == key_type || (type == kText && key_type == kVarchar) ||
          (type == kOid && IsOidAliasType(key_type));

@@ -105,6 +105,8 @@ void CheckExclusionOperators(const SchemaChange& change, const Index& index) {
     ThrowNotSupported(fmt::format("this exclusion constraint with access method \"{}\"", method_name));
   for (const IndexKey& key : index.keys) {
     CheckOperatorClass(change, index.method, key);
+    if (IsMultirangeType(key.type_oid) && key.exclusion_operator != ExclusionOperator::kEqual)
+      ThrowNotSupported("an exclusion constraint on a multirange");
     if (index.method != IndexMethod::kBtree && (key.is_descending || key.is_nulls_first))
       ThrowNotSupported(fmt::format("a sort order with access method \"{}\"", method_name));
     if (key.exclusion_operator == ExclusionOperator::kEqual ||

@@ -20,6 +20,7 @@ std::span<const Function> GetIntegerFunctions();
 std::span<const Function> GetJsonAccessFunctions();
 std::span<const Function> GetJsonBuildFunctions();
 std::span<const Function> GetJsonbFunctions();
+std::span<const Function> GetMultirangeFunctions();
 std::span<const Function> GetNetworkFunctions();
 std::span<const Function> GetNumberTemplateFunctions();
 std::span<const Function> GetNumericFunctions();

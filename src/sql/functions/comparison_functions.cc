@@ -79,8 +79,10 @@ constexpr auto kFunctions = JoinTables(
     DefineEach<Representation::kNumeric, kNumeric>(), DefineEach<Representation::kText, kAclitem>(),
     DefineEach<Representation::kPaddedText, kBpchar>(),
     DefineEach<Representation::kBytes, kBytea, kUuid, kInet, kPgLsn, kTid>(),
-    DefineEach<Representation::kRange, kAnyRange>(), DefineEach<Representation::kInterval, kInterval>(),
-    DefineEach<Representation::kJsonb, kJsonb>(), DefineEach<Representation::kArray, kAnyArray, kOidVector>(),
+    DefineEach<Representation::kRange, kAnyRange>(),
+    DefineEach<Representation::kMultirange, kAnyMultirange>(),
+    DefineEach<Representation::kInterval, kInterval>(), DefineEach<Representation::kJsonb, kJsonb>(),
+    DefineEach<Representation::kArray, kAnyArray, kOidVector>(),
     DefineEach<Representation::kRecord, kRecord>(),
     std::to_array({
         DefineScalar("num_nulls", {kAny}, kInt4, CountArguments<true>).Variadic().NonStrict(),

@@ -23,13 +23,13 @@ const std::vector<const Function*>& GetBuiltinIndex() {
   static const auto& index = *[] {
     auto* functions = new std::vector<const Function*>;
     for (const std::span<const Function> table :
-         {GetAggregateFunctions(),   GetArrayFunctions(),          GetBinaryFunctions(),
-          GetComparisonFunctions(),  GetDatetimeFieldFunctions(),  GetDatetimeFunctions(),
-          GetFloatFunctions(),       GetIntegerFunctions(),        GetDatetimeTemplateFunctions(),
-          GetJsonAccessFunctions(),  GetJsonBuildFunctions(),      GetJsonbFunctions(),
-          GetNetworkFunctions(),     GetNumberTemplateFunctions(), GetNumericFunctions(),
-          GetPatternFunctions(),     GetRangeFunctions(),          GetSessionFunctions(),
-          GetStatisticalFunctions(), GetStringFunctions()}) {
+         {GetAggregateFunctions(),  GetArrayFunctions(),          GetBinaryFunctions(),
+          GetComparisonFunctions(), GetDatetimeFieldFunctions(),  GetDatetimeFunctions(),
+          GetFloatFunctions(),      GetIntegerFunctions(),        GetDatetimeTemplateFunctions(),
+          GetJsonAccessFunctions(), GetJsonBuildFunctions(),      GetJsonbFunctions(),
+          GetNetworkFunctions(),    GetNumberTemplateFunctions(), GetNumericFunctions(),
+          GetPatternFunctions(),    GetRangeFunctions(),          GetMultirangeFunctions(),
+          GetSessionFunctions(),    GetStatisticalFunctions(),    GetStringFunctions()}) {
       for (const Function& function : table) functions->push_back(&function);
     }
     std::stable_sort(functions->begin(), functions->end(),

@@ -50,7 +50,11 @@ std::optional<PolymorphicTypes> MatchArguments(const Function& function, std::sp
       type = GetElementType(type);
       if (type == oid::kInvalid) return {};
     }
-    if (declared == oid::kAnyRange) {
+    if (declared == oid::kAnyMultirange) {
+      if (!IsMultirangeType(type)) return {};
+      type = FindRangeType(type)->oid;
+    }
+    if (declared == oid::kAnyRange || declared == oid::kAnyMultirange) {
       bound.range = type;
       type = GetRangeSubtype(type);
       if (type == oid::kInvalid) return {};
@@ -58,7 +62,7 @@ std::optional<PolymorphicTypes> MatchArguments(const Function& function, std::sp
     if (declared == oid::kAnyCompatible || declared == oid::kAnyCompatibleArray) {
       compatible_types.push_back(type);
     } else if (declared == oid::kAnyArray || declared == oid::kAnyElement || declared == oid::kAnyNonArray ||
-               declared == oid::kAnyEnum || declared == oid::kAnyRange) {
+               declared == oid::kAnyEnum || declared == oid::kAnyRange || declared == oid::kAnyMultirange) {
       if (bound.element != oid::kInvalid && bound.element != type) return {};
       bound.element = type;
     } else if (!IsImplicitlyCastable(type, declared)) {
@@ -94,6 +98,8 @@ Oid Substitute(Oid declared, const PolymorphicTypes& bound) {
       if (declared == oid::kAnyRange) return bound.range;
       if (declared != oid::kAnyArray) return bound.element;
       return bound.array != oid::kInvalid ? bound.array : RequireArrayType(bound.element);
+    case oid::kAnyMultirange:
+      return FindRangeType(Substitute(oid::kAnyRange, bound))->multirange;
     case oid::kAnyCompatible:
       return bound.compatible;
     case oid::kAnyCompatibleArray:

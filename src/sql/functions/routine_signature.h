@@ -44,8 +44,8 @@ inline RowShape CopyRowShape(RowShape shape, memory::Arena& arena, int max_depth
 
 constexpr bool IsPolymorphicType(Oid type) {
   return type == oid::kAnyElement || type == oid::kAnyArray || type == oid::kAnyNonArray ||
-         type == oid::kAnyEnum || type == oid::kAnyRange || type == oid::kAnyCompatible ||
-         type == oid::kAnyCompatibleArray;
+         type == oid::kAnyEnum || type == oid::kAnyRange || type == oid::kAnyMultirange ||
+         type == oid::kAnyCompatible || type == oid::kAnyCompatibleArray;
 }
 
 // Lives in the arena of the bound statement, and does not point into the catalog.

@@ -108,6 +108,7 @@ void AddType(SystemScan& scan, Oid type, std::string_view name, Oid schema_oid) 
                {"typbyval", length > 0 && length <= 8},
                {"typtype", IsEnumType(type)                     ? 'e'
                            : IsRangeType(type)                  ? 'r'
+                           : IsMultirangeType(type)             ? 'm'
                            : category == 'P' || category == 'X' ? 'p'
                                                                 : 'b'},
                {"typcategory", category},
@@ -165,6 +166,7 @@ void ProduceRanges(SystemScan& scan) {
   for (const RangeType& type : kRangeTypes) {
     scan.AddRow({{"rngtypid", type.oid},
                  {"rngsubtype", type.subtype},
+                 {"rngmultitypid", type.multirange},
                  {"rngsubopc", FindOperatorClass(IndexMethod::kBtree, {.type_oid = type.subtype})->oid}});
   }
 }

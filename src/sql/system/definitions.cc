@@ -289,10 +289,18 @@ void DefinitionFormatter::ShortenNames(ast::Query& query) const {
   walker.Walk(query);
 }
 
-std::string DefinitionFormatter::FormatPolicyCondition(std::string_view query_text) const {
+std::string DefinitionFormatter::FormatPolicyCondition(const Table& table,
+                                                       const std::string& query_text) const {
   if (query_text.empty()) return "";
   memory::Arena arena;
   ast::Query& query = *ParseQuery(query_text, arena);
+  if (!query.from[0]->alias.empty()) {
+    const BindContext context{context_.GetCatalogTransaction().GetListedSnapshot(), {}, context_};
+    if (const std::optional<CanonicalText> rewritten =
+            TryRewrite({StoredDefinition::Kind::kPolicy, &query_text, &table}, context, *context.catalog,
+                       {.removes_table_aliases = true}))
+      query = *ParseQuery(arena.Copy(rewritten->text), arena);
+  }
   ShortenNames(query);
   return DeparseExpression(*query.where);
 }

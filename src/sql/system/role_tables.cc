@@ -92,8 +92,9 @@ void ProducePolicies(SystemScan& scan) {
            {"polcmd", static_cast<char>(policy.command)},
            {"polpermissive", policy.is_permissive},
            {"polroles", MakeArray(oid::kOid, roles, arena)},
-           {"polqual", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(policy.using_query))},
-           {"polwithcheck", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(policy.check_query))}});
+           {"polqual", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy.using_query))},
+           {"polwithcheck",
+            scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy.check_query))}});
     }
   });
 }
@@ -114,8 +115,9 @@ void ProducePolicyList(SystemScan& scan) {
            {"permissive", policy.is_permissive ? "PERMISSIVE" : "RESTRICTIVE"},
            {"roles", scan.MakeTextArray(roles, oid::kName)},
            {"cmd", command->second},
-           {"qual", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(policy.using_query))},
-           {"with_check", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(policy.check_query))}});
+           {"qual", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy.using_query))},
+           {"with_check",
+            scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy.check_query))}});
     }
   });
 }

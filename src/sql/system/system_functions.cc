@@ -145,6 +145,11 @@ Value GetObjectDescription(const FunctionCall& call, const Value* arguments) {
   if (const Routine* routine = catalog.FindRoutine(oid)) return describe("pg_proc", routine->comment);
   if (const Trigger* trigger = FindTrigger(catalog, oid).second)
     return describe("pg_trigger", trigger->comment);
+  for (const auto& [table_oid, table] : catalog.GetTables()) {
+    for (const Policy& policy : table->policies) {
+      if (policy.oid == oid) return describe("pg_policy", policy.comment);
+    }
+  }
   const Constraint* constraint = FindConstraint(catalog, oid).second;
   return constraint == nullptr ? Value() : describe("pg_constraint", constraint->comment);
 }

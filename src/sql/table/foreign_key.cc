@@ -56,6 +56,7 @@ struct ChildKeyRange {
 ChildKeyRange GetChildKeyRange(const Table& child, const Constraint& constraint, const Table& parent,
                                const Index* index, KeyValues values) {
   if (index == nullptr) return {};
+  bool is_exact = CoversColumns(*index, constraint.columns);
   std::string prefix;
   for (const IndexKey& key : std::span(index->keys).first(CountMatchingKeys(*index, constraint.columns))) {
     const size_t position =
@@ -68,8 +69,12 @@ ChildKeyRange GetChildKeyRange(const Table& child, const Constraint& constraint,
       return {prefix, prefix + static_cast<char>(' ' + 1)};
     }
     AppendKey(GetRepresentation(key.type_oid), values[position], GetKeyOrder(key), prefix);
+    // The key ignores trailing spaces, which count in a parent of type text.
+    if (key.type_oid == oid::kBpchar &&
+        parent.columns[constraint.referenced_columns[position]].type_oid != oid::kBpchar)
+      is_exact = false;
   }
-  return {prefix, transaction::GetPrefixUpperBound(prefix), CoversColumns(*index, constraint.columns)};
+  return {prefix, transaction::GetPrefixUpperBound(prefix), is_exact};
 }
 
 // Whether every child with this key has an entry, as in an index WHERE parent_id IS NOT NULL.

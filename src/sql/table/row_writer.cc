@@ -304,13 +304,6 @@ bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const In
     return std::any_of(arbiters.begin(), arbiters.end(),
                        [&](const Index* arbiter) { return arbiter->oid == index.index->oid; });
   };
-  for (const IndexProgram& index : program_->secondary_indexes) {
-    if (index.deferrable_key == nullptr || !index.deferrable_key->is_deferrable ||
-        !(arbiters.empty() || is_arbiter(index)))
-      continue;
-    ThrowError(sqlstate::kObjectNotInPrerequisiteState,
-               "ON CONFLICT does not support deferrable unique or exclusion constraints as arbiters");
-  }
   CompleteRow(row);
   EncodeRow(row);
   PrepareKey(row);
@@ -318,6 +311,11 @@ bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const In
   const buffer::MissScope miss_scope(prefetch);
   while (true) {
     for (const IndexProgram& index : program_->indexes) {
+      if (index.deferrable_key != nullptr && index.deferrable_key->is_deferrable &&
+          (arbiters.empty() || is_arbiter(index))) {
+        ThrowError(sqlstate::kObjectNotInPrerequisiteState,
+                   "ON CONFLICT does not support deferrable unique or exclusion constraints as arbiters");
+      }
       if (is_arbiter(index) && FindConflict(index, row)) return false;
     }
     const IndexProgram* duplicate = InsertEntries(row);

@@ -38,10 +38,9 @@ struct IndexProgram {
   bool has_outdated_unique_keys = false;       // See unique_index_upgrade.h.
   const Constraint* deferrable_key = nullptr;  // See deferrable_key.h.
 
-  bool HasExclusionCheck() const {
-    return deferrable_key != nullptr && index->IsExclusion();
-  }  // See exclusion.h.
-     // Whether deferrable_key forbids another row with this row's key.
+  // See exclusion.h.
+  bool HasExclusionCheck() const { return index->IsExclusion() && !index->is_unique; }
+  // Whether deferrable_key forbids another row with this row's key.
   bool IsKeyConstrained(std::span<const Value> row) const;
 };
 

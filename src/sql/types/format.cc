@@ -8,6 +8,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/json_scanner.h"
 #include "sql/types/jsonb.h"
+#include "sql/types/multirange.h"
 #include "sql/types/numeric.h"
 #include "sql/types/range.h"
 #include "sql/types/record.h"
@@ -128,6 +129,7 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
     case oid::kJsonb:
       return ParseJsonb(text, arena);
     default:
+      if (IsMultirangeType(type.oid)) return ParseMultirangeText(type.oid, text, context, arena);
       if (IsRangeType(type.oid)) return ParseRangeText(type.oid, text, context, arena);
       if (IsEnumType(type.oid)) return ParseEnum(type.oid, text, context);
       if (IsArrayType(type.oid)) return ParseArrayText(type, text, context, arena);
@@ -198,6 +200,7 @@ Value ParseBinaryWithoutTypmod(Type type, std::string_view bytes, TypeContext& c
   if (GetTypeCategory(type.oid) == 'P' && type.oid != oid::kVoid)
     ThrowNotSupported(fmt::format("input of type {}", FormatTypeName(type)));
   if (type.oid == oid::kBytea) return Value::FromBytes(bytes);
+  if (IsMultirangeType(type.oid)) return ParseMultirangeBinary(type.oid, bytes, context, arena);
   if (IsRangeType(type.oid)) return ParseRangeBinary(type.oid, bytes, context, arena);
   if (type.oid == oid::kInet) return ParseInetBinary(bytes, arena);
   if (type.oid == oid::kNumeric) return ParseNumericBinary(bytes, arena);
@@ -256,6 +259,10 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
     case oid::kBpchar:
       output += GetBpcharText(value.GetBytes());
       return;
+    case oid::kText:
+    case oid::kVarchar:
+      output += value.GetBytes();
+      return;
     case oid::kVoid:
       return;
     case oid::kBytea:
@@ -291,6 +298,8 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
         FormatArrayText(type, value, context, output);
       } else if (GetRepresentation(type) == Representation::kRange) {
         FormatRangeText(type, value, context, output);
+      } else if (GetRepresentation(type) == Representation::kMultirange) {
+        FormatMultirangeText(type, value, context, output);
       } else {
         output += value.GetBytes();
       }
@@ -344,6 +353,8 @@ void FormatBinary(Oid type, Value value, TypeContext& context, std::string& outp
     FormatArrayBinary(type, value, context, output);
   } else if (representation == Representation::kRange) {
     FormatRangeBinary(type, value, context, output);
+  } else if (representation == Representation::kMultirange) {
+    FormatMultirangeBinary(type, value, context, output);
   } else {
     output += value.GetBytes();
   }

@@ -132,6 +132,11 @@ void AppendPayload(Representation representation, Value value, std::string& outp
       return AppendJsonbKey(JsonbView(value), /*is_root=*/true, output);
     case Representation::kRange:
       return AppendRangeKey(RangeView(value), output);
+    case Representation::kMultirange:
+      for (ByteReader reader(value.GetBytes()); !reader.GetRemaining().empty();)
+        AppendMember(Representation::kRange, Value::FromBytes(reader.ReadLengthPrefixed()), output);
+      output += kEndOfMembers;
+      return;
     case Representation::kArray: {
       const ArrayView array(value);
       for (size_t index = 0; index < array.GetElementCount(); ++index) {
@@ -197,6 +202,7 @@ void AppendKey(Representation representation, Value value, KeyOrder order, std::
     case Representation::kJsonb:
     case Representation::kArray:
     case Representation::kRange:
+    case Representation::kMultirange:
     case Representation::kRecord: {
       // Escaping lets SkipKey find the end without parsing the payload.
       std::string payload;

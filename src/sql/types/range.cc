@@ -154,17 +154,11 @@ Value ParseRangeText(Oid type, std::string_view text, TypeContext& context, memo
 }
 
 Value ParseRangeBinary(Oid type, std::string_view bytes, TypeContext& context, memory::Arena& arena) {
-  const auto read_bytes = [&](size_t size) {
-    if (size > bytes.size())
-      ThrowError(sqlstate::kProtocolViolation, "insufficient data left in message for type {}",
-                 FormatTypeName(type));
-    return std::exchange(bytes, bytes.substr(size)).substr(0, size);
-  };
-  const char flags = read_bytes(1)[0];
+  const char flags = TakeBinaryBytes(type, bytes, 1)[0];
   const auto read_bound = [&](char unbounded_flag) {
     if ((flags & (kEmpty | unbounded_flag)) != 0) return Value();
-    const auto size = LoadBigEndian<uint32_t>(read_bytes(sizeof(uint32_t)).data());
-    return ParseBinary(GetRangeSubtype(type), read_bytes(size), context, arena);
+    const auto size = LoadBigEndian<uint32_t>(TakeBinaryBytes(type, bytes, sizeof(uint32_t)).data());
+    return ParseBinary(GetRangeSubtype(type), TakeBinaryBytes(type, bytes, size), context, arena);
   };
   const RangeBound lower{read_bound(kLowerUnbounded), (flags & kLowerInclusive) != 0};
   const RangeBound upper{read_bound(kUpperUnbounded), (flags & kUpperInclusive) != 0};
@@ -197,6 +191,13 @@ void FormatRangeBinary(Oid type, Value value, TypeContext& context, std::string&
   for (const Value bound : {range.lower.value, range.upper.value}) {
     if (!bound.IsNull()) AppendBinaryWithLength(GetRangeSubtype(type), bound, context, output);
   }
+}
+
+std::string_view TakeBinaryBytes(Oid type, std::string_view& bytes, size_t size) {
+  if (size > bytes.size())
+    ThrowError(sqlstate::kProtocolViolation, "insufficient data left in message for type {}",
+               FormatTypeName(type));
+  return std::exchange(bytes, bytes.substr(size)).substr(0, size);
 }
 
 }  // namespace tusker::sql

@@ -14,11 +14,27 @@ namespace tusker::sql {
 struct RangeType {
   Oid oid;
   Oid subtype;
+  Oid multirange;
 };
 inline constexpr RangeType kRangeTypes[] = {
-    {oid::kInt4Range, oid::kInt4},           {oid::kNumericRange, oid::kNumeric},
-    {oid::kTimestampRange, oid::kTimestamp}, {oid::kTimestamptzRange, oid::kTimestamptz},
-    {oid::kDateRange, oid::kDate},           {oid::kInt8Range, oid::kInt8}};
+    {oid::kInt4Range, oid::kInt4, oid::kInt4Multirange},
+    {oid::kNumericRange, oid::kNumeric, oid::kNumericMultirange},
+    {oid::kTimestampRange, oid::kTimestamp, oid::kTimestampMultirange},
+    {oid::kTimestamptzRange, oid::kTimestamptz, oid::kTimestamptzMultirange},
+    {oid::kDateRange, oid::kDate, oid::kDateMultirange},
+    {oid::kInt8Range, oid::kInt8, oid::kInt8Multirange}};
+
+// By the OID of the range or of its multirange. Null for any other type.
+constexpr const RangeType* FindRangeType(Oid type) {
+  for (const RangeType& range : kRangeTypes) {
+    if (range.oid == type || range.multirange == type) return &range;
+  }
+  return nullptr;
+}
+inline bool IsMultirangeType(Oid type) {
+  const RangeType* range = FindRangeType(type);
+  return range != nullptr && range->multirange == type;
+}
 
 // kInvalid unless `type` is a range type.
 constexpr Oid GetRangeSubtype(Oid type) {
@@ -64,5 +80,8 @@ Value ParseRangeText(Oid type, std::string_view text, TypeContext& context, memo
 Value ParseRangeBinary(Oid type, std::string_view bytes, TypeContext& context, memory::Arena& arena);
 void FormatRangeText(Oid type, Value value, TypeContext& context, std::string& output);
 void FormatRangeBinary(Oid type, Value value, TypeContext& context, std::string& output);
+
+// Removes `size` bytes from the front of the binary input of `type`, or throws 08P01.
+std::string_view TakeBinaryBytes(Oid type, std::string_view& bytes, size_t size);
 
 }  // namespace tusker::sql

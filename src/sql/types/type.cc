@@ -82,6 +82,13 @@ constexpr BaseType kBaseTypes[] = {
     {oid::kTimestamptzRange, "_tstzrange", "tstzrange", kRange, 'R', -1, 3911},
     {oid::kDateRange, "_daterange", "daterange", kRange, 'R', -1, 3913},
     {oid::kInt8Range, "_int8range", "int8range", kRange, 'R', -1, 3927},
+    {oid::kInt4Multirange, "_int4multirange", "int4multirange", kMultirange, 'R', -1, 6150},
+    {oid::kNumericMultirange, "_nummultirange", "nummultirange", kMultirange, 'R', -1, 6151},
+    {oid::kTimestampMultirange, "_tsmultirange", "tsmultirange", kMultirange, 'R', -1, 6152},
+    {oid::kTimestamptzMultirange, "_tstzmultirange", "tstzmultirange", kMultirange, 'R', -1, 6153},
+    {oid::kDateMultirange, "_datemultirange", "datemultirange", kMultirange, 'R', -1, 6155},
+    {oid::kInt8Multirange, "_int8multirange", "int8multirange", kMultirange, 'R', -1, 6157},
+    {oid::kAnyMultirange, "_anymultirange", "anymultirange", kMultirange, 'P', -1, 0},
     {oid::kTid, "_tid", "tid", kBytes, 'U', 6, 1010},
     {oid::kAnyRange, "_anyrange", "anyrange", kRange, 'P', -1, 0},
     {oid::kAnyCompatible, "_anycompatible", "anycompatible", kText, 'P', 4, 0},
@@ -109,7 +116,7 @@ constexpr auto kTypes = [] {
 
 // For each OID, one more than its index in kTypes, or 0.
 constexpr auto kTypeIndexes = [] {
-  std::array<uint8_t, oid::kAnyCompatibleArray + 1> indexes{};
+  std::array<uint8_t, std::ranges::max(kTypes, {}, &TypeInfo::oid).oid + 1> indexes{};
   for (size_t index = 0; index < kTypes.size(); ++index) indexes[kTypes[index].oid] = index + 1;
   return indexes;
 }();
@@ -124,19 +131,15 @@ struct UnsupportedType {
 constexpr UnsupportedType kUnsupportedTypes[] = {{"anycompatiblemultirange", 4538, 0},
                                                  {"anycompatiblenonarray", 5079, 0},
                                                  {"anycompatiblerange", 5080, 0},
-                                                 {"anymultirange", 4537, 0},
                                                  {"bit", 1560, 1561},
                                                  {"box", 603, 1020},
                                                  {"cidr", 650, 651},
                                                  {"circle", 718, 719},
                                                  {"cstring", 2275, 1263},
-                                                 {"datemultirange", 4535, 6155},
                                                  {"event_trigger", 3838, 0},
                                                  {"fdw_handler", 3115, 0},
                                                  {"gtsvector", 3642, 3644},
                                                  {"index_am_handler", 325, 0},
-                                                 {"int4multirange", 4451, 6150},
-                                                 {"int8multirange", 4536, 6157},
                                                  {"internal", 2281, 0},
                                                  {"jsonpath", 4072, 4073},
                                                  {"language_handler", 2280, 0},
@@ -145,7 +148,6 @@ constexpr UnsupportedType kUnsupportedTypes[] = {{"anycompatiblemultirange", 453
                                                  {"macaddr", 829, 1040},
                                                  {"macaddr8", 774, 775},
                                                  {"money", 790, 791},
-                                                 {"nummultirange", 4532, 6151},
                                                  {"path", 602, 1019},
                                                  {"pg_brin_bloom_summary", 4600, 0},
                                                  {"pg_brin_minmax_multi_summary", 4601, 0},
@@ -162,9 +164,7 @@ constexpr UnsupportedType kUnsupportedTypes[] = {{"anycompatiblemultirange", 453
                                                  {"regdictionary", 3769, 3770},
                                                  {"table_am_handler", 269, 0},
                                                  {"tsm_handler", 3310, 0},
-                                                 {"tsmultirange", 4533, 6152},
                                                  {"tsquery", 3615, 3645},
-                                                 {"tstzmultirange", 4534, 6153},
                                                  {"tsvector", 3614, 3643},
                                                  {"txid_snapshot", 2970, 2949},
                                                  {"varbit", 1562, 1563},

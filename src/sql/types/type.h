@@ -63,6 +63,12 @@ inline constexpr Oid kDateRange = 3912;
 inline constexpr Oid kInt8Range = 3926;
 inline constexpr Oid kRegnamespace = 4089;
 inline constexpr Oid kRegrole = 4096;
+inline constexpr Oid kInt4Multirange = 4451;
+inline constexpr Oid kNumericMultirange = 4532;
+inline constexpr Oid kTimestampMultirange = 4533;
+inline constexpr Oid kTimestamptzMultirange = 4534;
+inline constexpr Oid kDateMultirange = 4535;
+inline constexpr Oid kInt8Multirange = 4536;
 inline constexpr Oid kXid8 = 5069;
 
 inline constexpr Oid kBoolArray = 1000;
@@ -85,6 +91,7 @@ inline constexpr Oid kAnyElement = 2283;
 inline constexpr Oid kAnyNonArray = 2776;
 inline constexpr Oid kAnyEnum = 3500;
 inline constexpr Oid kAnyRange = 3831;
+inline constexpr Oid kAnyMultirange = 4537;
 inline constexpr Oid kAnyCompatible = 5077;
 inline constexpr Oid kAnyCompatibleArray = 5078;
 
@@ -122,6 +129,7 @@ enum class Representation : uint8_t {
   kArray,       // See array.h. Includes int2vector and oidvector.
   kRecord,      // See record.h.
   kRange,       // See range.h.
+  kMultirange,  // See multirange.h.
 };
 
 // A row of pg_type.

@@ -41,7 +41,7 @@ SELECT row_security_active('note'), row_security_active('as_owner'::regclass);
 SELECT * FROM note WHERE reject_secret(body) AND body::int > 0;
 SELECT * FROM note WHERE id = 2 AND reject_secret(body);
 SELECT min(id), max(id), count(*) FROM note WHERE id = 2 OR id = 3 OR id = 4;
-SELECT g, m FROM generate_series(1, 2) g LEFT JOIN member m ON organization = g;
+SELECT g, m::text FROM generate_series(1, 2) g LEFT JOIN member m ON organization = g;
 SELECT * FROM note a FULL JOIN note b ON a.id = b.id + 1;
 SELECT * FROM note FOR UPDATE;
 SELECT * FROM as_invoker FOR SHARE;

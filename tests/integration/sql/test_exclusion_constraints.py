@@ -1,0 +1,64 @@
+"""Concurrent writers of a table with an exclusion constraint."""
+
+import concurrent.futures
+import contextlib
+import random
+
+import psycopg
+import pytest
+
+INSERT = "INSERT INTO booking VALUES (int4range(%s, %s))"
+
+
+def create_table(connection, options=""):
+    connection.execute(
+        f"CREATE TABLE booking (seats int4range, EXCLUDE USING gist (seats WITH &&) {options})")
+
+
+@pytest.mark.parametrize("change, ending, is_refused", [
+    ("INSERT INTO booking VALUES ('[1,5)')", "COMMIT", True),
+    ("INSERT INTO booking VALUES ('[1,5)')", "ROLLBACK", False),
+    ("DELETE FROM booking", "COMMIT", False),
+    ("DELETE FROM booking", "ROLLBACK", True),
+])
+def test_writer_waits_only_for_an_overlapping_change(connection, database_url, change, ending, is_refused):
+    create_table(connection)
+    if change.startswith("DELETE"):
+        connection.execute(INSERT, (1, 5))
+    with (psycopg.connect(database_url, autocommit=True) as other,
+          concurrent.futures.ThreadPoolExecutor() as pool):
+        connection.execute(f"BEGIN; {change}")
+        other.execute(INSERT, (7, 9))
+        insertion = pool.submit(other.execute, INSERT, (4, 6))
+        has_waited = not concurrent.futures.wait([insertion], timeout=0.2).done
+        connection.execute(ending)
+        assert has_waited
+        with pytest.raises(psycopg.errors.ExclusionViolation) if is_refused else contextlib.nullcontext():
+            insertion.result()
+
+
+@pytest.mark.parametrize("isolation", ["read committed", "repeatable read"])
+@pytest.mark.parametrize("is_deferred", [False, True])
+def test_concurrent_writers_commit_no_overlap(connection, database_url, isolation, is_deferred):
+    create_table(connection, "INITIALLY DEFERRED" if is_deferred else "")
+    statement = INSERT if is_deferred else f"{INSERT} ON CONFLICT DO NOTHING"
+
+    def book_seats(seed):
+        generator = random.Random(seed)
+        row_count = 0
+        with psycopg.connect(database_url, autocommit=True) as session:
+            session.execute(f"SET default_transaction_isolation = '{isolation}'")
+            for number in range(200):
+                lower = 10 * number + generator.randrange(10)
+                try:
+                    row_count += session.execute(statement, (lower, lower + generator.randint(1, 6))).rowcount
+                except psycopg.errors.ExclusionViolation:
+                    assert is_deferred
+        return row_count
+
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        row_count = sum(pool.map(book_seats, range(8)))
+    assert row_count > 100
+    # Each row overlaps only itself.
+    query = "SELECT count(*) FROM booking a JOIN booking b ON a.seats && b.seats"
+    assert connection.execute(query).fetchone() == (row_count,)

@@ -1,0 +1,60 @@
+"""Hidden rows stay hidden in errors, COPY, EXPLAIN and rechecks, and policies survive an import."""
+
+import concurrent.futures
+
+import psycopg
+import pytest
+
+from support.clients import run_psql
+
+SCHEMA = """
+    CREATE EXTENSION btree_gist;
+    CREATE TABLE note (id int PRIMARY KEY, tenant int, body text, pages int4range,
+                       EXCLUDE USING gist (pages WITH &&, tenant WITH =) WHERE (id > 0));
+    INSERT INTO note VALUES (1, 1, '10', '[1,5)'), (2, 2, 'secret', '[1,5)');
+    CREATE POLICY by_tenant ON note USING (tenant + 0 = 1);
+    ALTER TABLE note ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+"""
+
+
+def test_copy_applies_policies(connection, database_url):
+    connection.execute(SCHEMA)
+    assert run_psql(database_url, "COPY note (body) TO STDOUT").split() == ["10"]
+    with pytest.raises(psycopg.errors.FeatureNotSupported), connection.cursor().copy("COPY note FROM STDIN"):
+        pass
+    connection.execute("SET row_security = off")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege), connection.cursor().copy("COPY note TO STDOUT"):
+        pass
+
+
+def test_errors_and_estimates_show_no_hidden_row(connection):
+    connection.execute(SCHEMA)
+    with pytest.raises(psycopg.errors.ExclusionViolation) as violation:
+        connection.execute("INSERT INTO note VALUES (3, 1, '', '(,)')")
+    assert violation.value.diag.message_detail is None
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        connection.execute(
+            "INSERT INTO note VALUES (2, 1) ON CONFLICT (id) DO UPDATE SET id = 3 WHERE note.body::int > 0")
+    assert "rows=" not in connection.execute("EXPLAIN SELECT * FROM note WHERE id > 1").fetchone()[0]
+
+
+def test_row_that_is_hidden_during_a_lock_wait_is_skipped(connection, database_url):
+    connection.execute(SCHEMA + "ALTER POLICY by_tenant ON note WITH CHECK (true)")
+    with (psycopg.connect(database_url, autocommit=True) as other,
+          concurrent.futures.ThreadPoolExecutor() as pool):
+        other.execute("SET default_transaction_isolation = 'read committed'")
+        connection.execute("BEGIN; UPDATE note SET tenant = 3, body = 'secret'")
+        update = pool.submit(other.execute, "UPDATE note SET tenant = 1 WHERE body::int > 0 RETURNING *")
+        concurrent.futures.wait([update], timeout=0.3)
+        connection.execute("COMMIT")
+        assert update.result().fetchall() == []
+
+
+def test_import_keeps_policies_and_exclusion_constraints(cluster, reference_url):
+    run_psql(reference_url, SCHEMA)
+    url = cluster.run("db", "import", "secured", "--from", reference_url).stdout.strip()
+    with psycopg.connect(url) as imported:
+        assert imported.execute("SELECT id FROM note").fetchall() == [(1,)]
+    describe = "\\pset tuples_only off\n\\d note"
+    assert "POLICY" in run_psql(url, describe)
+    assert run_psql(url, describe) == run_psql(reference_url, describe)
