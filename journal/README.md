@@ -43,6 +43,9 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Foreign keys](foreign-keys.md)
 - [Statements inside functions](routines.md)
 - [Roles](roles.md)
+- [Where a policy is evaluated](row-security.md)
+- [Exclusion constraints on a B-tree](exclusion-constraints.md)
+- [ctid without a heap](ctid.md)
 - [Temporary tables](temporary-tables.md)
 - [LISTEN and NOTIFY](notifications.md)
 - [Regular expressions and templates](regular-expressions.md)

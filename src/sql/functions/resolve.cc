@@ -110,7 +110,8 @@ Oid Substitute(Oid declared, const PolymorphicTypes& bound) {
 }
 
 ResolvedFunction Instantiate(const Function& function, std::span<const Oid> types) {
-  const PolymorphicTypes bound = *MatchArguments(function, types);
+  // An argument such as NULL::anyrange matches exactly, and binds nothing.
+  const PolymorphicTypes bound = MatchArguments(function, types).value_or(PolymorphicTypes());
   ResolvedFunction resolved{.function = &function,
                             .result_type = Substitute(function.result_type, bound),
                             .element_type = bound.element};

@@ -302,6 +302,10 @@ std::string DefinitionFormatter::FormatPolicyCondition(const Table& table,
       query = *ParseQuery(arena.Copy(rewritten->text), arena);
   }
   ShortenNames(query);
+  // Outside subqueries, every column is one of the table.
+  VisitExpression(*query.where, [](ast::Expression& node) {
+    if (node.kind == ast::ExpressionKind::kColumn) node.names = node.names.last(1);
+  });
   return DeparseExpression(*query.where);
 }
 

@@ -9,8 +9,6 @@
 namespace tusker::sql {
 namespace {
 
-constexpr transaction::ReadOptions kLatest{.view = transaction::ReadView::kLatest};
-
 bool ApplyOperator(ExclusionOperator kind, Representation representation, Value left, Value right) {
   if (kind == ExclusionOperator::kOverlaps) return DoRangesOverlap(RangeView(left), RangeView(right));
   if (kind == ExclusionOperator::kAdjacent) return AreRangesAdjacent(RangeView(left), RangeView(right));
@@ -20,8 +18,8 @@ bool ApplyOperator(ExclusionOperator kind, Representation representation, Value 
 }  // namespace
 
 ExclusionChecker::ExclusionChecker(ExecutionContext& context, const WriteProgram& program,
-                                   const IndexProgram& index)
-    : context_(context), program_(program), index_(index) {}
+                                   const IndexProgram& index, transaction::ReadView view)
+    : context_(context), program_(program), index_(index), read_options_{.view = view} {}
 
 bool ExclusionChecker::DecodeKeys(transaction::RowView entry, std::vector<Value>& keys) const {
   keys.clear();
@@ -62,7 +60,7 @@ std::optional<Error> ExclusionChecker::FindConflict(std::string_view key, transa
   for (const bool is_forward : {true, false}) {
     cursor.Open(context_.transaction, index_.index->tree_id,
                 is_forward ? transaction::KeyRange{key, upper_key_} : transaction::KeyRange{lower_key_, key},
-                kLatest,
+                read_options_,
                 is_forward ? transaction::ScanDirection::kForward : transaction::ScanDirection::kBackward);
     while (cursor.Next()) {
       if (cursor.GetKey() == key) continue;
@@ -113,7 +111,7 @@ std::optional<Error> ExclusionChecker::InsertEntry(const IndexEntry& entry) {
 void ExclusionChecker::CheckStoredEntries(std::string_view index_key) {
   transaction::Cursor cursor;
   cursor.Open(context_.transaction, index_.index->tree_id,
-              {index_key, transaction::GetPrefixUpperBound(index_key)}, kLatest);
+              {index_key, transaction::GetPrefixUpperBound(index_key)}, read_options_);
   while (cursor.Next()) {
     if (std::optional<Error> violation = FindConflict(cursor.GetKey(), cursor.GetRow())) {
       context_.transaction.PrepareToReport(index_.index->tree_id, conflict_key_);

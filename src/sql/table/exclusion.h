@@ -12,10 +12,11 @@
 
 namespace tusker::sql {
 
-// Compares rows with the latest committed ones and those of its own transaction.
+// Compares index entries with those that `view` shows.
 class ExclusionChecker {
  public:
-  ExclusionChecker(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index);
+  ExclusionChecker(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
+                   transaction::ReadView view = transaction::ReadView::kLatest);
 
   // Returns the error 23P01 if the entry conflicts with one under another key.
   std::optional<Error> FindConflict(std::string_view key, transaction::RowView entry);
@@ -39,6 +40,7 @@ class ExclusionChecker {
   ExecutionContext& context_;
   const WriteProgram& program_;
   const IndexProgram& index_;
+  const transaction::ReadOptions read_options_;
   std::vector<Value> keys_;
   std::vector<Value> other_keys_;
   std::string conflict_key_;

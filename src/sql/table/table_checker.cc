@@ -4,6 +4,7 @@
 
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
+#include "sql/table/exclusion.h"
 #include "sql/table/external_sort.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/unique_index_upgrade.h"
@@ -138,6 +139,10 @@ class TableChecker {
   // Stores the entry's key in `previous_key`, without the table's key that a deferrable index appends.
   bool IsDuplicate(const IndexProgram& index, std::string_view key, RowView entry,
                    std::string& previous_key) {
+    if (index.HasExclusionCheck())
+      return ExclusionChecker(context_, program_, index, transaction::ReadView::kStatement)
+          .FindConflict(key, entry)
+          .has_value();
     const std::string_view table_key = GetTableKey(key, entry.GetColumn(kLocatorField));
     if (index.deferrable_key != nullptr) key.remove_suffix(table_key.size());
     if (key != previous_key) {
@@ -162,6 +167,7 @@ class TableChecker {
         if (!row_[column].IsNull()) values.push_back(row_[column]);
       }
       if (values.size() == constraint.columns.size()) {
+        ConvertToParentTypes(program_.table, constraint, parent, values);
         EncodeKeyPrefix(index, constraint.referenced_columns, values, entry_.key);
         sorter_.Add(entry_.key, key);
       } else if (constraint.is_match_full && !values.empty()) {
