@@ -8,6 +8,8 @@ TYPE_SUBSTITUTES = {
     **dict.fromkeys(('"any"', "anyelement", "anynonarray", "anycompatible"), "integer"),
     **dict.fromkeys(("anyarray", "anycompatiblearray"), "integer[]"),
     "anyenum": "seat_state",
+    "anyrange": "int4range",
+    "anymultirange": "int4multirange",
 }
 # SQL cannot pass the type internal. Ordered-set aggregates have their own syntax.
 FUNCTION_QUERY = """
