@@ -12,6 +12,7 @@
 #include "buffer/space_limit.h"
 #include "common/fault_injection.h"
 #include "io/fiber.h"
+#include "volume/pacing/bulk_pacer.h"
 
 namespace tusker::buffer {
 namespace {
@@ -144,8 +145,16 @@ void PendingOverflow::WritePages(std::string_view bytes) {
   reference_.byte_count = static_cast<uint32_t>(bytes.size());
   uint32_t listed_count = 0;
   size_t data_page_count = 0;  // Of the last directory.
+  volume::BulkPacer* pacer = pool_.GetVolume().GetBulkPacer();
+  int64_t paced_bytes = volume::BulkPacer::kMinBulkBytes;  // The caller accounts for these.
   while (!bytes.empty()) {
     io::YieldIfNeeded();
+    const int64_t unpaced_bytes = reference_.byte_count - std::ssize(bytes) - paced_bytes;
+    if (pacer != nullptr && unpaced_bytes >= volume::BulkPacer::kQuantumBytes) {
+      // This layer cannot tell whether others wait for the writer's locks.
+      pacer->Pace(unpaced_bytes, [] { return volume::BulkPacer::Priority::kBlocksOthers; });
+      paced_bytes += unpaced_bytes;
+    }
     MiniTransaction mini_transaction(pool_);
     LatchedPage directory;
     if (!reference_.IsEmpty()) directory = mini_transaction.Latch(reference_.last_directory_page);

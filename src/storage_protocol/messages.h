@@ -88,6 +88,20 @@ struct AppendMessage {
   // The frame follows the encoded struct.
 };
 
+// Why a node does not yet append log that it has received.
+enum class LogWaitReason : uint8_t { kNone, kGap, kJournalQueue, kJournalSpace, kRedoMemory, kRateLimit };
+
+// For the writer's pacing, and its record of slow commits.
+struct NodeLoad {
+  uint32_t redo_memory_percent = 0;  // At 100, the volume's log waits.
+  bool is_shared = false;            // Other volumes write too.
+  // The latest wait and its main reason, if it delayed any log that is acknowledged now.
+  LogWaitReason wait_reason = LogWaitReason::kNone;
+  int64_t wait_ns = 0;
+  int64_t journal_write_ns = 0;  // See Journal::GetRecentWriteNs.
+  TUSKER_FIELDS(redo_memory_percent, is_shared, wait_reason, wait_ns, journal_write_ns)
+};
+
 // Sent only while the node's promise is the writer's epoch.
 struct AcknowledgementMessage {
   static constexpr uint16_t kType = 14;
@@ -100,8 +114,9 @@ struct AcknowledgementMessage {
   bool needs_commit_point = false;  // The node takes no further frame until the commit point has advanced.
   bool needs_resend = false;        // It has room, and lacks the frame at `received_lsn`.
   bool has_dropped_frames = false;  // Since it last set `needs_resend`, so resent frames may be lost too.
+  NodeLoad load;
   TUSKER_FIELDS(flushed_lsn, received_lsn, token, trust, is_catching_up, needs_commit_point, needs_resend,
-                has_dropped_frames)
+                has_dropped_frames, load)
 };
 
 // Tells a writer that the node has promised a higher epoch.

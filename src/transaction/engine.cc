@@ -207,6 +207,8 @@ EngineStatistics Engine::GetStatistics() {
   return total;
 }
 
+const volume::SlowCommitLog* Engine::GetSlowCommitLog() const { return core_->volume.GetSlowCommitLog(); }
+
 void Engine::ThrottleWriter() { core_->purge_worker.WaitIfOverloaded(); }
 
 void Engine::WaitForPurge() {

@@ -24,8 +24,9 @@ namespace tusker::memory {
 class Accountant;
 }
 namespace tusker::volume {
+class SlowCommitLog;
 class Volume;
-}
+}  // namespace tusker::volume
 
 namespace tusker::transaction {
 
@@ -170,6 +171,8 @@ class Engine {
   std::vector<uint32_t> ListAwaitedLockHolders(bool includes_transaction_locks);
   std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);
   EngineStatistics GetStatistics();
+  // See Volume::GetSlowCommitLog.
+  const volume::SlowCommitLog* GetSlowCommitLog() const;
 
   // Call it after a commit that wrote, holding no lock. Parks for at most a second while purge cannot keep
   // up.

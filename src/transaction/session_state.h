@@ -56,6 +56,7 @@ class SessionState {
   friend class Engine;
   friend class LockOwner;
   friend class LockTable;
+  friend class Transaction;
 
   static constexpr uint16_t kNoBucket = 0xffff;
 
@@ -67,7 +68,8 @@ class SessionState {
   uint32_t session_id_;
   std::atomic<uint16_t> waiting_bucket_{kNoBucket};
   std::atomic<Interruption> interruption_{Interruption::kNone};
-  bool has_lowered_dependency_ = false;  // One of its commits may be above dependency_lsn_.
+  bool has_lowered_dependency_ : 1 = false;  // One of its commits may be above dependency_lsn_.
+  uint8_t written_unit_count_ : 7 = 0;  // Transaction::written_bytes_ at its last commit, in units of 4 KiB.
 };
 
 Error MakeInterruptionError(Interruption interruption);

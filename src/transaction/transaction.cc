@@ -17,7 +17,9 @@ Statement::~Statement() {
 }
 
 Transaction::Transaction(Engine& engine, SessionState& session, IsolationLevel level)
-    : core_(*engine.core_), locks_(*this, session), level_(level) {}
+    : core_(*engine.core_), locks_(*this, session), level_(level) {
+  StartPacing();
+}
 
 Transaction::~Transaction() { Abort(); }
 

@@ -352,6 +352,13 @@ class Transaction {
   bool WriteInsert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate, bool needs_record);
   void WriteDelete(TreeId tree, std::string_view key, uint8_t flags);
 
+  // write_pacing.cc
+  void StartPacing();
+  // Call it for each write of about `byte_count` bytes of log, holding no latch. Parks if this is a bulk
+  // writer.
+  void PaceWrite(size_t byte_count);
+  void RecordCommitForPacing();
+
   EngineCore& core_;
   Statement* statement_ = nullptr;  // The current one.
   Statement* open_statements_ = nullptr;
@@ -368,6 +375,9 @@ class Transaction {
   uint32_t command_ = 0;     // Of new writes.
   uint32_t id_command_ = 0;  // The first that needed id_, and has not been undone by a rerun. Zero: none.
   uint32_t failed_undo_command_ = UINT32_MAX;  // The target of a rollback that did not complete.
+
+  // The session's estimated log since it last waited for a commit, less what the BulkPacer has been told.
+  uint32_t written_bytes_ = 0;
 
   LockOwner locks_;
 

@@ -38,7 +38,8 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
         read_set_.AddRange(record.tree, {record.key, *last_key + '\0'}, /*columns=*/0, /*entry_count=*/0);
     };
     if (spills_locks) locks_.SpillImplicitLock(record);
-    core_.writer.UndoActive(last_undo_record_, record, last_key);
+    core_.writer.UndoActive(last_undo_record_, record, last_key,
+                            [this](size_t byte_count) { PaceWrite(byte_count); });
     last_undo_record_ = record.previous_record;
     has_undone = true;
     io::YieldIfNeeded();
@@ -83,6 +84,7 @@ Lsn Transaction::Commit() {
   }
   Finish(lsn);
   if (lsn != 0) {
+    RecordCommitForPacing();
     core_.volume.RequestFlush(lsn);
     core_.Count(&EngineStatistics::commit_count);
     core_.purge_signal.Notify();

@@ -12,6 +12,7 @@
 #include "transaction/lock/row_locker.h"
 #include "transaction/nested_statement.h"
 #include "transaction/transaction.h"
+#include "transaction/write_pacing.h"
 
 namespace tusker::transaction {
 namespace {
@@ -190,6 +191,7 @@ WriteResult Transaction::Write(const WriteRequest& request) {
   CheckInterruption();
   // A short statement does not yield, because others may be waiting for its locks.
   if (GetStatement().attempt_.write_count >= kMinYieldingWriteCount) io::YieldIfNeeded();
+  PaceWrite(EstimateWriteBytes(request.key.size(), request.row.size()));
   while (true) {
     const WriteResult result = core_.writer.Write(GetWriteOrigin(), request);
     GetSession().RaiseDependencyLsn(result.previous_commit_lsn);
@@ -323,6 +325,8 @@ size_t Transaction::InsertSorted(TreeId tree, std::span<const Entry> entries) {
       AddSaturating(statement_->attempt_.write_count, inserted_count);
       if (inserted_count != 0)
         core_.dead_ranges.RecordInserts(tree, entries[index].key, entries[index + inserted_count - 1].key);
+      for (const Entry& entry : entries.subspan(index, inserted_count))
+        PaceWrite(EstimateBatchedWriteBytes(entry.key.size(), entry.row.GetBytes().size()));
       io::YieldIfNeeded();
     }
     if (inserted_count == 0 && !Insert(tree, entries[index].key, entries[index].row)) break;

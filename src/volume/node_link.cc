@@ -155,12 +155,13 @@ void NodeLink::OnAcknowledgement(const storage::AcknowledgementMessage& message)
   session_.echoed_token = message.token;
   session_.is_catching_up = message.is_catching_up;
   session_.needs_commit_point = message.needs_commit_point;
+  session_.load = message.load;
   const bool has_trust_changed = std::exchange(session_.trust, message.trust) != message.trust;
   UpdateReadTarget();
   if (message.needs_resend) StartResend(message.has_dropped_frames);
   if (message.needs_commit_point) SendCommitPoint();
   if (has_trust_changed) return owner_.OnLinkChange(*this);
-  owner_.OnAcknowledgement();
+  owner_.OnAcknowledgement(*this);
 }
 
 // The node is short of memory, so it gets a few frames for each acknowledgement instead of the whole window.

@@ -39,7 +39,7 @@ class NodeLink final : public ReadLink {
     virtual bool HasTrustedQuorum() const = 0;
     // The link has attached or disconnected, or the node's trust has changed.
     virtual void OnLinkChange(NodeLink& link) = 0;
-    virtual void OnAcknowledgement() = 0;
+    virtual void OnAcknowledgement(const NodeLink& link) = 0;
     virtual void OnHigherEpoch() = 0;
     // Any other message from the node.
     virtual void OnNotice(const rpc::Message& message) = 0;
@@ -61,6 +61,7 @@ class NodeLink final : public ReadLink {
     Lsn admission_lsn = 0;
     bool is_catching_up = false;
     bool needs_commit_point = false;
+    storage::NodeLoad load;
     // The frames between these are sent again, before any new one.
     Lsn resend_lsn = 0;
     Lsn resend_end_lsn = 0;
@@ -98,6 +99,8 @@ class NodeLink final : public ReadLink {
   void CheckProgress();
 
   uint8_t set_mask = 0;  // See storage::GetSetMask.
+  // Its flushed LSN when the current interval of the LagLimiter began, if it lagged then.
+  std::optional<Lsn> lag_start_lsn;
 
  private:
   template <typename Request>

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/rate_controller.h"
 #include "common/units.h"
 #include "io/event_loop.h"
 #include "storage_protocol/types.h"
@@ -45,6 +46,10 @@ struct QuorumVolumeOptions {
   // Log is sent at most this far beyond the commit point. The buffer can be far larger than a node's memory,
   // and commits stall if all nodes drop the same frames.
   int64_t send_window_bytes = 4 * kMiB;
+  RateController::Options bulk_pacing;
+  // Bulk writers get this rate even if a copy then keeps lagging, because one failing disk must not stop
+  // them.
+  int64_t min_catch_up_bulk_bytes_per_second = 4 * kMiB;
 
   int64_t lease_ns = kSecond;
   // A flush starts at once if no batch is uncommitted. Otherwise it waits for an interval after the last

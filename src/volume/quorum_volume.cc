@@ -6,8 +6,10 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "volume/pacing/lag_limiter.h"
 #include "volume/read/read_dispatcher.h"
 #include "volume/replicator.h"
+#include "volume/slow_commit_log.h"
 
 namespace tusker::volume {
 namespace {
@@ -19,6 +21,15 @@ constexpr int64_t kChunksPerFullBatch = 2;
 // The CPU time of sending a batch to six nodes and receiving their acknowledgements.
 constexpr double kBatchCpuNs = 120 * kMicrosecond;
 constexpr double kBatchCpuShare = 0.1;
+// Bulk writers that are alone keep the send window full with this many times its size.
+constexpr int64_t kBulkWindowFactor = 2;
+
+std::string_view GetWaitReasonName(storage::LogWaitReason reason) {
+  constexpr std::string_view kNames[] = {"none",          "gap",         "journal_queue",
+                                         "journal_space", "redo_memory", "rate_limit"};
+  const auto index = static_cast<size_t>(reason);
+  return index < std::size(kNames) ? kNames[index] : "unknown";
+}
 
 // The thread-safe side of an open volume. Workers append and set flags; the volume's loop does the rest.
 class OpenVolume final : public QuorumVolume, private Replicator::Observer {
@@ -103,7 +114,10 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
 
   void RequestFlush(Lsn lsn) override {
     if (lsn <= released_lsn_.load(std::memory_order_relaxed) || !RaiseFlag(is_flush_requested_)) return;
-    Post([this] { ReleaseBatchIfAllowed(); });
+    Post([this, now_ns = clock_.GetMonotonicNs()] {
+      if (is_flush_requested_.load()) flush_request_ns_ = std::min(flush_request_ns_, now_ns);
+      ReleaseBatchIfAllowed();
+    });
   }
 
   bool WaitForCommitPoint(Lsn lsn, int64_t deadline_ns) override {
@@ -153,6 +167,9 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
                                     options_.min_batch_interval_ns, options_.max_batch_interval_ns);
   }
 
+  BulkPacer* GetBulkPacer() override { return &bulk_pacer_; }
+  const SlowCommitLog* GetSlowCommitLog() const override { return &slow_commits_; }
+
   void AddListener(VolumeListener* listener) override {
     const std::lock_guard lock(listener_mutex_);
     listeners_.push_back(listener);
@@ -164,6 +181,18 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   }
 
  private:
+  struct Batch {
+    Lsn end_lsn;
+    int64_t request_ns;  // Of its first flush request.
+    int64_t release_ns;
+  };
+  // The totals at the start of the LagLimiter's current interval.
+  struct LagSample {
+    int64_t time_ns = 0;
+    int64_t bulk_bytes = 0;
+    Lsn commit_point = 0;
+  };
+
   std::atomic<Lsn>& SetAppendedLsn(Lsn lsn) {
     appended_lsn_ = lsn;
     return appended_lsn_;
@@ -187,8 +216,8 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
 
   // A request that has to wait stays raised. A commit or the timer releases it later.
   void ReleaseBatchIfAllowed() {
-    if (!is_flush_requested_.load() || std::ssize(batch_end_lsns_) >= options_.max_batches_in_flight) return;
-    if (batch_end_lsns_.empty() || clock_.GetMonotonicNs() >= next_batch_time_ns_) return ReleaseBatch();
+    if (!is_flush_requested_.load() || std::ssize(batches_) >= options_.max_batches_in_flight) return;
+    if (batches_.empty() || clock_.GetMonotonicNs() >= next_batch_time_ns_) return ReleaseBatch();
     if (batch_timer_.sequence != 0) return;
     batch_timer_ = loop_.RunAt(next_batch_time_ns_, lifetime_.Guard([this] { ReleaseBatch(); }));
   }
@@ -196,11 +225,13 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   void ReleaseBatch() {
     loop_.CancelTimer(std::exchange(batch_timer_, {}));
     is_flush_requested_.store(false);
+    const int64_t now_ns = clock_.GetMonotonicNs();
+    const int64_t request_ns = std::min(std::exchange(flush_request_ns_, io::kNoDeadline), now_ns);
     const Lsn end_lsn = buffer_.SynchronizeEndLsn();
     if (end_lsn <= released_lsn_.load(std::memory_order_relaxed)) return;
     released_lsn_.store(end_lsn, std::memory_order_relaxed);
-    if (end_lsn > GetCommitPoint()) batch_end_lsns_.push_back(end_lsn);
-    next_batch_time_ns_ = clock_.GetMonotonicNs() + batch_interval_ns_.load(std::memory_order_relaxed);
+    if (end_lsn > GetCommitPoint()) batches_.push_back({end_lsn, request_ns, now_ns});
+    next_batch_time_ns_ = now_ns + batch_interval_ns_.load(std::memory_order_relaxed);
     replicator_.Release(end_lsn);
   }
 
@@ -212,7 +243,10 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   // appends.
   void ScheduleLazyFlush() {
     replicator_.RecordActivity();
-    loop_.RunAfter(options_.lazy_flush_ns, lifetime_.Guard([this, end_lsn = GetAppendedLsn()] {
+    lazy_flush_due_ns_ = clock_.GetMonotonicNs() + options_.lazy_flush_ns;
+    loop_.RunAt(lazy_flush_due_ns_, lifetime_.Guard([this, end_lsn = GetAppendedLsn()] {
+      DetectPause(clock_.GetMonotonicNs());
+      lazy_flush_due_ns_ = io::kNoDeadline;
       RequestFlush(end_lsn);
       if (GetAppendedLsn() != end_lsn) return ScheduleLazyFlush();
       is_lazy_flush_armed_.store(false);
@@ -228,15 +262,57 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     }
   }
 
-  void OnCommitPoint(Lsn commit_point) override {
+  // An overdue timer shows that this thread has not run.
+  void DetectPause(int64_t now_ns) {
+    if (now_ns - options_.lazy_flush_ns < lazy_flush_due_ns_) return;
+    pause_start_ns_ = lazy_flush_due_ns_;
+    pause_end_ns_ = now_ns;
+  }
+
+  void RecordSlowCommit(const Batch& batch, const NodeLink& last_link, int64_t now_ns) {
+    DetectPause(now_ns);
+    const storage::NodeLoad& load = last_link.GetSession().load;
+    slow_commits_.Add({.end_time_us = clock_.GetWallTimeUs(),
+                       .total_ns = now_ns - batch.request_ns,
+                       .send_wait_ns = batch.release_ns - batch.request_ns,
+                       .compute_pause_ns = pause_end_ns_ - std::max(pause_start_ns_, batch.release_ns),
+                       .node_name = last_link.GetMember().name,
+                       .node_wait_ns = load.wait_ns,
+                       .node_wait_reason = GetWaitReasonName(load.wait_reason),
+                       .journal_write_ns = load.journal_write_ns,
+                       .log_bytes = static_cast<int64_t>(GetAppendedLsn() - GetCommitPoint()),
+                       .bulk_bytes = bulk_pacer_.GetUncommittedBytes()});
+  }
+
+  void UpdateLagLimit(int64_t now_ns) {
+    if (now_ns - lag_sample_.time_ns < LagLimiter::kIntervalNs) return;
+    const LagSample start =
+        std::exchange(lag_sample_, {now_ns, bulk_pacer_.GetPacedBytes(), GetCommitPoint()});
+    // After an idle period, the averages would say nothing about what the copies can take.
+    const bool was_idle = now_ns - start.time_ns > 2 * LagLimiter::kIntervalNs;
+    bulk_pacer_.SetMaxBytesPerSecond(lag_limiter_.Update(
+        {.duration_ns = now_ns - start.time_ns,
+         .bulk_bytes = was_idle ? 0 : lag_sample_.bulk_bytes - start.bulk_bytes,
+         .committed_bytes = static_cast<int64_t>(lag_sample_.commit_point - start.commit_point),
+         .lagging_copy_bytes = replicator_.MeasureLaggingCopies()}));
+  }
+
+  void OnCommitPoint(Lsn commit_point, const NodeLink& last_link) override {
+    const int64_t now_ns = clock_.GetMonotonicNs();
+    // The oldest of the batches that commit together is the slowest.
+    const bool has_batch = !batches_.empty() && batches_.front().end_lsn <= commit_point;
+    const int64_t latency_ns = has_batch ? now_ns - batches_.front().request_ns : 0;
+    if (latency_ns >= SlowCommitLog::kMinDurationNs) RecordSlowCommit(batches_.front(), last_link, now_ns);
     commit_point_.store(commit_point, std::memory_order_release);
     {
       const std::lock_guard lock(listener_mutex_);
       for (VolumeListener* listener : listeners_) listener->OnCommitPoint(commit_point);
     }
     Notify(commit_point_changed_);
-    while (!batch_end_lsns_.empty() && batch_end_lsns_.front() <= commit_point) batch_end_lsns_.pop_front();
+    while (!batches_.empty() && batches_.front().end_lsn <= commit_point) batches_.pop_front();
     ReleaseBatchIfAllowed();
+    if (has_batch) bulk_pacer_.RecordBatch(now_ns, latency_ns, replicator_.GetStorageLoad());
+    UpdateLagLimit(now_ns);
   }
 
   void OnQuorumState(QuorumState state) override { OnQuorumState(state, true); }
@@ -290,10 +366,19 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   LogBuffer buffer_;
   Replicator replicator_;
   ReadDispatcher reader_;
-  std::unique_ptr<LogPublisher> publisher_;  // Null until a replica asks for the log.
-  std::deque<Lsn> batch_end_lsns_;           // Of the batches in flight.
+  std::unique_ptr<LogPublisher> publisher_;     // Null until a replica asks for the log.
+  std::deque<Batch> batches_;                   // Those in flight.
+  int64_t flush_request_ns_ = io::kNoDeadline;  // Of the request that no batch has served yet.
   int64_t next_batch_time_ns_ = 0;
   io::TimerId batch_timer_;
+  int64_t lazy_flush_due_ns_ = io::kNoDeadline;
+  int64_t pause_start_ns_ = 0;  // See DetectPause.
+  int64_t pause_end_ns_ = 0;
+
+  BulkPacer bulk_pacer_{*this, options_.bulk_pacing, options_.send_window_bytes* kBulkWindowFactor};
+  LagLimiter lag_limiter_{options_.min_catch_up_bulk_bytes_per_second};
+  LagSample lag_sample_;
+  SlowCommitLog slow_commits_;
 
   std::mutex wait_mutex_;
   io::ConditionVariable commit_point_changed_;

@@ -13,6 +13,8 @@ using storage::FindMember;
 using storage::Member;
 
 constexpr int64_t kRetiredChannelLifetimeNs = 30 * kSecond;
+// Above the level at which a checkpoint that keeps up ends.
+constexpr uint32_t kBacklogMemoryPercent = 90;
 
 bool HaveSameNames(const std::vector<Member>& left, const std::vector<Member>& right) {
   return left.size() == right.size() && std::all_of(left.begin(), left.end(), [&](const Member& member) {
@@ -85,6 +87,31 @@ LogPosition Replicator::GetLogPosition() const {
   return position;
 }
 
+BulkPacer::StorageLoad Replicator::GetStorageLoad() const {
+  size_t ready_count = 0;
+  bool is_shared = false;
+  for (const auto& link : links_) {
+    const storage::NodeLoad& load = link->GetSession().load;
+    ready_count += link->IsTrusted() && load.redo_memory_percent < kBacklogMemoryPercent;
+    is_shared |= load.is_shared;
+  }
+  return {.has_backlog = ready_count < storage::kWriteQuorum, .is_shared = is_shared};
+}
+
+std::optional<int64_t> Replicator::MeasureLaggingCopies() {
+  std::optional<int64_t> min_bytes;
+  for (const auto& link : links_) {
+    const Lsn flushed_lsn = link->GetSession().flushed_lsn;
+    const bool is_lagging =
+        link->GetSession().is_attached && flushed_lsn + options_.send_window_bytes < stream_.commit_point;
+    const std::optional<Lsn> start_lsn =
+        std::exchange(link->lag_start_lsn, is_lagging ? std::optional(flushed_lsn) : std::nullopt);
+    if (is_lagging && start_lsn.has_value() && flushed_lsn > *start_lsn)
+      min_bytes = std::min(min_bytes.value_or(INT64_MAX), static_cast<int64_t>(flushed_lsn - *start_lsn));
+  }
+  return min_bytes;
+}
+
 void Replicator::Release(Lsn lsn) {
   RecordActivity();
   if (lsn <= stream_.released_lsn) return;
@@ -112,14 +139,14 @@ void Replicator::OnLinkChange(NodeLink& link) {
   if (link.GetSession().is_attached && !link.IsTrusted() && !link.GetSession().is_admission_sent) {
     RequestFreshReplies();
   }
-  OnAcknowledgement();
+  OnAcknowledgement(link);
   UpdateQuorumState();
   observer_.OnLinkChange();
 }
 
-void Replicator::OnAcknowledgement() {
-  stream_.is_member_catching_up = std::ranges::any_of(links_, [&](const auto& link) {
-    const NodeLink::Session& session = link->GetSession();
+void Replicator::OnAcknowledgement(const NodeLink& link) {
+  stream_.is_member_catching_up = std::ranges::any_of(links_, [&](const auto& member_link) {
+    const NodeLink::Session& session = member_link->GetSession();
     // A node at the end of a slow connection does not know how far behind it is.
     return session.is_catching_up ||
            (session.is_attached && session.flushed_lsn + options_.send_window_bytes < stream_.commit_point);
@@ -127,7 +154,7 @@ void Replicator::OnAcknowledgement() {
   UpdateFreshToken();
   AdmitNodes();
   if (!configuration_.absent_names.empty()) RecordAbsentMembersReturn();
-  UpdateCommitPoint();
+  UpdateCommitPoint(link);
   if (IsMembershipChanging()) AdvanceMembership();
 }
 
@@ -175,7 +202,7 @@ NodeLink* Replicator::FindLink(std::string_view name) const {
   return nullptr;
 }
 
-void Replicator::UpdateCommitPoint() {
+void Replicator::UpdateCommitPoint(const NodeLink& last_link) {
   if (stream_.commit_point == stream_.released_lsn) return;
   const auto votes =
       CollectVotes([](const NodeLink& link) { return link.IsTrusted() ? link.GetSession().flushed_lsn : 0; });
@@ -194,7 +221,7 @@ void Replicator::UpdateCommitPoint() {
   progress_time_ns_ = stream_.GetNowNs();
   DiscardSentLog();
   if (stall_start_ns_.has_value()) UpdateQuorumState();
-  observer_.OnCommitPoint(commit_point);
+  observer_.OnCommitPoint(commit_point, last_link);
 }
 
 void Replicator::DiscardSentLog() {

@@ -9,6 +9,7 @@
 #include "storage_protocol/quorum.h"
 #include "volume/node_link.h"
 #include "volume/opening.h"
+#include "volume/pacing/bulk_pacer.h"
 #include "volume/replica/messages.h"
 #include "volume/volume.h"
 
@@ -22,7 +23,8 @@ class Replicator final : private NodeLink::Owner {
    public:
     // Precedes OnCommitPoint, while the buffer still holds that log.
     virtual void OnLogCommitted(Lsn start_lsn, Lsn end_lsn) = 0;
-    virtual void OnCommitPoint(Lsn commit_point) = 0;
+    // The acknowledgement of `last_link` has completed the quorum.
+    virtual void OnCommitPoint(Lsn commit_point, const NodeLink& last_link) = 0;
     virtual void OnQuorumState(QuorumState state) = 0;
     // `is_renewal_complete` is true once for each RenewLease.
     virtual void OnLease(int64_t expiry_ns, bool is_renewal_complete) = 0;
@@ -44,6 +46,9 @@ class Replicator final : private NodeLink::Owner {
   const NodeLinks& GetLinks() const { return links_; }
   const LogStream& GetStream() const { return stream_; }
   LogPosition GetLogPosition() const;
+  BulkPacer::StorageLoad GetStorageLoad() const;
+  // Returns LagLimiter::Interval::lagging_copy_bytes for the time since the last call.
+  std::optional<int64_t> MeasureLaggingCopies();
   // Sends the log through `lsn`, which must be the end of an entry.
   void Release(Lsn lsn);
   // Log that has committed is kept for slower nodes only as long as the buffer is within this limit.
@@ -58,7 +63,7 @@ class Replicator final : private NodeLink::Owner {
   storage::AttachRequest MakeAttachRequest(uint64_t boot_id, bool creates_copy) override;
   bool HasTrustedQuorum() const override;
   void OnLinkChange(NodeLink& link) override;
-  void OnAcknowledgement() override;
+  void OnAcknowledgement(const NodeLink& link) override;
   void OnHigherEpoch() override;
   void OnNotice(const rpc::Message& message) override;
 
@@ -67,7 +72,7 @@ class Replicator final : private NodeLink::Owner {
   NodeLink* FindLink(std::string_view name) const;
   void CloseLinks();
 
-  void UpdateCommitPoint();
+  void UpdateCommitPoint(const NodeLink& last_link);
   void DiscardSentLog();
   void RequestFreshReplies();
   void UpdateFreshToken();

@@ -16,6 +16,9 @@ namespace tusker::volume {
 
 using page::kMaxRedoBytes;
 
+class BulkPacer;
+class SlowCommitLog;
+
 enum class QuorumState : uint8_t {
   kAvailable,
   kStalled,  // The write quorum is unreachable, for less than commit_timeout so far.
@@ -91,6 +94,10 @@ class Volume {
   virtual void SetLogBufferLimit(int64_t limit_bytes) = 0;
   // With more `cores`, the log is sent in more and smaller batches, which shortens commits.
   virtual void SetCpuLimit(double /*cores*/) {}
+
+  // Both are null unless the volume commits to storage nodes.
+  virtual BulkPacer* GetBulkPacer() { return nullptr; }
+  virtual const SlowCommitLog* GetSlowCommitLog() const { return nullptr; }
 
   // RemoveListener waits for calls in progress.
   virtual void AddListener(VolumeListener* listener) = 0;

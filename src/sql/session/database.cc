@@ -7,6 +7,7 @@
 #include "sql/session/notifications/pending_notifications.h"
 #include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/session_tables.h"
+#include "sql/session/slow_commit_table.h"
 #include "sql/session/temporary_schema_reaper.h"
 
 namespace tusker::sql {
@@ -37,6 +38,7 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
       temporary_schema_reaper_(std::make_unique<TemporarySchemaReaper>(*this, timer_loop)) {
   RegisterFunctions(GetNotificationFunctions());
   RegisterSessionTables(catalog);
+  RegisterSlowCommitTable(catalog);
   RegisterMonitoringTables(catalog);
   RegisterCheckFunction();
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);

@@ -330,12 +330,35 @@ void VolumeCopy::Advance() {
 }
 
 void VolumeCopy::AppendEarlyFrames() {
-  while (!early_frames_.IsEmpty() && !is_copying_pages_) {
+  const LogWaitReason reason = AppendFramesUntilBlocked();
+  log_wait_.Update(reason, context_.fibers.GetNowNs(), stream_end_lsn_);
+}
+
+LogWaitReason VolumeCopy::AppendFramesUntilBlocked() {
+  while (!early_frames_.IsEmpty()) {
     const Lsn end_lsn = stored_.GetLog().GetEndLsn();
-    if (early_frames_.GetFirstLsn() > end_lsn || !HasRoomForFrames() || ThrottleNextFrame()) return;
+    if (is_copying_pages_ || early_frames_.GetFirstLsn() > end_lsn) return LogWaitReason::kGap;
+    if (!HasRoomForFrames()) {
+      if (stored_.GetRedoBytes() >= GetRedoLimitBytes()) return LogWaitReason::kRedoMemory;
+      return is_waiting_for_journal_ ? LogWaitReason::kJournalSpace : LogWaitReason::kJournalQueue;
+    }
+    if (ThrottleNextFrame()) return LogWaitReason::kRateLimit;
     if (std::string frame = early_frames_.TakeFirstFrom(end_lsn); !frame.empty())
       AppendFrame(std::move(frame));
   }
+  return LogWaitReason::kNone;
+}
+
+NodeLoad VolumeCopy::DescribeLoad() const {
+  // The volume's limit falls as it fills the node's memory. This is where the two would meet.
+  const int64_t redo_bytes = stored_.GetRedoBytes();
+  const int64_t max_redo_bytes =
+      (GetRedoLimitBytes() + kMaxRedoPerFreeByte * redo_bytes) / (1 + kMaxRedoPerFreeByte);
+  NodeLoad load{.redo_memory_percent = static_cast<uint32_t>(100 * redo_bytes / (max_redo_bytes + 1)),
+                .is_shared = context_.log_sharing.IsShared(context_.fibers.GetNowNs()),
+                .journal_write_ns = context_.journal->GetRecentWriteNs()};
+  log_wait_.DescribeWait(acknowledged_lsn_, load);
+  return load;
 }
 
 bool VolumeCopy::ThrottleNextFrame() {
@@ -395,17 +418,19 @@ void VolumeCopy::SendAcknowledgement() {
   const std::shared_ptr<rpc::Channel> channel = GetWriterChannel();
   if (channel == nullptr || IsShuttingDown()) return;
   const FrameLog& log = stored_.GetLog();
+  const NodeLoad load = DescribeLoad();
   acknowledged_lsn_ = log.GetFlushedLsn();
   const bool needs_resend = NeedsResend();
-  channel->Send(AcknowledgementMessage{
-      .flushed_lsn = acknowledged_lsn_,
-      .received_lsn = log.GetEndLsn(),
-      .token = token_,
-      .trust = GetTrust(),
-      .is_catching_up = GetGapEnd() > log.GetEndLsn() || IsArchiveBehind(),
-      .needs_commit_point = stream_end_lsn_ > log.GetEndLsn() && !HasRoomForFrames(),
-      .needs_resend = needs_resend,
-      .has_dropped_frames = needs_resend && std::exchange(has_dropped_frames_, false)});
+  channel->Send(
+      AcknowledgementMessage{.flushed_lsn = acknowledged_lsn_,
+                             .received_lsn = log.GetEndLsn(),
+                             .token = token_,
+                             .trust = GetTrust(),
+                             .is_catching_up = GetGapEnd() > log.GetEndLsn() || IsArchiveBehind(),
+                             .needs_commit_point = stream_end_lsn_ > log.GetEndLsn() && !HasRoomForFrames(),
+                             .needs_resend = needs_resend,
+                             .has_dropped_frames = needs_resend && std::exchange(has_dropped_frames_, false),
+                             .load = load});
   channel->Flush();
 }
 

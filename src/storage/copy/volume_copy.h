@@ -9,6 +9,7 @@
 #include "common/token_bucket.h"
 #include "rpc/channel.h"
 #include "storage/copy/log_spool.h"
+#include "storage/copy/log_wait_timer.h"
 #include "storage/copy/stored_volume.h"
 
 namespace tusker::storage {
@@ -123,6 +124,9 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool HasDamagedPages() const { return stored_.GetPages().GetDamagedPages().GetDamagedCount() > 0; }
   void ScheduleAcknowledgement();
   void SendAcknowledgement();
+  // Returns kNone once no frame is left.
+  LogWaitReason AppendFramesUntilBlocked();
+  NodeLoad DescribeLoad() const;
   int64_t GetRedoLimitBytes() const;
   bool IsCheckpointDue() const;
   bool IsCheckpointSmall() const;
@@ -151,6 +155,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool has_dropped_frames_ = false;  // See AcknowledgementMessage.
   LogSpool spool_{context_, stored_, early_frames_};
 
+  LogWaitTimer log_wait_;
   TokenBucket log_rate_;
   bool is_throttled_ = false;
   bool is_waiting_for_journal_ = false;

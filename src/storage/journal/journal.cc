@@ -149,7 +149,11 @@ bool Journal::WriteBatch(const BatchHeader& header) {
   while (!fibers_.IsStopping()) {
     const int64_t start_ns = fibers_.GetNowNs();
     const absl::Status status = TryWriteBatch(batch);
-    if (const int64_t elapsed_ns = fibers_.GetNowNs() - start_ns; elapsed_ns > kSlowWriteNs) {
+    const int64_t elapsed_ns = fibers_.GetNowNs() - start_ns;
+    previous_write_ns_ = start_ns - last_write_end_ns_ < kMillisecond ? last_write_ns_ : 0;
+    last_write_ns_ = elapsed_ns;
+    last_write_end_ns_ = start_ns + elapsed_ns;
+    if (elapsed_ns > kSlowWriteNs) {
       LogWarning("a journal write of {} bytes at offset {} took {} ms", batch.size(), offset_,
                  elapsed_ns / kMillisecond);
     }

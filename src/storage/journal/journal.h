@@ -49,6 +49,8 @@ class Journal {
   int64_t GetQueuedBytes() const { return queued_bytes_; }
   uint64_t GetBatchCount() const { return batch_count_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
+  // The duration of the last two writes. A record waits for the one in flight, and for its own.
+  int64_t GetRecentWriteNs() const { return last_write_ns_ + previous_write_ns_; }
   bool IsDiskFull() const { return is_disk_full_; }
   // The disk has left the current batch unfinished for longer than a working one takes.
   bool IsStalled() const;
@@ -116,6 +118,9 @@ class Journal {
   bool is_disk_full_ = false;
   uint64_t batch_count_ = 0;
   uint64_t written_bytes_ = 0;
+  int64_t last_write_end_ns_ = 0;
+  int64_t last_write_ns_ = 0;
+  int64_t previous_write_ns_ = 0;  // Zero if the journal was idle between the two.
 };
 
 }  // namespace tusker::storage

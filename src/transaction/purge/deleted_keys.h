@@ -14,7 +14,7 @@ class DeletedKeys {
  public:
   void Add(TreeId tree, std::string_view key);
   // See VersionWriter::PurgeDeleted.
-  void Purge(VersionWriter& writer, const Snapshot& horizon);
+  void Purge(VersionWriter& writer, const Snapshot& horizon, VersionWriter::PaceFunction pace);
 
  private:
   struct Key {

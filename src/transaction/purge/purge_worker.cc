@@ -6,6 +6,7 @@
 
 #include "common/fault_injection.h"
 #include "io/fiber.h"
+#include "io/wait_event.h"
 #include "transaction/engine_core.h"
 
 namespace tusker::transaction {
@@ -19,6 +20,8 @@ constexpr size_t kDropPageCount = 64;
 constexpr TransactionId kFinishedLimitStep = 16384;
 
 }  // namespace
+
+PurgeWorker::PurgeWorker(EngineCore& core) : core_(core), pacer_(core.volume, core.purge_signal) {}
 
 void PurgeWorker::Run() {
   WakeSignal& signal = core_.purge_signal;
@@ -54,6 +57,7 @@ void PurgeWorker::WaitUntilIdle() {
 
 void PurgeWorker::WaitIfOverloaded() {
   if (!is_overloaded_.load(std::memory_order_relaxed)) return;
+  const io::WaitEventScope wait(io::WaitEvent::kPurge);
   const int64_t deadline_ns = io::GetMonotonicNs() + kSecond;  // Purge may be waiting for storage.
   std::unique_lock lock(idle_mutex_);
   while (is_overloaded_.load() && io::GetMonotonicNs() < deadline_ns)
@@ -147,7 +151,10 @@ std::optional<TransactionId> PurgeWorker::PurgeLogs() {
       io::YieldIfNeeded();
     }
   }
-  deleted_keys.Purge(core_.writer, horizon_);
+  deleted_keys.Purge(core_.writer, horizon_, [this](size_t byte_count) {
+    // While it is overloaded, writers wait for purge.
+    if (!is_overloaded_.load(std::memory_order_relaxed)) pacer_.Pace(byte_count);
+  });
 
   std::optional<TransactionId> oldest_writer;
   for (const LogScan& scan : scans) {

@@ -13,6 +13,7 @@
 #include "transaction/purge/garbage.h"
 #include "transaction/purge/purge_throttle.h"
 #include "transaction/version/undo_logs.h"
+#include "transaction/write_pacing.h"
 #include "volume/volume.h"
 
 namespace tusker::transaction {
@@ -21,7 +22,7 @@ struct EngineCore;
 
 class PurgeWorker final : public volume::VolumeListener {
  public:
-  explicit PurgeWorker(EngineCore& core) : core_(core) {}
+  explicit PurgeWorker(EngineCore& core);
 
   // Runs on a fiber until the purge signal is stopped.
   void Run();
@@ -57,6 +58,7 @@ class PurgeWorker final : public volume::VolumeListener {
   bool PrepareToSleep();
 
   EngineCore& core_;
+  BackgroundPacer pacer_;
   TransactionId next_collection_id_ = 0;
   Snapshot horizon_;
   std::array<UndoCursor, kShardCount> cursors_;

@@ -6,6 +6,8 @@
 
 namespace tusker::transaction {
 
+RollbackWorker::RollbackWorker(EngineCore& core) : core_(core), pacer_(core.volume, signal_) {}
+
 void RollbackWorker::Enqueue(TransactionId id, UndoPointer last_record) {
   core_.transaction_memory.Add(sizeof(Job));
   {
@@ -57,7 +59,8 @@ void RollbackWorker::RunJobs() {
 void RollbackWorker::Undo(const UndoRecord& record) {
   // A tree that the transaction created is dropped as a whole.
   if (record.Has(UndoRecord::kCoversRange) && core_.garbage.WasCreatedBy(record.tree, record.writer)) return;
-  core_.writer.UndoAborted(record, [this] { return signal_.IsStopped(); });
+  core_.writer.UndoAborted(
+      record, [this] { return signal_.IsStopped(); }, [this](size_t byte_count) { pacer_.Pace(byte_count); });
 }
 
 Lsn RollbackWorker::FlushRollback() {

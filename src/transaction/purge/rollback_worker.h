@@ -6,6 +6,7 @@
 
 #include "transaction/version/undo_logs.h"
 #include "transaction/wake_signal.h"
+#include "transaction/write_pacing.h"
 
 namespace tusker::transaction {
 
@@ -13,7 +14,7 @@ struct EngineCore;
 
 class RollbackWorker {
  public:
-  explicit RollbackWorker(EngineCore& core) : core_(core) {}
+  explicit RollbackWorker(EngineCore& core);
 
   // Thread-safe, and never parks. The transaction's outcome is kAborted.
   void Enqueue(TransactionId id, UndoPointer last_record);
@@ -38,6 +39,7 @@ class RollbackWorker {
 
   EngineCore& core_;
   WakeSignal signal_;
+  BackgroundPacer pacer_;
   std::mutex mutex_;
   std::deque<Job> jobs_;  // Guarded by mutex_. The front one stays while it runs.
 };

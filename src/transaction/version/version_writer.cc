@@ -12,6 +12,7 @@
 #include "common/error.h"
 #include "common/fault_injection.h"
 #include "io/fiber.h"
+#include "transaction/write_pacing.h"
 
 namespace tusker::transaction {
 namespace {
@@ -226,7 +227,8 @@ void VersionWriter::RevertWhile(TreeId tree, std::string_view key, HeaderPredica
 }
 
 void VersionWriter::RevertRange(const UndoRecord& record, HeaderPredicate should_revert,
-                                absl::FunctionRef<bool()> should_stop, std::optional<std::string>* last_key) {
+                                absl::FunctionRef<bool()> should_stop, PaceFunction pace,
+                                std::optional<std::string>* last_key) {
   CountRarePath("transaction.range_rollback");
   const btree::Tree tree(pool_, record.tree);
   btree::Cursor cursor(tree, buffer::AccessHint::kScan);
@@ -250,6 +252,7 @@ void VersionWriter::RevertRange(const UndoRecord& record, HeaderPredicate should
       }
       editor.Commit();
       if (index == first_index) RevertWhile(record.tree, keys[index++], should_revert);
+      pace((index - first_index) * EstimateBatchedWriteBytes(keys[first_index].size(), 0));
       io::YieldIfNeeded();
     }
     io::YieldIfNeeded();
@@ -257,7 +260,7 @@ void VersionWriter::RevertRange(const UndoRecord& record, HeaderPredicate should
 }
 
 void VersionWriter::UndoActive(UndoPointer pointer, const UndoRecord& record,
-                               std::optional<std::string>& last_key) {
+                               std::optional<std::string>& last_key, PaceFunction pace) {
   const auto is_recorded_version = [&](const VersionHeader& header) {
     if (header.writer != record.writer) return false;
     if (record.Has(UndoRecord::kHasPrevious))
@@ -266,23 +269,26 @@ void VersionWriter::UndoActive(UndoPointer pointer, const UndoRecord& record,
   };
   if (record.Has(UndoRecord::kCoversRange)) {
     RevertRange(
-        record, is_recorded_version, [] { return false; }, &last_key);
+        record, is_recorded_version, [] { return false; }, pace, &last_key);
   } else {
     RevertWhile(record.tree, record.key, is_recorded_version);
+    pace(EstimateWriteBytes(record.key.size(), 0));
   }
 }
 
-void VersionWriter::UndoAborted(const UndoRecord& record, absl::FunctionRef<bool()> should_stop) {
+void VersionWriter::UndoAborted(const UndoRecord& record, absl::FunctionRef<bool()> should_stop,
+                                PaceFunction pace) {
   const auto is_aborted = [this](const VersionHeader& header) { return IsAborted(header); };
   if (record.Has(UndoRecord::kCoversRange)) {
-    RevertRange(record, is_aborted, should_stop);
+    RevertRange(record, is_aborted, should_stop, pace);
   } else {
     RevertWhile(record.tree, record.key, is_aborted);
+    pace(EstimateWriteBytes(record.key.size(), 0));
   }
 }
 
-void VersionWriter::PurgeDeleted(TreeId tree, std::span<const std::string_view> keys,
-                                 const Snapshot& horizon) {
+void VersionWriter::PurgeDeleted(TreeId tree, std::span<const std::string_view> keys, const Snapshot& horizon,
+                                 PaceFunction pace) {
   // After a long snapshot the leaves are cold, and one read at a time would be slower than the writers are.
   constexpr size_t kReadAheadCount = 32;
   size_t prefetched_count = 0;
@@ -291,6 +297,7 @@ void VersionWriter::PurgeDeleted(TreeId tree, std::span<const std::string_view> 
     if (prefetched_count < index) prefetched_count = index + kReadAheadCount;
     for (; prefetched_count < std::min(index + kReadAheadCount, keys.size()); ++prefetched_count)
       btree::Tree(pool_, tree).PrefetchLeaf(keys[prefetched_count]);
+    const size_t first_index = index;
     buffer::OverflowDisposal disposal(pool_);
     btree::EntryEditor editor(btree::Tree(pool_, tree), keys[index]);
     for (bool is_same_leaf = true; is_same_leaf;) {
@@ -308,6 +315,7 @@ void VersionWriter::PurgeDeleted(TreeId tree, std::span<const std::string_view> 
     }
     editor.Commit();
     disposal.FreePages();
+    pace((index - first_index) * EstimateBatchedWriteBytes(keys[first_index].size(), 0));
   }
 }
 

@@ -58,15 +58,20 @@ class VersionWriter {
   // Write, because the key exists in any version or the row is large.
   size_t InsertCovered(const WriteOrigin& origin, TreeId tree, std::span<const Entry> entries);
 
+  // Receives the estimated log of each step, while no latch is held. May park.
+  using PaceFunction = absl::FunctionRef<void(size_t byte_count)>;
+
   // Takes back what `record` stands for, for a writer that is still active. Its later records must be undone.
   // For a range, `last_key` receives the highest key that it may have removed, also if it throws.
-  void UndoActive(UndoPointer pointer, const UndoRecord& record, std::optional<std::string>& last_key);
+  void UndoActive(UndoPointer pointer, const UndoRecord& record, std::optional<std::string>& last_key,
+                  PaceFunction pace);
   // The same for an aborted writer, in any order and any number of times. A long range ends early once
   // `should_stop` returns true.
-  void UndoAborted(const UndoRecord& record, absl::FunctionRef<bool()> should_stop);
+  void UndoAborted(const UndoRecord& record, absl::FunctionRef<bool()> should_stop, PaceFunction pace);
 
   // Removes those of the entries that hold a delete which every snapshot sees. `keys` ascend.
-  void PurgeDeleted(TreeId tree, std::span<const std::string_view> keys, const Snapshot& horizon);
+  void PurgeDeleted(TreeId tree, std::span<const std::string_view> keys, const Snapshot& horizon,
+                    PaceFunction pace);
 
   // Makes purge's newest horizon known. A rollback needs it for a delete that purge has already passed over.
   void PublishHorizon(const Snapshot& horizon);
@@ -80,7 +85,8 @@ class VersionWriter {
   size_t CountReusableOverflowBytes(const WriteOrigin& origin, const WriteRequest& request) const;
   void RevertWhile(TreeId tree, std::string_view key, HeaderPredicate should_revert);
   void RevertRange(const UndoRecord& record, HeaderPredicate should_revert,
-                   absl::FunctionRef<bool()> should_stop, std::optional<std::string>* last_key = nullptr);
+                   absl::FunctionRef<bool()> should_stop, PaceFunction pace,
+                   std::optional<std::string>* last_key = nullptr);
   void RevertNewest(btree::EntryEditor& editor);
   void WriteVersion(btree::EntryEditor& editor, const WriteOrigin& origin, const WriteRequest& request,
                     std::string_view inline_row, buffer::PendingOverflow* new_overflow);
