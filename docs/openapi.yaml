@@ -275,6 +275,12 @@ paths:
     post:
       summary: Kill the compute. The reply follows its exit, and its successor starts by itself.
       responses: *responses
+  /v1/receipts/{hash}:
+    parameters:
+      - {name: hash, in: path, required: true, description: The hexadecimal SHA-256 of an Idempotency-Key., schema: {type: string}}
+    get:
+      summary: Say whether a change of the last hour `is_applied`, without making it
+      responses: *responses
   /v1/tokens:
     get:
       summary: List the scoped tokens, without their secrets

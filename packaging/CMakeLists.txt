@@ -7,7 +7,7 @@ foreach(unit storage controller agent gateway@)
   install(FILES ${output} DESTINATION lib/systemd/system)
 endforeach()
 
-install(DIRECTORY examples ${PROJECT_SOURCE_DIR}/docs DESTINATION share/tusker)
+install(DIRECTORY dashboards examples ${PROJECT_SOURCE_DIR}/docs DESTINATION share/tusker)
 install(FILES alerts.yml DESTINATION share/tusker/examples)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/tusker)
 

@@ -1,4 +1,4 @@
-# Example alert rules for Prometheus. docs/operations.md describes the metrics endpoints.
+# Example alert rules for Prometheus. docs/monitoring.md describes the metrics endpoints.
 groups:
   - name: tusker
     rules:
@@ -77,3 +77,42 @@ groups:
         expr: tusker_gateway_connections / tusker_gateway_max_connections > 0.8
         annotations:
           summary: "Gateway {{ $labels.instance }} is near its connection limit."
+      - alert: TuskerSlowStatements
+        expr: histogram_quantile(0.99, rate(tusker_compute_statement_seconds_bucket[2m])) > 0.5 and rate(tusker_compute_statement_seconds_count[2m]) > 10
+        for: 2m
+        annotations:
+          summary: "The p99 of {{ $labels.database }} is above 500 ms; `tusker top` shows its main wait."
+      - alert: TuskerLockWaits
+        expr: rate(tusker_compute_wait_seconds_total{wait="Lock:object"}[2m]) > 5 and on (database) tusker_compute_oldest_transaction_seconds > 30
+        for: 1m
+        annotations:
+          summary: "Sessions of {{ $labels.database }} wait for locks; `tusker db sessions` lists the holder first."
+      - alert: TuskerCpuLimitAtMaxUnits
+        expr: rate(tusker_compute_cpu_throttled_seconds_total[2m]) > 0.1 and tusker_compute_units >= tusker_compute_max_units
+        for: 2m
+        annotations:
+          summary: "Database {{ $labels.database }} needs more CPU than its max_units allow."
+      - alert: TuskerServerErrors
+        expr: rate(tusker_compute_errors_total{class=~"08|53|58|XX"}[2m]) > 0.1
+        for: 1m
+        annotations:
+          summary: "Statements of {{ $labels.database }} fail with SQLSTATE class {{ $labels.class }}."
+      - alert: TuskerQuotaNearlyFull
+        expr: tusker_compute_storage_used_bytes / tusker_compute_storage_quota_bytes > 0.9
+        for: 5m
+        annotations:
+          summary: "Database {{ $labels.database }} uses over 90% of its storage quota."
+      - alert: TuskerSlowDisk
+        expr: histogram_quantile(0.99, rate(tusker_storage_flush_seconds_bucket[2m])) > 0.05
+        for: 5m
+        annotations:
+          summary: "Journal flushes on {{ $labels.instance }} have a p99 above 50 ms."
+      - alert: TuskerDiskNearlyFull
+        expr: tusker_disk_available_bytes / tusker_disk_capacity_bytes < 0.1
+        for: 5m
+        annotations:
+          summary: "The data directory of {{ $labels.instance }} has under 10% of free space."
+      - alert: TuskerCertificateExpires
+        expr: tusker_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        annotations:
+          summary: "{{ $labels.path }}, as {{ $labels.instance }} loaded it, expires within 30 days."

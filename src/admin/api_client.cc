@@ -24,6 +24,10 @@ constexpr size_t kIdempotencyKeyBytes = 16;
 constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
 constexpr size_t kMaxNameBytes = 63;
 constexpr char kPendingSuffix[] = ".pending";
+constexpr char kChangeSuffix[] = ".change";
+// A change without a receipt has certainly not been made if its age is between these.
+constexpr std::chrono::minutes kMaxChangeDelay{5};
+constexpr std::chrono::hours kReceiptRetention{1};
 
 std::string GetUnqualifiedName(const std::string& reference) {
   return reference.substr(0, reference.find('.'));
@@ -150,6 +154,7 @@ std::string ApiClient::SaveUrl(const std::string& name, const json& reply) {
   std::string url = reply.at("url");
   WritePrivateFile(GetUrlPath(name), url);
   std::filesystem::remove(GetUrlPath(name, kPendingSuffix));
+  std::filesystem::remove(GetUrlPath(name, kChangeSuffix));
   return url;
 }
 
@@ -172,7 +177,33 @@ json ApiClient::RequestCreation(const std::string& path, const json& settings) {
   return reply;
 }
 
+void ApiClient::RecoverUrlChange(const std::string& name, int64_t timeout_ns) {
+  const std::string change_path = GetUrlPath(name, kChangeSuffix);
+  if (name.size() > kMaxNameBytes || !std::filesystem::exists(change_path)) return;
+  const DirectoryLock lock(std::filesystem::path(change_path).parent_path().string());
+  if (!std::filesystem::exists(change_path)) return;  // Its own command has finished it.
+  const json change = json::parse(ReadTextFile(change_path));
+  const auto age =
+      std::filesystem::file_time_type::clock::now() - std::filesystem::last_write_time(change_path);
+  const std::string key = change.at("key");
+  // A controller of an older release refuses the request.
+  const auto receipt = Send("GET", "/v1/receipts/" + EncodeHex(ComputeSha256(key)), nullptr, "", timeout_ns);
+  if (IsRefusal(receipt) || !ParseReply(receipt).at("is_applied")) {
+    if (IsRefusal(receipt) || age < kMaxChangeDelay || age > kReceiptRetention)
+      return fmt::print(
+          stderr, "warning: the outcome of an unfinished password change or rename of \"{}\" is unknown\n",
+          name);
+    std::filesystem::remove(change_path);
+  } else if (change.contains("new_name")) {
+    RenameSavedUrl(change.at("name"), change.at("new_name"));
+  } else if (const auto response = Send("POST", GetDatabasePath(name) + "/password", nullptr, key);
+             !IsRefusal(response)) {
+    SaveUrl(name, ParseReply(response));
+  }
+}
+
 void ApiClient::RecoverUrl(const std::string& name, int64_t timeout_ns) {
+  RecoverUrlChange(name, timeout_ns);
   const std::string pending_path = GetUrlPath(name, kPendingSuffix);
   if (name.size() > kMaxNameBytes || !std::filesystem::exists(pending_path)) return;
   const json requests = json::parse(ReadTextFile(pending_path));
@@ -240,12 +271,17 @@ json ApiClient::WaitForSeeding(const json& reply) {
 std::string ApiClient::RotatePassword(const std::string& name) {
   const std::string key = GenerateIdempotencyKey();
   const auto request_change = [&] {
-    return ParseReply(Send("POST", GetDatabasePath(name) + "/password", nullptr, key));
+    const service::HttpResponse response = Send("POST", GetDatabasePath(name) + "/password", nullptr, key);
+    std::error_code ignored;
+    if (IsRefusal(response)) std::filesystem::remove(GetUrlPath(name, kChangeSuffix), ignored);
+    return ParseReply(response);
   };
   // The commands of this machine save their URLs in the order of their changes.
   const std::filesystem::path directory = std::filesystem::path(GetUrlPath(name)).parent_path();
   std::filesystem::create_directories(directory);
   std::optional<DirectoryLock> lock(std::in_place, directory.string());
+  if (name.size() <= kMaxNameBytes)
+    WritePrivateFile(GetUrlPath(name, kChangeSuffix), json{{"key", key}}.dump());
   json reply = request_change();
   std::string url = SaveUrl(name, reply);
   lock.reset();
@@ -266,8 +302,8 @@ std::string ApiClient::GetSavedUrl(const std::string& name) {
     RecoverUrl(name, is_saved ? kProbeTimeoutNs : kDefaultTimeoutNs);
   } catch (const std::runtime_error& error) {
     if (!is_saved) throw;
-    fmt::print(stderr, "warning: an unfinished command may have created a newer database \"{}\": {}\n", name,
-               error.what());
+    fmt::print(stderr, "warning: an unfinished command may have changed the URL of database \"{}\": {}\n",
+               name, error.what());
   }
   if (!std::filesystem::exists(GetUrlPath(name))) {
     throw std::runtime_error(fmt::format(
@@ -300,27 +336,47 @@ void ApiClient::DropDatabase(const std::string& reference, bool purges, bool acc
   }
 }
 
-void ApiClient::RepeatUntilHandedOver(const std::string& path, const json& body) {
+service::HttpResponse ApiClient::RepeatUntilHandedOver(const std::string& path, const json& body,
+                                                       const std::string& key) {
   // Each attempt holds new transactions for a moment, so attempts become rare.
   for (int64_t delay_ns = 200 * kMillisecond;; delay_ns = std::min(2 * delay_ns, 5 * kSecond)) {
-    const json reply = Call("POST", path, body);
-    if (!reply.contains("waiting_for")) return;
+    service::HttpResponse response = Send("POST", path, body, key.empty() ? GenerateIdempotencyKey() : key);
+    const json reply = IsRefusal(response) ? json() : ParseReply(response);
+    if (!reply.contains("waiting_for")) return response;
     fmt::print(stderr, "waiting: {}\n", reply.value("waiting_for", ""));
     io::SleepFor(delay_ns);
   }
 }
 
 void ApiClient::MoveDatabase(const std::string& name, const std::string& host) {
-  RepeatUntilHandedOver(GetDatabasePath(name) + "/move", {{"host", host}});
+  ParseReply(RepeatUntilHandedOver(GetDatabasePath(name) + "/move", {{"host", host}}));
 }
 
 void ApiClient::RenameDatabase(const std::string& name, const std::string& new_name) {
   RecoverUrl(name);
-  RepeatUntilHandedOver(GetDatabasePath(name) + "/rename", {{"name", new_name}});
-  if (!std::filesystem::exists(GetUrlPath(name))) return;
-  const std::string url = ReadTextFile(GetUrlPath(name));
-  WritePrivateFile(GetUrlPath(new_name), service::ReplaceDatabaseName(url, new_name));
-  std::filesystem::remove(GetUrlPath(name));
+  const std::string key = GenerateIdempotencyKey();
+  const bool has_url =
+      std::max(name.size(), new_name.size()) <= kMaxNameBytes && std::filesystem::exists(GetUrlPath(name));
+  std::vector<std::string> change_paths;
+  if (has_url) change_paths = {GetUrlPath(name, kChangeSuffix), GetUrlPath(new_name, kChangeSuffix)};
+  RecoverUrlChange(new_name, kDefaultTimeoutNs);
+  for (const std::string& path : change_paths)
+    WritePrivateFile(path, json{{"key", key}, {"name", name}, {"new_name", new_name}}.dump());
+  const service::HttpResponse response =
+      RepeatUntilHandedOver(GetDatabasePath(name) + "/rename", {{"name", new_name}}, key);
+  if (has_url && !IsRefusal(response)) RenameSavedUrl(name, new_name);
+  for (const std::string& path : change_paths) std::filesystem::remove(path);
+  ParseReply(response);
+}
+
+void ApiClient::RenameSavedUrl(const std::string& name, const std::string& new_name) {
+  if (std::filesystem::exists(GetUrlPath(name))) {
+    WritePrivateFile(GetUrlPath(new_name),
+                     service::ReplaceDatabaseName(ReadTextFile(GetUrlPath(name)), new_name));
+    std::filesystem::remove(GetUrlPath(name));
+  }
+  std::filesystem::remove(GetUrlPath(name, kChangeSuffix));
+  std::filesystem::remove(GetUrlPath(new_name, kChangeSuffix));
 }
 
 std::string ApiClient::UndropDatabase(const std::string& reference) {

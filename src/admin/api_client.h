@@ -71,7 +71,13 @@ class ApiClient {
   // a file until the URL is saved, and RecoverUrl repeats a request that was left there.
   nlohmann::json RequestCreation(const std::string& path, const nlohmann::json& settings);
   void RecoverUrl(const std::string& name, int64_t timeout_ns = kDefaultTimeoutNs);
-  void RepeatUntilHandedOver(const std::string& path, const nlohmann::json& body);
+  // Returns the last response. Without `key`, each attempt has a new idempotency key.
+  service::HttpResponse RepeatUntilHandedOver(const std::string& path, const nlohmann::json& body,
+                                              const std::string& key = "");
+  // A password change or a rename is kept in a file likewise. This updates the saved URL if the controller
+  // has applied it.
+  void RecoverUrlChange(const std::string& name, int64_t timeout_ns);
+  void RenameSavedUrl(const std::string& name, const std::string& new_name);
   std::string SaveUrl(const std::string& name, const nlohmann::json& reply);
   std::string GetUrlPath(const std::string& name, const std::string& suffix = ".url") const;
   std::string GetDroppedUrlPath(const std::string& name, const nlohmann::json& reply) const;

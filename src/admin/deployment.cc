@@ -206,9 +206,8 @@ class MachineWriter {
     for (int port = kFirstGatewayPeerPort; port < kFirstGatewayPeerPort + machine_.gateway_count; ++port) {
       start_script_ += fmt::format(
           "start_node gateway-{1} tusker-gateway --config {2} --name {0}-{1} --peer-listen {0}:{1} "
-          "--data-dir {3}/gateway-{1} --metrics-listen 127.0.0.1:{4}\n",
-          machine_.host, port, GetInstalledPath("gateway.toml"), list_.data_directory,
-          port + kMetricsPortOffset);
+          "--data-dir {3}/gateway-{1} --metrics-port-offset {4}\n",
+          machine_.host, port, GetInstalledPath("gateway.toml"), list_.data_directory, kMetricsPortOffset);
     }
   }
 

@@ -21,7 +21,10 @@ void AddActivitySamples(const std::string& database_name, const control::Compute
   add_sample("tusker_compute_cpu_throttled_seconds_total",
              static_cast<double>(activity.throttled_ns) / kSecond);
   add_sample("tusker_compute_log_bytes_total", activity.log_bytes);
-  for (const auto& [error_class, count] : activity.error_counts)
+  std::map<std::string, uint64_t> error_counts(activity.error_counts.begin(), activity.error_counts.end());
+  // An alert reads these, and would miss the errors with which a counter first appears.
+  for (const char* error_class : {"08", "53", "58", "XX"}) error_counts.try_emplace(error_class);
+  for (const auto& [error_class, count] : error_counts)
     samples.push_back(
         {"tusker_compute_errors_total", static_cast<double>(count), {label, {"class", error_class}}});
   for (const auto& [wait, seconds] : activity.wait_seconds)

@@ -217,6 +217,7 @@ void PrintStatus(Context& context) {
 
 void DrainNode(Context& context, const std::string& name) {
   context.GetApi().Call("PATCH", admin::ApiClient::GetNodePath(name), {{"is_draining", true}});
+  std::string reported_wait;
   for (int reported_count = 0;; io::SleepFor(200 * kMillisecond)) {
     const json reply = context.GetApi().Call("GET", "/v1/nodes");
     int database_count = 0;
@@ -224,6 +225,9 @@ void DrainNode(Context& context, const std::string& name) {
     for (const json& node : reply.at("nodes")) {
       if (node.at("name") != name) continue;
       database_count = node.value("database_count", 0);
+      if (const std::string wait = node.value("waiting_for", "");
+          !wait.empty() && std::exchange(reported_wait, wait) != wait)
+        fmt::print(stderr, "waiting: {}\n", wait);
       has_unreported_usage = node.value("has_unreported_usage", false);
     }
     if (database_count == 0 && !has_unreported_usage) return;

@@ -106,6 +106,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
   };
   static const Route kRoutes[] = {
       {"GET", "/v1/leader", &Api::ConfirmLeader},
+      {"GET", "/v1/receipts/*", &Api::CheckReceipt},
       {"GET", "/v1/nodes", &Api::ListNodes},
       {"POST", "/v1/nodes", &Api::AddStorageNode, false, "name zone address"},
       {"PATCH", "/v1/nodes/*", &Api::DrainNode, false, "is_draining"},
@@ -200,6 +201,11 @@ absl::Status Api::LoadReceipt(const service::HttpRequest& request, Call& call) {
       EncodeHex(ComputeHmacSha256(cluster_key_, "password" + call.receipt.salt + request.idempotency_key)
                     .substr(0, kSecretBytes));
   return absl::OkStatus();
+}
+
+Api::Result Api::CheckReceipt(const Call& call) {
+  TUSKER_ASSIGN_OR_RETURN(const std::optional<Receipt> receipt, store_.FindReceipt(call.arguments[0]));
+  return json{{"is_applied", receipt.has_value()}};
 }
 
 }  // namespace tusker::controller

@@ -72,6 +72,7 @@ class Api {
   absl::Status LoadReceipt(const service::HttpRequest& request, Call& call);
 
   Result ConfirmLeader(const Call& call);
+  Result CheckReceipt(const Call& call);
   Result ListNodes(const Call& call);
   Result AddStorageNode(const Call& call);
   Result DrainNode(const Call& call);

@@ -69,8 +69,9 @@ std::vector<std::string> Api::Call::ListDatabaseNames() const {
 
 absl::Status Api::AuthorizeCall(const Call& call) {
   // The handlers of the last three leave out the databases that the token does not cover.
-  static const std::set<std::string> kSharedRoutes = {"GET /v1/leader", "GET /v1/nodes", "GET /v1/databases",
-                                                      "GET /v1/usage", "GET /v1/creations/*"};
+  static const std::set<std::string> kSharedRoutes = {"GET /v1/leader", "GET /v1/receipts/*",
+                                                      "GET /v1/nodes",  "GET /v1/databases",
+                                                      "GET /v1/usage",  "GET /v1/creations/*"};
   const TokenRecord& token = call.token;
   if (const TokenScope scope = GetRequiredScope(call.route, call.body); token.scope < scope) {
     return absl::PermissionDeniedError(fmt::format(

@@ -23,7 +23,7 @@ Api::Result Api::ConfirmLeader(const Call& /*call*/) {
   return MakeEmptyReply(store_.IsLeader() ? absl::OkStatus() : MakeNotLeaderError());
 }
 
-Api::Result Api::ListNodes(const Call& /*call*/) {
+Api::Result Api::ListNodes(const Call& call) {
   constexpr const char* kRoleNames[] = {"storage", "agent", "gateway", "controller"};
   std::map<std::string, int> database_counts;
   for (const auto& [id, record] : store_.GetDatabases()) {
@@ -34,6 +34,13 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
         fleet_.IsMoveUnsettled(record))
       ++database_counts[source->name];
   }
+  std::map<std::string, std::string> drain_errors;  // One for each host.
+  for (const auto& [id, error] : mover_.GetDrainErrors()) {
+    if (const DatabaseRecord* const record = store_.FindDatabase(id);
+        record != nullptr && !error.empty() && call.token.CoversDatabase(record->assignment.database_name))
+      drain_errors.emplace(record->host,
+                           fmt::format("database {}: {}", record->assignment.database_name, error));
+  }
   json nodes = json::array();
   for (const auto& [name, node] : store_.GetNodes()) {
     json& entry = nodes.emplace_back(json{{"name", name},
@@ -43,6 +50,7 @@ Api::Result Api::ListNodes(const Call& /*call*/) {
                                           {"state", nodes_.IsUp(name) ? "up" : "down"},
                                           {"is_draining", node.is_draining}});
     if (node.role != NodeRole::kGateway) entry["database_count"] = database_counts[name];
+    if (node.is_draining && drain_errors.contains(name)) entry["waiting_for"] = drain_errors[name];
     if (node.role == NodeRole::kAgent) {
       const control::Heartbeat& heartbeat = nodes_.GetLastHeartbeat(name);
       entry.update({{"budget_units", node.budget_units},

@@ -159,6 +159,12 @@ void Controller::PurgeDatabases(bool checks_archive) {
   });
 }
 
+absl::Status Controller::CheckHealth() const {
+  const absl::Status status =
+      etcd_.WithPolicy({200 * kMillisecond, 1 * kSecond}).ReadRange("/tusker/health", "").status();
+  return status.ok() ? status : absl::UnavailableError("cannot read etcd: " + GetStatusMessage(status));
+}
+
 std::vector<service::Sample> Controller::CollectMetrics() const {
   std::vector<service::Sample> samples = {
       {"tusker_controller_is_leader", static_cast<double>(store_.IsLeader())}};

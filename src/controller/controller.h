@@ -53,6 +53,8 @@ class Controller {
   // Open connections keep their certificates.
   void SetCredentials(Credentials credentials);
   std::vector<service::Sample> CollectMetrics() const;
+  // Parks. Succeeds if this controller leads or could take over.
+  absl::Status CheckHealth() const;
 
  private:
   void RunWhileLeading(int64_t interval_ns, std::function<void()> work);

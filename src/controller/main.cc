@@ -112,6 +112,7 @@ int main(int argument_count, char** arguments) {
     LogInfo("reloaded the token and the certificates");
   });
   service::ExitOnError(controller.Start());
+  metrics_options.check_health = [&] { return controller.CheckHealth(); };
   const auto metrics = service::ExitOnError(
       service::ServeMetrics(environment, metrics_options, [&] { return controller.CollectMetrics(); }));
   // The controller keeps running after an error, because failovers must not depend on the archive.

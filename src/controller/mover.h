@@ -24,6 +24,9 @@ class Mover {
   absl::Status PrepareHost(const std::string& host, const control::Assignment& assignment,
                            int required_units = 0);
 
+  // Why the last attempt to move each database off its draining host has failed. The Rebalancer updates it.
+  std::map<control::DatabaseId, std::string>& GetDrainErrors() { return drain_errors_; }
+
  private:
   absl::StatusOr<DatabaseRecord> GetMovableDatabase(const std::string& name) const;
   // Ends the record's compute, and gives the record the generation of its successor.
@@ -40,6 +43,7 @@ class Mover {
   NodeRegistry& nodes_;
   HostChooser& hosts_;
   Fleet& fleet_;
+  std::map<control::DatabaseId, std::string> drain_errors_;
 };
 
 }  // namespace tusker::controller

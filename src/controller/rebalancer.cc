@@ -2,6 +2,7 @@
 
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "common/status.h"
 #include "io/parallel.h"
 
 namespace tusker::controller {
@@ -27,21 +28,26 @@ void Rebalancer::MoveDatabasesOffDrainingHosts() {
         (host->is_draining || cut_off_hosts.contains(record.host)))
       ids.push_back(id);
   }
+  std::erase_if(mover_.GetDrainErrors(),
+                [&](const auto& error) { return !std::ranges::binary_search(ids, error.first); });
   io::ForEachConcurrently(ids.size(), kMaxConcurrentMoveCount, [&](size_t index) {
     const DatabaseRecord* const record = store_.FindDatabase(ids[index]);
     const NodeRecord* const host = record != nullptr ? store_.FindNode(record->host) : nullptr;
     if (host == nullptr || record->state != DatabaseState::kReady) return;
     const std::string name = record->assignment.database_name;
     // A database that has just failed back from a host would stall there again.
-    if (!hosts_
-             .ChooseHost(record->assignment,
-                         [&](const std::string& candidate) {
-                           return candidate != host->name && !hosts_.IsAvoided(candidate);
-                         })
-             .ok())
+    absl::Status status = hosts_
+                              .ChooseHost(record->assignment,
+                                          [&](const std::string& candidate) {
+                                            return candidate != host->name && !hosts_.IsAvoided(candidate);
+                                          })
+                              .status();
+    if (host->is_draining) {
+      if (status.ok()) status = mover_.MoveDatabase(name, "");
+      mover_.GetDrainErrors()[ids[index]] = GetStatusMessage(status);
       return;
-    if (host->is_draining) return mover_.MoveDatabase(name, "").IgnoreError();
-    if (!nodes_.IsCutOffFromSomeGateway(host->name)) return;
+    }
+    if (!status.ok() || !nodes_.IsCutOffFromSomeGateway(host->name)) return;
     const absl::StatusOr<std::string> destination = hosts_.ChooseHost(
         record->assignment, [&](const std::string& candidate) { return !cut_off_hosts.contains(candidate); });
     if (destination.ok() && mover_.MoveDatabase(name, *destination, /*is_urgent=*/true).ok())

@@ -52,9 +52,17 @@ int main(int argument_count, char** arguments) {
                  "Poll instead of sleeping while the mean idle period is shorter; 0 never polls")
       ->check(CLI::Range(0, 1000));
   service::AddMetricsFlags(app, metrics_options);
+  int metrics_port_offset = 0;
+  app.add_option("--metrics-port-offset", metrics_port_offset,
+                 "Unless --metrics-listen has a port, serve metrics this far above the peer port")
+      ->check(CLI::Range(1, 60000))
+      ->excludes(database_urls);
   service::ParseFlags(app, argument_count, arguments);
 
   const size_t open_file_limit = service::InitializeProcess(options.name.empty() ? "gateway" : options.name);
+  if (metrics_port_offset != 0)
+    metrics_options.address =
+        service::AddDefaultMetricsPort(metrics_options.address, options.peer_address, metrics_port_offset);
   io::PreallocateDescriptorTable();
   options.max_connection_count = std::min(options.max_connection_count, open_file_limit * 19 / 20);
   options.max_buffered_bytes = buffer_mib * kMiB;
@@ -68,8 +76,13 @@ int main(int argument_count, char** arguments) {
   loop.SetPolling(poll_us * kMicrosecond);
   const io::Environment environment = io::MakeSystemEnvironment(loop);
   gateway::Gateway gateway(environment, options);
+  absl::Status health;
+  metrics_options.check_health = [&] { return health; };
   const service::SignalWatcher signals(loop, {SIGHUP, SIGUSR1}, [&](int signal) {
-    if (signal == SIGUSR1) return gateway.Drain();
+    if (signal == SIGUSR1) {
+      health = absl::UnavailableError("the gateway is draining");
+      return gateway.Drain();
+    }
     const absl::Status status = gateway.LoadCertificate();
     if (!status.ok()) LogError("keeping the old certificate: {}", GetStatusMessage(status));
     loop.SpawnFiber([&] {

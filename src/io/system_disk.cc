@@ -10,10 +10,12 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "common/process_metrics.h"
 #include "common/status.h"
 #include "io/blocking.h"
 #include "io/disk.h"
 #include "io/disk_ring.h"
+#include "io/fiber.h"
 #include "io/fiber_set.h"
 #include "io/remote_disk.h"
 
@@ -88,7 +90,11 @@ class SystemFile final : public File {
 
   absl::Status Write(uint64_t offset, std::string_view bytes) override { return WriteAll(offset, bytes, 0); }
   absl::Status WriteDurably(uint64_t offset, std::string_view bytes) override {
-    return WriteAll(offset, bytes, RWF_DSYNC);
+    const int64_t start_ns = GetMonotonicNs();
+    absl::Status status = WriteAll(offset, bytes, RWF_DSYNC);
+    RecordLatency(Latency::kJournalFlush,
+                  GetMonotonicNs() - start_ns);  // A storage node's only caller is its journal.
+    return status;
   }
 
   absl::Status Sync() override {

@@ -12,6 +12,7 @@
 #include "common/encoding.h"
 #include "common/status.h"
 #include "io/buffered_stream.h"
+#include "io/certificate_expiry.h"
 
 namespace tusker::io {
 namespace {
@@ -260,6 +261,7 @@ absl::Status UseCertificate(SSL_CTX* context, const std::string& certificate_pat
       SSL_CTX_check_private_key(context) != 1) {
     return absl::InvalidArgumentError("load key " + key_path + ": " + TakeOpenSslError());
   }
+  RecordCertificateExpiry(certificate_path);
   return absl::OkStatus();
 }
 
@@ -340,6 +342,7 @@ absl::StatusOr<TlsClient> TlsClient::Load(const std::string& authority_path,
     return absl::InvalidArgumentError("load authorities " + authority_path + ": " + TakeOpenSslError());
   }
   if (!certificate_path.empty()) TUSKER_RETURN_IF_ERROR(UseCertificate(context, certificate_path, key_path));
+  if (!authority_path.empty()) RecordCertificateExpiry(authority_path);
   return client;
 }
 

@@ -1,5 +1,6 @@
 #include "service/metrics.h"
 
+#include <absl/strings/numbers.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
@@ -10,6 +11,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "io/blocking.h"
+#include "io/certificate_expiry.h"
 #include "service/http.h"
 
 namespace tusker::service {
@@ -75,6 +77,15 @@ void AddMetricsFlags(CLI::App& app, MetricsOptions& options) {
                  ->needs(key));
 }
 
+std::string AddDefaultMetricsPort(const std::string& address, const std::string& base_address,
+                                  int port_offset) {
+  const bool has_port = address.find(':') != std::string::npos && !address.ends_with(']');
+  int base_port = 0;
+  if (has_port || !absl::SimpleAtoi(base_address.substr(base_address.rfind(':') + 1), &base_port))
+    return address;
+  return fmt::format("{}:{}", address.empty() ? "127.0.0.1" : address, int64_t{base_port} + port_offset);
+}
+
 void AddDiskSamples(const std::string& directory, std::vector<Sample>& samples) {
   std::error_code error;
   std::filesystem::space_info space{};
@@ -91,9 +102,20 @@ absl::StatusOr<std::unique_ptr<io::Listener>> ServeMetrics(const io::Environment
   TUSKER_ASSIGN_OR_RETURN(CertificateSource get_certificate, LoadCertificate(options));
   return ServeHttp(
       environment, options.address,
-      [collect = std::move(collect)](const HttpRequest& request) -> HttpResponse {
-        if (request.target == "/health") return {200, "ok\n", "text/plain"};
-        if (request.target == "/metrics") return {200, FormatSamples(collect()), "text/plain; version=0.0.4"};
+      [collect = std::move(collect),
+       check_health = options.check_health](const HttpRequest& request) -> HttpResponse {
+        if (request.target == "/health") {
+          const absl::Status status = check_health ? check_health() : absl::OkStatus();
+          return {status.ok() ? 200 : 503, status.ok() ? "ok\n" : GetStatusMessage(status) + "\n",
+                  "text/plain"};
+        }
+        if (request.target == "/metrics") {
+          std::vector<Sample> samples = collect();
+          for (const auto& [path, time] : io::ListCertificateExpiries())
+            samples.push_back(
+                {"tusker_certificate_expiry_timestamp_seconds", static_cast<double>(time), {{"path", path}}});
+          return {200, FormatSamples(samples), "text/plain; version=0.0.4"};
+        }
         return {404, "the paths are /health and /metrics\n", "text/plain"};
       },
       std::move(get_certificate));

@@ -21,9 +21,15 @@ struct MetricsOptions {
   // If set, the endpoints use TLS. New connections use a certificate file that was replaced.
   std::string certificate_path;
   std::string key_path;
+  // Optional. Runs on a fiber for /health, and says why the program cannot do its job.
+  std::function<absl::Status()> check_health;
 };
 
 void AddMetricsFlags(CLI::App& app, MetricsOptions& options);
+
+// If `address` has no port, gives it that of `base_address` plus `port_offset`. An empty one is on loopback.
+std::string AddDefaultMetricsPort(const std::string& address, const std::string& base_address,
+                                  int port_offset);
 
 // A name that ends in _total is a counter, and any other a gauge.
 struct Sample {

@@ -122,7 +122,7 @@ absl::Status LockDataDirectory(const std::string& path) {
   return absl::FailedPreconditionError("another process is using " + path);
 }
 
-std::vector<service::Sample> CollectSamples(const StorageNode& node) {
+std::vector<service::Sample> CollectSamples(const StorageNode& node, const std::string& data_directory) {
   NodeStatus status = node.GetStatus({});
   uint64_t lagging_count = 0;
   uint64_t max_lag_bytes = 0;
@@ -142,6 +142,9 @@ std::vector<service::Sample> CollectSamples(const StorageNode& node) {
   for (const auto& [name, value] : status.counters) {
     samples.push_back({"tusker_storage_" + name, static_cast<double>(value)});
   }
+  samples.push_back(
+      {.name = "tusker_storage_flush_seconds", .histogram = GetLatencyHistogram(Latency::kJournalFlush)});
+  service::AddDiskSamples(data_directory, samples);
   archive::AddS3Samples(samples);
   return samples;
 }
@@ -183,8 +186,13 @@ void Run(int argument_count, char** arguments) {
   std::unique_ptr<io::Listener> metrics_listener;
   loop.SpawnFiber([&] {
     node = service::ExitOnError(StorageNode::Start(environment, flags.node));
-    metrics_listener = service::ExitOnError(
-        service::ServeMetrics(environment, flags.metrics_options, [&] { return CollectSamples(*node); }));
+    flags.metrics_options.check_health = [&] {
+      return node->GetStatus({}).is_disk_full ? absl::ResourceExhaustedError("the disk is full")
+                                              : absl::OkStatus();
+    };
+    metrics_listener = service::ExitOnError(service::ServeMetrics(environment, flags.metrics_options, [&] {
+      return CollectSamples(*node, flags.node.data_directory);
+    }));
     LogInfo("serving {} volumes on {}", node->GetStatus({}).volume_count, node->GetAddress());
   });
   loop.Run();

@@ -8,6 +8,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/catalog/virtual_table.h"
+#include "sql/functions/extensions/extensions.h"
 
 namespace tusker::sql {
 namespace {
@@ -142,7 +143,13 @@ Oid CatalogSnapshot::FindRelationOid(Oid schema_oid, std::string_view name) cons
     return virtual_tables_->FindOid(schema_oid, name);
   }
   const Oid* oid = relation_oids_.Find({schema_oid, name});
-  return oid == nullptr ? 0 : *oid;
+  if (oid != nullptr) return *oid;
+  // The view of this extension is in pg_catalog, and has an alias in the extension's schema.
+  if (name != kStatementStatisticsExtensionName) return 0;
+  const Schema* const schema = FindSchema(schema_oid);
+  const bool has_extension =
+      schema != nullptr && std::ranges::count(schema->extensions, name, &Extension::name) > 0;
+  return has_extension ? virtual_tables_->FindOid(kPgCatalogSchemaOid, name) : 0;
 }
 
 Oid CatalogSnapshot::FindRelationOid(std::string_view schema_name, std::string_view name,

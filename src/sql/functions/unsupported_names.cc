@@ -57,7 +57,7 @@ constexpr std::string_view kSettings =
     "temp_tablespaces timezone_abbreviations trace_notify trace_recovery_messages trace_sort "
     "track_activities track_activity_query_size track_commit_timestamp track_counts track_functions "
     "track_io_timing track_wal_io_timing unix_socket_directories unix_socket_group unix_socket_permissions "
-    "update_process_title vacuum_cost_delay vacuum_defer_cleanup_age wal_block_size wal_buffers "
+    "update_process_title vacuum_defer_cleanup_age wal_block_size wal_buffers "
     "wal_compression wal_consistency_checking wal_decode_buffer_size wal_init_zero wal_keep_size wal_level "
     "wal_log_hints wal_receiver_create_temp_slot wal_receiver_status_interval wal_receiver_timeout "
     "wal_recycle wal_retrieve_retry_interval wal_segment_size wal_sender_timeout wal_skip_threshold "

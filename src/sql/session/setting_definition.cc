@@ -169,6 +169,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"transaction_read_only", kBool, "off", "This transaction is read-only."},
     {"transaction_timeout", kMilliseconds, "0", "Newer versions of pg_dump set it to 0.", kOnlyDefault},
     {"transform_null_equals", kBool, "off", "x = NULL means x IS NULL.", kOnlyDefault},
+    {"vacuum_cost_delay", kMilliseconds, "0", kNoEffect},
     {"vacuum_cost_limit", kInteger, "200", kNoEffect},
     {"vacuum_cost_page_dirty", kInteger, "20", kNoEffect},
     {"vacuum_cost_page_hit", kInteger, "1", kNoEffect},

@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import json
 import re
 import signal
 import ssl
@@ -24,11 +23,9 @@ from control_plane_support import (
     start_nodes,
     stop_nodes,
 )
+from prometheus_support import ALERT_RULES_PATH, run_prometheus
 
 from support.cluster import BIN_DIRECTORY, REPOSITORY, wait_until
-from support.ports import PortBlock
-
-ALERT_RULES_PATH = REPOSITORY / "packaging/alerts.yml"
 
 
 def create_certificate(stem):
@@ -50,39 +47,13 @@ def get_http_status(url, authority_path, token=""):
         return None
 
 
-@contextlib.contextmanager
-def run_prometheus(targets, directory):
-    """Yields a function that runs a query. The alert rules are the example's, without their delays."""
-    (directory / "alerts.yml").write_text(re.sub(r"(?m)^ +for: .*\n", "", ALERT_RULES_PATH.read_text()))
-    config = {
-        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
-        "rule_files": ["alerts.yml"],
-        "scrape_configs": [{"job_name": "tusker", "static_configs": [{"targets": targets}]}],
-    }
-    (directory / "prometheus.yml").write_text(yaml.dump(config))
-    ports = PortBlock()
-    address = f"127.0.0.1:{ports.first_port}"
-
-    def run_query(expression):
-        url = f"http://{address}/api/v1/query?{urllib.parse.urlencode({'query': expression})}"
-        try:
-            return [series["metric"] for series in json.load(urllib.request.urlopen(url))["data"]["result"]]
-        except urllib.error.URLError:
-            return []
-
-    command = ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data"]
-    with subprocess.Popen([*command, f"--web.listen-address={address}"], cwd=directory) as server:
-        try:
-            yield run_query
-        finally:
-            server.kill()
-            ports.release()
-
-
 def test_prometheus_scrapes_every_service_and_alerts(start_cluster, tmp_path):
     subprocess.run(["promtool", "check", "rules", ALERT_RULES_PATH], check=True)
     cluster = start_cluster("--gateways", "1", "--controllers", "2")
-    create_with_row(cluster, "a")
+    cluster.run("db", "create", "a", "--storage-quota-mib", 1024)
+    with psycopg.connect(cluster.run("db", "url", "a").stdout.strip()) as connection:
+        connection.execute("CREATE TABLE seat AS SELECT 1 AS id")
+    wait_until(lambda: cluster.get_database_status("a")["storage_used_bytes"])
     targets = [node["metrics_address"] for node in cluster.get_nodes() if node["role"] != "etcd"]
     for target in targets:
         assert urllib.request.urlopen(f"http://{target}/health").status == 200
@@ -94,7 +65,8 @@ def test_prometheus_scrapes_every_service_and_alerts(start_cluster, tmp_path):
         wait_until(lambda: len(run_query("up == 1")) == len(targets), timeout_seconds=60)
         for metric in set(re.findall(r"\btusker_\w+", ALERT_RULES_PATH.read_text())):
             assert run_query(metric), f"an alert rule uses {metric}, which no service exports"
-        wait_until(lambda: not list_alerts())
+        # These two depend on the disk of the machine that runs the test.
+        wait_until(lambda: not list_alerts() - {"TuskerSlowDisk", "TuskerDiskNearlyFull"})
 
         stop_nodes(cluster, "storage-1", "storage-2", "storage-3")
         cluster.signal_compute("a")
