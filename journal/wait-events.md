@@ -24,3 +24,17 @@ Statement latency is measured from the request's arrival to the release of its r
 
 `db sessions` runs on the compute's background loop, through the agent, because any SQL session needs a connection slot, a worker and memory. It keeps a heap of the first
 sessions instead of sorting all. It reports a lock's holders only: with 20,000 waiters, `pg_blocking_pids` of each would total 200 million pids.
+
+## Cost
+
+The compute's CPU time per transaction, from `/proc/PID/stat` over 10 s of the peak of
+`tusker bench onsale --scale small --units 16 --rate 2000 --sessions 2000 --time-scale 0.1 --peak-seconds 12`:
+
+| Run | Before | With wait events and metrics |
+| --- | --- | --- |
+| 1 | 194 µs | 197 µs |
+| 2 | 202 µs | 202 µs |
+| 3 | 183 µs | 188 µs |
+
+That is 1.4% on average, and 2.7% in the worst pair. Each pair ran side by side on an overloaded 32-core machine, without scrapes, and runs differ by more than the versions do.
+The full-scale sale has not been measured.
