@@ -111,6 +111,7 @@ def test_bookings_agree(reference_url, database_url, seed):
             if number == ROUND_COUNT // 2:
                 compare("ALTER TABLE booking RENAME tenant TO buyer; ALTER TABLE booking RENAME TO sale")
                 dump = run_client("pg_dump", "--no-owner", database_url)
-                run_psql(database_url, f"DROP TABLE sale, hall;\n{dump}")
+                for url in (reference_url, database_url):  # A restore changes the order of the indexes.
+                    run_psql(url, f"DROP TABLE sale, hall;\n{dump}")
                 compare("ALTER TABLE sale RENAME buyer TO tenant; ALTER TABLE sale RENAME TO booking")
         assert success_count > ROUND_COUNT * USES_PER_ROUND / 3, "too many generated statements fail"

@@ -69,7 +69,6 @@ struct BoundFrom {
   const Table* table = nullptr;  // Also set for the kSubquery of a view, to the view.
   RowLockStrength lock_strength = RowLockStrength::kNone;
   RowLockWait lock_wait = RowLockWait::kWait;
-  bool is_inserted = false;            // The target of INSERT, or EXCLUDED. No scan reads it.
   std::optional<ColumnId> key_column;  // The key of the row in its tree, if an expression reads it.
 
   BoundQuery* query = nullptr;  // kSubquery.

@@ -46,6 +46,12 @@ void CheckValueCount(const ast::Query& syntax, size_t value_count, size_t column
   }
 }
 
+// Only a scan provides the hidden row id.
+void RequireNoRowId(const BoundFrom& inserted) {
+  if (inserted.key_column.has_value())
+    ThrowNotSupported("ctid in an INSERT into a table without a primary key");
+}
+
 bool IsPlainValues(const ast::Query& source) {
   return source.kind == ast::QueryKind::kValues && source.ctes.empty() && source.order_by.empty() &&
          source.limit == nullptr && source.offset == nullptr && source.locking.empty();
@@ -407,12 +413,12 @@ BoundOnConflict* ModificationBinder::BindOnConflict(const ast::OnConflict& synta
   conflict->is_update = syntax.is_update;
   if (!syntax.is_update) return conflict;
   BoundFrom* excluded = binder_.from_items.MakeTableItem(*target.item->table, "excluded");
-  excluded->is_inserted = true;
   conflict->first_excluded_column = excluded->first_column;
   scope_->relations.push_back(binder_.from_items.MakeVisible(*excluded));
   conflict->assignments = BindAssignments(syntax.assignments, target, modification);
   conflict->condition = binder_.expressions.BindCondition(Clause::kWhere, syntax.condition, "WHERE");
   scope_->relations.pop_back();
+  RequireNoRowId(*excluded);
   return conflict;
 }
 
@@ -424,7 +430,6 @@ void ModificationBinder::BindModification(const ast::Query& syntax, BoundQuery& 
   modification.has_returning = !syntax.targets.empty();
 
   const bool is_insert = syntax.kind == ast::QueryKind::kInsert;
-  target.item->is_inserted = is_insert;
   if (is_insert) BindInsertSource(syntax, target, query);
   scope_->relations.push_back(target.relation);
   if (syntax.on_conflict != nullptr)
@@ -442,6 +447,7 @@ void ModificationBinder::BindModification(const ast::Query& syntax, BoundQuery& 
   if (syntax.kind == ast::QueryKind::kUpdate)
     modification.assignments = BindAssignments(syntax.assignments, target, modification);
   binder_.targets.AuthorizeModification(target, modification);
+  if (is_insert) RequireNoRowId(*target.item);
 }
 
 }  // namespace tusker::sql

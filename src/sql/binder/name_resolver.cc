@@ -28,8 +28,15 @@ Value ConvertPrimaryKeyToTid(const FunctionCall& call, const Value* arguments) {
 constexpr Function kPrimaryKeyTid =
     DefineScalar("ctid", {oid::kAny}, oid::kTid, ConvertPrimaryKeyToTid).Variadic();
 
+// A row id is a statement's prefix and a row number. A fixed width for the latter keeps the order of
+// insertion.
 Value ConvertRowIdToTid(const FunctionCall& call, const Value* arguments) {
-  return MakeTid(arguments[0].GetBytes(), call.arena);
+  constexpr size_t kRowNumberBytes = 5;
+  std::string_view key = arguments[0].GetBytes();
+  std::string number;
+  while (!key.empty())
+    AppendBigEndian<int64_t>(number, DecodeKey(Representation::kInteger, {}, key, call.arena).GetInteger());
+  return MakeTid(number.erase(sizeof(int64_t), sizeof(int64_t) - kRowNumberBytes), call.arena);
 }
 constexpr Function kRowIdTid = DefineScalar("ctid", {oid::kBytea}, oid::kTid, ConvertRowIdToTid);
 
@@ -102,8 +109,6 @@ BoundExpression* NameResolver::BindCtid(BoundFrom& item) {
   if (primary_index != nullptr) {
     for (const IndexKey& key : primary_index->keys)
       arguments.push_back(MakeReference(item.first_column + key.column_index));
-  } else if (item.is_inserted) {
-    ThrowNotSupported("ctid in an INSERT into a table without a primary key");
   } else {
     arguments.push_back(UseKeyColumn(item));
   }

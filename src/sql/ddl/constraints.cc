@@ -156,7 +156,7 @@ void ResolveReferencedKey(const Table& parent, ast::NameList names, Constraint& 
   const std::vector<int>& columns = constraint.referenced_columns;
   for (const Index& index : parent.indexes) {
     const std::vector<int> keys = GetKeyColumns(index);
-    if (index.is_unique && index.is_valid && index.predicate.empty() &&
+    if (index.is_unique && index.is_valid && !index.IsExclusion() && index.predicate.empty() &&
         std::is_permutation(keys.begin(), keys.end(), columns.begin(), columns.end())) {
       constraint.index_oid = index.oid;
       return;

@@ -4,6 +4,7 @@ CREATE TABLE heap (a int, b text);
 CREATE INDEX ON heap (a);
 CREATE TABLE keyed (code text PRIMARY KEY, n int);
 INSERT INTO heap SELECT g % 7, 'x' FROM generate_series(1, 500) g;
+INSERT INTO heap VALUES (1, 'later'), (2, 'later');
 INSERT INTO keyed SELECT md5(g::text), g FROM generate_series(1, 50) g;
 SELECT count(DISTINCT ctid), bool_and(ctid::text::tid = ctid) FROM heap;
 SELECT count(DISTINCT ctid), bool_and(ctid::text::tid = ctid) FROM keyed;

@@ -55,3 +55,5 @@ COMMIT;
 TABLE block;
 DROP EXTENSION btree_gist CASCADE;
 INSERT INTO cage VALUES (1, 'b');
+CREATE TABLE parent (id int, EXCLUDE (id WITH =));
+CREATE TABLE child (id int REFERENCES parent (id));
