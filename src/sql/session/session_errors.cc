@@ -13,6 +13,12 @@ std::string_view Session::HandleError(Error& error) {
   data_.has_read_data = true;
   ActiveSession* session = data_.active;
   if (session == nullptr) return {};
+  if (error.sqlstate == sqlstate::kSerializationFailure && error.hint.empty() &&
+      error.message.ends_with("concurrent update") && session->block.UsesSnapshotIsolationByDefault()) {
+    error.hint =
+        "Retry the transaction, or use PostgreSQL's default level: ALTER DATABASE ... SET "
+        "default_transaction_isolation = 'read committed'.";
+  }
   // 58000 would tell the client that it can send the request again.
   if (error.sqlstate == sqlstate::kSystemError && session->block.HasUnreportedCommit()) {
     error.sqlstate = sqlstate::kTransactionResolutionUnknown;

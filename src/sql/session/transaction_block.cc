@@ -42,6 +42,7 @@ TransactionScope::~TransactionScope() = default;
 void TransactionBlock::BeginImplicit() {
   state_ = State::kImplicit;
   isolation_level_ = session_.data.settings->default_isolation;
+  has_chosen_isolation_level_ = false;
   is_read_only_ = session_.data.settings->is_default_read_only;
   is_deferrable_ = session_.data.settings->is_default_deferrable;
   CountTransaction();
@@ -88,6 +89,7 @@ void TransactionBlock::SetModes(const ast::TransactionModes& modes) {
   const bool has_run_query = scope_ && scope_->transaction.HasTakenSnapshot();
   if (modes.isolation == ast::IsolationLevel::kSerializable)
     ThrowNotSupported("isolation level SERIALIZABLE");
+  has_chosen_isolation_level_ |= modes.isolation != ast::IsolationLevel::kUnspecified;
   if (modes.isolation != ast::IsolationLevel::kUnspecified && modes.isolation != isolation_level_) {
     if (has_run_query || !savepoints_.empty()) {
       ThrowError(sqlstate::kActiveSqlTransaction, "SET TRANSACTION ISOLATION LEVEL must {}",

@@ -73,6 +73,9 @@ class TransactionBlock {
   TransactionScope& GetScope();
   int64_t GetStartUs();
   ast::IsolationLevel GetIsolationLevel();
+  bool UsesSnapshotIsolationByDefault() const {
+    return !has_chosen_isolation_level_ && isolation_level_ == ast::IsolationLevel::kRepeatableRead;
+  }
   bool IsReadOnly();
   bool IsDeferrable();
   // Throws 25006 in a read-only transaction.
@@ -175,6 +178,7 @@ class TransactionBlock {
   ActiveSession& session_;
   State state_ = State::kNone;
   ast::IsolationLevel isolation_level_ = ast::IsolationLevel::kRepeatableRead;
+  bool has_chosen_isolation_level_ = false;
   bool is_read_only_ = false;
   bool is_deferrable_ = false;  // It has no effect below SERIALIZABLE.
   bool has_run_statement_ : 1 = false;
