@@ -17,6 +17,8 @@ from upgrade.test_rolling_upgrade import (  # noqa: F401
 @pytest.mark.parametrize("action, error_type", [
     ("ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", psycopg.errors.InsufficientPrivilege),
     ("ADD EXCLUDE USING gist (int4range(n, n + 2) WITH &&)", psycopg.errors.ExclusionViolation),
+    ("ADD p char(2) UNIQUE, ADD c text REFERENCES t (p), ALTER c SET DEFAULT 'x'",
+     psycopg.errors.ForeignKeyViolation),
 ])
 def test_old_compute_refuses_definitions_that_it_cannot_enforce(tmp_path, action, error_type):
     def install_compute(bin_directory):

@@ -155,9 +155,11 @@ struct Constraint {
   bool is_validated = true;  // False: NOT VALID.
   std::string comment;
   std::vector<int> on_delete_columns;  // ON DELETE SET NULL (columns). Empty: all.
+  bool has_linked_char_and_text =
+      false;  // Of a foreign key. It only selects the format version of the entry.
   TUSKER_FIELDS(oid, name, kind, columns, index_oid, check_expression, referenced_table_oid,
                 referenced_columns, on_update, on_delete, is_match_full, is_deferrable, is_initially_deferred,
-                is_validated, comment, on_delete_columns)
+                is_validated, comment, on_delete_columns, has_linked_char_and_text)
 };
 
 struct Trigger {

@@ -99,6 +99,7 @@ void RecheckConstraints(const SchemaChange& change, const Table& table, int colu
       CheckForeignKeyTypes(
           change, child, constraint,
           *change.LockTable(constraint.referenced_table_oid, TableLockMode::kAccessExclusive));
+      RecordForeignKeyTypes(change, child, constraint);
     } else if (constraint.kind == ConstraintKind::kCheck) {
       RebindExpression(change, constraint.check_expression, {ExpressionUsage::kCheck, &child});
     }

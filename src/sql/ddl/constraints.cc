@@ -31,6 +31,7 @@ void PutConstraint(const SchemaChange& change, Oid table_oid, Constraint constra
     edited.constraints.push_back(constraint);
   });
   if (constraint.is_validated) VerifyConstraint(change, *table, table->constraints.back());
+  if (constraint.kind == ConstraintKind::kForeignKey) RecordForeignKeyTypes(change, *table, constraint);
 }
 
 void AddCheck(const SchemaChange& change, const Table& table, const ast::Constraint& definition) {
@@ -313,6 +314,18 @@ void RequireUnusedConstraintName(const Table& table, std::string_view name) {
   if (table.FindConstraint(name) == nullptr) return;
   ThrowError(sqlstate::kDuplicateObject, "constraint \"{}\" for relation \"{}\" already exists", name,
              table.name);
+}
+
+void RecordForeignKeyTypes(const SchemaChange& change, const Table& child, const Constraint& constraint) {
+  const TablePointer parent = change.FindTable(constraint.referenced_table_oid);
+  if (std::ranges::equal(constraint.columns, constraint.referenced_columns, [&](int column, int referenced) {
+        return (child.columns[column].type_oid == oid::kBpchar) ==
+               (parent->columns[referenced].type_oid == oid::kBpchar);
+      }))
+    return;
+  change.EditTable(child.oid, [&](Table& edited) {
+    GetByOid(edited.constraints, constraint.oid).has_linked_char_and_text = true;
+  });
 }
 
 }  // namespace tusker::sql

@@ -21,4 +21,7 @@ void CheckForeignKeyTypes(const SchemaChange& change, const Table& child, const 
 // Throws 42710.
 void RequireUnusedConstraintName(const Table& table, std::string_view name);
 
+// Sets Constraint::has_linked_char_and_text of a stored foreign key, if that applies.
+void RecordForeignKeyTypes(const SchemaChange& change, const Table& child, const Constraint& constraint);
+
 }  // namespace tusker::sql
