@@ -99,6 +99,8 @@ struct StorageNodeOptions {
   int64_t fetch_log_bytes = 512 * kKiB;  // In one reply to a peer, and in one chunk of retained log.
   int64_t repair_bytes_per_second = 256 * kMiB;
   int64_t scrub_bytes_per_second = 64 * kMiB;
+  int64_t migration_bytes_per_second = 64 * kMiB;  // Of pages that are converted from format 1 or 2.
+  uint64_t migration_step_page_count = 4096;       // Those between two publications.
   // Removed files of retained log and of the journal are freed at this rate. See
   // journal/bugs/storage/log-expiry-stalls-commits.md.
   int64_t reclaim_bytes_per_second = 32 * kMiB;

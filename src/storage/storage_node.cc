@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "common/log.h"
+#include "storage/migration/migrator.h"
 #include "storage/server/connection_set.h"
 
 namespace tusker::storage {
@@ -60,6 +61,7 @@ class RunningNode final : public StorageNode {
     listener_ = *std::move(listener);
     address_ = listener_->GetAddress();
     maintenance_.Start();
+    if (context_.options.runs.is_enabled) migrator_.Start();
     AnnounceRestart();
     return absl::OkStatus();
   }
@@ -106,6 +108,7 @@ class RunningNode final : public StorageNode {
   NodeContext context_;
   VolumeTable volumes_{context_};
   Maintenance maintenance_{context_, volumes_.GetVolumeCopies()};
+  Migrator migrator_{context_, volumes_.GetVolumeCopies()};
   RequestHandler handler_{context_, volumes_};
   ConnectionSet connections_{context_, volumes_, handler_};
   std::unique_ptr<io::Listener> listener_;

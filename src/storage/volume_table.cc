@@ -40,8 +40,9 @@ std::vector<RequiredFile> ListRequiredFiles(VolumeId volume_id, const StoreRoot&
   if (root.runs != nullptr) {
     for (const RunFileRecord& file : root.runs->ListFiles())
       files.push_back({volume_id, GetRunFileName(file.owner_id, file.number), GetRunFileBytes(file)});
-  } else if (root.page_id_limit > 0) {
-    uint64_t slot_count = root.block_count;
+  }
+  if (root.HasPageFile()) {
+    uint64_t slot_count = root.GetMigrationProgress().block_count;
     for (const auto* blocks : {&root.image_directories, &root.delta_directories, &root.bitmap_blocks}) {
       for (const Location& block : *blocks)
         slot_count = std::max(slot_count, block.HasSlot() ? block.slot + uint64_t{1} : 0);
@@ -208,7 +209,7 @@ void VolumeTable::RemoveOrphanedPageFiles() {
   const std::string& directory = context_.store_resources.directory;
   absl::btree_set<std::string> used_names;
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
-    used_names.insert(GetPageFileName(volume_id));
+    if (!context_.options.runs.is_enabled) used_names.insert(GetPageFileName(volume_id));
     for (RequiredFile& file : ListRequiredFiles(volume_id, volume_copy->GetStored().GetRecord().root))
       used_names.insert(std::move(file.name));
   }

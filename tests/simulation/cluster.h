@@ -23,6 +23,7 @@ inline constexpr int64_t kProgressTimeoutNs = 10 * kSecond;
 struct ClusterOptions {
   storage::StorageNodeOptions node;
   volume::QuorumVolumeOptions writer;
+  bool upgrades_at_restart = false;  // Nodes write format 2 until their first restart.
   NetworkOptions network;
   int64_t max_disk_latency_ns = 500 * kMicrosecond;
   int64_t max_clock_drift_ppm = 0;

@@ -87,10 +87,7 @@ absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory) {
 
 absl::Status CheckIdentityFormat(const std::string& path, uint32_t stored_version, uint16_t format_version) {
   if (stored_version == format_version) return absl::OkStatus();
-  if (format_version != kRunFormatVersion) return CheckFileFormat(path, {stored_version});
-  return absl::FailedPreconditionError(
-      fmt::format("{} has storage format {}, but a node with run files reads only format {}", path,
-                  stored_version, format_version));
+  return CheckFileFormat(path, {stored_version});
 }
 
 }  // namespace

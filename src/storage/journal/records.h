@@ -27,6 +27,16 @@ struct Location {
   bool operator==(const Location&) const = default;
 };
 
+// Of the conversion of a page file to run files.
+struct MigrationProgress {
+  // These two are those of the file's last root in format 1 or 2.
+  uint64_t page_id_limit = 0;
+  uint64_t block_count = 0;
+  uint64_t converted_limit = 0;  // The file has nothing current below this page id.
+  TUSKER_FIELDS(page_id_limit, block_count, converted_limit)
+};
+
+// The locations are in a page file, which a volume has from format 1 or 2 until its conversion ends.
 struct StoreRoot {
   std::vector<Location> image_directories;
   uint64_t page_id_limit = 0;  // Above every stored page.
@@ -34,9 +44,17 @@ struct StoreRoot {
   // Format 1 ends here: it has no deltas, and its free space is derived from the map.
   std::vector<Location> delta_directories;
   std::vector<Location> bitmap_blocks;
-  uint64_t reclaimable_slot_count = 0;  // About how many free slots still take disk space.
+  uint64_t reclaimable_slot_count = 0;
+  // Format 2 ends here.
+  std::optional<MigrationProgress> migration;
   TUSKER_FIELDS(image_directories, page_id_limit, block_count, delta_directories, bitmap_blocks,
-                reclaimable_slot_count)
+                reclaimable_slot_count, migration)
+
+  bool HasPageFile() const { return !image_directories.empty(); }
+  // Requires a page file.
+  MigrationProgress GetMigrationProgress() const {
+    return migration.value_or(MigrationProgress{page_id_limit, block_count});
+  }
 
   std::shared_ptr<const RunRoot> runs;  // Only in format 3. See EncodeVolumeRecord.
 };

@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "io/parallel.h"
+#include "storage/migration/migrating_store.h"
 #include "storage/pages/page_id_list.h"
 #include "storage/pages/slot_store.h"
 
@@ -64,8 +65,13 @@ PageService::PageService(NodeContext& context, VolumeId volume_id, const VolumeR
 std::unique_ptr<PageStore> PageService::MakeStore(const StoreRoot& root) {
   if (!context_.options.runs.is_enabled)
     return std::make_unique<SlotStore>(context_.store_resources, volume_id_, lineage_id_, root);
-  return std::make_unique<RunStore>(context_.run_resources, volume_id_, lineage_id_, root,
-                                    [this] { return weak_from_this(); });
+  RunResources& resources = context_.run_resources;
+  const auto get_listener = [this] { return weak_from_this(); };
+  if (!root.HasPageFile())
+    return std::make_unique<RunStore>(resources, volume_id_, lineage_id_, root, get_listener);
+  return std::make_unique<MigratingStore>(
+      resources, volume_id_, lineage_id_, root, get_listener,
+      std::make_shared<PageFile>(resources, volume_id_, lineage_id_, root));
 }
 
 void PageService::HandleDamagedPage(page::PageId page_id) {

@@ -46,12 +46,21 @@ struct RunDirectory {
   TUSKER_FIELDS(index_blocks, partitions)
 };
 
+// Has the pages of which no run file has an image.
+class BottomLayer {
+ public:
+  virtual ~BottomLayer() = default;
+  // See PageStore::Read.
+  virtual absl::StatusOr<BlockPointer> ReadPage(page::PageId page_id, const BlockPointer& cached_image) = 0;
+};
+
 // What the files of one volume have in common.
 struct RunVolume {
   RunResources& resources;
   VolumeId volume_id = 0;
   uint64_t lineage_id = 0;
   Partitioning partitioning;
+  std::shared_ptr<BottomLayer> bottom_layer;  // Null unless the volume is migrating.
 
   std::string GetFilePath(const RunFileRecord& record) const;
 };

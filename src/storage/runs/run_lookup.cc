@@ -84,15 +84,21 @@ absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> fi
                                               page::PageId page_id, const BlockPointer& cached_image) {
   BlockPointer base = cached_image != nullptr ? cached_image : GetZeroBlock();
   absl::InlinedVector<EntryRead, 4> reads;
+  bool has_base = false;
   EntryFinder finder(files, page_id);
   for (size_t index = 0; index < files.size(); ++index) {
     TUSKER_ASSIGN_OR_RETURN(const std::optional<RunEntry> entry, finder.FindInFile(index));
     if (!entry.has_value()) continue;
-    if (entry->kind != RunEntryKind::kUnknown && entry->lsn <= page::GetPageLsn(base->bytes)) break;
+    has_base = entry->kind != RunEntryKind::kUnknown && entry->lsn <= page::GetPageLsn(base->bytes);
+    if (has_base) break;
     reads.push_back({files[index].get(), *entry});
     if (entry->kind == RunEntryKind::kDeltas) continue;
     base = GetZeroBlock();
+    has_base = true;
     break;
+  }
+  if (!has_base && volume.bottom_layer != nullptr) {
+    TUSKER_ASSIGN_OR_RETURN(base, volume.bottom_layer->ReadPage(page_id, cached_image));
   }
   if (reads.empty()) return base;
   CountReads(reads, volume.resources.counters);

@@ -153,8 +153,9 @@ class RunMerge {
     absl::Status damage;
     for (const auto& [encoded, status] : std::span(pages_).first(std::exchange(page_count_, 0))) {
       if (status.ok()) {
-        // A blank page at LSN 0 only hides older entries.
-        if (encoded.lsn != 0 || !plan_.is_fold) TUSKER_RETURN_IF_ERROR(writer_.AddPage(encoded));
+        // A blank page at LSN 0 only hides older entries, and a damaged map of the bottom layer.
+        if (encoded.lsn != 0 || !plan_.is_fold || environment_.volume.bottom_layer != nullptr)
+          TUSKER_RETURN_IF_ERROR(writer_.AddPage(encoded));
       } else if (!absl::IsDataLoss(status)) {
         return status;
       } else if (HasNewerImage(encoded.page_id)) {

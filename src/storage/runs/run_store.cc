@@ -23,11 +23,13 @@ bool HasIndexError(const RunFilePointer& file) { return file->HasIndexError(); }
 }  // namespace
 
 RunStore::RunStore(RunResources& resources, VolumeId volume_id, uint64_t lineage_id, StoreRoot root,
-                   std::function<std::weak_ptr<CompactionListener>()> get_listener)
+                   std::function<std::weak_ptr<CompactionListener>()> get_listener,
+                   std::shared_ptr<BottomLayer> bottom_layer)
     : PageStore(resources.store.cache),
       volume_{
           resources, volume_id, lineage_id,
-          (root.runs != nullptr ? root.runs : MakeEmptyRunRoot(resources.store.options.runs))->partitioning},
+          (root.runs != nullptr ? root.runs : MakeEmptyRunRoot(resources.store.options.runs))->partitioning,
+          std::move(bottom_layer)},
       options_(resources.store.options),
       get_listener_(std::move(get_listener)),
       root_(std::move(root)) {}

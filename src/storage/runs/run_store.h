@@ -10,12 +10,14 @@
 
 namespace tusker::storage {
 
-class RunStore final : public PageStore {
+class RunStore : public PageStore {
  public:
   RunStore(RunResources& resources, VolumeId volume_id, uint64_t lineage_id, StoreRoot root,
-           std::function<std::weak_ptr<CompactionListener>()> get_listener);
+           std::function<std::weak_ptr<CompactionListener>()> get_listener,
+           std::shared_ptr<BottomLayer> bottom_layer = nullptr);
 
-  // Returns nothing for a page that is to be left out.
+  // Returns nothing for a page that is to be left out. It is called for one page after the other, and may
+  // park.
   using UpdateSource = absl::FunctionRef<std::optional<PageUpdate>(page::PageId)>;
   // Like Update, for ascending `page_ids` of the whole volume.
   absl::StatusOr<std::vector<page::PageId>> WriteRun(std::span<const page::PageId> page_ids,
