@@ -104,9 +104,7 @@ Flags ParseFlags(int argument_count, char** arguments) {
   service::ParseFlags(app, argument_count, arguments);
 
   node.scrub_interval_ns = scrub_interval_hours * 3600 * kSecond;
-  node.runs.is_enabled = TUSKER_RUN_FILES != 0;
   node.SetRedoMemory(node.redo_memory_bytes);
-  node.max_concurrent_leaf_merges = std::max(node.max_concurrent_leaf_merges, node.background_thread_count);
   node.retention.max_age_ns = retained_log_seconds * kSecond;
   return flags;
 }

@@ -167,15 +167,14 @@ bool Maintenance::SweepIdleVolumes() {
   bool has_more_work = context_.retention.file_bytes > 0;
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
     StoredVolume& stored = volume_copy->GetStored();
-    if (volume_copy->TakeActivityFlag() || volume_copy->IsCheckpointing() || volume_copy->IsPunchingHoles()) {
+    if (volume_copy->TakeActivityFlag() || volume_copy->IsCheckpointing()) {
       volume_copy->StartCheckpointIfRedoIsOld();
       has_more_work = true;
     } else if (stored.NeedsCheckpoint()) {
       volume_copy->StartCheckpoint();
       has_more_work = true;
     } else {
-      volume_copy->StartPunchingHoles(context_.options.idle_free_space_bytes);
-      if (volume_copy->IsPunchingHoles() || !stored.HoldsIdleResources()) continue;
+      if (!stored.HoldsIdleResources()) continue;
       CountRarePath("idle_volume_unloaded");
       stored.ReleaseIdleResources();
       has_more_work = has_more_work || stored.HoldsIdleResources();

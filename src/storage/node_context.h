@@ -77,7 +77,6 @@ struct NodeContext {
   TaskQueue rebuild_tasks{fibers, options.max_concurrent_tasks};
   TaskQueue spool_tasks{fibers, options.max_concurrent_tasks};
   TaskQueue checkpoint_tasks{fibers, options.max_concurrent_tasks};
-  TaskQueue hole_punch_tasks{fibers, options.max_concurrent_tasks};
   TaskQueue repair_tasks{fibers, options.max_concurrent_tasks};
   TaskQueue commit_point_tasks{fibers, options.max_concurrent_tasks};
   TaskQueue freed_page_tasks{fibers, options.max_concurrent_tasks};

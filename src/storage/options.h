@@ -74,10 +74,9 @@ struct StorageNodeOptions {
   int64_t early_frame_bytes = 64 * kMiB;
   int64_t page_cache_bytes = 256 * kMiB;
 
-  // A page's redo waits on the disk until it exceeds this, and is then folded into a new image. Zero folds at
-  // each checkpoint, which makes every miss one disk read instead of up to three, but multiplies the writes
-  // of random updates. Use that where the redo memory exceeds the hot set. See journal/storage-deltas.md.
-  int64_t max_delta_bytes = 4000;  // Two fit in a block.
+  // A page's redo waits on the disk until it exceeds about this, and is then folded into a new image. Less
+  // saves reads for a miss, but multiplies the writes of random updates. See journal/storage-run-files.md.
+  int64_t max_delta_bytes = 4000;
   // A volume is checkpointed at about this much redo memory.
   int64_t checkpoint_bytes = 128 * kMiB;
   // A volume that is never idle is checkpointed when its redo has about this age, because its billed size is
@@ -111,15 +110,12 @@ struct StorageNodeOptions {
   int64_t retry_delay_ns = 20 * kMillisecond;  // Doubles up to peer_timeout_ns.
   // After this long without appends or reads, a volume is checkpointed and then unloaded.
   int64_t idle_timeout_ns = 15 * kSecond;
-  // An idle volume returns the free space of its page file to the file system, unless it is less than this.
-  int64_t idle_free_space_bytes = kMiB;
 
   // The connections that have page reads waiting get equal shares. The disk serves requests in order, so
   // reads delay every journal write; the lower limit applies while several volumes are in use. See
   // journal/storage-isolation.md.
   int max_concurrent_reads = 32;
   int max_concurrent_reads_while_shared = 8;
-  int max_concurrent_leaf_merges = 4;  // In one checkpoint.
   int max_concurrent_checkpoints = 4;
   // Those of volumes with little redo mostly wait for round trips to the disk, and thousands can be due at
   // once.

@@ -61,7 +61,7 @@ class RunningNode final : public StorageNode {
     listener_ = *std::move(listener);
     address_ = listener_->GetAddress();
     maintenance_.Start();
-    if (context_.options.runs.is_enabled) migrator_.Start();
+    migrator_.Start();
     AnnounceRestart();
     return absl::OkStatus();
   }

@@ -56,10 +56,9 @@ std::vector<RequiredFile> ListRequiredFiles(VolumeId volume_id, const StoreRoot&
 
 absl::Status VolumeTable::Recover() {
   const StorageNodeOptions& options = context_.options;
-  const uint16_t format_version = options.runs.is_enabled ? kRunFormatVersion : kFormatVersion;
   absl::StatusOr<uint64_t> salt;
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
-    salt = OpenDataDirectory(context_.environment, options.data_directory, options.name, format_version);
+    salt = OpenDataDirectory(context_.environment, options.data_directory, options.name);
     return salt.status();
   }));
 
@@ -70,7 +69,10 @@ absl::Status VolumeTable::Recover() {
   TUSKER_ASSIGN_OR_RETURN(const absl::btree_set<VolumeId> incomplete_ids, ListVolumesWithoutPages(volumes));
   // This follows every check of the formats, and precedes every write in the new one.
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
-    return RaiseFormatVersion(context_.environment, options.data_directory, options.name, format_version);
+    const absl::Status status =
+        RaiseFormatVersion(context_.environment, options.data_directory, options.name);
+    if (absl::IsResourceExhausted(status)) context_.reserve.Release();
+    return status;
   }));
   const bool is_damaged = recovered->is_damaged;
   const bool may_lack_records = recovered->may_lack_several_batches;
@@ -209,7 +211,6 @@ void VolumeTable::RemoveOrphanedPageFiles() {
   const std::string& directory = context_.store_resources.directory;
   absl::btree_set<std::string> used_names;
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
-    if (!context_.options.runs.is_enabled) used_names.insert(GetPageFileName(volume_id));
     for (RequiredFile& file : ListRequiredFiles(volume_id, volume_copy->GetStored().GetRecord().root))
       used_names.insert(std::move(file.name));
   }

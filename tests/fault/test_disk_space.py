@@ -1,6 +1,7 @@
 """Removed data returns its disk space."""
 
 from pathlib import Path
+from random import Random
 
 import psycopg
 import pytest
@@ -25,7 +26,8 @@ def test_removed_large_values_give_their_disk_space_back(start_cluster, value_by
         # A table that the transaction has created would be dropped as a whole.
         load = ("create table filler (value text); commit; begin; insert into filler"
                 if statement == "rollback" else "create table filler as")
-        connection.execute(f"{load} select repeat('x', {value_bytes}) as value "
+        # Storage compresses each page, so the value is random.
+        connection.execute(f"{load} select '{Random(1).randbytes(value_bytes // 2).hex()}'::text as value "
                            f"from generate_series(1, {56_000_000 // value_bytes})")
         wait_until(lambda: measure_mib() > 45, 120)
         connection.execute(statement)

@@ -1,6 +1,7 @@
 """Storage nodes that are wiped, damaged, paused or rolled back under load end up with identical pages."""
 
 import os
+import random
 import re
 import shutil
 import signal
@@ -155,8 +156,11 @@ def test_a_dropped_table_gives_its_disk_space_back(start_cluster):
 
     with psycopg.connect(cluster.create_database(DATABASE_NAME), autocommit=True) as connection:
         connection.execute("create table filler (value text)")
-        connection.execute("insert into filler select repeat('x', 1000) from generate_series(1, 25000)")
-        connection.execute("insert into filler select repeat('x', 1000000) from generate_series(1, 25)")
+        # Storage compresses each page, so the values are random.
+        generator = random.Random(1)
+        with connection.cursor().copy("copy filler from stdin") as copy:
+            for value_bytes in [1000] * 25000 + [1000000] * 25:
+                copy.write_row([generator.randbytes(value_bytes // 2).hex()])
         wait_until(lambda: measure_mib() > 45)
         connection.execute("drop table filler")
         # Further writes bring on the next checkpoint, which an idle volume would wait half a minute for.
@@ -182,11 +186,11 @@ def test_zone_restored_from_a_snapshot_catches_up(private_cluster, load, tmp_pat
 
 def test_damaged_pages_are_repaired(private_cluster, load):
     private_cluster.run("node", "stop", "storage-6")
-    (path,) = Path(private_cluster.get_node("storage-6")["data_dir"]).glob("pages/*.pages")
-    with path.open("r+b") as file:
-        for offset in range(PAGE_BYTES + 100, path.stat().st_size, 50 * PAGE_BYTES):
-            file.seek(offset)
-            file.write(b"damage")
+    for path in Path(private_cluster.get_node("storage-6")["data_dir"]).glob("pages/*.run"):
+        with path.open("r+b") as file:
+            for offset in range(100, path.stat().st_size, 5 * PAGE_BYTES):
+                file.seek(offset)
+                file.write(b"damage")
     private_cluster.run("node", "start", "storage-6")
     verify_copies_and_rows(private_cluster, load, expects_repairs=True)
     metrics = read_metrics(private_cluster.get_node("storage-6"))

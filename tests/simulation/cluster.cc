@@ -83,7 +83,6 @@ void Cluster::StartNode(Node& node) {
   node.process = &StartProcess("node " + node.member.name, node.host);
   node.process->SpawnFiber([this, &node] {
     storage::StorageNodeOptions options = options_.node;
-    if (options_.upgrades_at_restart) options.runs.is_enabled = node.boot_count > 1;
     options.name = node.member.name;
     options.listen_address = node.member.address;
     options.data_directory = "/data";

@@ -23,7 +23,6 @@ inline constexpr int64_t kProgressTimeoutNs = 10 * kSecond;
 struct ClusterOptions {
   storage::StorageNodeOptions node;
   volume::QuorumVolumeOptions writer;
-  bool upgrades_at_restart = false;  // Nodes write format 2 until their first restart.
   NetworkOptions network;
   int64_t max_disk_latency_ns = 500 * kMicrosecond;
   int64_t max_clock_drift_ppm = 0;
@@ -32,11 +31,10 @@ struct ClusterOptions {
 };
 
 // Sizes at which a few KiB of log cause checkpoints and recycling, and a twentieth of the real timeouts.
-// The environment variable TUSKER_SIMULATE_RUN_FILES selects storage format 3.
 ClusterOptions MakeSmallClusterOptions();
 // Those, with each size and limit varied.
 ClusterOptions DrawClusterOptions(Generator& generator);
-// These enable run files, with sizes at which a few pages cause merges.
+// Sizes at which a few pages cause merges.
 storage::RunOptions MakeSmallRunOptions();
 storage::RunOptions DrawRunOptions(Generator& generator);
 

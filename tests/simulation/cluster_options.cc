@@ -10,8 +10,7 @@ ClusterOptions MakeSmallClusterOptions() {
                                .disk_full_retry_ns = 10 * kMillisecond,
                                .trim_delay_ns = 20 * kMillisecond},
                    .retention = {.max_bytes = 16 * kKiB, .file_bytes = 8 * kKiB, .waits_for_holds = false},
-                   .runs = std::getenv("TUSKER_SIMULATE_RUN_FILES") != nullptr ? MakeSmallRunOptions()
-                                                                               : storage::RunOptions(),
+                   .runs = MakeSmallRunOptions(),
                    .redo_memory_bytes = 512 * kKiB,
                    .early_frame_bytes = 256 * kKiB,
                    .page_cache_bytes = 64 * kKiB,
@@ -60,7 +59,6 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   node.max_delta_bytes = generator.DrawFrom({0, 1000, 5000, 8000});
   node.copy_forward_bytes = draw_kib({1, 4, 32});
   node.pages_per_transfer = generator.DrawFrom({2, 8});
-  node.idle_free_space_bytes = draw_kib({0, 1024});
   node.max_history_length = generator.DrawFrom({1, 3, 32});
   node.fetch_log_bytes = draw_kib({1, 32});
   node.scrub_interval_ns = generator.DrawFrom({0, 0, 300}) * kMillisecond;
@@ -82,19 +80,16 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   node.shared_log_bytes_per_second = kMiB;
   options.max_clock_drift_ppm = 45'000;  // Any two rates differ by less than the 10% that leases assume.
   options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});
+  node.runs = DrawRunOptions(generator);
   return options;
 }
 
 storage::RunOptions MakeSmallRunOptions() {
-  return {.is_enabled = true,
-          .pages_per_partition = 16,
-          .write_bytes = 8 * kKiB,
-          .image_buffer_bytes = 32 * kKiB};
+  return {.pages_per_partition = 16, .write_bytes = 8 * kKiB, .image_buffer_bytes = 32 * kKiB};
 }
 
 storage::RunOptions DrawRunOptions(Generator& generator) {
-  return {.is_enabled = true,
-          .pages_per_partition = generator.DrawFrom<uint32_t>({4, 16, 256}),
+  return {.pages_per_partition = generator.DrawFrom<uint32_t>({4, 16, 256}),
           .partitions_per_doubling = generator.DrawFrom<uint32_t>({2, 128}),
           .runs_per_tier = generator.DrawFrom<size_t>({2, 4}),
           .runs_in_first_tier = generator.DrawFrom<size_t>({2, 6}),

@@ -194,11 +194,10 @@ TEST(NodeLimitsTest, ExpiredLogIsFreedInSmallSteps) {
 TEST(NodeLimitsTest, FreedPagesReturnTheirSpaceAfterARestart) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
-    options.node.idle_free_space_bytes = 512 * kKiB;
     Cluster& cluster = Cluster::Start(seed, options);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
     Node& node = cluster.GetNode('A');
-    CommitPages(cluster, writer, 1, 200, 'a', 100);
+    CommitPages(cluster, writer, 1, 200, kIncompressible, 8000);
     cluster.GetScheduler().RunFor(kSecond);
     CommitPages(cluster, writer, 1, 200, '\0', 1);
     cluster.RequireProgress("the checkpoint frees the pages",
@@ -216,18 +215,16 @@ TEST(NodeLimitsTest, ABusyVolumeReturnsTheSpaceOfADropThatSpansCheckpoints) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.idle_timeout_ns = 60 * kSecond;
-    options.node.idle_free_space_bytes = 64 * kKiB;
     Cluster& cluster = Cluster::Start(seed, options);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
     const auto require_size_after_checkpoints = [&](int64_t max_bytes) {
       for (int count = 0; count < 30; ++count) CommitPages(cluster, writer, 5000, 4, 'b', 4000);
       cluster.GetScheduler().RunFor(kSecond);
       const int64_t used_bytes = cluster.GetNode('A').disk.MeasureUsedBytes("/pages/");
-      if (used_bytes > max_bytes) FailRun("the page file takes {} bytes, above {}", used_bytes, max_bytes);
+      if (used_bytes > max_bytes) FailRun("the run files take {} bytes, above {}", used_bytes, max_bytes);
     };
-    CommitPages(cluster, writer, 1, 600, 'a', 1000);
+    CommitPages(cluster, writer, 1, 600, kIncompressible, 8000);
     CommitPages(cluster, writer, 5000, 60, 'b', 4000);
-    // A busy volume keeps four times the redo memory, which is 256 pages.
     CommitPages(cluster, writer, 1, 400, '\0', 1);
     require_size_after_checkpoints(3 * kMiB);
     CommitPages(cluster, writer, 401, 200, '\0', 1);
@@ -265,15 +262,22 @@ TEST(NodeLimitsTest, RetriesOfACheckpointTakeNoFurtherSpace) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
-    const page::Lsn page_lsn = CommitPages(cluster, writer, 1, 1, 'a');
+    const page::Lsn page_lsn = CommitPages(cluster, writer, 1, 1, kIncompressible);
     cluster.GetScheduler().RunFor(kSecond);
     Node& node = cluster.GetNode('A');
     CrashNodes(cluster, "A");
-    node.disk.FlipBit("/data/pages/" + storage::GetPageFileName(kVolumeId), page::kPageBytes + 100);
+    for (const auto& [path, content] : node.disk.TakeSnapshot()) {
+      if (path.ends_with(".run")) node.disk.FlipBit(path, 500);
+    }
     StartNodes(cluster, "A");
     cluster.RequireCatchUp(writer, node);
     for (const char name : std::string_view("BCDEF"))
       cluster.GetNetwork().SetBlocked(node.host, cluster.GetNode(name).host, true);
+    // A checkpoint reads no page, so it does not find the damage itself.
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      if (channels.Call(node.member.address, storage::PageHashesRequest{kVolumeId}, kProgressTimeoutNs).ok())
+        FailRun("the page is not damaged");
+    });
     std::string redo;
     page::AppendWriteRecord(redo, 1, page_lsn, page::kPageHeaderBytes, "b", /*initializes_page=*/false);
     writer.volume->Append(redo);
@@ -341,7 +345,7 @@ TEST(NodeLimitsTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
     Node& node = cluster.GetNode('A');
     node.disk.SetCapacity(3 * kMiB + static_cast<int64_t>(seed) * 20 * kKiB);
     for (page::PageId page_id = 1; page_id < 600; page_id += 20)
-      CommitPages(cluster, writer, page_id, 20, 'a', 2000);
+      CommitPages(cluster, writer, page_id, 20, kIncompressible, 8000);
     cluster.GetScheduler().RunFor(kSecond);
     if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
     CommitPages(cluster, writer, 1, 600, '\0', 1);
@@ -367,10 +371,10 @@ TEST(NodeLimitsTest, ADropFreesAFullNodeOnlyIfNoOtherVolumeTakesTheReserve) {
     constexpr page::PageId kLeafCount = 12;
     for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf) {
       for (page::PageId offset = 1; offset < 80; offset += 20)
-        CommitPages(cluster, *writers[0], leaf * 512 + offset, 20, 'a', 2000);
+        CommitPages(cluster, *writers[0], leaf * 512 + offset, 20, kIncompressible, 8000);
     }
     for (size_t index = 1; index < writers.size(); ++index)
-      CommitPages(cluster, *writers[index], 1, 60, 'b', 2000);
+      CommitPages(cluster, *writers[index], 1, 60, kIncompressible, 8000);
     cluster.GetScheduler().RunFor(kSecond);
     if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
     for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf)

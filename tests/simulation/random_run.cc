@@ -83,21 +83,15 @@ void VerifyThatDamageWasInjected() {
   for (const char* name : {"fault.flip_journal_bit", "fault.flip_page_bits", "simulator.sync_failed"}) {
     if (GetRarePathCount(name) > 0) return;
   }
-  for (const char* name : {"page_found_damaged", "map_leaf_damaged", "map_directory_damaged",
-                           "free_space_damaged", "run_index_damaged", "journal_damage_found"}) {
+  for (const char* name : {"page_found_damaged", "run_index_damaged", "journal_damage_found"}) {
     if (GetRarePathCount(name) > 0) ReportViolation("damage without a disk fault: {}", name);
   }
 }
 
-void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_run_files = false,
-                       bool is_upgrade = false) {
+void RunRandomSchedule(uint64_t seed, bool has_read_errors) {
   Generator options_generator(~seed);
   ClusterOptions options = DrawClusterOptions(options_generator);
   options.has_read_errors = has_read_errors;
-  if (has_run_files) options.node.runs = DrawRunOptions(options_generator);
-  options.upgrades_at_restart = is_upgrade;
-  options.node.migration_step_page_count = options_generator.DrawFrom({1, 3, 16});
-  options.node.migration_bytes_per_second = options_generator.DrawFrom({1, 64}) * kMiB;
   Cluster& cluster = Cluster::Start(seed, options);
   Generator& generator = cluster.GetGenerator();
   Workload& workload = seed % kTransactionSeedInterval == 0
@@ -130,13 +124,5 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_run_files =
 void RunRandomFaults(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/false); }
 
 void RunRandomFaultsWithReadErrors(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/true); }
-
-void RunRandomFaultsInUpgrade(uint64_t seed) {
-  RunRandomSchedule(seed, /*has_read_errors=*/seed % 4 == 0, /*has_run_files=*/true, /*is_upgrade=*/true);
-}
-
-void RunRandomFaultsOnRunFiles(uint64_t seed) {
-  RunRandomSchedule(seed, /*has_read_errors=*/seed % 4 == 0, /*has_run_files=*/true);
-}
 
 }  // namespace tusker::simulation

@@ -82,6 +82,22 @@ class ReplicaRun {
     RequireProgress("the node is trusted", [&] { return Cluster::IsTrusted(node); });
   }
 
+  void CatchUpFromNodesWithATail() {
+    SimulatedNetwork& network = cluster_.GetNetwork();
+    process_.SetPaused(true);
+    network.ResetConnections(writer_->host, host_);
+    RunFor(30 * kMillisecond);
+    for (const char name : {'D', 'E', 'F'})
+      network.SetBlocked(writer_->host, cluster_.GetNode(name).host, true);
+    RunFor(20 * kMillisecond);
+    process_.SetPaused(false);
+    RequireCatchUp();
+    // A replica that finds itself past the commit point clears its cache.
+    if (volume_->GetCommitPoint() > writer_->volume->GetCommitPoint() ||
+        GetRarePathCount("replica_cache_cleared") > 0)
+      ReportViolation("the replica has applied log that is not committed");
+  }
+
   void RequireCommitsWhileReplicaIsPaused() {
     process_.SetPaused(true);
     const volume::QuorumVolumeOptions& options = writer_->options;
@@ -322,9 +338,19 @@ TEST(ReplicaTest, CachedPagesEqualTheWritersThroughFaultsAndPromotion) {
   const std::set<std::string> reached_paths = ExpectPasses(FollowThroughRandomFaults, 100);
   for (const char* name : {"replica_log_fetched", "replica_page_was_ahead", "replica_page_was_behind"})
     EXPECT_TRUE(kIsSanitized || reached_paths.contains(name)) << "no seed reached " << name;
-  for (const char* mutation : {"publish_future_page", "drop_redo_during_read", "replica_reads_old_page",
-                               "apply_uncommitted_log", "promote_without_tail"})
+  for (const char* mutation :
+       {"publish_future_page", "drop_redo_during_read", "replica_reads_old_page", "promote_without_tail"})
     ExpectMutationIsCaught(FollowThroughRandomFaults, mutation);
+}
+
+TEST(ReplicaTest, ACatchUpAppliesOnlyCommittedLog) {
+  const auto body = [](uint64_t seed) {
+    auto& run = *new ReplicaRun(seed, 16 * kMiB);
+    run.RunFor(100 * kMillisecond);
+    run.CatchUpFromNodesWithATail();
+  };
+  ExpectPasses(body, 8);
+  ExpectMutationIsCaught(body, "apply_uncommitted_log");
 }
 
 TEST(ReplicaTest, APausedReplicaDelaysNoCommitAndHoldsBoundedMemory) {

@@ -1,10 +1,7 @@
-// Storage format 3. CMakeLists.txt also runs the directed schedules of the other files in that format.
+// Directed schedules for run files and their merges.
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "tests/simulation/page_workload.h"
-#include "tests/simulation/random_run.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/script.h"
 #include "tests/simulation/volume_script.h"
@@ -37,7 +34,6 @@ class RunFileScript {
 
   static ClusterOptions MakeOptions() {
     ClusterOptions options = MakeSmallClusterOptions();
-    options.node.runs = MakeSmallRunOptions();
     options.node.runs.runs_per_tier = options.node.runs.runs_in_first_tier = 2;
     options.node.max_delta_bytes = 500;
     return options;
@@ -110,24 +106,6 @@ void CrashAtStep(uint64_t seed) {
                                   seed < kStepCount ? CrashKind::kPowerLoss : CrashKind::kProcess);
 }
 
-TEST(RunFilesTest, RandomFaultsBreakNoPromise) {
-  std::set<std::string> reached_paths;
-  RunSeeds({.seed_count = kIsSanitized ? 15U : 400U, .job_count = 4}, RunRandomFaultsOnRunFiles,
-           [&](const RunResult& result) {
-             EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed)
-                 << "simulate --verbose --scenario random_on_run_files --seed " << result.seed << "\n"
-                 << result.output;
-             for (const auto& [name, count] : result.counters) reached_paths.insert(name);
-             return true;
-           });
-  if (kIsSanitized) return;
-  for (const char* name :
-       {"base_file_written_directly", "partition_made_dense", "damaged_run_entry_dropped",
-        "orphaned_page_file_removed", "page_repaired", "pages_fetched_from_peer", "partition_folded",
-        "run_index_damaged", "run_merge_failed", "run_page_folded", "runs_merged"})
-    EXPECT_TRUE(reached_paths.contains(name)) << "no seed reached " << name;
-}
-
 TEST(RunFilesTest, CrashAtEveryStepOfACheckpointAndItsMerges) {
   EXPECT_EQ(FindFailure(kIsSanitized ? 8 : 2 * kStepCount, CrashAtStep), "");
 }
@@ -157,36 +135,6 @@ TEST(RunFilesTest, MergesResumeAfterDamageIsRepaired) {
     RunFileScript(seed, options).DamageFiles(seed * 5 / 2);
   };
   EXPECT_EQ(FindFailure(kIsSanitized ? 4 : 40, body), "");
-}
-
-TEST(RunFilesTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
-  const auto body = [](uint64_t seed) {
-    constexpr page::PageId kPageCount = 600;
-    ClusterOptions options = RunFileScript::MakeOptions();
-    options.node.reserve_bytes = 256 * kKiB;
-    Cluster& cluster = Cluster::Start(seed, options);
-    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
-    Node& node = cluster.GetNode('A');
-    node.disk.SetCapacity(3 * kMiB + static_cast<int64_t>(seed) * 20 * kKiB);
-    for (page::PageId page_id = 1; page_id <= kPageCount; ++page_id) {
-      std::string incompressible;
-      while (incompressible.size() < 8000)
-        Append<uint64_t>(incompressible, HashInteger(incompressible.size()));
-      std::string redo;
-      page::AppendWriteRecord(redo, page_id, 0, page::kPageHeaderBytes, incompressible,
-                              /*initializes_page=*/true);
-      writer.volume->Append(redo);
-      if (page_id % 5 == 0) CommitPages(cluster, writer, kPageCount + 1, 1, 'a');
-    }
-    cluster.GetScheduler().RunFor(kSecond);
-    if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
-    CommitPages(cluster, writer, 1, kPageCount, '\0', 1);
-    cluster.RequireCatchUp(writer, node);
-    cluster.RequireProgress("the space returns",
-                            [&] { return node.disk.MeasureUsedBytes("/pages/") < kMiB; });
-    cluster.VerifyCopies(writer, cluster.GetMembers(kAllNames));
-  };
-  EXPECT_EQ(FindFailure(kIsSanitized ? 1 : 8, body), "");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
-// What a node makes of the directory that it finds: one of format 1, and one with a damaged journal batch.
+// What a node makes of the directory that it finds: one of format 1 or 2, and one with a damaged journal
+// batch.
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -35,33 +36,52 @@ class MigrationScript {
  public:
   static constexpr const char* kNodeName = "storage-1";
 
-  MigrationScript(uint64_t seed, const SimulatedDisk::Snapshot& files)
-      : cluster_(
-            Cluster::Start(seed, {.node = {.scrub_interval_ns = 0, .idle_timeout_ns = 50 * kMillisecond}})),
+  MigrationScript(uint64_t seed, const SimulatedDisk::Snapshot& files, uint64_t step_page_count)
+      : cluster_(Cluster::Start(seed, {.node = {.migration_step_page_count = step_page_count,
+                                                .scrub_interval_ns = 0,
+                                                .peer_timeout_ns = 150 * kMillisecond,
+                                                .idle_timeout_ns = 50 * kMillisecond}})),
         node_(cluster_.GetNode('A')),
         files_(files) {
     node_.member.name = kNodeName;
   }
 
-  // The migration ends with the first checkpoint, which stores the bitmap, deltas and retained log.
+  // The steps include a checkpoint, whose deltas have their images in the page file.
   void CrashAtStep(int64_t step, bool is_last_step) {
     RestoreFiles();
     const std::string expected_hashes = HashPages();
     RestoreFiles();
     const int64_t end_count = node_.disk.GetStepCount() + step + 1;
-    cluster_.GetScheduler().RunUntil([&] { return node_.disk.GetStepCount() >= end_count; }, kSecond);
-    if (is_last_step && !HasCheckpointed()) FailRun("the migration has more than {} steps", step + 1);
+    cluster_.GetScheduler().RunUntil([&] { return node_.disk.GetStepCount() >= end_count; }, 2 * kSecond);
+    if (is_last_step && !(HasCheckpointed() && IsConverted()))
+      FailRun("the migration has more than {} steps", step + 1);
 
     for (int restart = 0; restart < 2; ++restart) {
       cluster_.CrashNode(node_, CrashKind::kPowerLoss);
       cluster_.StartNode(node_);
       if (HashPages() != expected_hashes) ReportViolation("the pages differ after restart {}", restart);
-      cluster_.GetScheduler().RunFor(kSecond);
+      cluster_.RequireProgress("the page file is converted", [&] { return IsConverted(); });
     }
+  }
+
+  // Only the holes in the page file make room for the run files.
+  void ConvertOnANearlyFullDisk(int64_t free_bytes) {
+    RestoreFiles();
+    const std::string expected_hashes = HashPages();
+    RestoreFiles();
+    node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() + free_bytes);
+    cluster_.RequireProgress("the page file is converted", [&] { return IsConverted(); });
+    if (node_.disk.MeasureUsedBytes(".run") <= free_bytes) FailRun("the run files fit in the free space");
+    if (HashPages() != expected_hashes) ReportViolation("the pages differ");
   }
 
  private:
   bool HasCheckpointed() const { return GetNodeCounter(node_, "checkpoints_total") > 0; }
+
+  bool IsConverted() const {
+    return node_.server != nullptr && GetNodeCounter(node_, "unconverted_volumes") == 0 &&
+           node_.disk.MeasureUsedBytes(".pages") == 0;
+  }
 
   void RestoreFiles() {
     cluster_.CrashNode(node_, CrashKind::kPowerLoss);
@@ -93,7 +113,9 @@ class MigrationScript {
   const SimulatedDisk::Snapshot& files_;
 };
 
-SimulatedDisk::Snapshot LoadFiles(const std::filesystem::path& directory) {
+SimulatedDisk::Snapshot LoadFiles(int format_version) {
+  const std::filesystem::path directory =
+      fmt::format("{}/format_{}/nodes/storage-1/data", TUSKER_FORMATS_DIRECTORY, format_version);
   SimulatedDisk::Snapshot files;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
     if (!entry.is_regular_file()) continue;
@@ -110,11 +132,35 @@ SimulatedDisk::Snapshot LoadFiles(const std::filesystem::path& directory) {
 }
 
 TEST(StoredStateTest, PowerLossAtEveryStepOfTheMigrationFromFormat1) {
-  constexpr uint64_t kStepCount = 100;
-  const SimulatedDisk::Snapshot files = LoadFiles(TUSKER_FORMAT_1_DIRECTORY);
-  RunSteps(kStepCount, [&](uint64_t step) {
-    MigrationScript(step, files).CrashAtStep(static_cast<int64_t>(step), step == kStepCount - 1);
+  constexpr uint64_t kStepCount = 250;
+  const SimulatedDisk::Snapshot files = LoadFiles(1);
+  const auto crash_at_step = [&](uint64_t step) {
+    MigrationScript(step, files, 128).CrashAtStep(static_cast<int64_t>(step), step == kStepCount - 1);
+  };
+  RunSteps(kStepCount, crash_at_step);
+  if (kStepStride > 1) return;
+  bool is_caught = false;
+  RunSeeds({.seed_count = kStepCount, .job_count = 4, .mutation = "punch_before_publication"}, crash_at_step,
+           [&](const RunResult& result) {
+             is_caught = is_caught || result.outcome == RunResult::Outcome::kViolation;
+             return !is_caught;
+           });
+  EXPECT_TRUE(is_caught);
+}
+
+// This volume is larger, so the test samples its steps.
+TEST(StoredStateTest, PowerLossDuringTheMigrationFromFormat2) {
+  const SimulatedDisk::Snapshot files = LoadFiles(2);
+  RunSteps(16, [&](uint64_t seed) {
+    MigrationScript(seed, files, 1000).CrashAtStep(static_cast<int64_t>(60 + 17 * seed), false);
   });
+}
+
+TEST(StoredStateTest, ANearlyFullDiskIsMigrated) {
+  SimulatedDisk::Snapshot files = LoadFiles(2);
+  std::erase_if(files, [](const auto& file) { return file.first.ends_with(".log"); });
+  RunSteps(2,
+           [&](uint64_t seed) { MigrationScript(seed, files, 4096).ConvertOnANearlyFullDisk(256 * kKiB); });
 }
 
 // Damages one block of node A's journal, in which a batch takes at least one.

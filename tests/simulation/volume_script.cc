@@ -1,5 +1,6 @@
 #include "tests/simulation/volume_script.h"
 
+#include "common/checksum.h"
 #include "page/redo.h"
 #include "tests/simulation/report.h"
 
@@ -17,10 +18,13 @@ Writer& OpenPlainWriter(Cluster& cluster, volume::QuorumVolumeOptions options) {
 
 page::Lsn AppendPages(Writer& writer, page::PageId first_page_id, size_t page_count, char value,
                       size_t byte_count) {
+  std::string bytes(byte_count, value);
+  for (size_t index = 0; value == kIncompressible && index < byte_count; ++index)
+    bytes[index] = static_cast<char>(HashInteger(index));
   for (size_t index = 0; index < page_count; ++index) {
     std::string redo;
-    page::AppendWriteRecord(redo, first_page_id + index, 0, page::kPageHeaderBytes,
-                            std::string(byte_count, value), /*initializes_page=*/true);
+    page::AppendWriteRecord(redo, first_page_id + index, 0, page::kPageHeaderBytes, bytes,
+                            /*initializes_page=*/true);
     writer.volume->Append(redo);
   }
   const page::Lsn lsn = writer.volume->GetAppendedLsn();

@@ -12,6 +12,9 @@ Writer& StartPlainWriter(Cluster& cluster, volume::QuorumVolumeOptions options);
 // Also requires that it opens.
 Writer& OpenPlainWriter(Cluster& cluster, volume::QuorumVolumeOptions options);
 
+// As the `value` below, it stands for bytes that no codec shrinks.
+inline constexpr char kIncompressible = '?';
+
 // Formats each page, and fills `byte_count` of its bytes with `value`. Returns the last LSN.
 page::Lsn AppendPages(Writer& writer, page::PageId first_page_id, size_t page_count, char value,
                       size_t byte_count = 1000);

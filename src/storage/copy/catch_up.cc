@@ -465,8 +465,7 @@ void FetchFreedPages(VolumeCopy& volume_copy) {
     std::unique_lock store_lock(stored.GetStoreMutex());
     const absl::Status status = StoreFreedPages(volume_copy, *smaller);
     store_lock.unlock();
-    if (!status.ok() && !IsRecoverableStoreError(status)) return context.fail(status);
-    if (status.ok()) stored.PunchHoles();
+    if (!status.ok() && !IsRecoverableStoreError(status)) context.fail(status);
   }
   context.fibers.Sleep(context.options.peer_timeout_ns);
 }

@@ -10,7 +10,6 @@ namespace {
 
 // Frames that the log thread frees between two iterations of its loop.
 constexpr size_t kReleasesPerStep = 64;
-constexpr int64_t kMinHolePauseNs = kMillisecond;
 
 }  // namespace
 
@@ -298,18 +297,6 @@ absl::Status StoredVolume::VerifyMap() {
   const std::lock_guard lock(store_mutex_);
   TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
   return context_.background_workers.Call([&] { return pages_->GetStore().VerifyMap(); });
-}
-
-void StoredVolume::PunchHoles() {
-  for (std::optional<uint64_t> slot = 0; slot.has_value();) {
-    std::unique_lock lock(store_mutex_);
-    if (!WaitForSecondRecord()) return;
-    const int64_t start_ns = context_.fibers.GetNowNs();
-    slot = context_.background_workers.Call([&] { return pages_->GetStore().PunchNextHole(*slot); });
-    lock.unlock();
-    // Freeing extents stalls the disk, so it takes at most half of the time.
-    context_.fibers.Sleep(std::max(kMinHolePauseNs, context_.fibers.GetNowNs() - start_ns));
-  }
 }
 
 void StoredVolume::Delete() {

@@ -80,7 +80,7 @@ class StoredVolume {
   Semaphore& GetStoreMutex() { return store_mutex_; }
   // Writes the committed log to the retained log and the page store, and publishes the new root.
   absl::Status Checkpoint();
-  // Publishes the pages as they are, ahead of the checkpoint, which frees the slots that they have
+  // Publishes the pages as they are, ahead of the checkpoint, which frees the files that they have
   // superseded.
   absl::Status PublishPages() { return Publish(record_.checkpoint); }
   // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
@@ -89,8 +89,6 @@ class StoredVolume {
   // These park, and take the writer role themselves.
   // See PageStore.
   absl::Status VerifyMap();
-  // Returns the page file's free slots to the file system.
-  void PunchHoles();
   void Delete();
 
  private:

@@ -21,10 +21,6 @@ constexpr int64_t kSmallCheckpointDivisor = 128;
 constexpr int64_t kUncommittedFrameLimitFactor = 3;
 // Of the journal's target size. A volume that needs more of the journal waits for its checkpoint.
 constexpr int64_t kMaxJournalPercent = 150;
-// The checkpoints of a busy volume soon reuse up to this much free space of its page file, and any volume may
-// keep this fraction of its size.
-constexpr int64_t kReusedSpacePerRedoByte = 4;
-constexpr uint64_t kKeptFreeSpaceDivisor = 16;
 // Lets the backlog of a short stall, or one large transaction, pass the rate limit undelayed.
 constexpr int64_t kLogBurstNs = 250 * kMillisecond;
 constexpr int64_t kMaxLogDebtNs = 20 * kMillisecond;
@@ -517,7 +513,6 @@ void VolumeCopy::RunCheckpoint() {
     context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns);
   }
   ChooseCheckpointThreshold();
-  StartPunchingHoles(kReusedSpacePerRedoByte * context_.options.redo_memory_bytes);
   context_.request_maintenance();
   context_.note_activity();
   Advance();
@@ -529,24 +524,6 @@ void VolumeCopy::ChooseCheckpointThreshold() {
   checkpoint_threshold_bytes_ =
       mean_bytes * 3 / 4 +
       static_cast<int64_t>(context_.environment.random.GenerateUint64() % (mean_bytes / 2 + 1));
-}
-
-void VolumeCopy::StartPunchingHoles(int64_t kept_bytes) {
-  if (lacks_page_file_) return;
-  const uint64_t stored_bytes = stored_.GetStoredBytes();
-  const uint64_t margin_bytes = stored_bytes / kKeptFreeSpaceDivisor;
-  // A drop can span checkpoints, and its last part can be less than `kept_bytes`.
-  const bool is_still_shrinking =
-      stored_bytes + margin_bytes + context_.options.idle_free_space_bytes < punched_stored_bytes_;
-  if (is_punching_holes_ || (!is_still_shrinking && stored_.GetPages().GetStore().GetReclaimableBytes() <=
-                                                        kept_bytes + margin_bytes))
-    return;
-  punched_stored_bytes_ = stored_bytes;
-  StartBackgroundTask(context_.hole_punch_tasks, is_punching_holes_, [](VolumeCopy& volume_copy) {
-    CountRarePath("holes_punched");
-    volume_copy.stored_.PunchHoles();
-    volume_copy.context_.note_activity();
-  });
 }
 
 void VolumeCopy::StartScrub() {

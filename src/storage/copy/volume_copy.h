@@ -84,9 +84,6 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   void StartPublication();
   // Does nothing unless the copy has no writer, and a large tail that it does not know to be committed.
   void StartSettlingTail();
-  // Does nothing unless the page file has clearly more than `kept_bytes` of free space to return.
-  void StartPunchingHoles(int64_t kept_bytes);
-  bool IsPunchingHoles() const { return is_punching_holes_; }
   // Parks until the scrub and its repairs have ended.
   void Scrub();
   void StartScrub();
@@ -165,14 +162,12 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool is_acknowledgement_scheduled_ = false;
   int64_t checkpoint_threshold_bytes_ = 0;
   int64_t checkpoint_deadline_ns_ = io::kNoDeadline;
-  uint64_t punched_stored_bytes_ = 0;  // The size of the stored pages when holes were last punched.
   bool was_active_ = false;
   bool is_out_of_space_ = false;  // The disk refused the latest checkpoint or page copy.
   bool is_copying_pages_ = false;
   bool is_catching_up_ = false;
   bool is_spooling_ = false;
   bool is_checkpointing_ = false;
-  bool is_punching_holes_ = false;
   bool is_publishing_ = false;
   bool is_repairing_ = false;
   bool is_fetching_commit_point_ = false;

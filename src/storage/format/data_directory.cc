@@ -45,7 +45,7 @@ std::optional<NodeIdentity> DecodeIdentityFile(std::string_view contents) {
 }
 
 absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, const std::string& path,
-                                          const std::string& node_name, uint16_t format_version) {
+                                          const std::string& node_name) {
   const auto contents = io::ReadFile(environment.disk, path + "/identity");
   if (contents.ok()) {
     if (auto identity = DecodeIdentityFile(*contents)) return *identity;
@@ -58,7 +58,7 @@ absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, co
         "{} has a journal but no identity file; empty the directory to rebuild the node from its peers",
         path));
   }
-  return NodeIdentity{format_version, node_name, environment.random.GenerateUint64()};
+  return NodeIdentity{kFormatVersion, node_name, environment.random.GenerateUint64()};
 }
 
 // A header that is unreadable or damaged says nothing. The next scrub rewrites it.
@@ -70,9 +70,7 @@ absl::Status CheckPageFile(io::Disk& disk, const std::string& path) {
   }
   const auto header = Load<PageFileHeader>(buffer.data());
   if (header.checksum != header.ComputeChecksum()) return absl::OkStatus();
-  const bool is_run_file = path.ends_with(".run") && header.format_version == kRunFormatVersion;
-  return CheckFileFormat(
-      path, {.version = is_run_file ? kFormatVersion : header.format_version, .key_id = header.key_id});
+  return CheckFileFormat(path, {.version = header.format_version, .key_id = header.key_id});
 }
 
 absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory) {
@@ -83,11 +81,6 @@ absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory) {
       status.Update(CheckPageFile(disk, directory + "/" + names[index]));
   });
   return status;
-}
-
-absl::Status CheckIdentityFormat(const std::string& path, uint32_t stored_version, uint16_t format_version) {
-  if (stored_version == format_version) return absl::OkStatus();
-  return CheckFileFormat(path, {stored_version});
 }
 
 }  // namespace
@@ -104,13 +97,13 @@ std::optional<VolumeId> ParseRunFileVolume(std::string_view name) {
 }
 
 absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
-                                           const std::string& node_name, uint16_t format_version) {
+                                           const std::string& node_name) {
   if (node_name.empty() || node_name.size() > kMaxNameBytes) {
     return absl::InvalidArgumentError(fmt::format("the node name must have 1 to {} bytes", kMaxNameBytes));
   }
-  const auto identity = ReadIdentity(environment, path, node_name, format_version);
+  const auto identity = ReadIdentity(environment, path, node_name);
   if (!identity.ok()) return identity.status();
-  TUSKER_RETURN_IF_ERROR(CheckIdentityFormat(path + "/identity", identity->format_version, format_version));
+  TUSKER_RETURN_IF_ERROR(CheckFileFormat(path + "/identity", {identity->format_version}));
   if (identity->node_name != node_name) {
     return absl::FailedPreconditionError(
         fmt::format("{} belongs to node \"{}\", not to \"{}\"", path, identity->node_name, node_name));
@@ -145,11 +138,11 @@ bool CanReadIdentity(io::Disk& disk, const std::string& path) {
 }
 
 absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path,
-                                const std::string& node_name, uint16_t format_version) {
-  TUSKER_ASSIGN_OR_RETURN(NodeIdentity identity, ReadIdentity(environment, path, node_name, format_version));
-  if (identity.format_version == format_version) return absl::OkStatus();
-  LogInfo("migrating {} from storage format {} to {}", path, identity.format_version, format_version);
-  identity.format_version = format_version;
+                                const std::string& node_name) {
+  TUSKER_ASSIGN_OR_RETURN(NodeIdentity identity, ReadIdentity(environment, path, node_name));
+  if (identity.format_version == kFormatVersion) return absl::OkStatus();
+  LogInfo("migrating {} from storage format {} to {}", path, identity.format_version, kFormatVersion);
+  identity.format_version = kFormatVersion;
   return io::ReplaceFile(environment.disk, path + "/identity", EncodeIdentityFile(identity));
 }
 

@@ -3,7 +3,8 @@
 //   identity                  format version, node name and journal salt, in three copies
 //   journal/NNNNNN.segment
 //   retained/VOLUME_ID-START_LSN.log
-//   pages/VOLUME_ID.pages     or in format 3, pages/VOLUME_ID-NUMBER.run
+//   pages/VOLUME_ID-NUMBER.run
+//   pages/VOLUME_ID.pages     from format 1 or 2, until it is converted
 #pragma once
 
 #include <string>
@@ -25,17 +26,16 @@ std::string GetRunFileName(VolumeId volume_id, uint64_t file_number);
 std::optional<VolumeId> ParseRunFileVolume(std::string_view name);
 
 // Initializes an unused directory, and returns the journal's salt. Refuses, without changing it, a directory
-// of another node or of a format that a node of `format_version` cannot read. Parks.
+// of another node or of a format that this release cannot read. Parks.
 absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
-                                           const std::string& node_name,
-                                           uint16_t format_version = kFormatVersion);
+                                           const std::string& node_name);
 
 // True if a read of an opened directory's identity file, past the page cache, is valid now. Parks.
 bool CanReadIdentity(io::Disk& disk, const std::string& path);
 
-// Migrates an opened directory to `format_version`, atomically. Earlier releases refuse it from then on.
+// Migrates an opened directory to kFormatVersion, atomically. Earlier releases refuse it from then on.
 // Parks.
 absl::Status RaiseFormatVersion(const io::Environment& environment, const std::string& path,
-                                const std::string& node_name, uint16_t format_version);
+                                const std::string& node_name);
 
 }  // namespace tusker::storage

@@ -10,12 +10,10 @@
 
 namespace tusker::storage {
 
-// Format 2 adds deltas, slotless blank pages, the free space bitmap and the retained log. Every file of
-// format 1 is valid in it, so a directory is migrated by raising the version in its identity file.
-inline constexpr uint16_t kFormatVersion = 2;
-// Format 3 has run files instead of page files, and the journal and retained log of format 2. Only a node
-// with RunOptions::is_enabled reads or writes it.
-inline constexpr uint16_t kRunFormatVersion = 3;
+// Format 2 adds deltas, slotless blank pages, the free space bitmap and the retained log. Format 3 has run
+// files instead of page files, and optional encryption. A node raises the version in its identity file at its
+// first start, and migration/ then converts the page files.
+inline constexpr uint16_t kFormatVersion = 3;
 inline constexpr uint16_t kOldestFormatVersion = 1;
 
 struct FileFormat {

@@ -65,8 +65,7 @@ class DiskFormatTest : public testing::Test {
       const auto node = StorageNode::Start(environment_, {.name = "node",
                                                           .listen_address = "127.0.0.1:0",
                                                           .data_directory = GetPath(),
-                                                          .cluster_key = "key",
-                                                          .runs = run_options_});
+                                                          .cluster_key = "key"});
       status = node.status();
       if (node.ok()) (*node)->Stop();
     });
@@ -93,7 +92,6 @@ class DiskFormatTest : public testing::Test {
   io::LoopThread thread_{"node"};
   const io::Environment environment_ = io::MakeSystemEnvironment(thread_.GetLoop());
   uint64_t salt_ = 0;
-  RunOptions run_options_;
 };
 
 TEST_F(DiskFormatTest, AcceptsTheCurrentFormat) {
@@ -111,22 +109,13 @@ TEST_F(DiskFormatTest, RefusesANewerIdentityFile) {
   Store<uint32_t>(copy.data(), ComputeChecksum(std::string_view(copy).substr(sizeof(uint32_t))));
   WriteFile(GetPath() + "/identity", copy + copy + copy);
   WritePageFile({});
-  ExpectRefusal("/identity has storage format 3, but this release reads formats 1 to 2");
-}
-
-TEST_F(DiskFormatTest, NodesWithAndWithoutRunFilesRefuseEachOthersDirectory) {
-  run_options_.is_enabled = true;
-  ExpectRefusal("/identity has storage format 2, but a node with run files reads only format 3");
-  std::filesystem::remove(GetPath() + "/identity");
-  ASSERT_EQ(StartAndStopNode(), absl::OkStatus());
-  run_options_.is_enabled = false;
-  ExpectRefusal("/identity has storage format 3, but this release reads formats 1 to 2");
+  ExpectRefusal("/identity has storage format 4, but this release reads formats 1 to 3");
 }
 
 TEST_F(DiskFormatTest, RefusesAnUnknownBatchHeader) {
   WritePageFile({});
-  WriteJournal({.format_version = 3});
-  ExpectRefusal("/000001.segment has storage format 3, but this release reads formats 1 to 2");
+  WriteJournal({.format_version = 4});
+  ExpectRefusal("/000001.segment has storage format 4, but this release reads formats 1 to 3");
   WriteJournal({.flags = 4});
   ExpectRefusal("/000001.segment has format flags 0x4");
   WriteJournal({.key_id = 7});
@@ -148,14 +137,14 @@ TEST_F(DiskFormatTest, RefusesAnUnknownRecordEntryOrRedoVersion) {
 }
 
 TEST_F(DiskFormatTest, RefusesAnUnknownPageFile) {
-  WritePageFile({.format_version = 3});
-  ExpectRefusal("/5.pages has storage format 3, but this release reads formats 1 to 2");
+  WritePageFile({.format_version = 4});
+  ExpectRefusal("/5.pages has storage format 4, but this release reads formats 1 to 3");
   WritePageFile({.key_id = 7});
   ExpectRefusal("/5.pages is encrypted with key 7");
 }
 
 TEST_F(DiskFormatTest, DoesNotTakeADamagedPageFileHeaderForANewerFormat) {
-  WritePageFile({.format_version = 3}, /*is_intact=*/false);
+  WritePageFile({.format_version = 4}, /*is_intact=*/false);
   EXPECT_EQ(StartAndStopNode(), absl::OkStatus());
 }
 

@@ -51,12 +51,4 @@ bool ApplyRecords(char* page, std::span<const LoggedRecord> records) {
   return std::ranges::all_of(records, [&](const LoggedRecord& record) { return ApplyRecord(page, record); });
 }
 
-bool DeltaBlockBuilder::TryAdd(const PageDelta& delta) {
-  if (used_bytes_ + kMaxDeltaHeaderBytes + delta.records.size() > sizeof(Block)) return false;
-  char* end = StoreVarint(StoreVarint(block_->bytes + used_bytes_, delta.records.size()), delta.page_id);
-  end = StoreVarint(StoreVarint(end, delta.base_lsn), delta.end_lsn - delta.base_lsn);
-  used_bytes_ = std::ranges::copy(delta.records, end).out - block_->bytes;
-  return true;
-}
-
 }  // namespace tusker::storage

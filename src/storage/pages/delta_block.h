@@ -1,4 +1,4 @@
-// A delta is the redo of one page between two LSNs. A delta block holds those of several pages of one leaf:
+// A delta is the redo of one page between two LSNs. A delta block of format 2 holds several of one leaf:
 //
 //   uint32 checksum of the rest, then deltas, then zeros
 //   delta:  varint length of the records, varint page id, varint base LSN, varint end LSN - base LSN, records
@@ -44,17 +44,5 @@ std::optional<PageDelta> FindDelta(std::string_view content, page::PageId page_i
 // Both skip the records that `page` already includes, and return false if another one does not apply.
 [[nodiscard]] bool ApplyDelta(char* page, const PageDelta& delta);
 [[nodiscard]] bool ApplyRecords(char* page, std::span<const LoggedRecord> records);
-
-class DeltaBlockBuilder {
- public:
-  // Returns false if the block has no room. `delta` must have records.
-  bool TryAdd(const PageDelta& delta);
-  // Its checksum is left for the caller to set.
-  const std::shared_ptr<Block>& GetBlock() const { return block_; }
-
- private:
-  std::shared_ptr<Block> block_ = CopyBlock(GetZeroBlock()->bytes);
-  size_t used_bytes_ = kDeltaChecksumBytes;
-};
 
 }  // namespace tusker::storage

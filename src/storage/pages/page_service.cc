@@ -9,7 +9,6 @@
 #include "io/parallel.h"
 #include "storage/migration/migrating_store.h"
 #include "storage/pages/page_id_list.h"
-#include "storage/pages/slot_store.h"
 
 namespace tusker::storage {
 namespace {
@@ -63,8 +62,6 @@ PageService::PageService(NodeContext& context, VolumeId volume_id, const VolumeR
       end_lsn_(record.checkpoint.end_lsn) {}
 
 std::unique_ptr<PageStore> PageService::MakeStore(const StoreRoot& root) {
-  if (!context_.options.runs.is_enabled)
-    return std::make_unique<SlotStore>(context_.store_resources, volume_id_, lineage_id_, root);
   RunResources& resources = context_.run_resources;
   const auto get_listener = [this] { return weak_from_this(); };
   if (!root.HasPageFile())
@@ -187,8 +184,7 @@ Lsn PageService::FreezeRedo() {
 absl::Status PageService::StoreFrozenRedo(const CheckpointPacer& pacer) {
   std::vector<page::PageId> page_ids =
       MergePageIds(index_.ListFrozenPages(), damaged_pages_.ListReplacedPages());
-  TUSKER_RETURN_IF_ERROR(context_.options.runs.is_enabled ? StoreRedoAsRun(std::move(page_ids), pacer)
-                                                          : StoreRedoByLeaf(page_ids, pacer));
+  TUSKER_RETURN_IF_ERROR(StoreRedoAsRun(std::move(page_ids), pacer));
   index_.DropFrozenRecords();
   return absl::OkStatus();
 }
@@ -197,7 +193,6 @@ std::optional<PageUpdate> PageService::MakeFrozenUpdate(page::PageId page_id) co
   const DamagedPages::PageState state = damaged_pages_.GetState(page_id);
   PageUpdate update{page_id, state.replacement, index_.TakeFrozenSnapshot(page_id).CollectRecordsAfter(0)};
   update.is_repair = state.is_damaged || state.replacement != nullptr;
-  update.has_peer_image = state.replacement != nullptr;
   if (!update.records.empty() && update.records.front().redo.InitializesPage()) {
     update.base = GetZeroBlock();
   } else if (state.is_damaged) {
@@ -241,44 +236,6 @@ absl::Status PageService::StoreRedoAsRun(std::vector<page::PageId> page_ids, con
   return damage;
 }
 
-absl::Status PageService::StoreRedoByLeaf(const std::vector<page::PageId>& page_ids,
-                                          const CheckpointPacer& pacer) {
-  std::vector<std::span<const page::PageId>> leaves;
-  for (auto first = page_ids.begin(); first != page_ids.end(); first += std::ssize(leaves.back()))
-    leaves.emplace_back(first, std::upper_bound(first, page_ids.end(), *first | (kMapFanout - 1)));
-
-  std::vector<absl::Status> statuses(leaves.size());
-  std::atomic<double> progress{0};
-  const auto store_leaf = [&](size_t index) {
-    const double weight = static_cast<double>(leaves[index].size()) / static_cast<double>(page_ids.size());
-    statuses[index] = StoreLeafRedo(leaves[index], [&](int64_t written_bytes, double added_progress) {
-      pacer.Pace(written_bytes, progress += weight * added_progress);
-    });
-  };
-  context_.background_workers.ForEach(leaves.size(), context_.options.max_concurrent_leaf_merges, store_leaf);
-  absl::Status first_error;
-  for (const absl::Status& status : statuses) {
-    if (!status.ok() && !IsRecoverableStoreError(status)) return status;
-    first_error.Update(status);
-  }
-  return first_error;
-}
-
-absl::Status PageService::StoreLeafRedo(std::span<const page::PageId> page_ids, WriteCallback on_written) {
-  TUSKER_RETURN_IF_ERROR(CheckRunning());
-  absl::Status damage;
-  std::vector<PageUpdate> updates;
-  for (const page::PageId page_id : page_ids) {
-    if (std::optional<PageUpdate> update = MakeFrozenUpdate(page_id)) {
-      updates.push_back(*std::move(update));
-    } else {
-      damage = MakeDamageError(page_id);
-    }
-  }
-  TUSKER_RETURN_IF_ERROR(StoreUpdates(updates, CachePolicy::kFill, on_written));
-  return damage;
-}
-
 absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn min_lsn) {
   TUSKER_RETURN_IF_ERROR(CheckRunning());
   damaged_pages_.RaiseStoredLsn(min_lsn);
@@ -287,8 +244,7 @@ absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn
     const DamagedPages::PageState state = damaged_pages_.GetState(image.page_id);
     updates.push_back({.page_id = image.page_id,
                        .base = image.block,
-                       .is_repair = state.is_damaged || state.replacement != nullptr,
-                       .has_peer_image = true});
+                       .is_repair = state.is_damaged || state.replacement != nullptr});
   }
   return StoreUpdates(updates, CachePolicy::kNoFill, [](int64_t, double) {});
 }
@@ -305,9 +261,6 @@ absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, Cach
       damaged_pages_.MarkStored(update.page_id, update.GetEndLsn());
     }
   }
-  // After a fault of the whole device, checkpoints would wait for the repair of thousands of intact pages.
-  if (damaged_ids.size() > 1 && !store_->IsHeaderIntact())
-    damaged_ids.resize(damaged_pages_.GetDamagedCount() == 0 ? 1 : 0);
   for (const page::PageId page_id : damaged_ids) ReportDamage(page_id).IgnoreError();
   return status;
 }

@@ -76,8 +76,6 @@ class PageService final : public std::enable_shared_from_this<PageService>, publ
   // Returns nothing while the page is damaged.
   std::optional<PageUpdate> MakeFrozenUpdate(page::PageId page_id) const;
   absl::Status StoreRedoAsRun(std::vector<page::PageId> page_ids, const CheckpointPacer& pacer);
-  absl::Status StoreRedoByLeaf(const std::vector<page::PageId>& page_ids, const CheckpointPacer& pacer);
-  absl::Status StoreLeafRedo(std::span<const page::PageId> page_ids, WriteCallback on_written);
   absl::Status StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
                             WriteCallback on_written);
 

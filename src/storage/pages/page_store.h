@@ -1,10 +1,11 @@
-// The stored pages of one volume, under a root that the journal holds. SlotStore implements format 2, and
-// RunStore format 3.
+// The stored pages of one volume, under a root that the journal holds.
 //
 // Thread-safe. Reads run concurrently with each other and with the one holder of the writer's role.
 #pragma once
 
-#include "storage/pages/leaf_merge.h"
+#include "storage/pages/page_cache.h"
+#include "storage/pages/page_update.h"
+#include "storage/pages/store_resources.h"
 
 namespace tusker::storage {
 
@@ -29,14 +30,13 @@ class PageStore {
                                                                   size_t max_count) = 0;
   // Fails with kDataLoss unless the disk now yields the locations of the leaf's kMapFanout pages.
   virtual absl::Status CheckLeafIntact(uint32_t leaf_index) = 0;
-  // False if the damage that Update has found may be a fault of the whole device.
-  virtual bool IsHeaderIntact() { return true; }
 
   // These park, and need the writer's role. Update makes changes current, and Flush makes them durable. Once
   // the journal holds its result, FreeSupersededSpace gives up the old versions. After kResourceExhausted
   // each can be retried.
 
-  // See MergeLeaf. The writer may update different leaves at once.
+  // `updates` ascend by page id. Returns the pages whose redo does not apply. The writer may update different
+  // leaves at once.
   virtual absl::StatusOr<std::vector<page::PageId>> Update(std::span<const PageUpdate> updates,
                                                            CachePolicy policy, WriteCallback on_written) = 0;
   virtual absl::StatusOr<StoreRoot> Flush() = 0;
@@ -44,8 +44,6 @@ class PageStore {
   // Reads the whole map from the disk, and arranges for its damaged blocks and the free space to be
   // rewritten.
   virtual absl::Status VerifyMap() = 0;
-  // See BlockFile.
-  virtual std::optional<uint64_t> PunchNextHole(uint64_t /*first_slot*/) { return std::nullopt; }
   // Ends the store's own changes for good, and waits for its background work.
   virtual void StopMerging() {}
   // Waits for the calls in progress, and makes later ones fail. A file that survives a crash is removed at
@@ -56,8 +54,6 @@ class PageStore {
   virtual bool HasUnflushedChanges() const = 0;
   // Whether a publication would return whole files to the file system.
   virtual bool HasSupersededFiles() const { return false; }
-  // Of PunchNextHole.
-  virtual uint64_t GetReclaimableBytes() const { return 0; }
   // Below INT64_MAX while the store has a backlog of merges.
   virtual int64_t GetMaxLogBytesPerSecond() const { return INT64_MAX; }
   virtual bool IsLoaded() const = 0;

@@ -9,10 +9,6 @@ namespace tusker::storage {
 
 // Storage format 3. journal/storage-run-files.md has the measurements behind these values.
 struct RunOptions {
-  // Run files take a fraction of the CPU time and disk traffic of format 2 under random writes. They are off
-  // because their format may still change, and no directory migrates. Enable them only for data that may be
-  // discarded, as the CMake option TUSKER_RUN_FILES does.
-  bool is_enabled = false;
   // Of a new volume. See Partitioning.
   uint32_t pages_per_partition = 4096;
   uint32_t partitions_per_doubling = 128;

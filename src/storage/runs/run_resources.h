@@ -6,7 +6,7 @@
 #include <list>
 
 #include "io/random.h"
-#include "storage/pages/block_file.h"
+#include "storage/pages/store_resources.h"
 #include "storage/scheduling/rate_limiter.h"
 #include "storage/scheduling/space_reclaimer.h"
 #include "storage/scheduling/worker_pool.h"

@@ -3,7 +3,7 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
-#include "storage/pages/leaf_merge.h"
+#include "storage/pages/page_update.h"
 
 namespace tusker::storage {
 namespace {
@@ -86,9 +86,8 @@ absl::StatusOr<RunFilePointer> RunWriter::FinishFile(uint64_t sequence, Compress
 }
 
 absl::Status RunWriter::AppendHeader() {
-  RunFileHeader header{
-      {kRunFileMagic, kRunFormatVersion, record_.owner_id, volume_.lineage_id, record_.key_id},
-      record_.number};
+  RunFileHeader header{{kRunFileMagic, kFormatVersion, record_.owner_id, volume_.lineage_id, record_.key_id},
+                       record_.number};
   header.common.checksum = header.common.ComputeChecksum();
   record_.salt.copy(header.salt, sizeof header.salt);
   return AppendBytes({reinterpret_cast<const char*>(&header), sizeof header});

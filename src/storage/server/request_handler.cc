@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "io/parallel.h"
 #include "storage/copy/peer_service.h"
+#include "storage/migration/migrator.h"
 #include "storage/pages/page_verification.h"
 #include "storage_protocol/quorum.h"
 
@@ -339,6 +340,8 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
   NodeStatus status{.name = context_.options.name, .boot_id = context_.boot_id};
   status.journal_bytes = journal.GetFileBytes();
   status.is_disk_full = journal.IsDiskFull();
+  uint64_t unconverted_count = 0;
+  uint64_t unconverted_bytes = 0;
   for (const auto& [volume_id, volume_copy] : volumes_.GetVolumeCopies()) {
     ++status.volume_count;
     status.is_disk_full = status.is_disk_full || volume_copy->IsWaitingForDiskSpace();
@@ -347,6 +350,9 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
     status.max_promised_generation =
         std::max(status.max_promised_generation, volume_copy->GetPromisedEpoch().generation);
     status.stored_bytes += volume_copy->GetStored().GetRecord().root.block_count * page::kPageBytes;
+    const StoreRoot& root = volume_copy->GetStored().GetRecord().root;
+    unconverted_count += root.HasPageFile() ? 1 : 0;
+    unconverted_bytes += EstimateUnconvertedBytes(root);
     const LaggingCopy copy{volume_id, volume_copy->GetLagBytes(), volume_copy->IsLagging(),
                            volume_copy->GetWriterChannel() != nullptr};
     if (request.volume_ids.empty() && (copy.is_lagging || !copy.has_writer))
@@ -374,6 +380,8 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"fetched_pages_total", counters.fetched_page_count},
                      {"repaired_pages_total", counters.repaired_page_count},
                      {"scrubbed_pages_total", counters.scrubbed_page_count},
+                     {"unconverted_volumes", unconverted_count},
+                     {"unconverted_bytes", unconverted_bytes},
                      {"retained_log_written_bytes_total", context_.retention.written_bytes},
                      {"retained_log_bytes", context_.retention.file_bytes},
                      {"archive_held_volumes", context_.retention.archived_lsns.size()},

@@ -157,6 +157,7 @@ def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
     signal_all([nodes[5]["pid"]], signal.SIGCONT)
     if fault == "storage":
         start_nodes(cluster, *(node["name"] for node in victims))
+    wait_until(lambda: "target" not in list_databases(cluster, "creating"))
     wait_until(lambda: not any(str(int(target["id"], 16)) in path.name for path in list_page_files(cluster)))
     assert [database["name"] for database in cluster.run_json("db", "list")["databases"]] == ["source"]
     assert query_value(cluster.run("db", "clone", "source", "target").stdout.strip(), "TABLE t") == 1

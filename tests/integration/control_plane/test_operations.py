@@ -227,7 +227,7 @@ def test_drop_frees_the_disk_after_the_grace_period(start_cluster):
     cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--drop-grace-seconds=3")
     with psycopg.connect(cluster.create_database("a")) as connection:
         connection.execute("CREATE TABLE t AS SELECT n, repeat('x', 1000) FROM generate_series(1, 4000) n")
-    wait_until(lambda: len(list_page_files(cluster)) == 6, timeout_seconds=60)
+    wait_until(lambda: len({path.parent for path in list_page_files(cluster)}) == 6, timeout_seconds=60)
     stop_nodes(cluster, "storage-1")
     cluster.run("db", "drop", "a")
     wait_until(lambda: list_page_files(cluster) == list_page_files(cluster, "storage-1"))
