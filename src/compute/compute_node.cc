@@ -13,7 +13,6 @@
 #include "resizing/allocation_guard.h"
 #include "sql/catalog/reserved_counters.h"
 #include "sql/session/local_session.h"
-#include "sql/session/temporary_schema_reaper.h"
 #include "sql/system/system_catalog.h"
 
 namespace tusker::compute {
@@ -100,8 +99,6 @@ absl::Status ComputeNode::Start() {
     resizer_->SetLoadingUnits(units);
   });
   resizer_->SetLoadingUnits(0);
-  // Only in a move can a gateway bring a session that was not saved in the volume.
-  if (config_.handover.database_id == 0) database_->GetTemporarySchemaReaper().EndAdoption();
   TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
   volume_->PublishAddress(address);
   agent_->ReportServing(address);
@@ -324,7 +321,7 @@ void ComputeNode::RunPrewarmSql(const std::string& sql, std::stop_token stop_tok
 void ComputeNode::OnQuorumState(volume::QuorumState state) {
   agent_->ReportQuorum(state == volume::QuorumState::kAvailable);
   if (state != volume::QuorumState::kFenced) return;
-  // The gateways see their links close, and send 57P02 to the clients.
+  // The gateways see their links close, and resume their sessions on that writer.
   LogWarning("exiting: another writer has opened the volume");
   std::_Exit(kFencedExitCode);
 }

@@ -126,6 +126,12 @@ void Connection::ReceiveCloseLocked() {
   ScheduleLocked();
 }
 
+void Connection::ReceiveStateRequestLocked() {
+  is_state_requested_ = true;
+  state_.Notify();
+  ScheduleLocked();
+}
+
 bool Connection::RetryHeldOutputLocked() {
   LinkServer& server = link_->GetServer();
   const OutputGate::Decision decision =
@@ -280,6 +286,7 @@ void Connection::Run() {
       return ReplaceWith(*detached);
     }
     case Work::kReplaceOutput:
+      buffers.state_changes.clear();
       result = FailRequest({.error = std::exchange(buffers.gate, {}).MakeTimeoutError(),
                             .commit_point = link_->GetServer().GetVolume().GetCommitPoint()},
                            buffers.output);
@@ -321,6 +328,12 @@ void Connection::Run() {
       result.status == Status::kNeedsInput ? AdmitNextMessage(*account_scope, result) : 0;
   transaction_start_ms_ = static_cast<uint32_t>(account_scope->GetStartNs() / kMillisecond);
   account_scope.reset();
+  if (std::exchange(buffers.should_send_state, false)) {
+    GetSession().MarkCopyOutdated();
+    result.should_flush |= IsBetweenTransactions();
+    if (IsBetweenTransactions() && buffers.output.empty()) CaptureStateChanges();
+  }
+  if (result.should_flush && !buffers.output.empty()) CaptureStateChanges();
   const sql::OutputRequirements requirements = GetSession().TakeOutputRequirements();
   if (work != Work::kReplaceOutput) {
     buffers.gate.AddRequirements(requirements.dependency_lsn, requirements.needs_read_lease,
@@ -347,6 +360,8 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   if (turn.failure != State::Failure::kNone) buffers.failure = turn.failure;
   if (turn.work == Work::kReplaceOutput) buffers.should_end_admission_wait = false;
   if (turn.work != Work::kProcess) return turn;
+  buffers.should_send_state = is_state_requested_;
+  is_state_requested_ = false;
   if (buffers.input.empty() && !buffers.large_input) {
     buffers.input.swap(buffers.arrived);
   } else {
@@ -372,6 +387,7 @@ Connection::Result Connection::OpenOrRestore(Connection*& detached) {
       link_->GetServer().GetGrants().AdmitSession(link_->GetGrant(), *request, buffers.output);
     });
   }
+  if (request->session_image == pgwire::kSessionTokenPrefix) return ResumeAfterCrash(request->pending_input);
   if (request->session_image.starts_with(pgwire::kSessionTokenPrefix)) {
     detached = link_->GetServer().GetDetachedSessions().Take(GetId(), request->session_image);
     if (detached != nullptr) return {};
@@ -555,7 +571,8 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   }
   if (result.status == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   if (buffers_->lane != Lane::kNormal && result.status == Status::kNeedsInput) ReturnArrivedInputLocked();
-  const bool has_output = result.should_flush && !buffers_->output.empty();
+  const bool has_output =
+      result.should_flush && !(buffers_->output.empty() && buffers_->state_changes.empty());
   if (has_output && RetryHeldOutputLocked()) return;
   if (has_output) link_->HoldOutputLocked(*this);
   // Credit usually travels with output. The client must not wait for it when no output is coming.
@@ -610,10 +627,13 @@ void Connection::SendOutputLocked() {
   ConnectionBuffers& buffers = *buffers_;
   if (!state_.IsPeerClosed()) {
     output_credit_bytes_ -= static_cast<int32_t>(buffers.output.size());
+    SendStateChangesLocked(buffers.state_changes);
     link_->SendLocked({pgwire::RecordKind::kData, GetId(), TakeUnsentCreditLocked(), buffers.output});
   }
   RecordLatenciesLocked();
   buffers.output.clear();
+  buffers.state_changes.clear();
+  if (buffers.state_changes.capacity() > kMaxIdleOutputBytes) buffers.state_changes.shrink_to_fit();
   buffers.gate = {};
   buffers.undo = nullptr;
   if (buffers.large_output || buffers.output.capacity() > kMaxIdleOutputBytes) buffers.output.shrink_to_fit();

@@ -29,6 +29,7 @@ class Link;
 struct CompletedReplies {
   // Guarded by the link's lock while the link knows the connection as having early replies.
   std::string unsent_bytes;
+  std::string state_changes;
   OutputGate gate;
 
   size_t copied_bytes = 0;       // Of the start of the output.
@@ -49,6 +50,7 @@ struct ConnectionBuffers {
   // The rest belongs to the connection's job while that is scheduled, and otherwise to the link's lock.
   std::string input;  // Starts at a message.
   std::string output;
+  std::string state_changes;  // That `output` reports: see pgwire/session_state.h.
   OutputGate gate;
   sql::SessionUndoPointer undo;             // For `output`.
   size_t charged_bytes = 0;                 // Of the link's reservation.
@@ -62,10 +64,11 @@ struct ConnectionBuffers {
   // Ends the wait for admission, so that expired output is replaced. The request then waits again.
   std::atomic<bool> should_end_admission_wait{false};
   bool is_awaiting_admission = false;
-  Lane lane = Lane::kNormal;     // Of the turn.
-  bool can_use_reserve = false;  // The request may run in Lane::kReserved.
-  bool should_spill = false;     // The next turn only moves the result of a paused statement to a file.
-  int64_t queue_time_ns = 0;     // Of the first request in `input`. Counted only under a statement_timeout.
+  Lane lane = Lane::kNormal;       // Of the turn.
+  bool can_use_reserve = false;    // The request may run in Lane::kReserved.
+  bool should_send_state = false;  // The gateway has asked for all of it before this turn.
+  bool should_spill = false;       // The next turn only moves the result of a paused statement to a file.
+  int64_t queue_time_ns = 0;       // Of the first request in `input`. Counted only under a statement_timeout.
   int64_t admission_deadline_ns = 0;
   int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
   int64_t paused_bytes = 0;          // About how much.
@@ -103,6 +106,8 @@ class Connection final : public ProtocolSession, public Job {
   bool ReceiveRecalledLocked(std::string_view input);
   // Before ReceiveLocked, for a kUncreditedData record. Returns false if that exceeds the limits.
   bool ExtendCreditLocked(size_t input_bytes);
+  // The gateway has no copy of the session.
+  void ReceiveStateRequestLocked();
   // The client has gone. Input that has arrived still runs, but its output is dropped.
   void ReceiveCloseLocked();
   // Returns false while the output stays held.
@@ -217,6 +222,12 @@ class Connection final : public ProtocolSession, public Job {
   std::optional<State::Turn> BeginTurn(int64_t now_ns);
   // Sets `detached`, and does nothing else, if the gateway resumes a detached session.
   Result OpenOrRestore(Connection*& detached);
+  // For a pgwire::ResumeSession.
+  Result ResumeAfterCrash(std::string_view encoded_request);
+  // Adds the changes that the output so far reports to the buffers, if the gateway stores them.
+  void CaptureStateChanges();
+  // Sends nothing if `changes` is empty, and otherwise clears it. A kData record must follow.
+  void SendStateChangesLocked(std::string& changes);
   // Sends an application gateway the ticket with which it can resume the claimed session.
   Result AnswerClaim(const pgwire::ResumptionClaim& claim);
   // Leaves the link, and gives the gateway the token with which it resumes the session.
@@ -262,6 +273,7 @@ class Connection final : public ProtocolSession, public Job {
   uint32_t unsent_credit_bytes_ : 21 = 0;  // The part of the input credit that the gateway has not been told.
   bool has_uncredited_input_ : 1 = false;
   bool has_used_all_credit_ : 1 = false;  // The client may have more to send.
+  bool is_state_requested_ : 1 = false;
   // These describe the input that waits for its first turn.
   bool has_long_message_ : 1 = false;
   bool is_deadline_in_link_ : 1 = false;  // Otherwise it is in buffers_, if there is one.

@@ -15,6 +15,7 @@ void Connection::MarkRepliesComplete() {
   CompletedReplies& early = *buffers.early;
   const std::string_view replies = std::string_view(buffers.output).substr(early.copied_bytes);
   if (replies.empty()) return;
+  CaptureStateChanges();
   const sql::OutputRequirements requirements = GetSession().TakeOutputRequirements();
   buffers.gate.AddRequirements(requirements.dependency_lsn, requirements.needs_read_lease,
                                requirements.has_commit);
@@ -28,6 +29,8 @@ void Connection::MarkRepliesComplete() {
     const io::InterruptionScope uninterruptible;
     sql::SessionUndo::Merge(early.undo, std::move(buffers.undo));
     unsent_bytes.append(replies);
+    early.state_changes.append(buffers.state_changes);
+    buffers.state_changes.clear();
   }
   early.copied_bytes = buffers.output.size();
   lock.lock();
@@ -47,6 +50,7 @@ bool Connection::TrySendCompletedRepliesLocked(OutputGate& held_replies) {
     return false;
   }
   output_credit_bytes_ -= static_cast<int32_t>(early.unsent_bytes.size());
+  SendStateChangesLocked(early.state_changes);
   link_->SendLocked({pgwire::RecordKind::kData, GetId(), 0, std::exchange(early.unsent_bytes, {})});
   early.gate = {};
   return true;
@@ -63,6 +67,7 @@ void Connection::EndCompletedReplies() {
   buffers.output.erase(0, early->copied_bytes - early->unsent_bytes.size());
   if (early->unsent_bytes.empty()) return;
   buffers.gate.AddRequirements(early->gate);
+  buffers.state_changes = std::move(early->state_changes);
   const io::InterruptionScope uninterruptible;
   sql::SessionUndo::Merge(early->undo, std::move(buffers.undo));
   buffers.undo = std::move(early->undo);

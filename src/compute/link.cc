@@ -57,6 +57,11 @@ void Link::HandleMessage(const rpc::Message& message) {
         message.type == pgwire::LinkHello::kType && hello && hello->database_id == server_.GetDatabaseId();
     can_return_input_ = has_hello_ && hello->stores_returned_input;
     if (has_hello_ && grant_ == nullptr) server_.GetGrants().RaiseLoginVersion(hello->login_version);
+    stores_session_state_ = has_hello_ && hello->stores_session_state;
+    if (stores_session_state_) {
+      const std::lock_guard lock(lock_);
+      SendLocked({pgwire::RecordKind::kSessionState, 0, 0, Encode(server_.GetComputeId())});
+    }
     if (!has_hello_) Close();
     return;
   }
@@ -109,6 +114,10 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
   // A cancel request that precedes a request in its batch was meant for an earlier one.
   if (!sessions_to_cancel_.empty() && connection.IsAwaitingRequestLocked())
     std::erase(sessions_to_cancel_, record.session_id);
+  if (record.kind == pgwire::RecordKind::kSessionState) {
+    connection.ReceiveStateRequestLocked();
+    return true;
+  }
   if (record.kind == pgwire::RecordKind::kReturnedData)
     return connection.ReceiveRecalledLocked(record.payload);
   // Beyond the limits of uncredited input, the session ends as if its client had gone.
@@ -332,8 +341,11 @@ void Link::SendLocked(pgwire::LinkRecord record) {
 }
 
 void Link::AppendRecordLocked(const pgwire::LinkRecord& record) {
+  // A session whose gateway gets only the first of those two records cannot be resumed.
+  const bool follows_state =
+      std::exchange(ends_with_state_, record.kind == pgwire::RecordKind::kSessionState);
   // A single string would double under the lock, where the allocation guard cannot wait.
-  if (batch_.size() >= kMaxRecordPayloadBytes) {
+  if (batch_.size() >= kMaxRecordPayloadBytes && !follows_state) {
     batch_parts_.total_bytes += batch_.size();
     batch_parts_.messages.push_back(std::exchange(batch_, {}));
   }
@@ -487,7 +499,7 @@ std::unique_ptr<ConnectionBuffers> Link::AcquireBuffersLocked() {
 }
 
 void Link::ChargeBuffersLocked(ConnectionBuffers& buffers) {
-  const size_t size_bytes = sizeof buffers + buffers.arrived.capacity() +
+  const size_t size_bytes = sizeof buffers + buffers.arrived.capacity() + buffers.state_changes.capacity() +
                             (buffers.large_input ? 0 : buffers.input.capacity()) +
                             (buffers.large_output ? 0 : buffers.output.capacity());
   AddChargeLocked(static_cast<int64_t>(size_bytes - std::exchange(buffers.charged_bytes, size_bytes)));

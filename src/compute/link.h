@@ -75,6 +75,10 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   LinkServer& GetServer() const { return server_; }
   const LinkGrant* GetGrant() const { return grant_.get(); }
   std::shared_ptr<LinkGrant> ShareGrant() const { return grant_; }
+  bool StoresSessionState() const { return stores_session_state_; }
+  sql::StateHolder GetStateHolder() const {
+    return grant_ != nullptr ? sql::StateHolder{grant_->state_key, grant_->user_name} : sql::StateHolder();
+  }
   SpinLock& GetLock() { return lock_; }
   bool IsPausedLocked() const { return is_paused_; }
   bool IsHandingOverLocked() const { return is_handing_over_; }
@@ -167,6 +171,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
 
   LinkServer& server_;
   const std::shared_ptr<LinkGrant> grant_;
+  bool stores_session_state_ = false;  // Set before the first connection exists.
 
   // Used only on the link's worker.
   std::shared_ptr<rpc::Channel> channel_;
@@ -188,6 +193,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   SpinLock lock_;                  // Guards the rest.
   io::EventLoop* loop_ = nullptr;  // Null while the link moves, and once it is closed.
   bool is_closed_ = false;
+  bool ends_with_state_ = false;  // The last record in batch_ is a kSessionState.
   bool is_close_requested_ = false;
   bool is_paused_ = false;
   bool has_sent_pause_ = false;

@@ -126,11 +126,13 @@ LinkGrant& LinkGrants::AddGrant(std::unique_lock<std::mutex>& lock, pgwire::Sess
   if (grants_.size() >= pgwire::kMaxTicketCount) ThrowTooManyGateways();
   const pgwire::SessionId first_id = ChooseIdBlockLocked(preferred_id, user_name);
   io::Random& random = io::GetSystemRandom();
-  return *grants_.emplace_back(std::make_shared<LinkGrant>(
-      LinkGrant{.ticket = {random.GenerateBytes(pgwire::kTicketIdBytes), random.GenerateBytes(kSha256Bytes),
-                           compute_address_, database_id_, first_id},
-                .user_name = user_name,
-                .expiry_ns = io::GetMonotonicNs() + pgwire::kTicketLifetimeNs}));
+  return *grants_.emplace_back(std::make_shared<LinkGrant>(LinkGrant{
+      .ticket = {random.GenerateBytes(pgwire::kTicketIdBytes), random.GenerateBytes(kSha256Bytes),
+                 compute_address_, database_id_, first_id, /*accepts_session_state=*/true},
+      .user_name = user_name,
+      .state_key =
+          ComputeHmacSha256(cluster_key_, fmt::format("session state {} {}", database_id_, user_name)),
+      .expiry_ns = io::GetMonotonicNs() + pgwire::kTicketLifetimeNs}));
 }
 
 pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
@@ -169,6 +171,11 @@ bool LinkGrants::IsRecordPermitted(const LinkGrant& grant, const pgwire::LinkRec
   const auto session = Decode<pgwire::OpenSession>(record.payload);
   if (!session) return false;
   // Comparing whole encodings also refuses every field that such a link may not set.
+  if (session->session_image == pgwire::kSessionTokenPrefix) {
+    // The entries of the state have signatures of their own.
+    return record.payload == Encode(pgwire::OpenSession{.session_image = session->session_image,
+                                                        .pending_input = session->pending_input});
+  }
   if (!session->session_image.empty()) {
     return AreSecretsEqual(
         record.payload,

@@ -19,6 +19,7 @@ namespace tusker::compute {
 struct LinkGrant {
   pgwire::LinkTicket ticket;
   std::string user_name;
+  std::string state_key;  // See sql::StateHolder. The gateway never gets it.
 
   // Guarded by the mutex of LinkGrants.
   bool has_login = false;     // Until a login with the user's password, the link only resumes sessions.

@@ -19,6 +19,7 @@
 #include "compute/scheduler.h"
 #include "compute/transaction_gate.h"
 #include "io/network.h"
+#include "io/random.h"
 #include "io/sync.h"
 #include "sql/session/database.h"
 #include "volume/volume.h"
@@ -73,6 +74,7 @@ class LinkServer final : private volume::VolumeListener {
   // When the paused statement that now spills began to, or zero.
   std::atomic<int64_t>& GetSpillStartNs() { return spill_start_ns_; }
   volume::Volume& GetVolume() const { return volume_; }
+  uint64_t GetComputeId() const { return compute_id_; }
   uint64_t GetDatabaseId() const { return options_.database_id; }
   const std::string& GetClusterKey() const { return options_.cluster_key; }
   int64_t GetCommitTimeoutNs() const { return options_.commit_timeout_ns; }
@@ -112,6 +114,7 @@ class LinkServer final : private volume::VolumeListener {
   buffer::BufferPool& pool_;
   volume::Volume& volume_;
   const LinkServerOptions options_;
+  const uint64_t compute_id_ = io::GetSystemRandom().GenerateUint64() | 1;
   LinkGrants grants_{options_.database_id, options_.cluster_key,
                      std::bind_front(&LinkServer::CloseLinkOfUser, this)};
   TransactionGate transaction_gate_{database_.GetAccountant()};

@@ -54,10 +54,7 @@ ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std:
   bool has_issued_ticket = false;
   const auto error = CatchError([&] {
     const auto catalog = session_.GetDatabase().GetCatalog().GetDurableSnapshot();
-    if (const sql::Role* role = catalog->FindRole(request.user_name)) {
-      request.role_oid = role->oid;
-      request.role_verifier = sql::FindLoginVerifier(session_.GetDatabase(), request.user_name);
-    }
+    IdentifyRole(request);
     // `admit` may issue a link ticket.
     if (!request.owner_name.empty()) sql::AdmitRole(*catalog, request.user_name);
     const size_t output_bytes = output.size();
@@ -70,6 +67,14 @@ ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std:
   if (error) return Terminate(*error, output);
   SendReadyForQuery();
   return MakeResult(0);
+}
+
+void ProtocolSession::IdentifyRole(pgwire::OpenSession& request) const {
+  const auto catalog = session_.GetDatabase().GetCatalog().GetDurableSnapshot();
+  if (const sql::Role* role = catalog->FindRole(request.user_name)) {
+    request.role_oid = role->oid;
+    request.role_verifier = sql::FindLoginVerifier(session_.GetDatabase(), request.user_name);
+  }
 }
 
 ProtocolSession::Result ProtocolSession::AnswerAndClose(std::string& output,
@@ -132,18 +137,24 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       memory::AccountScope::MarkPendingReply();
       if (mode_ == Mode::kReady && !is_begin_answered_) MarkRepliesComplete();
     }
-    UpdateUrgency(message);
-    if (mode_ == Mode::kSkippingToSync && is_classifying_) FindDiscardedMessages().AddMessage(message);
-    if (std::optional<Error> error = CatchError(
-            [&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); })) {
-      FailRequest({std::move(*error), message});
-    }
+    RunMessage(message);
     // A Parse that waits for a lock stays in the input, and runs again after the wait.
     if (message[0] == 'P' && mode_ == Mode::kPaused) consumed_bytes -= size_bytes;
     io::YieldIfNeeded();
   }
   should_flush_ |= has_pending_reply;
   return MakeResult(consumed_bytes);
+}
+
+bool ProtocolSession::RunMessage(std::string_view message) {
+  UpdateUrgency(message);
+  if (mode_ == Mode::kSkippingToSync && is_classifying_) FindDiscardedMessages().AddMessage(message);
+  std::optional<Error> error = CatchError(
+      [&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); });
+  if (!error) return true;
+  FailRequest(
+      {.error = std::move(*error), .message = message, .follows_crash = has_lost_implicit_transaction_});
+  return false;
 }
 
 ProtocolSession::Result ProtocolSession::Terminate(const Error& error, std::string& output) {
@@ -208,6 +219,7 @@ void ProtocolSession::HandleMessage(char type, MessageReader body) {
   if (type == 'X') return Close();
   if (mode_ == Mode::kCopyIn) return HandleCopyMessage(type, body);
   if (!BeginMessage(type)) return;
+  if (has_lost_implicit_transaction_ && type != 'H') throw sql::MakeLostTransactionError();
   switch (type) {
     case 'Q':
       return HandleProgress(session_.RunQuery(ReadLastString(body)));

@@ -14,9 +14,12 @@
 #include "compute/result_encoder.h"
 #include "pgwire/link.h"
 #include "pgwire/message.h"
+#include "pgwire/session_state.h"
 #include "sql/session/session.h"
 
 namespace tusker::compute {
+
+struct UnansweredRequest;
 
 // Not thread-safe. Every method that takes `output` appends whole messages to it, and may park.
 class ProtocolSession : public ResultEncoder {
@@ -39,6 +42,7 @@ class ProtocolSession : public ResultEncoder {
     // If set, the output so far must not reach the client, and each request that it answers fails too. This
     // is what the session may depend on from now on.
     std::optional<uint64_t> commit_point;
+    bool follows_crash = false;  // The server has caused it, whatever its SQLSTATE.
   };
 
   ProtocolSession(sql::Database& database, pgwire::SessionId id) : session_(database, *this, id) {}
@@ -53,6 +57,10 @@ class ProtocolSession : public ResultEncoder {
   // advisory locks are restored, and returns false if they may have been free in between.
   Result Restore(std::string_view encoded_image, const std::function<bool()>& admit_lock_holder,
                  std::string& output);
+  // Likewise, for a session whose compute has crashed. Answers the requests that were sent to that one.
+  Result Resume(const pgwire::ResumeSession& request, const sql::StateHolder& holder, std::string& output,
+                const std::function<void()>& admit = {});
+  static Error MakeResumptionError(std::string_view reason);
   // Continues a paused statement, and then runs the complete messages at the start of `input`.
   Result Process(std::string_view input, std::string& output);
   // Fails the open request, or the one that failure.message begins. Process discards the rest of it.
@@ -64,6 +72,7 @@ class ProtocolSession : public ResultEncoder {
   bool IsBetweenTransactions() const {
     return mode_ == Mode::kReady && !is_cycle_open_ && !IsDiscardingMessage() && session_.IsIdle();
   }
+  bool IsClosed() const { return mode_ == Mode::kClosed; }
   bool IsRequestOpen() const { return is_cycle_open_; }
   bool IsDiscardingMessage() const { return refused_bytes_ > 0; }
   bool IsStatementPaused() const { return mode_ == Mode::kPaused; }
@@ -73,6 +82,8 @@ class ProtocolSession : public ResultEncoder {
  protected:
   ~ProtocolSession() = default;
 
+  // Sets the fields of `request` that the compute looks up.
+  void IdentifyRole(pgwire::OpenSession& request) const;
   // The client has asked for all output so far, and Process is about to run a further message.
   virtual void MarkRepliesComplete() {}
   // Whether the messages may run without free memory, as those of transaction control do.
@@ -96,6 +107,12 @@ class ProtocolSession : public ResultEncoder {
   static size_t FindMessage(std::string_view input);
   // Lets the messages of transaction control go on without free memory.
   void UpdateUrgency(std::string_view message);
+  // Returns false if it has failed its request.
+  bool RunMessage(std::string_view message);
+  // These three throw if the session cannot continue.
+  void AnswerLostRequests(const pgwire::ResumeSession& resumption, sql::TransactionImage transaction);
+  void RunControlRequest(const UnansweredRequest& request, bool must_succeed);
+  void FailLostRequest(const UnansweredRequest& request, const Error& error);
   // The only way in which a request fails: restores the session, sets the block's status, and sends the
   // replies that are due.
   void FailRequest(Failure failure);
@@ -127,8 +144,8 @@ class ProtocolSession : public ResultEncoder {
 
   sql::Session session_;
   uint32_t refused_bytes_ = 0;  // What has yet to arrive of a refused message.
-  Mode mode_ = Mode::kReady;
   bool should_flush_ = false;
+  Mode mode_ = Mode::kReady;
   bool ends_with_ready_ : 1 = false;  // The current message is a Query or a Sync.
   bool is_cycle_open_ : 1 = false;  // A message has started since the last ReadyForQuery, and has not failed.
   bool is_only_preparing_ : 1 = false;  // The open cycle began outside a transaction, and has no portal.
@@ -136,8 +153,9 @@ class ProtocolSession : public ResultEncoder {
   bool is_classifying_ : 1 = false;     // The failed request has stored DiscardedMessages.
   bool has_server_failed_block_ : 1 = false;
   bool is_waiting_for_lock_ : 1 = false;
-  bool is_login_ : 1 = false;           // Opened here, not moved from another compute.
-  bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
+  bool has_lost_implicit_transaction_ : 1 = false;  // In a crash. The next message reports that.
+  bool is_login_ : 1 = false;                       // Opened here, not moved from another compute.
+  bool is_begin_answered_ : 1 = false;              // See pgwire::kAnsweredBeginType.
 };
 
 }  // namespace tusker::compute

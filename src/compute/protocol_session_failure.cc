@@ -43,7 +43,8 @@ void ProtocolSession::FailRequest(Failure failure) {
     return;
   }
   const bool is_request_open = is_unanswered || was_skipping;
-  const bool is_server_failure = IsServerFailure(error);
+  const bool is_server_failure = failure.follows_crash || IsServerFailure(error);
+  has_lost_implicit_transaction_ = false;
   has_server_failed_block_ |= is_server_failure && (is_request_open || session_.IsInBlock());
   if (is_server_failure && is_request_open && !is_classifying_ && !is_begin_answered_)
     StartClassifying(failure);

@@ -6,15 +6,15 @@
 
 #include "common/encoding.h"
 #include "pgwire/message.h"
-#include "sql/parser/lexer.h"
 
 namespace tusker::compute {
-namespace {
 
 bool IsWord(sql::Token token, std::string_view word) {
   return token.kind == sql::TokenKind::kWord &&
          absl::EqualsIgnoreCase({token.text.data(), token.text.size()}, {word.data(), word.size()});
 }
+
+namespace {
 
 sql::Token SkipEmptyStatements(sql::Lexer& lexer) {
   sql::Token token = lexer.ReadToken();

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "sql/parser/lexer.h"
 #include "sql/session/session.h"
 
 namespace tusker::compute {
@@ -13,6 +14,9 @@ enum class ControlKind : uint8_t {
   kBegin,
   kEnd,  // COMMIT or ROLLBACK without AND CHAIN, or ROLLBACK TO.
 };
+
+// Ignores the letter case.
+bool IsWord(sql::Token token, std::string_view word);
 
 // What has arrived of the text that the Query, Parse or Bind `message` refers to. `session` must not be
 // running on another thread.

@@ -37,6 +37,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
       stream_(std::move(stream)),
       handshake_(std::make_unique<Handshake>(gateway.GetHandshakePolicy(stream_->IsLoopback()),
                                              gateway.GetEnvironment().random)),
+      copy_(gateway.GetStatePool()),
       slot_(gateway.GetSlots(), id),
       id_(id) {
   stream_->LimitReadSize(kMinReadBytes);
@@ -60,6 +61,7 @@ Client::~Client() {
 size_t Client::OnData(std::string_view input) {
   if (IsMoving()) {
     has_unread_request_ = tracker_.IsIdle();
+    if (is_resumption_queued_) link_->EnqueueResumption(*this);
     stream_->SetReading(false);
     return 0;
   }
@@ -194,6 +196,7 @@ bool Client::IsMoving() const {
 }
 
 std::optional<IdBlock> Client::GetTokenBlock() const {
+  if (has_lost_compute_) return last_id_block_;
   const auto session = Decode<pgwire::OpenSession>(handover_);
   if (!session || !session->session_image.starts_with(pgwire::kSessionTokenPrefix)) return std::nullopt;
   return last_id_block_;
@@ -221,12 +224,41 @@ void Client::AttachToLink(Link& link, const control::Route& route) {
         {pgwire::RecordKind::kOpen, id_, 0,
          gateway_.IsOnApplicationHost() ? Encode<pgwire::OpenSession>(session) : Encode(session)});
   }
-  link_->Send({pgwire::RecordKind::kOpen, id_, 0, handover_});
   is_resuming_ = true;
+  if (has_lost_compute_) {
+    if (!link_->AcceptsSessionState()) return Fail(MakeComputeLostError());
+    is_resumption_queued_ = true;
+    return link_->EnqueueResumption(*this);
+  }
+  link_->Send({pgwire::RecordKind::kOpen, id_, 0, handover_});
   if (!link_->AnswersResumption()) FinishOpening();
 }
 
+size_t Client::SendResumption() {
+  if (!std::exchange(is_resumption_queued_, false)) return 0;
+  const std::string state = copy_.EncodeEntries();
+  const std::string request = Encode(pgwire::OpenSession{
+      .session_image = std::string(pgwire::kSessionTokenPrefix),
+      .pending_input = Encode(pgwire::ResumeSession{
+          compute_id_, state, tracker_.GetUnansweredInput().value_or(""), tracker_.HasRequestFailed()})});
+  link_->Send({pgwire::RecordKind::kOpen, id_, 0, request});
+  return request.size();
+}
+
+void Client::PostponeResumption() {
+  if (!std::exchange(is_resumption_queued_, false)) return;
+  std::exchange(link_, nullptr)->RemoveClient(*this);
+  ReconnectToDatabase();
+}
+
 void Client::FinishOpening() {
+  compute_id_ = link_->GetComputeId();
+  if (compute_id_ == 0) {
+    copy_.Discard();
+  } else if (handshake_ == nullptr && !copy_.IsComplete()) {
+    link_->Send({pgwire::RecordKind::kSessionState, id_});
+  }
+  if (std::exchange(has_lost_compute_, false)) link_->FinishResumption(*this);
   if (handshake_ != nullptr) SendKeyData();
   std::string().swap(handover_);
   is_resuming_ = false;
@@ -254,9 +286,36 @@ void Client::SendKeyData() {
 
 void Client::HandleLinkLoss(const Error& error) {
   const bool was_opening = IsOpening();
-  link_ = nullptr;
-  if (!was_opening || error.sqlstate != sqlstate::kCrashShutdown || ++lost_link_count_ > kMaxLostLinkCount)
+  const IdBlock id_block = std::exchange(link_, nullptr)->GetIdBlock();
+  is_resumption_queued_ = false;
+  if (error.sqlstate != sqlstate::kCrashShutdown || ++lost_link_count_ > kMaxLostLinkCount)
     return Fail(error);
+  if (!was_opening) {
+    ++gateway_.GetCounters().interrupted_session_count;
+    if (!CanResumeFromCopy()) return Fail(error);
+    SendQueuedOutput();
+    last_id_block_ = id_block;
+    has_lost_compute_ = true;
+    has_uncredited_input_ = false;
+    std::string().swap(handover_);
+    std::string().swap(returned_input_);
+    PauseInput();
+  }
+  ReconnectToDatabase();
+}
+
+bool Client::CanResumeFromCopy() const {
+  const std::optional<std::string_view> input = tracker_.GetUnansweredInput();
+  return copy_.IsResumable() && !is_inside_message_ && input &&
+         copy_.GetSizeBytes() + input->size() <= GetMaxOpenBytes();
+}
+
+size_t Client::GetMaxOpenBytes() const {
+  return (gateway_.IsOnApplicationHost() ? pgwire::kMaxTicketBatchBytes : rpc::kMaxMessageBytes) -
+         kMaxBatchOverheadBytes;
+}
+
+void Client::ReconnectToDatabase() {
   try {
     gateway_.ConnectToDatabase(*this, database_id_);
   } catch (const Error& refusal) {
@@ -275,8 +334,7 @@ bool Client::AnswerBegin(std::string_view input) {
   request.append(input);
   input_credit_bytes_ -= request.size();
   link_->SendLazily({pgwire::RecordKind::kData, id_, 0, request});
-  tracker_.TrackInput(input);
-  tracker_.TrackOutput(reply);
+  tracker_.TrackAnsweredBegin(input, reply);
   stream_->Write(reply);
   ++gateway_.GetCounters().answered_begin_count;
   return true;
@@ -323,9 +381,7 @@ void Client::ContinueOnNextCompute() {
   std::exchange(link_, nullptr)->RemoveClient(*this);
   try {
     // Only a compute of protocol version 2 or lower sends whole images. No message of the link could hold it.
-    const size_t max_bytes =
-        (gateway_.IsOnApplicationHost() ? pgwire::kMaxTicketBatchBytes : rpc::kMaxMessageBytes) -
-        kMaxBatchOverheadBytes;
+    const size_t max_bytes = GetMaxOpenBytes();
     if (handover_.size() > max_bytes) {
       ThrowError(
           sqlstate::kCrashShutdown,
@@ -374,7 +430,11 @@ void Client::ReleaseEnlargedBacklog() {
 
 void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (needs_verifier_) return HandleLoginReply(record);
+  if (has_lost_compute_ && record.kind == pgwire::RecordKind::kCredit)
+    ++gateway_.GetCounters().resumed_session_count;
   if (IsOpening()) FinishOpening();
+  if (record.kind == pgwire::RecordKind::kSessionState) return copy_.ApplyChanges(record.payload);
+  if (record.kind == pgwire::RecordKind::kData) copy_.ConfirmChanges();
   if (record.kind == pgwire::RecordKind::kClose) {
     std::exchange(link_, nullptr)->RemoveClient(*this);
     return CloseWhenSent();
@@ -466,6 +526,7 @@ void Client::CloseWhenSent() {
   stream_->Flush();
   if (stream_->GetUnsentBytes() == 0) return gateway_.RemoveClient(id_);
   is_closing_ = true;
+  has_lost_compute_ = is_resumption_queued_ = false;
   stream_->SetReading(true);
   gateway_.GetLoop().CancelTimer(timer_);
   timer_ = gateway_.GetLoop().RunAfter(kLingerTimeoutNs, [this] { gateway_.RemoveClient(id_); });

@@ -6,6 +6,7 @@
 #include "control/assignment.h"
 #include "gateway/connection_slots.h"
 #include "gateway/handshake.h"
+#include "gateway/session_copy.h"
 #include "gateway/session_tracker.h"
 #include "io/network.h"
 #include "pgwire/link.h"
@@ -41,15 +42,23 @@ class Client final : private io::StreamHandler {
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   // The payload of the kOpen that resumes the session after a move. Empty for a new session.
   std::string_view GetHandover() const { return handover_; }
-  // That of the session's last link, if the handover is a token.
+  // That of the session's last link, if the handover is a token or the session has lost its compute.
   std::optional<IdBlock> GetTokenBlock() const;
+  // From the loss of its compute until the next one has resumed it from the gateway's copy.
+  bool HasLostCompute() const { return has_lost_compute_; }
+  bool HasWaitingRequest() const { return has_unread_request_ || !tracker_.IsIdle(); }
+  // Sends the kOpen of a session that has lost its compute, and returns its size. Returns 0 if it has done so
+  // on this link before.
+  size_t SendResumption();
+  // If SendResumption is still due, leaves the link, which has been paused, and waits for another.
+  void PostponeResumption();
 
   // Ends the wait of Gateway::ConfirmRoutes. May end the client.
   void ResumeHandshake(bool are_routes_confirmed);
   // Opens the session of an authenticated client, or continues it after a move. May end the client.
   void AttachToLink(Link& link, const control::Route& route);
-  // The link has ended, and has already forgotten this client. A session that was opening waits for the
-  // next compute, and any other ends with `error`.
+  // The link has ended, and has already forgotten this client. A session that was opening or can be resumed
+  // waits for the next compute, and any other ends with `error`.
   void HandleLinkLoss(const Error& error);
   void PauseInput();
   // Returns whether the session counted toward Link::GetUncreditedCount.
@@ -88,6 +97,11 @@ class Client final : private io::StreamHandler {
   void PollSharedVerifiers();
   void OfferMechanisms();
   void ContinueOnNextCompute();
+  // May end the client.
+  void ReconnectToDatabase();
+  bool CanResumeFromCopy() const;
+  // The most that the payload of a kOpen may have.
+  size_t GetMaxOpenBytes() const;
   void UpdateReading();
   // While the compute takes no input, the client's close waits behind that input.
   void ScheduleStallCheck(int64_t delay_ns);
@@ -115,6 +129,8 @@ class Client final : private io::StreamHandler {
   std::string returned_input_;            // Stored for the compute, which had no memory for it.
   std::unique_ptr<SharedLogin> shared_login_;
   SessionTracker tracker_;
+  SessionCopy copy_;
+  uint64_t compute_id_ = 0;  // Of the last compute that has answered its kOpen.
   ConnectionSlots::Slot slot_;
   Link* link_ = nullptr;
   io::TimerId timer_;
@@ -133,6 +149,8 @@ class Client final : private io::StreamHandler {
   bool needs_route_ = false;
   bool needs_verifier_ = false;
   bool is_resuming_ = false;
+  bool has_lost_compute_ = false;
+  bool is_resumption_queued_ = false;
   bool has_enlarged_backlog_ = false;
   bool has_unread_request_ = false;  // It has arrived during a move, while the session was idle.
   bool has_pending_cancel_ = false;  // For a request that waits for the end of a move.

@@ -9,6 +9,7 @@ namespace tusker::gateway {
 namespace {
 
 constexpr int64_t kComputeWaitTimeoutNs = 15 * kSecond;
+constexpr int64_t kIdleSessionWaitTimeoutNs = 60 * kSecond;
 constexpr int64_t kAttemptTimeoutNs = 1 * kSecond;
 constexpr int64_t kMaxAttemptNs = 3 * kAttemptTimeoutNs;
 constexpr size_t kMaxTokenBytes = 128;
@@ -75,7 +76,8 @@ Link* Database::FindLeastLoadedLink() {
 }
 
 void Database::AddClient(Client& client) {
-  if (!gateway_.MayMissRoutes() || !client.GetHandover().empty() || FindLeastLoadedLink() == nullptr)
+  if (!gateway_.MayMissRoutes() || !client.GetHandover().empty() || client.HasLostCompute() ||
+      FindLeastLoadedLink() == nullptr)
     return AttachOrEnqueue(client);
   // Like OpenLink, it asks the agent whether the password and the name are still those of the route.
   const auto finish = [this, self = shared_from_this(), id = client.GetId()](const absl::Status& status) {
@@ -93,14 +95,25 @@ void Database::AddClient(Client& client) {
 }
 
 void Database::RefuseClient(Client& client, const absl::Status& reason) const {
+  if (client.HasLostCompute()) {
+    Error error = MakeComputeLostError();
+    error.detail = fmt::format("The session cannot be resumed: {}.", GetStatusMessage(reason));
+    return client.Fail(error);
+  }
   client.Fail(Error(
       sqlstate::kCannotConnectNow,
       fmt::format("database \"{}\" is not available: {}", route_.database_name, GetStatusMessage(reason))));
 }
 
-void Database::RefuseWaitingClient(pgwire::SessionId id, const absl::Status& reason) {
-  std::erase_if(waiting_clients_, [&](const WaitingClient& waiting) { return waiting.id == id; });
-  if (Client* client = gateway_.FindClient(id)) RefuseClient(*client, reason);
+void Database::RefuseWaitingClients(absl::FunctionRef<bool(const WaitingClient&)> matches,
+                                    const absl::Status& reason) {
+  for (WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
+    if (!matches(waiting)) {
+      waiting_clients_.push_back(std::move(waiting));
+    } else if (Client* client = gateway_.FindClient(waiting.id)) {
+      RefuseClient(*client, reason);
+    }
+  }
 }
 
 void Database::AttachOrEnqueue(Client& client) {
@@ -108,6 +121,7 @@ void Database::AttachOrEnqueue(Client& client) {
   WaitingClient waiting{client.GetId(), io::GetMonotonicNs() + kComputeWaitTimeoutNs,
                         std::string(is_short ? client.GetHandover() : ""),
                         is_short ? client.GetTokenBlock() : std::nullopt};
+  if (client.HasLostCompute()) waiting.idle_deadline_ns = io::GetMonotonicNs() + kIdleSessionWaitTimeoutNs;
   Link* const link = FindLink(waiting);
   if (link == nullptr) {
     waiting_clients_.push_back(std::move(waiting));
@@ -177,11 +191,16 @@ bool Database::AddLink(std::shared_ptr<Link> link) {
 }
 
 void Database::ServeWaitingClients(const absl::Status& last_attempt) {
-  for (const WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
+  const int64_t now_ns = io::GetMonotonicNs();
+  for (WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
     Client* const client = gateway_.FindClient(waiting.id);
+    if (client != nullptr && client->HasLostCompute() && !client->HasWaitingRequest()) {
+      waiting.deadline_ns =
+          std::max(waiting.deadline_ns, std::min(now_ns + kComputeWaitTimeoutNs, waiting.idle_deadline_ns));
+    }
     Link* const link = FindLink(waiting);
     const bool is_refused = is_dropped_ || (absl::IsPermissionDenied(last_attempt) && !waiting.token_block);
-    const bool has_expired = io::GetMonotonicNs() >= waiting.deadline_ns;
+    const bool has_expired = now_ns >= waiting.deadline_ns;
     if (client == nullptr) {
       if (waiting.handover.empty()) continue;
       if (link == nullptr) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,14 +19,15 @@ class Database : public std::enable_shared_from_this<Database> {
   virtual ~Database() = default;
 
   const control::Route& GetRoute() const { return route_; }
-  // A new generation ends the sessions on the old compute, which is being fenced.
+  // A new generation closes the links to the old compute, which is being fenced.
   void SetRoute(control::Route route);
   std::optional<control::ComputeSummary> FindLinkedCompute() const;
   bool HasClients() const;
   // Ends every session.
   void MarkDropped();
 
-  // Attaches the client to a link, at once or when the compute serves. Only a new session gives up waiting.
+  // Attaches the client to a link, at once or when the compute serves. A session that follows a move waits
+  // without a timeout.
   void AddClient(Client& client);
 
  protected:
@@ -34,6 +37,7 @@ class Database : public std::enable_shared_from_this<Database> {
     // Of a session that follows a move. If its client leaves, the next compute still has to be told.
     std::string handover;
     std::optional<IdBlock> token_block;  // See Client::GetTokenBlock.
+    int64_t idle_deadline_ns = 0;        // Set if it has lost its compute. Applies while it has no request.
   };
 
   // Returns null if the client has to wait for OpenLink.
@@ -47,7 +51,8 @@ class Database : public std::enable_shared_from_this<Database> {
   bool AddLink(std::shared_ptr<Link> link);
   void StartConnecting();
   const std::vector<WaitingClient>& GetWaitingClients() const { return waiting_clients_; }
-  void RefuseWaitingClient(pgwire::SessionId id, const absl::Status& reason);
+  void RefuseWaitingClients(absl::FunctionRef<bool(const WaitingClient&)> matches,
+                            const absl::Status& reason);
 
   Gateway& gateway_;
 

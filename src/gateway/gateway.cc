@@ -151,16 +151,20 @@ void Gateway::Drain() {
 }
 
 std::vector<service::Sample> Gateway::CollectMetrics() const {
-  return {{"tusker_gateway_connections", static_cast<double>(clients_.size())},
-          {"tusker_gateway_max_connections", static_cast<double>(options_.max_connection_count)},
-          {"tusker_gateway_databases", static_cast<double>(databases_.size())},
-          {"tusker_gateway_buffered_bytes", static_cast<double>(buffered_bytes_)},
-          {"tusker_gateway_accepted_total", static_cast<double>(counters_.accepted_count)},
-          {"tusker_gateway_refused_total", static_cast<double>(counters_.refused_count)},
-          {"tusker_gateway_role_lookups_total", static_cast<double>(counters_.login_query_count)},
-          {"tusker_gateway_answered_begins_total", static_cast<double>(counters_.answered_begin_count)},
-          {"tusker_gateway_authentication_failures_total",
-           static_cast<double>(counters_.authentication_failure_count)}};
+  return {
+      {"tusker_gateway_connections", static_cast<double>(clients_.size())},
+      {"tusker_gateway_max_connections", static_cast<double>(options_.max_connection_count)},
+      {"tusker_gateway_databases", static_cast<double>(databases_.size())},
+      {"tusker_gateway_buffered_bytes", static_cast<double>(buffered_bytes_)},
+      {"tusker_gateway_accepted_total", static_cast<double>(counters_.accepted_count)},
+      {"tusker_gateway_refused_total", static_cast<double>(counters_.refused_count)},
+      {"tusker_gateway_role_lookups_total", static_cast<double>(counters_.login_query_count)},
+      {"tusker_gateway_answered_begins_total", static_cast<double>(counters_.answered_begin_count)},
+      {"tusker_gateway_interrupted_sessions_total", static_cast<double>(counters_.interrupted_session_count)},
+      {"tusker_gateway_resumed_sessions_total", static_cast<double>(counters_.resumed_session_count)},
+      {"tusker_gateway_session_state_bytes", static_cast<double>(state_pool_.GetUsedBytes())},
+      {"tusker_gateway_authentication_failures_total",
+       static_cast<double>(counters_.authentication_failure_count)}};
 }
 
 const control::Route* Gateway::FindRoute(const std::string& database_name) const {

@@ -48,6 +48,8 @@ class Gateway {
     uint64_t login_query_count = 0;
     uint64_t authentication_failure_count = 0;
     uint64_t answered_begin_count = 0;
+    uint64_t interrupted_session_count = 0;
+    uint64_t resumed_session_count = 0;
   };
 
   Gateway(const io::Environment& environment, GatewayOptions options);
@@ -70,6 +72,7 @@ class Gateway {
   io::EventLoop& GetLoop() const { return environment_.loop; }
   rpc::ChannelPool& GetPeers() { return peers_; }
   SendQueue& GetSendQueue() { return send_queue_; }
+  StatePool& GetStatePool() { return state_pool_; }
   ConnectionSlots& GetSlots() { return slots_; }
   // The clients that are stalled with an enlarged input backlog.
   int& GetEnlargedBacklogCount() { return enlarged_backlog_count_; }
@@ -140,6 +143,7 @@ class Gateway {
   bool is_saving_routes_ = false;
 
   int enlarged_backlog_count_ = 0;
+  StatePool state_pool_{static_cast<size_t>(options_.max_buffered_bytes)};
   ConnectionSlots slots_{options_.max_connection_count};
   absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<Client>> clients_;
   uint32_t last_session_number_;

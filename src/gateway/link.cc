@@ -9,6 +9,9 @@ constexpr size_t kMaxBatchBytes = 256 * kKiB;
 constexpr size_t kRetainedBatchBytes = 4 * kKiB;
 constexpr int64_t kIdleTimeoutNs = 60 * kSecond;
 constexpr int64_t kMaxLazyDelayNs = 1 * kMillisecond;
+// Bounds the memory that resumptions take in the compute, and the wait of a request behind them.
+constexpr size_t kResumptionWindowBytes = 512 * kKiB;
+constexpr size_t kResumptionOverheadBytes = 2 * kKiB;
 
 }  // namespace
 
@@ -25,6 +28,7 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pg
   link->database_id_ = database_id;
   link->cluster_database_id_ = ticket.database_id;
   link->session_id_offset_ = ticket.first_session_id;
+  link->accepts_session_state_ = ticket.id.empty() || ticket.accepts_session_state;
   std::unique_ptr<io::Stream> stream =
       environment.network.ConnectPreferringLocal(environment.loop, ticket.compute_address);
   if (!ticket.id.empty()) stream->Write(pgwire::kTicketPreamble + ticket.id);
@@ -34,7 +38,8 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pg
                             const rpc::Message& message) { self->HandleBatch(message.payload); },
        .on_ready = [self](rpc::Channel&) { self->handshake_ended_.Set(); },
        .on_close = [self](rpc::Channel&, const absl::Status&) { self->Close(MakeComputeLostError()); }});
-  link->channel_->Send(pgwire::LinkHello{.database_id = ticket.database_id, .stores_returned_input = true});
+  link->channel_->Send(pgwire::LinkHello{
+      .database_id = ticket.database_id, .stores_returned_input = true, .stores_session_state = true});
   link->handshake_ended_.WaitUntil(deadline_ns);
   if (!link->IsOpen()) return nullptr;
   link->StartIdleTimer();
@@ -55,7 +60,34 @@ void Link::AddClient(Client& client) {
 void Link::RemoveClient(Client& client) {
   uncredited_count_ -= client.TakeUncreditedFlag() ? 1 : 0;
   clients_.erase(client.GetId());
+  FinishResumption(client);
   if (clients_.empty()) StartIdleTimer();
+}
+
+void Link::EnqueueResumption(const Client& client) {
+  // Deferred, so that all sessions that arrive together are ordered.
+  if (resumption_queues_[0].empty() && resumption_queues_[1].empty())
+    loop_.Defer([self = shared_from_this()] { self->SendResumptions(); });
+  resumption_queues_[client.HasWaitingRequest() ? 0 : 1].push_back(client.GetId());
+}
+
+void Link::FinishResumption(const Client& client) {
+  const auto charge = resumption_charges_.extract(client.GetId());
+  if (charge.empty()) return;
+  resumption_bytes_ -= charge.mapped();
+  SendResumptions();
+}
+
+void Link::SendResumptions() {
+  for (auto& queue : resumption_queues_) {
+    for (; !queue.empty() && resumption_bytes_ < kResumptionWindowBytes && IsOpen(); queue.pop_front()) {
+      const auto entry = clients_.find(queue.front());
+      const size_t sent_bytes = entry != clients_.end() ? entry->second->SendResumption() : 0;
+      if (sent_bytes == 0) continue;
+      resumption_charges_[queue.front()] = sent_bytes + kResumptionOverheadBytes;
+      resumption_bytes_ += sent_bytes + kResumptionOverheadBytes;
+    }
+  }
 }
 
 void Link::StartIdleTimer() {
@@ -105,6 +137,11 @@ void Link::Pause() {
   is_paused_ = true;
   for (const auto& [id, client] : clients_) client->PauseInput();
   Send({pgwire::RecordKind::kPause});
+  for (const auto& queue : std::exchange(resumption_queues_, {})) {
+    for (const pgwire::SessionId id : queue) {
+      if (const auto entry = clients_.find(id); entry != clients_.end()) entry->second->PostponeResumption();
+    }
+  }
   if (clients_.empty()) StartIdleTimer();
 }
 
@@ -114,6 +151,8 @@ void Link::HandleBatch(std::string_view batch) {
   while (const std::optional<pgwire::LinkRecord> record = pgwire::ReadRecord(reader)) {
     if (record->kind == pgwire::RecordKind::kPause) {
       Pause();
+    } else if (record->kind == pgwire::RecordKind::kSessionState && record->session_id == 0) {
+      compute_id_ = Decode<uint64_t>(record->payload).value_or(0);
     } else if (const auto entry = clients_.find(record->session_id - session_id_offset_);
                entry != clients_.end()) {
       entry->second->HandleRecord(*record);

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+#include <list>
 #include <memory>
 #include <string>
 
@@ -30,6 +32,10 @@ class Link final : public std::enable_shared_from_this<Link> {
   // For pgwire::kAnsweredBeginType and RecordKind::kUncreditedData.
   bool HasVersion2() const { return channel_->GetPeerVersion() >= 2; }
   bool AnswersResumption() const { return channel_->GetPeerVersion() >= 3; }
+  // False if a pgwire::ResumeSession would make the compute close the link.
+  bool AcceptsSessionState() const { return accepts_session_state_ && AnswersResumption(); }
+  // Known before the first record of a session. Zero if the compute sends no kSessionState.
+  uint64_t GetComputeId() const { return compute_id_; }
   // Of the compute, if its agent has said so. It may be ahead of the gateway's route.
   uint64_t GetGeneration() const { return generation_; }
   void SetGeneration(uint64_t generation) { generation_ = generation; }
@@ -50,15 +56,20 @@ class Link final : public std::enable_shared_from_this<Link> {
 
   void AddClient(Client& client);
   void RemoveClient(Client& client);
+  // Calls the client's SendResumption once few enough are unanswered. Sessions with a request go first, so
+  // call it again when one arrives.
+  void EnqueueResumption(const Client& client);
+  void FinishResumption(const Client& client);
   void Send(const pgwire::LinkRecord& record);
   // For a record that nobody waits for: it leaves with the next one, or after a millisecond.
   void SendLazily(const pgwire::LinkRecord& record);
-  // Ends every session with `error`.
+  // See Client::HandleLinkLoss.
   void Close(const Error& error);
 
  private:
   void HandleBatch(std::string_view batch);
   void Pause();
+  void SendResumptions();
   void AppendToBatch(pgwire::LinkRecord record);
   void FlushBatch();
   void StartIdleTimer();
@@ -67,6 +78,10 @@ class Link final : public std::enable_shared_from_this<Link> {
   std::shared_ptr<rpc::Channel> channel_;
   io::Event handshake_ended_;
   absl::flat_hash_map<pgwire::SessionId, Client*> clients_;
+  std::array<std::list<pgwire::SessionId>, 2> resumption_queues_;      // With and without a request.
+  absl::flat_hash_map<pgwire::SessionId, size_t> resumption_charges_;  // Of the unanswered ones, in bytes.
+  size_t resumption_bytes_ = 0;                                        // Their sum.
+  uint64_t compute_id_ = 0;
   std::string batch_;
   io::TimerId idle_timer_;
   io::TimerId lazy_timer_;  // Set while the batch has only lazy records.
@@ -77,9 +92,10 @@ class Link final : public std::enable_shared_from_this<Link> {
   pgwire::SessionId session_id_offset_ = 0;
   int uncredited_count_ = 0;
   bool is_paused_ = false;
+  bool accepts_session_state_ = false;
 };
 
-// What the sessions of a compute that crashed or was fenced get.
+// What the sessions of a compute that crashed or was fenced get, unless they are resumed.
 Error MakeComputeLostError();
 
 }  // namespace tusker::gateway

@@ -100,12 +100,15 @@ std::optional<MessageScanner::Message> MessageScanner::ScanNext(std::string_view
   // An impossible length wraps around. The compute ends such a session.
   remaining_bytes_ = LoadBigEndian<uint32_t>(header + 1) - sizeof(uint32_t);
   const std::string_view body = skip_body();
-  return Message{header[0], remaining_bytes_ == 0 ? std::optional(body) : std::nullopt};
+  return Message{header[0], remaining_bytes_ == 0 ? std::optional(body) : std::nullopt, body};
 }
 
 void SessionTracker::TrackInput(std::string_view input) {
+  unanswered_input_.ContinueMessage(input);
   while (const auto message = input_scanner_.ScanNext(input)) {
     const char type = message->type;
+    unanswered_input_.AddMessage(type, message->arrived_body.size() + input_scanner_.GetRemainingBytes(),
+                                 message->arrived_body);
     if (type == 'd' || type == 'c' || type == 'f') continue;  // COPY's data belongs to the request before it.
     is_request_open_ = type != 'Q' && type != 'S' && type != 'F';
     due_ready_count_ += is_request_open_ ? 0 : 1;
@@ -130,13 +133,27 @@ void SessionTracker::TrackParse(std::optional<std::string_view> body) {
   }
 }
 
-void SessionTracker::TrackOutput(std::string_view output) {
+void SessionTracker::TrackAnsweredBegin(std::string_view input, std::string_view reply) {
+  TrackInput(input);
+  unanswered_input_.MarkBeginAnswered();
+  TrackOutput(reply, /*is_from_compute=*/false);
+}
+
+std::optional<std::string_view> SessionTracker::GetUnansweredInput() const {
+  if (!has_logged_in_ || !input_scanner_.IsAtBoundary() || !output_scanner_.IsAtBoundary())
+    return std::nullopt;
+  return unanswered_input_.GetMessages();
+}
+
+void SessionTracker::TrackOutput(std::string_view output, bool is_from_compute) {
   while (const auto message = output_scanner_.ScanNext(output)) {
-    const auto& [type, body] = *message;
+    const auto& [type, body, arrived_body] = *message;
+    if (is_from_compute && has_logged_in_) unanswered_input_.AddReply(type);
     has_failed_ |= type == 'E';
     if (type == 'C' && (!body || body->starts_with("DEALLOCATE") || body->starts_with("DISCARD ALL")))
       begin_statement_name_.clear();
     if (type != 'Z') continue;
+    has_logged_in_ = true;
     transaction_status_ = body && body->size() == 1 ? body->front() : '?';
     if (--due_ready_count_ > 0 || is_request_open_) continue;
     if (std::exchange(has_failed_, false) && !is_begin_confirmed_) begin_statement_name_.clear();

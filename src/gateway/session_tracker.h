@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "gateway/unanswered_input.h"
 #include "pgwire/message.h"
 
 namespace tusker::gateway {
@@ -17,10 +18,12 @@ class MessageScanner {
   struct Message {
     char type;
     std::optional<std::string_view> body;  // Nothing if it continues in a later piece.
+    std::string_view arrived_body;
   };
 
   // Consumes `bytes` up to the end of the next message whose header is in them.
   std::optional<Message> ScanNext(std::string_view& bytes);
+  size_t GetRemainingBytes() const { return remaining_bytes_; }
   bool IsAtBoundary() const { return header_length_ == 0 && remaining_bytes_ == 0; }
 
  private:
@@ -32,7 +35,13 @@ class MessageScanner {
 class SessionTracker {
  public:
   void TrackInput(std::string_view input);
-  void TrackOutput(std::string_view output);
+  void TrackOutput(std::string_view output) { TrackOutput(output, /*is_from_compute=*/true); }
+  // In place of both, with the result of PredictBeginReply.
+  void TrackAnsweredBegin(std::string_view input, std::string_view reply);
+
+  // See UnansweredInput. Also nothing while a message is incomplete in either direction.
+  std::optional<std::string_view> GetUnansweredInput() const;
+  bool HasRequestFailed() const { return unanswered_input_.HasRequestFailed(); }
 
   // Every request so far has been answered completely.
   bool IsIdle() const;
@@ -45,16 +54,19 @@ class SessionTracker {
   std::string PredictBeginReply(std::string_view input) const;
 
  private:
+  void TrackOutput(std::string_view output, bool is_from_compute);
   void TrackParse(std::optional<std::string_view> body);
 
   MessageScanner input_scanner_;
   MessageScanner output_scanner_;
+  UnansweredInput unanswered_input_;
   // The ReadyForQuery messages that are due; the first one ends the startup. The compute ignores a Sync
   // during COPY and a Query after an error in the extended protocol. The count then stays too high, which is
   // safe.
   uint32_t due_ready_count_ = 1;
-  bool is_request_open_ = false;  // The last input was not a Query or a Sync.
-  bool has_failed_ = false;       // There was an error since the session was last idle.
+  bool is_request_open_ : 1 = false;  // The last input was not a Query or a Sync.
+  bool has_logged_in_ : 1 = false;
+  bool has_failed_ = false;  // There was an error since the session was last idle.
   char transaction_status_ = 'I';
   // The session's prepared statement whose text is a BEGIN. It is confirmed once its Parse has succeeded.
   bool is_begin_confirmed_ = false;

@@ -53,6 +53,7 @@ absl::Status TicketDatabase::OpenLink() {
 absl::Status TicketDatabase::ResumeSession(const WaitingClient& waiting) {
   if (FindLink(waiting) != nullptr) return absl::OkStatus();
   const IdBlock block = waiting.token_block.value_or(IdBlock());
+  if (waiting.handover.empty()) return LogInAfterCrash(block);
   const auto session = Decode<pgwire::OpenSession>(waiting.handover).value_or(pgwire::OpenSession());
   const pgwire::ResumptionClaim claim{block.database_id, block.first_session_id + waiting.id,
                                       session.session_image};
@@ -70,9 +71,19 @@ absl::Status TicketDatabase::ResumeSession(const WaitingClient& waiting) {
   // The session has ended, or a gateway or compute of an older release has answered.
   absl::Status status = LogIn(block.first_session_id);
   if (FindLink(waiting) == nullptr && (status.ok() || absl::IsPermissionDenied(status))) {
-    RefuseWaitingClient(waiting.id, ticket.status());
+    RefuseWaitingClients([&](const WaitingClient& other) { return other.id == waiting.id; }, ticket.status());
     next_login_ns_ = 0;  // Thousands may have ended, and no ticket is left unused.
   }
+  return status;
+}
+
+absl::Status TicketDatabase::LogInAfterCrash(IdBlock block) {
+  absl::Status status = LogIn(block.first_session_id);
+  if (FindLink({.token_block = block}) != nullptr || (!status.ok() && !absl::IsPermissionDenied(status)))
+    return status;
+  RefuseWaitingClients(
+      [&](const WaitingClient& waiting) { return waiting.handover.empty() && waiting.token_block == block; },
+      status.ok() ? absl::UnavailableError("its process id is not available") : status);
   return status;
 }
 

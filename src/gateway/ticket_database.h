@@ -26,8 +26,11 @@ class TicketDatabase final : public Database {
 
   Link* FindLink(const WaitingClient& waiting) override;
   absl::Status OpenLink() override;
-  // Gets a link for a handed-over session, or ends the session if it can never have one.
+  // Gets a link for a session that was handed over or has lost its compute, or ends the session if it can
+  // never have one.
   absl::Status ResumeSession(const WaitingClient& waiting);
+  // Without a token, only a login with the URL's password gives a link with the ids of `block`.
+  absl::Status LogInAfterCrash(IdBlock block);
   // Logs in with the URL's password. `preferred_first_id` is as in pgwire::LinkRequest.
   absl::Status LogIn(pgwire::SessionId preferred_first_id);
   absl::StatusOr<TicketLink> Connect(const pgwire::LinkTicket& ticket);

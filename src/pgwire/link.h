@@ -1,7 +1,8 @@
 // The link between a gateway and a compute: an rpc::Channel that carries many sessions.
 //
 // The gateway connects and sends LinkHello. After that both ends send only kLinkBatch messages, each a
-// sequence of records. A session stays on one link. When the link closes, its sessions end.
+// sequence of records. A session stays on one link. When the link closes, its sessions end in that
+// compute, and the gateway may resume them in the next one (session_state.h).
 //
 // kData is a byte stream, which may split a message anywhere. Credit bounds the buffers in both directions.
 // Sending n bytes of payload in kData or kPartialData costs n credit, and the `credit_bytes` of any record
@@ -63,7 +64,8 @@ struct LinkHello {
   uint64_t database_id = 0;
   bool stores_returned_input = false;  // The gateway knows kReturnedData and kRecall.
   uint64_t login_version = 0;  // From the controller, whose assignments do not pass an agent that is down.
-  TUSKER_FIELDS(database_id, stores_returned_input, login_version)
+  bool stores_session_state = false;  // The gateway knows kSessionState.
+  TUSKER_FIELDS(database_id, stores_returned_input, login_version, stores_session_state)
 };
 
 // The gateway has sent the client AuthenticationOk, and adds BackendKeyData before the compute's answer. That
@@ -127,6 +129,10 @@ enum class RecordKind : uint8_t {
   // which precedes any kData since the last one that was returned. Neither affects credit.
   kReturnedData,
   kRecall,  // From the compute: answered with kReturnedData, also on a paused link.
+  // From the compute: see session_state.h. A compute that sends these begins the link with one for session 0,
+  // whose payload is the encoded random id of its process. To such a compute: asks for a session's whole
+  // state.
+  kSessionState,
 };
 
 struct LinkRecord {
@@ -155,7 +161,7 @@ inline std::optional<LinkRecord> ReadRecord(ByteReader& batch) {
   record.session_id = batch.Read<uint32_t>();
   record.credit_bytes = batch.Read<uint32_t>();
   record.payload = batch.ReadBytes(batch.Read<uint32_t>());
-  if (record.kind > RecordKind::kRecall) batch.Invalidate();
+  if (record.kind > RecordKind::kSessionState) batch.Invalidate();
   if (!batch.IsValid()) return std::nullopt;
   return record;
 }

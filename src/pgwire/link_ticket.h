@@ -43,7 +43,8 @@ struct LinkTicket {
   std::string compute_address;
   uint64_t database_id = 0;
   SessionId first_session_id = 0;
-  TUSKER_FIELDS(id, key, compute_address, database_id, first_session_id)
+  bool accepts_session_state = false;  // An older compute closes a link that sends a ResumeSession.
+  TUSKER_FIELDS(id, key, compute_address, database_id, first_session_id, accepts_session_state)
 };
 
 // Returns OpenSession::handover_signature. A compute restores a session's image without checks, so it must

@@ -173,6 +173,8 @@ void Engine::ReturnUnusedSequenceValues() { core_->sequences.ReturnUnusedValues(
 
 TransactionStatus Engine::GetTransactionStatus(TransactionId id) { return core_->status_log.GetStatus(id); }
 
+Lsn Engine::GetIdReservationLsn() const { return core_->status_log.GetReservationLsn(); }
+
 std::deque<LockDescription> Engine::ListLocks() {
   std::deque<LockDescription> descriptions;
   core_->table_locks.ListFastLocks(descriptions);

@@ -164,6 +164,8 @@ class Engine {
 
   // kInProgress until the commit is durable. Outcomes are kept for at least a day.
   TransactionStatus GetTransactionStatus(TransactionId id);
+  // Once this is durable, no later engine reuses an id that has been assigned so far.
+  Lsn GetIdReservationLsn() const;
 
   // Row locks are listed only while they are in memory.
   std::deque<LockDescription> ListLocks();

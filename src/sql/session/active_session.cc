@@ -1,6 +1,7 @@
 #include "sql/session/active_session.h"
 
 #include "sql/session/database.h"
+#include "sql/session/session_state_records.h"
 
 namespace tusker::sql {
 namespace {
@@ -104,6 +105,7 @@ void RequireUsableTransaction(const ActiveSession& session, const ast::Statement
     const Action action = statement->As<ast::TransactionStatement>().action;
     if (action == Action::kCommit || action == Action::kRollback || action == Action::kRollbackTo) return;
   }
+  if (session.data.lost_block == LostBlock::kUnreported) throw MakeLostTransactionError();
   ThrowError(sqlstate::kInFailedSqlTransaction,
              "current transaction is aborted, commands ignored until end of transaction block");
 }

@@ -212,6 +212,7 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
     plan = build_plan({});
     const BoundStatement& bound = plan->plan.GetStatement();
     statement.SetConstants({bound.session_constants, HashDefinitions(session, bound)});
+    session.data.is_copy_outdated = true;
   }
   if (statement.variables == nullptr) RequireSameColumns(statement, *plan);
   if (!plan->is_for_one_snapshot && !has_other_path &&

@@ -47,6 +47,7 @@ void Session::Open(std::string_view user_name,
   data_.settings = std::move(settings);
   database.AddSession(data_);
   data_.is_registered = true;
+  MarkCopyOutdated();
   ReportSettings(nullptr);
 }
 
@@ -63,7 +64,7 @@ void Session::Restore(const SessionImage& image) {
   const std::string temporary_schema(data_.settings->temporary_schema);
   if (!temporary_schema.empty() && !data_.database.GetTemporarySchemaReaper().Adopt(temporary_schema))
     ThrowError(sqlstate::kCrashShutdown,
-               "terminating connection because its temporary tables were lost in a move");
+               "the session's temporary tables were dropped before it reached the new compute");
   data_.database.GetNotificationHub().SetChannels(data_, image.channels);
   data_.database.GetNotificationHub().AddUndelivered(data_, image.undelivered_notifications);
 }

@@ -16,6 +16,7 @@
 #include "sql/session/session_client.h"
 #include "sql/session/session_data.h"
 #include "sql/session/session_image.h"
+#include "sql/session/session_state_records.h"
 
 namespace tusker::sql {
 
@@ -55,6 +56,17 @@ class Session {
   void Restore(const SessionImage& image);
   // Likewise, with the statements and notifications that `reader` has for `image`.
   void Load(const SessionImage& image, SessionReader& reader);
+  // Likewise, from the entries of a gateway's copy. The session is then outside the returned transaction.
+  TransactionImage RestoreFromCopy(const StateHolder& holder, std::string_view entries);
+  // After RestoreFromCopy. Unless only BEGIN has run in it, the block is failed, and reports 40001.
+  void ReopenBlock(const TransactionImage& transaction);
+  // Between two requests: ends the block without a reply.
+  void AbortBlock();
+  // Appends the pgwire::StateChanges that the unsent replies report. Returns the LSN that must be durable
+  // before they leave. May park.
+  uint64_t AppendStateChanges(const StateHolder& holder, std::string& changes);
+  // Makes the next AppendStateChanges append the whole state.
+  void MarkCopyOutdated() { data_.is_copy_outdated = true; }
   // Outside a statement and a transaction, and without a cursor. Save requires it.
   bool IsIdle() const { return data_.active == nullptr && !data_.activity.failed_block.is_open; }
   void Save(SessionWriter& writer) const;

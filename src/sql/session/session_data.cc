@@ -53,6 +53,8 @@ void SessionData::RemoveStatement(std::string_view name) {
 }
 
 void SessionData::RemoveAllStatements() {
+  // The gateway may have discarded its copy because of their size.
+  is_copy_outdated |= !statements.GetAll().empty();
   for (const NamedStatement* named : statements.GetAll())
     SessionUndo::AppendToReplySegment(*this, PreparedStatementsChange(*this, named->name));
   statements.Clear(database.GetPlanCache());

@@ -37,6 +37,15 @@ struct FailedBlock {
   bool is_deferrable : 1 = false;
 };
 
+// Whether the failed block stands for a transaction of a compute that has crashed, and whether the client has
+// had an error in it.
+enum class LostBlock : uint8_t { kNone, kUnreported, kReported };
+
+// Whether the gateway's copy of the session has the unnamed statement. A client that binds it without waiting
+// for the reply to its Parse nearly always parses it again for each use, and a copy would double that
+// traffic.
+enum class UnnamedCopy : uint8_t { kOmitted, kParsed, kRestored, kCurrent };
+
 // What other threads read: pg_stat_activity and the timeout service.
 struct Activity {
   SpinLock lock;  // Guards this struct, and changes of SessionData::settings and SessionData::active.
@@ -92,6 +101,10 @@ struct SessionData {
   // Since the last Session::TakeOutputRequirements.
   bool has_committed : 1 = false;
   bool has_read_data : 1 = false;
+  LostBlock lost_block : 2 = LostBlock::kNone;
+  // For Session::AppendStateChanges.
+  bool is_copy_outdated : 1 = false;  // By a change that the undo log of the unsent replies does not show.
+  UnnamedCopy unnamed_copy : 2 = UnnamedCopy::kRestored;
 };
 
 }  // namespace tusker::sql

@@ -11,6 +11,7 @@ namespace tusker::sql {
 
 std::string_view Session::HandleError(Error& error) {
   data_.has_read_data = true;
+  if (data_.lost_block == LostBlock::kUnreported) data_.lost_block = LostBlock::kReported;
   ActiveSession* session = data_.active;
   if (session == nullptr) return {};
   if (error.sqlstate == sqlstate::kSerializationFailure && error.hint.empty() &&
@@ -49,6 +50,7 @@ void Session::AbandonOutput(uint64_t commit_point) {
   }
   const SettingsPointer discarded_settings = data_.settings;
   UndoUnreportedEffects();
+  MarkCopyOutdated();
   ReportSettings(discarded_settings.get());
   data_.engine_state.ResetDependencyLsn(commit_point);
   data_.has_read_data = data_.has_committed = false;
@@ -82,6 +84,7 @@ void Session::RecordLostStatement(std::string_view name, bool is_begin) {
     if (const PreparedStatement* existing = FindStatement(name);
         existing != nullptr && IsBegin(existing->syntax))
       return;
+    if (FindStatement(name) != nullptr) MarkCopyOutdated();
     data_.statements.Remove(data_.database.GetPlanCache(), name);
   }
   data_.lost_statements.Add(name.substr(0, StatementTable::kMaxNameBytes), is_begin);

@@ -70,6 +70,8 @@ Progress Session::Parse(std::string_view name, std::string_view text, std::span<
     RequireUsableTransaction(session, statement->syntax);
   if (name.empty()) {
     data_.unnamed_statement = std::move(statement);
+    data_.unnamed_copy =
+        text.size() <= PlanCache::kMaxSharedTextBytes ? UnnamedCopy::kParsed : UnnamedCopy::kOmitted;
   } else {
     ValidateUtf8(name);
     data_.AddStatement(name, std::move(statement), /*is_from_sql=*/false);
@@ -152,6 +154,9 @@ void Session::Bind(const BindRequest& request) {
   if (statement->returns_rows) ValidateFormatCount(request.result_formats, statement->columns.size());
   if (!request.portal_name.empty()) ValidateUtf8(request.portal_name);
 
+  if (request.statement_name.empty() && data_.unnamed_copy == UnnamedCopy::kParsed &&
+      !IsBegin(statement->syntax))
+    data_.unnamed_copy = UnnamedCopy::kOmitted;
   Portal& portal = session.CreatePortal(request.portal_name);
   portal.prepared = request.statement_name.empty()
                         ? statement

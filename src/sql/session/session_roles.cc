@@ -58,6 +58,12 @@ std::string GetRoleName(ActiveSession& session, Oid role_oid) {
       .value_or("");
 }
 
+bool CanSetRole(const CatalogSnapshot& catalog, Oid session_role_oid, Oid role_oid) {
+  const std::vector<Oid> memberships =
+      ListMemberships(catalog, session_role_oid, /*needs_inheritance=*/false);
+  return std::ranges::count(memberships, role_oid) > 0 || std::ranges::count(memberships, kOwnerRoleOid) > 0;
+}
+
 void SetCurrentRole(ActiveSession& session, std::string_view role_name, bool is_local) {
   const Oid session_role_oid = session.data.settings->session_role_oid;
   if (role_name == "none") return SwitchRole(session, role_name, session_role_oid, is_local);
@@ -65,9 +71,7 @@ void SetCurrentRole(ActiveSession& session, std::string_view role_name, bool is_
   const std::optional<Oid> role_oid = FindRoleOid(*catalog, role_name, session.context);
   if (!role_oid.has_value())
     ThrowError(sqlstate::kInvalidParameterValue, "role \"{}\" does not exist", role_name);
-  const std::vector<Oid> memberships =
-      ListMemberships(*catalog, session_role_oid, /*needs_inheritance=*/false);
-  if (std::ranges::count(memberships, *role_oid) == 0 && std::ranges::count(memberships, kOwnerRoleOid) == 0)
+  if (!CanSetRole(*catalog, session_role_oid, *role_oid))
     ThrowError(sqlstate::kInsufficientPrivilege, "permission denied to set role \"{}\"", role_name);
   SwitchRole(session, role_name, *role_oid, is_local);
 }

@@ -24,6 +24,9 @@ SettingValues IdentifyRoles(const CatalogSnapshot& catalog, SettingValues reset_
 // The present name. Empty if the role has been dropped.
 std::string GetRoleName(ActiveSession& session, Oid role_oid);
 
+// Whether a session that has logged in as `session_role_oid` may run as `role_oid`.
+bool CanSetRole(const CatalogSnapshot& catalog, Oid session_role_oid, Oid role_oid);
+
 // SET ROLE. "none" means the role that has logged in. Throws 42501 unless that role is a member of the new
 // one.
 void SetCurrentRole(ActiveSession& session, std::string_view role_name, bool is_local);

@@ -35,6 +35,10 @@ class SessionUndo {
   UndoEntry* Append(UndoEntry&& entry);
   // The oldest entry for the object of `entry`, or null.
   const UndoEntry* FindOldestEntry(const UndoEntry& entry) const;
+  template <typename Visitor>
+  void VisitEntries(const Visitor& visit) const {
+    for (const auto& [key, entry] : entries_) visit(entry);
+  }
   // Restores the state at the start of the frame at `position`, which stays open. Returns false, and restores
   // nothing, if a rerun cannot take back a lock.
   bool Undo(Position position, UndoCause cause, SessionData& session);

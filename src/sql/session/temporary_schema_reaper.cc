@@ -37,16 +37,9 @@ void TemporarySchemaReaper::ScheduleDrop(std::string schema_name, int64_t delay_
 bool TemporarySchemaReaper::Adopt(const std::string& schema_name) {
   {
     const std::lock_guard lock(mutex_);
-    if (dropping_name_ == schema_name) return false;
-    due_times_ns_.erase(schema_name);
+    if (dropping_name_ == schema_name || due_times_ns_.erase(schema_name) == 0) return false;
   }
   return database_.GetCatalog().GetSnapshot()->FindSchema(schema_name) != nullptr;
-}
-
-void TemporarySchemaReaper::EndAdoption() {
-  const std::lock_guard lock(mutex_);
-  for (auto& [schema_name, due_time_ns] : due_times_ns_) due_time_ns = 0;
-  changed_.NotifyAll();
 }
 
 void TemporarySchemaReaper::DropScheduledSchemas() {

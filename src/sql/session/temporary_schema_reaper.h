@@ -17,17 +17,15 @@ class Database;
 class TemporarySchemaReaper {
  public:
   // The schemas that exist at the start belong to sessions of an earlier compute. This is how long those have
-  // to arrive, if the database has moved.
+  // to arrive.
   static constexpr int64_t kAdoptionTimeoutNs = 30 * kSecond;
 
   TemporarySchemaReaper(Database& database, io::EventLoop& loop);
   ~TemporarySchemaReaper();
 
   void ScheduleDrop(std::string schema_name, int64_t delay_ns = 0);
-  // Cancels the drop. Returns false if it is too late.
+  // Cancels the drop. Returns false if it is too late, or if another session has the schema.
   bool Adopt(const std::string& schema_name);
-  // Makes every scheduled drop due now. Call it once no further session can arrive.
-  void EndAdoption();
 
  private:
   void DropScheduledSchemas();

@@ -9,6 +9,7 @@
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/notifications/pending_notifications.h"
+#include "sql/session/session_state_records.h"
 #include "sql/session/statement_rerun.h"
 #include "sql/table/table_writer.h"
 
@@ -55,6 +56,16 @@ TransactionScope& TransactionBlock::GetScope() {
     scope_.emplace(session_, ToEngineLevel(isolation_level_));
   }
   return *scope_;
+}
+
+const Settings& TransactionBlock::GetSettingsAtStart() const {
+  return changes_ != nullptr && changes_->settings_at_start != nullptr ? *changes_->settings_at_start
+                                                                       : *session_.data.settings;
+}
+
+bool TransactionBlock::HasCommitEffects() const {
+  return (changes_ != nullptr && changes_->settings_after_commit != changes_->settings_at_start) ||
+         (scope_ && scope_->notifications != nullptr);
 }
 
 int64_t TransactionBlock::GetStartUs() {
@@ -235,6 +246,7 @@ std::string_view TransactionBlock::Execute(const ast::TransactionStatement& stat
       break;
     case Action::kRollbackTo:
       if (!IsExplicit()) ThrowOutsideBlock("ROLLBACK TO SAVEPOINT");
+      if (session_.data.lost_block != LostBlock::kNone) throw MakeLostTransactionError();
       savepoints_.resize(FindSavepoint(statement.savepoint_name) + 1);
       RestoreSavepoint(savepoints_.back());
       state_ = State::kExplicit;
@@ -247,6 +259,12 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
   if (!IsExplicit()) {
     if (statement.is_chained) ThrowOutsideBlock(fmt::format("{} AND CHAIN", statement.command_tag));
     session_.SendWarning(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress");
+  }
+  const bool is_loss_unreported = session_.data.lost_block == LostBlock::kUnreported;
+  session_.data.lost_block = LostBlock::kNone;
+  if (is_loss_unreported && statement.action == Action::kCommit) {
+    if (!statement.is_chained) state_ = State::kImplicit;  // The error then ends the block.
+    throw MakeLostTransactionError();
   }
   const ast::IsolationLevel isolation_level = isolation_level_;
   const bool is_commit = statement.action == Action::kCommit && state_ != State::kFailed;

@@ -64,6 +64,10 @@ class TransactionBlock {
   void MarkParseLocks() { has_parse_locks_ = true; }
   // Null until the transaction uses the engine.
   const TransactionScope* FindScope() const { return scope_ ? &*scope_ : nullptr; }
+  // Those that a rollback restores.
+  const Settings& GetSettingsAtStart() const;
+  // Whether a commit would change the session's settings or channels, or send a notification.
+  bool HasCommitEffects() const;
   int64_t GetSavepointSerial() const { return savepoint_serial_; }
 
   // These begin an implicit transaction if there is none.

@@ -1,0 +1,49 @@
+// How a Connection keeps its gateway's copy of the session current, and continues from such a copy (see
+// pgwire/session_state.h).
+#include <mutex>
+
+#include "compute/connection.h"
+#include "compute/link.h"
+#include "compute/link_server.h"
+
+namespace tusker::compute {
+
+void Connection::CaptureStateChanges() {
+  if (!link_->StoresSessionState()) return;
+  std::string& changes = buffers_->state_changes;
+  if (IsClosed()) return pgwire::AppendStateChange(changes, pgwire::StateKind::kDiscard);
+  buffers_->gate.AddRequirements(GetSession().AppendStateChanges(link_->GetStateHolder(), changes),
+                                 /*needs_read_lease=*/false, /*has_commit=*/false);
+}
+
+void Connection::SendStateChangesLocked(std::string& changes) {
+  if (changes.empty()) return;
+  link_->SendLocked({pgwire::RecordKind::kSessionState, GetId(), 0, changes});
+  changes.clear();
+}
+
+Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request) {
+  LinkServer& server = link_->GetServer();
+  const auto request = Decode<pgwire::ResumeSession>(encoded_request).value_or(pgwire::ResumeSession());
+  const Result result = Resume(request, link_->GetStateHolder(), buffers_->output, [&] {
+    // The session's requests may still be running here.
+    if (request.lost_compute_id == server.GetComputeId())
+      ThrowError(sqlstate::kCrashShutdown, "its gateway has lost the link to a compute that still runs");
+    if (const LinkGrant* grant = link_->GetGrant()) {
+      pgwire::TrustedOpenSession login{{.user_name = grant->user_name}};
+      IdentifyRole(login);
+      server.GetGrants().AdmitSession(grant, login, buffers_->output);
+    }
+  });
+  if (IsClosed()) return result;
+  std::unique_lock lock(link_->GetLock());
+  // A handover that has found every session idle takes no further input, so the transaction could not end.
+  if (!link_->IsPausedLocked() || IsBetweenTransactions()) {
+    link_->SendLocked({pgwire::RecordKind::kCredit, GetId()});
+    return result;
+  }
+  lock.unlock();
+  return Terminate(MakeResumptionError("the database is moving"), buffers_->output);
+}
+
+}  // namespace tusker::compute
