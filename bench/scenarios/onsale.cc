@@ -283,7 +283,9 @@ Report RunOnSale(const BenchOptions& options) {
     report.AddFigure("seconds_until_p99_stays_under_10_ms",
                      MeasureRecoverySeconds(result, plan.GetStartSecond("recovery"), kLatencyLimitMs));
     report.CheckNoFailures(result, /*expected_codes=*/{"not_started"});
-  } else if (options.variant != "kill-compute" && options.variant != "lose-host") {
+  } else if (options.variant == "kill-compute" || options.variant == "lose-host") {
+    report.CheckNoFailures(result, /*expected_codes=*/{"40001", "08007", "not_started"});
+  } else {
     report.CheckNoFailures(result);
   }
   workload->CheckResults(target.GetUrl(), report);

@@ -137,7 +137,8 @@ std::optional<std::string_view> UnansweredInput::GetMessages() const {
     const char type = messages[offset];
     const std::string_view body =
         messages.substr(offset, GetMessageBytes(offset)).substr(kMessageHeaderBytes);
-    const int required_string_count = type == 'B' ? 2 : type == 'S' || EndsCopy(type) ? 0 : 1;
+    const bool needs_body = type != 'S' && type != pgwire::kAnsweredBeginType && !EndsCopy(type);
+    const int required_string_count = type == 'B' ? 2 : needs_body ? 1 : 0;
     if (std::ranges::count(body, '\0') < required_string_count) return std::nullopt;
   }
   return messages.substr(start_offset_);

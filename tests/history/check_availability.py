@@ -15,6 +15,10 @@ CONFLICTING_WORKLOADS = {"list", "transfer", "recheck", "toggle", "ddl", "escrow
 QUORUM_SQLSTATES = {"58000", "08007"}
 # None is a connection that closed without a message.
 CRASH_SQLSTATES = {"57P02", None}
+# Their sessions hold advisory locks, listen, or send messages that arrive in parts.
+UNRESUMABLE_WORKLOADS = {"sale", "session", "unlock", "listen", "long-message"}
+# Their commits change settings or send notifications.
+COMMIT_EFFECT_WORKLOADS = {"session", "routine"}
 FAULT_SQLSTATES = {*QUORUM_SQLSTATES, *CRASH_SQLSTATES, "57P01", "57P03", "08006"}
 
 
@@ -30,7 +34,7 @@ def _get_fault_errors(record: Round) -> list[Transaction]:
                 and (transaction.isolation == "repeatable read" or transaction.sqlstate == "40P01"))
 
     return [transaction for transaction in record.transactions
-            if transaction.error and not is_conflict(transaction)]
+            if transaction.error and (transaction.is_lost_in_crash() or not is_conflict(transaction))]
 
 
 def _is_error_allowed(transaction: Transaction, fault: Fault, commit_timeout_seconds: float) -> bool:
@@ -38,17 +42,23 @@ def _is_error_allowed(transaction: Transaction, fault: Fault, commit_timeout_sec
         return False
     if fault.impact == "quorum-loss":
         return (transaction.sqlstate in QUORUM_SQLSTATES and not transaction.is_disconnected
+                and not transaction.is_lost_in_crash()
                 and transaction.end >= fault.start + commit_timeout_seconds - 0.5)
     if fault.impact == "compute-crash":
-        return transaction.sqlstate in CRASH_SQLSTATES and transaction.workload != "connect"
+        return transaction.is_lost_in_crash() or (
+            transaction.sqlstate in CRASH_SQLSTATES and transaction.workload in UNRESUMABLE_WORKLOADS)
     return fault.impact == "unavailability"
 
 
 def check_errors(record: Round) -> Iterator[Violation]:
     for transaction in _get_fault_errors(record):
-        if transaction.sqlstate not in FAULT_SQLSTATES:
+        if transaction.sqlstate not in FAULT_SQLSTATES and not transaction.is_lost_in_crash():
             yield Violation("unexpected-error", transaction.describe())
-        elif transaction.sqlstate == "08007" and transaction.commit_request_time is None:
+        elif (transaction.sqlstate == "08007" and transaction.is_lost_in_crash()
+              and transaction.is_lone_commit and transaction.workload not in COMMIT_EFFECT_WORKLOADS):
+            yield Violation("unexpected-error", f"08007 for a known outcome: {transaction.describe()}")
+        elif (transaction.sqlstate == "08007" and transaction.commit_request_time is None
+              and not transaction.is_lost_in_crash()):
             yield Violation("unexpected-error", f"08007 without a commit: {transaction.describe()}")
         elif record.faults is None:
             continue
@@ -121,9 +131,9 @@ def check_availability(record: Round) -> Iterator[Violation]:
             yield Violation("no-recovery", f"{fault.failure}\nafter {describe_fault(fault)}")
         elif fault.impact == "quorum-loss":
             yield from _check_quorum_loss(record, fault)
-        elif fault.impact == "compute-crash" and fault.sqlstate != "57P02":
+        elif fault.impact == "compute-crash" and fault.sqlstate != "08007":
             yield Violation("missing-error", f"a running statement got SQLSTATE {fault.sqlstate}, expected "
-                            f"57P02, during {describe_fault(fault)}")
+                            f"08007, during {describe_fault(fault)}")
     for sample in record.size_samples:
         if sample.memory_bytes is not None and sample.memory_bytes > sample.memory_cap_bytes:
             yield Violation("memory-above-cap", str(sample))

@@ -272,8 +272,16 @@ class Nemesis:
 
     def kill_compute(self) -> None:
         self._set_impact("compute-crash")
+
+        def wait_until_running(process_id: int) -> None:
+            # The next compute would run a request that the gateway has not forwarded yet.
+            query = "select 1 from pg_stat_activity where pid = %s and state = 'active'"
+            with contextlib.closing(Session(self._url, "history")) as observer:
+                wait_until(lambda: observer.execute(query, [process_id]))
+
         with contextlib.closing(Session(self._url, "history")) as session:
-            self._fault.sqlstate = session.get_error_after(lambda: self._control.kill([COMPUTE]))
+            self._fault.sqlstate = session.get_error_after(wait_until_running,
+                                                           lambda: self._control.kill([COMPUTE]))
 
     # Faults that may interrupt service in any way.
 

@@ -12,7 +12,7 @@ Outcome = Literal["acknowledged", "refused", "unknown"]
 # What a fault may do to clients, from least to most:
 #   none:             nothing.
 #   quorum-loss:      writes wait, and after the commit timeout fail with 58000 or 08007.
-#   compute-crash:    sessions end with 57P02.
+#   compute-crash:    requests fail with 40001 or 08007, and sessions that cannot resume end with 57P02.
 #   unavailability:   any delay or connection error.
 Impact = Literal["none", "quorum-loss", "compute-crash", "unavailability"]
 
@@ -49,6 +49,7 @@ class Transaction:
     previous_reply_time: float = 0  # The last reply on this connection before `start`.
     last_request_time: float = 0
     commit_request_time: float | None = None
+    is_lone_commit: bool = False  # That request was only COMMIT.
     error: str | None = None
     sqlstate: str | None = None
     is_disconnected: bool = False
@@ -82,6 +83,10 @@ class Transaction:
         """Returns the appends that a commit would save."""
         return [statement.append for statement in self.statements
                 if statement.append and not statement.is_undone]
+
+    def is_lost_in_crash(self) -> bool:
+        """Whether a resumed session has reported the error."""
+        return self.sqlstate in ("40001", "08007") and "compute process ended" in (self.error or "")
 
     def is_writer(self) -> bool:
         return self.has_receipt or bool(self.get_appends())

@@ -53,12 +53,14 @@ class Session:
         result = self._cursor.pgresult
         return self._cursor.fetchall() if result and result.nfields else []
 
-    def get_error_after(self, inject_fault: Callable[[], None]) -> str | None:
+    def get_error_after(self, wait_until_running: Callable[[int], None],
+                        inject_fault: Callable[[], None]) -> str | None:
         """Calls `inject_fault` during a long statement, and returns the statement's SQLSTATE.
 
         This uses libpq directly, because psycopg 3.1 discards a FATAL error when the connection then closes.
         """
         self.connection.pgconn.send_query(b"select pg_sleep(20)")
+        wait_until_running(self.connection.info.backend_pid)
         inject_fault()
         self.last_request_time, self._is_waiting = time.monotonic(), True
         result = self.connection.pgconn.get_result()

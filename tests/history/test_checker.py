@@ -190,12 +190,15 @@ def make_fault_round(impact, *transactions):
     all_transactions = [*background, *transactions]
     receipt_ids = [number for number, transaction in enumerate(all_transactions, 1)
                    if transaction.has_receipt and transaction.outcome == "acknowledged"]
-    fault = Fault("test", impact, start=10, injected=10, healing=30, end=31, sqlstate="57P02")
+    fault = Fault("test", impact, start=10, injected=10, healing=30, end=31, sqlstate="08007")
     return make_round(all_transactions, {}, receipt_ids, end=40, faults=[fault])
 
 
-def make_failure(sqlstate, start, end, **fields):
-    return T(start=start, end=end, outcome="refused", error="failed", sqlstate=sqlstate, has_receipt=True,
+CRASH_MESSAGE = "the database's compute process ended"
+
+
+def make_failure(sqlstate, start, end, error="failed", **fields):
+    return T(start=start, end=end, outcome="refused", error=error, sqlstate=sqlstate, has_receipt=True,
              **fields)
 
 
@@ -215,7 +218,13 @@ def make_failure(sqlstate, start, end, **fields):
     ("quorum-loss", make_failure("08007", 11, 21, commit_request_time=None), {"unexpected-error"}),
     ("quorum-loss", make_failure("08007", 11, 26), {"late-error"}),
     ("quorum-loss", make_failure("58000", 24, 29), {"late-error"}),
-    ("compute-crash", make_failure("57P02", 11, 12), set()),
+    ("compute-crash", make_failure("57P02", 11, 12, workload="listen"), set()),
+    ("compute-crash", make_failure("57P02", 11, 12), {"unexplained-error"}),
+    ("compute-crash", make_failure("40001", 11, 12, CRASH_MESSAGE, isolation=READ_COMMITTED), set()),
+    ("compute-crash", make_failure("40001", 35, 36, CRASH_MESSAGE), {"unexplained-error"}),
+    ("compute-crash", make_failure("08007", 11, 12, CRASH_MESSAGE), set()),
+    ("compute-crash", make_failure("08007", 11, 12, CRASH_MESSAGE, is_lone_commit=True),
+     {"unexpected-error"}),
     ("compute-crash", make_failure("58000", 11, 12), {"unexplained-error"}),
     ("unavailability", make_failure(None, 11, 12), set()),
     ("unavailability", make_failure(None, 35, 36), {"unexplained-error"}),

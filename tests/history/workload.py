@@ -150,6 +150,7 @@ class Client:
 
     def _commit(self, text: str = "commit") -> None:
         self._transaction.commit_request_time = time.monotonic()
+        self._transaction.is_lone_commit = text == "commit"
         self._session.execute(text)
         if self._session.get_command_tag() != "ROLLBACK":
             self._transaction.outcome = "acknowledged"

@@ -1,0 +1,207 @@
+"""Sessions continue on the next compute after a crash."""
+
+import contextlib
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from control_plane_support import is_stopped, move_database, query_value, read_metric, signal_all
+from wire_client import (FLUSH, SYNC, WireClient, make_bind, make_describe, make_execute, make_extended_query,
+                         make_message, make_parse, make_query)
+
+from integration.protocol.test_application_gateway import ApplicationGateway
+from support.cluster import Cluster, wait_until
+
+STATE_QUERY = make_query(
+    "SELECT pg_backend_pid(), current_user, current_setting('app.tenant'), current_setting('timezone'), "
+    "currval('ids'), (TABLE scratch), (SELECT string_agg(name, ',' ORDER BY name) FROM pg_prepared_statements), "
+    "(SELECT backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid())")
+INSERT = make_query("INSERT INTO items VALUES (0)")
+COMMIT = make_query("COMMIT")
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster("--compute-hosts", "2", "--gateways", "1") as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["cluster", "application"])
+def url(request, cluster, database_url, connection, tmp_path):
+    """Of a gateway of each kind."""
+    connection.execute("CREATE TABLE items (id int); CREATE SEQUENCE ids")
+    if request.param == "cluster":
+        yield database_url
+        return
+    with ApplicationGateway(cluster, tmp_path / "urls").serve(database_url) as local_url:
+        yield local_url
+
+
+@pytest.fixture
+def connect():
+    """connect(url, *query_strings) returns a WireClient that has run them."""
+    with contextlib.ExitStack() as stack:
+        def open_client(url, *texts):
+            client = stack.enter_context(contextlib.closing(WireClient(url)))
+            for text in texts:
+                assert "E(" not in client.exchange(make_query(text))
+            return client
+
+        yield open_client
+
+
+def crash_compute(cluster, name):
+    pid = cluster.signal_compute(name)
+    wait_until(lambda: (status := cluster.get_database_status(name))["state"] == "ready"
+               and status["pid"] not in (None, pid))
+
+
+def wait_for_sessions(url, *clients):
+    process_ids = ",".join(str(client.process_id) for client in clients)
+    wait_until(lambda: query_value(url, f"SELECT count(*) FROM pg_stat_activity WHERE pid IN ({process_ids})")
+               == len(clients))
+
+
+def test_idle_session_keeps_its_state_through_crashes_and_moves(cluster, database, url, connect):
+    name, database_url = database
+    client = connect(url, "CREATE ROLE clerk; GRANT ALL ON ids TO clerk; SET ROLE clerk",
+                     "SET app.tenant = 7; SET timezone = 'Asia/Tokyo'; SELECT nextval('ids')",
+                     "CREATE TEMP TABLE scratch AS SELECT 5; PREPARE kept AS SELECT 1",
+                     "PREPARE dropped AS SELECT 1", "DEALLOCATE dropped")
+    client.exchange(make_parse("add", "SELECT $1::int + 1") + SYNC)
+    expected = client.exchange(STATE_QUERY)
+    assert f"D({client.process_id}|clerk|7|Asia/Tokyo|1|5|add,kept|" in expected
+    for interrupt in crash_compute, move_database, crash_compute, crash_compute:
+        client.exchange(make_parse("", "SELECT 3") + make_describe(b"S", "") + FLUSH, "T")
+        interrupt(cluster, name)
+        wait_for_sessions(database_url, client)
+        assert client.exchange(make_bind("", "") + make_execute("") + make_bind("", "add", [b"1"])
+                               + make_execute("") + SYNC) == "2 D(3) C(SELECT 1) 2 D(2) C(SELECT 1) Z(I)"
+        assert client.exchange(STATE_QUERY) == expected
+    with ThreadPoolExecutor(1) as executor:
+        sleep = executor.submit(client.exchange, make_query("SELECT pg_sleep(60)"))
+        wait_until(lambda: client.connection.cancel() or sleep.done())
+        assert "E(57014) Z(I)" in sleep.result()
+
+
+def test_open_transactions_get_40001(cluster, database, url, connect):
+    name, database_url = database
+    work = "SET app.tenant = 2; INSERT INTO items VALUES (1); SAVEPOINT inner_work"
+    committer, continuer, aborter = (connect(url, "SET app.tenant = 1", "BEGIN", work) for _ in range(3))
+    beginners = [connect(url, text) for text in ("BEGIN READ ONLY", "/* In the compute. */ BEGIN READ ONLY")]
+    implicit, copier = connect(url), connect(url)
+    implicit.exchange(make_extended_query("INSERT INTO items VALUES (1)") + FLUSH, "C")
+    copier.exchange(make_extended_query("COPY items FROM STDIN") + SYNC, "G")
+    for _ in range(2):
+        crash_compute(cluster, name)
+        wait_for_sessions(database_url, committer, continuer, aborter, implicit, copier, *beginners)
+    assert committer.exchange(COMMIT) == "E(40001) Z(I)"
+    assert continuer.exchange(INSERT + INSERT + make_query("ROLLBACK TO inner_work") + COMMIT, count=4) == (
+        "E(40001) Z(E) E(25P02) Z(E) E(40001) Z(E) C(ROLLBACK) Z(I)")
+    assert aborter.exchange(make_query("ROLLBACK")) == "C(ROLLBACK) Z(I)"
+    assert "D(1)" in aborter.exchange(make_query("SHOW app.tenant"))
+    assert [client.exchange(INSERT) for client in beginners] == ["E(25006) Z(E)"] * 2
+    assert implicit.exchange(SYNC) == "E(40001) Z(I)"
+    assert copier.exchange(make_message(b"d", b"1\n") + make_message(b"c") + SYNC) == "E(08007) Z(I)"
+    assert query_value(url, "SELECT count(*) FROM items") == 0
+
+
+def test_unanswered_requests_do_not_run_again(cluster, database, url, connect, connection):
+    name, database_url = database
+    connection.execute("SELECT pg_advisory_lock(1)")
+    wait = make_extended_query("SELECT pg_advisory_xact_lock(1)") + SYNC
+    cases = [
+        ([], wait + INSERT, "E(08007) Z(I) E(08007) Z(I)"),
+        (["BEGIN"], wait + INSERT + make_query("ROLLBACK"), "E(40001) Z(E) E(40001) Z(E) C(ROLLBACK) Z(I)"),
+        (["BEGIN", "TABLE items"], wait + COMMIT, "E(08007) Z(E) E(08007) Z(I)"),
+        ([], make_extended_query("BEGIN") + wait, "E(40001) Z(E)"),
+    ]
+    clients = [connect(url, *texts) for texts, _, _ in cases]
+    for client, (_, request, _) in zip(clients, cases):
+        client.send(request)
+    wait_until(lambda: query_value(database_url, "SELECT count(*) FROM pg_locks WHERE NOT granted") == len(cases))
+    crash_compute(cluster, name)
+    for client, (_, _, expected) in zip(clients, cases):
+        assert client.receive(count=expected.count("Z")) == expected
+    assert query_value(url, "SELECT count(*) FROM items") == 0
+
+
+def test_unanswered_commit_gets_its_outcome(cluster, database, url, connect, connection):
+    name, database_url = database
+    saved, with_setting, lost = (connect(url, "BEGIN", f"INSERT INTO items VALUES ({id})") for id in (1, 2, 4))
+    with_setting.exchange(make_query("SET app.tenant = 1"))
+    # The other three store the commits, and the next compute recovers whatever one of any four nodes has.
+    storage_pids = [node["pid"] for node in cluster.get_nodes("storage")[:3]]
+    signal_all(storage_pids, signal.SIGSTOP)
+    try:
+        wait_until(lambda: all(map(is_stopped, storage_pids)))
+        node = cluster.get_node(cluster.get_database_status(name)["host"])
+        commit_count = read_metric(node, f'tusker_compute_commits_total{{database="{name}"}}')
+        saved.send(COMMIT)
+        with_setting.send(COMMIT)
+        import time; time.sleep(0.5)
+        pid = cluster.signal_compute(name, signal.SIGSTOP)
+        wait_until(lambda: is_stopped(pid))
+        lost.send(COMMIT)
+        signal_all([pid])
+    finally:
+        signal_all(storage_pids, signal.SIGCONT)
+    assert [client.receive() for client in (saved, with_setting, lost)] == [
+        "C(COMMIT) Z(I)", "E(08007) Z(I)", "E(40001) Z(I)"]
+    assert query_value(database_url, "SELECT sum(id) FROM items") == 3
+
+
+def test_sessions_that_would_lose_state_end(cluster, database, url, connect):
+    name, database_url = database
+    large_statement = f"PREPARE large AS SELECT '{'x' * (1 << 20)}'"
+    steps = [("SELECT pg_advisory_lock_shared(1)", "SELECT pg_advisory_unlock_all()"),
+             ("LISTEN jobs", "UNLISTEN jobs"), ("DECLARE held CURSOR WITH HOLD FOR SELECT 1", "CLOSE held"),
+             (large_statement, "DEALLOCATE ALL")]
+    ending = [connect(url, acquire, "SELECT 1") for acquire, _ in steps]
+    continuing = [connect(url, *texts) for texts in steps]
+    crash_compute(cluster, name)
+    assert [client.receive() for client in ending] == ["E(57P02) EOF"] * len(steps)
+    wait_for_sessions(database_url, *continuing)
+    assert [client.exchange(INSERT) for client in continuing] == ["C(INSERT 0 1) Z(I)"] * len(steps)
+
+
+@pytest.mark.parametrize("change", ["ALTER ROLE app NOLOGIN", "REVOKE clerk FROM app"])
+def test_roles_are_checked_again(cluster, database, connection, connect, change):
+    name, database_url = database
+    connection.execute("CREATE ROLE clerk; CREATE USER app PASSWORD 'secret'; GRANT clerk TO app")
+    client = connect("postgresql://app:secret@" + database_url.split("@")[1], "SET ROLE clerk")
+    crash_compute(cluster, name)
+    wait_for_sessions(database_url, client)
+    connection.execute(change)
+    crash_compute(cluster, name)
+    assert client.receive() == "E(57P02) EOF"
+
+
+def test_application_gateway_needs_a_valid_password(cluster, database, connection, connect, tmp_path):
+    name, database_url = database
+    connection.execute("CREATE USER app PASSWORD 'leaked'")
+    role_url = "postgresql://app:leaked@" + database_url.split("@")[1]
+    with ApplicationGateway(cluster, tmp_path / "urls").serve(role_url) as url:
+        client = connect(url)
+        connection.execute("ALTER ROLE app PASSWORD 'fresh'")
+        crash_compute(cluster, name)
+        assert client.receive() == "E(57P02) EOF"
+
+
+def test_sessions_share_their_copies_and_survive_repeated_crashes(cluster, database):
+    name, url = database
+    gateway = cluster.get_node("gateway-1")
+    text = f"SELECT %s::int /* {'x' * 20_000} */"
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(psycopg.connect(url, autocommit=True, sslmode="disable"))
+                       for _ in range(100)]
+        for connection in connections:
+            connection.execute(text, [1], prepare=True)
+        assert 20_000 < read_metric(gateway, "tusker_gateway_session_state_bytes") < 60_000
+        resumed_count = read_metric(gateway, "tusker_gateway_resumed_sessions_total")
+        for _ in range(3):
+            crash_compute(cluster, name)
+        assert all(connection.execute(text, [2], prepare=True).fetchone() == (2,) for connection in connections)
+        assert read_metric(gateway, "tusker_gateway_resumed_sessions_total") >= resumed_count + len(connections)
+    wait_until(lambda: read_metric(gateway, "tusker_gateway_session_state_bytes") == 0)
