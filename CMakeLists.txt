@@ -17,7 +17,7 @@ set(TUSKER_DIRECTORIES
     src/sql/table src/sql/system src/sql/planner src/sql/executor src/sql/plpgsql
     src/sql/copy src/sql/ddl src/sql/session
     src/control src/autoscaler src/resizing src/compute src/gateway src/agent src/controller
-    src/admin bench src/cli tests/simulation tests/fleet_simulation tests/fuzz)
+    src/admin bench src/cli tests/simulation tests/fleet_simulation tests/session_simulation tests/fuzz)
 foreach(directory IN LISTS TUSKER_DIRECTORIES)
   add_subdirectory(${directory})
 endforeach()
