@@ -1,6 +1,7 @@
 #include "compute/compute_node.h"
 
 #include <cstdlib>
+#include <filesystem>
 
 #include "buffer/space_limit.h"
 #include "common/log.h"
@@ -13,6 +14,7 @@
 #include "resizing/allocation_guard.h"
 #include "sql/catalog/reserved_counters.h"
 #include "sql/session/local_session.h"
+#include "sql/session/temporary_schema_reaper.h"
 #include "sql/system/system_catalog.h"
 
 namespace tusker::compute {
@@ -99,6 +101,11 @@ absl::Status ComputeNode::Start() {
     resizer_->SetLoadingUnits(units);
   });
   resizer_->SetLoadingUnits(0);
+  // No gateway has a session for a database's first compute, so a clone need not keep its source's tables.
+  std::error_code error;
+  const bool is_first_on_host = std::filesystem::create_directory(config_.directory + "/has-served", error);
+  if (is_first_on_host && config_.assignment.generation <= 1 && config_.handover.database_id == 0)
+    database_->GetTemporarySchemaReaper().EndAdoption();
   TUSKER_ASSIGN_OR_RETURN(const std::string address, link_server_->Listen(config_.listen_address));
   volume_->PublishAddress(address);
   agent_->ReportServing(address);

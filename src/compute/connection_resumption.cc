@@ -36,6 +36,7 @@ Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request
     }
   });
   if (IsClosed()) return result;
+  server.GetLoginNames().AddResumedSession(GetId(), request.database_name);
   std::unique_lock lock(link_->GetLock());
   // A handover that has found every session idle takes no further input, so the transaction could not end.
   if (!link_->IsPausedLocked() || IsBetweenTransactions()) {

@@ -50,6 +50,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
 }
 
 Client::~Client() {
+  if (database_name_) gateway_.GetStatePool().Release(*database_name_);
   if (shared_login_ != nullptr) gateway_.GetLoop().CancelTimer(shared_login_->timer);
   gateway_.GetLoop().CancelTimer(timer_);
   ReleaseEnlargedBacklog();
@@ -240,7 +241,8 @@ size_t Client::SendResumption() {
   const std::string request = Encode(pgwire::OpenSession{
       .session_image = std::string(pgwire::kSessionTokenPrefix),
       .pending_input = Encode(pgwire::ResumeSession{
-          compute_id_, state, tracker_.GetUnansweredInput().value_or(""), tracker_.HasRequestFailed()})});
+          compute_id_, state, tracker_.GetUnansweredInput().value_or(""), tracker_.HasRequestFailed(),
+          database_name_ ? gateway_.GetStatePool().GetBytes(*database_name_) : ""})});
   link_->Send({pgwire::RecordKind::kOpen, id_, 0, request});
   return request.size();
 }
@@ -274,6 +276,7 @@ void Client::SendPendingCancel() {
 }
 
 void Client::SendKeyData() {
+  database_name_ = gateway_.GetStatePool().Acquire(handshake_->GetDatabaseName());
   handshake_.reset();
   stream_->SetLowPriority(false);
   cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());

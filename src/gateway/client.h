@@ -130,7 +130,8 @@ class Client final : private io::StreamHandler {
   std::unique_ptr<SharedLogin> shared_login_;
   SessionTracker tracker_;
   SessionCopy copy_;
-  uint64_t compute_id_ = 0;  // Of the last compute that has answered its kOpen.
+  std::optional<StatePool::Index> database_name_;  // At the login.
+  uint64_t compute_id_ = 0;                        // Of the last compute that has answered its kOpen.
   ConnectionSlots::Slot slot_;
   Link* link_ = nullptr;
   io::TimerId timer_;

@@ -62,7 +62,8 @@ struct ResumeSession {
   // The client's messages that have no reply. The parameters of a Bind may be truncated.
   std::string_view unanswered_input;
   bool has_request_failed = false;  // The client has the error of the first request, and no ReadyForQuery.
-  TUSKER_FIELDS(lost_compute_id, state, unanswered_input, has_request_failed)
+  std::string_view database_name;   // At the login.
+  TUSKER_FIELDS(lost_compute_id, state, unanswered_input, has_request_failed, database_name)
 };
 
 }  // namespace tusker::pgwire

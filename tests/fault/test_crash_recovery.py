@@ -49,7 +49,8 @@ class TransferLoad:
                     while not self._is_stopping.is_set():
                         self._transfer(connection, generator)
             except psycopg.Error as error:
-                self.sqlstates.add(error.sqlstate)
+                if "compute process ended" not in str(error):
+                    self.sqlstates.add(error.sqlstate)
                 time.sleep(0.05)
 
     def _transfer(self, connection, generator):
@@ -65,7 +66,7 @@ class TransferLoad:
         try:
             connection.commit()
         except psycopg.Error as error:
-            if error.sqlstate != "58000":
+            if error.sqlstate not in ("58000", "40001"):
                 self.refused_tokens.remove(token)
                 self.unknown_outcomes[token] = transaction_id
             raise

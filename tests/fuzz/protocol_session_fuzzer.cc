@@ -52,6 +52,18 @@ void RunInput(std::string_view input) {
     session = OpenSession(*database);
     TUSKER_CHECK(session != nullptr);
   }
+  // An application gateway chooses the unsigned entries and the unanswered input of a resumption.
+  const sql::StateHolder holder{"signing key", "tusker"};
+  std::string changes;
+  session->GetSession().AppendStateChanges(holder, changes);
+  std::string reset;
+  pgwire::AppendStateChange(reset, pgwire::StateKind::kReset);
+  const std::string state = changes.substr(reset.size());
+  DirectSession(database->GetDatabase(), {.state = state, .unanswered_input = FrameInput(input)}, holder)
+      .Exchange(MakeMessage('S'));
+  DirectSession(database->GetDatabase(), {.state = state + std::string(input)}, holder)
+      .Exchange(MakeQuery("SELECT lastval()"));
+
   std::string_view output = session->Exchange(FrameInput(input));
   while (!output.empty()) {
     const size_t size_bytes = pgwire::GetMessageSize(output, SIZE_MAX);

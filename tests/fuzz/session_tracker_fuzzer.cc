@@ -1,6 +1,7 @@
 // Links: gateway
 // Feeds arbitrary bytes to a gateway's view of a session. How the bytes are split must not change that view.
 #include "common/check.h"
+#include "gateway/session_copy.h"
 #include "gateway/session_tracker.h"
 
 using tusker::gateway::SessionTracker;
@@ -18,6 +19,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const char& byte : bytes) split.TrackInput({&byte, 1});
   for (const char& byte : output) split.TrackOutput({&byte, 1});
   TUSKER_CHECK(whole.IsIdle() == split.IsIdle());
+  TUSKER_CHECK(whole.GetUnansweredInput() == split.GetUnansweredInput());
+  tusker::gateway::StatePool pool(/*max_bytes=*/0);
+  tusker::gateway::SessionCopy(pool).ApplyChanges(bytes);
+  TUSKER_CHECK(pool.GetUsedBytes() == 0);
   // A predicted reply answers the whole request, and leaves the session in a transaction.
   TUSKER_CHECK(reply.empty() || (whole.IsIdle() && whole.PredictBeginReply(bytes).empty()));
   return 0;

@@ -90,16 +90,21 @@ DirectSession::DirectSession(sql::Database& database)
   Open(request, turn_output_);
 }
 
+DirectSession::DirectSession(sql::Database& database, const pgwire::ResumeSession& request,
+                             const sql::StateHolder& holder)
+    : ProtocolSession(database, database.AllocateProcessId()) {
+  Resume(request, holder, turn_output_);
+}
+
 const std::string& DirectSession::Exchange(std::string_view input) {
   whole_output_.clear();
-  while (!is_closed_) {
+  while (!IsClosed()) {
     turn_output_.clear();
     const Result result = Process(input, turn_output_);
     TUSKER_CHECK(result.status != Status::kWaitingForLock);
     input.remove_prefix(result.consumed_bytes);
     whole_output_ += turn_output_;
     undo_ = nullptr;
-    is_closed_ = result.status == Status::kClosed;
     if (result.status == Status::kNeedsInput) break;
   }
   return whole_output_;

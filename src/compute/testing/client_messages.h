@@ -27,10 +27,11 @@ std::string SummarizeMessages(std::string_view output);
 class DirectSession final : public ProtocolSession {
  public:
   explicit DirectSession(sql::Database& database);
+  DirectSession(sql::Database& database, const pgwire::ResumeSession& request,
+                const sql::StateHolder& holder);
 
   // Returns the output, which is valid until the next call. Input after the last complete message is dropped.
   const std::string& Exchange(std::string_view input);
-  bool IsClosed() const { return is_closed_; }
 
  private:
   void WakeAfterLockWait() override {}
@@ -45,7 +46,6 @@ class DirectSession final : public ProtocolSession {
   std::unique_ptr<DiscardedMessages> discarded_messages_;
   std::string turn_output_;
   std::string whole_output_;
-  bool is_closed_ = false;
 };
 
 }  // namespace tusker::compute

@@ -42,6 +42,12 @@ bool TemporarySchemaReaper::Adopt(const std::string& schema_name) {
   return database_.GetCatalog().GetSnapshot()->FindSchema(schema_name) != nullptr;
 }
 
+void TemporarySchemaReaper::EndAdoption() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [schema_name, due_time_ns] : due_times_ns_) due_time_ns = 0;
+  changed_.NotifyAll();
+}
+
 void TemporarySchemaReaper::DropScheduledSchemas() {
   constexpr int64_t kRetryDelayNs = 5 * kSecond;
   std::unique_lock lock(mutex_);

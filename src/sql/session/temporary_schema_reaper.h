@@ -26,6 +26,8 @@ class TemporarySchemaReaper {
   void ScheduleDrop(std::string schema_name, int64_t delay_ns = 0);
   // Cancels the drop. Returns false if it is too late, or if another session has the schema.
   bool Adopt(const std::string& schema_name);
+  // Makes every scheduled drop due now. Call it once no further session can arrive.
+  void EndAdoption();
 
  private:
   void DropScheduledSchemas();

@@ -187,9 +187,10 @@ def test_databases_fail_over_and_their_old_writers_are_fenced(start_cluster):
     # A paused agent would find the removals in its socket, and end the old writers before any fencing.
     cluster.signal_node("agent-2")
     signal_all(old_pids, signal.SIGSTOP)
+    for connection in connections.values():
+        connection.pgconn.send_query(b"INSERT INTO t VALUES (100)")
     for name in old:
-        with pytest.raises(psycopg.OperationalError, match="compute process ended"):
-            connections[name].execute("INSERT INTO t VALUES (100)")
+        assert connections[name].pgconn.get_result().error_field(ord("C")) == b"08007"
         assert query_value(urls[name], "INSERT INTO t VALUES (2) RETURNING id") == 2
         assert query_value(urls[name], "SELECT max(id) FROM t") == 2
     assert {status["host"] for status in list_databases(cluster).values()} == {"agent-1", "agent-3"}

@@ -150,8 +150,8 @@ def is_record_answered(url, kind, payload, session_id_offset=0):
     with psycopg.connect(url, options=LINK_REQUEST) as login:
         ticket = base64.b64decode(login.info.parameter_status("tusker_link_ticket"))
     ticket_id, key, address = ticket[5:21], ticket[22:54], ticket[55:55 + ticket[54]].decode()
-    database_id = ticket[55 + len(address):-5]
-    first_session_id = sum((byte & 127) << 7 * index for index, byte in enumerate(ticket[-5:]))
+    database_id = ticket[55 + len(address):-6]
+    first_session_id = sum((byte & 127) << 7 * index for index, byte in enumerate(ticket[-6:-1]))
     with socket.create_connection(address.split(":"), timeout=60) as link, link.makefile("rb") as reader:
         hello = b"TSKR\1\0\2\0" + bytes(16)
         link.sendall(b"A" + ticket_id + hello)

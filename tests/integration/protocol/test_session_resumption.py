@@ -15,10 +15,12 @@ from support.cluster import Cluster, wait_until
 
 STATE_QUERY = make_query(
     "SELECT pg_backend_pid(), current_user, current_setting('app.tenant'), current_setting('timezone'), "
-    "currval('ids'), (TABLE scratch), (SELECT string_agg(name, ',' ORDER BY name) FROM pg_prepared_statements), "
+    "currval('ids'), (TABLE scratch), "
+    "(SELECT string_agg(name, ',' ORDER BY name) FROM pg_prepared_statements), "
     "(SELECT backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid())")
 INSERT = make_query("INSERT INTO items VALUES (0)")
 COMMIT = make_query("COMMIT")
+LOG_METRIC = "tusker_storage_appended_log_bytes_total"
 
 
 @pytest.fixture(scope="module")
@@ -120,7 +122,8 @@ def test_unanswered_requests_do_not_run_again(cluster, database, url, connect, c
     clients = [connect(url, *texts) for texts, _, _ in cases]
     for client, (_, request, _) in zip(clients, cases):
         client.send(request)
-    wait_until(lambda: query_value(database_url, "SELECT count(*) FROM pg_locks WHERE NOT granted") == len(cases))
+    wait_until(lambda: query_value(database_url, "SELECT count(*) FROM pg_locks WHERE NOT granted")
+               == len(cases))
     crash_compute(cluster, name)
     for client, (_, _, expected) in zip(clients, cases):
         assert client.receive(count=expected.count("Z")) == expected
@@ -129,18 +132,26 @@ def test_unanswered_requests_do_not_run_again(cluster, database, url, connect, c
 
 def test_unanswered_commit_gets_its_outcome(cluster, database, url, connect, connection):
     name, database_url = database
-    saved, with_setting, lost = (connect(url, "BEGIN", f"INSERT INTO items VALUES ({id})") for id in (1, 2, 4))
+    saved, with_setting, lost = (connect(url, "BEGIN", f"INSERT INTO items VALUES ({value})")
+                                 for value in (1, 2, 4))
+    filler = connect(url)
     with_setting.exchange(make_query("SET app.tenant = 1"))
     # The other three store the commits, and the next compute recovers whatever one of any four nodes has.
     storage_pids = [node["pid"] for node in cluster.get_nodes("storage")[:3]]
     signal_all(storage_pids, signal.SIGSTOP)
     try:
         wait_until(lambda: all(map(is_stopped, storage_pids)))
-        node = cluster.get_node(cluster.get_database_status(name)["host"])
-        commit_count = read_metric(node, f'tusker_compute_commits_total{{database="{name}"}}')
         saved.send(COMMIT)
         with_setting.send(COMMIT)
-        import time; time.sleep(0.5)
+        wait_until(lambda: connection.execute(
+            "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle' AND pid IN (%s, %s)",
+            [saved.process_id, with_setting.process_id]).fetchone() == (2,))
+        # The log is ordered, so a node that has much of this insert has both commits.
+        nodes = cluster.get_nodes("storage")[3:]
+        start_bytes = [read_metric(node, LOG_METRIC) for node in nodes]
+        filler.send(make_query("INSERT INTO items SELECT 0 FROM generate_series(1, 5000)"))
+        wait_until(lambda: all(read_metric(node, LOG_METRIC) > size + 30_000
+                               for node, size in zip(nodes, start_bytes)))
         pid = cluster.signal_compute(name, signal.SIGSTOP)
         wait_until(lambda: is_stopped(pid))
         lost.send(COMMIT)
@@ -189,6 +200,15 @@ def test_application_gateway_needs_a_valid_password(cluster, database, connectio
         assert client.receive() == "E(57P02) EOF"
 
 
+def test_resumed_session_still_reserves_the_name_of_its_login(cluster, connect):
+    client = connect(cluster.create_database("before"))
+    cluster.run("db", "rename", "before", "after")
+    assert client.exchange(make_query("")) == "I Z(I)"
+    crash_compute(cluster, "after")
+    assert client.exchange(make_query("")) == "I Z(I)"
+    assert "pg_terminate_backend" in cluster.run("db", "create", "before", check=False).stderr
+
+
 def test_sessions_share_their_copies_and_survive_repeated_crashes(cluster, database):
     name, url = database
     gateway = cluster.get_node("gateway-1")
@@ -202,6 +222,7 @@ def test_sessions_share_their_copies_and_survive_repeated_crashes(cluster, datab
         resumed_count = read_metric(gateway, "tusker_gateway_resumed_sessions_total")
         for _ in range(3):
             crash_compute(cluster, name)
-        assert all(connection.execute(text, [2], prepare=True).fetchone() == (2,) for connection in connections)
-        assert read_metric(gateway, "tusker_gateway_resumed_sessions_total") >= resumed_count + len(connections)
+        assert all(connection.execute(text, [2], prepare=True).fetchone() == (2,)
+                   for connection in connections)
+        assert read_metric(gateway, "tusker_gateway_resumed_sessions_total") >= resumed_count + 100
     wait_until(lambda: read_metric(gateway, "tusker_gateway_session_state_bytes") == 0)

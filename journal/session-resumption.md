@@ -1,0 +1,60 @@
+# Resuming sessions after a crash
+
+## Problem
+
+A crash of the compute closed every session, even when a standby served again within 100 ms. At the peak, 20,000 clients then repeated TLS, SCRAM and
+their preparations at once. Nearly all of them had been idle, and had lost nothing but the compute's memory of their settings and statements.
+
+## Where the state lives
+
+| Option | Why not, or why |
+| --- | --- |
+| In the volume, as in a move | Each `SET`, Parse and `nextval` would become a write, and a reply would wait for the quorum. The stored state could also be ahead of what the client was told. |
+| Streamed to the standby | It does nothing for a local restart, and the standby's copy can be ahead of or behind the client's knowledge. |
+| Derived by the gateway from SQL | Functions change settings and `currval` too. |
+| **Sent to the gateway with the reply that reports it** | The copy is what the client knows, and it is lost only together with the connection. |
+
+The compute needs no record of what it has sent. The undo log of the unsent replies already names each changed object. The state of the transaction and
+the mark of an unresumable session are repeated with each reply while they apply, and the gateway drops them at the next reply without them. An idle
+session in the compute did not grow. A reply outside a transaction that changes nothing carries nothing.
+
+The gateway stores names and values separately, each once. asyncpg gives the same text another name in each session, so sharing whole entries would
+share nothing there.
+
+Copying the unnamed statement would send the text of every `PQexecParams` back over the link. It is copied only if the client has waited for the reply to
+its Parse, as drivers do that describe before they bind, or if it is a `BEGIN`.
+
+## Unanswered requests
+
+The gateway matches each reply with its message, and keeps the rest, without the parameters of a Bind. Counting ReadyForQuery was not enough: after a
+Flush, half of a request has been answered. The next compute fails the kept messages through `FailRequest`, so a discarded `BEGIN` leaves a failed block.
+
+Repeating an unanswered `SELECT` was rejected, since it may call a routine that writes. It gets 08007 like any autocommit statement.
+
+Three cases make the obvious rule, "40001 inside a block", wrong:
+
+- A pipeline's later `COMMIT` may have run. If any unanswered request may have committed, all get 08007.
+- An unanswered `BEGIN` may have failed, so that the next request autocommitted. It protects only the rest of its own request.
+- An implicit transaction whose Execute was flushed has no unanswered message. An immediate error would be taken for a notice, and the Sync for a
+  commit. The next message gets the error instead.
+
+For a lone `COMMIT`, the status log has the outcome. The reply that carries the id waits for that id's reservation. If the transaction committed, the new
+compute runs the same request on an empty block, which gives the right replies in both protocols and for `AND CHAIN`.
+
+## What is refused
+
+- **The same compute.** After only the link has failed, the old session's requests may still run, and its closing link ends sessions by id.
+- **An application gateway without a valid password.** A move's token is used once, but a copy can be replayed. Accepting it in place of a password
+  would let a terminated session return for ever. So such a link resumes a session only while it could open one, and the compute signs settings and
+  statements for the database and user. The session id is left out of that signature, or no two sessions could share a statement. The role's
+  memberships are checked again, and a temporary schema can be adopted once.
+
+## Pacing
+
+A link has at most 512 KiB of resumptions unanswered, at 2 KiB plus its state for each. Sessions with a request go first. Idle ones follow at once rather
+than at their next request, because their temporary tables are dropped after 30 s, and `pg_stat_activity`, connection limits and idle timeouts need them.
+
+## Tests
+
+`tests/session_simulation` joins the gateway's tracker and copy to the compute's protocol session, and crashes between any two messages, also during a
+resumption. It catches eight mutations. The wait for the id's reservation has none, because that simulation keeps one engine.
