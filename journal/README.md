@@ -78,6 +78,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Placing and moving copies](placement.md)
 - [Partial failures](partial-failures.md)
 - [A warm standby](warm-standby.md)
+- [Resuming sessions after a crash](session-resumption.md)
 - [The fleet](fleet.md)
 - [The CPU of an idle cluster](idle-cpu.md)
 - [Wait events and activity metrics](wait-events.md)
