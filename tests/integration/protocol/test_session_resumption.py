@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from control_plane_support import is_stopped, move_database, query_value, read_metric, signal_all
+from fault_support import FaultShim, proxy_compute_links
 from wire_client import (FLUSH, SYNC, WireClient, make_bind, make_describe, make_execute, make_extended_query,
                          make_message, make_parse, make_query)
 
@@ -20,13 +21,17 @@ STATE_QUERY = make_query(
     "(SELECT backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid())")
 INSERT = make_query("INSERT INTO items VALUES (0)")
 COMMIT = make_query("COMMIT")
-LOG_METRIC = "tusker_storage_appended_log_bytes_total"
 
 
 @pytest.fixture(scope="module")
 def cluster():
     with Cluster("--compute-hosts", "2", "--gateways", "1") as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def shim(tmp_path_factory):
+    return FaultShim(tmp_path_factory.mktemp("shim"))
 
 
 @pytest.fixture(params=["cluster", "application"])
@@ -130,37 +135,27 @@ def test_unanswered_requests_do_not_run_again(cluster, database, url, connect, c
     assert query_value(url, "SELECT count(*) FROM items") == 0
 
 
-def test_unanswered_commit_gets_its_outcome(cluster, database, url, connect, connection):
-    name, database_url = database
-    saved, with_setting, lost = (connect(url, "BEGIN", f"INSERT INTO items VALUES ({value})")
-                                 for value in (1, 2, 4))
-    filler = connect(url)
-    with_setting.exchange(make_query("SET app.tenant = 1"))
-    # The other three store the commits, and the next compute recovers whatever one of any four nodes has.
-    storage_pids = [node["pid"] for node in cluster.get_nodes("storage")[:3]]
-    signal_all(storage_pids, signal.SIGSTOP)
-    try:
-        wait_until(lambda: all(map(is_stopped, storage_pids)))
-        saved.send(COMMIT)
-        with_setting.send(COMMIT)
-        wait_until(lambda: connection.execute(
-            "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle' AND pid IN (%s, %s)",
-            [saved.process_id, with_setting.process_id]).fetchone() == (2,))
-        # The log is ordered, so a node that has much of this insert has both commits.
-        nodes = cluster.get_nodes("storage")[3:]
-        start_bytes = [read_metric(node, LOG_METRIC) for node in nodes]
-        filler.send(make_query("INSERT INTO items SELECT 0 FROM generate_series(1, 5000)"))
-        wait_until(lambda: all(read_metric(node, LOG_METRIC) > size + 30_000
-                               for node, size in zip(nodes, start_bytes)))
-        pid = cluster.signal_compute(name, signal.SIGSTOP)
-        wait_until(lambda: is_stopped(pid))
-        lost.send(COMMIT)
-        signal_all([pid])
-    finally:
-        signal_all(storage_pids, signal.SIGCONT)
-    assert [client.receive() for client in (saved, with_setting, lost)] == [
-        "C(COMMIT) Z(I)", "E(08007) Z(I)", "E(40001) Z(I)"]
-    assert query_value(database_url, "SELECT sum(id) FROM items") == 3
+@pytest.mark.parametrize("statement, expected", [("SET LOCAL app.tenant = 1", "C(COMMIT) Z(I)"),
+                                                 ("SET app.tenant = 1", "E(08007) Z(I)")])
+def test_unanswered_commit_gets_its_outcome(cluster, database, connect, shim, statement, expected):
+    name, url = database
+    with proxy_compute_links(cluster, name, shim) as proxy:
+        saved = connect(url, "CREATE TABLE items (id int)", "BEGIN; INSERT INTO items VALUES (1)", statement)
+        lost = connect(url, "BEGIN; INSERT INTO items VALUES (2)")
+
+        def lose_commit_reply(data):
+            if b"COMMIT" not in data:
+                return
+            pid = cluster.signal_compute(name, signal.SIGSTOP)
+            wait_until(lambda: is_stopped(pid))
+            lost.send(COMMIT)
+            signal_all([pid])
+            raise ConnectionResetError
+
+        proxy.on_reply = lose_commit_reply
+        assert saved.exchange(COMMIT) == expected
+        assert lost.receive() == "E(40001) Z(I)"
+    assert query_value(url, "SELECT sum(id) FROM items") == 1
 
 
 def test_sessions_that_would_lose_state_end(cluster, database, url, connect):
