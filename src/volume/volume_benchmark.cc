@@ -447,7 +447,7 @@ void RandomUpdates(benchmark::State& state) {
   }
   io::SleepFor(4 * kSecond);  // Lets the last checkpoint end.
   const auto counters = measure_counters(10000, kSecond);
-  state.counters["reads_per_page"] = counters.at("read_blocks_total") / counters.at("served_pages_total");
+  state.counters["reads_per_page"] = counters.at("block_reads_total") / counters.at("served_pages_total");
   state.counters["stored_mib"] =
       static_cast<double>(cluster.nodes->GetVolumeStatus(0, kVolumeId)->stored_bytes) / kMiB;
   cluster.Report(state);
