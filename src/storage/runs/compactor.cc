@@ -7,7 +7,7 @@
 namespace tusker::storage {
 namespace {
 
-constexpr uint64_t kPageReadsPerReview = 4096;
+constexpr uint64_t kPageReadsPerReview = 1024;
 // Against the rate of merges. With the defaults, dense folds take up to a fifth of a core.
 constexpr double kDenseByteCost = 6;
 

@@ -31,6 +31,11 @@ uint64_t SumFileBytes(std::span<const RunFilePointer> files, bool is_dense) {
   return byte_count;
 }
 
+uint64_t EstimateEntryCount(RunFile& run) {
+  const absl::StatusOr<const RunDirectory*> directory = run.ReadDirectory();
+  return directory.ok() ? (*directory)->index_blocks.size() * sizeof(Block) / kEstimatedIndexEntryBytes : 0;
+}
+
 class MergePlanner {
  public:
   MergePlanner(const RunVolume& volume, const RunLayout& layout, const MergeConstraints& constraints)
@@ -38,10 +43,14 @@ class MergePlanner {
         options_(volume.resources.store.options),
         layout_(layout),
         constraints_(constraints) {
-    for (const RunFilePointer& run : layout.runs)
+    for (const RunFilePointer& run : layout.runs) {
       live_bytes_.push_back(AddUsage(*run, garbage_bytes_.emplace_back()));
-    for (const auto& [index, partition] : layout.partitions)
+      entry_counts_.push_back(EstimateEntryCount(*run));
+    }
+    for (const auto& [index, partition] : layout.partitions) {
       extra_base_count_ += std::max<size_t>(partition.bases.size(), 1) - 1;
+      page_count_ += partition.page_count;
+    }
   }
 
   std::optional<MergePlan> PlanRunMerge() const {
@@ -150,6 +159,7 @@ class MergePlanner {
     size_t best_first = end;
     uint64_t newer_bytes = 0;
     uint64_t saved_read_count = 0;
+    uint64_t entry_count = 0;
     for (size_t count = 1; count <= std::min(end, kMaxInputCount); ++count) {
       const size_t first = end - count;
       if (!IsAvailable(first) || IsSplitByFold(first, end)) break;
@@ -162,8 +172,10 @@ class MergePlanner {
       newer_bytes += byte_count;
       const uint64_t checkpoint_count = layout_.runs[end - 1]->GetRecord().sequence -
                                         (first > 0 ? layout_.runs[first - 1]->GetRecord().sequence : 0);
-      const bool is_wide_enough =
-          checkpoint_count >= options.runs_in_first_tier || newer_bytes == count * options.write_bytes;
+      entry_count += entry_counts_[first];
+      const bool is_wide_enough = entry_count >= page_count_ ||
+                                  checkpoint_count >= options.runs_in_first_tier ||
+                                  newer_bytes == count * options.write_bytes;
       const bool saves_reads =
           is_last && saved_read_count * options.merged_bytes_per_saved_read >= newer_bytes;
       if ((is_tier && is_wide_enough) || saves_reads || (has_backlog && count == options.runs_per_tier))
@@ -217,7 +229,9 @@ class MergePlanner {
   // Of each run.
   std::vector<uint64_t> live_bytes_;
   std::vector<uint64_t> garbage_bytes_;
+  std::vector<uint64_t> entry_counts_;
   size_t extra_base_count_ = 0;
+  uint64_t page_count_ = 0;
   absl::flat_hash_map<uint32_t, PartitionUsage> unfolded_usage_;
 };
 

@@ -11,6 +11,8 @@
 
 namespace tusker::storage {
 
+inline constexpr uint64_t kEstimatedIndexEntryBytes = 8;
+
 class IndexBlockBuilder {
  public:
   // Returns false if the block is full. `entry` must follow the previous one, by page id and in the file.

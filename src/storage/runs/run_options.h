@@ -14,8 +14,8 @@ struct RunOptions {
   uint32_t partitions_per_doubling = 128;
   // This many runs of similar size are merged. At least 2. More save writes, and cost reads for each miss.
   size_t runs_per_tier = 4;
-  // The first tier is this wide instead, unless its runs are tiny. Misses rarely read the newest runs, whose
-  // pages the writer still caches.
+  // The first tier is this wide instead, unless its runs are tiny or have as many entries as the volume has
+  // pages. Misses rarely read the newest runs, whose pages the writer still caches.
   size_t runs_in_first_tier = 12;
   // A volume's log is slowed from half of this on, and its checkpoints wait at this.
   size_t max_run_count = 96;

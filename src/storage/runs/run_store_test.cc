@@ -147,8 +147,8 @@ TEST_F(RunStoreTest, MissesThatReadSeveralRunsCauseTheirMerge) {
 
 TEST_F(RunStoreTest, ReadsAloneMergeRunsUntilAPageTakesTwoReads) {
   RunWithStore([&] {
-    for (int round = 0; round < 6; ++round) WriteRedo(kPageCount, 40);
-    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 5);
+    for (int round = 0; round < 4; ++round) WriteRedo(kPageCount, 40);
+    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 3);
     for (int round = 0; round < 8; ++round) ExpectModelPages();
     EXPECT_EQ(PublishAndReopen().runs->runs.size(), 1);
     run_resources_.counters.entry_read_count = 0;

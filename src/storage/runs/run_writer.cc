@@ -9,7 +9,6 @@ namespace tusker::storage {
 namespace {
 
 constexpr uint32_t kRunFileMagic = 0x524b5354;  // "TSKR"
-constexpr uint64_t kEstimatedIndexEntryBytes = 8;
 
 }  // namespace
 
