@@ -32,9 +32,8 @@ All but format 2 are settings of `RunOptions` in the commit "Add a page store of
 | Tiers of 2, or of 8 | `runs_per_tier`, and `merged_bytes_per_saved_read` 0 |
 | Tiers of 4, and merges when misses read several runs (chosen) | The defaults |
 
-Three more were rejected without being built:
+[An index into the log](#the-other-layout-an-index-into-the-log) was built later. Two more were rejected without being built:
 
-- **An index into the retained log** saves one write. But a fold then reads each record of 400 bytes from another block, 2,500 reads for each MB, or scans all log for each partition.
 - **A chain of deltas for each leaf** has a list of extents that grows with leaves times checkpoints. At 400 GB that is an extent for each record.
 - **Run files under the page map of format 2** keep the checkpoint's reads, and add garbage collection.
 
@@ -95,8 +94,11 @@ Each page compressed alone, from the page files of these runs, in thread CPU tim
 | zstd -1 | 0.31 | 17 | 4.4 | 0.65 | 16 | 2.1 |
 | zstd 1 | 0.245 | 36 | 16 | 0.65 | 21 | 2.2 |
 
-Decompression is small beside a disk read with any of them. zstd 1 would add half to the CPU time of a bulk load, and gains 6% of space on random keys. So everything uses LZ4 for now, and six copies of the on-sale take 2.8 bytes
-for each byte of pages. Reaching 1.5 needs zstd 1 for base files that have become cold. Each piece has a codec field for that.
+Decompression is small beside a disk read with any of them. zstd 1 would add half to the CPU time of a bulk load, and gains 6% of space on random keys. So checkpoints, merges and ordinary folds use LZ4, and only the dense pass
+of an idle or scrubbed volume uses zstd 1, after a transform of tree pages that subtracts each slot and key from the next. The encoder restores and compares each transformed page, which is simpler than proving that no cells overlap.
+
+Six copies of an on-sale with 733 MiB of pages took 2,014 MiB after its peak, and 958 MiB two minutes later: 2.75 and **1.31** bytes for each byte of pages, without journals and retained log.
+The transform's own share was not measured again; zstd 1 alone would give 1.47 by the table above. The pass starts from the existing sweep of idle volumes, so it adds no timer.
 
 ## Choices within the design
 
@@ -106,24 +108,72 @@ for each byte of pages. Reaching 1.5 needs zstd 1 for base files that have becom
 | Merging an entry | Its checksum is verified, and its pieces are concatenated without decompression. | Copying it unverified would make a passing wrong read permanent, on all nodes at once. |
 | A damaged index block | Every page id in its range is unknown until a peer's image hides it. | Nothing is ever discarded, so a fault that passes needs no rule of its own. |
 | The billed size | The compactor counts the pages of changed partitions from their indexes, and then publishes the root. | A checkpoint that reads nothing cannot know whether a page is new. Waiting for the next checkpoint left the size a checkpoint behind. |
-| The root | In the journal, about 40 bytes for each partition | One publication, as in format 2. At 400 GB it is an estimated 500 KB. |
+| The root | In the journal, about 50 bytes for each file. Partitions grow from 32 to 256 MiB with their page ids. | One publication, as in format 2. Equal partitions would be 12,000 at 400 GB, beyond the 4,096 open files; these are 1,763. A separate file for the partitions would shrink only the root, and could be damaged on its own. |
+| A file's name | Its writer's volume id and a random number, both in the record | Roots can share a file. A counter repeats after a rebuild or a rollback. The number also seeds each block's checksum. |
+| Room for encryption | A key id and a salt in the header and the record. `BlockSealer` appends every block's tag. | No read depends on the header, which has one copy. |
+| Slices | The root names the slice, and a partition spans that many more page ids | Renumbering the pages would reach their checksums and redo. |
 
 The simulator found three faults of the first version. Checking a leaf for a peer read every index from the disk, and repairs after a device fault then timed out. Pages from peers
 stayed in their buffer after a failed write, and blocked the publication that would have freed a full disk. And the folds after a drop used up the reserve before they were published.
 
-## Before it can be the default
+## The other layout: an index into the log
 
-1. **Latency.** Time both formats alternately on a quiet machine with real disks, for an hour, and under 50,000 misses/s.
-2. **Migration** from formats 1 and 2. The page file can be the bottom layer of each partition until its first fold. Clusters that mix formats are untested.
-3. **The format.** Encryption needs a salt in the header and a tag instead of the entry's checksum. Branches need a volume id in `RunFileRecord`, and reference counts. Slices need partitions that follow their stripes.
-   A start does not yet check the run files' headers. Then add a fixture to `tests/formats`.
-4. **zstd** for cold base files, and a fold of idle partitions.
-5. **Bulk loads** should write a partition's first base file directly.
-6. **Reads for a miss** are no longer at most three. Index blocks that are not cached are read one run after another.
-7. **Priority on the disk** is only a bound on merges and a pause after their writes. Replaced files are removed at once, which on a file system with `discard` delays the journal.
-   The limit on the log's rate has a unit test, but its smoothness is unmeasured.
-8. **400 GB** is only estimated: 2 MB of directories for the base files, up to 0.2 MB for each run, and 6 MB for the partitions and the root. These and 6 MiB of merge buffers are
-   not charged to the node's 64 MiB. Each plan visits every partition of every run.
-9. **The log is still written twice,** to the journal and to the retained log.
-10. **Metrics** for runs and merges are missing. Three process tests assume format 2's files: `test_damaged_pages_are_repaired`, `test_a_dropped_table_gives_its_disk_space_back` and
-    `test_an_interrupted_clone_leaves_nothing`. Most other process tests have not run on this format.
+The commit "Try an index into the log in place of sorted deltas" leaves redo in LSN order, and its runs hold only each record's offset and length. Its log stands in for the retained log, so those writes are not counted.
+It has no restart and no garbage collection. "First version" is the commit "Settle the run file format for encryption, sharing and slices", and "sorted runs" is "Write new pages to base files, compress idle ones with zstd, and pace merges".
+
+Each row is one run of `onsale --variant peak-only` at a load average of 50 to 145, so only the counters of one node are given: over the data load, or over 40 s near the end of the peak. Reads include background work. All checks passed.
+
+| Load | Layout | Written / log | Read / log | Reads for each MB |
+| --- | --- | --- | --- | --- |
+| Random keys, 160 MiB, 2,000/s offered | Index into the log | 1.03 | 18.5 | 4,100 |
+| | First version | 2.64 | 3.85 | 214 |
+| | Sorted runs (chosen) | 1.80 | 2.84 | 203 |
+| The plain on-sale, 768 MiB, 8,000/s offered | Index into the log | 0.38 | 2.47 | 507 |
+| | First version | 0.83 | 1.03 | 54 |
+| | Sorted runs | 0.65 | 0.73 | 47 |
+| Loading the plain on-sale's tables | Index into the log | 0.47 | 0.36 | 46 |
+| | First version | 1.27 | 1.18 | 47 |
+| | Sorted runs | 0.48 | 0.36 | 44 |
+
+A MB of sequential transfer takes this disk 0.4 ms, and a random read 12 us at its full rate. On random keys the index saves 0.3 ms of writes for each MB of log, and adds 47 ms of reads. New pages are images in both layouts, so a bulk load does not tell them apart.
+
+## Tuning
+
+| Change | Reason | Result |
+| --- | --- | --- |
+| New pages go directly into base files | A bulk load wrote each page to a run, a merged run and a base file. | The load above writes 0.48 of its log instead of 1.27, and that of random keys 0.85 instead of 2.08. Beyond 512 extra files, about 6 GB, they are folded once more. |
+| A first tier of 12 runs | A missed page has not changed since its eviction, so it is rarely in the newest runs. | Alone it was a mistake for small volumes. `RandomUpdates/commits:40000` wrote 2.0 times its log, but a page then took 4.4 reads. |
+| That tier ends once it has an entry for each page of the volume, and reads trigger reviews after 1,024 pages instead of 4,096 | The same benchmark | 2.2 to 2.3 times the log, and 2.8, 2.5 and 2.6 reads, merges included. |
+| A saved read is worth 12 KiB of merging instead of 4, and such a merge may end at a running fold | Paced folds overlapped, and barred every merge that reached the newest run. | Random keys over 300 MiB had reached 3.0 to 4.6 reads for a miss, at 5,000/s. The long run below, at 1,000/s, has 2.1. |
+| Merges are paced, and files are freed in steps | All six copies merge and delete at the same moment. | Not measured alone. |
+| Redo's page ids are sorted once, and the checkpoint prefetches records | Indexing and collecting redo took a quarter of the background threads' time. | Not measured alone. |
+
+Overwriting a file cost 0.37 to 0.42 ms for each MiB, against 0.42 to 0.58 for a new one and 0.1 to free it. Recycling replaced files might thus save 7% of the disk's time at 8,000/s. It was not built.
+
+### Sixteen minutes
+
+Random keys at 1,000/s on a RAM disk, while the volume grew from 310 to 790 MiB, before the first tier's early end. A node folded 57 times in the last 800 s. It had at most 12 runs and 82 MiB of resident memory, and never limited the log.
+
+| Through second | 321 | 481 | 641 | 801 | 962 |
+| --- | --- | --- | --- | --- | --- |
+| Written / log | 2.25 | 2.54 | 2.46 | 2.76 | 3.15 |
+| Reads for a miss | 2.03 | 2.03 | 2.08 | 2.19 | 2.21 |
+| Misses with more than three | 12% | 11% | 11% | 12% | 13% |
+| Disk bytes / page bytes, one copy | 1.04 | 1.05 | 1.02 | 1.02 | 0.94 |
+
+### Full scale
+
+`bench/run_case.py -- onsale --scale full --style random-keys --variant peak-only --ramp-seconds 25 --peak-seconds 50` ran on an otherwise idle 32-vCPU machine, alternating the first version and sorted runs.
+**Neither sustained 8,000/s.** The first version exceeded the run's limit of 200 s three times, and so has no figures. Sorted runs served 6,193, 5,915 and 6,952 a second, with a worst p99 of 19, 23 and 13 s and 5 to 10 s of stolen CPU.
+Storage used 3 of its 6 cores. A transaction took 5 disk reads, 63 KB read and 67 KB written, but 1.2 to 1.9 disk writes.
+
+[Earlier runs](random-key-benchmark.md#full-scale-the-default-page-store-against-run-files) of nearly the first version had 88 to 229 ms, with more bytes, 0.5 to 0.9 disk writes, a ramp of 40 s and another machine. The cause of the difference is unknown.
+
+## Open
+
+1. **Latency with random keys,** as above. 50,000 misses/s and the highest rate at a p99 of 100 ms are unmeasured.
+2. **Reads for a miss** are below three only on average. A strict bound needs at most two runs for each partition.
+3. **400 GB** is only estimated. Each plan visits every partition of every run.
+4. **The limit on the log's rate** falls by a tenth with each run. No measured load is known to have reached it.
+5. **The log is written twice,** to the journal and to the retained log.
+6. **Shared files** have no reference counts yet, and prewarming has the priority of misses.
