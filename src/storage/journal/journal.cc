@@ -153,6 +153,7 @@ bool Journal::WriteBatch(const BatchHeader& header) {
     previous_write_ns_ = start_ns - last_write_end_ns_ < kMillisecond ? last_write_ns_ : 0;
     last_write_ns_ = elapsed_ns;
     last_write_end_ns_ = start_ns + elapsed_ns;
+    spare_rate_.RecordJournalWrite(header.payload_bytes, elapsed_ns);
     if (elapsed_ns > kSlowWriteNs) {
       LogWarning("a journal write of {} bytes at offset {} took {} ms", batch.size(), offset_,
                  elapsed_ns / kMillisecond);

@@ -15,6 +15,7 @@
 #include "storage/options.h"
 #include "storage/scheduling/fiber_scope.h"
 #include "storage/scheduling/sharing_detector.h"
+#include "storage/scheduling/spare_rate_limiter.h"
 
 namespace tusker::storage {
 
@@ -51,6 +52,8 @@ class Journal {
   uint64_t GetWrittenBytes() const { return written_bytes_; }
   // The duration of the last two writes. A record waits for the one in flight, and for its own.
   int64_t GetRecentWriteNs() const { return last_write_ns_ + previous_write_ns_; }
+  // For any thread.
+  SpareRateLimiter& GetSpareRateLimiter() { return spare_rate_; }
   bool IsDiskFull() const { return is_disk_full_; }
   // The disk has left the current batch unfinished for longer than a working one takes.
   bool IsStalled() const;
@@ -118,6 +121,7 @@ class Journal {
   bool is_disk_full_ = false;
   uint64_t batch_count_ = 0;
   uint64_t written_bytes_ = 0;
+  SpareRateLimiter spare_rate_{fibers_};
   int64_t last_write_end_ns_ = 0;
   int64_t last_write_ns_ = 0;
   int64_t previous_write_ns_ = 0;  // Zero if the journal was idle between the two.

@@ -101,7 +101,9 @@ absl::Status Seeding::StoreImages(std::span<const PageImage> images) {
   for (const PageImage& image : images)
     progress_.min_end_lsn = std::max(progress_.min_end_lsn, page::GetPageLsn(image.block->bytes));
   progress_.copied_page_count += images.size();
-  context_.repair_rate.Pace(static_cast<int64_t>(images.size() * page::kPageBytes));
+  const auto byte_count = static_cast<int64_t>(images.size() * page::kPageBytes);
+  context_.repair_rate.Pace(byte_count);
+  context_.journal->GetSpareRateLimiter().Pace(byte_count);
   return absl::OkStatus();
 }
 
