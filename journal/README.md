@@ -40,6 +40,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Cached plans under changing data and parameters](plan-adaptation.md)
 - [Query execution](query-execution.md)
 - [COPY and index builds](bulk-load.md)
+- [Pacing bulk writers, and slow commits](bulk-pacing.md)
 - [Foreign keys](foreign-keys.md)
 - [Statements inside functions](routines.md)
 - [Roles](roles.md)

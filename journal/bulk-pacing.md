@@ -1,0 +1,54 @@
+# Pacing bulk writers
+
+## Problem
+
+A commit waits for all earlier log. The only backpressure was the size of the log buffer, which is the same for every writer and grows with the
+database: 30 MiB at 40 small units, and 1.5 GiB at 64 real ones. Beside an on-sale, a `COPY` took the worst second's p99 to 1.2 s, and with real
+units one insert delayed another session's commit by 11.5 s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A fixed window of 256 KiB of uncommitted log | Built earlier. It cut the p99 to 15 to 44 ms, but slows an idle database too, and a count of one statement's writes misses purge and concurrent index builds. |
+| Let commits pass bulk log | The log is one sequence, and a page's records depend on their predecessors. Not built. |
+| A window on all uncommitted log | Small transactions that saturate storage would starve the bulk writer. Not built. |
+| **A window on the bulk writers' own log, and a rate that follows the commit latency** | Chosen. The window reacts to a stall at once. The rate keeps the queues short. |
+
+## Choices
+
+- **Who is a bulk writer.** A session that has written 256 KiB without waiting for a commit. One hook in `Transaction` thus covers every statement. A concurrent
+  index build commits each 256 rows without waiting, so the count carries over to the next transaction. An idle connection had seven bits to spare for it.
+- **The target** is 1.5 times the undisturbed latency plus 2 ms, not a constant, because disks and networks differ by a factor of 50. The undisturbed latency rises only
+  while the rate is near its minimum. So latency with another cause, such as stolen CPU, slows a bulk writer only until it has become the new baseline.
+- **The minimum rate** is 8 MiB/s or the small transactions' own rate, so that purge keeps up with them.
+- **Locks.** Writers sleep between mini-transactions, without a latch. One whose lock is awaited skips the rate and keeps a window of 1 MiB. Without any window it would
+  delay every other commit for the sake of one waiter.
+- **A lagging copy** limits bulk writers to three quarters of what it flushes. The minimum is 4 MiB/s, because a quorum exists to mask a failing disk.
+- **Clones and restores** write on the storage nodes. The same controller runs there on the journal's latency.
+
+The nodes' limits of 40 MiB/s for shared log and catching up remain as ceilings. They also bind computes of earlier releases, and many small transactions.
+
+## Results
+
+`onsale --variant bulk` at 10,000 transactions/s, 40 units and 768 MiB, with run files, on an overloaded development machine. One run each, and they are not
+comparable in detail: the first had a disk and a load average of 40, the second tmpfs and one of up to 137. The parts were not measured separately.
+
+| Step | Worst second's p99 without pacing, ms | With pacing | Its time over that on an idle database |
+| --- | --- | --- | --- |
+| `copy` | 1,475 | 17 | 1.9 |
+| `index` | 49 | 15 | 1.0 |
+| `concurrent_index` | 36 | 20 | 0.7 |
+| `backfill` | 1,049 | 106 | 4.6 |
+| `delete` | 106 | **11,272** | 5.2 |
+
+During that `delete`, reads were as slow as writes, and no commit in its last 80 s took more than 74 ms. So its queue was not in the log.
+
+## Slow commits
+
+The pacer already times each batch, so keeping the slow ones costs nothing more. Each acknowledgement carries the node's latest wait and journal writes, which
+saves matching the logs of seven machines. The first version reported the reason with which a node's wait began. In the simulator it then misnamed a wait for
+the rate limit, so the node now reports the reason that lasted longest.
+
+On a development machine with a load average above 100, the 40 latest entries took 20 to 74 ms. In 36 of them most of the time was `send_wait_ms` and `compute_pause_ms`:
+the volume's thread was not running. Every commit needs that one thread twice, whereas a quorum masks two slow nodes.
