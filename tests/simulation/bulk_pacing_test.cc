@@ -67,11 +67,12 @@ class PacedDatabase {
     bool is_done = false;
     io::Event commits_ended;
     writer_.process.StartFiber([&] {
-      for (; !is_done; io::SleepFor(5 * kMillisecond)) {
+      while (!is_done) {
         const int64_t latency_ns = MeasureDurationNs(
             [&] { CommitAndWait([&](Transaction& transaction) { PutRow(transaction, "small"); }); });
         if (latency_ns > max_latency_ns)
           FailRun("a commit took {} ms beside the {}", latency_ns / kMillisecond, name);
+        io::SleepFor(5 * kMillisecond);
       }
       commits_ended.Set();
     });
