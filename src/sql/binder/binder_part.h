@@ -81,6 +81,9 @@ class BinderPart {
     BoundFrom* item = nullptr;             // The stored table.
     VisibleRelation relation;              // The columns of `named_table`. Only computed ones are `merged`.
     BoundExpression* condition = nullptr;  // A view's WHERE.
+    // The columns that a view's query reads. That needs no SELECT privilege or policy, so they do not count
+    // as referenced until the statement is authorized.
+    std::vector<ColumnId> view_inputs;
   };
 
   // Operands that are evaluated once although they occur several times: pairs of variable and value.

@@ -87,6 +87,8 @@ void RequireNoRepeatedName(const Scope* scope, std::string_view name, int locati
 
 BoundExpression* NameResolver::UseColumn(const VisibleColumn& column, int location) {
   if (column.merged == nullptr) return MakeReference(column.id, location);
+  // See ModificationTarget::view_inputs.
+  VisitColumns(*column.merged, [&](ColumnId id) { statement_.columns[id].is_referenced = true; });
   BoundExpression* merged = CopyNode(*column.merged);
   merged->location = location;
   return merged;

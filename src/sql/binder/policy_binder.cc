@@ -31,7 +31,7 @@ bool PolicyBinder::AppliesPolicies(const Table& table) const {
 BoundExpression* PolicyBinder::BindCondition(BoundFrom& item, std::string_view query_text) {
   const ast::Query& query = *ParseQuery(query_text, state_.syntax_arena, context_.accountant);
   VisitExpression(*query.where, [&](const ast::Expression& node) {
-    if (node.query != nullptr && std::ranges::count(expanded_tables_, item.table) > 0)
+    if (node.kind >= ast::ExpressionKind::kExists && std::ranges::count(expanded_tables_, item.table) > 0)
       ThrowError(sqlstate::kInvalidObjectDefinition,
                  "infinite recursion detected in policy for relation \"{}\"", item.table->name);
   });

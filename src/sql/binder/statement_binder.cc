@@ -3,6 +3,7 @@
 #include <map>
 
 #include "io/fiber.h"
+#include "sql/binder/function_inliner.h"
 #include "sql/binder/stored_definition.h"
 #include "sql/parser/parser.h"
 
@@ -118,7 +119,9 @@ BoundExpression* StatementBinder::BindStoredCondition(const ast::Expression& con
   const ScopedAssignment search_path(context_.search_path, SearchPath());
   const ScopedAssignment is_stored(is_stored_, true);
   const ScopedAssignment variables(options_.variables, nullptr);
-  return expressions.BindCondition(Clause::kWhere, &condition, "POLICY");
+  BoundExpression* bound = expressions.BindCondition(Clause::kWhere, &condition, "POLICY");
+  context_.search_path = session_search_path_;
+  return InlineFunctions(bound, context_, statement_);
 }
 
 BoundExpression* StatementBinder::BindStandalone(const ast::Expression& expression,

@@ -29,7 +29,7 @@ class StatementBinder : BindState, BinderPart {
   // For text that the catalog stores. It does not depend on the search path, and a routine that it calls need
   // no longer be IMMUTABLE.
   BoundExpression* BindStored(std::string_view text, const ExpressionRequest& request);
-  // The same for a condition, in the current scope.
+  // The same for a condition, in the current scope. Inlines its simple SQL functions.
   BoundExpression* BindStoredCondition(const ast::Expression& condition);
 
   TypeConverter types{*this, state_};
@@ -57,6 +57,7 @@ class StatementBinder : BindState, BinderPart {
   void CheckImmutable(BoundExpression& expression, std::string_view construct) const;
 
   bool is_stored_ = false;
+  const SearchPath session_search_path_ = context_.search_path;
   const bool is_rewriting_ = context_.bindings != nullptr;
 };
 

@@ -64,6 +64,9 @@ CanonicalText RewriteQueries(std::string_view text, const Routine* routine, Bind
 std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, BindContext context,
                                         const CatalogSnapshot& target, const RewriteOptions& options = {});
 
+// In a bound body, input parameter i has this many indexes, and its kParameter nodes have the first.
+inline constexpr size_t kNamesPerRoutineParameter = 3;
+
 // PostgreSQL replaces the call of a simple SQL function by the expression in its body. Binds that expression
 // as the only output of a query. Returns null if `call` calls no such function, or if the body cannot be
 // bound.

@@ -84,6 +84,10 @@ void TargetBinder::BindTargetView(const ast::Query& syntax, ModificationTarget& 
     target.relation.columns[index] = {view.columns[index].name, value->index,
                                       value->kind == Kind::kColumn ? nullptr : value};
   }
+  for (uint32_t index = 0; index < target.item->column_count; ++index) {
+    const ColumnId id = target.item->first_column + index;
+    if (std::exchange(statement_.columns[id].is_referenced, false)) target.view_inputs.push_back(id);
+  }
 }
 
 void TargetBinder::AuthorizeModification(const ModificationTarget& target, BoundModification& modification) {
@@ -99,6 +103,7 @@ void TargetBinder::AuthorizeModification(const ModificationTarget& target, Bound
     if (statement_.columns[target.item->first_column + index].is_referenced) privileges |= privilege::kSelect;
   }
   if (target.item->key_column.has_value()) privileges |= privilege::kSelect;
+  for (const ColumnId id : target.view_inputs) statement_.columns[id].is_referenced = true;
   RequirePrivileges(*target.named_table, privileges);
   const ScopedAssignment views(state_.views, state_.views);
   if (target.named_table != target.item->table) {

@@ -283,9 +283,11 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
   for (const Index& index : table->indexes) {
     const bool is_key = std::any_of(index.keys.begin(), index.keys.end(),
                                     [&](const IndexKey& key) { return key.column_index == column_index; });
-    if (is_key || Contains(index.included_columns, column_index) || AnyIndexExpression(index, reads_column)) {
-      DropIndex(table_oid, index.oid);
-    }
+    const bool is_stored = is_key || Contains(index.included_columns, column_index);
+    if (!is_stored && !AnyIndexExpression(index, reads_column)) continue;
+    if (!is_stored && index.IsExclusion())
+      AllowCascade(fmt::format("constraint {} on {}", index.name, Describe(*table)), description);
+    DropIndex(table_oid, index.oid);
   }
   DropDependentDefinitions(table_oid, table->name, description, [&](const ViewDependency& dependency) {
     return Contains(dependency.used_columns, column_index);

@@ -8,6 +8,7 @@
 #include "sql/types/array.h"
 #include "sql/types/format.h"
 #include "sql/types/jsonb.h"
+#include "sql/types/multirange.h"
 #include "sql/types/numeric.h"
 #include "sql/types/scalar_format.h"
 
@@ -137,6 +138,10 @@ Value ConvertJsonbToScalar(const FunctionCall& call, JsonbView value) {
   }
   if (target == kBool) return Value::FromBool(kind == JsonKind::kTrue);
   return CastValue(value.GetNumber(), kNumeric, target, kExplicit, call.context, call.arena);
+}
+
+Value ConvertRangeToMultirange(const FunctionCall& call, Value range) {
+  return MakeMultirange(call.result_type.oid, {&range, 1}, call.arena);
 }
 
 Value ConvertArrayToVector(const FunctionCall& call, const ArrayView& array) {
@@ -271,6 +276,8 @@ std::optional<Conversion> FindConversion(Oid source, Oid target) {
   if (is_source_oid && target == kInt8) return Conversion{nullptr, kAssignment};
   if (source == kJsonb && (target == kBool || GetNumberRank(target) != 0))
     return Conversion{&kConversion<ConvertJsonbToScalar>, kExplicit};
+  if (IsMultirangeType(target) && FindRangeType(target)->oid == source)
+    return Conversion{&kConversion<ConvertRangeToMultirange>, kExplicit};
   if ((target == kOidVector || target == kInt2Vector) && source == GetArrayType(GetElementType(target)))
     return Conversion{&kConversion<ConvertArrayToVector>, kExplicit};
   if (IsArrayType(source) && IsArrayType(target) && target != kInt2Vector && target != kOidVector) {

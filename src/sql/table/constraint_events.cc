@@ -119,7 +119,12 @@ class EventHandler {
     } else if (Resolve(TableLockMode::kRowExclusive)) {
       ChangeChildren(action, queue);
       AdvancePastRemovedChildren(context_, *program_, *constraint_, key_);
-      if (action == ReferentialAction::kSetDefault) Check();  // The default may be the key that is gone.
+      // The default may be the key that is gone. So may a new key, once char(n) has dropped its trailing
+      // spaces.
+      if (action == ReferentialAction::kSetDefault ||
+          (action == ReferentialAction::kCascade && event_.kind != Kind::kParentDeleted &&
+           constraint_->has_linked_char_and_text))
+        Check();
     }
   }
 

@@ -370,7 +370,7 @@ void AppendBinaryWithLength(Oid type, Value value, TypeContext& context, std::st
 
 bool IsInputImmutable(Oid type) {
   if (IsArrayType(type)) type = GetElementType(type);
-  if (IsRangeType(type)) type = GetRangeSubtype(type);
+  if (const RangeType* range = FindRangeType(type)) type = range->subtype;
   return !IsEnumType(type) && !IsOidAliasType(type) && GetTypeCategory(type) != 'D';
 }
 

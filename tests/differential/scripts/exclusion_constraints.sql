@@ -57,3 +57,10 @@ DROP EXTENSION btree_gist CASCADE;
 INSERT INTO cage VALUES (1, 'b');
 CREATE TABLE parent (id int, EXCLUDE (id WITH =));
 CREATE TABLE child (id int REFERENCES parent (id));
+-- Dropping a column of an expression or of the predicate needs CASCADE.
+CREATE TABLE lease (first_day int, last_day int, is_active bool, EXCLUDE USING gist (int4range(first_day, last_day) WITH &&) WHERE (is_active));
+ALTER TABLE lease DROP is_active;
+ALTER TABLE lease DROP last_day;
+INSERT INTO lease VALUES (1, 3, true), (2, 4, true);
+ALTER TABLE lease DROP is_active CASCADE;
+INSERT INTO lease VALUES (1, 3), (2, 4);

@@ -38,3 +38,14 @@ INSERT INTO spans SELECT nummultirange(r) - '{(1,2.0)}' FROM span UNION SELECT '
 SELECT m, lower(m), upper(m), isempty(m), lower_inc(m), upper_inc(m), lower_inf(m), upper_inf(m), range_merge(m), m @> 2.0, 1.5 <@ m FROM spans ORDER BY m;
 SELECT a.m, b.m, a.m + b.m, a.m * b.m, a.m - b.m, a.m && b.m, a.m @> b.m, a.m << b.m, a.m &< b.m, a.m -|- b.m FROM spans a, spans b;
 SELECT m, r, m && r, m <@ r, r <@ m, m >> r, r &> m, r -|- m FROM spans, span;
+SELECT int4range(1, 3)::int4multirange, 'empty'::numrange::nummultirange, NULL::daterange::datemultirange;
+SELECT int4range(1, 3)::int8multirange;
+-- The time zone of a multirange literal is that of its definition, and that of a cast is the session's.
+CREATE VIEW season AS SELECT '{[2020-01-01,)}'::tstzmultirange AS periods;
+CREATE TABLE opening (id int, periods tstzmultirange DEFAULT '{[2020-01-01,)}');
+CREATE INDEX ON opening ((periods::text));
+PREPARE format_season AS SELECT periods::text, '{[2021-01-01,)}'::text::tstzmultirange FROM season;
+EXECUTE format_season;
+SET timezone = 'Asia/Tokyo';
+EXECUTE format_season;
+INSERT INTO opening VALUES (1) RETURNING periods;

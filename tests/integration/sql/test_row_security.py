@@ -58,3 +58,18 @@ def test_import_keeps_policies_and_exclusion_constraints(cluster, reference_url)
     describe = "\\pset tuples_only off\n\\d note"
     assert "POLICY" in run_psql(url, describe)
     assert run_psql(url, describe) == run_psql(reference_url, describe)
+
+
+def test_policy_with_sql_functions_uses_an_index(connection):
+    connection.execute("""
+        CREATE TABLE sale (id int PRIMARY KEY, shop int);
+        CREATE INDEX sale_by_shop ON sale (shop);
+        INSERT INTO sale SELECT g, g / 2 FROM generate_series(1, 5000) g;
+        CREATE FUNCTION get_shop() RETURNS int LANGUAGE sql AS $$ SELECT current_setting('app.shop')::int $$;
+        CREATE FUNCTION is_own(shop int) RETURNS bool LANGUAGE sql AS 'SELECT shop = get_shop()';
+        ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY by_shop ON sale USING (is_own(shop));
+        SET app.shop = 7""")
+    plan = str(connection.execute("EXPLAIN SELECT id FROM sale").fetchall())
+    assert "sale_by_shop" in plan and "is_own" not in plan
+    assert connection.execute("SELECT id FROM sale ORDER BY id").fetchall() == [(14,), (15,)]
