@@ -45,6 +45,7 @@ bool ExclusionChecker::DoKeysConflict() const {
 std::optional<Error> ExclusionChecker::FindConflict(std::string_view key, transaction::RowView entry) {
   conflict_key_.clear();
   lower_key_ = upper_key_ = key;
+  prefix_bytes_ = key.size();
   if (!DecodeKeys(entry, keys_)) return std::nullopt;
   const std::vector<IndexKey>& parts = index_.index->keys;
   lower_key_.clear();
@@ -53,6 +54,7 @@ std::optional<Error> ExclusionChecker::FindConflict(std::string_view key, transa
        ++equal_count)
     AppendKey(index_.keys[equal_count].representation, keys_[equal_count], index_.keys[equal_count].order,
               lower_key_);
+  prefix_bytes_ = lower_key_.size();
   upper_key_ = transaction::GetPrefixUpperBound(lower_key_);
   const bool needs_only_neighbors =
       equal_count + 1 == parts.size() && parts.back().exclusion_operator == ExclusionOperator::kOverlaps;
@@ -77,7 +79,26 @@ std::optional<Error> ExclusionChecker::FindConflict(std::string_view key, transa
   return std::nullopt;
 }
 
+// A transaction that removes the lower neighbor may add a range that starts before it and extends past it.
+void ExclusionChecker::ExtendPastChangedNeighbors() {
+  const auto is_neighbor_changing = [&] {
+    return lower_key_.size() > prefix_bytes_ &&
+           context_.transaction.FindActiveWriter(index_.index->tree_id, {lower_key_, lower_key_ + '\0'},
+                                                 [](auto, auto) { return true; }) != 0;
+  };
+  if (!is_neighbor_changing()) return;
+  const std::string prefix = lower_key_.substr(0, prefix_bytes_);
+  const std::string first_neighbor = lower_key_;
+  transaction::Cursor cursor;
+  cursor.Open(context_.transaction, index_.index->tree_id, {prefix, first_neighbor}, read_options_,
+              transaction::ScanDirection::kBackward);
+  do {
+    lower_key_ = cursor.Next() ? cursor.GetKey() : std::string_view(prefix);
+  } while (is_neighbor_changing());
+}
+
 transaction::TransactionId ExclusionChecker::FindActiveWriter() {
+  if (conflict_key_.empty()) ExtendPastChangedNeighbors();
   return context_.transaction.FindActiveWriter(
       index_.index->tree_id, {lower_key_, upper_key_},
       [&](std::string_view key, const transaction::RowView* entry) {

@@ -33,6 +33,7 @@ class ExclusionChecker {
   // Returns false if the entry cannot conflict with any other.
   bool DecodeKeys(transaction::RowView entry, std::vector<Value>& keys) const;
   bool DoKeysConflict() const;
+  void ExtendPastChangedNeighbors();
   // After FindConflict: an unfinished transaction that adds a conflict, or removes the one that was found. Or
   // 0.
   transaction::TransactionId FindActiveWriter();
@@ -47,6 +48,7 @@ class ExclusionChecker {
   // The part of the index that FindConflict has read.
   std::string lower_key_;
   std::string upper_key_;
+  size_t prefix_bytes_ = 0;  // Of the = keys. A longer lower_key_ is the key of an entry.
 };
 
 }  // namespace tusker::sql

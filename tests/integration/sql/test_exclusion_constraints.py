@@ -37,6 +37,22 @@ def test_writer_waits_only_for_an_overlapping_change(connection, database_url, c
             insertion.result()
 
 
+@pytest.mark.parametrize("ending, expected_row_count", [("COMMIT", 0), ("ROLLBACK", 1)])
+def test_writer_waits_for_a_range_that_replaces_its_neighbors(
+        connection, database_url, ending, expected_row_count):
+    create_table(connection)
+    connection.execute("INSERT INTO booking VALUES ('[3,4)'), ('[5,6)')")
+    with (psycopg.connect(database_url, autocommit=True) as other,
+          concurrent.futures.ThreadPoolExecutor() as pool):
+        connection.execute("BEGIN; DELETE FROM booking; INSERT INTO booking VALUES ('[1,20)')")
+        other.execute(INSERT, (20, 21))
+        insertion = pool.submit(other.execute, f"{INSERT} ON CONFLICT DO NOTHING", (10, 11))
+        has_waited = not concurrent.futures.wait([insertion], timeout=0.2).done
+        connection.execute(ending)
+        assert has_waited
+        assert insertion.result().rowcount == expected_row_count
+
+
 @pytest.mark.parametrize("isolation", ["read committed", "repeatable read"])
 @pytest.mark.parametrize("is_deferred", [False, True])
 def test_concurrent_writers_commit_no_overlap(connection, database_url, isolation, is_deferred):
