@@ -121,11 +121,14 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   CheckSource(*source, problems);
   const std::vector<SchemaObject> restrictions = ReadRestrictions(*source);
   AppendTo(problems, ListEscalatingRoutines(*source));
+  AppendTo(problems, ListEscalatingViews(*source));
   std::optional<SourceChangeDetector> change_detector;
   if (!options.only_checks && !options.allows_live_source)
     change_detector.emplace(*source, options.source_url, restrictions);
   const SchemaDump source_schema = DumpSchema(options.source_url, snapshot);
   SchemaDump schema = source_schema;
+  const std::vector<SchemaObject> roles = ReadPolicyRoles(*source);
+  schema.before_data.insert(schema.before_data.begin(), roles.begin(), roles.end());
   std::vector<SchemaObject> defaults;
   {
     Connection unchanged_session(options.source_url);

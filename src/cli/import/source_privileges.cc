@@ -31,6 +31,18 @@ constexpr char kUserRoutines[] = R"(
         OR proowner IN (TABLE restricted_owner)) AS is_escalating
       FROM dumped_routine))";
 
+// The views whose owner is subject to policies that the copy's owner would not be subject to.
+constexpr char kEscalatingViews[] = R"(
+    escalating_view AS (
+      SELECT DISTINCT v.oid, v.relowner
+      FROM pg_class v JOIN pg_roles o ON o.oid = v.relowner JOIN pg_rewrite r ON ev_class = v.oid
+        JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
+        JOIN pg_class t ON (refclassid, refobjid) = (t.tableoid, t.oid)
+      WHERE v.relkind = 'v' AND v.relpersistence <> 't' AND t.relrowsecurity AND NOT (rolsuper OR rolbypassrls)
+        AND NOT pg_has_role(o.oid, t.relowner, 'USAGE')
+        AND NOT EXISTS (SELECT FROM pg_options_to_table(v.reloptions)
+          WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::bool END)))";
+
 // A schema's routines are revoked together and granted singly, so a statement that fails opens nothing.
 // The target lists the functions of extensions itself, because it lacks some of the source's.
 // `object` has each other privilege that PUBLIC holds unless pg_init_privs says otherwise.
@@ -73,6 +85,8 @@ constexpr char kRestrictions[] = R"(
     WHERE defaclnamespace = 0 AND NOT EXISTS (SELECT FROM unnest(defaclacl) item WHERE item::text LIKE '=%')
     UNION SELECT 5, 'DATABASE', privilege FROM unnest(ARRAY['CONNECT', 'TEMPORARY']) privilege
     WHERE NOT has_database_privilege('public', current_database(), privilege)
+    UNION SELECT 6, 'VIEW ' || oid::regclass, format('ALTER VIEW IF EXISTS %s SET (security_invoker)', oid::regclass)
+    FROM escalating_view
     ORDER BY 1, 2, 3)";
 
 std::string FormatDatabaseRevocation(bench::Connection& target, std::string_view privilege) {
@@ -82,7 +96,8 @@ std::string FormatDatabaseRevocation(bench::Connection& target, std::string_view
 }  // namespace
 
 std::vector<SchemaObject> ReadRestrictions(bench::Connection& source) {
-  const bench::QueryResult rows = source.Execute(fmt::format("WITH {}, {}", kUserRoutines, kRestrictions));
+  const bench::QueryResult rows =
+      source.Execute(fmt::format("WITH {}, {}, {}", kUserRoutines, kEscalatingViews, kRestrictions));
   std::vector<SchemaObject> restrictions(rows.GetRowCount());
   for (int row = 0; row < rows.GetRowCount(); ++row)
     restrictions[row] = {fmt::format("PRIVILEGES ON {}", rows.GetText(row, 1)), rows.GetText(row, 2)};
@@ -101,6 +116,33 @@ std::vector<std::string> ListEscalatingRoutines(bench::Connection& source) {
         rows.GetText(row, 1), rows.GetText(row, 0));
   }
   return lines;
+}
+
+std::vector<std::string> ListEscalatingViews(bench::Connection& source) {
+  const bench::QueryResult rows = source.Execute(fmt::format(
+      "WITH {} SELECT oid::regclass, relowner::regrole FROM escalating_view ORDER BY 1", kEscalatingViews));
+  std::vector<std::string> lines(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row) {
+    lines[row] =
+        fmt::format("OWNER {} of view {}: it would bypass row-level security, so it gets security_invoker",
+                    rows.GetText(row, 1), rows.GetText(row, 0));
+  }
+  return lines;
+}
+
+std::vector<SchemaObject> ReadPolicyRoles(bench::Connection& source) {
+  const bench::QueryResult rows = source.Execute(R"(
+      SELECT rolname, format('DO %L', format('BEGIN CREATE ROLE %I; EXCEPTION WHEN duplicate_object THEN END', rolname))
+      FROM pg_policy JOIN pg_class t ON t.oid = polrelid JOIN pg_roles r ON r.oid = ANY (polroles)
+      WHERE rolname !~ '^pg_'
+      GROUP BY rolname
+      HAVING NOT bool_or(relforcerowsecurity AND pg_has_role(relowner, r.oid, 'USAGE')
+        AND relowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper))
+      ORDER BY 1)");
+  std::vector<SchemaObject> roles(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row)
+    roles[row] = {fmt::format("ROLE {}", rows.GetText(row, 0)), rows.GetText(row, 1)};
+  return roles;
 }
 
 std::vector<std::string> ApplyRestrictions(bench::Connection& target,

@@ -13,6 +13,13 @@ std::vector<SchemaObject> ReadRestrictions(bench::Connection& source);
 // ReadRestrictions revokes those from PUBLIC.
 std::vector<std::string> ListEscalatingRoutines(bench::Connection& source);
 
+// The same for each view that would show rows that policies hide. ReadRestrictions sets its security_invoker.
+std::vector<std::string> ListEscalatingViews(bench::Connection& source);
+
+// Returns statements that create the roles that policies name. Omits a role through which a policy applies to
+// its table's owner, so that the policy fails: the copy's owner would not have that role.
+std::vector<SchemaObject> ReadPolicyRoles(bench::Connection& source);
+
 // Call it after creating the schema. Returns a line for each restriction that failed. If there is one, PUBLIC
 // loses CONNECT on `target` instead.
 std::vector<std::string> ApplyRestrictions(bench::Connection& target, std::vector<SchemaObject> restrictions);

@@ -386,3 +386,23 @@ def test_a_write_during_a_comparison_on_a_standby_fails_the_import(run_import, r
             result = run_import(standby_url)
             assert result.returncode == 1 and "rows of TABLE public.sale" in result.stderr
             check_equal_copy(run_import, standby_url, "SELECT count(*) FROM sale")
+
+
+def test_policies_hide_the_same_rows_in_the_copy(run_import, reference_url):
+    role = f"{get_database_name(reference_url)}_tenant"
+    run_psql(reference_url, f"""
+        CREATE ROLE {role};
+        CREATE TABLE note AS SELECT generate_series(1, 3) AS id;
+        ALTER TABLE note ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY lower_bound ON note USING (id > 1);
+        CREATE POLICY upper_bound ON note AS RESTRICTIVE TO {role}, CURRENT_USER USING (id < 3);
+        CREATE VIEW own_note AS TABLE note""")
+    result = run_import(reference_url, "--check")
+    assert result.returncode == 0, result.stderr
+    run_psql(reference_url, f"ALTER VIEW own_note OWNER TO {role}")
+    result = run_import(reference_url)
+    assert result.returncode == 1 and "own_note: it would bypass row-level security" in result.stderr
+    url = run_import(reference_url, "--skip-unsupported").stdout.strip()
+    with psycopg.connect(url) as copy:
+        copy.execute(f"GRANT SELECT ON note, own_note TO {role}; SET ROLE {role}")
+        assert copy.execute("TABLE own_note").fetchall() == [(2,)]
