@@ -46,6 +46,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Roles](roles.md)
 - [Where a policy is evaluated](row-security.md)
 - [Exclusion constraints on a B-tree](exclusion-constraints.md)
+- [SQL functions in policies, and an independent test of policies](policy-functions.md)
 - [ctid without a heap](ctid.md)
 - [Temporary tables](temporary-tables.md)
 - [LISTEN and NOTIFY](notifications.md)
