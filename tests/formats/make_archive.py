@@ -5,6 +5,7 @@ Run it once for each new format, from tests/: python3 -m formats.make_archive VE
 
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import psycopg
@@ -17,6 +18,7 @@ DIRECTORY = Path(__file__).resolve().parent
 # A cluster's addresses are part of its stored state. These ports are above those of the other tests.
 GUARD_PORT = 32200
 DATABASE_NAME = "stored"
+IDLE_SECONDS = 80
 # `tusker up` writes these again, or they describe processes that have ended.
 EXCLUDED_FILES = ["log", "pid", "config.toml", "*.tmp", "etcd.crt", "etcd.key", "gateway.crt", "gateway.key"]
 
@@ -54,6 +56,8 @@ def make_archive(version: int) -> None:
         run_psql(url, read_script(version))
         run_psql(url, f"ALTER DATABASE {DATABASE_NAME} SET lock_timeout = '7s'")
         cluster.run("db", "schedule", DATABASE_NAME, "--at", "2100-01-01T00:00:00Z", "--units=8", "--for=1h")
+        # The copies of an idle volume compress their files again, with the second codec.
+        time.sleep(IDLE_SECONDS)
         # The crash leaves this transaction for the next opening to roll back. The commit flushes its log.
         unfinished = psycopg.connect(url)
         unfinished.execute("UPDATE all_types SET f = 'uncommitted' WHERE id < 100")

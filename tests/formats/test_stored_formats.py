@@ -5,7 +5,7 @@ import pytest
 
 from formats.make_archive import DATABASE_NAME, DIRECTORY, read_script, reserve_ports
 from support.clients import run_psql
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 
 RELATIONS = ["all_types", "sales.customers", "sales.orders", "sales.totals", "documents"]
 INDEXED_COLUMNS = "abcdefghijklmnopqrtuvw"
@@ -34,7 +34,7 @@ def read_through_indexes(url):
 @pytest.mark.heavy
 def test_stored_formats(postgresql):
     # The archives have the same ports, so they cannot be separate tests that run in parallel.
-    for version in (1, 2, 3):
+    for version in (1, 2, 3, 4):
         verify_archive(postgresql.create_database(), version)
 
 
@@ -46,6 +46,9 @@ def verify_archive(reference_url, version):
         if version >= 3:
             read_counts = "SELECT * FROM sales.order_counts ORDER BY 1"
             assert run_psql(url, read_counts) == run_psql(reference_url, read_counts)
+        if version >= 4:
+            read_filler = "SELECT id, md5(body) FROM filler ORDER BY 1"
+            assert run_psql(url, read_filler) == run_psql(reference_url, read_filler)
         assert read_through_indexes(url) == read_through_indexes(reference_url)
         status = cluster.get_database_status(DATABASE_NAME)
         assert (status["min_units"], status["max_units"]) == (2, 9)
@@ -63,3 +66,10 @@ def verify_archive(reference_url, version):
             with pytest.raises(psycopg.errors.UniqueViolation, match="customers_email"):
                 connection.execute("INSERT INTO sales.customers (email) VALUES ('USER1')")
         cluster.run("db", "verify", DATABASE_NAME)
+
+        # A new compute reads every page from the converted files.
+        wait_until(lambda: not list(cluster.data_directory.glob("nodes/*/data/pages/*.pages")), 120)
+        expected_output = run_psql(url, READS)
+        old_pid = cluster.signal_compute(DATABASE_NAME)
+        wait_until(lambda: cluster.get_database_status(DATABASE_NAME)["pid"] not in (None, 0, old_pid))
+        assert run_psql(url, READS) == expected_output
