@@ -69,8 +69,7 @@ absl::Status VolumeTable::Recover() {
   TUSKER_ASSIGN_OR_RETURN(const absl::btree_set<VolumeId> incomplete_ids, ListVolumesWithoutPages(volumes));
   // This follows every check of the formats, and precedes every write in the new one.
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
-    const absl::Status status =
-        RaiseFormatVersion(context_.environment, options.data_directory, options.name);
+    absl::Status status = RaiseFormatVersion(context_.environment, options.data_directory, options.name);
     if (absl::IsResourceExhausted(status)) context_.reserve.Release();
     return status;
   }));

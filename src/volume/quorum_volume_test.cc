@@ -327,17 +327,17 @@ TEST_F(QuorumVolumeTest, RebuildsThreeWipedNodes) {
   ExpectIdenticalCopies();
 }
 
-TEST_F(QuorumVolumeTest, RepairsDamagedPagesAndMapBlocksWhenScrubbing) {
+TEST_F(QuorumVolumeTest, RepairsDamagedPagesAndIndexBlocksWhenScrubbing) {
   ASSERT_TRUE(Commit(10000));
   ASSERT_NO_FATAL_FAILURE(ExpectIdenticalCopies());
   for (const size_t step : {7, 1}) {
     ASSERT_TRUE(WaitUntil([&] { return nodes_.GetCounter(0, "redo_memory_bytes") == 0; }));
     nodes_.StopNode(0);
-    const std::string path =
-        storage::GetPagesDirectory(nodes_.GetDirectory(0)) + "/" + storage::GetPageFileName(kVolumeId);
-    for (uint64_t offset = 100; offset < std::filesystem::file_size(path);
-         offset += step * page::kPageBytes) {
-      storage::FlipBit(path, offset + step);
+    // The second round reaches the index blocks too.
+    for (const auto& file :
+         std::filesystem::directory_iterator(storage::GetPagesDirectory(nodes_.GetDirectory(0)))) {
+      for (uint64_t offset = step; offset < file.file_size(); offset += step * kKiB)
+        storage::FlipBit(file.path(), offset);
     }
     nodes_.StartNode(0);
     EXPECT_EQ(workload_.FindMismatch(GetVolume()), "");

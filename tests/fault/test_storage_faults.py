@@ -13,7 +13,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.cluster import wait_until
+from support.cluster import measure_directory_mib, wait_until
 
 DATABASE_NAME = "counters"
 ROW_COUNT = 50_000
@@ -151,9 +151,6 @@ def test_a_dropped_table_gives_its_disk_space_back(start_cluster):
     cluster = start_cluster("--gateways", "1", *(f"--node-flag=storage:{flag}" for flag in flags))
     directory = Path(cluster.get_node("storage-1")["data_dir"], "pages")
 
-    def measure_mib():
-        return sum(path.stat().st_blocks for path in directory.iterdir()) / 2048
-
     with psycopg.connect(cluster.create_database(DATABASE_NAME), autocommit=True) as connection:
         connection.execute("create table filler (value text)")
         # Storage compresses each page, so the values are random.
@@ -161,12 +158,12 @@ def test_a_dropped_table_gives_its_disk_space_back(start_cluster):
         with connection.cursor().copy("copy filler from stdin") as copy:
             for value_bytes in [1000] * 25000 + [1000000] * 25:
                 copy.write_row([generator.randbytes(value_bytes // 2).hex()])
-        wait_until(lambda: measure_mib() > 45)
+        wait_until(lambda: measure_directory_mib(directory) > 45)
         connection.execute("drop table filler")
         # Further writes bring on the next checkpoint, which an idle volume would wait half a minute for.
         connection.execute("create table busy as select repeat('x', 100000) as value")
         rewrite = "update busy set value = repeat(md5(value), 3000)"
-        wait_until(lambda: connection.execute(rewrite) and measure_mib() < 15, 120)
+        wait_until(lambda: connection.execute(rewrite) and measure_directory_mib(directory) < 15, 120)
 
 
 def test_zone_restored_from_a_snapshot_catches_up(private_cluster, load, tmp_path):

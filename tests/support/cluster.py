@@ -1,5 +1,6 @@
 """A local Tusker cluster, driven through the command line."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -34,6 +35,15 @@ def wait_until(
             raise TimeoutError(f"not true within {timeout_seconds} s: {description or get_result}")
         time.sleep(0.05)
     return result
+
+
+def measure_directory_mib(directory: Path) -> float:
+    """The disk space of its files, which a running node may remove at any time."""
+    block_count = 0
+    for path in directory.iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            block_count += path.stat().st_blocks
+    return block_count / 2048
 
 
 def read_memory_bytes(pid: int) -> int:
