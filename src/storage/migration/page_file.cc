@@ -95,10 +95,19 @@ absl::StatusOr<BlockPointer> PageFile::ReadMapBlock(uint8_t kind, uint32_t index
   BlockCache& cache = resources_.store.cache;
   const BlockCache::Key key{namespace_id_, uint64_t{location.slot} << 32 | location.checksum};
   if (BlockPointer cached = policy != CachePolicy::kBypass ? cache.Find(key) : nullptr) return cached;
-  TUSKER_ASSIGN_OR_RETURN(BlockPointer block, ReadSlot(location.slot));
-  if (ComputeBlockChecksum(kind, index, block->GetView()) != location.checksum)
+  const FiberScope& fibers = resources_.store.fibers;
+  if (const std::lock_guard lock(mutex_); location.slot == failed_slot_ && fibers.GetNowNs() < retry_time_ns_)
     return MakeDamageError(location.slot);
-  if (policy == CachePolicy::kFill) cache.Insert(key, CopyBlock(block->bytes), BlockCache::kProtected);
+  absl::StatusOr<BlockPointer> block = ReadSlot(location.slot);
+  if (block.ok() && ComputeBlockChecksum(kind, index, (*block)->GetView()) != location.checksum)
+    block = MakeDamageError(location.slot);
+  if (absl::IsDataLoss(block.status())) {
+    const std::lock_guard lock(mutex_);
+    failed_slot_ = location.slot;
+    retry_time_ns_ = fibers.GetNowNs() + resources_.store.options.retry_delay_ns;
+  }
+  if (block.ok() && policy == CachePolicy::kFill)
+    cache.Insert(key, CopyBlock((*block)->bytes), BlockCache::kProtected);
   return block;
 }
 

@@ -66,6 +66,11 @@ class PageFile final : public BottomLayer {
   const std::vector<Location> bitmap_blocks_;
   const MigrationProgress progress_;  // As of the construction.
   std::atomic<uint64_t> converted_limit_;
+
+  std::mutex mutex_;  // Guards the members below.
+  // The map block whose read failed last. Up to 262,144 pages are under it, and each would read it again.
+  uint32_t failed_slot_ = Location::kNoSlot;
+  int64_t retry_time_ns_ = 0;
 };
 
 }  // namespace tusker::storage
