@@ -87,12 +87,14 @@ class LinkServer::Participant final : public HandoverParticipant {
 
   absl::Status PauseSessions() override {
     std::unique_lock lock(server_.mutex_);
+    pause_start_ns_ = io::GetMonotonicNs();
     server_.SetPausedLocked(true);
     return server_.WaitForIdleSessions(lock);
   }
 
   void StartDetaching() override {
     const std::lock_guard lock(server_.mutex_);
+    detach_start_ns_ = io::GetMonotonicNs();
     server_.refuses_links_ = true;
     for (const auto& link : server_.links_) link->StartHandover();
   }
@@ -109,12 +111,17 @@ class LinkServer::Participant final : public HandoverParticipant {
   }
 
   absl::Status FinishFile() override {
+    const int64_t save_start_ns = io::GetMonotonicNs();
     absl::Status fit;
     TUSKER_RETURN_IF_ERROR(CatchWriteError([&] {
       file_->Append(Encode(FileHeader{get_units_(), server_.login_names_.Save()}));
       fit = server_.CheckSessionsFit(server_.detached_sessions_->Save(*file_));
       if (fit.ok()) file_->Finish(server_.options_.database_id);
     }));
+    LogInfo("paused the sessions in {} ms, detached them in {} ms, and wrote them in {} ms",
+            (detach_start_ns_ - pause_start_ns_) / kMillisecond,
+            (save_start_ns - detach_start_ns_) / kMillisecond,
+            (io::GetMonotonicNs() - save_start_ns) / kMillisecond);
     return fit;
   }
 
@@ -134,6 +141,8 @@ class LinkServer::Participant final : public HandoverParticipant {
   LinkServer& server_;
   const absl::FunctionRef<int()> get_units_;
   std::optional<buffer::RecordFileWriter> file_;
+  int64_t pause_start_ns_ = 0;
+  int64_t detach_start_ns_ = 0;
 };
 
 absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::SessionId)> is_unroutable,

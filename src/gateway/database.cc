@@ -191,6 +191,13 @@ bool Database::AddLink(std::shared_ptr<Link> link) {
 }
 
 void Database::ServeWaitingClients(const absl::Status& last_attempt) {
+  if (last_attempt.ok()) {
+    // The compute opens sessions in the order of their arrival.
+    std::ranges::stable_partition(waiting_clients_, [this](const WaitingClient& waiting) {
+      const Client* const client = gateway_.FindClient(waiting.id);
+      return client != nullptr && client->HasWaitingRequest();
+    });
+  }
   const int64_t now_ns = io::GetMonotonicNs();
   for (WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
     Client* const client = gateway_.FindClient(waiting.id);

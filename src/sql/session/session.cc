@@ -51,10 +51,16 @@ void Session::Open(std::string_view user_name,
   ReportSettings(nullptr);
 }
 
-void Session::Restore(const SessionImage& image) {
+void Session::Restore(const SessionImage& image, const SettingsPointer& similar_settings) {
   UpdateCharge();
-  data_.settings = data_.database.GetSettingsInterner().Intern(
-      IdentifyRoles(*data_.database.GetCatalog().GetSnapshot(), image.reset_settings), image.settings);
+  const bool has_same_settings = similar_settings != nullptr &&
+                                 similar_settings->GetValues() == image.settings &&
+                                 similar_settings->GetResetValues() == image.reset_settings;
+  data_.settings = has_same_settings
+                       ? similar_settings
+                       : data_.database.GetSettingsInterner().Intern(
+                             IdentifyRoles(*data_.database.GetCatalog().GetSnapshot(), image.reset_settings),
+                             image.settings);
   data_.activity.backend_start_us = image.backend_start_us;
   data_.database.AddSession(data_);
   data_.is_registered = true;

@@ -53,7 +53,8 @@ class Session {
   void Open(std::string_view user_name, const std::vector<std::pair<std::string, std::string>>& parameters,
             std::string_view owner_name = "");
   // In place of Open: continues a session of another compute, and sends nothing.
-  void Restore(const SessionImage& image);
+  // `similar_settings`, those of another restored session, save a lookup if they are equal.
+  void Restore(const SessionImage& image, const SettingsPointer& similar_settings = nullptr);
   // Likewise, with the statements and notifications that `reader` has for `image`.
   void Load(const SessionImage& image, SessionReader& reader);
   // Likewise, from the entries of a gateway's copy. The session is then outside the returned transaction.

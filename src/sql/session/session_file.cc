@@ -48,6 +48,7 @@ void SessionReader::ReadStatements(size_t total_count) {
 }
 
 void SessionReader::RestoreStatements(ActiveSession& session) {
+  last_settings_ = session.data.settings;
   for (const StoredSession::StatementReference& reference : session_.statements) {
     ReadStatements(reference.index + 1);
     Statement& statement = statements_[reference.index];
@@ -72,7 +73,7 @@ void SessionReader::FinishSession() { ReadStatements(session_.total_statement_co
 void Session::Save(SessionWriter& writer) const { writer.Write(data_); }
 
 void Session::Load(const SessionImage& image, SessionReader& reader) {
-  Restore(image);
+  Restore(image, reader.GetLastSettings());
   reader.RestoreStatements(Activate());
   Sync();
   BecomeReady();

@@ -59,6 +59,8 @@ class SessionReader {
   void RestoreStatements(ActiveSession& session);
   void RestoreNotifications(SessionData& session);
   void FinishSession();
+  // Of the last call of RestoreStatements, or null.
+  const SettingsPointer& GetLastSettings() const { return last_settings_; }
 
  private:
   // The image is dropped once the statement has been restored in a form that sessions can share.
@@ -72,6 +74,7 @@ class SessionReader {
   buffer::RecordFileReader& file_;
   NotificationHub& hub_;
   StoredSession session_;
+  SettingsPointer last_settings_;
   std::vector<Statement> statements_;
   std::vector<std::shared_ptr<const NotificationHub::Batch>> batches_;
 };
