@@ -286,7 +286,7 @@ void Connection::Run() {
       return ReplaceWith(*detached);
     }
     case Work::kReplaceOutput:
-      buffers.state_changes.clear();
+      buffers.state_changes.reset();
       result = FailRequest({.error = std::exchange(buffers.gate, {}).MakeTimeoutError(),
                             .commit_point = link_->GetServer().GetVolume().GetCommitPoint()},
                            buffers.output);
@@ -572,7 +572,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
   if (result.status == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   if (buffers_->lane != Lane::kNormal && result.status == Status::kNeedsInput) ReturnArrivedInputLocked();
   const bool has_output =
-      result.should_flush && !(buffers_->output.empty() && buffers_->state_changes.empty());
+      result.should_flush && (!buffers_->output.empty() || buffers_->state_changes != nullptr);
   if (has_output && RetryHeldOutputLocked()) return;
   if (has_output) link_->HoldOutputLocked(*this);
   // Credit usually travels with output. The client must not wait for it when no output is coming.
@@ -627,13 +627,12 @@ void Connection::SendOutputLocked() {
   ConnectionBuffers& buffers = *buffers_;
   if (!state_.IsPeerClosed()) {
     output_credit_bytes_ -= static_cast<int32_t>(buffers.output.size());
-    SendStateChangesLocked(buffers.state_changes);
+    if (buffers.state_changes != nullptr) SendStateChangesLocked(*buffers.state_changes);
     link_->SendLocked({pgwire::RecordKind::kData, GetId(), TakeUnsentCreditLocked(), buffers.output});
   }
   RecordLatenciesLocked();
   buffers.output.clear();
-  buffers.state_changes.clear();
-  if (buffers.state_changes.capacity() > kMaxIdleOutputBytes) buffers.state_changes.shrink_to_fit();
+  buffers.state_changes.reset();
   buffers.gate = {};
   buffers.undo = nullptr;
   if (buffers.large_output || buffers.output.capacity() > kMaxIdleOutputBytes) buffers.output.shrink_to_fit();

@@ -41,19 +41,21 @@ struct ConnectionBuffers {
   // These three are guarded by the link's lock.
   std::string arrived;
   int64_t queue_deadline_ns = 0;  // Of the request that waits for its turn. Zero: none.
-  size_t turn_input_bytes = 0;    // The size of `input` when the last turn began.
+  uint32_t turn_input_bytes = 0;  // The size of `input` when the last turn began.
   // Likewise, for the latency histograms. Zero: none.
   int64_t request_start_ns = 0;
   int64_t hold_start_ns = 0;
   std::atomic<io::WaitEvent> wait_event{io::WaitEvent::kNone};  // Written by the job.
 
   // The rest belongs to the connection's job while that is scheduled, and otherwise to the link's lock.
-  std::string input;  // Starts at a message.
+  uint32_t charged_bytes = 0;  // Of the link's reservation.
+  std::string input;           // Starts at a message.
   std::string output;
-  std::string state_changes;  // That `output` reports: see pgwire/session_state.h.
+  // That `output` reports (pgwire/session_state.h), or null. A pointer, because 20,000 lock waiters have
+  // none.
+  std::unique_ptr<std::string> state_changes;
   OutputGate gate;
   sql::SessionUndoPointer undo;             // For `output`.
-  size_t charged_bytes = 0;                 // Of the link's reservation.
   std::unique_ptr<CompletedReplies> early;  // Only during a turn.
   memory::Account account;
   std::optional<memory::Reservation> large_input;
@@ -226,8 +228,8 @@ class Connection final : public ProtocolSession, public Job {
   Result ResumeAfterCrash(std::string_view encoded_request);
   // Adds the changes that the output so far reports to the buffers, if the gateway stores them.
   void CaptureStateChanges();
-  // Sends nothing if `changes` is empty, and otherwise clears it. A kData record must follow.
-  void SendStateChangesLocked(std::string& changes);
+  // Sends nothing if `changes` is empty. A kData record must follow.
+  void SendStateChangesLocked(std::string_view changes);
   // Sends an application gateway the ticket with which it can resume the claimed session.
   Result AnswerClaim(const pgwire::ResumptionClaim& claim);
   // Leaves the link, and gives the gateway the token with which it resumes the session.

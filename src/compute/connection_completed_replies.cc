@@ -29,8 +29,7 @@ void Connection::MarkRepliesComplete() {
     const io::InterruptionScope uninterruptible;
     sql::SessionUndo::Merge(early.undo, std::move(buffers.undo));
     unsent_bytes.append(replies);
-    early.state_changes.append(buffers.state_changes);
-    buffers.state_changes.clear();
+    if (const auto changes = std::move(buffers.state_changes)) early.state_changes.append(*changes);
   }
   early.copied_bytes = buffers.output.size();
   lock.lock();
@@ -50,7 +49,7 @@ bool Connection::TrySendCompletedRepliesLocked(OutputGate& held_replies) {
     return false;
   }
   output_credit_bytes_ -= static_cast<int32_t>(early.unsent_bytes.size());
-  SendStateChangesLocked(early.state_changes);
+  SendStateChangesLocked(std::exchange(early.state_changes, {}));
   link_->SendLocked({pgwire::RecordKind::kData, GetId(), 0, std::exchange(early.unsent_bytes, {})});
   early.gate = {};
   return true;
@@ -67,7 +66,8 @@ void Connection::EndCompletedReplies() {
   buffers.output.erase(0, early->copied_bytes - early->unsent_bytes.size());
   if (early->unsent_bytes.empty()) return;
   buffers.gate.AddRequirements(early->gate);
-  buffers.state_changes = std::move(early->state_changes);
+  if (!early->state_changes.empty())
+    buffers.state_changes = std::make_unique<std::string>(std::move(early->state_changes));
   const io::InterruptionScope uninterruptible;
   sql::SessionUndo::Merge(early->undo, std::move(buffers.undo));
   buffers.undo = std::move(early->undo);

@@ -10,16 +10,20 @@ namespace tusker::compute {
 
 void Connection::CaptureStateChanges() {
   if (!link_->StoresSessionState()) return;
-  std::string& changes = buffers_->state_changes;
-  if (IsClosed()) return pgwire::AppendStateChange(changes, pgwire::StateKind::kDiscard);
-  buffers_->gate.AddRequirements(GetSession().AppendStateChanges(link_->GetStateHolder(), changes),
-                                 /*needs_read_lease=*/false, /*has_commit=*/false);
+  std::unique_ptr<std::string>& stored_changes = buffers_->state_changes;
+  std::string new_changes;
+  std::string& changes = stored_changes != nullptr ? *stored_changes : new_changes;
+  if (IsClosed()) {
+    pgwire::AppendStateChange(changes, pgwire::StateKind::kDiscard);
+  } else {
+    buffers_->gate.AddRequirements(GetSession().AppendStateChanges(link_->GetStateHolder(), changes),
+                                   /*needs_read_lease=*/false, /*has_commit=*/false);
+  }
+  if (!new_changes.empty()) stored_changes = std::make_unique<std::string>(std::move(new_changes));
 }
 
-void Connection::SendStateChangesLocked(std::string& changes) {
-  if (changes.empty()) return;
-  link_->SendLocked({pgwire::RecordKind::kSessionState, GetId(), 0, changes});
-  changes.clear();
+void Connection::SendStateChangesLocked(std::string_view changes) {
+  if (!changes.empty()) link_->SendLocked({pgwire::RecordKind::kSessionState, GetId(), 0, changes});
 }
 
 Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request) {

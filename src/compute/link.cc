@@ -499,7 +499,8 @@ std::unique_ptr<ConnectionBuffers> Link::AcquireBuffersLocked() {
 }
 
 void Link::ChargeBuffersLocked(ConnectionBuffers& buffers) {
-  const size_t size_bytes = sizeof buffers + buffers.arrived.capacity() + buffers.state_changes.capacity() +
+  const size_t size_bytes = sizeof buffers + buffers.arrived.capacity() +
+                            (buffers.state_changes != nullptr ? buffers.state_changes->capacity() : 0) +
                             (buffers.large_input ? 0 : buffers.input.capacity()) +
                             (buffers.large_output ? 0 : buffers.output.capacity());
   AddChargeLocked(static_cast<int64_t>(size_bytes - std::exchange(buffers.charged_bytes, size_bytes)));
