@@ -54,6 +54,27 @@ compute runs the same request on an empty block, which gives the right replies i
 A link has at most 512 KiB of resumptions unanswered, at 2 KiB plus its state for each. Sessions with a request go first. Idle ones follow at once rather
 than at their next request, because their temporary tables are dropped after 30 s, and `pg_stat_activity`, connection limits and idle timeouts need them.
 
+## What the first version missed
+
+- A rename reserves the old name while a session that logged in under it is open. Only the saved sessions of a move carried that, so a crash freed the
+  name. The gateway now sends the name of the login.
+- Waiting 30 s for sessions kept the source's temporary tables in a clone. A database's first compute still drops them at once.
+
+## Results
+
+One 32-core machine, with load averages of 60 to 280 from other work, so no tail latency is usable.
+
+| Run | Result |
+| --- | --- |
+| 20,000 idle sessions with 20 prepared statements each, and a local restart | All resumed 0.50, 0.52, 0.66 and 0.77 s after the kill at 64 units, and after 1.02 s at 2 units. Polled every 50 ms. |
+| The gateways' state for them | 361 bytes a session, by `tusker_gateway_session_state_bytes`. That leaves out the new fixed fields of `Client`. |
+| `bench onsale --variant kill-compute --units 64 --rate 4000` with a standby, about 7,000 sessions at the kill, one run | No session closed. The longest gap in commits was 55 ms. 18 transactions got 40001, and 15 requests 08007. |
+| `--variant move`, 4,862 sessions, one run | A gap of 214 ms, of which 45 ms lay between the promotion and the end of the load. |
+
+Since that run, a move reopens the sessions with a request first, and the load reuses equal settings. Neither has been timed. The compute logs the length
+of each phase. Saving only the sessions that have no copy would remove most of the save and the load. It was not built: a move may close no session,
+while a resumption checks roles and passwords again, and needs a successor of this release.
+
 ## Tests
 
 `tests/session_simulation` joins the gateway's tracker and copy to the compute's protocol session, and crashes between any two messages, also during a
