@@ -31,6 +31,15 @@ The nodes' limits of 40 MiB/s for shared log and catching up remain as ceilings.
 
 ## Results
 
+One statement inserts 800 MB at 32 units of 512 MiB, while another session and a neighbor database commit single rows. Storage is on tmpfs, and the machine's load average is about 200.
+
+| Code | Slowest single-row commit | The large insert |
+| --- | --- | --- |
+| Without pacing | 5.4, 7.3 s | 19, 19 s |
+| With pacing | Under 50 ms twice, then 26 and 19 ms | 34, 37, 34, 26 s |
+
+The first two runs of each alternated. An earlier pair ran while another process probably exhausted the machine's memory: 25 s without pacing and 29 s with it, and plain reads stalled too.
+
 `onsale --variant bulk` at 10,000 transactions/s, 40 units and 768 MiB, with run files, on an overloaded development machine. One run each, and they are not
 comparable in detail: the first had a disk and a load average of 40, the second tmpfs and one of up to 137. The parts were not measured separately.
 
@@ -42,7 +51,20 @@ comparable in detail: the first had a disk and a load average of 40, the second 
 | `backfill` | 1,049 | 106 | 4.6 |
 | `delete` | 106 | **11,272** | 5.2 |
 
-During that `delete`, reads were as slow as writes, and no commit in its last 80 s took more than 74 ms. So its queue was not in the log.
+During that `delete`, reads were as slow as writes, and no commit in its last 80 s took more than 74 ms. So its queue was not in the log. The likely cause is the
+machine's load, but that is not shown: pacing also lengthens the statement's snapshot. On a quiet machine at 40,000 transactions/s, neither version ended within the 230 s that its run was given.
+
+## Independent updates
+
+`write-scaling --scale full --peak-seconds 6`, with run files on a quiet machine, gave 456,000, 569,000 and 686,000 rows/s at 16, 32 and 64 units (one run). In a profiled run at 64 units (530,000 rows/s):
+
+| Threads | Cores used | Cores in run queues | Top of the profile |
+| --- | --- | --- | --- |
+| 16 workers on 16 CPUs | 5.7 | 1.2 | Spinning 5%, looking up settings 5%, `Append` 3% |
+| Six storage nodes on 6 CPUs | 4.2 | 4.0 | Background threads: `ReadRecord` 21%, `CollectRecordsAfter` 15%, `IndexFrame` 12% |
+
+So contention in the compute is not the limit. Storage costs 7 to 8 us of CPU and 1.6 KB of writes for each row, which is up to 1.1 GB/s on the one disk. Parsing each record fewer times
+there is the next step. A hash table for the settings gained nothing measurable in a PL/pgSQL loop (2.6, 2.0 and 2.1 s of CPU against 2.4, 1.8 and 2.6), and was not kept.
 
 ## Slow commits
 
