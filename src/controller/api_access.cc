@@ -150,9 +150,9 @@ Api::Result Api::CreateToken(const Call& call) {
                            io::EventLoop::GetCurrent()->GetClock().GetWallTimeUs()};
   if (call.body.contains("database") && record.database_pattern.empty())
     return absl::InvalidArgumentError("database is empty; omit it for a token that covers the whole cluster");
-  // The receipt comes first, so that every attempt derives the same secret from its salt.
-  if (!call.is_applied) TUSKER_RETURN_IF_ERROR(store_.PutReceipt(call.receipt));
-  TUSKER_ASSIGN_OR_RETURN(const std::string token, tokens_.CreateToken(record, call.password));
+  TUSKER_ASSIGN_OR_RETURN(const std::string token,
+                          call.is_applied ? tokens_.GetCreatedToken(record.name, call.password)
+                                          : tokens_.CreateToken(record, call.password, call.receipt));
   return json{{"token", token}};
 }
 
@@ -169,8 +169,7 @@ Api::Result Api::ListTokens(const Call& /*call*/) {
 }
 
 Api::Result Api::RevokeToken(const Call& call) {
-  TUSKER_RETURN_IF_ERROR(tokens_.RevokeToken(call.arguments[0]));
-  return MakeEmptyReply(store_.PutReceipt(call.receipt));
+  return MakeEmptyReply(tokens_.RevokeToken(call.arguments[0], call.receipt));
 }
 
 }  // namespace tusker::controller

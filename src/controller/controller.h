@@ -84,7 +84,7 @@ class Controller {
   StorageRebalancer storage_rebalancer_;
   Seeder seeder_;
   ArchiveManager archives_;
-  TokenStore tokens_{etcd_, election_};
+  TokenStore tokens_{etcd_, store_};
   AuditLog audit_log_{etcd_, election_, options_.audit_entry_count};
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;

@@ -133,6 +133,14 @@ absl::Status StateStore::Write(const std::vector<EtcdClient::Change>& record_cha
                             (status.ok() ? "the controller stopped leading" : GetStatusMessage(status)));
 }
 
+absl::Status StateStore::WriteUncachedKey(const EtcdClient::Change& change, int64_t revision,
+                                          const Receipt& receipt) {
+  key_revisions_[change.key] = revision;
+  absl::Status status = Write({change}, receipt);
+  key_revisions_.erase(change.key);
+  return status;
+}
+
 const DatabaseRecord* StateStore::FindDatabase(control::DatabaseId id) const {
   return FindValue(databases_, id);
 }

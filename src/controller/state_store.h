@@ -66,6 +66,9 @@ class StateStore {
   absl::Status DeleteNode(const std::string& name, const Receipt& receipt);
   // Reads etcd, which keeps a receipt for at least an hour.
   absl::StatusOr<std::optional<Receipt>> FindReceipt(const std::string& key_hash);
+  // Changes a key that has no copy here, in one transaction with `receipt`. `revision` is the key's, or zero
+  // if it is absent. The caller excludes concurrent changes of the key, since a conflict ends the leadership.
+  absl::Status WriteUncachedKey(const EtcdClient::Change& change, int64_t revision, const Receipt& receipt);
   // For a request that changes no record here.
   absl::Status PutReceipt(const Receipt& receipt) {
     return receipt.key_hash.empty() ? absl::OkStatus() : Write({}, receipt);

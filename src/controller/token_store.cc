@@ -6,6 +6,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "common/crypto.h"
 #include "common/status.h"
@@ -39,6 +40,10 @@ absl::Status MakeRetryable(const absl::Status& status) {
   return absl::UnavailableError("cannot access the tokens in etcd: " + GetStatusMessage(status));
 }
 
+std::string FormatToken(const std::string& name, const std::string& secret) {
+  return fmt::format("{}.{}.{}", kTokenPrefix, name, secret);
+}
+
 }  // namespace
 
 bool TokenRecord::CoversDatabase(const std::string& database_name) const {
@@ -46,7 +51,8 @@ bool TokenRecord::CoversDatabase(const std::string& database_name) const {
                                       fnmatch(database_pattern.c_str(), database_name.c_str(), 0) == 0);
 }
 
-absl::StatusOr<std::string> TokenStore::CreateToken(TokenRecord record, const std::string& secret) {
+absl::StatusOr<std::string> TokenStore::CreateToken(TokenRecord record, const std::string& secret,
+                                                    const Receipt& receipt) {
   if (!IsValidName(record.name)) {
     return absl::InvalidArgumentError(
         fmt::format("a token's name has 1 to {} letters, digits, underscores and hyphens, and is not \"{}\"",
@@ -56,22 +62,25 @@ absl::StatusOr<std::string> TokenStore::CreateToken(TokenRecord record, const st
       !std::ranges::all_of(record.database_pattern, absl::ascii_isgraph))
     return absl::InvalidArgumentError(fmt::format(
         "database must be a glob of at most {} ASCII characters without spaces", kMaxPatternBytes));
+  const std::lock_guard lock(change_mutex_);
   TUSKER_ASSIGN_OR_RETURN(const std::vector<TokenRecord> records, ListTokens());
-  const std::string token = fmt::format("{}.{}.{}", kTokenPrefix, record.name, secret);
-  record.token_hash = ComputeSha256(token);
-  if (const auto stored = std::ranges::find(records, record.name, &TokenRecord::name);
-      stored != records.end()) {
-    if (stored->token_hash == record.token_hash && stored->scope == record.scope &&
-        stored->database_pattern == record.database_pattern)
-      return token;
+  if (std::ranges::count(records, record.name, &TokenRecord::name) > 0)
     return absl::AlreadyExistsError(fmt::format("token \"{}\" already exists", record.name));
-  }
   if (records.size() >= kMaxTokenCount)
     return absl::ResourceExhaustedError(fmt::format("a cluster has at most {} tokens", kMaxTokenCount));
-  const std::string key = kKeyPrefix + record.name;
-  TUSKER_RETURN_IF_ERROR(MakeRetryable(
-      etcd_.ApplyIfUnchanged({election_.GetGuard(), {key, 0}}, {{key, control::EncodeState(record)}})
-          .status()));
+  std::string token = FormatToken(record.name, secret);
+  record.token_hash = ComputeSha256(token);
+  TUSKER_RETURN_IF_ERROR(
+      store_.WriteUncachedKey({kKeyPrefix + record.name, control::EncodeState(record)}, 0, receipt));
+  return token;
+}
+
+absl::StatusOr<std::string> TokenStore::GetCreatedToken(const std::string& name, const std::string& secret) {
+  std::string token = FormatToken(name, secret);
+  const absl::Status status = AuthenticateToken(token).status();
+  if (absl::IsUnauthenticated(status))
+    return absl::FailedPreconditionError(fmt::format("token \"{}\" was revoked after this request", name));
+  TUSKER_RETURN_IF_ERROR(status);
   return token;
 }
 
@@ -85,26 +94,27 @@ absl::StatusOr<std::vector<TokenRecord>> TokenStore::ListTokens() {
   return records;
 }
 
-absl::StatusOr<TokenRecord> TokenStore::ReadToken(const std::string& name) {
+absl::StatusOr<EtcdClient::Entry> TokenStore::ReadEntry(const std::string& name) {
   if (IsValidName(name)) {
     const auto entries = etcd_.ReadRange(kKeyPrefix + name, "");
     TUSKER_RETURN_IF_ERROR(MakeRetryable(entries.status()));
-    if (!entries->empty()) return DecodeToken(entries->front());
+    if (!entries->empty()) return entries->front();
   }
   // Without the name, for which a user may have given the token.
   return absl::NotFoundError("no token has that name");
 }
 
-absl::Status TokenStore::RevokeToken(const std::string& name) {
-  TUSKER_RETURN_IF_ERROR(ReadToken(name).status());
-  return MakeRetryable(
-      etcd_.ApplyIfUnchanged({election_.GetGuard()}, {{kKeyPrefix + name, std::nullopt}}).status());
+absl::Status TokenStore::RevokeToken(const std::string& name, const Receipt& receipt) {
+  const std::lock_guard lock(change_mutex_);
+  TUSKER_ASSIGN_OR_RETURN(const EtcdClient::Entry entry, ReadEntry(name));
+  return store_.WriteUncachedKey({entry.key, std::nullopt}, entry.revision, receipt);
 }
 
 absl::StatusOr<TokenRecord> TokenStore::AuthenticateToken(const std::string& token) {
   const std::vector<std::string> parts = absl::StrSplit(token, absl::MaxSplits('.', 2));
   if (parts.size() == 3 && parts[0] == kTokenPrefix) {
-    absl::StatusOr<TokenRecord> record = ReadToken(parts[1]);
+    const absl::StatusOr<EtcdClient::Entry> entry = ReadEntry(parts[1]);
+    absl::StatusOr<TokenRecord> record = entry.ok() ? DecodeToken(*entry) : entry.status();
     if (record.ok() ? AreSecretsEqual(record->token_hash, ComputeSha256(token))
                     : !absl::IsNotFound(record.status()))
       return record;

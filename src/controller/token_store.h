@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "common/codec.h"
-#include "controller/election.h"
+#include "controller/state_store.h"
+#include "io/sync.h"
 
 namespace tusker::controller {
 
@@ -32,19 +33,23 @@ struct TokenRecord {
 // Every method reads or writes etcd, so a revocation applies to the next request on any controller.
 class TokenStore {
  public:
-  TokenStore(EtcdClient& etcd, const Election& election) : etcd_(etcd), election_(election) {}
+  TokenStore(EtcdClient& etcd, StateStore& store) : etcd_(etcd), store_(store) {}
 
-  // Returns the token. Succeeds again for the same name and `secret`.
-  absl::StatusOr<std::string> CreateToken(TokenRecord record, const std::string& secret);
+  // Returns the token. This and RevokeToken store `receipt` in the transaction of their change.
+  absl::StatusOr<std::string> CreateToken(TokenRecord record, const std::string& secret,
+                                          const Receipt& receipt);
+  // The result of an earlier CreateToken. Fails if that token has been revoked.
+  absl::StatusOr<std::string> GetCreatedToken(const std::string& name, const std::string& secret);
   absl::StatusOr<std::vector<TokenRecord>> ListTokens();
-  absl::Status RevokeToken(const std::string& name);
+  absl::Status RevokeToken(const std::string& name, const Receipt& receipt);
   absl::StatusOr<TokenRecord> AuthenticateToken(const std::string& token);
 
  private:
-  absl::StatusOr<TokenRecord> ReadToken(const std::string& name);
+  absl::StatusOr<EtcdClient::Entry> ReadEntry(const std::string& name);
 
   EtcdClient& etcd_;
-  const Election& election_;
+  StateStore& store_;
+  io::FiberMutex change_mutex_;
 };
 
 }  // namespace tusker::controller

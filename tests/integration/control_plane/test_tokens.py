@@ -1,4 +1,7 @@
 """Scoped tokens and the audit log."""
+import contextlib
+import hashlib
+import http.client
 import json
 import subprocess
 
@@ -87,3 +90,33 @@ def test_audit_log_keeps_latest_entries_across_controller_restart(start_cluster)
             cluster.run("node", "start", "controller-1")
     entries = cluster.run_json("audit")["entries"]
     assert [entry["parameters"]["max_units"] for entry in entries] == [5, 6, 7, 8]
+
+
+def test_repeated_request_does_not_undo_later_token_change(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    address = cluster.get_node("controller-1")["address"]
+    root_token = (cluster.data_directory / "token").read_text().strip()
+
+    def send_request(method, path, key, body=None):
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+            connection.request(method, path, json.dumps(body),
+                               {"Authorization": f"Bearer {root_token}", "Idempotency-Key": key})
+            response = connection.getresponse()
+            return response.status, json.load(response)
+
+    def request_token(key):
+        return send_request("POST", "/v1/tokens", key, {"name": "deploy", "scope": "admin"})
+
+    status, reply = request_token("first")
+    assert status == 200 and request_token("first") == (200, reply)
+    assert request_token("refused")[0] == 409
+    receipt_path = "/v1/receipts/" + hashlib.sha256(b"refused").hexdigest()
+    assert send_request("DELETE", "/v1/tokens/deploy", "revocation")[0] == 200
+    assert request_token("first") == (409, {"error": 'token "deploy" was revoked after this request'})
+    assert "missing or wrong" in run_with_token(cluster, reply["token"], "db", "list").stderr
+    assert send_request("GET", receipt_path, "") == (200, {"is_applied": False})
+
+    successor = create_token(cluster, "deploy", "--scope", "admin")
+    assert request_token("first")[0] == 409
+    assert send_request("DELETE", "/v1/tokens/deploy", "revocation")[0] == 200
+    assert run_with_token(cluster, successor, "db", "list").returncode == 0
