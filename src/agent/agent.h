@@ -47,6 +47,8 @@ class Agent {
   // Before the process exits. The computes may end too, and their counters with them.
   absl::Status SaveUsage() { return usage_ ? usage_->SaveTotals() : absl::OkStatus(); }
   std::vector<service::Sample> CollectMetrics();
+  // Fails if this host cannot run one of its databases, or no controller answers its heartbeats.
+  absl::Status CheckHealth() const;
 
  private:
   struct Compute {

@@ -26,6 +26,7 @@ constexpr int64_t kLoadTimeoutNs = 3 * kSecond;
 constexpr int kMaxStartAttemptCount = 3;
 // For writing one small file. A disk that hangs returns no error.
 constexpr int64_t kWriteTimeoutNs = 5 * kSecond;
+constexpr int64_t kControllerTimeoutNs = 5 * kSecond;
 constexpr char kHungDiskMessage[] = "its host's disk does not complete writes";
 
 }  // namespace
@@ -183,6 +184,17 @@ std::vector<control::ComputeFault> Agent::ListFaults() const {
       faults.push_back({id, pending.assignment->generation, Kind::kCannotRun, error});
   }
   return faults;
+}
+
+absl::Status Agent::CheckHealth() const {
+  for (const control::ComputeFault& fault : ListFaults()) {
+    if (fault.kind == Kind::kCannotRun)
+      return absl::UnavailableError(fmt::format("database {:016x}: {}", fault.database_id, fault.message));
+  }
+  const std::optional<int64_t> confirmed_time_ns = controller_->GetConfirmedTimeNs();
+  if (!confirmed_time_ns || io::GetMonotonicNs() - *confirmed_time_ns > kControllerTimeoutNs)
+    return absl::UnavailableError("no controller answers this agent's heartbeats");
+  return absl::OkStatus();
 }
 
 std::string Agent::DescribeWait(control::DatabaseId id) {

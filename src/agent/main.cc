@@ -93,6 +93,7 @@ int main(int argument_count, char** arguments) {
   std::vector<std::unique_ptr<agent::SupervisedProcess>> gateways;
   for (const std::string& directory : gateway_directories)
     gateways.push_back(agent::SuperviseGateway(loop, launcher, directory));
+  metrics_options.check_health = [&] { return agent.CheckHealth(); };
   std::unique_ptr<io::Listener> metrics;
   loop.SpawnFiber([&] {
     service::ExitOnError(agent.Start());

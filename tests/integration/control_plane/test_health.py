@@ -49,9 +49,14 @@ def test_nodes_report_counters_certificates_drains_and_health(start_cluster):
         assert get_health_status(gateway) == 200
         cluster.signal_node(gateway["name"], signal.SIGUSR1)
         wait_until(lambda: get_health_status(gateway) == 503)
+    agent = cluster.get_node("agent-1")
+    wait_until(lambda: get_health_status(agent) == 200)
     for member in cluster.get_nodes("etcd"):
         cluster.run("node", "stop", member["name"])
     assert get_health_status(leader) == 503
+    for name in "controller-1", "controller-2":
+        cluster.run("node", "stop", name)
+    wait_until(lambda: get_health_status(agent) == 503)
 
 
 def test_saved_url_survives_interrupted_password_change_and_rename(start_cluster):
