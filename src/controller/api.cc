@@ -85,6 +85,12 @@ service::HttpResponse Api::HandleRequest(const service::HttpRequest& request) {
   } catch (const std::invalid_argument& error) {
     result = absl::InvalidArgumentError(error.what());
   }
+  if (absl::IsNotFound(result.status()) && call.route.find(" /v1/databases/*") != std::string::npos) {
+    const std::string name = call.arguments[0].substr(0, call.arguments[0].find('.'));
+    if (const absl::Status status = auditor_.CheckNoRecordIsMissing(name);
+        !status.ok() && store_.FindLiveDatabase(name) == nullptr)
+      result = status;
+  }
   // With a key, a request whose outcome is unknown can be repeated.
   if (absl::IsUnknown(result.status()) && !request.idempotency_key.empty())
     result = absl::UnavailableError(GetStatusMessage(result.status()));

@@ -48,6 +48,19 @@ void Auditor::AuditIfDue() {
   if (!request.volume_ids.empty()) Audit(request, {});
 }
 
+absl::Status Auditor::CheckNoRecordIsMissing(const std::string& database_name) const {
+  const auto [begin, end] = newer_versions_.equal_range(database_name);
+  const bool awaits_adoption = std::any_of(begin, end, [&](const auto& entry) {
+    const auto& [id, version] = entry.second;
+    return fleet_.GetStoredVersion(id) < version;
+  });
+  if (!awaits_adoption && nodes_.ListNodesOfRetainedDatabases().empty()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("etcd has no current record of database \"{}\", and its records are still being restored "
+                  "from the storage nodes",
+                  database_name));
+}
+
 std::set<uint64_t> Auditor::ListBootIds() const {
   std::set<uint64_t> boot_ids;
   for (const auto& [name, node] : store_.GetNodes()) {
@@ -148,16 +161,23 @@ Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& requ
 
 void Auditor::AdoptNewerRecords(const Inventory& inventory) {
   std::vector<const Copy*> sources;
+  newer_versions_.clear();
   for (const auto& [id, copies] : inventory.volumes) {
     const Copy& newest =
         *std::max_element(copies.begin(), copies.end(), [](const Copy& left, const Copy& right) {
           return left.status.catalog_entry.version < right.status.catalog_entry.version;
         });
+    const uint64_t version = newest.status.catalog_entry.version;
+    if (version <= fleet_.GetStoredVersion(id)) continue;
     // Fewer copies could not be opened. They are those of nodes that were replaced before a purge.
     const bool is_known_or_openable =
         store_.FindDatabase(id) != nullptr || copies.size() >= storage::kReadQuorum;
-    if (is_known_or_openable && newest.status.catalog_entry.version > fleet_.GetStoredVersion(id))
-      sources.push_back(&newest);
+    if (is_known_or_openable) sources.push_back(&newest);
+    const size_t silent_count = std::ranges::count_if(
+        newest.status.members,
+        [&](const storage::Member& member) { return !inventory.answering_names.contains(member.name); });
+    if (is_known_or_openable || copies.size() + silent_count >= storage::kReadQuorum)
+      newer_versions_.emplace(newest.status.database_name, std::pair(id, version));
   }
 
   // The entries are read again, so a volume that this leader has purged since the inventory stays purged.

@@ -27,6 +27,8 @@ class Auditor {
   void WaitForInventory(const std::vector<storage::Member>& storage_nodes = {});
   // Parks. Called periodically.
   void AuditIfDue();
+  // Fails with kUnavailable while a restored etcd may still lack the record of a database of this name.
+  absl::Status CheckNoRecordIsMissing(const std::string& database_name) const;
 
  private:
   struct Copy {
@@ -70,6 +72,8 @@ class Auditor {
   std::set<uint64_t> inventory_boot_ids_;
   // Of all complete inventories in inventory_term_. A node that was added to etcd since is not among them.
   std::set<std::string> polled_names_;
+  // By database name: the id and version of each record in the last inventory that was newer than etcd's.
+  std::multimap<std::string, std::pair<control::DatabaseId, uint64_t>> newer_versions_;
 };
 
 }  // namespace tusker::controller

@@ -2,9 +2,11 @@
 
 import contextlib
 import subprocess
+import urllib.error
 
 import pytest
 from control_plane_support import (
+    call_api,
     create_with_row,
     list_databases,
     query_value,
@@ -204,3 +206,22 @@ def test_replaced_nodes_do_not_bring_a_purged_database_back(start_cluster):
     nodes = cluster.get_nodes("storage")
     wait_until(lambda: not any(read_metric(node, "tusker_storage_volumes") for node in nodes))
     assert cluster.run_json("db", "list")["databases"] == []
+
+
+def test_restored_database_is_not_reported_missing_before_its_record_is_adopted(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    insert_and_archive(cluster, create_with_row(cluster, "source"), 2)
+    save_snapshot(cluster)
+    cluster.run("db", "restore", "source", "--at", "latest", "--in-place")
+    restored_id = cluster.get_database_status("source")["id"]
+    # Two copies supply the record of the replaced database, but too few remain for that of the restored one.
+    storage_names = [f"storage-{number}" for number in range(1, 5)]
+    stop_nodes(cluster, "agent-1", *storage_names)
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: "source" in list_databases(cluster, "dropped"))
+    for name, expected_status in ("source", 503), ("unknown", 404):
+        with pytest.raises(urllib.error.HTTPError) as error:
+            call_api(cluster, "GET", f"/v1/databases/{name}")
+        assert error.value.code == expected_status
+    start_nodes(cluster, "agent-1", *storage_names)
+    assert cluster.get_database_status("source")["id"] == restored_id
