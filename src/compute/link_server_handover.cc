@@ -29,12 +29,14 @@ constexpr int64_t kLockHolderTimeoutNs = 3 * kSecond;
 // argument.
 constexpr int64_t kLoadPoolBytes = memory::Accountant::kMinBufferPoolBytes / 2;
 constexpr int64_t kLoadBytesPerRecordByte = 4;
+constexpr size_t kMaxSavedStatisticsBytes = 64 * kKiB;
 
 // The first record of the saved sessions.
 struct FileHeader {
   int units = 0;
   std::vector<control::FormerLogins> logins;
-  TUSKER_FIELDS(units, logins)
+  std::vector<sql::StatementStatistics::Entry> statement_statistics;
+  TUSKER_FIELDS(units, logins, statement_statistics)
 };
 
 // The memory that a successor will need too.
@@ -114,7 +116,10 @@ class LinkServer::Participant final : public HandoverParticipant {
     const int64_t save_start_ns = io::GetMonotonicNs();
     absl::Status fit;
     TUSKER_RETURN_IF_ERROR(CatchWriteError([&] {
-      file_->Append(Encode(FileHeader{get_units_(), server_.login_names_.Save()}));
+      server_.database_.GetEngine().ReturnUnusedSequenceValues();
+      file_->Append(Encode(
+          FileHeader{get_units_(), server_.login_names_.Save(),
+                     server_.database_.GetStatementStatistics().SaveEntries(kMaxSavedStatisticsBytes)}));
       fit = server_.CheckSessionsFit(server_.detached_sessions_->Save(*file_));
       if (fit.ok()) file_->Finish(server_.options_.database_id);
     }));
@@ -237,6 +242,7 @@ void LinkServer::LoadSessions(absl::FunctionRef<void(int units)> reserve_units) 
   }
   detached_sessions_->Load(file);
   login_names_.Load(std::move(header.logins));
+  database_.GetStatementStatistics().LoadEntries(std::move(header.statement_statistics));
   if (const size_t session_count = detached_sessions_->GetCount(); session_count > 0)
     LogInfo("loaded {} sessions of the previous compute", session_count);
 }

@@ -145,3 +145,18 @@ def test_idle_neighbor_moves_off_a_short_host(start_cluster):
         assert idle.execute("SELECT pg_advisory_unlock(7), units FROM tusker_status").fetchone() == (True, 10)
     hosts = {name: database["host"] for name, database in list_databases(cluster).items()}
     assert hosts == {"busy": "agent-1", "idle": "agent-2"}
+
+
+def test_sequences_and_heaviest_statement_statistics_survive(two_hosts):
+    with psycopg.connect(two_hosts.create_database("a"), autocommit=True) as connection:
+        connection.execute("CREATE EXTENSION pg_stat_statements; CREATE TABLE invoice (id serial)")
+        for _ in range(5):
+            connection.execute("INSERT INTO invoice SELECT nextval('invoice_id_seq') FROM pg_sleep(0.1)")
+        for index in range(200):
+            connection.execute(f"SELECT /* {'x' * 900} */ 1 AS column_{index}")
+        move_database(two_hosts, "a")
+        *counters, entry_count = connection.execute(
+            "SELECT nextval('invoice_id_seq'), sum(calls) FILTER (WHERE query LIKE 'INSERT%'), count(*)"
+            " FROM pg_stat_statements").fetchone()
+        assert counters == [6, 5]
+        assert 50 < entry_count < 100

@@ -67,7 +67,7 @@ std::string NormalizeText(std::string_view text) {
 void StatementStatistics::Record(std::string_view text, int64_t duration_us, int64_t row_count) {
   text = ClipToBytes(text, kMaxHashedBytes);
   const uint64_t query_id = ComputeQueryId(text);
-  Shard& shard = shards_[(query_id >> 32) % shards_.size()];
+  Shard& shard = GetShard(query_id);
   const std::lock_guard lock(shard.lock);
   const auto known = shard.entries.find(query_id);
   Entry& entry = known != shard.entries.end() ? known->second : AddEntry(shard, query_id, text);
@@ -109,6 +109,39 @@ std::vector<StatementStatistics::Entry> StatementStatistics::ListEntries() {
     for (const auto& [query_id, entry] : shard.entries) entries.push_back(entry);
   }
   return entries;
+}
+
+std::vector<StatementStatistics::Entry> StatementStatistics::SaveEntries(size_t max_bytes) {
+  // Only the chosen entries are copied, because a database is often moved for lack of memory.
+  std::vector<std::pair<int64_t, uint64_t>> ranking;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.lock);
+    for (const auto& [query_id, entry] : shard.entries) ranking.emplace_back(entry.total_us, query_id);
+  }
+  std::ranges::sort(ranking, std::greater());
+  std::vector<Entry> entries;
+  size_t encoded_bytes = 0;
+  for (const auto& [total_us, query_id] : ranking) {
+    Shard& shard = GetShard(query_id);
+    const std::lock_guard lock(shard.lock);
+    const auto position = shard.entries.find(query_id);
+    if (position == shard.entries.end()) continue;
+    encoded_bytes += Encode(position->second).size();
+    if (encoded_bytes > max_bytes) break;
+    entries.push_back(position->second);
+  }
+  return entries;
+}
+
+void StatementStatistics::LoadEntries(std::vector<Entry> entries) {
+  for (Entry& entry : entries) {
+    const uint64_t query_id = entry.query_id;
+    Shard& shard = GetShard(query_id);
+    const std::lock_guard lock(shard.lock);
+    if (shard.entries.size() == kMaxShardEntryCount || shard.entries.contains(query_id)) continue;
+    ChargeEntry(entry, /*is_added=*/true);
+    shard.entries[query_id] = std::move(entry);
+  }
 }
 
 void StatementStatistics::Reset() {

@@ -1,4 +1,4 @@
-// The counters of pg_stat_statements. They are in memory, so a restart or a move resets them.
+// The counters of pg_stat_statements. They are in memory, so a restart resets them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/codec.h"
 #include "common/spin_lock.h"
 #include "memory/accountant.h"
 
@@ -34,6 +35,8 @@ class StatementStatistics {
     // The total time of the entries that it displaced. Without it, new statements would only displace each
     // other.
     int64_t inherited_us = 0;
+    TUSKER_FIELDS(query_id, text, call_count, row_count, total_us, min_us, max_us, sum_of_squares,
+                  inherited_us)
   };
 
   explicit StatementStatistics(memory::Accountant& accountant)
@@ -42,6 +45,10 @@ class StatementStatistics {
   // Never parks.
   void Record(std::string_view text, int64_t duration_us, int64_t row_count);
   std::vector<Entry> ListEntries();
+  // For a handover: the entries with the most total time whose encodings fit in `max_bytes`.
+  std::vector<Entry> SaveEntries(size_t max_bytes);
+  // Skips an entry if its statement is known or its shard is full.
+  void LoadEntries(std::vector<Entry> entries);
   void Reset();
 
  private:
@@ -50,6 +57,7 @@ class StatementStatistics {
     absl::flat_hash_map<uint64_t, Entry> entries;  // Guarded by lock.
   };
 
+  Shard& GetShard(uint64_t query_id) { return shards_[(query_id >> 32) % shards_.size()]; }
   // Requires the shard's lock.
   Entry& AddEntry(Shard& shard, uint64_t query_id, std::string_view text);
   void ChargeEntry(const Entry& entry, bool is_added);
