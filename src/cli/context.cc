@@ -34,6 +34,19 @@ std::string FormatField(const std::string& name, const json& object) {
     }
     return text;
   }
+  if (name == "slices") {
+    std::string text = fmt::format("{}, {} slices on {} nodes, at least {} copies of each",
+                                   FormatField("state", value), FormatField("slice_count", value),
+                                   FormatField("node_count", value), FormatField("min_copy_count", value));
+    if (value.at("remaining_bytes") != 0)
+      text += fmt::format(", {} to copy", FormatField("remaining_bytes", value));
+    if (!value.at("remaining_seconds").is_null()) {
+      text += fmt::format(" at {}/s, {} s left",
+                          FormatField("copied_bytes", {{"copied_bytes", value.at("bytes_per_second")}}),
+                          value.at("remaining_seconds").dump());
+    }
+    return text;
+  }
   if (name == "replicas") {
     std::string text;
     for (const json& replica : value)

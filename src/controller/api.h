@@ -12,6 +12,7 @@
 #include "controller/mover.h"
 #include "controller/seeder.h"
 #include "controller/token_store.h"
+#include "controller/slice_manager.h"
 #include "service/http.h"
 
 namespace tusker::controller {
@@ -25,6 +26,7 @@ class Api {
     Mover& mover;
     Auditor& auditor;
     Membership& membership;
+    SliceManager& slices;
     UsageLedger& usage;
     Seeder& seeder;
     ArchiveManager& archives;
@@ -47,6 +49,7 @@ class Api {
         mover_(components.mover),
         auditor_(components.auditor),
         membership_(components.membership),
+        slices_(components.slices),
         usage_(components.usage),
         seeder_(components.seeder),
         archives_(components.archives),
@@ -122,6 +125,7 @@ class Api {
   Mover& mover_;
   Auditor& auditor_;
   Membership& membership_;
+  SliceManager& slices_;
   UsageLedger& usage_;
   Seeder& seeder_;
   ArchiveManager& archives_;

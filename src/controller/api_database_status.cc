@@ -151,6 +151,8 @@ Api::Result Api::GetDatabase(const Call& call) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
   json description = DescribeDatabase(record, true);
   description["copies"] = DescribeCopies(nodes_, record.assignment);
+  if (json slices = slices_.DescribeSlices(record.assignment.database_id); !slices.is_null())
+    description["slices"] = std::move(slices);
   return description;
 }
 

@@ -27,7 +27,9 @@ Api::Result Api::ListNodes(const Call& call) {
   constexpr const char* kRoleNames[] = {"storage", "agent", "gateway", "controller"};
   std::map<std::string, int> database_counts;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    for (const std::string& name : record.ListUsedNodeNames()) ++database_counts[name];
+    std::set<std::string> names = record.ListUsedNodeNames();
+    names.merge(slices_.ListHolderNames(id));
+    for (const std::string& name : names) ++database_counts[name];
     // A drain is not over while the move may yet be called off.
     const NodeRecord* const source = store_.FindNode(record.move_source_host);
     if (source != nullptr && source->is_draining && nodes_.IsUp(source->name) &&
@@ -128,12 +130,13 @@ Api::Result Api::DrainNode(const Call& call) {
 Api::Result Api::RemoveNode(const Call& call) {
   const std::string& name = call.arguments[0];
   if (store_.FindNode(name) == nullptr) return MakeUnknownNodeError(name);
+  TUSKER_RETURN_IF_ERROR(slices_.CheckRemoval(name));
   return MakeEmptyReply(nodes_.RemoveNode(name, call.receipt));
 }
 
 Api::Result Api::CheckErasure(const Call& call) {
-  TUSKER_ASSIGN_OR_RETURN(const std::string waiting_for,
-                          FindErasureObstacle(store_, nodes_, call.arguments[0]));
+  TUSKER_ASSIGN_OR_RETURN(std::string waiting_for, FindErasureObstacle(store_, nodes_, call.arguments[0]));
+  if (waiting_for.empty()) waiting_for = slices_.FindErasureObstacle(call.arguments[0]);
   return waiting_for.empty() ? json::object() : json{{"waiting_for", waiting_for}};
 }
 

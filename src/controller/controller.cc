@@ -43,9 +43,8 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
                           options_.rebalance_delay_ns),
       seeder_(store_, nodes_, fleet_, options_.archive),
       archives_(environment, store_, nodes_, options_.archive),
-      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, usage_, seeder_, archives_,
-            etcd_.GetMembers(), tokens_, audit_log_},
-           credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,
+      api_({store_, nodes_, fleet_, mover_, auditor_, membership_, slices_, usage_, seeder_, archives_,
+            etcd_.GetMembers(), tokens_, audit_log_}, credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,
            environment.random) {}
 
 absl::Status Controller::Start() {
@@ -74,6 +73,10 @@ absl::Status Controller::Start() {
   });
   RunWhileLeading(500 * kMillisecond, [this] { standbys_.PlaceStandbys(); });
   RunWhileLeading(1 * kSecond, [this] { storage_rebalancer_.StartMoves(); });
+  RunWhileLeading(1 * kSecond, [this] {
+    auditor_.WaitForInventory();
+    slices_.AdvanceVolumes();
+  });
   RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
   // These three act on unaudited records too, so the inventory must first replace those of an old backup.
   RunWhileLeading(100 * kMillisecond, [this] {
@@ -181,6 +184,7 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
   archives_.AddSamples(samples);
   if (!store_.IsLeader()) return samples;
   samples.push_back({"tusker_controller_databases", static_cast<double>(store_.GetDatabases().size())});
+  slices_.AddSamples(samples);
   double changing_count = 0;
   double degraded_count = 0;
   double missing_standby_count = 0;

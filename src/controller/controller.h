@@ -9,6 +9,7 @@
 #include "controller/failover.h"
 #include "controller/rebalancer.h"
 #include "controller/reconciler.h"
+#include "controller/slice_manager.h"
 #include "controller/standby_manager.h"
 #include "controller/storage_rebalancer.h"
 #include "controller/usage_estimator.h"
@@ -36,6 +37,7 @@ struct ControllerOptions {
   // and storage nodes share, with room for a week of log. Set it wherever the data matters. See
   // journal/archive.md.
   storage::ArchiveLocation archive;
+  SliceOptions slices;
   int64_t replace_delay_ns = 600 * kSecond;
   int64_t rebalance_delay_ns = 60 * kSecond;
   int64_t inventory_interval_ns = 60 * kSecond;
@@ -76,6 +78,7 @@ class Controller {
   Fleet fleet_;
   Mover mover_;
   Membership membership_;
+  SliceManager slices_{store_, nodes_, storage_loads_, membership_, options_.slices};
   Auditor auditor_;
   Failover failover_;
   Reconciler reconciler_;

@@ -25,6 +25,7 @@ int main(int argument_count, char** arguments) {
   int64_t replace_delay_seconds = options.replace_delay_ns / kSecond;
   int64_t rebalance_delay_seconds = options.rebalance_delay_ns / kSecond;
   int64_t inventory_seconds = options.inventory_interval_ns / kSecond;
+  int64_t slice_above_mib = options.slices.min_volume_bytes / kMiB;
   CLI::App app(
       "Serves the HTTP API, places databases, and repairs the fleet. Its state is in etcd. SIGHUP reloads "
       "the token and the certificates.");
@@ -70,6 +71,12 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 1800));
   app.add_option("--audit-entries", options.audit_entry_count, "How many entries of the audit log etcd keeps")
       ->check(CLI::Range(1, 200000));
+  app.add_option("--slice-above-mib", slice_above_mib,
+                 "Experimental, and cannot be undone: databases of this size spread over all storage nodes; "
+                 "with 0, none does")
+      ->check(CLI::Range(0, 1 << 30));
+  app.add_option("--slice-count", options.slices.slice_count, "For databases that are sliced from now on")
+      ->check(CLI::Range(2, int{storage::kMaxSliceCount}));
   app.add_option("--usage-retention-days", options.usage_retention_days, "How long the hourly usage is kept")
       ->check(CLI::Range(1, 400));
   archive::AddLocationFlags(app, options.archive);
@@ -87,6 +94,7 @@ int main(int argument_count, char** arguments) {
   options.rebalance_delay_ns = rebalance_delay_seconds * kSecond;
   options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
   options.inventory_interval_ns = inventory_seconds * kSecond;
+  options.slices.min_volume_bytes = slice_above_mib * kMiB;
   const auto load_credentials = [&]() -> absl::StatusOr<controller::Credentials> {
     controller::Credentials credentials;
     TUSKER_ASSIGN_OR_RETURN(credentials.api_token, service::ReadSecretFile(token_path));

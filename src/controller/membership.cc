@@ -192,10 +192,17 @@ bool Membership::AreCopiesTrusted(control::DatabaseId id, const std::vector<stor
   });
 }
 
+void Membership::SetSlicesChanging(control::DatabaseId id, bool is_changing) {
+  slice_change_ids_.erase(id);
+  if (is_changing) slice_change_ids_.insert(id);
+}
+
 bool Membership::MustOpenVolume(const DatabaseRecord& record) const {
   if (record.is_rebuilding) return HasCopies(record);
-  return record.state == DatabaseState::kDropped && (record.needs_fencing || !record.next_members.empty() ||
-                                                     repair_ids_.contains(record.assignment.database_id));
+  return record.state == DatabaseState::kDropped &&
+         (record.needs_fencing || !record.next_members.empty() ||
+          repair_ids_.contains(record.assignment.database_id) ||
+          slice_change_ids_.contains(record.assignment.database_id));
 }
 
 void Membership::ChangeVolumesWithoutWriters() {

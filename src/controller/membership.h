@@ -32,8 +32,12 @@ class Membership {
   // destroyed.
   absl::Status StartRebuild(const std::string& name, const Receipt& receipt);
 
- private:
+  // A dropped volume stays open while its slice map needs a change.
+  void SetSlicesChanging(control::DatabaseId id, bool is_changing);
+
   bool MustLeave(const std::string& node_name) const;
+
+ private:
   // `members` with one replaced that must leave and is not in `kept_members`, or nothing if none must or can.
   std::optional<std::vector<storage::Member>> PlanReplacement(
       const std::vector<storage::Member>& members, const std::vector<storage::Member>& kept_members) const;
@@ -52,6 +56,7 @@ class Membership {
   const std::string cluster_key_;
   const int64_t replace_delay_ns_;
   std::set<control::DatabaseId> repair_ids_;
+  std::set<control::DatabaseId> slice_change_ids_;
   std::map<control::DatabaseId, bool> open_volumes_;  // True for a fence or rebuild.
   std::map<control::DatabaseId, int64_t> attempt_times_ns_;
 };

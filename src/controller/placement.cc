@@ -63,9 +63,13 @@ int64_t FindPeakSum(const std::vector<const control::Assignment*>& assignments, 
 
 }  // namespace
 
+bool CanTakeCopies(const Candidate& node) {
+  return node.is_up && !node.node.is_draining && HasFreeDisk(node, kLowFreePercent);
+}
+
 int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node) {
   const double disk_share =
-      static_cast<double>(demand.stored_bytes) /
+      static_cast<double>(demand.GetMemberBytes()) /
       static_cast<double>(node.disk_total_bytes != 0 ? node.disk_total_bytes : 1024 * kGiB);
   return kIdleCopyWeight + (demand.units - 1) * kUnitWeight +
          static_cast<int64_t>(disk_share * kFullNodeWeight);
@@ -73,7 +77,7 @@ int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node) {
 
 void AddCopies(Candidate& node, const VolumeDemand& demand, int count) {
   node.load += count * GetCopyWeight(demand, node);
-  node.disk_free_bytes -= count * demand.stored_bytes;
+  node.disk_free_bytes -= count * demand.GetMemberBytes();
 }
 
 std::vector<Candidate> ScatterLoads(std::vector<Candidate> storage_nodes, storage::VolumeId volume_id) {
@@ -84,11 +88,11 @@ std::vector<Candidate> ScatterLoads(std::vector<Candidate> storage_nodes, storag
 }
 
 bool IsMoveWorthwhile(const VolumeDemand& demand, const Candidate& source, const Candidate& destination) {
-  const bool is_ample = HasFreeDisk(destination, kAmpleFreePercent, demand.stored_bytes);
+  const bool is_ample = HasFreeDisk(destination, kAmpleFreePercent, demand.GetMemberBytes());
   if (!HasFreeDisk(source, kLowFreePercent)) return is_ample;
   // Nodes that are all between the two thresholds still balance their load.
   if (!is_ample && (HasFreeDisk(source, kAmpleFreePercent) ||
-                    !HasFreeDisk(destination, kLowFreePercent, demand.stored_bytes))) {
+                    !HasFreeDisk(destination, kLowFreePercent, demand.GetMemberBytes()))) {
     return false;
   }
   const int64_t imbalance = source.load - destination.load;

@@ -23,9 +23,16 @@ struct Candidate {
 struct VolumeDemand {
   int64_t stored_bytes = 0;
   int units = 1;  // Its database's size stands for the log and page reads that it causes.
+  bool is_sliced = false;
+
+  // The pages of a sliced volume are not on its members.
+  int64_t GetMemberBytes() const { return is_sliced ? 0 : stored_bytes; }
 };
 
 inline constexpr int64_t kIdleCopyWeight = 1000;
+
+// True if the node is up, is not draining, and has free disk.
+bool CanTakeCopies(const Candidate& node);
 
 // How much of the node a copy of the volume takes.
 int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node);

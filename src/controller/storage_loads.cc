@@ -7,7 +7,8 @@ namespace tusker::controller {
 VolumeDemand StorageLoads::GetDemand(const DatabaseRecord& record, Basis basis) const {
   const control::DatabaseId id = record.assignment.database_id;
   const auto size = stored_bytes_.find(id);
-  VolumeDemand demand{.stored_bytes = size != stored_bytes_.end() ? size->second : 0};
+  VolumeDemand demand{.stored_bytes = size != stored_bytes_.end() ? size->second : 0,
+                      .is_sliced = sliced_ids_.contains(id)};
   if (record.state > DatabaseState::kReady) return demand;
   demand.units = control::GetReservedUnits(record.assignment, clock_.GetWallTimeUs(), INT64_MAX);
   if (basis == Basis::kCurrent)

@@ -20,6 +20,7 @@ class StorageLoads {
   void SetStoredBytes(std::map<control::DatabaseId, int64_t> stored_bytes) {
     stored_bytes_ = std::move(stored_bytes);
   }
+  void SetSlicedIds(std::set<control::DatabaseId> ids) { sliced_ids_ = std::move(ids); }
   VolumeDemand GetDemand(const DatabaseRecord& record, Basis basis) const;
   // A volume whose membership is changing counts on its next members.
   std::vector<Candidate> ListCandidates(Basis basis = Basis::kCurrent) const;
@@ -31,6 +32,7 @@ class StorageLoads {
   StateStore& store_;
   NodeRegistry& nodes_;
   std::map<control::DatabaseId, int64_t> stored_bytes_;
+  std::set<control::DatabaseId> sliced_ids_;
   std::map<std::string, int> pending_counts_;
 };
 

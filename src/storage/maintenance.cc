@@ -16,6 +16,7 @@ void Maintenance::Start() {
   is_review_scheduled_ = false;
   RequestReview();
   RecordActivity();
+  for (const auto& [volume_id, volume_copy] : volume_copies_) volume_copy->StartSliceMonitor();
   if (context_.options.scrub_interval_ns > 0) context_.fibers.Start([this] { ScrubPeriodically(); });
 }
 

@@ -22,6 +22,7 @@ namespace tusker::storage {
 struct NodeCounters {
   uint64_t appended_log_bytes = 0;
   std::atomic<uint64_t> served_page_count{0};
+  std::atomic<uint64_t> forwarded_page_count{0};
   uint64_t checkpoint_count = 0;
   uint64_t copied_forward_bytes = 0;
   uint64_t fetched_log_bytes = 0;
@@ -64,6 +65,17 @@ struct NodeContext {
       fibers,
       options.cluster_key,
       options.peer_timeout_ns};
+  // The subscriptions of slices, and forwarded reads, must not wait behind the transfers of `peers`.
+  PeerPool slice_log_peers{
+      {background_workers.GetLoop(0), environment.network, environment.disk, environment.random},
+      fibers,
+      options.cluster_key,
+      options.peer_timeout_ns};
+  PeerPool slice_read_peers{
+      {page_workers.GetLoop(UINT64_MAX), environment.network, environment.disk, environment.random},
+      fibers,
+      options.cluster_key,
+      options.peer_timeout_ns / 3};
   std::unique_ptr<Journal> journal;
 
   CheckpointQueue checkpoint_slots{options.max_concurrent_checkpoints};

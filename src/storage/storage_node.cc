@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "common/log.h"
+#include "common/status.h"
 #include "storage/migration/migrator.h"
 #include "storage/server/connection_set.h"
 
@@ -52,7 +53,8 @@ class RunningNode final : public StorageNode {
   }
 
   absl::Status Initialize() {
-    if (absl::Status status = volumes_.Recover(); !status.ok()) return status;
+    TUSKER_ASSIGN_OR_RETURN(const absl::btree_set<VolumeId> slice_store_ids, slices_.ReadRecords());
+    TUSKER_RETURN_IF_ERROR(volumes_.Recover(slice_store_ids));
     if (context_.fibers.IsStopping()) return absl::InternalError("the node failed during recovery");
     auto listener = context_.environment.network.Listen(
         context_.environment.loop, context_.options.listen_address, {.adds_local_socket = true},
@@ -61,6 +63,7 @@ class RunningNode final : public StorageNode {
     listener_ = *std::move(listener);
     address_ = listener_->GetAddress();
     maintenance_.Start();
+    slices_.Start();
     migrator_.Start();
     AnnounceRestart();
     return absl::OkStatus();
@@ -93,6 +96,9 @@ class RunningNode final : public StorageNode {
     listener_ = nullptr;
     connections_.CloseAll();
     context_.peers.Close();
+    context_.slice_log_peers.Close();
+    context_.slice_read_peers.Close();
+    slices_.Interrupt();
     for (const auto& [volume_id, volume_copy] : volumes_.GetVolumeCopies())
       volume_copy->GetStored().Interrupt();
   }
@@ -109,8 +115,9 @@ class RunningNode final : public StorageNode {
   VolumeTable volumes_{context_};
   Maintenance maintenance_{context_, volumes_.GetVolumeCopies()};
   Migrator migrator_{context_, volumes_.GetVolumeCopies()};
-  RequestHandler handler_{context_, volumes_};
-  ConnectionSet connections_{context_, volumes_, handler_};
+  SliceTable slices_{context_};
+  RequestHandler handler_{context_, volumes_, slices_};
+  ConnectionSet connections_{context_, volumes_, slices_, handler_};
   std::unique_ptr<io::Listener> listener_;
   std::string address_;
 };

@@ -54,7 +54,7 @@ std::vector<RequiredFile> ListRequiredFiles(VolumeId volume_id, const StoreRoot&
 
 }  // namespace
 
-absl::Status VolumeTable::Recover() {
+absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_ids) {
   const StorageNodeOptions& options = context_.options;
   absl::StatusOr<uint64_t> salt;
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
@@ -99,7 +99,7 @@ absl::Status VolumeTable::Recover() {
       volume_copy->GetStored().SaveRecord();
     }
   }
-  RemoveOrphanedPageFiles();
+  RemoveOrphanedPageFiles(slice_store_ids);
   return AdoptLogFiles();
 }
 
@@ -205,7 +205,7 @@ absl::Status VolumeTable::AdoptLogFiles() {
   return disk.SyncDirectory(context_.retention.directory);
 }
 
-void VolumeTable::RemoveOrphanedPageFiles() {
+void VolumeTable::RemoveOrphanedPageFiles(const absl::btree_set<VolumeId>& slice_store_ids) {
   io::Disk& disk = context_.environment.disk;
   const std::string& directory = context_.store_resources.directory;
   absl::btree_set<std::string> used_names;
@@ -216,6 +216,7 @@ void VolumeTable::RemoveOrphanedPageFiles() {
   for (const std::string& name : disk.ListDirectory(directory).value_or(std::vector<std::string>())) {
     if (used_names.contains(name) || !(name.ends_with(".pages") || ParseRunFileVolume(name).has_value()))
       continue;
+    if (slice_store_ids.contains(ParseRunFileVolume(name).value_or(0))) continue;
     CountRarePath("orphaned_page_file_removed");
     disk.Remove(directory + "/" + name).IgnoreError();
   }

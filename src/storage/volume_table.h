@@ -15,7 +15,8 @@ class VolumeTable {
   explicit VolumeTable(NodeContext& context) : context_(context) {}
 
   // Opens the data directory and the journal, and restores every volume as suspect or empty. Parks.
-  absl::Status Recover();
+  // The page files of `slice_store_ids` stay.
+  absl::Status Recover(const absl::btree_set<VolumeId>& slice_store_ids);
 
   const VolumeCopies& GetVolumeCopies() const { return volume_copies_; }
   // Returns null for a volume that is unknown or being deleted.
@@ -42,7 +43,7 @@ class VolumeTable {
   void RunSeeding(VolumeId volume_id, Seeding& seeding);
   // Returns true if the volume has a seeding, which still owns its files.
   bool CancelSeeding(VolumeId volume_id);
-  void RemoveOrphanedPageFiles();
+  void RemoveOrphanedPageFiles(const absl::btree_set<VolumeId>& slice_store_ids);
   absl::Status AdoptLogFiles();
 
   NodeContext& context_;

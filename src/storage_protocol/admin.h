@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "storage_protocol/slice_map.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::storage {
@@ -73,9 +74,11 @@ struct VolumeStatus {
   // The copy could not acknowledge the next commit promptly: it is not trusted, or it is far behind.
   bool is_lagging = false;
   bool has_writer = true;  // The writer that holds the promise is connected.
+  bool has_slice_map = false;
+  bool has_whole_pages = true;  // Otherwise `stored_bytes` is that of the slices, on other disks.
   TUSKER_FIELDS(volume_id, database_name, trust, promised_epoch, flushed_lsn, commit_point, stored_bytes,
                 is_catching_up, members, is_membership_committed, damaged_page_count, is_scrubbing,
-                catalog_entry, lag_bytes, is_lagging, has_writer)
+                catalog_entry, lag_bytes, is_lagging, has_writer, has_slice_map, has_whole_pages)
 };
 
 // A copy that lags, or that cannot know whether it does because no writer is connected to it.
@@ -104,9 +107,12 @@ struct NodeStatus {
   uint64_t disk_total_bytes = 0;
   std::vector<LaggingCopy> lagging_copies;  // Sorted by volume id. Empty if the request names volumes.
   int64_t wall_time_us = 0;
+  bool supports_slices = false;
+  std::vector<VolumeId> sliced_volume_ids;  // Of which the node holds slices.
   TUSKER_FIELDS(name, boot_id, volume_count, trusted_volume_count, empty_volume_count,
                 max_promised_generation, journal_bytes, stored_bytes, is_disk_full, counters, volumes,
-                disk_free_bytes, disk_total_bytes, lagging_copies, wall_time_us)
+                disk_free_bytes, disk_total_bytes, lagging_copies, wall_time_us, supports_slices,
+                sliced_volume_ids)
 };
 
 struct NodeStatusRequest {
@@ -148,11 +154,12 @@ struct PageHash {
 };
 
 struct PageHashes {
-  Lsn lsn = 0;                       // Each page includes all redo through here, and only committed redo.
-  std::vector<PageHash> pages;       // Every page of the range that has been written.
-  uint64_t next_page_id = 0;         // The end of the range: kPageIdLimit after the last page.
-  uint64_t repaired_page_count = 0;  // In the whole copy, since the node started.
-  TUSKER_FIELDS(lsn, pages, next_page_id, repaired_page_count)
+  Lsn lsn = 0;                        // Each page includes all redo through here, and only committed redo.
+  std::vector<PageHash> pages;        // Every page of the range that has been written.
+  uint64_t next_page_id = 0;          // The end of the range: kPageIdLimit after the last page.
+  uint64_t repaired_page_count = 0;   // In the whole copy, since the node started.
+  std::optional<SliceMap> slice_map;  // Instead of the above, from a log member whose slices serve.
+  TUSKER_FIELDS(lsn, pages, next_page_id, repaired_page_count, slice_map)
 };
 
 // Builds and hashes the next pages from `first_page_id` on. See copy_comparison.h.
@@ -162,7 +169,8 @@ struct PageHashesRequest {
 
   VolumeId volume_id = 0;
   uint32_t first_page_id = 0;
-  TUSKER_FIELDS(volume_id, first_page_id)
+  std::optional<uint32_t> slice_index;
+  TUSKER_FIELDS(volume_id, first_page_id, slice_index)
 };
 
 }  // namespace tusker::storage

@@ -29,6 +29,30 @@ absl::StatusOr<PageHashes> FetchPageHashes(rpc::ChannelPool& channels, const Mem
   }
 }
 
+// Adds to `comparison`. Ends early, with the slice map, if a member refers to the slices.
+absl::StatusOr<std::optional<SliceMap>> CompareAllPages(rpc::ChannelPool& channels,
+                                                        const std::vector<Member>& members,
+                                                        PageHashesRequest request,
+                                                        CopyComparison& comparison) {
+  std::vector<PageHashes> replies(members.size());
+  for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
+    request.first_page_id = page_id;
+    absl::Status status;
+    io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
+      auto reply = FetchPageHashes(channels, members[index], request);
+      status.Update(reply.status());
+      if (reply.ok()) replies[index] = *std::move(reply);
+    });
+    TUSKER_RETURN_IF_ERROR(status);
+    for (const PageHashes& reply : replies) {
+      if (reply.slice_map.has_value()) return reply.slice_map;
+    }
+    page_id = std::max(page_id + 1, ComparePageHashes(members, replies, comparison));
+  }
+  for (const PageHashes& reply : replies) comparison.repaired_page_count += reply.repaired_page_count;
+  return std::nullopt;
+}
+
 }  // namespace
 
 uint64_t ComparePageHashes(const std::vector<Member>& members, const std::vector<PageHashes>& replies,
@@ -71,19 +95,19 @@ uint64_t ComparePageHashes(const std::vector<Member>& members, const std::vector
 absl::StatusOr<CopyComparison> CompareCopies(rpc::ChannelPool& channels, const std::vector<Member>& members,
                                              VolumeId volume_id) {
   CopyComparison comparison;
-  for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
-    std::vector<PageHashes> replies(members.size());
-    absl::Status status;
-    io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
-      auto reply = FetchPageHashes(channels, members[index], {volume_id, static_cast<uint32_t>(page_id)});
-      status.Update(reply.status());
-      if (reply.ok()) replies[index] = *std::move(reply);
-    });
-    TUSKER_RETURN_IF_ERROR(status);
-    comparison.repaired_page_count = 0;
-    for (const PageHashes& reply : replies) comparison.repaired_page_count += reply.repaired_page_count;
-    page_id = std::max(page_id + 1, ComparePageHashes(members, replies, comparison));
-  }
+  TUSKER_ASSIGN_OR_RETURN(const std::optional<SliceMap> map,
+                          CompareAllPages(channels, members, {volume_id}, comparison));
+  if (!map.has_value()) return comparison;
+  TUSKER_RETURN_IF_ERROR(ValidateSliceMap(*map));
+  comparison.page_count = 0;
+  absl::Status status;
+  io::ForEachConcurrently(map->slices.size(), map->nodes.size(), [&](uint32_t index) {
+    std::vector<Member> slice_members = map->ListHolders(index);
+    slice_members.resize(kMemberCount);
+    if (status.ok())
+      status.Update(CompareAllPages(channels, slice_members, {volume_id, 0, index}, comparison).status());
+  });
+  TUSKER_RETURN_IF_ERROR(status);
   return comparison;
 }
 

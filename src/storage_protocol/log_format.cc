@@ -24,6 +24,12 @@ bool IsWellFormedEntry(const LogEntry& entry) {
     }
     case EntryKind::kConfiguration:
       return Decode<Configuration>(entry.body).has_value();
+    case EntryKind::kSliceMap: {
+      const auto map = Decode<SliceMap>(entry.body);
+      return map.has_value() && ValidateSliceMap(*map).ok();
+    }
+    case EntryKind::kSkip:
+      break;
   }
   return false;
 }
@@ -34,9 +40,11 @@ bool FrameReader::ReadEntry(LogEntry& entry) {
   if (reader_.IsAtEnd()) return false;
   const auto header = reader_.Read<uint32_t>();
   entry.kind = static_cast<EntryKind>(header >> kEntryKindShift);
-  entry.body = reader_.ReadBytes(header & ((1U << kEntryKindShift) - 1));
+  const uint32_t length = header & ((1U << kEntryKindShift) - 1);
+  const bool is_skip = entry.kind == EntryKind::kSkip;
+  entry.body = reader_.ReadBytes(is_skip ? 0 : length);
   entry.start_lsn = lsn_;
-  lsn_ += kEntryHeaderBytes + entry.body.size();
+  lsn_ += is_skip ? length : kEntryHeaderBytes + entry.body.size();
   entry.end_lsn = lsn_;
   return reader_.IsValid();
 }

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "storage_protocol/slice_map.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::storage {
@@ -16,6 +17,8 @@ enum class EntryKind : uint8_t {
   kRedo = 1,           // One mini-transaction.
   kMarker = 2,         // An EpochStart. The first entry that each writer appends.
   kConfiguration = 3,  // A Configuration.
+  kSliceMap = 4,       // A SliceMap.
+  kSkip = 15,          // Only in a slice frame. It has no body, and advances the LSN by its length.
 };
 
 inline constexpr size_t kEntryHeaderBytes = 4;
@@ -40,6 +43,8 @@ class FrameReader {
   // Returns false at the end and on malformed input; IsValid tells which.
   bool ReadEntry(LogEntry& entry);
   bool IsValid() const { return reader_.IsValid(); }
+  // The end of the last entry read.
+  Lsn GetLsn() const { return lsn_; }
 
  private:
   ByteReader reader_;
@@ -107,9 +112,17 @@ struct LogSummary {
   History history;
   Configuration configuration;
   Lsn configuration_lsn = 0;  // The end of its entry, or zero for the volume's first configuration.
-  TUSKER_FIELDS(end_lsn, history, configuration, configuration_lsn)
+  std::optional<SliceMap> slice_map;
+  Lsn slice_map_lsn = 0;  // The end of its entry, or zero.
+  TUSKER_FIELDS(end_lsn, history, configuration, configuration_lsn, slice_map, slice_map_lsn)
 
   Epoch GetLastEpoch() const { return GetEpochAt(history, end_lsn); }
+  bool IsNewerThan(const LogSummary& other) const {
+    return std::pair(GetLastEpoch(), end_lsn) > std::pair(other.GetLastEpoch(), other.end_lsn);
+  }
+  bool HasValidSliceMap() const {
+    return slice_map.has_value() && ValidateSliceMap(*slice_map).ok() && !configuration.members.empty();
+  }
 };
 
 }  // namespace tusker::storage

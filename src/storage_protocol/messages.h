@@ -187,7 +187,9 @@ struct FetchLogReply {
   std::string frame;  // Starts at the requested LSN. Empty if that is outside the range.
   uint32_t checksum = 0;
   std::optional<uint64_t> stored_bytes;  // Of the peer's pages.
-  TUSKER_FIELDS(first_lsn, end_lsn, committed, frame, checksum, stored_bytes)
+  // Set if the requested LSN is before this point of the log, through which the volume's slices are durable.
+  std::optional<LogSummary> released;
+  TUSKER_FIELDS(first_lsn, end_lsn, committed, frame, checksum, stored_bytes, released)
 };
 
 struct FetchLogRequest {

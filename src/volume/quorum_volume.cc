@@ -45,7 +45,8 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
         full_batch_shift_(std::bit_width<uint64_t>(kChunksPerFullBatch * options_.log_chunk_bytes) - 1),
         buffer_(accountant, options_.log_chunk_bytes, SetAppendedLsn(opening.log.end_lsn)),
         replicator_(environment, options_, opening, buffer_, *this),
-        reader_(environment, options_, replicator_.GetStream().epoch, opening.identity.lineage_id) {}
+        reader_(environment, options_, replicator_.GetStream().epoch, opening.identity.lineage_id,
+                commit_point_) {}
 
   // Returns false if the marker has not committed by the deadline.
   bool CommitMarker(int64_t deadline_ns) {
@@ -341,6 +342,8 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     const std::lock_guard lock(listener_mutex_);
     for (VolumeListener* listener : listeners_) listener->OnReadLease();
   }
+
+  void OnSliceMap(const storage::SliceMap& map) override { reader_.SetSliceMap(map); }
 
   void OnLinkChange() override {
     reader_.SetCommitLinks({replicator_.GetLinks().begin(), replicator_.GetLinks().end()});

@@ -15,6 +15,7 @@ using storage::Member;
 constexpr int64_t kRetiredChannelLifetimeNs = 30 * kSecond;
 // Above the level at which a checkpoint that keeps up ends.
 constexpr uint32_t kBacklogMemoryPercent = 90;
+constexpr int64_t kSliceCommitPointDelayNs = 4 * kMillisecond;
 
 bool HaveSameNames(const std::vector<Member>& left, const std::vector<Member>& right) {
   return left.size() == right.size() && std::all_of(left.begin(), left.end(), [&](const Member& member) {
@@ -42,6 +43,7 @@ Replicator::Replicator(const io::Environment& environment, const QuorumVolumeOpt
 }
 
 Lsn Replicator::Start() {
+  if (opening_.log.HasValidSliceMap()) observer_.OnSliceMap(*opening_.log.slice_map);
   serving_lsn_ = stream_.buffer.Append(storage::EntryKind::kMarker, Encode(history_.back()));
   if (!opening_.forced_members.empty()) {
     AppendConfiguration({opening_.forced_members});
@@ -169,6 +171,9 @@ void Replicator::OnNotice(const rpc::Message& message) {
   if (message.type == storage::ChangeMembersRequest::kType) {
     if (auto request = Decode<storage::ChangeMembersRequest>(message.payload))
       ChangeMembers(request->members);
+  } else if (message.type == storage::ChangeSliceMapRequest::kType) {
+    if (const auto request = Decode<storage::ChangeSliceMapRequest>(message.payload))
+      ChangeSliceMap(*request);
   } else if (message.type == storage::NodeRestartedMessage::kType) {
     const auto notice = Decode<storage::NodeRestartedMessage>(message.payload);
     NodeLink* link = notice.has_value() ? FindLink(notice->node_name) : nullptr;
@@ -222,6 +227,33 @@ void Replicator::UpdateCommitPoint(const NodeLink& last_link) {
   DiscardSentLog();
   if (stall_start_ns_.has_value()) UpdateQuorumState();
   observer_.OnCommitPoint(commit_point, last_link);
+  if (slice_map_lsn_ != 0) ScheduleCommitPointForSlices();
+}
+
+// Slices get only committed log, so a read of the last commit waits until the nodes know of it. Under load,
+// the next frame tells them first.
+void Replicator::ScheduleCommitPointForSlices() {
+  if (std::exchange(is_commit_point_scheduled_, true)) return;
+  stream_.environment.loop.RunAfter(kSliceCommitPointDelayNs, lifetime_.Guard([this] {
+    is_commit_point_scheduled_ = false;
+    for (const auto& link : links_) link->SendCommitPoint();
+  }));
+}
+
+void Replicator::ChangeSliceMap(const storage::ChangeSliceMapRequest& request) {
+  if (request.replaced_lsn != slice_map_lsn_ || stream_.commit_point == 0 || lifetime_.HasEnded() ||
+      !storage::ValidateSliceMap(request.map).ok())
+    return;
+  // A node of an earlier release would refuse the log from this entry on.
+  const auto supports_slices = [](const auto& link) {
+    return link->GetSession().is_attached &&
+           link->GetChannel().GetPeerVersion() >= storage::kSlicingPeerVersion;
+  };
+  if (slice_map_lsn_ == 0 && !std::ranges::all_of(links_, supports_slices)) return;
+  CountRarePath("slice_map_appended");
+  slice_map_lsn_ = stream_.buffer.Append(storage::EntryKind::kSliceMap, Encode(request.map));
+  Release(slice_map_lsn_);
+  observer_.OnSliceMap(request.map);
 }
 
 void Replicator::DiscardSentLog() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage_protocol/quorum.h"
+#include "storage_protocol/slice_messages.h"
 #include "volume/node_link.h"
 #include "volume/opening.h"
 #include "volume/pacing/bulk_pacer.h"
@@ -29,6 +30,7 @@ class Replicator final : private NodeLink::Owner {
     // `is_renewal_complete` is true once for each RenewLease.
     virtual void OnLease(int64_t expiry_ns, bool is_renewal_complete) = 0;
     virtual void OnLinkChange() = 0;
+    virtual void OnSliceMap(const storage::SliceMap& map) = 0;
 
    protected:
     ~Observer() = default;
@@ -80,6 +82,9 @@ class Replicator final : private NodeLink::Owner {
   void AdmitNodes();
   void StartConfirmation();
 
+  void ChangeSliceMap(const storage::ChangeSliceMapRequest& request);
+  void ScheduleCommitPointForSlices();
+
   void RecordAbsentMembersReturn();
   void AppendConfiguration(storage::Configuration configuration);
   void UpdateLinks();
@@ -105,6 +110,8 @@ class Replicator final : private NodeLink::Owner {
 
   storage::Configuration configuration_;  // The last one appended.
   Lsn configuration_lsn_ = 0;
+  Lsn slice_map_lsn_ = opening_.log.slice_map_lsn;  // Of the last one appended.
+  bool is_commit_point_scheduled_ = false;
   std::string writer_address_;
   std::vector<storage::Member> desired_members_;  // Empty unless a change has yet to append its JOINT entry.
 

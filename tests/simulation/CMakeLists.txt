@@ -20,4 +20,4 @@ if(TARGET simulation_test)
   endforeach()
 endif()
 
-tusker_enable_mutations(simulation memory storage volume buffer transaction)
+tusker_enable_mutations(simulation memory storage storage_protocol volume buffer transaction)

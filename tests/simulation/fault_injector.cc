@@ -15,9 +15,11 @@ constexpr int64_t kReconcileIntervalNs = 10 * kMillisecond;
 
 }  // namespace
 
-FaultInjector::FaultInjector(Cluster& cluster, std::vector<ControlPlane*> control_planes)
+FaultInjector::FaultInjector(Cluster& cluster, std::vector<ControlPlane*> control_planes,
+                             SliceController* slices)
     : cluster_(cluster),
       control_planes_(std::move(control_planes)),
+      slices_(slices),
       target_(control_planes_.front()),
       generator_(cluster.GetGenerator()),
       max_fault_duration_ns_(generator_.DrawFrom({20, 150, 600}) * kMillisecond) {
@@ -48,6 +50,12 @@ FaultInjector::FaultInjector(Cluster& cluster, std::vector<ControlPlane*> contro
   while (faults_.empty()) {
     for (const auto& fault : all_faults)
       faults_.insert(faults_.end(), generator_.DrawFrom({0, 0, 0, 1, 1, 4}), fault);
+  }
+  if (slices_ != nullptr) {
+    faults_.insert(faults_.end(), generator_.DrawFrom({0, 1, 4}),
+                   {"fault.drain_slices", &FaultInjector::DrainSlices});
+    faults_.insert(faults_.end(), generator_.DrawFrom({0, 0, 1}),
+                   {"fault.flip_slice_record_bit", &FaultInjector::FlipSliceRecordBit});
   }
   for (Node& node : cluster.GetNodes()) GetDamage(node).snapshot = node.disk.TakeSnapshot();
 }
@@ -101,7 +109,7 @@ bool FaultInjector::IsRepaired(const Node& node) const {
     if (!status.has_value() || status->trust != storage::Trust::kTrusted) return false;
     has_copy = true;
   }
-  return has_copy;
+  return slices_ != nullptr ? node.server != nullptr && slices_->AreCopiesRebuilt(node) : has_copy;
 }
 
 void FaultInjector::UpdateDamage() {
@@ -137,7 +145,10 @@ bool FaultInjector::CanDamage(Node& node, bool may_be_old) {
 }
 
 Node& FaultInjector::DrawNode() {
-  const std::string names = target_->GetMemberNames() + target_->GetNextMemberNames();
+  std::string names = target_->GetMemberNames() + target_->GetNextMemberNames();
+  for (const Node& node : cluster_.GetNodes()) {
+    if (slices_ != nullptr && !GetDamage(node).is_lost) names += node.member.name;
+  }
   return cluster_.GetNode(names[generator_.DrawIndex(names.size())]);
 }
 
@@ -433,9 +444,26 @@ void FaultInjector::FlipPageBits() {
     GetDamage(node).has_damaged_pages |= node.disk.FlipRandomBit("/pages/");
 }
 
-// No promise depends on the retained log, so any number of nodes may lose it.
+// Unless the volume is sliced, no promise depends on the retained log, so any number of nodes may lose it.
 void FaultInjector::FlipRetainedLogBit() {
-  for (Node& node : cluster_.GetNodes()) node.disk.FlipRandomBit("/retained/");
+  if (slices_ == nullptr) {
+    for (Node& node : cluster_.GetNodes()) node.disk.FlipRandomBit("/retained/");
+  } else if (Node& node = DrawNode(); CanDamage(node, false)) {
+    GetDamage(node).has_damaged_pages |= node.disk.FlipRandomBit("/retained/");
+  }
+}
+
+void FaultInjector::FlipSliceRecordBit() {
+  if (Node& node = DrawNode(); CanDamage(node, false))
+    GetDamage(node).has_damaged_pages |= node.disk.FlipRandomBit("/slices/");
+}
+
+void FaultInjector::DrainSlices() {
+  const Node& node = DrawNode();
+  Trace("moving the slices off node {}", node.member.name);
+  slices_->SetMustLeave(node.member.name[0], true);
+  ScheduleEnd(4 * DrawDurationNs(),
+              [this, &node] { slices_->SetMustLeave(node.member.name[0], GetDamage(node).is_lost); });
 }
 
 void FaultInjector::ChangeMembers() {
@@ -461,6 +489,9 @@ void FaultInjector::DestroyThreeNodes() {
   for (const char name : target_->GetMemberNames()) {
     if (names.find(name) == std::string::npos) damage_[name].repair_boot_count = 1;
   }
+  if (slices_ == nullptr) return;
+  for (const char name : lost_names) slices_->SetMustLeave(name, true);
+  cluster_.RequireProgress("the lost nodes' slices are replaced", [&] { return slices_->IsSettled(); });
 }
 
 void FaultInjector::SuspendWorkload() {

@@ -8,13 +8,16 @@
 #include <vector>
 
 #include "tests/simulation/control_plane.h"
+#include "tests/simulation/slice_controller.h"
 
 namespace tusker::simulation {
 
 class FaultInjector {
  public:
   // Draws the kinds of fault that this run uses, and their weights.
-  FaultInjector(Cluster& cluster, std::vector<ControlPlane*> control_planes);
+  // With `slices`, the faults are aimed at every node, and a node is repaired only once its slices are.
+  FaultInjector(Cluster& cluster, std::vector<ControlPlane*> control_planes,
+                SliceController* slices = nullptr);
 
   // Injects one fault, which ends by itself in a later call of RunFor.
   void InjectFault();
@@ -82,9 +85,12 @@ class FaultInjector {
   void ChangeMembers();
   void DestroyThreeNodes();
   void SuspendWorkload();
+  void DrainSlices();
+  void FlipSliceRecordBit();
 
   Cluster& cluster_;
   const std::vector<ControlPlane*> control_planes_;
+  SliceController* const slices_;
   ControlPlane* target_;  // Of the volume that the current fault is aimed at.
   Generator& generator_;
   std::vector<std::pair<const char*, Fault>> faults_;  // Repeated by weight.

@@ -5,5 +5,6 @@ int main(int argument_count, char** arguments) {
   using namespace tusker::simulation;
   std::vector<Scenario> scenarios = ListScenarios();
   scenarios.push_back({"random_with_read_errors", "", RunRandomFaultsWithReadErrors});
+  scenarios.push_back({"random_on_slices", "", RunRandomFaultsOnSlices});
   return RunCampaignFromFlags(argument_count, arguments, RunRandomFaults, scenarios);
 }

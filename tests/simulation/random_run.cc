@@ -88,7 +88,19 @@ void VerifyThatDamageWasInjected() {
   }
 }
 
-void RunRandomSchedule(uint64_t seed, bool has_read_errors) {
+SliceController& StartSlicing(Cluster& cluster) {
+  Generator& generator = cluster.GetGenerator();
+  for (int64_t index = generator.DrawUniform(3, 6); index > 0; --index)
+    cluster.AddNode(fmt::format("zone-{}", index % 3));
+  SliceController& slices = *new SliceController(cluster, generator.DrawUniform(2, 4));
+  cluster.GetScheduler().RunFor(generator.DrawUniform(0, 300 * kMillisecond));
+  slices.AllowChanges();
+  if (!generator.DrawOneIn(3))
+    cluster.RequireProgress("the volume is sliced", [&] { return slices.IsSettled(); });
+  return slices;
+}
+
+void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = false) {
   Generator options_generator(~seed);
   ClusterOptions options = DrawClusterOptions(options_generator);
   options.has_read_errors = has_read_errors;
@@ -103,7 +115,8 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors) {
     cluster.CreateVolume(kVolumeId + 1);
     control_planes.push_back(new ControlPlane(cluster, DrawPageWorkload(cluster), kVolumeId + 1));
   }
-  FaultInjector injector(cluster, control_planes);
+  SliceController* const slices = has_slices ? &StartSlicing(cluster) : nullptr;
+  FaultInjector injector(cluster, control_planes, slices);
 
   const int64_t max_gap_ns = generator.DrawFrom({20, 60, 120}) * kMillisecond;
   injector.RunFor(generator.DrawLogarithmic(kMillisecond, 200 * kMillisecond), /*stops_at_event=*/false);
@@ -114,6 +127,8 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors) {
   }
   injector.EndAllFaults();
   for (ControlPlane* control_plane : control_planes) RequireCommit(cluster, *control_plane, injector);
+  if (has_slices)
+    cluster.RequireProgress("the slices are repaired under load", [&] { return slices->IsSettled(); });
   for (ControlPlane* control_plane : control_planes) RequireCatchUp(cluster, *control_plane);
   for (ControlPlane* control_plane : control_planes) VerifyVolume(cluster, *control_plane);
   VerifyThatDamageWasInjected();
@@ -122,6 +137,10 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors) {
 }  // namespace
 
 void RunRandomFaults(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/false); }
+
+void RunRandomFaultsOnSlices(uint64_t seed) {
+  RunRandomSchedule(seed, /*has_read_errors=*/seed % 4 == 0, /*has_slices=*/true);
+}
 
 void RunRandomFaultsWithReadErrors(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/true); }
 

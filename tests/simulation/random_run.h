@@ -9,5 +9,7 @@ namespace tusker::simulation {
 void RunRandomFaults(uint64_t seed);
 // The same, on disks that fail the reads of a damaged block.
 void RunRandomFaultsWithReadErrors(uint64_t seed);
+// Either of them, on 9 to 12 nodes, with a volume that is sliced before or during the faults.
+void RunRandomFaultsOnSlices(uint64_t seed);
 
 }  // namespace tusker::simulation

@@ -20,6 +20,7 @@ std::vector<Scenario> ListEngineScenarios();
 std::vector<Scenario> ListMemoryScenarios();
 std::vector<Scenario> ListExhaustionScenarios();
 std::vector<Scenario> ListConnectionScenarios();
+std::vector<Scenario> ListSliceScenarios();
 
 inline std::vector<Scenario> ListScenarios() {
   std::vector<Scenario> scenarios = ListQuorumScenarios();
@@ -27,6 +28,7 @@ inline std::vector<Scenario> ListScenarios() {
   for (Scenario& scenario : ListMemoryScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListExhaustionScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListConnectionScenarios()) scenarios.push_back(std::move(scenario));
+  for (Scenario& scenario : ListSliceScenarios()) scenarios.push_back(std::move(scenario));
   return scenarios;
 }
 

@@ -24,10 +24,6 @@ Position GetCommittedEnd(const StoredVolume& stored) {
   return archive::GetPosition(stored.GetLog().GetHistory(), stored.GetPages().GetEndLsn());
 }
 
-uint64_t GetStoredBytes(const StoredVolume& stored) {
-  return stored.GetRecord().root.block_count * page::kPageBytes;
-}
-
 }  // namespace
 
 VolumeArchiver::VolumeArchiver(ArchiveResources& resources, std::shared_ptr<archive::Backend> backend,
@@ -240,7 +236,7 @@ absl::Status VolumeArchiver::WriteEndMarker() {
 bool VolumeArchiver::IsImageDue(const StoredVolume& stored) const {
   if (!last_image_.has_value()) return true;
   const int64_t age_us = context_.environment.GetClock().GetWallTimeUs() - last_image_->time_us;
-  return end_->lsn - last_image_->start.lsn >= std::max(kMinLogBytesPerImage, GetStoredBytes(stored)) ||
+  return end_->lsn - last_image_->start.lsn >= std::max(kMinLogBytesPerImage, stored.GetStoredBytes()) ||
          age_us / kMicrosecondsPerSecond >= std::min(kMaxImageIntervalSeconds, task_.retention_seconds / 2);
 }
 
@@ -267,8 +263,8 @@ void VolumeArchiver::StartImage(const std::shared_ptr<VolumeCopy>& volume_copy) 
 absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& image) {
   StoredVolume& stored = volume_copy.GetStored();
   archive::Manifest& manifest = image.manifest;
-  manifest.stored_bytes = GetStoredBytes(stored);
-  FetchPagesRequest request;
+  manifest.stored_bytes = stored.GetStoredBytes();
+  FetchPagesRequest request{.min_lsn = image.object.start.lsn};
   if (image.base.has_value()) {
     auto base = CallWorker([&] { return store_.ReadStruct<archive::Manifest>(image.base->FormatName()); });
     // A full image lets the superseded pages expire.
@@ -286,10 +282,8 @@ absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& i
       if (&image != image_.get()) return absl::CancelledError("the image was abandoned");
       volume_copy.RecordActivity();
       request.first_page_id = page_id;
+      TUSKER_ASSIGN_OR_RETURN(const FetchPagesReply reply, CollectVolumePages(volume_copy, request));
       TUSKER_RETURN_IF_ERROR(CallWorker([&]() -> absl::Status {
-        TUSKER_ASSIGN_OR_RETURN(
-            const FetchPagesReply reply,
-            CollectPages(stored.GetPages(), request, context_.options.pages_per_transfer));
         for (size_t offset = 0; offset < reply.images.size(); offset += page::kPageBytes)
           image.object.min_end_lsn =
               std::max(image.object.min_end_lsn, page::GetPageLsn(&reply.images[offset]));

@@ -276,7 +276,8 @@ bool CopyPages(VolumeCopy& volume_copy, std::vector<Source> sources) {
         return left.range.committed.end_lsn < right.range.committed.end_lsn;
       })->range.committed;
   std::lock_guard store_lock(stored.GetStoreMutex());
-  if (!NeedsLog(volume_copy) || target.end_lsn <= stored.GetLog().GetEndLsn()) return false;
+  if (!NeedsLog(volume_copy) || !stored.HasWholePages() || target.end_lsn <= stored.GetLog().GetEndLsn())
+    return false;
 
   CountRarePath("pages_fetched_from_peer");
   LogInfo("volume {}: copying the pages that changed between LSN {} and {}", stored.GetId(),
@@ -294,6 +295,25 @@ bool CopyPages(VolumeCopy& volume_copy, std::vector<Source> sources) {
   volume_copy.Advance();
   if (absl::IsResourceExhausted(status)) volume_copy.HandleFullDisk();
   if (status.ok()) volume_copy.HandlePublication();
+  return status.ok();
+}
+
+// The slices have all log before `source.range.released`, so the copy needs no pages, and only the log from
+// there on. Returns true if the log moved forward.
+bool SkipReleasedLog(VolumeCopy& volume_copy, const Source& source) {
+  StoredVolume& stored = volume_copy.GetStored();
+  const LogSummary& target =
+      IsMutationEnabled("admit_without_required_log") ? source.range.committed : *source.range.released;
+  const Epoch epoch = volume_copy.GetPromisedEpoch();
+  const std::lock_guard store_lock(stored.GetStoreMutex());
+  if (!NeedsLog(volume_copy) || epoch != volume_copy.GetPromisedEpoch() ||
+      target.end_lsn <= stored.GetLog().GetEndLsn())
+    return false;
+  CountRarePath("released_log_skipped");
+  volume_copy.SetCopyingPages(true);
+  const absl::Status status = stored.SkipToReleased(target, source.range.stored_bytes.value_or(0));
+  volume_copy.SetCopyingPages(false);
+  volume_copy.Advance();
   return status.ok();
 }
 
@@ -316,11 +336,19 @@ bool FillGap(VolumeCopy& volume_copy) {
   if (epoch != volume_copy.GetPromisedEpoch() || end_lsn != volume_copy.GetStored().GetLog().GetEndLsn())
     return true;
   for (const Source& source : sources) {
-    if (source.HasLogAt(end_lsn))
-      return ExtendLog(volume_copy, [&](Lsn lsn, int64_t max_bytes) {
-        return FetchLog(volume_copy, source.peer, lsn, max_bytes);
-      });
+    if (source.range.released.has_value()) return SkipReleasedLog(volume_copy, source);
   }
+  bool has_log_source = false;
+  for (const Source& source : sources) {
+    if (!source.HasLogAt(end_lsn)) continue;
+    has_log_source = true;
+    const bool has_progressed = ExtendLog(volume_copy, [&](Lsn lsn, int64_t max_bytes) {
+      return FetchLog(volume_copy, source.peer, lsn, max_bytes);
+    });
+    // The required log of a sliced volume can have gaps.
+    if (has_progressed || source.range.committed.slice_map_lsn == 0) return has_progressed;
+  }
+  if (has_log_source && (epoch != volume_copy.GetPromisedEpoch() || !NeedsLog(volume_copy))) return true;
   // A page copy that is bound to fail would keep the peers from becoming idle, and so from returning their
   // space.
   if (volume_copy.IsOutOfSpace() && !volume_copy.GetContext().reserve.HasFreeSpace(1)) {
@@ -375,15 +403,7 @@ bool RepairRange(VolumeCopy& volume_copy, const DamagedPages::Range& range, size
     const auto images = FetchPages(volume_copy, peers[peer_index], request, next_page_id);
     if (!images.has_value()) continue;
     preferred_peer_index = peer_index;
-    auto image = images->begin();
-    for (uint64_t page_id = range.first_page_id; page_id < std::min(next_page_id, range.end_page_id);
-         ++page_id) {
-      const bool is_written = image != images->end() && image->page_id == page_id;
-      if (!damaged_pages.Replace(page_id, is_written ? image++->block : GetZeroBlock(), range.min_lsn))
-        continue;
-      ++volume_copy.GetContext().counters.repaired_page_count;
-      if (is_written) CountRarePath("page_repaired");
-    }
+    ReplaceDamagedPages(volume_copy.GetContext(), damaged_pages, range, *images, next_page_id);
     volume_copy.GetContext().repair_rate.Pace(images->size() * page::kPageBytes);
     return true;
   }
@@ -418,6 +438,19 @@ std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesRequest& requ
     images.push_back({page_id, CopyBlock(bytes)});
   }
   return images;
+}
+
+void ReplaceDamagedPages(NodeContext& context, DamagedPages& damaged_pages, const DamagedPages::Range& range,
+                         const std::vector<PageImage>& images, uint64_t next_page_id) {
+  auto image = images.begin();
+  for (uint64_t page_id = range.first_page_id; page_id < std::min(next_page_id, range.end_page_id);
+       ++page_id) {
+    const bool is_written = image != images.end() && image->page_id == page_id;
+    if (!damaged_pages.Replace(page_id, is_written ? image++->block : GetZeroBlock(), range.min_lsn))
+      continue;
+    ++context.counters.repaired_page_count;
+    if (is_written) CountRarePath("page_repaired");
+  }
 }
 
 void CatchUp(VolumeCopy& volume_copy) {
@@ -460,7 +493,8 @@ void FetchFreedPages(VolumeCopy& volume_copy) {
     return source.range.stored_bytes.has_value() &&
            *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
   });
-  if (smaller != sources.end() && volume_copy.IsAttached() && !volume_copy.IsShuttingDown()) {
+  if (smaller != sources.end() && stored.HasWholePages() && volume_copy.IsAttached() &&
+      !volume_copy.IsShuttingDown()) {
     CountRarePath("freed_pages_fetched");
     std::unique_lock store_lock(stored.GetStoreMutex());
     const absl::Status status = StoreFreedPages(volume_copy, *smaller);

@@ -25,6 +25,10 @@ void FetchCommitPoint(VolumeCopy& volume_copy);
 // copy is the smaller one, it takes only the freed pages from there.
 void FetchFreedPages(VolumeCopy& volume_copy);
 
+// `images` are a peer's pages from the start of `range` to `next_page_id`. Never parks.
+void ReplaceDamagedPages(NodeContext& context, DamagedPages& damaged_pages, const DamagedPages::Range& range,
+                         const std::vector<PageImage>& images, uint64_t next_page_id);
+
 // Returns nothing if the reply is malformed, or a page fails its checksum. Never parks.
 std::optional<std::vector<PageImage>> VerifyImages(const FetchPagesRequest& request,
                                                    const FetchPagesReply& reply, uint64_t lineage_id);

@@ -2,6 +2,8 @@
 
 #include "common/checksum.h"
 #include "common/status.h"
+#include "storage/copy/volume_copy.h"
+#include "storage/slices/slice_forwarding.h"
 
 namespace tusker::storage {
 namespace {
@@ -82,6 +84,9 @@ absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& 
   TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
   reply.end_lsn = MatchLog(stored, request.credentials);
   reply.committed = stored.GetLog().Summarize(stored.GetPages().GetEndLsn());
+  if (const auto& required = stored.GetRecord().required_log;
+      request.start_lsn < stored.GetRequiredLsn() && required->is_start_released)
+    reply.released = required->start;
   if (request.start_lsn < reply.first_lsn || request.max_bytes == 0) return reply;
   TUSKER_ASSIGN_OR_RETURN(const std::vector<SharedBytes> parts,
                           stored.ReadLog(request.start_lsn, reply.end_lsn,
@@ -93,18 +98,39 @@ absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& 
   return reply;
 }
 
-absl::StatusOr<FetchPagesReply> ServeFetchPages(NodeContext& context, StoredVolume& stored,
-                                                const FetchPagesRequest& request) {
-  TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
-  MatchLog(stored, request.credentials);
-  PageService& pages = stored.GetPages();
-  if (pages.GetEndLsn() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
-  auto reply = context.background_workers.Call([&]() -> absl::StatusOr<FetchPagesReply> {
+absl::StatusOr<FetchPagesReply> CollectIntactPages(NodeContext& context, PageService& pages,
+                                                   const FetchPagesRequest& request) {
+  return context.background_workers.Call([&]() -> absl::StatusOr<FetchPagesReply> {
     TUSKER_ASSIGN_OR_RETURN(FetchPagesReply collected,
                             CollectPages(pages, request, context.options.pages_per_transfer));
     TUSKER_RETURN_IF_ERROR(CheckLeavesIntact(pages.GetStore(), request.first_page_id, collected.page_ids));
     return collected;
   });
+}
+
+absl::StatusOr<FetchPagesReply> CollectVolumePages(VolumeCopy& volume_copy, FetchPagesRequest request) {
+  NodeContext& context = volume_copy.GetContext();
+  StoredVolume& stored = volume_copy.GetStored();
+  if (stored.HasWholePages()) {
+    auto reply = context.background_workers.Call(
+        [&] { return CollectPages(stored.GetPages(), request, context.options.pages_per_transfer); });
+    if (stored.HasWholePages()) return reply;
+  }
+  request.credentials = MakeReaderCredentials(stored.GetId(), stored.GetLog().GetHistory());
+  return ForwardFetchPages(volume_copy, request);
+}
+
+absl::StatusOr<FetchPagesReply> ServeFetchPages(VolumeCopy& volume_copy, const FetchPagesRequest& request) {
+  StoredVolume& stored = volume_copy.GetStored();
+  TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
+  MatchLog(stored, request.credentials);
+  PageService& pages = stored.GetPages();
+  if (pages.GetEndLsn() < request.min_lsn) return absl::FailedPreconditionError("this node is behind");
+  // Such a requester is a log member, which skips to the released log instead.
+  if (!stored.HasWholePages() && request.credentials.epoch != MakeReaderCredentials(0, {}).epoch)
+    return absl::FailedPreconditionError("the volume's pages are in its slices");
+  auto reply = stored.HasWholePages() ? CollectIntactPages(volume_copy.GetContext(), pages, request)
+                                      : ForwardFetchPages(volume_copy, request);
   TUSKER_RETURN_IF_ERROR(CheckCredentials(stored, request.credentials));
   return reply;
 }

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/fault_injection.h"
+#include "common/log.h"
 #include "common/status.h"
 #include "io/fiber.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 // Frames that the log thread frees between two iterations of its loop.
 constexpr size_t kReleasesPerStep = 64;
+constexpr size_t kMaxUnreleasedCheckpointCount = 64;
 
 }  // namespace
 
@@ -25,6 +27,8 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
       known_commit_point_(record_.checkpoint.end_lsn),
       record_batch_number_(replayed.earlier_copy_batch_number != 0 ? replayed.earlier_copy_batch_number
                                                                    : replayed.record_batch_number) {
+  if (record_.required_log.has_value()) retained_log_.RequireFrom(GetRequiredLsn());
+  if (!HasWholePages()) pages_->DisablePages();
   for (auto& [start_lsn, replayed_frame] : replayed.frames) {
     if (start_lsn != log_.GetEndLsn() ||
         replayed_frame.record.previous_epoch != GetEpochAt(log_.GetHistory(), start_lsn)) {
@@ -45,7 +49,10 @@ Lsn StoredVolume::FindMatchingEnd(const History& history) const {
 Lsn StoredVolume::FindFirstReadableLsn() {
   const RetainedLog::Range range = retained_log_.GetRange();
   const Lsn lsn = log_.GetFirstLsn();
-  return range.end_lsn >= lsn ? std::min(range.first_lsn, lsn) : lsn;
+  // A gap after a part of the required log does not make that part useless.
+  return range.end_lsn >= lsn || (record_.required_log.has_value() && range.end_lsn > GetRequiredLsn())
+             ? std::min(range.first_lsn, lsn)
+             : lsn;
 }
 
 Lsn StoredVolume::FindHighestCommittedLsn() {
@@ -119,8 +126,15 @@ void StoredVolume::RaiseCommitPoint(Lsn lsn) {
 
 void StoredVolume::FeedPageService() {
   const Lsn end_lsn = std::min(known_commit_point_, log_.GetFlushedLsn());
-  if (end_lsn > pages_->GetEndLsn() && !is_deleted_)
-    pages_->AddCommittedLog(log_.Read(pages_->GetEndLsn(), end_lsn, SIZE_MAX));
+  if (end_lsn <= pages_->GetEndLsn() || is_deleted_) return;
+  pages_->AddCommittedLog(log_.Read(pages_->GetEndLsn(), end_lsn, SIZE_MAX));
+  if (log_.HasSliceMapAt(end_lsn)) log_committed_.NotifyAll();
+}
+
+void StoredVolume::WaitForCommittedLog(Lsn lsn, int64_t deadline_ns) {
+  while (pages_->GetEndLsn() < lsn && !context_.fibers.IsStopping() &&
+         log_committed_.WaitUntil(deadline_ns)) {
+  }
 }
 
 void StoredVolume::JournalFrame(const Frame& frame, Journal::DurableCallback on_durable) {
@@ -179,7 +193,7 @@ int64_t StoredVolume::GetCheckpointableBytes() const {
 
 bool StoredVolume::NeedsCheckpoint() const {
   return !is_deleted_ && (GetCheckpointableBytes() > 0 || pages_->GetDamagedPages().GetMemoryBytes() > 0 ||
-                          pages_->GetStore().HasUnflushedChanges());
+                          (HasWholePages() && pages_->GetStore().HasUnflushedChanges()));
 }
 
 uint64_t StoredVolume::GetOldestBatchNumber() const {
@@ -227,30 +241,38 @@ void StoredVolume::ReleaseIdleResources() { pages_->GetStore().Unload(); }
 absl::Status StoredVolume::Checkpoint() {
   if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
   WorkerPool& workers = context_.background_workers;
-  const Lsn frozen_lsn = workers.Call([&] { return pages_->FreezeRedo(); });
+  const Lsn frozen_lsn =
+      HasWholePages() ? workers.Call([&] { return pages_->FreezeRedo(); }) : pages_->GetEndLsn();
   const Lsn lsn = std::max(record_.checkpoint.end_lsn, log_.FindFrameBoundary(frozen_lsn));
   const CheckpointPacer pacer(context_);
+  if (log_.HasSliceMapAt(lsn)) StartRequiringLog();
+  absl::Status log_status;
   io::FiberGroup log_writer;
   log_writer.Spawn(context_.environment.loop, [&] {
-    // The checkpoint does not need the retained log, but a failed write of it stops the node like any other.
-    const absl::Status status = RetainFrames(lsn, pacer);
-    if (!status.ok() && !IsRecoverableStoreError(status)) context_.fail(status);
+    // Only a sliced volume needs the retained log, but a failed write of it stops the node like any other.
+    log_status = RetainFrames(lsn, pacer);
+    if (!log_status.ok() && !IsRecoverableStoreError(log_status)) context_.fail(log_status);
   });
-  const absl::Status page_status = workers.Call([&] { return pages_->StoreFrozenRedo(pacer); });
+  const absl::Status page_status =
+      HasWholePages() ? workers.Call([&] { return pages_->StoreFrozenRedo(pacer); }) : absl::OkStatus();
   log_writer.Join();
   // The inputs of finished merges may take the space that the checkpoint lacks.
   if (absl::IsResourceExhausted(page_status) && pages_->GetStore().HasSupersededFiles())
     TUSKER_RETURN_IF_ERROR(PublishPages());
   TUSKER_RETURN_IF_ERROR(page_status);
+  if (record_.required_log.has_value() && !IsMutationEnabled("checkpoint_without_required_log"))
+    TUSKER_RETURN_IF_ERROR(log_status);
   TUSKER_RETURN_IF_ERROR(Publish(log_.Summarize(lsn)));
 
   ReleaseFrames(record_.checkpoint);
+  if (unreleased_checkpoints_.size() == kMaxUnreleasedCheckpointCount) unreleased_checkpoints_.pop_back();
+  if (record_.required_log.has_value()) unreleased_checkpoints_.push_back(record_.checkpoint);
   ++context_.counters.checkpoint_count;
   return absl::OkStatus();
 }
 
 absl::Status StoredVolume::RetainFrames(Lsn end_lsn, const CheckpointPacer& pacer) {
-  if (context_.options.retention.max_bytes == 0) return absl::OkStatus();
+  if (context_.options.retention.max_bytes == 0 && !record_.required_log.has_value()) return absl::OkStatus();
   const Lsn first_lsn = record_.checkpoint.end_lsn;
   for (Lsn lsn = first_lsn; lsn < end_lsn && !context_.fibers.IsStopping();) {
     std::vector<SharedBytes> frames = log_.Read(lsn, end_lsn, context_.options.fetch_log_bytes);
@@ -260,6 +282,7 @@ absl::Status StoredVolume::RetainFrames(Lsn end_lsn, const CheckpointPacer& pace
     pacer.Pace(static_cast<int64_t>(lsn - start_lsn),
                static_cast<double>(lsn - first_lsn) / static_cast<double>(end_lsn - first_lsn));
   }
+  if (context_.fibers.IsStopping()) return absl::CancelledError("the checkpoint was interrupted");
   return retained_log_.Sync();
 }
 
@@ -269,6 +292,8 @@ void StoredVolume::ReleaseFrames(const LogSummary& checkpoint) {
 
 absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
   TUSKER_CHECK(summary.end_lsn > log_.GetEndLsn());
+  // Only the whole pages cover the skipped log, so they must stay until the slices have passed it.
+  if (record_.required_log.has_value() && HasWholePages()) record_.required_log = RequiredLog{summary};
   if (absl::Status status = Publish(summary); !status.ok()) return status;
   pages_->SkipTo(summary.end_lsn);
   log_.Reset(record_.checkpoint);
@@ -276,9 +301,76 @@ absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
   return absl::OkStatus();
 }
 
+absl::Status StoredVolume::SkipToReleased(const LogSummary& released, uint64_t sliced_bytes) {
+  // Publish does not park before it journals these together with the checkpoint.
+  record_.required_log = RequiredLog{
+      .start = released, .is_start_released = true, .has_whole_pages = false, .sliced_bytes = sliced_bytes};
+  pages_->DisablePages();
+  TUSKER_RETURN_IF_ERROR(SkipTo(released));
+  retained_log_.RequireFrom(released.end_lsn);
+  return absl::OkStatus();
+}
+
+void StoredVolume::StartRequiringLog() {
+  if (record_.required_log.has_value()) return;
+  record_.required_log = RequiredLog{record_.checkpoint};
+  retained_log_.RequireFrom(GetRequiredLsn());
+}
+
+void StoredVolume::SetSlicedBytes(uint64_t sliced_bytes) {
+  if (record_.required_log.has_value()) record_.required_log->sliced_bytes = sliced_bytes;
+}
+
+void StoredVolume::ReleaseLog(Lsn release_point) {
+  if (!record_.required_log.has_value()) {
+    // A checkpoint in progress may have dropped log that the disk refused.
+    const std::lock_guard lock(store_mutex_);
+    StartRequiringLog();
+  }
+  RequiredLog& required = *record_.required_log;
+  const LogSummary* start = &required.start;
+  for (const LogSummary& checkpoint : unreleased_checkpoints_) {
+    if (start->end_lsn < checkpoint.end_lsn && checkpoint.end_lsn <= release_point) start = &checkpoint;
+  }
+  if (start->end_lsn < record_.checkpoint.end_lsn && record_.checkpoint.end_lsn <= release_point)
+    start = &record_.checkpoint;
+  const Lsn lsn = start->end_lsn;
+  if (lsn > release_point || (start == &required.start && required.is_start_released)) return;
+  CountRarePath("log_released");
+  required.start = LogSummary(*start);
+  required.is_start_released = true;
+  std::erase_if(unreleased_checkpoints_,
+                [&](const LogSummary& checkpoint) { return checkpoint.end_lsn <= lsn; });
+  SaveRecord();
+  if (!WaitForSecondRecord()) return;
+  retained_log_.RequireFrom(lsn);
+  context_.note_activity();
+}
+
+void StoredVolume::DeleteWholePagesIfReleased() {
+  if (are_page_files_deleted_) return;
+  std::unique_lock lock(store_mutex_);
+  if (!record_.required_log.has_value() || !record_.required_log->is_start_released) return;
+  if (HasWholePages()) {
+    CountRarePath("whole_pages_deleted");
+    LogInfo("volume {}: deleting the whole pages, which the slices now hold", volume_id_);
+    record_.required_log->sliced_bytes = GetStoredBytes();
+    record_.required_log->has_whole_pages = false;
+    pages_->DisablePages();
+    if (!PublishPages().ok()) return;
+  }
+  if (!WaitForSecondRecord()) return;
+  // The removal is paced, and checkpoints must not wait for it.
+  lock.unlock();
+  are_page_files_deleted_ = true;
+  context_.background_workers.Run([&] { pages_->DropRedo(); });
+  pages_->GetStore().DeleteFiles();
+}
+
 absl::Status StoredVolume::Publish(LogSummary checkpoint) {
   absl::StatusOr<StoreRoot> root =
-      context_.background_workers.Call([&] { return pages_->GetStore().Flush(); });
+      HasWholePages() ? context_.background_workers.Call([&] { return pages_->GetStore().Flush(); })
+                      : StoreRoot();
   if (!root.ok()) return root.status();
   History& history = checkpoint.history;
   if (std::ssize(history) > context_.options.max_history_length) {

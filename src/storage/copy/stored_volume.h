@@ -29,7 +29,16 @@ class StoredVolume {
   bool HasDivergedFrom(const History& history) const {
     return HasDiverged(log_.GetHistory(), GetCommitPoint(), history);
   }
-  uint64_t GetStoredBytes() const { return record_.root.block_count * page::kPageBytes; }
+  // False once the volume's slices have taken over its pages.
+  bool HasWholePages() const {
+    return !record_.required_log.has_value() || record_.required_log->has_whole_pages;
+  }
+  uint64_t GetStoredBytes() const {
+    return HasWholePages() ? record_.root.block_count * page::kPageBytes : record_.required_log->sliced_bytes;
+  }
+  Lsn GetRequiredLsn() const {
+    return record_.required_log.has_value() ? record_.required_log->start.end_lsn : 0;
+  }
   bool IsDeleted() const { return is_deleted_; }
 
   // The reader's view of the log, on the disk and in memory. Both park. The log through GetCommitPoint never
@@ -54,12 +63,19 @@ class StoredVolume {
   void AppendFrame(SharedBytes frame);
   // `lsn` may be past the end only if the log is a prefix of the log in which `lsn` committed.
   void RaiseCommitPoint(Lsn lsn);
+  // The next record stores it.
+  void SetSlicedBytes(uint64_t sliced_bytes);
 
   bool IsMetadataDurable() const { return saved_change_count_ == change_count_; }
   // Parks until the changes made so far are durable. Returns false at the deadline or when the node stops.
   bool WaitForMetadata(int64_t deadline_ns = io::kNoDeadline);
+  // Parks until the page service has the log through `lsn`, the deadline has passed or the node stops.
+  void WaitForCommittedLog(Lsn lsn, int64_t deadline_ns);
   // Wakes the waiters of a node that is stopping.
-  void Interrupt() { metadata_saved_.NotifyAll(); }
+  void Interrupt() {
+    metadata_saved_.NotifyAll();
+    log_committed_.NotifyAll();
+  }
 
   // Redo memory, and the part of the log that a checkpoint could release now.
   int64_t GetRedoBytes() const { return log_.GetPendingBytes() + pages_->GetMemoryBytes(); }
@@ -85,11 +101,18 @@ class StoredVolume {
   absl::Status PublishPages() { return Publish(record_.checkpoint); }
   // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
   absl::Status SkipTo(const LogSummary& summary);
+  // Deletes the whole pages, and continues the log from `released`, through which the slices are durable.
+  absl::Status SkipToReleased(const LogSummary& released, uint64_t sliced_bytes);
 
   // These park, and take the writer role themselves.
   // See PageStore.
   absl::Status VerifyMap();
   void Delete();
+  // Does nothing unless the slices and the required log together cover the volume.
+  void DeleteWholePagesIfReleased();
+
+  // Advances the start of the required log to the last checkpoint at or before `release_point`. Parks.
+  void ReleaseLog(Lsn release_point);
 
  private:
   void JournalFrame(const Frame& frame, Journal::DurableCallback on_durable);
@@ -102,6 +125,8 @@ class StoredVolume {
   // These two park.
   absl::Status RetainFrames(Lsn end_lsn, const CheckpointPacer& pacer);
   void ReleaseFrames(const LogSummary& checkpoint);
+  void StartRequiringLog();
+
   // Passes on the log that has become committed and flushed.
   void FeedPageService();
 
@@ -114,7 +139,10 @@ class StoredVolume {
   const std::shared_ptr<PageService> pages_;  // Shared with the reads in progress.
   Lsn known_commit_point_;
   bool is_deleted_ = false;
+  bool are_page_files_deleted_ = false;
   Semaphore store_mutex_{1};
+  io::ConditionVariable log_committed_;
+  std::vector<LogSummary> unreleased_checkpoints_;  // Of this boot, oldest first.
 
   uint64_t change_count_ = 0;
   uint64_t saved_change_count_ = 0;

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "storage/copy/catch_up.h"
 #include "storage/pages/page_verification.h"
+#include "storage/slices/slice_monitor.h"
 
 namespace tusker::storage {
 namespace {
@@ -60,7 +61,8 @@ void VolumeCopy::DescribeState(CopyState& state) const {
 }
 
 VolumeStatus VolumeCopy::GetStatus() const {
-  const LogSummary log = stored_.GetLog().Summarize(stored_.GetLog().GetEndLsn());
+  const LogSummary log =
+      stored_.GetLog().Summarize(stored_.GetLog().GetEndLsn(), /*includes_slice_map=*/false);
   return {.volume_id = stored_.GetId(),
           .database_name = stored_.GetRecord().identity.database_name,
           .trust = GetTrust(),
@@ -77,7 +79,9 @@ VolumeStatus VolumeCopy::GetStatus() const {
           .catalog_entry = {stored_.GetRecord().catalog_entry.version},
           .lag_bytes = GetLagBytes(),
           .is_lagging = IsLagging(),
-          .has_writer = GetWriterChannel() != nullptr};
+          .has_writer = GetWriterChannel() != nullptr,
+          .has_slice_map = log.slice_map_lsn != 0,
+          .has_whole_pages = stored_.HasWholePages()};
 }
 
 uint64_t VolumeCopy::GetLagBytes() const {
@@ -322,6 +326,7 @@ void VolumeCopy::Advance() {
   if (HasDamagedPages()) StartRepair();
   if (needs_scrub_ && IsAttached()) StartScrub();
   if (IsCheckpointDue()) StartCheckpoint();
+  StartSliceMonitor();
   if (context_.IsUnderMemoryPressure()) context_.request_maintenance();
 }
 
@@ -441,6 +446,13 @@ void VolumeCopy::StartBackgroundTask(TaskQueue& queue, bool& is_running, void (*
       std::move(is_urgent));
 }
 
+void VolumeCopy::StartSliceMonitor() {
+  if (slice_monitor_ != nullptr || !stored_.GetLog().HasSliceMapAt(stored_.GetPages().GetEndLsn())) return;
+  slice_monitor_ = std::make_shared<SliceMonitor>(context_, stored_);
+  context_.fibers.StartDeferred([self = shared_from_this()] { self->slice_monitor_->PollPeriodically(); });
+  context_.fibers.StartDeferred([self = shared_from_this()] { self->slice_monitor_->ReleasePeriodically(); });
+}
+
 void VolumeCopy::StartRepair() {
   StartBackgroundTask(context_.repair_tasks, is_repairing_, RepairDamagedPages);
 }
@@ -548,7 +560,7 @@ void VolumeCopy::Scrub() {
   repair_pages();
   if (status.ok()) status = workers.Call([&] { return ScrubPages(context_, pages); });
   repair_pages();
-  if (status.ok() && !HasDamagedPages()) {
+  if (!stored_.HasWholePages() || (status.ok() && !HasDamagedPages())) {
     needs_scrub_ = false;
   } else {
     context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns);

@@ -14,6 +14,8 @@
 
 namespace tusker::storage {
 
+class SliceMonitor;
+
 // Each background fiber holds a reference.
 class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
  public:
@@ -22,6 +24,10 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
 
   NodeContext& GetContext() { return context_; }
   StoredVolume& GetStored() { return stored_; }
+  // Null unless the volume is sliced.
+  SliceMonitor* FindSliceMonitor() { return slice_monitor_.get(); }
+  // Does nothing unless a slice map has committed.
+  void StartSliceMonitor();
   Trust GetTrust() const;
   const Epoch& GetPromisedEpoch() const { return stored_.GetRecord().promised_epoch; }
   // Fills in the fields that describe the volume.
@@ -153,6 +159,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   LogSpool spool_{context_, stored_, early_frames_};
 
   LogWaitTimer log_wait_;
+  std::shared_ptr<SliceMonitor> slice_monitor_;
   TokenBucket log_rate_;
   bool is_throttled_ = false;
   bool is_waiting_for_journal_ = false;

@@ -59,6 +59,15 @@ struct StoreRoot {
   std::shared_ptr<const RunRoot> runs;  // Only in format 3. See EncodeVolumeRecord.
 };
 
+// The part of a sliced volume's retained log on which its durability depends.
+struct RequiredLog {
+  LogSummary start;                // An earlier checkpoint.
+  bool is_start_released = false;  // Four members of every slice have checkpointed it.
+  bool has_whole_pages = true;     // Otherwise the root is empty, and `is_start_released` is set.
+  uint64_t sliced_bytes = 0;       // The size of the slices' pages, as they last reported it.
+  TUSKER_FIELDS(start, is_start_released, has_whole_pages, sliced_bytes)
+};
+
 // Everything durable about a volume except its pages and the frames after its checkpoint.
 struct VolumeRecord {
   VolumeIdentity identity;
@@ -72,8 +81,9 @@ struct VolumeRecord {
   bool is_root_current = false;
   // Of the last forced opening that is known to have abandoned nothing of this copy.
   Epoch checked_epoch;
+  std::optional<RequiredLog> required_log;  // Of a sliced volume.
   TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry, is_root_current,
-                checked_epoch)
+                checked_epoch, required_log)
 };
 
 // The record, and then `root.runs` if it is set. A reader of format 2 refuses those bytes, whereas it would

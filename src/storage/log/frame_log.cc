@@ -21,12 +21,17 @@ FrameLog::FrameLog(const LogSummary& checkpoint, std::atomic<int64_t>& pending_t
 
 Lsn FrameLog::GetFirstLsn() const { return pending_.empty() ? end_lsn_ : pending_.front().start_lsn; }
 
-LogSummary FrameLog::Summarize(Lsn lsn) const {
+LogSummary FrameLog::Summarize(Lsn lsn, bool includes_slice_map) const {
   LogSummary summary{.end_lsn = lsn, .history = history_};
   while (!summary.history.empty() && summary.history.back().start_lsn >= lsn) summary.history.pop_back();
   auto configuration = std::prev(configurations_.end());
   while (configuration != configurations_.begin() && configuration->first > lsn) --configuration;
   std::tie(summary.configuration_lsn, summary.configuration) = *configuration;
+  if (!HasSliceMapAt(lsn)) return summary;
+  const auto slice_map =
+      std::prev(std::ranges::upper_bound(slice_maps_, lsn, {}, &std::pair<Lsn, SliceMap>::first));
+  summary.slice_map_lsn = slice_map->first;
+  if (includes_slice_map) summary.slice_map = slice_map->second;
   return summary;
 }
 
@@ -50,6 +55,8 @@ void FrameLog::IndexControlEntries(const Frame& frame) {
       history_.push_back(*Decode<EpochStart>(entry.body));
     } else if (entry.kind == EntryKind::kConfiguration) {
       configurations_.emplace_back(entry.end_lsn, *Decode<Configuration>(entry.body));
+    } else if (entry.kind == EntryKind::kSliceMap) {
+      slice_maps_.emplace_back(entry.end_lsn, *Decode<SliceMap>(entry.body));
     }
   }
 }
@@ -76,6 +83,7 @@ void FrameLog::Truncate(Lsn end_lsn) {
   flushed_count_ = std::min(flushed_count_, pending_.size());
   while (!history_.empty() && history_.back().start_lsn >= end_lsn) history_.pop_back();
   while (configurations_.size() > 1 && configurations_.back().first > end_lsn) configurations_.pop_back();
+  while (!slice_maps_.empty() && slice_maps_.back().first > end_lsn) slice_maps_.pop_back();
 }
 
 bool FrameLog::AdvanceCheckpoint(const LogSummary& checkpoint, size_t max_count) {
@@ -91,6 +99,7 @@ bool FrameLog::AdvanceCheckpoint(const LogSummary& checkpoint, size_t max_count)
   }
   std::erase_if(configurations_,
                 [&](const auto& entry) { return entry.first < checkpoint.configuration_lsn; });
+  std::erase_if(slice_maps_, [&](const auto& entry) { return entry.first < checkpoint.slice_map_lsn; });
   return true;
 }
 
@@ -102,6 +111,9 @@ void FrameLog::Reset(const LogSummary& checkpoint) {
   flushed_lsn_ = checkpoint.end_lsn;
   history_ = checkpoint.history;
   configurations_ = {{checkpoint.configuration_lsn, checkpoint.configuration}};
+  slice_maps_.clear();
+  if (checkpoint.slice_map.has_value())
+    slice_maps_.emplace_back(checkpoint.slice_map_lsn, *checkpoint.slice_map);
 }
 
 std::vector<SharedBytes> FrameLog::Read(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) const {

@@ -32,7 +32,8 @@ class FrameLog {
   const History& GetHistory() const { return history_; }
   const Configuration& GetConfiguration() const { return configurations_.back().second; }
   // `lsn` must be between the checkpoint and the end.
-  LogSummary Summarize(Lsn lsn) const;
+  LogSummary Summarize(Lsn lsn, bool includes_slice_map = true) const;
+  bool HasSliceMapAt(Lsn lsn) const { return !slice_maps_.empty() && slice_maps_.front().first <= lsn; }
   // The frames after the checkpoint.
   const std::deque<Frame>& GetPendingFrames() const { return pending_; }
   // The end of the last pending frame that ends at or before `lsn`, or zero.
@@ -64,6 +65,7 @@ class FrameLog {
   Lsn flushed_lsn_ = 0;
   History history_;
   std::vector<std::pair<Lsn, Configuration>> configurations_;  // By end LSN, from the checkpoint's on.
+  std::vector<std::pair<Lsn, SliceMap>> slice_maps_;           // Likewise.
 };
 
 }  // namespace tusker::storage

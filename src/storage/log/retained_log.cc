@@ -21,6 +21,16 @@ constexpr size_t kConcurrentOpenCount = 16;
 constexpr size_t kMaxChunksPerRead = 16;  // Each is padded.
 constexpr int64_t kRereadDelayNs = 100 * kMillisecond;
 
+// Removes the part of `frames` before `lsn`, and returns their new start.
+Lsn TrimFrames(std::vector<SharedBytes>& frames, Lsn start_lsn, Lsn lsn) {
+  for (SharedBytes& frame : frames) {
+    const size_t trimmed_bytes = std::min<size_t>(frame.view.size(), lsn - start_lsn);
+    frame.view.remove_prefix(trimmed_bytes);
+    start_lsn += trimmed_bytes;
+  }
+  return start_lsn;
+}
+
 }  // namespace
 
 absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory) {
@@ -124,6 +134,9 @@ absl::StatusOr<std::string> RetainedLog::Read(Lsn start_lsn, size_t max_bytes) {
       return *std::move(bytes);
     if (resources_.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
     CountRarePath("retained_log_unreadable");
+    if (required_lsn_.has_value())
+      return absl::OutOfRangeError(
+          fmt::format("LSN {} of volume {} is unreadable on this node", start_lsn, volume_id_));
     LogWarning("volume {}: dropping the retained log through LSN {}, which is unreadable", volume_id_,
                start_lsn);
     RemoveFiles(next_file - files_.begin());
@@ -164,12 +177,9 @@ absl::Status RetainedLog::Append(Lsn start_lsn, std::vector<SharedBytes> frames)
   const Range range = LoadRange();
   // The stop may have cut the range short.
   if (resources_.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
+  if (required_lsn_.has_value()) return AppendRequiredLog(start_lsn, std::move(frames), range);
   if (range.Contains(start_lsn)) {
-    for (SharedBytes& frame : frames) {
-      const size_t retained_bytes = std::min<size_t>(frame.view.size(), range.end_lsn - start_lsn);
-      frame.view.remove_prefix(retained_bytes);
-      start_lsn += retained_bytes;
-    }
+    start_lsn = TrimFrames(frames, start_lsn, range.end_lsn);
   } else if (start_lsn != range.end_lsn) {
     RemoveFiles(files_.size());
   }
@@ -178,6 +188,27 @@ absl::Status RetainedLog::Append(Lsn start_lsn, std::vector<SharedBytes> frames)
   absl::Status status = WriteChunk(start_lsn, frames);
   // The journal and the pages need the space more.
   if (absl::IsResourceExhausted(status)) RemoveFiles(files_.size());
+  return status;
+}
+
+// What an earlier boot or a failed attempt wrote may be readable without being durable, so it is written
+// again.
+absl::Status RetainedLog::AppendRequiredLog(Lsn start_lsn, std::vector<SharedBytes> frames,
+                                            const Range& range) {
+  if (std::max(written_start_lsn_, range.first_lsn) <= start_lsn && start_lsn <= range.end_lsn) {
+    start_lsn = TrimFrames(frames, start_lsn, range.end_lsn);
+  } else {
+    TUSKER_RETURN_IF_ERROR(CloseOutput());
+    output_offset_.reset();
+    for (; !files_.empty() && files_.back().start_lsn >= start_lsn; files_.pop_back())
+      RemoveFile(files_.back());
+    written_start_lsn_ = start_lsn;
+  }
+  if (frames.empty() || frames.back().view.empty()) return absl::OkStatus();
+  absl::Status status = WriteChunk(start_lsn, frames);
+  if (!status.ok()) written_start_lsn_ = UINT64_MAX;
+  while (absl::IsResourceExhausted(status) && !files_.empty() && !MayOldestFileExceed(*required_lsn_))
+    RemoveFiles(1);
   return status;
 }
 
@@ -229,27 +260,35 @@ absl::Status RetainedLog::StartFile(Lsn start_lsn) {
 
 absl::Status RetainedLog::CloseOutput() {
   const std::unique_ptr<io::File> output = std::move(output_);
-  return output != nullptr ? output->Sync() : absl::OkStatus();
+  absl::Status status = output != nullptr ? output->Sync() : absl::OkStatus();
+  if (!status.ok()) written_start_lsn_ = UINT64_MAX;
+  return status;
 }
 
 absl::Status RetainedLog::Sync() {
   const std::lock_guard lock(mutex_);
   TUSKER_RETURN_IF_ERROR(CloseOutput());
-  if (!std::exchange(is_directory_sync_needed_, false)) return absl::OkStatus();
-  return resources_.disk.SyncDirectory(resources_.directory);
+  if (is_directory_sync_needed_) TUSKER_RETURN_IF_ERROR(resources_.disk.SyncDirectory(resources_.directory));
+  is_directory_sync_needed_ = false;
+  return absl::OkStatus();
 }
 
 bool RetainedLog::IsOldestFileHeld() const {
   if (!resources_.has_room_for_holds) return false;
   if (io::GetMonotonicNs() < resources_.startup_hold_deadline_ns) return true;
   const auto hold = resources_.archived_lsns.find(volume_id_);
-  if (hold == resources_.archived_lsns.end()) return false;
-  if (files_.size() > 1) return files_[1].start_lsn > hold->second;
-  return !files_[0].chunks.has_value() || files_[0].GetEndLsn() > hold->second;
+  return hold != resources_.archived_lsns.end() && MayOldestFileExceed(hold->second);
+}
+
+bool RetainedLog::MayOldestFileExceed(Lsn lsn) const {
+  if (files_.size() > 1) return files_[1].start_lsn > lsn;
+  return !files_[0].chunks.has_value() || files_[0].GetEndLsn() > lsn;
 }
 
 bool RetainedLog::CanRemoveOldestFile(int64_t min_age_ns) const {
-  if (files_.empty() || IsOldestFileHeld()) return false;
+  if (files_.empty() || IsOldestFileHeld() ||
+      (required_lsn_.has_value() && MayOldestFileExceed(*required_lsn_)))
+    return false;
   const File& file = files_.front();
   return io::GetMonotonicNs() - file.write_time_ns >= min_age_ns &&
          (!file.chunks.has_value() || file.GetEndLsn() <= pinned_lsn_);
@@ -278,12 +317,15 @@ void RetainedLog::RemoveFiles(size_t count) {
     output_offset_.reset();
   }
   for (; count > 0; --count) {
-    const absl::Status status =
-        resources_.reclaimer.RemoveFile(GetPath(files_.front().start_lsn), files_.front().size_bytes);
-    if (!absl::IsNotFound(status)) removal_status_.Update(status);
-    AddFileBytes(-static_cast<int64_t>(files_.front().size_bytes));
+    RemoveFile(files_.front());
     files_.pop_front();
   }
+}
+
+void RetainedLog::RemoveFile(const File& file) {
+  const absl::Status status = resources_.reclaimer.RemoveFile(GetPath(file.start_lsn), file.size_bytes);
+  if (!absl::IsNotFound(status)) removal_status_.Update(status);
+  AddFileBytes(-static_cast<int64_t>(file.size_bytes));
 }
 
 }  // namespace tusker::storage

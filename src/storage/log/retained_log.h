@@ -2,6 +2,9 @@
 // LSNs, in files that are named by their first LSN. Copies that lag read it. Nothing depends on it for
 // durability, so any part that is damaged, or that a full disk refuses, is dropped with all log before it.
 // The archive may still need it, so a read waits while the whole device fails or misreads.
+//
+// A sliced volume does depend on it, from the LSN of RequireFrom on. That part is never dropped. It can have
+// gaps, whose readers turn to another node.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -76,6 +79,8 @@ class RetainedLog {
   // Keeps the log after `lsn`, whatever its age and the node's total, until the next call or Unpin.
   void PinFrom(Lsn lsn) { pinned_lsn_ = lsn; }
   void Unpin() { pinned_lsn_ = UINT64_MAX; }
+  // Keeps the log after `lsn` in any case. A lower LSN than that of an earlier call has no effect.
+  void RequireFrom(Lsn lsn) { required_lsn_ = std::max(lsn, required_lsn_.value_or(0)); }
   bool CanRemoveOldestFile(int64_t min_age_ns) const;
   // Returns false unless CanRemoveOldestFile.
   bool RemoveOldestFile(int64_t min_age_ns);
@@ -96,6 +101,7 @@ class RetainedLog {
   };
 
   std::string GetPath(Lsn start_lsn) const;
+  bool MayOldestFileExceed(Lsn lsn) const;
   bool IsOldestFileHeld() const;
   void AddFileBytes(int64_t byte_count);
 
@@ -110,6 +116,8 @@ class RetainedLog {
   absl::Status WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames);
   absl::Status StartFile(Lsn start_lsn);
   absl::Status CloseOutput();
+  absl::Status AppendRequiredLog(Lsn start_lsn, std::vector<SharedBytes> frames, const Range& range);
+  void RemoveFile(const File& file);
   void RemoveFiles(size_t count);
 
   RetentionResources& resources_;
@@ -118,6 +126,9 @@ class RetainedLog {
   std::deque<File> files_;
   int64_t file_bytes_ = 0;
   Lsn pinned_lsn_ = UINT64_MAX;
+  std::optional<Lsn> required_lsn_;
+  // This boot has written the log from here to its end, without an error.
+  Lsn written_start_lsn_ = UINT64_MAX;
   bool is_deleted_ = false;
   absl::Status removal_status_;
 

@@ -12,17 +12,19 @@ namespace tusker::storage {
 class CheckpointPacer {
  public:
   explicit CheckpointPacer(NodeContext& context) : CheckpointPacer(context, context.checkpoint_rate) {}
-  CheckpointPacer(NodeContext& context, RateLimiter& rate)
+  // `redo_bytes` is the memory that the checkpoint frees, by default the node's.
+  CheckpointPacer(NodeContext& context, RateLimiter& rate, const std::atomic<int64_t>* redo_bytes = nullptr)
       : context_(context),
         rate_(rate),
-        start_bytes_(context.redo_bytes),
+        redo_bytes_(redo_bytes != nullptr ? *redo_bytes : context.redo_bytes),
+        start_bytes_(redo_bytes_),
         spare_bytes_(kTargetMemoryFraction * static_cast<double>(context.options.redo_memory_bytes) -
                      static_cast<double>(start_bytes_)) {}
 
   // `progress` is the fraction of the caller's work that is done. Parks.
   void Pace(int64_t written_bytes, double progress) const {
     if (spare_bytes_ <= 0 || context_.is_journal_over_target) return;
-    const double lead = progress - static_cast<double>(context_.redo_bytes - start_bytes_) / spare_bytes_;
+    const double lead = progress - static_cast<double>(redo_bytes_ - start_bytes_) / spare_bytes_;
     const double slack = std::clamp((1 + lead / kMaxLead) / 2, 0.0, 1.0);
     if (slack > 0) rate_.Pace(static_cast<int64_t>(static_cast<double>(written_bytes) * slack * slack));
   }
@@ -35,6 +37,7 @@ class CheckpointPacer {
 
   NodeContext& context_;
   RateLimiter& rate_;
+  const std::atomic<int64_t>& redo_bytes_;
   const int64_t start_bytes_;
   const double spare_bytes_;
 };

@@ -21,7 +21,7 @@ void DamagedPages::RaiseStoredLsn(Lsn lsn) {
 
 bool DamagedPages::Add(page::PageId page_id, Lsn min_lsn) {
   const std::lock_guard lock(mutex_);
-  if (!required_lsns_.try_emplace(page_id, std::max(min_lsn, stored_lsn_)).second) return false;
+  if (is_closed_ || !required_lsns_.try_emplace(page_id, std::max(min_lsn, stored_lsn_)).second) return false;
   ++found_count_;
   ++damaged_count_;
   return true;
@@ -37,6 +37,15 @@ bool DamagedPages::Replace(page::PageId page_id, BlockPointer image, Lsn include
   EraseReplacement(page_id, UINT64_MAX);
   replacements_.emplace(page_id, std::move(image));
   return true;
+}
+
+void DamagedPages::Close() {
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+  required_lsns_.clear();
+  replacements_.clear();
+  damaged_count_ = 0;
+  charge_.Add(-charge_.GetBytes());
 }
 
 void DamagedPages::MarkStored(page::PageId page_id, Lsn page_lsn) {

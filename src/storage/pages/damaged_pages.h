@@ -40,6 +40,8 @@ class DamagedPages {
   bool Replace(page::PageId page_id, BlockPointer image, Lsn included_lsn);
   // Follows the write of a whole new image, whose LSN is `page_lsn`.
   void MarkStored(page::PageId page_id, Lsn page_lsn);
+  // For a copy that has deleted its pages. Later calls of Add do nothing.
+  void Close();
 
   PageState GetState(page::PageId page_id) const;
   // The first consecutive damaged pages from `first_page_id` on, or else from the start.
@@ -65,6 +67,7 @@ class DamagedPages {
 
   mutable std::mutex mutex_;  // Guards the members below.
   Lsn stored_lsn_;
+  bool is_closed_ = false;
   absl::btree_map<page::PageId, Lsn> required_lsns_;
   absl::btree_map<page::PageId, BlockPointer> replacements_;
 };

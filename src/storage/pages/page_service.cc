@@ -52,13 +52,14 @@ absl::Status MakeCannotServeError() {
   return absl::FailedPreconditionError("this node is not trusted, not in the reader's epoch, or behind");
 }
 
-PageService::PageService(NodeContext& context, VolumeId volume_id, const VolumeRecord& record)
+PageService::PageService(NodeContext& context, VolumeId volume_id, const VolumeRecord& record,
+                         std::atomic<int64_t>* redo_bytes)
     : context_(context),
       volume_id_(volume_id),
       lineage_id_(record.identity.lineage_id),
       store_(MakeStore(record.root)),
-      index_(record.checkpoint.end_lsn, context.redo_bytes),
-      damaged_pages_(record.checkpoint.end_lsn, context.redo_bytes),
+      index_(record.checkpoint.end_lsn, redo_bytes != nullptr ? *redo_bytes : context.redo_bytes),
+      damaged_pages_(record.checkpoint.end_lsn, redo_bytes != nullptr ? *redo_bytes : context.redo_bytes),
       end_lsn_(record.checkpoint.end_lsn) {}
 
 std::unique_ptr<PageStore> PageService::MakeStore(const StoreRoot& root) {
@@ -87,6 +88,14 @@ absl::Status PageService::CheckRunning() const {
 void PageService::AddCommittedLog(std::vector<SharedBytes> frames) {
   Lsn end_lsn = end_lsn_;
   for (const SharedBytes& frame : frames) end_lsn += frame.view.size();
+  AddCommittedLog(std::move(frames), end_lsn);
+}
+
+void PageService::AddCommittedLog(std::vector<SharedBytes> frames, Lsn end_lsn) {
+  if (!has_pages_) {
+    end_lsn_ = end_lsn;
+    return;
+  }
   // In this order, a reader that sees the new end finds its frames.
   index_.QueueFrames(std::move(frames));
   end_lsn_ = end_lsn;
@@ -95,6 +104,12 @@ void PageService::AddCommittedLog(std::vector<SharedBytes> frames) {
     service->index_.IndexThrough(service->end_lsn_);
     service->is_indexing_ = false;
   });
+}
+
+void PageService::DisablePages() {
+  has_pages_ = false;
+  Cancel();
+  damaged_pages_.Close();
 }
 
 void PageService::SkipTo(Lsn lsn) {
@@ -110,7 +125,7 @@ void PageService::SetReaderEpoch(std::optional<Epoch> epoch) {
 
 bool PageService::IsReader(const Epoch& epoch) {
   const std::lock_guard lock(reader_mutex_);
-  return reader_epoch_ == epoch;
+  return reader_epoch_ == epoch || IsMutationEnabled("serve_pages_in_any_epoch");
 }
 
 absl::StatusOr<BlockPointer> PageService::BuildPage(page::PageId page_id, Lsn lsn, CachePolicy policy) {

@@ -16,7 +16,9 @@ struct PageImage {
 
 class PageService final : public std::enable_shared_from_this<PageService>, public CompactionListener {
  public:
-  PageService(NodeContext& context, VolumeId volume_id, const VolumeRecord& record);
+  // Its memory counts toward `redo_bytes`, by default the node's.
+  PageService(NodeContext& context, VolumeId volume_id, const VolumeRecord& record,
+              std::atomic<int64_t>* redo_bytes = nullptr);
 
   PageStore& GetStore() { return *store_; }
   DamagedPages& GetDamagedPages() { return damaged_pages_; }
@@ -26,6 +28,8 @@ class PageService final : public std::enable_shared_from_this<PageService>, publ
   // The end of the log that it has been given.
   Lsn GetEndLsn() const { return end_lsn_; }
   void AddCommittedLog(std::vector<SharedBytes> frames);
+  // For slice frames, whose sizes do not give their end.
+  void AddCommittedLog(std::vector<SharedBytes> frames, Lsn end_lsn);
   // Continues from `lsn`, which the store has reached through StorePeerImages.
   void SkipTo(Lsn lsn);
   // The epoch of the writer that may read pages: the attached one, while this copy is trusted.
@@ -34,6 +38,9 @@ class PageService final : public std::enable_shared_from_this<PageService>, publ
   bool TakeReadFlag() { return was_read_.exchange(false); }
   // Makes every call below fail or end early.
   void Cancel() { is_cancelled_ = true; }
+  // Like Cancel, for a volume whose slices have taken over. It goes on tracking the end of the log.
+  void DisablePages();
+  bool HasPages() const { return has_pages_; }
   int64_t GetMemoryBytes() const { return index_.GetBytes() + damaged_pages_.GetMemoryBytes(); }
 
   // The calls of page threads and background threads. They park.
@@ -90,6 +97,7 @@ class PageService final : public std::enable_shared_from_this<PageService>, publ
   std::atomic<bool> is_indexing_{false};
   std::atomic<bool> is_repair_requested_{false};
   std::atomic<bool> is_cancelled_{false};
+  std::atomic<bool> has_pages_{true};
   std::mutex reader_mutex_;
   std::optional<Epoch> reader_epoch_;  // Guarded by `reader_mutex_`.
 };

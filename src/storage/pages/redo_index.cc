@@ -70,7 +70,7 @@ void RedoIndex::IndexFrame(const SharedBytes& frame) {
   }
   table.charged_bytes += added_bytes;
   charge_.Add(added_bytes);
-  table.end_lsn = indexed_lsn_ += frame.view.size();
+  table.end_lsn = indexed_lsn_ = frame_reader.GetLsn();
 }
 
 void RedoIndex::Reset(Lsn start_lsn) {

@@ -12,7 +12,7 @@ void ConnectionSet::Accept(std::unique_ptr<io::Stream> stream) {
                          rpc::Channel&, const rpc::Message& message) { HandleMessage(*state, message); },
        .on_close = [this, id = connection->id](rpc::Channel&,
                                                const absl::Status&) { RemoveConnection(id); }});
-  connection->reads = std::make_shared<PageReadQueue>(context_, volumes_, connection->channel);
+  connection->reads = std::make_shared<PageReadQueue>(context_, volumes_, slices_, connection->channel);
   connections_.emplace(connection->id, connection);
 }
 
@@ -31,7 +31,7 @@ void ConnectionSet::HandleMessage(Connection& connection, const rpc::Message& me
     io::EventLoop& loop = ChooseLoop(message.type);
     if (&loop != connection.loop) return MoveConnection(connections_.at(connection.id), loop, message);
   }
-  const bool is_valid = message.type == GetPageRequest::kType
+  const bool is_valid = message.type == GetPageRequest::kType || message.type == GetSlicePageRequest::kType
                             ? connection.reads->AddRequest(message)
                             : handler_.HandleMessage(*connection.channel, message);
   if (is_valid) return;
@@ -43,9 +43,13 @@ void ConnectionSet::HandleMessage(Connection& connection, const rpc::Message& me
 io::EventLoop& ConnectionSet::ChooseLoop(rpc::MessageType first_type) {
   switch (first_type) {
     case GetPageRequest::kType:
+    case GetSlicePageRequest::kType:
       return context_.page_workers.GetLoop(read_connection_count_++);
     case FetchLogRequest::kType:
     case FetchPagesRequest::kType:
+    case FetchSliceLogRequest::kType:
+    case FetchSlicePagesRequest::kType:
+    case PollSlicesRequest::kType:
     case NodeRestartedMessage::kType:
       return context_.background_workers.GetLoop(peer_connection_count_++);
     default:

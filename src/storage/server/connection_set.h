@@ -11,8 +11,8 @@ namespace tusker::storage {
 // Its public methods are for the log thread.
 class ConnectionSet {
  public:
-  ConnectionSet(NodeContext& context, VolumeTable& volumes, RequestHandler& handler)
-      : context_(context), volumes_(volumes), handler_(handler) {}
+  ConnectionSet(NodeContext& context, VolumeTable& volumes, const SliceTable& slices, RequestHandler& handler)
+      : context_(context), volumes_(volumes), slices_(slices), handler_(handler) {}
 
   void Accept(std::unique_ptr<io::Stream> stream);
   // Connections on other threads are closed by the time that the node's fibers have ended.
@@ -37,6 +37,7 @@ class ConnectionSet {
 
   NodeContext& context_;
   VolumeTable& volumes_;
+  const SliceTable& slices_;
   RequestHandler& handler_;
   uint64_t last_id_ = 0;
   uint64_t read_connection_count_ = 0;

@@ -10,6 +10,7 @@
 #include "storage/copy/peer_service.h"
 #include "storage/migration/migrator.h"
 #include "storage/pages/page_verification.h"
+#include "storage/slices/slice_monitor.h"
 #include "storage_protocol/quorum.h"
 
 namespace tusker::storage {
@@ -81,6 +82,18 @@ bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& me
       return StartCall<ScrubRequest>(channel, message);
     case PageHashesRequest::kType:
       return StartCall<PageHashesRequest>(channel, message);
+    case PollSlicesRequest::kType:
+      return StartCall<PollSlicesRequest>(channel, message);
+    case FetchSliceLogRequest::kType:
+      return StartCall<FetchSliceLogRequest>(channel, message);
+    case FetchSlicePagesRequest::kType:
+      return StartCall<FetchSlicePagesRequest>(channel, message);
+    case SliceStatusRequest::kType:
+      return StartCall<SliceStatusRequest>(channel, message);
+    case ChangeSliceMapRequest::kType:
+      return StartCall<ChangeSliceMapRequest>(channel, message);
+    case DeleteSlicesRequest::kType:
+      return StartCall<DeleteSlicesRequest>(channel, message);
     default:
       return false;
   }
@@ -232,7 +245,7 @@ absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchPagesRequest& r
   const auto volume_copy = FindVolumeCopy(request.credentials.volume_id);
   if (!volume_copy.ok()) return volume_copy.status();
   (*volume_copy)->RecordActivity();
-  return ServeFetchPages(context_, (*volume_copy)->GetStored(), request);
+  return ServeFetchPages(**volume_copy, request);
 }
 
 absl::StatusOr<ArchiveReport> RequestHandler::Serve(const AssignArchiveTasksRequest& request,
@@ -310,11 +323,20 @@ absl::StatusOr<EmptyReply> RequestHandler::Serve(const ScrubRequest& request, rp
 
 absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& request,
                                                  rpc::Channel& /*channel*/) {
+  if (request.slice_index.has_value()) {
+    TUSKER_ASSIGN_OR_RETURN(const auto copy, slices_.FindCopy({request.volume_id, *request.slice_index}));
+    return copy->ServePageHashes(request.first_page_id);
+  }
   const auto volume_copy = FindVolumeCopy(request.volume_id);
   if (!volume_copy.ok()) return volume_copy.status();
   (*volume_copy)->RecordActivity();
   // Such a copy lacks pages without being behind by their LSNs.
   if ((*volume_copy)->GetTrust() == Trust::kEmpty) return absl::DataLossError("the copy is being rebuilt");
+  if (SliceMonitor* const monitor = (*volume_copy)->FindSliceMonitor()) {
+    SliceStatus status = monitor->GetStatus();
+    if (status.map.has_value() && status.map->is_serving)
+      return PageHashes{.slice_map = std::move(status.map)};
+  }
   // The hashes would otherwise rest on cached blocks of the map. A full disk only postpones their repair.
   if (request.first_page_id == 0) {
     const absl::Status status = (*volume_copy)->GetStored().VerifyMap();
@@ -372,6 +394,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"copied_forward_bytes_total", counters.copied_forward_bytes},
                      {"checkpoints_total", counters.checkpoint_count},
                      {"served_pages_total", counters.served_page_count},
+                     {"forwarded_pages_total", counters.forwarded_page_count},
                      {"read_blocks_total", context_.store_resources.GetReadBlockCount()},
                      {"written_blocks_total", context_.store_resources.GetWrittenBlockCount()},
                      {"block_reads_total", context_.store_resources.read_count},
@@ -389,6 +412,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"early_frame_bytes", context_.early_frame_bytes},
                      {"page_cache_reserved_bytes", context_.cache.GetReservedBytes()}};
   std::ranges::move(context_.run_resources.counters.ListValues(), std::back_inserter(status.counters));
+                     slices_.AddStatus(status);
   return status;
 }
 

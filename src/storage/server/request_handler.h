@@ -5,12 +5,14 @@
 #include <memory>
 
 #include "storage/archiving/archive_service.h"
+#include "storage/slices/slice_table.h"
 
 namespace tusker::storage {
 
 class RequestHandler {
  public:
-  RequestHandler(NodeContext& context, VolumeTable& volumes) : context_(context), volumes_(volumes) {}
+  RequestHandler(NodeContext& context, VolumeTable& volumes, SliceTable& slices)
+      : context_(context), volumes_(volumes), slices_(slices) {}
 
   // Call it on the channel's thread. Never parks. Returns false if the message is malformed or of an unknown
   // type.
@@ -40,6 +42,13 @@ class RequestHandler {
   absl::StatusOr<CopyState> Serve(const AttachRequest& request, rpc::Channel& channel);
   absl::StatusOr<FetchLogReply> Serve(const FetchLogRequest& request, rpc::Channel& channel);
   absl::StatusOr<FetchPagesReply> Serve(const FetchPagesRequest& request, rpc::Channel& channel);
+  // These are in slice_requests.cc.
+  absl::StatusOr<SliceNodeReport> Serve(const PollSlicesRequest& request, rpc::Channel& channel);
+  absl::StatusOr<FetchSliceLogReply> Serve(const FetchSliceLogRequest& request, rpc::Channel& channel);
+  absl::StatusOr<FetchPagesReply> Serve(const FetchSlicePagesRequest& request, rpc::Channel& channel);
+  absl::StatusOr<SliceStatus> Serve(const SliceStatusRequest& request, rpc::Channel& channel);
+  absl::StatusOr<EmptyReply> Serve(const ChangeSliceMapRequest& request, rpc::Channel& channel);
+  absl::StatusOr<EmptyReply> Serve(const DeleteSlicesRequest& request, rpc::Channel& channel);
   void Handle(const AdmitMessage& message);
   void Handle(const RetireMessage& message);
   void Handle(const NodeRestartedMessage& message);
@@ -55,6 +64,7 @@ class RequestHandler {
 
   NodeContext& context_;
   VolumeTable& volumes_;
+  SliceTable& slices_;
   ArchiveService archive_service_{context_, volumes_};
 };
 

@@ -119,7 +119,8 @@ std::shared_ptr<ReadLink> PageReader::ChooseLink(const Read& read, int64_t now_n
   std::tuple<bool, bool, bool, uint64_t> best_rank;
   for (const auto& link : links_) {
     const ReadTarget& target = *link->target;
-    if (!target.is_trusted || target.received_lsn < read.min_lsn || link->GetReadChannel() == nullptr)
+    if (!target.HasPage(read.page_id) || !target.is_trusted || target.received_lsn < read.min_lsn ||
+        link->GetReadChannel() == nullptr)
       continue;
     if (std::ranges::count(read.tried_links, link.get()) > 0) continue;
     const bool is_near = is_local(target) || target.min_round_trip_ns - kFarZoneNs < local_round_trip_ns;
@@ -168,7 +169,8 @@ void PageReader::FinishAttempt(const std::shared_ptr<Read>& read, ReadLink& link
   const bool is_valid =
       reply.ok() && (reply->empty() || (reply->size() == page::kPageBytes &&
                                         page::VerifyPageChecksum(reply->data(), lineage_id_, read->page_id)));
-  if (!is_valid) {
+  if (!is_valid || (!reply->empty() && read->commit_point != nullptr &&
+                    page::GetPageLsn(reply->data()) > *read->commit_point)) {
     CountRarePath("page_read_retried");
     if (read->in_flight_count == 0) StartAttempt(read);
     return;
@@ -190,7 +192,7 @@ void PageReader::Finish(Read& read, absl::StatusOr<std::string_view> result) {
 void PageReader::FallBack(Read& read) {
   CountRarePath("page_read_fell_back");
   active_reads_.erase(read.position);
-  fallback_->Submit({read.page_id, read.min_lsn, std::exchange(read.callback, nullptr)});
+  fallback_->Submit({read.page_id, read.min_lsn, std::exchange(read.callback, nullptr), read.commit_point});
 }
 
 void PageReader::UpdateTimer() {

@@ -23,6 +23,9 @@ class PageReader {
     page::PageId page_id = 0;
     page::Lsn min_lsn = 0;
     Volume::ReadCallback callback;  // Null once it has run.
+    // Optional. A slice may have redo of this writer that only its successor has committed; that page is
+    // refused.
+    const std::atomic<page::Lsn>* commit_point = nullptr;
     int64_t request_time_ns = 0;
   };
 

@@ -21,13 +21,43 @@ void ReadDispatcher::ReadPage(page::PageId page_id, page::Lsn min_lsn, Volume::R
     if (dedicated->IsConnected()) reader = &dedicated->GetReader();
   }
   if (read_index == 0) environment_.loop.Post(lifetime_.Guard([this] { StartInterval(); }));
-  reader->Submit({page_id, min_lsn, std::move(callback)});
+  reader->Submit({page_id, min_lsn, std::move(callback), &commit_point_});
 }
 
 void ReadDispatcher::SetCommitLinks(ReadLinks links) {
   targets_.clear();
   for (const std::shared_ptr<ReadLink>& link : links) targets_.push_back(link->target);
   shared_reader_.SetLinks(std::move(links));
+}
+
+void ReadDispatcher::SetSliceMap(const storage::SliceMap& map) {
+  if (!map.is_serving) return;
+  const ReadTargets previous_targets = std::exchange(slice_targets_, {});
+  for (const storage::Member& node : map.nodes) {
+    const uint64_t slice_mask = map.GetMemberMask(node.name);
+    if (slice_mask == 0) continue;
+    if (const auto previous = std::ranges::find(previous_targets, node, &ReadTarget::member);
+        previous != previous_targets.end()) {
+      slice_targets_.push_back(*previous);
+    } else {
+      ReadTarget& target = *slice_targets_.emplace_back(std::make_shared<ReadTarget>(node));
+      target.slice_count = map.slices.size();
+      target.is_trusted = true;
+      target.received_lsn = UINT64_MAX;  // A copy that is behind waits for the log, or refuses the read.
+    }
+    slice_targets_.back()->slice_mask = slice_mask;
+  }
+}
+
+// Only commit connections measure their round trips.
+void ReadDispatcher::EstimateSliceRoundTrips() {
+  for (const std::shared_ptr<ReadTarget>& slice_target : slice_targets_) {
+    for (const std::shared_ptr<ReadTarget>& target : targets_) {
+      if (target->member.zone == slice_target->member.zone &&
+          target->min_round_trip_ns < slice_target->min_round_trip_ns)
+        slice_target->min_round_trip_ns = target->min_round_trip_ns.load();
+    }
+  }
 }
 
 void ReadDispatcher::StartInterval() {
@@ -56,6 +86,7 @@ void ReadDispatcher::FinishInterval() {
 }
 
 void ReadDispatcher::SetReaderCount(int reader_count) {
+  EstimateSliceRoundTrips();
   for (int index = 0; index < reader_count; ++index) {
     if (readers_[index] == nullptr) {
       CountRarePath("dedicated_reader_started");
@@ -65,7 +96,7 @@ void ReadDispatcher::SetReaderCount(int reader_count) {
       readers_[index] =
           std::make_unique<DedicatedReader>(environment, options_, epoch_, lineage_id_, shared_reader_);
     }
-    readers_[index]->SetTargets(targets_);
+    readers_[index]->SetTargets(slice_targets_.empty() ? targets_ : slice_targets_);
   }
   // The reads of a reader that loses its connections go to `shared_reader_`.
   const int previous_count = active_count_.exchange(reader_count, std::memory_order_release);

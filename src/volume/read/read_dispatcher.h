@@ -13,11 +13,12 @@ namespace tusker::volume {
 class ReadDispatcher {
  public:
   ReadDispatcher(const io::Environment& environment, const QuorumVolumeOptions& options,
-                 const storage::Epoch& epoch, uint64_t lineage_id)
+                 const storage::Epoch& epoch, uint64_t lineage_id, const std::atomic<page::Lsn>& commit_point)
       : environment_(environment),
         options_(options),
         epoch_(epoch),
         lineage_id_(lineage_id),
+        commit_point_(commit_point),
         shared_reader_(environment, options, epoch, lineage_id, nullptr) {}
 
   // Thread-safe. See Volume::ReadPage.
@@ -25,6 +26,8 @@ class ReadDispatcher {
 
   // The rest is for the volume's loop.
   void SetCommitLinks(ReadLinks links);
+  // Once the slices serve, dedicated readers connect to their members instead of the log members.
+  void SetSliceMap(const storage::SliceMap& map);
   // Fails every read, present and future. Those of dedicated readers fail a little later.
   void StartClose();
   // Parks until no other loop uses this object.
@@ -36,13 +39,16 @@ class ReadDispatcher {
   void StartInterval();
   void FinishInterval();
   void SetReaderCount(int reader_count);
+  void EstimateSliceRoundTrips();
 
   const io::Environment environment_;
   const QuorumVolumeOptions& options_;
   const storage::Epoch epoch_;
   const uint64_t lineage_id_;
+  const std::atomic<page::Lsn>& commit_point_;
   PageReader shared_reader_;
   ReadTargets targets_;
+  ReadTargets slice_targets_;
   // An element is set before `active_count_` includes it, and is never reset.
   std::array<std::unique_ptr<DedicatedReader>, kMaxReaderCount> readers_;
   std::atomic<int> active_count_{0};

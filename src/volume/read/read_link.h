@@ -8,6 +8,7 @@
 #include "common/checksum.h"
 #include "page/page.h"
 #include "rpc/channel.h"
+#include "storage_protocol/slice_map.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::volume {
@@ -17,8 +18,14 @@ namespace tusker::volume {
 struct ReadTarget {
   explicit ReadTarget(storage::Member node) : member(std::move(node)), routing_seed(HashBytes(member.name)) {}
 
+  bool HasPage(page::PageId page_id) const {
+    return slice_count == 1 || (slice_mask >> storage::GetSliceIndex(page_id, slice_count) & 1) != 0;
+  }
+
   const storage::Member member;
   const uint64_t routing_seed;
+  size_t slice_count = 1;  // Set before the target is shared.
+  std::atomic<uint64_t> slice_mask{1};
   std::atomic<bool> is_trusted{false};
   std::atomic<page::Lsn> received_lsn{0};
   std::atomic<int64_t> min_round_trip_ns{INT64_MAX};  // INT64_MAX until it has been measured.

@@ -1,0 +1,48 @@
+#include "storage/slices/slice_record.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "common/checksum.h"
+
+namespace tusker::storage {
+
+std::optional<SliceId> SliceId::ParseFileName(std::string_view name) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(name), absl::ByAnyChar("-."));
+  SliceId id;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &id.volume_id) ||
+      !absl::SimpleAtoi(parts[1], &id.slice_index) || id.slice_index >= kMaxSliceCount ||
+      id.GetFileName() != name)
+    return std::nullopt;
+  return id;
+}
+
+std::string SliceId::GetFileName() const { return fmt::format("{}-{}.slice", volume_id, slice_index); }
+
+VolumeId SliceId::GetStoreId() const { return HashBytes(GetFileName()); }
+
+std::string EncodeSliceRecord(const SliceId& id, SliceRecord record) {
+  if (record.root.runs != nullptr) record.runs = *record.root.runs;
+  const std::string payload = Encode(record);
+  std::string bytes;
+  Append<uint32_t>(bytes, ComputeChecksum(payload, id.GetStoreId()));
+  return bytes + payload;
+}
+
+absl::StatusOr<SliceRecord> DecodeSliceRecord(const SliceId& id, std::string_view bytes) {
+  ByteReader reader(bytes);
+  const auto checksum = reader.Read<uint32_t>();
+  if (!reader.IsValid() || checksum != ComputeChecksum(reader.GetRemaining(), id.GetStoreId()))
+    return absl::DataLossError(fmt::format("{} fails its checksum", id.GetFileName()));
+  std::optional<SliceRecord> record = Decode<SliceRecord>(reader.GetRemaining());
+  if (!record.has_value() || record->required_features != 0 || !record->known_log.HasValidSliceMap() ||
+      (record->runs.has_value() && !record->runs->IsReadable()))
+    return absl::FailedPreconditionError(
+        fmt::format("{} has a format that this release cannot read", id.GetFileName()));
+  if (record->runs.has_value())
+    record->root.runs = std::make_shared<const RunRoot>(*std::exchange(record->runs, {}));
+  return *std::move(record);
+}
+
+}  // namespace tusker::storage

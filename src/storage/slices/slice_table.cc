@@ -1,0 +1,120 @@
+#include "storage/slices/slice_table.h"
+
+#include "common/fault_injection.h"
+#include "common/log.h"
+#include "common/status.h"
+
+namespace tusker::storage {
+
+absl::StatusOr<absl::btree_set<VolumeId>> SliceTable::ReadRecords() {
+  io::Disk& disk = context_.node.environment.disk;
+  const std::string directory = GetSlicesDirectory(context_.node.options.data_directory);
+  const absl::StatusOr<std::vector<std::string>> names = disk.ListDirectory(directory);
+  absl::btree_set<VolumeId> store_ids;
+  if (absl::IsNotFound(names.status())) return store_ids;
+  TUSKER_RETURN_IF_ERROR(names.status());
+  for (const std::string& name : *names) {
+    const std::optional<SliceId> id = SliceId::ParseFileName(name);
+    if (!id.has_value()) continue;
+    store_ids.insert(id->GetStoreId());
+    StoredSlices& slices = unstarted_slices_[id->volume_id];
+    slices.indexes.push_back(id->slice_index);
+    auto record =
+        DecodeSliceRecord(*id, io::ReadFile(disk, fmt::format("{}/{}", directory, name)).value_or(""));
+    if (absl::IsFailedPrecondition(record.status())) return record.status();
+    if (!record.ok()) {
+      LogError("{}/{} is unreadable", directory, name);
+    } else if (!slices.volume.has_value() || record->known_log.IsNewerThan(slices.volume->known_log)) {
+      slices.volume = SlicedVolume{id->volume_id, record->lineage_id, std::move(record->known_log)};
+    }
+  }
+  // The previous process may have ended between the renaming of a record and its sync.
+  if (!store_ids.empty()) TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(directory));
+  return store_ids;
+}
+
+void SliceTable::Start() {
+  for (auto& [volume_id, slices] : absl::btree_map<VolumeId, StoredSlices>(unstarted_slices_)) {
+    if (slices.volume.has_value()) StartFollower(*std::move(slices.volume));
+  }
+}
+
+void SliceTable::StartFollower(SlicedVolume volume) {
+  const VolumeId volume_id = volume.volume_id;
+  const std::vector<uint32_t> stored_indexes = std::move(unstarted_slices_[volume_id].indexes);
+  unstarted_slices_.erase(volume_id);
+  const auto follower = followers_[volume_id] = std::make_shared<SliceFollower>(context_, std::move(volume));
+  follower->Start(stored_indexes, [this, volume_id] { followers_.erase(volume_id); });
+  if (context_.node.options.scrub_interval_ns > 0 && !std::exchange(is_scrub_scheduled_, true))
+    context_.node.fibers.Start([this] { ScrubPeriodically(); });
+}
+
+void SliceTable::Interrupt() {
+  for (const auto& [volume_id, follower] : followers_) follower->RequestReviews();
+}
+
+absl::StatusOr<SliceNodeReport> SliceTable::HandlePoll(const PollSlicesRequest& request) {
+  if (!followers_.contains(request.volume_id)) {
+    if (!request.committed.HasValidSliceMap())
+      return absl::InvalidArgumentError("the log has no valid slice map");
+    StartFollower({request.volume_id, request.lineage_id, request.committed});
+  }
+  const auto position = followers_.find(request.volume_id);
+  if (position == followers_.end()) return absl::NotFoundError("the slice map does not name this node");
+  position->second->AdoptLog(request.committed);
+  return position->second->MakeReport();
+}
+
+absl::StatusOr<std::shared_ptr<SliceCopy>> SliceTable::FindCopy(const SliceId& id) const {
+  if (const auto position = followers_.find(id.volume_id); position != followers_.end()) {
+    if (auto copy = position->second->FindCopy(id.slice_index)) return copy;
+  }
+  return absl::DataLossError(
+      fmt::format("this node has no copy of slice {} of volume {}", id.slice_index, id.volume_id));
+}
+
+void SliceTable::DeleteSlices(VolumeId volume_id) {
+  NodeContext& node = context_.node;
+  while (followers_.contains(volume_id)) {
+    followers_.at(volume_id)->StartPurge();
+    if (!node.fibers.Sleep(node.options.retry_delay_ns)) return;
+  }
+}
+
+void SliceTable::AddStatus(NodeStatus& status) const {
+  uint64_t stored_bytes = 0;
+  for (const auto& [volume_id, follower] : followers_) {
+    status.sliced_volume_ids.push_back(volume_id);
+    for (const SliceCopyReport& copy : follower->MakeReport().copies) stored_bytes += copy.stored_bytes;
+  }
+  status.stored_bytes += stored_bytes;
+  status.supports_slices = true;
+  status.counters.insert(status.counters.end(), {{"slice_copies", context_.copy_count},
+                                                 {"slice_stored_bytes", stored_bytes},
+                                                 {"slice_redo_memory_bytes", context_.redo_bytes}});
+}
+
+absl::StatusOr<BlockPointer> SliceTable::ReadPage(const GetPageRequest& request, bool waits_for_log) const {
+  const std::shared_ptr<PageService> pages =
+      context_.services.FindService(request.volume_id, request.page_id);
+  if (pages == nullptr) return MakeCannotServeError();
+  const Lsn min_lsn = IsMutationEnabled("read_slice_without_waiting") ? pages->GetEndLsn() : request.min_lsn;
+  if (!waits_for_log && pages->GetEndLsn() < min_lsn) return MakeCannotServeError();
+  TUSKER_RETURN_IF_ERROR(WaitForAppliedLsn(context_.node, *pages, min_lsn));
+  return pages->ServePage(request, min_lsn, {});
+}
+
+void SliceTable::ScrubPeriodically() {
+  NodeContext& node = context_.node;
+  const int64_t interval_ns = node.options.scrub_interval_ns;
+  for (auto delay_ns = static_cast<int64_t>(node.environment.random.GenerateUint64() % interval_ns);
+       node.fibers.Sleep(delay_ns); delay_ns = interval_ns) {
+    for (const auto& [volume_id, follower] : decltype(followers_)(followers_)) {
+      for (uint32_t index = 0; index < kMaxSliceCount; ++index) {
+        if (const std::shared_ptr<SliceCopy> copy = follower->FindCopy(index)) copy->Scrub();
+      }
+    }
+  }
+}
+
+}  // namespace tusker::storage

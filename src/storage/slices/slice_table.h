@@ -1,0 +1,47 @@
+// The slices on a node, by volume. Log thread only, except for ReadPage.
+#pragma once
+
+#include "absl/container/btree_set.h"
+#include "storage/slices/slice_follower.h"
+
+namespace tusker::storage {
+
+class SliceTable {
+ public:
+  explicit SliceTable(NodeContext& context) : context_{context} {}
+
+  // Reads the stored copies' records and changes nothing. Returns the store ids of their page files. Parks.
+  absl::StatusOr<absl::btree_set<VolumeId>> ReadRecords();
+  // Follows the recovery of the journal.
+  void Start();
+  // Wakes the waiters of a node that is stopping.
+  void Interrupt();
+
+  absl::StatusOr<SliceNodeReport> HandlePoll(const PollSlicesRequest& request);
+  // Fails with kDataLoss, which callers retry, if this node has no such copy yet.
+  absl::StatusOr<std::shared_ptr<SliceCopy>> FindCopy(const SliceId& id) const;
+  // Parks.
+  void DeleteSlices(VolumeId volume_id);
+  // Adds the slices' sizes, volume ids and counters.
+  void AddStatus(NodeStatus& status) const;
+
+  // Thread-safe. Fails unless this node has a copy of the page's slice with the requested log, or, if
+  // `waits_for_log`, gets that log soon. Parks.
+  absl::StatusOr<BlockPointer> ReadPage(const GetPageRequest& request, bool waits_for_log) const;
+
+ private:
+  struct StoredSlices {
+    std::optional<SlicedVolume> volume;  // Absent if no record was readable. A log member's poll supplies it.
+    std::vector<uint32_t> indexes;
+  };
+
+  void StartFollower(SlicedVolume volume);
+  void ScrubPeriodically();
+
+  SliceContext context_;
+  absl::btree_map<VolumeId, StoredSlices> unstarted_slices_;
+  absl::btree_map<VolumeId, std::shared_ptr<SliceFollower>> followers_;
+  bool is_scrub_scheduled_ = false;
+};
+
+}  // namespace tusker::storage
