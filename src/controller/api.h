@@ -11,8 +11,8 @@
 #include "controller/membership.h"
 #include "controller/mover.h"
 #include "controller/seeder.h"
-#include "controller/token_store.h"
 #include "controller/slice_manager.h"
+#include "controller/token_store.h"
 #include "service/http.h"
 
 namespace tusker::controller {

@@ -44,7 +44,8 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       seeder_(store_, nodes_, fleet_, options_.archive),
       archives_(environment, store_, nodes_, options_.archive),
       api_({store_, nodes_, fleet_, mover_, auditor_, membership_, slices_, usage_, seeder_, archives_,
-            etcd_.GetMembers(), tokens_, audit_log_}, credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,
+            etcd_.GetMembers(), tokens_, audit_log_},
+           credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,
            environment.random) {}
 
 absl::Status Controller::Start() {

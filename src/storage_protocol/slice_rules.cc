@@ -80,7 +80,8 @@ bool IsCopyComplete(const SliceStatus& status, std::string_view node_name, uint3
 
 // Such a release point is below the LSN of the current map.
 bool CanRemoveLeavingCopies(const SliceStatus& status, uint32_t slice_index) {
- return FindSliceReleasePoint(status, slice_index) >= status.slice_map_lsn || IsMutationEnabled("remove_leaving_slice_copy_early");
+  return FindSliceReleasePoint(status, slice_index) >= status.slice_map_lsn ||
+         IsMutationEnabled("remove_leaving_slice_copy_early");
 }
 
 absl::Status CheckSliceMapChange(const SliceStatus& status, const SliceMap& next_map) {

@@ -31,7 +31,8 @@ def list_files(cluster, pattern):
 def read_digest(url):
     with psycopg.connect(url, autocommit=True) as connection:
         return connection.execute(
-            "SELECT count(*), sum(version), count(*) FILTER (WHERE body = repeat(md5(id::text), 12)) FROM items"
+            "SELECT count(*), sum(version), count(*) FILTER (WHERE body = repeat(md5(id::text), 12)) "
+            "FROM items"
         ).fetchone()
 
 
@@ -40,7 +41,8 @@ def create_sliced_database(cluster, name):
     with psycopg.connect(url, autocommit=True) as connection:
         connection.execute("CREATE TABLE items (id int PRIMARY KEY, version int, body text)")
         connection.execute(
-            f"INSERT INTO items SELECT id, 0, repeat(md5(id::text), 12) FROM generate_series(1, {ROW_COUNT}) id")
+            "INSERT INTO items SELECT id, 0, repeat(md5(id::text), 12) "
+            f"FROM generate_series(1, {ROW_COUNT}) id")
     wait_until_current(cluster, name, 12)
     volume_id = list_files(cluster, "slices/*.slice")[0].name.split("-")[0]
     wait_until(lambda: not list_files(cluster, f"pages/{volume_id}-*"), timeout_seconds=60)
@@ -49,7 +51,8 @@ def create_sliced_database(cluster, name):
 
 @pytest.fixture
 def sliced_cluster(start_cluster):
-    return start_cluster("--storage-nodes=12", "--compute-hosts=2", *(f"--node-flag={flag}" for flag in FLAGS))
+    node_flags = [f"--node-flag={flag}" for flag in FLAGS]
+    return start_cluster("--storage-nodes=12", "--compute-hosts=2", *node_flags)
 
 
 def test_a_zone_and_a_node_are_lost_under_load(sliced_cluster):
@@ -69,7 +72,8 @@ def test_a_zone_and_a_node_are_lost_under_load(sliced_cluster):
     nodes = cluster.get_nodes("storage")
     log_members = {copy["node"] for copy in cluster.get_database_status("large")["copies"]}
     lost_nodes = [node for node in nodes if node["zone"] == nodes[0]["zone"]]
-    lost_nodes.append(next(node for node in nodes if node not in lost_nodes and node["name"] not in log_members))
+    lost_nodes.append(
+        next(node for node in nodes if node not in lost_nodes and node["name"] not in log_members))
     with concurrent.futures.ThreadPoolExecutor() as executor:
         updates = executor.submit(update_rows)
         try:
@@ -105,7 +109,8 @@ def test_a_sliced_database_is_cloned_restored_moved_and_purged(sliced_cluster):
     wait_until(lambda: cluster.get_database_status("large")["replicas"], timeout_seconds=60)
     cluster.signal_compute("large")
     assert read_digest(url) == expected
-    assert read_digest(cluster.run("db", "restore", "large", "--at=latest", "--to=restored").stdout.strip()) == expected
+    restored_url = cluster.run("db", "restore", "large", "--at=latest", "--to=restored").stdout.strip()
+    assert read_digest(restored_url) == expected
 
     for name in ("large", "cloned", "restored"):
         cluster.drop_database(name)

@@ -412,7 +412,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"early_frame_bytes", context_.early_frame_bytes},
                      {"page_cache_reserved_bytes", context_.cache.GetReservedBytes()}};
   std::ranges::move(context_.run_resources.counters.ListValues(), std::back_inserter(status.counters));
-                     slices_.AddStatus(status);
+  slices_.AddStatus(status);
   return status;
 }
 

@@ -285,9 +285,11 @@ absl::Status SliceCopy::WriteFirstJournalBatches() {
   io::Disk& disk = node_.environment.disk;
   TUSKER_RETURN_IF_ERROR(disk.CreateDirectories(GetSlicesDirectory(node_.options.data_directory)));
   TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(node_.options.data_directory));
-node_.journal->Append(RecordType::kNothing, id_.volume_id, {}, {}, [&context = context_, id = id_](uint64_t) {
- context.node.journal->Append(RecordType::kNothing, id.volume_id, {}, {}, [&context](uint64_t) { context.has_journal_batches = true; });
-});
+  node_.journal->Append(
+      RecordType::kNothing, id_.volume_id, {}, {}, [&context = context_, id = id_](uint64_t) {
+        context.node.journal->Append(RecordType::kNothing, id.volume_id, {}, {},
+                                     [&context](uint64_t) { context.has_journal_batches = true; });
+      });
   while (!context_.has_journal_batches && node_.fibers.Sleep(node_.options.retry_delay_ns)) {
   }
   return pages_->CheckRunning();

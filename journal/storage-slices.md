@@ -1,0 +1,41 @@
+# Slices that subscribe to the committed log
+
+## Problem
+
+A volume had to fit one disk, and six nodes did all its work. Replacing a node took 18.7 s for 4.4 GiB, which extrapolates to 26 minutes for 400 GB.
+
+## Decisions
+
+The alternatives below were reasoned about, not built.
+
+| Question | Chosen | Alternative, and why not |
+| --- | --- | --- |
+| How do pages get redo? | They subscribe to the committed log. | A quorum for each slice makes a commit wait for the slowest of many quorums, and changes recovery. |
+| How does a filtered frame keep its LSNs? | An entry kind that only advances the LSN. The redo index changed by one line. | An LSN in each record needs a second parser and index path. |
+| Who tells a node to follow a volume? | The log members poll it, and the reply is its report. | With the controller in that path, a wiped node would wait for etcd. |
+| How does a new log member get the unreleased log? | It skips to a peer's last released checkpoint, and catches up as usual. Admission then implies that it has the log. | Copying retained files needs a second transfer path and a new admission rule. |
+| When does a replaced copy go? | It stays in the map as leaving, until a third map. | If it only lingered outside the map, nobody could find it in the case that it exists for: the three other current copies are lost. |
+| What if a slice has a fenced writer's tail, which only its successor committed? | The writer refuses a page beyond its own commit point. | The epoch check alone misses a frame that ends just before the successor's marker. |
+
+A forwarded read must end before the writer's timeout, because the writer would otherwise close a commit connection on account of a paused slice.
+Retained log of an earlier boot may be readable without being durable, so a sliced volume writes it again from its checkpoint.
+
+## What failed
+
+- Three of the first 700 random schedules left a node unable to start. It held only slices, so its journal had a single batch, and damage to that
+  looked like page files without a journal. Such a node now writes two batches.
+- Three mutations passed at first. The simulator did not compile mutations into `storage_protocol`, and the planner had its own copy of the rule for
+  removing a leaving copy. Both now call one function.
+- One of those 700 schedules did not converge, and is not fixed. Two lagging log members replayed about as fast as the load wrote. The probable
+  cause is that a whole volume escapes by copying pages, whereas a sliced one must write all unreleased log. No commit stalled, and nothing was lost.
+
+## Remaining
+
+Slicing stays off by default until the first four are done.
+
+1. Independent fault testing with the history checker, a test with nodes of the previous release, and a format fixture with a sliced volume.
+2. Clones and restores that seed slices directly. Until then a database above one disk cannot be restored.
+3. `db recover` must refuse to abandon commits that every copy of a slice has checkpointed.
+4. Repair and scrubbing of unreleased log; pacing of bulk writers by the slices' lag; alerts on the two controller metrics.
+5. Archive images written by the slices in parallel, direct reads by replicas, and placement by bytes.
+6. Fuzz targets for slice frames and slice records; measurements on separate machines, including the on-sale's p99.

@@ -1,0 +1,20 @@
+#include <gtest/gtest.h>
+
+#include "tests/simulation/random_run.h"
+#include "tests/simulation/volume_script.h"
+
+namespace tusker::simulation {
+namespace {
+
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+constexpr uint64_t kSeedCount = 4;
+#else
+constexpr uint64_t kSeedCount = 40;
+#endif
+
+TEST(SlicesTest, RandomFaultsBreakNoPromise) {
+  EXPECT_EQ(FindFailure(kSeedCount, RunRandomFaultsOnSlices), "") << "simulate --scenario random_on_slices";
+}
+
+}  // namespace
+}  // namespace tusker::simulation
