@@ -29,6 +29,19 @@ Retained log of an earlier boot may be readable without being durable, so a slic
 - One of those 700 schedules did not converge, and is not fixed. Two lagging log members replayed about as fast as the load wrote. The probable
   cause is that a whole volume escapes by copying pages, whereas a sliced one must write all unreleased log. No commit stalled, and nothing was lost.
 
+## Measurements
+
+One run each, with all processes on one 32-core machine at a load average above 200, and data on tmpfs. The table has 160,000 rows of 896
+hexadecimal digits, in 64 slices. `--repair-mib-per-second 8` makes the destination's rate the limit, so this shows how the work divides, not how fast
+hardware copies. With six nodes the volume is whole, and a node is wiped. Otherwise a node that holds only slices is killed, and the time runs from the first
+`copying` status until every slice has six copies; it has a resolution of about 1 s. Every row was correct afterwards.
+
+| Storage nodes | Run files on a node, MiB | Repair, s | Including detection with `--replace-after-seconds 1`, s |
+| --- | --- | --- | --- |
+| 6, not sliced | 134 to 141 | 19.9 | |
+| 12 | 65 to 74 | 4.0 | 6.9 |
+| 30 | 21 to 29 | 2.4 | 4.9 |
+
 ## Remaining
 
 Slicing stays off by default until the first four are done.
