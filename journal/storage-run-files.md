@@ -169,6 +169,17 @@ Storage used 3 of its 6 cores. A transaction took 5 disk reads, 63 KB read and 6
 
 [Earlier runs](random-key-benchmark.md#full-scale-the-default-page-store-against-run-files) of nearly the first version had 88 to 229 ms, with more bytes, 0.5 to 0.9 disk writes, a ramp of 40 s and another machine. The cause of the difference is unknown.
 
+With the first tier's early end and a ramp of 40 s, on a third machine, one run of each setup served the whole rate and passed its checks:
+
+| Setup | Worst 5-second p99, ms | The peak's p50 and p99, ms | Stolen CPU in the run and in the worst window, s | Storage's cores, of 6 |
+| --- | --- | --- | --- | --- |
+| Defaults | 51.2 | 8.7, 41 | 58, 0.15 | 3.8 |
+| Without an archive | 233 | 6.3, 176 | 4.2, 0.15 | 3.5 |
+| On a RAM disk | 44, in the ramp | 2.7, 18 | 58, 30 | 5.2 |
+
+The shared disk is the limit. Its reads took 0.6 to 1 ms at 40,000 a second, and 1.1 to 2.9 ms from 45,000 on, beside 500 MB/s of writes. In the second run, the database had only 37 units
+just before its worst window, well into the peak, and the misses rose from 12,000 to 19,000 a second. A margin this small may explain the collapses above, but the code, the ramp and the machine all differed.
+
 ## Open
 
 1. **Latency with random keys,** as above. 50,000 misses/s and the highest rate at a p99 of 100 ms are unmeasured.
