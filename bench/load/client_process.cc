@@ -228,7 +228,11 @@ class ClientProcess {
                        : assignment_.workload.RunTransaction(context);
       has_succeeded = true;
     } catch (const SqlError& error) {
-      CountError(error.sqlstate, error.what());
+      // A conflict has the same SQLSTATE, and must still fail a run that expects a crash.
+      const std::string_view message = error.what();
+      const bool is_crash_rollback =
+          error.sqlstate == "40001" && message.find("compute process ended") != std::string_view::npos;
+      CountError(is_crash_rollback ? "crash_rollback" : error.sqlstate, message);
     } catch (const WrongAnswer& error) {
       CountError("wrong_answer", error.what());
     }

@@ -284,7 +284,7 @@ Report RunOnSale(const BenchOptions& options) {
                      MeasureRecoverySeconds(result, plan.GetStartSecond("recovery"), kLatencyLimitMs));
     report.CheckNoFailures(result, /*expected_codes=*/{"not_started"});
   } else if (options.variant == "kill-compute" || options.variant == "lose-host") {
-    report.CheckNoFailures(result, /*expected_codes=*/{"40001", "08007", "not_started"});
+    report.CheckNoFailures(result, /*expected_codes=*/{"crash_rollback", "08007", "not_started"});
   } else {
     report.CheckNoFailures(result);
   }

@@ -339,6 +339,8 @@ def test_commit_without_a_quorum_must_not_be_seen(is_counter, commit_time, read_
     ("none", None, "57P02", 0, {"onsale-error"}),
     ("none", None, "not_started", 1, {"onsale-error"}),
     ("unavailability", None, "40001", 0, {"onsale-error"}),
+    ("unavailability", None, "crash_rollback", 0, set()),
+    ("none", None, "crash_rollback", 0, {"onsale-error"}),
     *(("unavailability", name, "58000", 0, {"onsale-wrong"}) for name in sorted(REQUIRED_CHECKS)),
 ])
 def test_onsale_report(impact, failed_check, error_code, disconnect_count, expected):
