@@ -24,7 +24,7 @@ struct ClientSecond {
 // In shared memory. Only the client process writes it.
 struct ClientReport {
   struct ErrorCount {
-    char code[16];  // A SQLSTATE, "wrong_answer", "too_late" or "not_started".
+    char code[16];  // A SQLSTATE, "crash_rollback", "wrong_answer", "too_late" or "not_started".
     char first_message[240];
     uint64_t count;
   };

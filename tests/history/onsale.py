@@ -72,7 +72,8 @@ def check_onsale(record: Round) -> Iterator[Violation]:
             yield Violation("onsale-wrong", f"not true: {check['name']} ({check['detail']})")
     are_errors_allowed = record.faults is None or any(fault.impact != "none" for fault in record.faults)
     allowed_codes = {*CLIENT_ERROR_CODES, "wrong_answer", *(FAULT_SQLSTATES if are_errors_allowed else [])}
-    if record.faults is None or any(fault.impact in ("compute-crash", "unavailability") for fault in record.faults):
+    crash_impacts = ("compute-crash", "unavailability")
+    if record.faults is None or any(fault.impact in crash_impacts for fault in record.faults):
         allowed_codes.add("crash_rollback")
     for code, error in report["figures"]["errors"].items():
         if code not in allowed_codes:
