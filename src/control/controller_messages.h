@@ -251,9 +251,8 @@ struct Route {
   uint64_t generation = 0;
   std::string compute_address;  // Only while the agent is down.
   uint64_t login_version = 0;   // See Assignment.
-  std::vector<std::string> replica_agent_addresses;
   TUSKER_FIELDS(database_id, database_name, owner_name, verifier, agent_address, generation, compute_address,
-                login_version, replica_agent_addresses)
+                login_version)
 };
 
 // The top bits of a session id are the index of its gateway.

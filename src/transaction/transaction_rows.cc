@@ -28,16 +28,13 @@ void AddSaturating(uint32_t& counter, size_t amount) {
 }  // namespace
 
 Visibility Transaction::GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot) {
-  const ExportedSnapshot* const imported = core_.FindImportedSnapshot(GetSession());
   if (view == ReadView::kLatest) {
     core_.snapshots.Take(latest_snapshot, core_.GetNewestCommitLsn());
-    return {.snapshot = &latest_snapshot, .own_id = id_, .imported = imported};
+    return {&latest_snapshot, id_};
   }
   const Statement& statement = GetStatement();
-  return {.snapshot = statement.snapshot_,
-          .own_id = id_,
-          .command_limit = view == ReadView::kStatement ? statement.command_limit_ : Visibility::kAllCommands,
-          .imported = imported};
+  return {statement.snapshot_, id_,
+          view == ReadView::kStatement ? statement.command_limit_ : Visibility::kAllCommands};
 }
 
 bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibility& visibility,
