@@ -1,0 +1,85 @@
+# Reads on replicas: a prototype
+
+Tusker does not run reads on replicas. The commit "Prototype reads on replicas" has an implementation, and the next commit reverts it. To restore it:
+
+```sh
+git cherry-pick "$(git log -1 --format=%H --grep='^Prototype reads on replicas$')"
+```
+
+It was reverted because most of its verification is missing, and because it has no switch: every database with a standby would start to route reads.
+
+## Problem
+
+A database's reads are limited by its one writer, while its [standby](warm-standby.md) has a warm cache and idle cores. A read on a replica must see every commit
+that was acknowledged before it began, and the client must not notice where it ran. Pages alone are not enough: an abort logs no outcome, commit LSNs are in the
+writer's `TransactionTable`, purge removes versions that a replica may need, and the session's state is on the writer.
+
+## Two designs
+
+Only the first was built. The comparison is by reasoning; neither was timed.
+
+| | Stateless requests (the prototype) | Session copies on replicas |
+| --- | --- | --- |
+| Session state | Each `RunRead` call carries the settings and statements that it needs, from the gateway's [copy](session-resumption.md) | The gateway opens a second session from that copy, and keeps it current |
+| Sessions on a replica | At most 512, reused for equal state | One for each client session that has read there |
+| Cost of a request | Up to 32 KiB of state is sent again | Only changes of state are sent |
+| Results | Buffered whole: at most 1 MiB and 5 s | Streamed |
+| A lost replica or a revoked snapshot | The writer runs the request, and the client sees no error | 40001 once results have been sent |
+| Moves and crashes of the writer | The request stays unconsumed in the gateway, and takes the usual path | The gateway coordinates two links for a session |
+| `READ ONLY` blocks | Not routed | Possible, if the writer can import the snapshot and continue a block |
+
+Stateless requests were chosen because every failure has one handler: run the request on the writer. The cost is that long reports, which gain most from a replica,
+stay on the writer. They need session copies. Both designs can use the same snapshot export.
+
+## How it works
+
+- **Snapshots.** A read joins the replica's next snapshot request, never one already sent. The writer takes a snapshot, checks its read lease, and returns the LSN,
+  the id limit, the ranges of invisible ids and the catalog's version. The replica runs the read once it has applied that LSN.
+- **Purge.** The writer registers the exported snapshots. After 2 s of silence, or when one is 10 s old, it closes the stream and then releases them. The replica
+  drains its readers before it reconnects, so no page access needs a revocation check.
+- **Eligibility.** The gateway tries whole autocommit requests that begin with `SELECT` or `WITH`. After binding, the replica refuses writes, row locks, sequences,
+  virtual and temporary tables, and functions that are volatile, user-defined or specific to a process. Any error is a refusal too.
+- **Routing.** A read goes to the compute with the fewest unanswered reads, once the writer has three quarters of `max_units`. Sessions of `db url --read-only`
+  always prefer replicas. `--min-replicas` places up to 8, and the first is the standby.
+
+## Tests
+
+These ran in a release build on one loaded machine. No run without a mutation returned a stale or inconsistent read.
+
+| Test | First run | Final run |
+| --- | --- | --- |
+| `tests/fault/test_replica_reads.py`: paused, killed, removed and promoted replicas under checked load; schema and privilege changes; fallback; the unnamed statement; cancellation | 5 of 6 pass | All 6 pass |
+| `ReplicaReadTest`, six random faults for each of 20 seeds | Seeds 1 to 4 time out | All pass |
+| `ReplicaReadTest`, revocation of snapshots in use, 4 seeds | All pass | All pass |
+| Its seven mutations | 3 detected | 6 detected |
+
+All corrections were to the tests, and none has had an independent review.
+
+- **A fenced writer kept its replica.** The simulated writer stayed alive after it was fenced, and the replica made no further read. A replica looks for another
+  writer only when its stream closes or is silent. The test now ends the old writer after the partition. A replica should also reconnect when exports keep failing.
+- **A paused replica was killed.** The test paused it for 2.5 s to cause a revocation, but the agent kills a hung compute after 2 s. The test now pauses the agent too.
+- **Three mutations crashed instead of giving a wrong result.** With `export_without_hold`, `ignore_revocation` or `release_without_revocation`, 12 of 12 seeds fail
+  an assertion on a purged undo record. The test counted only wrong results, and now counts those assertions too.
+- **`read_before_applying` is not detected in 100 seeds, so `EachReadIsACurrentSnapshot` still fails.** The probable cause is that the log precedes the snapshot on one
+  connection. The wait then matters only after the writer has dropped log messages, which needs a directed schedule.
+
+## Limits
+
+- Transaction blocks and sessions of application gateways are not routed.
+- The read-only URL only sets `default_transaction_read_only`, which `SET` can override.
+- Each catalog change reloads the replica's whole catalog, and the writer runs the reads meanwhile.
+- Routed reads ignore the writer's table locks, and are missing from `pg_stat_statements`.
+- A request that falls back can spend `statement_timeout` twice.
+- Functions that are specific to a process are recognized by the prefix of their name.
+- Replicas follow the writer's size. Their number follows neither load nor schedules.
+
+## Before it can be used
+
+1. Detect `read_before_applying`, and make a replica leave a fenced writer.
+2. Test a routed read during a concurrent `TRUNCATE`, `DROP` or table rewrite, since no table lock protects it.
+3. Run the existing tests, none of which ran with the prototype: above all those of the standby, the fleet simulator, the gateway and rolling upgrades. Those that
+   expect `--min-replicas 2` to be refused need updating.
+4. Run ASan, TSan and clang-tidy, and fuzz `ParseReadRequest`.
+5. Add routed reads across gateways to the history checker, and several replicas, with their billing, to the fleet simulator. Have the feature tested independently.
+6. Measure throughput by replica count, the latency of the snapshot's round trip, and the cost to the writer.
+7. Document the feature, its guarantees, its API fields and its metrics.
