@@ -57,7 +57,9 @@ than at their next request, because their temporary tables are dropped after 30 
 ## What the first version missed
 
 - A rename reserves the old name while a session that logged in under it is open. Only the saved sessions of a move carried that, so a crash freed the
-  name. The gateway now sends the name of the login.
+  name. The gateway now sends the name of the login. Reserving that name again at the resumption left a window, as long as the gateway's delay, in which
+  another database could take it. Refusing the name for a fixed time cannot cover a paused gateway, and asking the controller would make a resumption
+  depend on it. So the compute resumes only sessions that logged in under its current name.
 - Waiting 30 s for sessions kept the source's temporary tables in a clone. A database's first compute still drops them at once.
 
 ## Results

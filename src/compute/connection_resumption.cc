@@ -33,6 +33,9 @@ Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request
     // The session's requests may still be running here.
     if (request.lost_compute_id == server.GetComputeId())
       ThrowError(sqlstate::kCrashShutdown, "its gateway has lost the link to a compute that still runs");
+    // The session has not reserved that name since the crash, so another database may have it.
+    if (request.database_name != GetSession().GetDatabase().GetName())
+      ThrowError(sqlstate::kCrashShutdown, "the database has been renamed since its login");
     if (const LinkGrant* grant = link_->GetGrant()) {
       pgwire::TrustedOpenSession login{{.user_name = grant->user_name}};
       IdentifyRole(login);
@@ -40,7 +43,6 @@ Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request
     }
   });
   if (IsClosed()) return result;
-  server.GetLoginNames().AddResumedSession(GetId(), request.database_name);
   std::unique_lock lock(link_->GetLock());
   // A handover that has found every session idle takes no further input, so the transaction could not end.
   if (!link_->IsPausedLocked() || IsBetweenTransactions()) {

@@ -34,23 +34,6 @@ void LoginNames::Load(std::vector<FormerLogins> logins) {
   former_logins_ = std::move(logins);
 }
 
-void LoginNames::AddResumedSession(uint32_t process_id, std::string_view database_name) {
-  // An application gateway can send any name.
-  constexpr size_t kMaxNameCount = 1024;
-  constexpr size_t kMaxNameBytes = 63;
-  if (database_name == database_.GetName() || database_name.size() > kMaxNameBytes) return;
-  int64_t start_time_us = 0;
-  database_.VisitSession(
-      process_id, [&](sql::SessionData& session) { start_time_us = session.activity.backend_start_us; });
-  const std::lock_guard lock(mutex_);
-  const auto entry = std::ranges::find(former_logins_, database_name, &FormerLogins::database_name);
-  if (entry != former_logins_.end()) {
-    entry->last_start_time_us = std::max(entry->last_start_time_us, start_time_us);
-  } else if (former_logins_.size() < kMaxNameCount) {
-    former_logins_.push_back({std::string(database_name), start_time_us});
-  }
-}
-
 std::vector<FormerLogins> LoginNames::ListFormerLogins() {
   std::unique_lock lock(mutex_);
   std::vector<FormerLogins> logins = former_logins_;

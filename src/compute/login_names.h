@@ -23,8 +23,6 @@ class LoginNames {
   std::vector<control::FormerLogins> Save();
   // After the saved sessions have been loaded.
   void Load(std::vector<control::FormerLogins> logins);
-  // For an open session that its gateway has resumed after a crash.
-  void AddResumedSession(uint32_t process_id, std::string_view database_name);
   std::vector<control::FormerLogins> ListFormerLogins();
 
  private:

@@ -91,6 +91,27 @@ TEST_F(ProtocolSessionTest, ReplacedOutputKeepsTheProtocolInStep) {
             "Z(I) T D(3) C(SELECT 1) Z(I)");
 }
 
+TEST_F(ProtocolSessionTest, ResumptionRefusesStateWithAWrongSignature) {
+  constexpr sql::StateHolder kHolder{"signing key", "tusker"};
+  Exchange(MakeQuery("SET app.tenant = 'tenant_a'; PREPARE kept AS SELECT 'text_a'"));
+  std::string changes;
+  session_.GetSession().AppendStateChanges(kHolder, changes);
+  std::string reset;
+  pgwire::AppendStateChange(reset, pgwire::StateKind::kReset);
+  ASSERT_TRUE(changes.starts_with(reset));
+  const std::string state = changes.substr(reset.size());
+  const auto is_refused = [&](std::string_view entries, const sql::StateHolder& holder) {
+    return DirectSession(database_.GetDatabase(), {.state = entries}, holder).IsClosed();
+  };
+  EXPECT_FALSE(is_refused(state, kHolder));
+  EXPECT_TRUE(is_refused(state, {"another key", kHolder.user_name}));
+  for (const std::string_view value : {"tenant_a", "text_a"}) {
+    std::string modified_state = state;
+    modified_state.at(state.find(value)) = 'x';
+    EXPECT_TRUE(is_refused(modified_state, kHolder)) << value;
+  }
+}
+
 TEST_F(ProtocolSessionTest, IdleSessionWithTwentyStatementsCostsAtMost512Bytes) {
   std::string prepare;
   for (int index = 0; index < 20; ++index) {

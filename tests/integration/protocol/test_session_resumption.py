@@ -35,14 +35,25 @@ def shim(tmp_path_factory):
 
 
 @pytest.fixture(params=["cluster", "application"])
-def url(request, cluster, database_url, connection, tmp_path):
-    """Of a gateway of each kind."""
-    connection.execute("CREATE TABLE items (id int); CREATE SEQUENCE ids")
+def serve_url(request, cluster, tmp_path):
+    """serve_url(url) is a context manager with that login's URL on a gateway of each kind."""
     if request.param == "cluster":
-        yield database_url
-        return
-    with ApplicationGateway(cluster, tmp_path / "urls").serve(database_url) as local_url:
-        yield local_url
+        return contextlib.nullcontext
+    return ApplicationGateway(cluster, tmp_path / "urls").serve
+
+
+@pytest.fixture
+def url(serve_url, database_url, connection):
+    connection.execute("CREATE TABLE items (id int); CREATE SEQUENCE ids")
+    with serve_url(database_url) as gateway_url:
+        yield gateway_url
+
+
+@pytest.fixture
+def role_url(serve_url, database_url, connection):
+    connection.execute("CREATE ROLE clerk; CREATE USER app PASSWORD 'secret'; GRANT clerk TO app")
+    with serve_url("postgresql://app:secret@" + database_url.split("@")[1]) as gateway_url:
+        yield gateway_url
 
 
 @pytest.fixture
@@ -172,16 +183,44 @@ def test_sessions_that_would_lose_state_end(cluster, database, url, connect):
     assert [client.exchange(INSERT) for client in continuing] == ["C(INSERT 0 1) Z(I)"] * len(steps)
 
 
-@pytest.mark.parametrize("change", ["ALTER ROLE app NOLOGIN", "REVOKE clerk FROM app"])
-def test_roles_are_checked_again(cluster, database, connection, connect, change):
+@pytest.mark.parametrize("change", [
+    "ALTER ROLE app NOLOGIN", "REVOKE clerk FROM app", "DROP ROLE app", "DROP ROLE clerk",
+    "DROP ROLE app; CREATE USER app PASSWORD 'secret' IN ROLE clerk",
+    "REVOKE CONNECT ON DATABASE {name} FROM PUBLIC"])
+def test_roles_are_checked_again(cluster, database, connection, role_url, connect, change):
     name, database_url = database
-    connection.execute("CREATE ROLE clerk; CREATE USER app PASSWORD 'secret'; GRANT clerk TO app")
-    client = connect("postgresql://app:secret@" + database_url.split("@")[1], "SET ROLE clerk")
+    client = connect(role_url, "SET ROLE clerk")
     crash_compute(cluster, name)
     wait_for_sessions(database_url, client)
-    connection.execute(change)
+    connection.execute(change.format(name=name))
     crash_compute(cluster, name)
     assert client.receive() == "E(57P02) EOF"
+
+
+def test_row_security_uses_the_resumed_role_and_settings(cluster, database, connection, role_url, connect):
+    name, database_url = database
+    connection.execute("""
+        CREATE TABLE orders AS SELECT n::text AS tenant FROM generate_series(1, 3) n;
+        GRANT ALL ON orders TO clerk; ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own_tenant ON orders
+          USING (current_user = 'clerk' AND tenant = current_setting('app.tenant', true))""")
+    cases = [
+        (["SET ROLE clerk; SET app.tenant = 1"], "D(1) C(SELECT 1)"),
+        (["SET ROLE clerk; SELECT set_config('app.tenant', '2', false)"], "D(2) C(SELECT 1)"),
+        (["SET ROLE clerk; SET app.tenant = 1", "BEGIN; SET app.tenant = 3"], "D(1) C(SELECT 1)"),
+        (["SET ROLE clerk", "BEGIN; SET LOCAL app.tenant = 3", "COMMIT"], "C(SELECT 0)"),
+        (["SET app.tenant = 3", "BEGIN; SET ROLE clerk"], "C(SELECT 0)"),
+        (["SET ROLE clerk; SET app.tenant = 3", "RESET app.tenant"], "C(SELECT 0)"),
+    ]
+    clients = [connect(role_url, "PREPARE list_orders AS TABLE orders", *texts, "EXECUTE list_orders")
+               for texts, _ in cases]
+    crash_compute(cluster, name)
+    wait_for_sessions(database_url, *clients)
+    for client, (_, expected) in zip(clients, cases):
+        client.exchange(make_query("ROLLBACK"))
+        for text in "EXECUTE list_orders", "TABLE orders":
+            assert client.exchange(make_query(text)).split(" ", 1)[1] == f"{expected} Z(I)"
+        assert client.exchange(make_query("INSERT INTO orders VALUES ('3')")) == "E(42501) Z(I)"
 
 
 def test_application_gateway_needs_a_valid_password(cluster, database, connection, connect, tmp_path):
@@ -195,13 +234,31 @@ def test_application_gateway_needs_a_valid_password(cluster, database, connectio
         assert client.receive() == "E(57P02) EOF"
 
 
-def test_resumed_session_still_reserves_the_name_of_its_login(cluster, connect):
-    client = connect(cluster.create_database("before"))
+@pytest.mark.parametrize("is_renamed_before_crash", [True, False])
+def test_session_is_not_resumed_under_a_former_database_name(cluster, connect, is_renamed_before_crash):
+    old_name, new_name = (f"{prefix}_{is_renamed_before_crash:d}" for prefix in ("old", "new"))
+    client = connect(cluster.create_database(old_name), "CREATE TABLE items (id int)")
+    if is_renamed_before_crash:
+        cluster.run("db", "rename", old_name, new_name)
+    assert client.exchange(INSERT) == "C(INSERT 0 1) Z(I)"
+    cluster.signal_node("gateway-1", signal.SIGSTOP)  # The next compute does not know of the session.
+    try:
+        crash_compute(cluster, new_name if is_renamed_before_crash else old_name)
+        if not is_renamed_before_crash:
+            cluster.run("db", "rename", old_name, new_name)
+        cluster.run("db", "create", old_name)
+    finally:
+        cluster.signal_node("gateway-1", signal.SIGCONT)
+    assert client.exchange(make_query("ROLLBACK")) == "E(57P02) EOF"
+
+
+def test_session_is_resumed_under_the_current_database_name(cluster, connect):
+    url = cluster.create_database("before")
     cluster.run("db", "rename", "before", "after")
-    assert client.exchange(make_query("")) == "I Z(I)"
+    client = connect(url.replace("/before", "/after"), "CREATE TABLE items (id int)")
     crash_compute(cluster, "after")
-    assert client.exchange(make_query("")) == "I Z(I)"
-    assert "pg_terminate_backend" in cluster.run("db", "create", "before", check=False).stderr
+    wait_for_sessions(url.replace("/before", "/after"), client)
+    assert client.exchange(INSERT) == "C(INSERT 0 1) Z(I)"
 
 
 def test_sessions_share_their_copies_and_survive_repeated_crashes(cluster, database):
