@@ -144,3 +144,30 @@ The archive is the likely cause of both, but no run separated it from the other 
 
 Two of the old release's worst windows had almost no stolen CPU, and each of its runs had a write above 75 ms. The new runs had none above 25 ms. The cause is not known.
 `94d8fa0` precedes the session's undo log and the warm standby, so their cost is not in these figures.
+
+## Storage format 3 against release c96bea4
+
+Run files, write pacing, session state at the gateways and wait events all add work to the on-sale's path, and were each measured only on a busy machine. So `d3ef1e3`, which has all four, alternated with `c96bea4`
+on an otherwise idle one. Each run had a new cluster with its release's defaults, and the same load generator: `onsale --scale full --variant peak-only --data-mib 1536 --ramp-seconds 35 --peak-seconds 40`.
+Every check passed. Together they cost no CPU that three runs can show, though polling hides small changes. The median is slightly higher in each pair.
+
+| Figure | c96bea4 | d3ef1e3b |
+| --- | --- | --- |
+| Worst 5-second p99, ms | 156, 8.45, 38.9 | 5.25, 5.89, 6.91 |
+| Stolen CPU in the whole case, s | 2.3, 10.1, 26.9 | 4.3, 3.9, 12.1 |
+| Worst second's p99, ms (its index; the peak starts at 36) | 217 (9), 11 (32), 113 (14) | 6.91 (1), 9.73 (51), 7.81 (38) |
+| p99 of the ramp, ms | 3.07, 5.5, 6.66 | 3.58, 2.88, 4.74 |
+| p50 of the peak, ms | 0.212, 0.172, 0.216 | 0.224, 0.220, 0.236 |
+| p99 of the peak, ms | 3.26, 3.07, 3.52 | 2.94, 3.46, 3.84 |
+| Slowest commit, ms | 201, 23, 143 | 12.5, 32.3, 13.6 |
+| Cores at the peak: compute | 4.49, 4.40, 4.47 | 4.41, 4.47, 4.34 |
+| Gateways | 6.01, 5.97, 5.95 | 6.02, 6.01, 5.94 |
+| Storage | 2.32, 2.23, 2.28 | 2.18, 2.40, 2.38 |
+| Clients | 6.26, 6.21, 6.33 | 6.18, 6.30, 6.31 |
+| Mean units at the peak | 23.3, 23.2, 23.6 | 23.2, 23.7, 24.1 |
+| Storage's bytes read for each transaction | 1684, 1655, 1624 | 974, 1876, 1784 |
+| Its bytes written | 5297, 5361, 5271 | 4434, 4734, 4657 |
+| Disk bytes for each page byte, with journals and retained log | 10.4, 10.4, 10.3 | 6.99, 6.98, 6.98 |
+| MiB in pages/ | 10443, 10437, 10445 | 4710, 4735, 4725 |
+| MiB in retained/ (journal 672 and reserve 96 in all) | 6060, 6014, 6016 | 6045, 6041, 6012 |
+| The whole case, with loading and checks, s | 109, 111, 113 | 115, 113, 117 |
