@@ -76,7 +76,7 @@ Fiber::Fiber(EventLoop& loop, FiberSet& owner)
       stack_bottom_(MapStack()),
       lowest_frame_(stack_bottom_ + kFiberStackBytes),
       context_(make_fcontext(stack_bottom_ + kFiberStackBytes, kFiberStackBytes, &RunBodies)) {
-  TUSKER_IF_TSAN(sanitizer_fiber_ = __tsan_create_fiber(0));
+  TUSKER_IF_TSAN(sanitizer_fiber_ = SanitizerContext::Acquire());
   // LeakSanitizer scans only the stacks of threads, so it would report what only a fiber points to.
   TUSKER_IF_ASAN(
       __lsan_register_root_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
@@ -84,7 +84,7 @@ Fiber::Fiber(EventLoop& loop, FiberSet& owner)
 
 Fiber::~Fiber() {
   body_ = nullptr;
-  TUSKER_IF_TSAN(__tsan_destroy_fiber(sanitizer_fiber_));
+  TUSKER_IF_TSAN(static_cast<SanitizerContext*>(sanitizer_fiber_)->Release());
   TUSKER_IF_ASAN(
       __lsan_unregister_root_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
   TUSKER_IF_ASAN(
@@ -130,7 +130,7 @@ void Fiber::Resume() {
   TUSKER_IF_ASAN(void* fake_stack;
                  __sanitizer_start_switch_fiber(&fake_stack, stack_bottom_, kFiberStackBytes));
   TUSKER_IF_TSAN(void* sanitizer_caller = __tsan_get_current_fiber();
-                 __tsan_switch_to_fiber(sanitizer_fiber_, 0));
+                 __tsan_switch_to_fiber(static_cast<SanitizerContext*>(sanitizer_fiber_)->GetHandle(), 0));
   const transfer_t transfer = jump_fcontext(context_, this);
   TUSKER_IF_TSAN(__tsan_switch_to_fiber(sanitizer_caller, 0));
   TUSKER_IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr));
