@@ -89,6 +89,7 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
         stored_bytes[id] = std::max(stored_bytes[id], static_cast<int64_t>(copy.status.stored_bytes));
     }
     fleet_.GetStorageLoads().SetStoredBytes(std::move(stored_bytes));
+    newer_versions_.clear();
   }
   AdoptNewerRecords(inventory);
 
@@ -161,7 +162,8 @@ Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& requ
 
 void Auditor::AdoptNewerRecords(const Inventory& inventory) {
   std::vector<const Copy*> sources;
-  newer_versions_.clear();
+  std::erase_if(newer_versions_,
+                [&](const auto& entry) { return inventory.volumes.contains(entry.second.first); });
   for (const auto& [id, copies] : inventory.volumes) {
     const Copy& newest =
         *std::max_element(copies.begin(), copies.end(), [](const Copy& left, const Copy& right) {

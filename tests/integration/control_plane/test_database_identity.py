@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+import time
 import urllib.error
 
 import pytest
@@ -219,6 +220,7 @@ def test_restored_database_is_not_reported_missing_before_its_record_is_adopted(
     stop_nodes(cluster, "agent-1", *storage_names)
     replace_etcd(cluster, restores_snapshot=True)
     wait_until(lambda: "source" in list_databases(cluster, "dropped"))
+    time.sleep(3)  # Audits of the replaced database alone must not forget the restored one.
     for name, expected_status in ("source", 503), ("unknown", 404):
         with pytest.raises(urllib.error.HTTPError) as error:
             call_api(cluster, "GET", f"/v1/databases/{name}")
