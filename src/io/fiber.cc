@@ -28,7 +28,7 @@
 #endif
 
 #if defined(__SANITIZE_THREAD__) || TUSKER_HAS_FEATURE(thread_sanitizer)
-#include <sanitizer/tsan_interface.h>
+#include "io/sanitizer_context.h"
 #define TUSKER_IF_TSAN(...) __VA_ARGS__
 #else
 #define TUSKER_IF_TSAN(...)

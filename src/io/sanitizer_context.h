@@ -1,8 +1,6 @@
-// ThreadSanitizer's state for fibers.
+// ThreadSanitizer's state for fibers. Only builds with that sanitizer may use it.
 
 #pragma once
-
-#ifdef __SANITIZE_THREAD__
 
 #include <sanitizer/tsan_interface.h>
 
@@ -41,5 +39,3 @@ class SanitizerContext {
 };
 
 }  // namespace tusker::io
-
-#endif

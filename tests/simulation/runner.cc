@@ -12,6 +12,10 @@
 #include "common/crypto.h"
 #include "tests/simulation/report.h"
 
+#ifdef __SANITIZE_THREAD__
+#include "io/sanitizer_context.h"
+#endif
+
 namespace tusker::simulation {
 namespace {
 
@@ -28,6 +32,9 @@ struct Child {
   const rlimit core_limit{0, 0};
   setrlimit(RLIMIT_CPU, &cpu_limit);
   setrlimit(RLIMIT_CORE, &core_limit);
+#ifdef __SANITIZE_THREAD__
+  io::SanitizerContext::fibers_per_context = 128;
+#endif
   if (!options.is_verbose) dup2(child.output_descriptor, STDERR_FILENO);
   StartReport(options.mutation, options.is_verbose);
   body(child.seed);
