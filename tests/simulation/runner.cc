@@ -14,6 +14,12 @@
 
 #ifdef __SANITIZE_THREAD__
 #include "io/sanitizer_context.h"
+
+// These replace the sanitizer's call stack tracking. Fibers that share a context would interleave their
+// frames, and the sanitizer would store each interleaving as a new stack. A report still names the accessing
+// function.
+extern "C" [[gnu::no_sanitize("thread")]] void __tsan_func_entry(void*) {}
+extern "C" [[gnu::no_sanitize("thread")]] void __tsan_func_exit(void*) {}
 #endif
 
 namespace tusker::simulation {
