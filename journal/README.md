@@ -113,6 +113,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 ## Testing
 
 - [The simulator](simulator.md)
+- [The simulator under ThreadSanitizer](simulator-under-tsan.md)
 - [The history checker](history-checker.md)
 - [Differential testing against PostgreSQL](differential-testing.md)
 - [Fuzzing: the leak check, coverage, and long runs](fuzzing.md)

@@ -119,6 +119,12 @@ TEST_P(DirectedScheduleTest, PassesAndCatchesItsMutation) {
              });
   };
   expect_outcome("", RunResult::Outcome::kPassed);
+#ifdef __SANITIZE_THREAD__
+  // These mutations take up to minutes each under this sanitizer. The other builds run them.
+  for (const Scenario& slice_scenario : ListSliceScenarios()) {
+    if (slice_scenario.name == scenario.name) return;
+  }
+#endif
   if (!scenario.mutation.empty()) expect_outcome(scenario.mutation, RunResult::Outcome::kViolation);
 }
 
