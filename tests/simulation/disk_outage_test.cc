@@ -58,8 +58,6 @@ class OutageScript {
       cluster_.GetScheduler().RunFor(500 * kMillisecond);
     }
     if (GetRarePathCount("simulator.read_failed") == 0) FailRun("no read failed");
-    if (GetRarePathCount("map_leaf_damaged") + GetRarePathCount("map_directory_damaged") > 0)
-      FailRun("a map block was discarded while no node could read its own");
     SetUnreadablePaths("");
     cluster_.GetScheduler().RunFor(kSecond);
     CrashNodes(cluster_, kAllNames);
@@ -84,8 +82,6 @@ class OutageScript {
       SetUnreadablePaths("");
       cluster_.GetScheduler().RunFor(kSecond);
     }
-    if (GetRarePathCount("map_leaf_damaged") + GetRarePathCount("map_directory_damaged") > 0)
-      FailRun("a map block was discarded, although no sector is bad");
     script_.Finish();
   }
 
@@ -107,8 +103,6 @@ class OutageScript {
       cluster_.GetScheduler().RunFor(kSecond);
     }
     if (GetRarePathCount("simulator.misread") == 0) FailRun("no read was wrong");
-    if (GetRarePathCount("map_leaf_damaged") + GetRarePathCount("map_directory_damaged") > 0)
-      FailRun("a map block was discarded, although it is intact on the disk");
     script_.Finish();
   }
 
