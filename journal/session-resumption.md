@@ -81,3 +81,9 @@ while a resumption checks roles and passwords again, and needs a successor of th
 
 `tests/session_simulation` joins the gateway's tracker and copy to the compute's protocol session, and crashes between any two messages, also during a
 resumption. It catches eight mutations. The wait for the id's reservation has none, because that simulation keeps one engine.
+
+## An abandoned login took the sessions' ids
+
+An independent record of sessions under faults showed that an application gateway's sessions ended with 57P02 after most host losses, but never after a process crash. Its login times out after 3 s, while the cluster's gateway still holds that login
+and opens it on the next compute. The abandoned login then got the preferred block of process ids, and the retry got another. A login now replaces its own user's unredeemed ticket for that block.
+Eight host losses had closed 70 sessions; six after the fix closed none.

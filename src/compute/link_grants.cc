@@ -141,8 +141,14 @@ pgwire::LinkTicket LinkGrants::IssueTicket(const pgwire::LinkRequest& request,
   const uint64_t login_version = login_version_;
   LinkGrant* grant = FindGrantLocked(request.renewed_ticket_id).get();
   if (grant == nullptr || grant->user_name != session.user_name ||
-      (grant->has_login && grant->role_oid != session.role_oid))
+      (grant->has_login && grant->role_oid != session.role_oid)) {
+    // A login that the gateway abandoned during an outage can still get a ticket with its sessions' ids.
+    std::erase_if(grants_, [&](const auto& other) {
+      return !other->is_redeemed && other->user_name == session.user_name &&
+             other->ticket.first_session_id == request.preferred_first_session_id;
+    });
     grant = &AddGrant(lock, request.preferred_first_session_id, session.user_name);
+  }
   grant->has_login = true;
   grant->role_oid = session.role_oid;
   grant->role_verifier = session.role_verifier;

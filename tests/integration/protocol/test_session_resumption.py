@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -278,3 +279,17 @@ def test_sessions_share_their_copies_and_survive_repeated_crashes(cluster, datab
                    for connection in connections)
         assert read_metric(gateway, "tusker_gateway_resumed_sessions_total") >= resumed_count + 100
     wait_until(lambda: read_metric(gateway, "tusker_gateway_session_state_bytes") == 0)
+
+
+def test_application_gateway_resumes_after_its_login_has_timed_out(tmp_path):
+    with Cluster("--gateways", "1") as cluster:
+        database_url = cluster.create_database("shop")
+        with (ApplicationGateway(cluster, tmp_path / "urls").serve(database_url) as url,
+              psycopg.connect(url, autocommit=True) as session):
+            session.execute("SET app.tenant = '7'")
+            signal_all([cluster.get_node("agent-1")["pid"], cluster.get_database_status("shop")["pid"]])
+            time.sleep(4)  # The gateway abandons a login that still waits in the cluster.
+            cluster.run("node", "start", "agent-1")
+            wait_until(lambda: query_value(database_url, "SELECT count(*) FROM pg_stat_activity "
+                                           f"WHERE pid = {session.info.backend_pid}"))
+            assert session.execute("SHOW app.tenant").fetchone() == ("7",)
