@@ -1,0 +1,26 @@
+# Serializable isolation
+
+**Problem.** alf.io counts the uses of a promotion code at `SERIALIZABLE`, which was refused. Snapshot advance already had a read set and a test of whether it has changed.
+
+| Option | Result |
+| --- | --- |
+| Validate the read set at commit | Wrong. The validation parks, so both halves of a write skew can pass. |
+| PostgreSQL's detection of two consecutive read-write dependencies | Not built. It aborts fewer transactions, but every read enters a shared table that outlives its transaction, and a reader on a replica cannot take part. |
+| Sequence numbers, with validation against the uncommitted versions of lower numbers | Not built. Each commit waits for the wake-up of its predecessor, and a slow validation has to give up its number. |
+| Validate and commit under one mutex | Right, but a scan of a million rows, or of pages that are not cached, stops all serializable commits. |
+| **Validate without the mutex, then check only the commits since then under it** | Chosen. |
+
+The sequencer keeps the LSN and the last undo record of the latest 8,192 serializable commits, in 128 KiB that the first one allocates. Under the mutex, a writer repeats its
+lookups if they are few, and otherwise follows those commits' undo records. Past 1,024 steps it releases the mutex for the check. After four such rounds it keeps the mutex, so it cannot starve.
+Commit order is a serial order, and a snapshot is a prefix of it, so readers need no validation.
+
+The price is that one changed read aborts a writer, where PostgreSQL needs a second dependency.
+
+## What the read set missed
+
+- The comparison stopped at the transaction's own version, so an increment written at commit hid a change of a counter that had been read. Validation ignores own versions.
+- Escrow keeps an increment's `WHERE` true against the increments before it, but not against a later one that commits first. Such an update takes the row lock at this level. `CHECK` constraints hold in every order.
+- `SKIP LOCKED` scans were not recorded, and two that find nothing can form a write skew.
+- Past 1,048,576 entries every concurrent commit was a conflict, so a large report could never save its result. The limit only bounded time, and does not apply at this level.
+
+The simulator's mutation `commit_without_validation` is caught by `commit_write_skew`.
