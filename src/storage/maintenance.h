@@ -22,9 +22,6 @@ class Maintenance {
   void RequestReview();
   void RecordActivity();
 
-  // Parks.
-  void ScrubVolumes(absl::FunctionRef<bool(VolumeId)> is_selected);
-
  private:
   void ReclaimRedoMemory();
   void ReclaimJournalSpace();
