@@ -7,6 +7,8 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 
 - [The storage node: one journal, redo in memory, copy-on-write pages](storage-node.md)
 - [Sorted redo deltas, and threads in a storage node](storage-deltas.md)
+- [Changes that are built but not in the product](unmerged-changes.md)
+- [Serializable transactions](serializable.md)
 - [Run files: a page store for random writes](storage-run-files.md)
 - [Slices that subscribe to the committed log](storage-slices.md)
 - [Migrating page files to run files](storage-migration.md)
