@@ -51,7 +51,9 @@ std::map<std::string, HostChooser::HostLoad> HostChooser::SumLoads(control::Data
   for (const auto& [host, units] : pending_units_) loads[host].units = units;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state > DatabaseState::kReady || id == excluded_id) continue;
-    for (const std::string* host : {&record.host, &record.standby.host}) {
+    std::vector<const std::string*> hosts = {&record.host};
+    for (const StandbyRecord* replica : record.ListReplicas()) hosts.push_back(&replica->host);
+    for (const std::string* host : hosts) {
       if (host->empty()) continue;
       HostLoad& load = loads[*host];
       load.units += std::max(record.assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
