@@ -29,6 +29,9 @@ class UnmountingDisk final : public io::Disk {
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override {
     return disk_.Rename(old_path, new_path);
   }
+  absl::Status Link(const std::string& existing_path, const std::string& new_path) override {
+    return disk_.Link(existing_path, new_path);
+  }
   absl::Status Remove(const std::string& path) override { return disk_.Remove(path); }
   absl::Status SyncDirectory(const std::string& path) override { return disk_.SyncDirectory(path); }
   absl::StatusOr<io::DiskSpace> GetSpace(const std::string& path) override {

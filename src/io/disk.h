@@ -35,6 +35,8 @@ class File {
   virtual absl::StatusOr<uint64_t> GetSize() = 0;
   // A divisor of kDirectIoAlignment that suffices for the offsets and lengths of direct reads. Never parks.
   virtual size_t GetReadAlignment() const { return kDirectIoAlignment; }
+  // The number of its names, which is zero once the last one has been removed.
+  virtual absl::StatusOr<uint64_t> GetLinkCount() = 0;
 };
 
 struct OpenOptions {
@@ -47,7 +49,7 @@ struct DiskSpace {
   uint64_t free_bytes = 0;  // Available to this user.
 };
 
-// Creating, renaming and removing are durable only after SyncDirectory.
+// Creating, linking, renaming and removing are durable only after SyncDirectory.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -59,6 +61,8 @@ class Disk {
   // Sorted names, without the directory.
   virtual absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
   virtual absl::Status Rename(const std::string& old_path, const std::string& new_path) = 0;
+  // Adds a hard link. `new_path` must not exist.
+  virtual absl::Status Link(const std::string& existing_path, const std::string& new_path) = 0;
   // Removes a file or an empty directory.
   virtual absl::Status Remove(const std::string& path) = 0;
   virtual absl::Status SyncDirectory(const std::string& path) = 0;

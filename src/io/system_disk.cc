@@ -144,6 +144,16 @@ class SystemFile final : public File {
   }
 
   absl::StatusOr<uint64_t> GetSize() override {
+    TUSKER_ASSIGN_OR_RETURN(const struct stat attributes, ReadAttributes());
+    return attributes.st_size;
+  }
+
+  absl::StatusOr<uint64_t> GetLinkCount() override {
+    TUSKER_ASSIGN_OR_RETURN(const struct stat attributes, ReadAttributes());
+    return attributes.st_nlink;
+  }
+
+  absl::StatusOr<struct stat> ReadAttributes() const {
     struct stat attributes;
     const auto read_attributes = [&] { return fstat(descriptor_, &attributes); };
     if (pool_ == BlockingPoolKind::kRemote) {
@@ -151,7 +161,7 @@ class SystemFile final : public File {
     } else if (read_attributes() != 0) {
       return ConvertResult(-errno, "stat", path_);
     }
-    return attributes.st_size;
+    return attributes;
   }
 
  private:
@@ -226,6 +236,11 @@ class SystemDisk final : public Disk {
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override {
     return ConvertResult(CallBlocking(pool_, [&] { return rename(old_path.c_str(), new_path.c_str()); }),
                          "rename", old_path);
+  }
+
+  absl::Status Link(const std::string& existing_path, const std::string& new_path) override {
+    return ConvertResult(CallBlocking(pool_, [&] { return link(existing_path.c_str(), new_path.c_str()); }),
+                         "link", existing_path);
   }
 
   absl::Status Remove(const std::string& path) override {

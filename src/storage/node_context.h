@@ -106,6 +106,8 @@ struct NodeContext {
   SharingDetector disk_sharing{20 * kMillisecond};
   std::atomic<int> reading_connection_count{0};
   std::atomic<bool> is_journal_over_target{false};
+  // Of copy-on-write clones. Checkpoints are not paced while one waits.
+  std::atomic<int> checkpoint_waiter_count{0};
 
   // Has the node review its memory and its journal soon.
   std::function<void()> request_maintenance;

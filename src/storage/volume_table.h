@@ -7,6 +7,7 @@
 
 #include "storage/maintenance.h"
 #include "storage/seeding/seeding.h"
+#include "storage/slices/slice_table.h"
 
 namespace tusker::storage {
 
@@ -27,9 +28,13 @@ class VolumeTable {
   // Returns the existing copy, or a new one whose record is on its way to the journal.
   absl::StatusOr<std::shared_ptr<VolumeCopy>> FindOrCreate(VolumeId volume_id, const VolumeIdentity& identity,
                                                            bool is_empty);
-  // This node must be one of the request's members. In stage kComplete, the volume's record is on its way to
+  // This node must be one of the request's members, or in its slice map. In stage kComplete, the volume's record is on its way to
   // the journal. A failure of the seeding is kAborted.
-  absl::StatusOr<SeedProgress> SeedVolume(const SeedVolumeRequest& request);
+  absl::StatusOr<SeedProgress> SeedVolume(const SeedVolumeRequest& request, SliceTable& slices);
+  // True if the volume has a seeding, which still owns its files.
+  bool IsSeeding(VolumeId volume_id) const { return seedings_.contains(volume_id); }
+  // Returns IsSeeding.
+  bool CancelSeeding(VolumeId volume_id);
   // Parks.
   void Delete(VolumeId volume_id);
 
@@ -40,9 +45,7 @@ class VolumeTable {
   absl::Status RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> write);
   void AddVolumeCopy(const std::shared_ptr<VolumeCopy>& volume_copy);
   std::shared_ptr<VolumeCopy> CreateVolumeCopy(VolumeId volume_id, VolumeRecord record);
-  void RunSeeding(VolumeId volume_id, Seeding& seeding);
-  // Returns true if the volume has a seeding, which still owns its files.
-  bool CancelSeeding(VolumeId volume_id);
+  void RunSeeding(VolumeId volume_id, Seeding& seeding, SliceTable& slices);
   void RemoveOrphanedPageFiles(const absl::btree_set<VolumeId>& slice_store_ids);
   absl::Status AdoptLogFiles();
 

@@ -109,10 +109,11 @@ struct NodeStatus {
   int64_t wall_time_us = 0;
   bool supports_slices = false;
   std::vector<VolumeId> sliced_volume_ids;  // Of which the node holds slices.
+  bool supports_file_sharing = false;
   TUSKER_FIELDS(name, boot_id, volume_count, trusted_volume_count, empty_volume_count,
                 max_promised_generation, journal_bytes, stored_bytes, is_disk_full, counters, volumes,
                 disk_free_bytes, disk_total_bytes, lagging_copies, wall_time_us, supports_slices,
-                sliced_volume_ids)
+                sliced_volume_ids, supports_file_sharing)
 };
 
 struct NodeStatusRequest {

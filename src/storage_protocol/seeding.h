@@ -20,8 +20,12 @@ struct SeedOrigin {
   Lsn archive_end_lsn = 0;
   History history;  // For a clone: that of the source's log, which a copy that has diverged from it refuses.
   S3Options s3;
+  bool shares_files = false;  // The clone is copy-on-write: each node links the files of its own copy.
+  // If such a clone's source is sliced: the clone's map, whose nodes all take part, and the slices' size.
+  std::optional<SliceMap> slice_map;
+  uint64_t sliced_bytes = 0;
   TUSKER_FIELDS(volume_id, lineage_id, redo_version, start_lsn, members, archive_path, image_name,
-                archive_end_lsn, history, s3)
+                archive_end_lsn, history, s3, shares_files, slice_map, sliced_bytes)
 };
 
 enum class SeedStage : uint8_t { kCopyingPages, kApplyingLog, kComplete };
@@ -46,7 +50,8 @@ struct SeedProgress {
   Lsn min_end_lsn = 0;  // The start LSN, or that of the newest image. Final after kCopyingPages.
   Lsn applied_lsn = 0;
   std::optional<FirstImageProgress> first_image;  // While one is requested and incomplete.
-  TUSKER_FIELDS(stage, copied_page_count, min_end_lsn, applied_lsn, first_image)
+  uint64_t slice_mask = 0;  // After kCopyingPages, bit i is set if the node has slice i of the new volume.
+  TUSKER_FIELDS(stage, copied_page_count, min_end_lsn, applied_lsn, first_image, slice_mask)
 };
 
 // Starts the seeding if `end_lsn` is absent, and reports its progress or its error. Repeat it: a node
@@ -61,7 +66,8 @@ struct SeedVolumeRequest {
   SeedOrigin origin;
   std::optional<Lsn> end_lsn;
   std::optional<FirstImageTask> first_image;  // For one of the complete copies.
-  TUSKER_FIELDS(volume, origin, end_lsn, first_image)
+  bool is_resumed = false;  // From a later leader, whose record may be a backup's. It starts no seeding.
+  TUSKER_FIELDS(volume, origin, end_lsn, first_image, is_resumed)
 };
 
 }  // namespace tusker::storage

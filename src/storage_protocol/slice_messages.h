@@ -123,7 +123,8 @@ struct DeleteSlicesRequest {
   static constexpr uint16_t kType = 46;
   using Reply = EmptyReply;
   VolumeId volume_id = 0;
-  TUSKER_FIELDS(volume_id)
+  bool keeps_used_copies = false;  // It deletes only those of a clone that is not known to have had a writer.
+  TUSKER_FIELDS(volume_id, keeps_used_copies)
 };
 
 }  // namespace tusker::storage

@@ -133,6 +133,9 @@ class SimulatedDisk::SimulatedFile final : public io::File {
   }
 
   absl::StatusOr<uint64_t> GetSize() override { return inode_->written.size_bytes; }
+  absl::StatusOr<uint64_t> GetLinkCount() override {
+    return std::ranges::count(disk_.names_, inode_, &Names::value_type::second);
+  }
 
  private:
   void CheckAlignment(uint64_t offset, std::string_view buffer) const {
@@ -252,6 +255,14 @@ absl::Status SimulatedDisk::Rename(const std::string& old_path, const std::strin
   return absl::OkStatus();
 }
 
+absl::Status SimulatedDisk::Link(const std::string& existing_path, const std::string& new_path) {
+  WaitForChange();
+  if (!names_.contains(existing_path)) return absl::NotFoundError(existing_path);
+  if (IsFull()) return RefuseWrite();
+  return names_.emplace(new_path, names_[existing_path]).second ? absl::OkStatus()
+                                                                : absl::AlreadyExistsError(new_path);
+}
+
 absl::Status SimulatedDisk::Remove(const std::string& path) {
   WaitForChange();
   return names_.erase(path) != 0 ? absl::OkStatus() : absl::NotFoundError(path);
@@ -317,9 +328,10 @@ void SimulatedDisk::Restore(const Snapshot& snapshot) {
 
 int64_t SimulatedDisk::MeasureUsedBytes(std::string_view path_part) const {
   int64_t block_count = 0;
+  std::set<const Inode*> counted_inodes;
   for (const auto& [path, inode] : names_) {
     const std::vector<Block>& blocks = inode->written.blocks;
-    if (path.find(path_part) != std::string::npos)
+    if (path.find(path_part) != std::string::npos && counted_inodes.insert(inode.get()).second)
       block_count += std::ssize(blocks) - std::ranges::count(blocks, nullptr);
   }
   return block_count * static_cast<int64_t>(kBlockBytes);

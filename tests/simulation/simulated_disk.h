@@ -35,6 +35,7 @@ class SimulatedDisk final : public io::Disk {
   absl::Status CreateDirectories(const std::string& path) override;
   absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override;
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override;
+  absl::Status Link(const std::string& existing_path, const std::string& new_path) override;
   absl::Status Remove(const std::string& path) override;
   absl::Status SyncDirectory(const std::string& path) override;
   absl::StatusOr<io::DiskSpace> GetSpace(const std::string& path) override;
@@ -47,7 +48,7 @@ class SimulatedDisk final : public io::Disk {
   // What is durable now.
   Snapshot TakeSnapshot() const;
 
-  // Of the files whose paths contain `path_part`, without their holes.
+  // Of the files whose paths contain `path_part`, without their holes. Hard links count once.
   int64_t MeasureUsedBytes(std::string_view path_part = "") const;
   // Inverts a bit in a random file whose path contains `path_part`. Returns false if there is no such file.
   bool FlipRandomBit(std::string_view path_part);

@@ -84,12 +84,12 @@ class MergePlanner {
       return std::nullopt;
     for (const auto& [index, partition] : layout_.partitions) {
       if (index >= *constraints_.dense_partition_index && CanFold(index) &&
-          IsWorthDenseFold(index, partition))
+          IsWorthDenseFold(index, partition) && !IsPartitionShared(index))
         return MakeFoldPlan(index, Compression::kDense, 1);
     }
     for (size_t index = 0; index < layout_.runs.size(); ++index) {
       const uint64_t file_bytes = layout_.runs[index]->GetRecord().directory_offset;
-      if (IsAvailable(index) && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor)
+      if (IsAvailable(index) && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor && !layout_.runs[index]->IsShared())
         return MakeRunPlan(index, index + 1);
     }
     return std::nullopt;
@@ -98,6 +98,14 @@ class MergePlanner {
  private:
   MergePlan MakeFoldPlan(uint32_t index, Compression compression, double urgency) const {
     return {true, layout_.ListFiles(volume_, index), {index}, layout_.last_sequence, compression, urgency};
+  }
+
+  // Judges by the oldest file, which has most of the pages.
+  bool IsPartitionShared(uint32_t index) const {
+    const std::vector<RunFilePointer>& bases = layout_.partitions.at(index).bases;
+    if (!bases.empty()) return bases.front()->IsShared();
+    const std::vector<RunFilePointer> runs = layout_.ListFiles(volume_, index);
+    return !runs.empty() && runs.back()->IsShared();
   }
 
   bool IsWorthDenseFold(uint32_t index, const Partition& partition) const {

@@ -152,6 +152,12 @@ bool RunFile::HasIndexError() {
   return !index_error_offsets_.empty();
 }
 
+bool RunFile::IsShared() {
+  const auto file =
+      volume_.resources.open_files.OpenFile(cache_namespace_id_, [&] { return volume_.GetFilePath(record_); });
+  return file.ok() && (*file)->GetLinkCount().value_or(1) > 1;
+}
+
 absl::Status RunFile::VerifyIndex() {
   for (const uint64_t offset : {record_.directory_offset, GetSecondDirectoryOffset(record_)}) {
     ReadWindow window;

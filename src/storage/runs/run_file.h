@@ -111,6 +111,8 @@ class RunFile {
   absl::Status VerifyIndex();
   // True if the last read of a directory or of an index block has failed.
   bool HasIndexError();
+  // True if another volume has a hard link to it, so that rewriting it would free no space.
+  bool IsShared();
 
   // The misses that read both this run and a newer one. Long ones count several times.
   std::atomic<uint64_t> shared_read_count{0};

@@ -15,12 +15,16 @@ constexpr uint64_t kLowSpaceDivisor = 20;
 
 }  // namespace
 
+bool CanTruncateRemovedFile(io::File& file) {
+  return file.GetLinkCount().value_or(1) == 0 || IsMutationEnabled("truncate_shared_file");
+}
+
 // The open descriptor keeps the blocks allocated. If the process exits, the kernel frees them.
 absl::Status SpaceReclaimer::RemoveFile(const std::string& path, uint64_t size_bytes) {
   std::unique_ptr<io::File> file;
   if (std::cmp_greater(size_bytes, step_bytes_) && !IsUrgent()) file = disk_.Open(path, {}).value_or(nullptr);
   TUSKER_RETURN_IF_ERROR(disk_.Remove(path));
-  if (file == nullptr) return absl::OkStatus();
+  if (file == nullptr || !CanTruncateRemovedFile(*file)) return absl::OkStatus();
   CountRarePath("file_freed_in_steps");
   removed_files_.push_back({std::move(file), size_bytes});
   if (removed_files_.size() == 1) fibers_.StartDeferred([this] { TruncateRemovedFiles(); });

@@ -13,6 +13,9 @@
 
 namespace tusker::storage {
 
+// False while the file has another name, as the run files of a copy-on-write clone do.
+bool CanTruncateRemovedFile(io::File& file);
+
 class SpaceReclaimer {
  public:
   SpaceReclaimer(io::Disk& disk, FiberScope& fibers, const StorageNodeOptions& options)

@@ -264,8 +264,14 @@ absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& reques
 
 absl::StatusOr<SeedProgress> RequestHandler::Serve(const SeedVolumeRequest& request,
                                                    rpc::Channel& /*channel*/) {
-  TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request.volume));
-  TUSKER_ASSIGN_OR_RETURN(SeedProgress progress, volumes_.SeedVolume(request));
+  if (const std::optional<SliceMap>& slice_map = request.origin.slice_map) {
+    TUSKER_RETURN_IF_ERROR(ValidateMembers(request.volume.members));
+    TUSKER_RETURN_IF_ERROR(ValidateSliceMap(*slice_map));
+    if (!request.origin.shares_files) return absl::InvalidArgumentError("slice_map requires shares_files");
+  } else {
+    TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request.volume));
+  }
+  TUSKER_ASSIGN_OR_RETURN(SeedProgress progress, volumes_.SeedVolume(request, slices_));
   if (progress.stage != SeedStage::kComplete) return progress;
   TUSKER_RETURN_IF_ERROR(GetDurableState(volumes_.Find(request.volume.volume_id)).status());
   if (request.first_image.has_value())
@@ -413,6 +419,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"early_frame_bytes", context_.early_frame_bytes},
                      {"page_cache_reserved_bytes", context_.cache.GetReservedBytes()}};
   std::ranges::move(context_.run_resources.counters.ListValues(), std::back_inserter(status.counters));
+  status.supports_file_sharing = true;
   slices_.AddStatus(status);
   return status;
 }

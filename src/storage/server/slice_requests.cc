@@ -11,6 +11,11 @@ namespace tusker::storage {
 
 absl::StatusOr<SliceNodeReport> RequestHandler::Serve(const PollSlicesRequest& request,
                                                       rpc::Channel& /*channel*/) {
+  if (volumes_.IsSeeding(request.volume_id)) {
+    // The clone's writer has started without this node.
+    if (request.committed.GetLastEpoch() != Epoch()) volumes_.CancelSeeding(request.volume_id);
+    return absl::UnavailableError("the volume's slices are being seeded");
+  }
   return slices_.HandlePoll(request);
 }
 
@@ -55,7 +60,7 @@ absl::StatusOr<EmptyReply> RequestHandler::Serve(const ChangeSliceMapRequest& re
 
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const DeleteSlicesRequest& request,
                                                  rpc::Channel& /*channel*/) {
-  slices_.DeleteSlices(request.volume_id);
+  slices_.DeleteSlices(request);
   return EmptyReply{};
 }
 

@@ -105,6 +105,7 @@ bool SliceCopy::IsCheckpointDue() const {
   const Lsn map_lsn = volume_->known_log.slice_map_lsn;
   if (pages_->GetDamagedPages().GetMemoryBytes() > 0) return true;
   if (applied_lsn == record_.checkpoint_lsn) return false;
+  if (record_.checkpoint_lsn < requested_checkpoint_lsn_ && requested_checkpoint_lsn_ <= applied_lsn) return true;
   const bool has_leaving_copy =
       IsAssigned() && !volume_->GetMap().slices[id_.slice_index].leaving_names.empty();
   return HasLargeShareOf(options.checkpoint_bytes) ||
@@ -134,6 +135,17 @@ void SliceCopy::ApplyFrame(Lsn start_lsn, std::string frame, const FetchSliceLog
 void SliceCopy::HandleReleasedLog() {
   needs_pages_ = true;
   RequestReview();
+}
+
+absl::StatusOr<PublishedPages> SliceCopy::RequestPublishedPages(Lsn lsn, const History& history) {
+  TUSKER_RETURN_IF_ERROR(GetUsablePages().status());
+  if (HasDivergedFrom(history))
+    return absl::FailedPreconditionError("this copy's log has diverged from the requester's");
+  if (record_.checkpoint_lsn < lsn && lsn <= pages_->GetEndLsn()) {
+    requested_checkpoint_lsn_ = lsn;
+    RequestReview();
+  }
+  return PublishedPages{pages_->GetEndLsn(), record_.checkpoint_lsn, record_.root};
 }
 
 void SliceCopy::Run() {

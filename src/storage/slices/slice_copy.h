@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "storage/pages/published_pages.h"
 #include "storage/scheduling/memory_charge.h"
 #include "storage/slices/slice_context.h"
 #include "storage_protocol/slice_messages.h"
@@ -28,6 +29,8 @@ class SliceCopy {
   void ApplyFrame(Lsn start_lsn, std::string frame, const FetchSliceLogReply& reply);
   // A log member has released the log that the copy needs next.
   void HandleReleasedLog();
+  // Also has the copy checkpoint once it has applied `lsn`, which is committed in the log of `history`.
+  absl::StatusOr<PublishedPages> RequestPublishedPages(Lsn lsn, const History& history);
 
   // These park.
   absl::StatusOr<FetchPagesReply> ServeFetchPages(const FetchPagesRequest& request);
@@ -83,6 +86,7 @@ class SliceCopy {
   bool needs_pages_ = false;
   bool is_fetching_pages_ = false;
   Lsn held_lsn_ = 0;
+  Lsn requested_checkpoint_lsn_ = 0;
   uint64_t fetched_bytes_ = 0;
   int64_t oldest_redo_time_ns_ = 0;
   io::ConditionVariable review_requested_;

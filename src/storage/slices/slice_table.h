@@ -20,8 +20,12 @@ class SliceTable {
   absl::StatusOr<SliceNodeReport> HandlePoll(const PollSlicesRequest& request);
   // Fails with kDataLoss, which callers retry, if this node has no such copy yet.
   absl::StatusOr<std::shared_ptr<SliceCopy>> FindCopy(const SliceId& id) const;
+  // Bit i is set if the copy of slice i is complete. Returns nothing if the node does not follow the volume.
+  std::optional<uint64_t> FindCompleteMask(VolumeId volume_id) const;
+  // Stores the first records of a clone's copies, by slice index, and waits until those have opened. Parks.
+  absl::Status AddSeededCopies(VolumeId volume_id, const std::vector<std::pair<uint32_t, SliceRecord>>& records);
   // Parks.
-  void DeleteSlices(VolumeId volume_id);
+  void DeleteSlices(const DeleteSlicesRequest& request);
   // Parks.
   void ScrubSlices(absl::FunctionRef<bool(VolumeId store_id)> is_selected);
   // Adds the slices' sizes, volume ids and counters.
