@@ -53,7 +53,8 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
 Api::Result Api::CloneDatabase(const Call& call) {
   return StartSeeding(call, [&]() -> absl::StatusOr<SeedPlan> {
     TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord source, fleet_.GetReadyDatabase(call.arguments[0]));
-    return PlanClone(nodes_, source);
+    return call.body.value("copy_on_write", false) ? PlanCopyOnWriteClone(nodes_, source)
+                                                   : PlanClone(nodes_, source);
   });
 }
 
@@ -78,6 +79,12 @@ Api::Result Api::GetCreation(const Call& call) {
       {"stage", progress.is_archiving ? "archiving" : kStageNames[static_cast<int>(progress.stage)]},
       {"done_bytes", progress.done_bytes},
       {"total_bytes", progress.total_bytes}};
+  if (progress.bytes_per_second > 0) {
+    reply["bytes_per_second"] = progress.bytes_per_second;
+    reply["remaining_seconds"] =
+        (progress.total_bytes - progress.done_bytes + progress.bytes_per_second - 1) /
+        progress.bytes_per_second;
+  }
   if (const DatabaseRecord* const record = store_.FindDatabase(id);
       record != nullptr && record->replaced_id != 0) {
     reply["replaced_id"] = fmt::format("{:016x}", record->replaced_id);

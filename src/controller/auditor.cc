@@ -276,6 +276,7 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
                record->assignment.generation, promised_generation);
     DatabaseRecord corrected = *record;
     corrected.state = DatabaseState::kReady;
+    corrected.seeding.reset();
     corrected.needs_fencing = false;
     corrected.purge_request_time_us = 0;
     corrected.assignment.generation = std::max(fleet_.MakeGeneration(corrected), promised_generation + 1);

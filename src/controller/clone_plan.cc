@@ -78,6 +78,21 @@ absl::StatusOr<CopyState> WaitForCurrentCopy(NodeRegistry& nodes, const Database
                                        : "too few of its storage nodes answer"));
 }
 
+SeedPlan MakeClonePlan(NodeRegistry& nodes, const DatabaseRecord& source, const CopyState& state) {
+  storage::SeedOrigin origin{source.assignment.database_id, state.identity.lineage_id,
+                             storage::FindRedoVersion(state.log.history), state.commit_point,
+                             source.ListAllMembers()};
+  origin.history = state.log.history;
+  return SeedPlan{source.assignment, origin,
+                  FetchStoredBytes(nodes, *FindMember(origin.members, state.node_name), origin.volume_id)};
+}
+
+storage::SliceMap KeepOnlyMembers(storage::SliceMap map) {
+  for (storage::SlicePlacement& slice : map.slices) slice = {slice.member_names};
+  std::erase_if(map.nodes, [&](const storage::Member& node) { return map.GetMemberMask(node.name) == 0; });
+  return map;
+}
+
 }  // namespace
 
 absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source) {
@@ -114,12 +129,26 @@ size_t CountPossibleCopies(const StateStore& store, NodeRegistry& nodes, const D
 
 absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source) {
   TUSKER_ASSIGN_OR_RETURN(const CopyState state, WaitForCurrentCopy(nodes, source));
-  storage::SeedOrigin origin{source.assignment.database_id, state.identity.lineage_id,
-                             storage::FindRedoVersion(state.log.history), state.commit_point,
-                             source.ListAllMembers()};
-  origin.history = state.log.history;
-  return SeedPlan{source.assignment, origin,
-                  FetchStoredBytes(nodes, *FindMember(origin.members, state.node_name), origin.volume_id)};
+  return MakeClonePlan(nodes, source, state);
+}
+
+absl::StatusOr<SeedPlan> PlanCopyOnWriteClone(NodeRegistry& nodes, const DatabaseRecord& source) {
+  TUSKER_ASSIGN_OR_RETURN(const CopyState state, WaitForCurrentCopy(nodes, source));
+  SeedPlan plan = MakeClonePlan(nodes, source, state);
+  plan.origin.shares_files = true;
+  if (state.log.HasValidSliceMap() && state.log.slice_map->is_serving) {
+    plan.origin.slice_map = KeepOnlyMembers(*state.log.slice_map);
+    plan.origin.sliced_bytes = plan.estimated_bytes;
+  }
+  for (const storage::Member& node : storage::ListSeedingNodes(source.assignment.members, plan.origin)) {
+    const storage::NodeStatus* const status = nodes.FindStorageStatus(node.name);
+    if (status == nullptr || status->supports_file_sharing) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("storage node \"{}\" runs a release without copy-on-write clones; finish the upgrade, or "
+                    "make a full clone",
+                    node.name));
+  }
+  return plan;
 }
 
 }  // namespace tusker::controller

@@ -8,6 +8,8 @@ namespace tusker::controller {
 // Both find a committed LSN of `source` that covers every commit acknowledged before the call. They park.
 absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source);
 absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source);
+// Like PlanClone, for a clone that shares the files on its source's storage nodes.
+absl::StatusOr<SeedPlan> PlanCopyOnWriteClone(NodeRegistry& nodes, const DatabaseRecord& source);
 
 // FindVolumeEnd without its wait. Fails with kFailedPrecondition if a writer must first commit the end of the
 // log, and with kUnavailable if too few nodes answer.

@@ -79,6 +79,7 @@ absl::Status Controller::Start() {
     slices_.AdvanceVolumes();
   });
   RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
+  RunWhileLeading(200 * kMillisecond, [this] { seeder_.ResumeSeedings(); });
   // These three act on unaudited records too, so the inventory must first replace those of an old backup.
   RunWhileLeading(100 * kMillisecond, [this] {
     auditor_.WaitForInventory();

@@ -58,6 +58,7 @@ class Fleet {
     // If not zero, the database that has the name. The new one replaces it, and takes its settings and
     // password.
     control::DatabaseId replaced_id = 0;
+    std::optional<SeedingRecord> seeding;
   };
 
   Fleet(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, HostChooser& hosts,
@@ -73,12 +74,11 @@ class Fleet {
                               const std::string& password, const Receipt& receipt);
   // Stores a record in kCreating that inherits the owner and the limits of `source`. Until EndSeededDatabase,
   // its name is taken, and only DropDatabase purges it.
-  absl::StatusOr<control::Assignment> BeginSeededDatabase(const Creation& creation,
-                                                          const control::Assignment& source,
-                                                          const Receipt& receipt);
-  // Makes the database ready if `seeding_status` is OK.
-  absl::Status EndSeededDatabase(const Creation& creation, const control::Assignment& assignment,
-                                 const absl::Status& seeding_status);
+  absl::Status BeginSeededDatabase(const Creation& creation, const control::Assignment& source,
+                                   const Receipt& receipt);
+  // Makes the database ready if `seeding_status` is OK. After kUnavailable it may still be seeding, and after
+  // any other error it is purged.
+  absl::Status EndSeededDatabase(const control::Assignment& assignment, const absl::Status& seeding_status);
   absl::Status SetPassword(const std::string& name, const std::string& password, const Receipt& receipt);
   // Both return the id of the database that they have changed.
   absl::StatusOr<control::DatabaseId> DropDatabase(const DatabaseReference& reference, bool purges,
@@ -201,7 +201,7 @@ class Fleet {
                                                            bool purges) const;
   std::vector<const DatabaseRecord*> FindDatabases(const DatabaseReference& reference,
                                                    DatabaseState state) const;
-  bool IsSeeding(const control::Assignment& assignment) const;
+  bool IsSeeding(const std::string& name) const;
   pgwire::ScramVerifier MakeVerifier(const std::string& password) const;
   int64_t GetWallTimeUs() const { return environment_.GetClock().GetWallTimeUs(); }
 
@@ -212,7 +212,6 @@ class Fleet {
   StorageLoads& storage_loads_;
   const FleetOptions options_;
   KeyedMutex name_mutex_;
-  std::map<std::string, control::DatabaseId> seeding_ids_;  // By name.
   std::map<control::DatabaseId, PendingPurge> pending_purges_;
   io::FiberMutex schedule_mutex_;  // Makes checking and storing a reservation atomic.
 };

@@ -18,8 +18,7 @@ absl::Status Fleet::CheckNameIsFree(const std::string& name) const {
   const bool is_awaited = std::ranges::any_of(store_.GetTentativeChanges(), [&](const auto& entry) {
     return entry.second.record.assignment.database_name == name;
   });
-  if (store_.FindLiveDatabase(name) == nullptr && !seeding_ids_.contains(name) && !is_awaited)
-    return absl::OkStatus();
+  if (store_.FindLiveDatabase(name) == nullptr && !IsSeeding(name) && !is_awaited) return absl::OkStatus();
   return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
 }
 
@@ -40,8 +39,13 @@ absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creati
   assignment.database_id = creation.id;
   assignment.database_name = creation.name;
   assignment.generation = 1;
-  TUSKER_ASSIGN_OR_RETURN(assignment.members,
-                          ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(), creation.id)));
+  record.seeding = creation.seeding;
+  if (record.seeding.has_value() && record.seeding->origin.shares_files) {
+    record.shared_source_id = record.seeding->origin.volume_id;
+  } else {
+    TUSKER_ASSIGN_OR_RETURN(assignment.members,
+                            ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(), creation.id)));
+  }
   TUSKER_ASSIGN_OR_RETURN(record.host, hosts_.ChooseHost(assignment));
   TUSKER_RETURN_IF_ERROR(hosts_.CheckSchedulesKeepRoom(record.host, assignment));
   TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {receipt}));
@@ -53,6 +57,7 @@ absl::Status Fleet::MarkReady(const control::Assignment& assignment, const Recei
   std::string host;
   TUSKER_RETURN_IF_ERROR(UpdateLocked(assignment.database_id, {receipt}, [&](DatabaseRecord& created) {
     host = created.host;
+    created.seeding.reset();
     // The name's lock does not exclude a controller that led in between.
     if (std::exchange(created.state, DatabaseState::kReady) != DatabaseState::kCreating)
       return MakeNotLeaderError();
@@ -72,9 +77,8 @@ absl::Status Fleet::CreateDatabase(const std::string& name, const DatabaseSettin
   return MarkReady(assignment, receipt);
 }
 
-absl::StatusOr<control::Assignment> Fleet::BeginSeededDatabase(const Creation& creation,
-                                                               const control::Assignment& source,
-                                                               const Receipt& receipt) {
+absl::Status Fleet::BeginSeededDatabase(const Creation& creation, const control::Assignment& source,
+                                        const Receipt& receipt) {
   control::Assignment defaults = options_.defaults;
   defaults.owner_name = source.owner_name;
   defaults.min_units = source.min_units;
@@ -82,25 +86,32 @@ absl::StatusOr<control::Assignment> Fleet::BeginSeededDatabase(const Creation& c
   defaults.storage_quota_bytes = source.storage_quota_bytes;
   defaults.hold_seconds = source.hold_seconds;
   defaults.cpu_percent = source.cpu_percent;
+  if (creation.seeding->origin.shares_files) defaults.members = source.members;
   const auto lock = LockName(creation.name);
-  auto assignment = creation.replaced_id != 0 ? StoreReplacementRecord(creation, receipt)
-                                              : StoreNewRecord(creation, defaults, receipt);
-  if (assignment.ok()) seeding_ids_[creation.name] = creation.id;
-  return assignment;
+  return creation.replaced_id != 0 ? StoreReplacementRecord(creation, receipt).status()
+                                   : StoreNewRecord(creation, defaults, receipt).status();
 }
 
-bool Fleet::IsSeeding(const control::Assignment& assignment) const {
-  const auto position = seeding_ids_.find(assignment.database_name);
-  return position != seeding_ids_.end() && position->second == assignment.database_id;
+bool Fleet::IsSeeding(const std::string& name) const {
+  return std::ranges::any_of(FindDatabases({name}, DatabaseState::kCreating), &DatabaseRecord::IsSeeding);
 }
 
-absl::Status Fleet::EndSeededDatabase(const Creation& creation, const control::Assignment& assignment,
+absl::Status Fleet::EndSeededDatabase(const control::Assignment& assignment,
                                       const absl::Status& seeding_status) {
+  const control::DatabaseId id = assignment.database_id;
   const auto lock = LockName(assignment.database_name);
-  if (!IsSeeding(assignment)) return absl::AbortedError("the new database was dropped");
-  seeding_ids_.erase(assignment.database_name);
-  TUSKER_RETURN_IF_ERROR(seeding_status);
-  return creation.replaced_id != 0 ? ReplaceDatabase(creation) : MarkReady(assignment, {});
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  if (record == nullptr || !record->IsSeeding()) return absl::AbortedError("the new database was dropped");
+  const Creation creation{
+      .id = id, .name = assignment.database_name, .replaced_id = record->seeding->replaced_id};
+  absl::Status status = seeding_status;
+  if (status.ok()) status = creation.replaced_id != 0 ? ReplaceDatabase(creation) : MarkReady(assignment, {});
+  if (status.ok() || absl::IsUnavailable(status)) return status;
+  TUSKER_RETURN_IF_ERROR(UpdateLocked(id, {}, [](DatabaseRecord& failed) {
+    failed.seeding.reset();
+    return absl::OkStatus();
+  }));
+  return status;
 }
 
 absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {

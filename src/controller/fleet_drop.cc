@@ -86,7 +86,6 @@ absl::StatusOr<control::DatabaseId> Fleet::DropDatabase(const DatabaseReference&
   if (record->state == DatabaseState::kCreating) {
     // The record may be that of a backup, which predates the end of the creation.
     if (!purges && !store_.IsAudited(id)) return MakeUnauditedError();
-    if (IsSeeding(record->assignment)) seeding_ids_.erase(reference.name);
     TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt, /*is_abandoned_creation=*/!std::exchange(purges, true)));
   }
   LogInfo("{} database {}", purges ? "purging" : "dropping", FormatQualifiedName(reference.name, id));
@@ -187,6 +186,7 @@ absl::Status Fleet::AbandonFailedCreations(const std::string& name) {
 absl::Status Fleet::MarkPurging(control::DatabaseId id, const Receipt& receipt, bool is_abandoned_creation) {
   return UpdateLocked(id, {receipt}, [&](DatabaseRecord& purged) {
     purged.state = DatabaseState::kPurging;
+    purged.seeding.reset();
     purged.purge_time_us = GetWallTimeUs();
     purged.is_abandoned_creation = is_abandoned_creation;
     return absl::OkStatus();
@@ -274,7 +274,7 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archiv
   if (stored != nullptr && stored->state == DatabaseState::kDropped)
     MeasureGracePeriod(DatabaseRecord(*stored));
   stored = store_.FindDatabase(id);
-  if (stored == nullptr || stored->state == DatabaseState::kReady || IsSeeding(stored->assignment))
+  if (stored == nullptr || stored->state == DatabaseState::kReady || stored->IsSeeding())
     return absl::OkStatus();
   const bool is_requested = stored->state == DatabaseState::kPurging || stored->purge_request_time_us != 0;
   // The record may predate the end of the creation, or an undrop.

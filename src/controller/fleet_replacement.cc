@@ -16,7 +16,7 @@ constexpr size_t kMaxConcurrentCheckCount = 64;
 absl::StatusOr<control::Assignment> Fleet::StoreReplacementRecord(const Creation& creation,
                                                                   const Receipt& receipt) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord replaced, GetReplacedDatabase(creation));
-  if (seeding_ids_.contains(creation.name))
+  if (IsSeeding(creation.name))
     return absl::AlreadyExistsError(
         fmt::format("database \"{}\" is already being restored in place", creation.name));
   // It reserves no more of the host's budget than the minimum, until it inherits the replaced one's share.
@@ -27,6 +27,7 @@ absl::StatusOr<control::Assignment> Fleet::StoreReplacementRecord(const Creation
   record.assignment.database_id = creation.id;
   record.assignment.database_name = creation.name;
   record.assignment.generation = 1;
+  record.seeding = creation.seeding;
   TUSKER_ASSIGN_OR_RETURN(record.assignment.members,
                           ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(), creation.id)));
   TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {receipt}));
@@ -61,6 +62,7 @@ absl::Status Fleet::ReplaceDatabase(const Creation& creation) {
   // The settings are copied only now, because they may have changed during the restore.
   DatabaseRecord ready = *seeded;
   ready.state = DatabaseState::kReady;
+  ready.seeding.reset();
   ready.assignment = dropped.assignment;
   ready.assignment.database_id = creation.id;
   ready.assignment.generation = seeded->assignment.generation;

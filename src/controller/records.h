@@ -6,6 +6,7 @@
 
 #include "control/controller_messages.h"
 #include "storage_protocol/admin.h"
+#include "storage_protocol/seeding.h"
 
 namespace tusker::controller {
 
@@ -30,6 +31,16 @@ struct StandbyRecord {
   bool is_billed = false;
   int64_t move_deadline_us = 0;  // A move to `host` waits until then for it to become warm.
   TUSKER_FIELDS(host, id, is_billed, move_deadline_us)
+};
+
+// What a later leader needs to continue a clone or a restore.
+struct SeedingRecord {
+  storage::SeedOrigin origin;
+  uint64_t estimated_bytes = 0;
+  control::DatabaseId replaced_id = 0;  // See Fleet::Creation.
+  bool was_source_recovering = false;   // "db recover" preceded the choice of `origin`.
+  std::optional<storage::Lsn> end_lsn;  // Stored before any storage node gets it.
+  TUSKER_FIELDS(origin, estimated_bytes, replaced_id, was_source_recovering, end_lsn)
 };
 
 struct DatabaseRecord {
@@ -82,13 +93,16 @@ struct DatabaseRecord {
   // Of a dropped database: the destination of a move that was undecided at the drop. It may have a compute
   // too.
   std::string undecided_host;
+  control::DatabaseId shared_source_id = 0;  // The source of a copy-on-write clone, or zero.
+  std::optional<SeedingRecord> seeding;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
                 is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
-                undecided_host)
+                undecided_host, shared_source_id, seeding)
 
+  bool IsSeeding() const { return state == DatabaseState::kCreating && seeding.has_value(); }
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.
   std::vector<storage::Member> ListAllMembers() const {

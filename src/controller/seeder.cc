@@ -18,7 +18,7 @@ constexpr int64_t kArchiveStallTimeoutNs = 30 * kSecond;
 constexpr int64_t kErrorRetentionNs = 600 * kSecond;
 
 absl::Status MakeInterruptedError() {
-  return absl::FailedPreconditionError("the new database was dropped, or the leading controller changed");
+  return absl::UnavailableError("the new database was dropped, or the leading controller changed");
 }
 
 }  // namespace
@@ -28,32 +28,100 @@ struct Seeder::Copy {
   int64_t reply_time_ns = 0;
   storage::SeedProgress progress;
   absl::Status failure;
+
+  // True if `copies` can still give the log and each slice a write quorum.
+  static bool HaveQuorums(const std::vector<Copy>& copies, const storage::SeedVolumeRequest& request) {
+    const auto has_quorum = [&](const auto& is_counted) {
+      return std::cmp_greater_equal(std::ranges::count_if(copies, is_counted), storage::kWriteQuorum);
+    };
+    const std::optional<storage::SliceMap>& map = request.origin.slice_map;
+    for (size_t index = 0; map.has_value() && index < map->slices.size(); ++index) {
+      const auto has_slice = [&](const Copy& copy) {
+        return copy.progress.stage == SeedStage::kCopyingPages
+                   ? map->slices[index].HasHolder(copy.member.name)
+                   : (copy.progress.slice_mask >> index & 1) != 0;
+      };
+      if (!has_quorum(has_slice)) return false;
+    }
+    return has_quorum(
+        [&](const Copy& copy) { return FindMember(request.volume.members, copy.member.name) != nullptr; });
+  }
 };
 
 absl::Status Seeder::StartSeeding(const Fleet::Creation& creation, const SeedPlan& plan,
                                   const Receipt& receipt) {
-  const int64_t term = store_.GetTerm();
-  TUSKER_ASSIGN_OR_RETURN(const control::Assignment assignment,
-                          fleet_.BeginSeededDatabase(creation, plan.settings, receipt));
-  seedings_[creation.id] = Progress{.total_bytes = plan.estimated_bytes};
-  io::EventLoop::GetCurrent()->SpawnFiber([this, creation, assignment, plan, term] {
+  Fleet::Creation seeded = creation;
+  seeded.seeding = {plan.origin, plan.estimated_bytes, creation.replaced_id,
+                    plan.settings.opening_max_rollback_nodes.has_value()};
+  // The entry keeps ResumeSeedings from taking the new record.
+  if (!seedings_.try_emplace(creation.id).second)
+    return absl::UnavailableError("the request is already running");
+  absl::Status status = fleet_.BeginSeededDatabase(seeded, plan.settings, receipt);
+  seedings_.erase(creation.id);
+  if (const DatabaseRecord* record = store_.FindDatabase(creation.id);
+      record != nullptr && record->IsSeeding())
+    SpawnSeeding(*record, /*is_resumed=*/!status.ok());
+  return status;
+}
+
+void Seeder::ResumeSeedings() {
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.IsSeeding() && store_.IsAudited(id) && !seedings_.contains(id))
+      SpawnSeeding(record, /*is_resumed=*/true);
+  }
+}
+
+void Seeder::SpawnSeeding(const DatabaseRecord& record, bool is_resumed) {
+  const control::DatabaseId id = record.assignment.database_id;
+  if (is_resumed) LogInfo("resuming the creation of database {}", record.assignment.database_name);
+  seedings_[id] = {{.total_bytes = record.seeding->estimated_bytes}};
+  io::EventLoop::GetCurrent()->SpawnFiber([this, id, record, is_resumed, term = store_.GetTerm()] {
     const absl::Status status =
-        fleet_.EndSeededDatabase(creation, assignment, SeedVolume(assignment, plan, term));
-    if (!status.ok()) {
-      LogWarning("cannot create database {}: {}", assignment.database_name, GetStatusMessage(status));
-      seedings_[assignment.database_id] = absl::FailedPreconditionError(status.message());
-      io::SleepFor(kErrorRetentionNs);
-    }
-    seedings_.erase(assignment.database_id);
+        fleet_.EndSeededDatabase(record.assignment, SeedVolume(record, is_resumed, term));
+    seedings_.erase(id);
+    if (status.ok() || absl::IsUnavailable(status)) return;
+    LogWarning("cannot create database {}: {}", record.assignment.database_name, GetStatusMessage(status));
+    recent_errors_[id] = absl::FailedPreconditionError(status.message());
+    io::SleepFor(kErrorRetentionNs);
+    recent_errors_.erase(id);
   });
-  return absl::OkStatus();
 }
 
 absl::StatusOr<Seeder::Progress> Seeder::GetProgress(control::DatabaseId id) const {
   const DatabaseRecord* const record = store_.FindDatabase(id);
   if (record != nullptr && record->state == DatabaseState::kReady) return Progress{SeedStage::kComplete};
-  const auto position = seedings_.find(id);
-  return position != seedings_.end() ? position->second : MakeInterruptedError();
+  if (const auto running = seedings_.find(id); running != seedings_.end()) return running->second.progress;
+  if (record != nullptr && record->IsSeeding())
+    return Progress{.total_bytes = record->seeding->estimated_bytes};
+  if (const auto error = recent_errors_.find(id); error != recent_errors_.end()) return error->second;
+  return absl::FailedPreconditionError(
+      "the new database was dropped, or failed under an earlier leading controller");
+}
+
+void Seeder::RecordProgress(control::DatabaseId id, Progress progress) {
+  RunningSeeding& seeding = seedings_[id];
+  const int64_t now_ns = io::GetMonotonicNs();
+  // The bytes fall if a storage node restarts its copy.
+  if (seeding.start_time_ns == 0 || progress.stage != seeding.progress.stage ||
+      progress.is_archiving != seeding.progress.is_archiving ||
+      progress.done_bytes < seeding.progress.done_bytes) {
+    seeding = {progress, now_ns, progress.done_bytes};
+    return;
+  }
+  progress.bytes_per_second =
+      static_cast<uint64_t>(static_cast<double>(progress.done_bytes - seeding.start_bytes) * kSecond /
+                            static_cast<double>(now_ns - seeding.start_time_ns));
+  seeding.progress = progress;
+}
+
+absl::StatusOr<storage::Lsn> Seeder::SaveEndLsn(control::DatabaseId id, storage::Lsn end_lsn) {
+  const absl::Status status = fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
+    if (!record.IsSeeding()) return MakeInterruptedError();
+    record.seeding->end_lsn = end_lsn = record.seeding->end_lsn.value_or(end_lsn);
+    return absl::OkStatus();
+  });
+  if (!status.ok()) return absl::UnavailableError(status.message());
+  return end_lsn;
 }
 
 void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
@@ -71,7 +139,7 @@ void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
 
 bool Seeder::IsInterrupted(control::DatabaseId id, int64_t term) const {
   const DatabaseRecord* const record = store_.FindDatabase(id);
-  return term != store_.GetTerm() || record == nullptr || record->state != DatabaseState::kCreating;
+  return term != store_.GetTerm() || record == nullptr || !record->IsSeeding();
 }
 
 // An image that is read beside a writer restores nothing before its end. But an archive that is full or hangs
@@ -97,8 +165,7 @@ absl::Status Seeder::ArchiveFirstImage(storage::SeedVolumeRequest request, std::
       error = copy.failure.ok() ? copy.progress.first_image->error : GetStatusMessage(copy.failure);
       const uint64_t written_bytes = copy.progress.first_image->page_count * page::kPageBytes;
       if (std::exchange(done_bytes, written_bytes) < written_bytes) progress_time_ns = io::GetMonotonicNs();
-      seedings_[id] =
-          Progress{SeedStage::kApplyingLog, done_bytes, std::max(done_bytes, estimated_bytes), true};
+      RecordProgress(id, {SeedStage::kApplyingLog, done_bytes, std::max(done_bytes, estimated_bytes), true});
       if (io::GetMonotonicNs() - progress_time_ns > kArchiveStallTimeoutNs) {
         LogWarning("database {} starts without an image: the archive makes no progress",
                    request.volume.database_name);
@@ -110,22 +177,33 @@ absl::Status Seeder::ArchiveFirstImage(storage::SeedVolumeRequest request, std::
   return absl::OkStatus();
 }
 
-absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const SeedPlan& plan, int64_t term) {
+absl::Status Seeder::SeedVolume(const DatabaseRecord& record, bool is_resumed, int64_t term) {
+  const control::Assignment& assignment = record.assignment;
+  const SeedingRecord& plan = *record.seeding;
   const control::DatabaseId id = assignment.database_id;
-  storage::SeedVolumeRequest request{{id, assignment.database_name, assignment.members}, plan.origin};
+  storage::SeedVolumeRequest request{.volume = {id, assignment.database_name, assignment.members},
+                                     .origin = plan.origin,
+                                     .end_lsn = plan.end_lsn,
+                                     .is_resumed = is_resumed};
   std::vector<Copy> copies;
-  copies.reserve(assignment.members.size());
-  for (const storage::Member& member : assignment.members) copies.push_back({member, io::GetMonotonicNs()});
-  for (std::string failures;; io::SleepFor(kPollIntervalNs)) {
+  std::string failures;
+  for (const storage::Member& node : storage::ListSeedingNodes(assignment.members, plan.origin)) {
+    // The timeout of one call is longer than all of a copy-on-write clone.
+    if (plan.origin.shares_files && !is_resumed && !nodes_.IsUp(node.name)) {
+      failures += fmt::format("; {}: the node is down", node.name);
+    } else {
+      copies.push_back({node, io::GetMonotonicNs()});
+    }
+  }
+  for (;; io::SleepFor(kPollIntervalNs)) {
     if (IsInterrupted(id, term)) return MakeInterruptedError();
     // That may replace log and pages that the copies have already read.
     if (const DatabaseRecord* source = store_.FindDatabase(plan.origin.volume_id);
         !plan.origin.members.empty() && source != nullptr &&
-        source->assignment.opening_max_rollback_nodes.has_value() &&
-        !plan.settings.opening_max_rollback_nodes.has_value()) {
+        source->assignment.opening_max_rollback_nodes.has_value() && !plan.was_source_recovering) {
       return absl::FailedPreconditionError("\"db recover\" was run on the source; repeat the clone");
     }
-    if (copies.size() < storage::kWriteQuorum) {
+    if (!Copy::HaveQuorums(copies, request)) {
       return absl::FailedPreconditionError(
           fmt::format("fewer than {} storage nodes can build the volume{}", storage::kWriteQuorum, failures));
     }
@@ -137,25 +215,28 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const See
         failures += fmt::format("; {}: {}", copy.member.name, GetStatusMessage(copy.failure));
       return !copy.failure.ok();
     });
-    if (copies.size() < storage::kWriteQuorum) continue;
+    if (!Copy::HaveQuorums(copies, request)) continue;
 
     const storage::SeedProgress slowest =
         std::ranges::min(copies, {}, [](const Copy& copy) {
           return std::tuple(copy.progress.stage, copy.progress.applied_lsn, copy.progress.copied_page_count);
         }).progress;
+    // The archiver writes the first image of a copy-on-write clone while that serves.
+    if (slowest.stage == SeedStage::kComplete && plan.origin.shares_files) return absl::OkStatus();
     if (slowest.stage == SeedStage::kComplete)
       return ArchiveFirstImage(request, copies, plan.estimated_bytes, term);
     if (slowest.stage == SeedStage::kCopyingPages) {
       const uint64_t copied_bytes = slowest.copied_page_count * page::kPageBytes;
-      seedings_[id] = Progress{slowest.stage, copied_bytes, std::max(copied_bytes, plan.estimated_bytes)};
+      RecordProgress(id, {slowest.stage, copied_bytes, std::max(copied_bytes, plan.estimated_bytes)});
       continue;
     }
     const storage::Lsn start_lsn = plan.origin.start_lsn;
     if (!request.end_lsn.has_value()) {
-      request.end_lsn = plan.origin.archive_end_lsn;
-      for (const Copy& copy : copies) request.end_lsn = std::max(*request.end_lsn, copy.progress.min_end_lsn);
+      storage::Lsn end_lsn = plan.origin.archive_end_lsn;
+      for (const Copy& copy : copies) end_lsn = std::max(end_lsn, copy.progress.min_end_lsn);
+      TUSKER_ASSIGN_OR_RETURN(request.end_lsn, SaveEndLsn(id, end_lsn));
     }
-    seedings_[id] = Progress{slowest.stage, slowest.applied_lsn - start_lsn, *request.end_lsn - start_lsn};
+    RecordProgress(id, {slowest.stage, slowest.applied_lsn - start_lsn, *request.end_lsn - start_lsn});
   }
 }
 

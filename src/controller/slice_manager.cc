@@ -33,11 +33,12 @@ void SliceManager::DeletePurgedSlices() {
     if (status == nullptr || !nodes_.IsUp(name)) continue;
     for (const control::DatabaseId id : status->sliced_volume_ids) {
       const auto tombstone = store_.GetTombstones().find(id);
-      if (tombstone == store_.GetTombstones().end() || tombstone->second.is_abandoned_creation) continue;
+      if (tombstone == store_.GetTombstones().end()) continue;
+      const storage::DeleteSlicesRequest request{id, tombstone->second.is_abandoned_creation};
       nodes_.GetChannels()
           .GetChannel(node.address)
-          ->StartCall(storage::DeleteSlicesRequest::kType, Encode(storage::DeleteSlicesRequest{id}),
-                      kCallTimeoutNs, [](const absl::StatusOr<std::string_view>&) {});
+          ->StartCall(storage::DeleteSlicesRequest::kType, Encode(request), kCallTimeoutNs,
+                      [](const absl::StatusOr<std::string_view>&) {});
     }
   }
 }

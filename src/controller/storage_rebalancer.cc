@@ -22,6 +22,13 @@ void SortByLoad(std::vector<Candidate>& nodes) { std::ranges::stable_sort(nodes,
 bool StorageRebalancer::CanMove(const DatabaseRecord& record) const {
   const control::Assignment& assignment = record.assignment;
   const int64_t now_us = clock_.GetWallTimeUs();
+  // A moved copy would share no files.
+  const auto is_own_clone = [&](const auto& entry) {
+    return entry.second.shared_source_id == assignment.database_id;
+  };
+  if (store_.FindDatabase(record.shared_source_id) != nullptr ||
+      std::ranges::any_of(store_.GetDatabases(), is_own_clone))
+    return false;
   return store_.IsAudited(assignment.database_id) &&
          control::GetScheduledUnits(assignment, now_us, now_us + kScheduleMarginUs) == 0 &&
          nodes_.GetComputeSummary(assignment.database_id).granted_units <= 2 * assignment.min_units &&

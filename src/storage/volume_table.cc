@@ -291,10 +291,11 @@ absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& re
   const std::optional<uint64_t> slice_mask = slices.FindCompleteMask(volume_id);
   const std::shared_ptr<VolumeCopy> volume_copy = Find(volume_id);
   const bool has_seeded_copy = volume_copy != nullptr && volume_copy->GetTrust() != Trust::kEmpty &&
-      volume_copy->GetStored().GetRecord().checkpoint.end_lsn == request.end_lsn;
+                               volume_copy->GetStored().GetRecord().checkpoint.end_lsn == request.end_lsn;
   if (member != nullptr ? has_seeded_copy : slice_mask.has_value())
     return SeedProgress{.stage = SeedStage::kComplete, .slice_mask = slice_mask.value_or(0)};
-  if (request.end_lsn.has_value() || request.is_resumed || volume_copies_.contains(volume_id) || slice_mask.has_value())
+  if (request.end_lsn.has_value() || request.is_resumed || volume_copies_.contains(volume_id) ||
+      slice_mask.has_value())
     return absl::AbortedError("the seeding was interrupted");
   if (volume_id == 0 || request.origin.members.empty() == request.origin.archive_path.empty())
     return absl::InvalidArgumentError("a seeding needs a volume id and either members or an archive");
@@ -308,32 +309,35 @@ absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& re
                                           context_.options.max_concurrent_tasks));
   }
   const Member local_node = member != nullptr ? *member : Member{context_.options.name};
-  const auto request_source_pages = [this, &slices, origin = request.origin](uint32_t slice_index) -> absl::StatusOr<PublishedPages> {
+  const auto request_source_pages =
+      [this, &slices, origin = request.origin](uint32_t slice_index) -> absl::StatusOr<PublishedPages> {
     if (!origin.slice_map.has_value()) return RequestPublishedPages(Find(origin.volume_id).get(), origin);
     TUSKER_ASSIGN_OR_RETURN(const auto copy, slices.FindCopy({origin.volume_id, slice_index}));
     return copy->RequestPublishedPages(origin.start_lsn, origin.history);
   };
   const auto seeding = std::make_shared<Seeding>(context_, request, request_source_pages,
-request.origin.members.empty()
+                                                 request.origin.members.empty()
                                                      ? MakeArchiveSource(context_, request.origin)
                                                      : MakeLiveSource(context_, request.origin, local_node));
   seedings_.emplace(volume_id, seeding);
-  context_.fibers.StartDeferred([this, volume_id, seeding, &slices] { RunSeeding(volume_id, *seeding, slices); });
+  context_.fibers.StartDeferred(
+      [this, volume_id, seeding, &slices] { RunSeeding(volume_id, *seeding, slices); });
   return seeding->PollProgress(std::nullopt);
 }
 
 void VolumeTable::RunSeeding(VolumeId volume_id, Seeding& seeding, SliceTable& slices) {
   // A start refuses page files without an intact journal batch. With two, one may be damaged.
   const auto has_journal = std::make_shared<bool>(false);
-  context_.journal->Append(RecordType::kNothing, volume_id, {}, {},
-                           [this, volume_id, has_journal](uint64_t) {
-context_.journal->Append(RecordType::kNothing, volume_id, {}, {}, [has_journal](uint64_t) { *has_journal = true; });
-});
+  context_.journal->Append(RecordType::kNothing, volume_id, {}, {}, [this, volume_id, has_journal](uint64_t) {
+    context_.journal->Append(RecordType::kNothing, volume_id, {}, {},
+                             [has_journal](uint64_t) { *has_journal = true; });
+  });
   while (!*has_journal && !context_.journal->IsDiskFull() &&
          context_.fibers.Sleep(context_.options.retry_delay_ns / 8)) {
   }
   absl::StatusOr<SeededRecords> records = seeding.BuildVolume();
-  const absl::Status status = records.ok() ? slices.AddSeededCopies(volume_id, records->slices) : records.status();
+  const absl::Status status =
+      records.ok() ? slices.AddSeededCopies(volume_id, records->slices) : records.status();
   if (!status.ok()) {
     LogWarning("volume {} was not seeded: {}", volume_id, GetStatusMessage(status));
     seeding.RecordError(status);

@@ -28,8 +28,8 @@ class VolumeTable {
   // Returns the existing copy, or a new one whose record is on its way to the journal.
   absl::StatusOr<std::shared_ptr<VolumeCopy>> FindOrCreate(VolumeId volume_id, const VolumeIdentity& identity,
                                                            bool is_empty);
-  // This node must be one of the request's members, or in its slice map. In stage kComplete, the volume's record is on its way to
-  // the journal. A failure of the seeding is kAborted.
+  // This node must be one of the request's members, or in its slice map. In stage kComplete, the volume's
+  // record is on its way to the journal. A failure of the seeding is kAborted.
   absl::StatusOr<SeedProgress> SeedVolume(const SeedVolumeRequest& request, SliceTable& slices);
   // True if the volume has a seeding, which still owns its files.
   bool IsSeeding(VolumeId volume_id) const { return seedings_.contains(volume_id); }

@@ -28,6 +28,12 @@ struct SeedOrigin {
                 archive_end_lsn, history, s3, shares_files, slice_map, sliced_bytes)
 };
 
+// The new volume's `members`, and the other nodes of its slices.
+inline std::vector<Member> ListSeedingNodes(const std::vector<Member>& members, const SeedOrigin& origin) {
+  return origin.slice_map.has_value() ? Configuration{members, origin.slice_map->nodes}.GetAllMembers()
+                                      : members;
+}
+
 enum class SeedStage : uint8_t { kCopyingPages, kApplyingLog, kComplete };
 
 // A seeded volume has no log from LSN 0, so its archive needs an image from before its first writer.

@@ -89,7 +89,8 @@ class MergePlanner {
     }
     for (size_t index = 0; index < layout_.runs.size(); ++index) {
       const uint64_t file_bytes = layout_.runs[index]->GetRecord().directory_offset;
-      if (IsAvailable(index) && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor && !layout_.runs[index]->IsShared())
+      if (IsAvailable(index) && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor &&
+          !layout_.runs[index]->IsShared())
         return MakeRunPlan(index, index + 1);
     }
     return std::nullopt;

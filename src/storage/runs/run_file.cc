@@ -153,8 +153,8 @@ bool RunFile::HasIndexError() {
 }
 
 bool RunFile::IsShared() {
-  const auto file =
-      volume_.resources.open_files.OpenFile(cache_namespace_id_, [&] { return volume_.GetFilePath(record_); });
+  const auto file = volume_.resources.open_files.OpenFile(cache_namespace_id_,
+                                                          [&] { return volume_.GetFilePath(record_); });
   return file.ok() && (*file)->GetLinkCount().value_or(1) > 1;
 }
 

@@ -22,12 +22,13 @@ constexpr size_t kConcurrentPartCount = 16;
 
 }  // namespace
 
-Seeding::Seeding(NodeContext& context, const SeedVolumeRequest& request, SourcePagesRequest request_source_pages, std::unique_ptr<SeedSource> source)
+Seeding::Seeding(NodeContext& context, const SeedVolumeRequest& request,
+                 SourcePagesRequest request_source_pages, std::unique_ptr<SeedSource> source)
     : context_(context),
       source_(std::move(source)),
       start_lsn_(request.origin.start_lsn),
       request_(request),
- request_source_pages_(std::move(request_source_pages)),
+      request_source_pages_(std::move(request_source_pages)),
       spool_resources_(context.retention),
       spool_(spool_resources_, request.volume.volume_id),
       progress_{.min_end_lsn = start_lsn_, .applied_lsn = start_lsn_},
@@ -41,8 +42,10 @@ VolumeId Seeding::GetStoreId(uint32_t slice_index) const {
 }
 
 void Seeding::AddPart(uint32_t slice_index, const StoreRoot& root) {
-  const VolumeRecord record{.identity = {.lineage_id = request_.origin.lineage_id}, .checkpoint = {start_lsn_}, .root = root};
-  parts_.push_back({slice_index, std::make_shared<PageService>(context_, GetStoreId(slice_index), record), root});
+  const VolumeRecord record{
+      .identity = {.lineage_id = request_.origin.lineage_id}, .checkpoint = {start_lsn_}, .root = root};
+  parts_.push_back(
+      {slice_index, std::make_shared<PageService>(context_, GetStoreId(slice_index), record), root});
 }
 
 void Seeding::ForEachPart(absl::FunctionRef<void(Part&)> visit) {
@@ -57,7 +60,8 @@ absl::StatusOr<SeededRecords> Seeding::BuildVolume() {
     status_.Update(ShareFiles());
   } else {
     AddPart(0, {});
-    status_.Update(source_->ReadPages([this](std::span<const PageImage> images) { return StoreImages(images); }));
+    status_.Update(
+        source_->ReadPages([this](std::span<const PageImage> images) { return StoreImages(images); }));
   }
   progress_.stage = SeedStage::kApplyingLog;
   spooler.Join();
@@ -116,11 +120,15 @@ SeededRecords Seeding::MakeRecords() const {
   if (origin.slice_map.has_value()) {
     record.checkpoint.slice_map = origin.slice_map;
     record.checkpoint.slice_map_lsn = *end_lsn_;
-    record.required_log = RequiredLog{.start = record.checkpoint, .is_start_released = true,
-                                      .has_whole_pages = false, .sliced_bytes = origin.sliced_bytes};
+    record.required_log = RequiredLog{.start = record.checkpoint,
+                                      .is_start_released = true,
+                                      .has_whole_pages = false,
+                                      .sliced_bytes = origin.sliced_bytes};
     for (const Part& part : parts_) {
       records.slices.emplace_back(part.slice_index, SliceRecord{.lineage_id = origin.lineage_id,
-          .known_log = record.checkpoint, .checkpoint_lsn = *end_lsn_, .root = part.root});
+                                                                .known_log = record.checkpoint,
+                                                                .checkpoint_lsn = *end_lsn_,
+                                                                .root = part.root});
     }
   } else {
     record.root = parts_.front().root;
@@ -166,8 +174,8 @@ absl::Status Seeding::CheckDiskSpace() {
 absl::Status Seeding::StoreImages(std::span<const PageImage> images) {
   status_.Update(CheckDiskSpace());
   TUSKER_RETURN_IF_ERROR(CheckRunning());
-  TUSKER_RETURN_IF_ERROR(
-      context_.background_workers.Call([&] { return parts_.front().pages->StorePeerImages(images, start_lsn_); }));
+  TUSKER_RETURN_IF_ERROR(context_.background_workers.Call(
+      [&] { return parts_.front().pages->StorePeerImages(images, start_lsn_); }));
   for (const PageImage& image : images)
     progress_.min_end_lsn = std::max(progress_.min_end_lsn, page::GetPageLsn(image.block->bytes));
   progress_.copied_page_count += images.size();
@@ -226,7 +234,8 @@ absl::Status Seeding::ApplyLog() {
 
 void Seeding::AddCommittedLog(Lsn start_lsn, std::string frame) {
   const std::optional<SliceMap>& slice_map = request_.origin.slice_map;
-  if (!slice_map.has_value()) return parts_.front().pages->AddCommittedLog({SharedBytes::Take(std::move(frame))});
+  if (!slice_map.has_value())
+    return parts_.front().pages->AddCommittedLog({SharedBytes::Take(std::move(frame))});
   if (parts_.empty()) return;
   FetchSliceLogRequest request{.slice_count = static_cast<uint32_t>(slice_map->slices.size())};
   for (const Part& part : parts_) request.positions.push_back({part.slice_index, start_lsn});

@@ -1,6 +1,6 @@
-// Builds the pages of a new volume: copied or shared pages of different ages, and then the log that brings all of
-// them to one LSN. The node has no record of the volume until that is durable, so no writer or peer can see a
-// part of it, and a restart removes the files as orphans. Log thread only.
+// Builds the pages of a new volume: copied or shared pages of different ages, and then the log that brings
+// all of them to one LSN. The node has no record of the volume until that is durable, so no writer or peer
+// can see a part of it, and a restart removes the files as orphans. Log thread only.
 #pragma once
 
 #include "storage/pages/published_pages.h"
@@ -10,7 +10,7 @@
 namespace tusker::storage {
 
 struct SeededRecords {
-  std::optional<VolumeRecord> volume;  // If the node is a log member.
+  std::optional<VolumeRecord> volume;                    // If the node is a log member.
   std::vector<std::pair<uint32_t, SliceRecord>> slices;  // With their indexes.
 };
 
@@ -19,7 +19,8 @@ class Seeding {
   // Describes the node's copy of the source, or of one of its slices, and has it checkpoint the start LSN.
   using SourcePagesRequest = std::function<absl::StatusOr<PublishedPages>(uint32_t slice_index)>;
 
-  Seeding(NodeContext& context, const SeedVolumeRequest& request, SourcePagesRequest request_source_pages, std::unique_ptr<SeedSource> source);
+  Seeding(NodeContext& context, const SeedVolumeRequest& request, SourcePagesRequest request_source_pages,
+          std::unique_ptr<SeedSource> source);
 
   // Returns the records of the finished volume. After a failure, its files are gone. Parks.
   absl::StatusOr<SeededRecords> BuildVolume();

@@ -105,7 +105,8 @@ bool SliceCopy::IsCheckpointDue() const {
   const Lsn map_lsn = volume_->known_log.slice_map_lsn;
   if (pages_->GetDamagedPages().GetMemoryBytes() > 0) return true;
   if (applied_lsn == record_.checkpoint_lsn) return false;
-  if (record_.checkpoint_lsn < requested_checkpoint_lsn_ && requested_checkpoint_lsn_ <= applied_lsn) return true;
+  if (record_.checkpoint_lsn < requested_checkpoint_lsn_ && requested_checkpoint_lsn_ <= applied_lsn)
+    return true;
   const bool has_leaving_copy =
       IsAssigned() && !volume_->GetMap().slices[id_.slice_index].leaving_names.empty();
   return HasLargeShareOf(options.checkpoint_bytes) ||

@@ -23,7 +23,8 @@ class SliceTable {
   // Bit i is set if the copy of slice i is complete. Returns nothing if the node does not follow the volume.
   std::optional<uint64_t> FindCompleteMask(VolumeId volume_id) const;
   // Stores the first records of a clone's copies, by slice index, and waits until those have opened. Parks.
-  absl::Status AddSeededCopies(VolumeId volume_id, const std::vector<std::pair<uint32_t, SliceRecord>>& records);
+  absl::Status AddSeededCopies(VolumeId volume_id,
+                               const std::vector<std::pair<uint32_t, SliceRecord>>& records);
   // Parks.
   void DeleteSlices(const DeleteSlicesRequest& request);
   // Parks.
