@@ -262,9 +262,14 @@ json ApiClient::WaitForSeeding(const json& reply) {
     if (progress.at("stage") == "complete") return progress;
     if (io::GetMonotonicNs() < print_time_ns) continue;
     print_time_ns = io::GetMonotonicNs() + kSecond;
-    fmt::print(stderr, "{}: {} of about {} MiB\n", progress.value("stage", ""),
+    const std::string estimate = !progress.contains("remaining_seconds")
+                                     ? ""
+                                     : fmt::format(", {:.1f} MiB/s, about {} s left",
+                                                   progress.at("bytes_per_second").get<double>() / kMiB,
+                                                   progress.at("remaining_seconds").get<int64_t>());
+    fmt::print(stderr, "{}: {} of about {} MiB{}\n", progress.value("stage", ""),
                progress.at("done_bytes").get<int64_t>() / kMiB,
-               progress.at("total_bytes").get<int64_t>() / kMiB);
+               progress.at("total_bytes").get<int64_t>() / kMiB, estimate);
   }
 }
 

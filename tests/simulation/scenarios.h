@@ -21,6 +21,10 @@ std::vector<Scenario> ListMemoryScenarios();
 std::vector<Scenario> ListExhaustionScenarios();
 std::vector<Scenario> ListConnectionScenarios();
 std::vector<Scenario> ListSliceScenarios();
+std::vector<Scenario> ListCloneScenarios();
+
+// Cuts the power of one node after `step_count` disk steps of a copy-on-write clone.
+void LosePowerDuringClone(uint64_t seed, bool is_sliced, int64_t step_count, bool expects_completion);
 
 inline std::vector<Scenario> ListScenarios() {
   std::vector<Scenario> scenarios = ListQuorumScenarios();
@@ -29,6 +33,7 @@ inline std::vector<Scenario> ListScenarios() {
   for (Scenario& scenario : ListExhaustionScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListConnectionScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListSliceScenarios()) scenarios.push_back(std::move(scenario));
+  for (Scenario& scenario : ListCloneScenarios()) scenarios.push_back(std::move(scenario));
   return scenarios;
 }
 

@@ -1,5 +1,6 @@
 """db clone."""
 
+import re
 import signal
 import subprocess
 
@@ -124,12 +125,29 @@ def test_a_clone_survives_the_loss_of_a_zone_and_of_the_writer(start_cluster, si
     check_clone(reply["url"], acknowledged_counts)
 
 
-@pytest.mark.parametrize("fault", ["controller", "storage", "drop"])
+def test_a_clone_continues_under_a_new_leader(start_cluster):
+    cluster = start_cluster("--node-flag=storage:--repair-mib-per-second=1")
+    url = create_source(cluster)
+    leader = find_leader(cluster)
+    command = cluster.make_command("db", "clone", "source", "target")
+    with TransferLoad(url, ACCOUNT_COUNT) as load:
+        load.wait_for_commits()
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert any(re.fullmatch(r"copying pages: .* MiB/s, about \d+ s left\n", line) for line in process.stderr)
+        signal_all([leader["pid"]])
+        start_nodes(cluster, leader["name"])
+        assert "already exists" in cluster.run("db", "create", "target", check=False).stderr
+        output, errors = process.communicate(timeout=90)
+    assert process.returncode == 0, errors
+    assert read_transfer_counts(output.strip(), ACCOUNT_COUNT) == load.get_acknowledged_counts()
+    verify_copies(cluster, "target")
+
+
+@pytest.mark.parametrize("fault", ["storage", "drop"])
 def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
     cluster = start_cluster()
     create_with_row(cluster, "source")
     call_leader = make_api_caller(cluster)
-    leader = find_leader(cluster)
     nodes = cluster.get_nodes("storage")
 
     def find_target():
@@ -144,15 +162,13 @@ def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
         target = find_target()
         assert target["state"] == "creating"
         assert "already exists" in cluster.run("db", "create", "target", check=False).stderr
-        victims = {"controller": [leader], "storage": nodes[:2], "drop": []}[fault]
+        victims = {"storage": nodes[:2], "drop": []}[fault]
         signal_all([node["pid"] for node in victims])
         if fault == "drop":
             cluster.run("db", "drop", "target")
-        if fault == "controller":
-            start_nodes(cluster, leader["name"])
         output, errors = process.communicate(timeout=60)
     assert process.returncode == 1 and output == ""
-    assert {"controller": "controller changed", "storage": "fewer than 4", "drop": "dropped"}[fault] in errors
+    assert {"storage": "fewer than 4", "drop": "dropped"}[fault] in errors
 
     signal_all([nodes[5]["pid"]], signal.SIGCONT)
     if fault == "storage":
