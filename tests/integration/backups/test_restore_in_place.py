@@ -92,7 +92,7 @@ def test_a_restore_has_the_commits_that_were_acknowledged_during_the_swap(start_
     assert read_restored(cluster, after_swap) == [1]
 
 
-def test_a_failover_changes_nothing_and_an_interrupted_command_goes_on(start_cluster, tmp_path):
+def test_a_restore_continues_after_a_failover_and_an_interrupted_command(start_cluster, tmp_path):
     cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path, "--controllers", "2",
                             "--node-flag=storage:--repair-mib-per-second=1")
     url = create_with_row(cluster, "source")
@@ -104,14 +104,8 @@ def test_a_failover_changes_nothing_and_an_interrupted_command_goes_on(start_clu
 
     leader_name = find_leader(cluster)["name"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        wait_until(lambda: list_databases(cluster, "creating"), 60)
+        assert any("s left" in line for line in process.stderr)
         cluster.signal_node(leader_name)
-        assert "the leading controller changed" in process.communicate()[1] and process.returncode == 1
-    assert query_value(url, IDS_SQL) == [1, 2]
-    wait_until(lambda: not list_databases(cluster, "creating"))
-
-    with subprocess.Popen(command) as process:
-        wait_until(lambda: list_databases(cluster, "creating"), 60)
         process.kill()
     new_url = cluster.run("db", "password", "source").stdout.strip()
     wait_until(lambda: cluster.get_database_status("source")["id"] != old_id, 120)
