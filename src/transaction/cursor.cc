@@ -100,8 +100,20 @@ bool Cursor::Next() {
   if (state_ == State::kAtEnd) return false;
   TUSKER_CHECK(state_ != State::kClosed);
   const bool is_first_move = std::exchange(state_, State::kMoving) == State::kBeforeFirst;
+  return FindVisibleEntry(is_first_move ? SeekToStart() : Step());
+}
+
+bool Cursor::SkipTo(std::string_view key) {
+  if (state_ == State::kAtEnd) return false;
+  TUSKER_CHECK(state_ != State::kClosed && direction_ == ScanDirection::kForward);
+  state_ = State::kMoving;
+  dead_run_ = {};  // The skipped entries may be live.
+  return FindVisibleEntry(tree_cursor_->SeekAtOrAfter(key, GetRange().upper));
+}
+
+bool Cursor::FindVisibleEntry(bool has_entry) {
   const KeyRange range = GetRange();
-  for (bool has_entry = is_first_move ? SeekToStart() : Step(); has_entry;) {
+  while (has_entry) {
     const btree::Entry& entry = tree_cursor_->GetEntry();
     if (direction_ == ScanDirection::kForward
             ? !range.upper.empty() && btree::Node::CompareKeys(entry.key, range.upper) >= 0

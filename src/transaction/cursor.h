@@ -35,6 +35,9 @@ class Cursor {
 
   // Moves to the next entry, or returns false at the end. Checks for interruption, and yields in long scans.
   bool Next();
+  // Like Next, to the first entry at or after `key`, which is ahead of a forward cursor and not below its
+  // range.
+  bool SkipTo(std::string_view key);
   // Valid until the next call of Next, Open or Close.
   std::string_view GetKey() const { return key_; }
   RowView GetRow() const { return RowView(row_); }
@@ -49,6 +52,7 @@ class Cursor {
     return {{bounds_.data(), lower_bytes_}, {bounds_.data() + lower_bytes_, bounds_.size() - lower_bytes_}};
   }
   bool SeekToStart();
+  [[gnu::always_inline]] inline bool FindVisibleEntry(bool has_entry);
   [[gnu::always_inline]] bool Step() {
     return direction_ == ScanDirection::kForward ? tree_cursor_->Next() : tree_cursor_->Previous();
   }

@@ -92,7 +92,7 @@ struct IndexKey {
                 collation_oid, exclusion_operator, declared_position)
 };
 
-// As declared. An index is either built as a B-tree or not built at all.
+// As declared. An index is built as a B-tree, as an inverted index, or not at all.
 enum class IndexMethod : uint8_t { kBtree, kHash, kBrin, kGin, kGist };
 
 // sql/table/key_codec.h describes the entries.
@@ -119,13 +119,16 @@ struct Index {
   // Maps the key of each row that has an entry to the entry's key. 0 unless the predicate calls a routine,
   // or if an earlier release built the index. See table/stale_entry_finder.h.
   uint32_t reverse_tree_id = 0;
+  bool is_build_pending = false;  // It was unbuilt, and its background build has begun.
   TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
                 is_nulls_not_distinct, is_valid, comment, is_ready, storage_options, is_replica_identity,
-                method, is_unbuilt, has_current_functions, reverse_tree_id)
+                method, is_unbuilt, has_current_functions, reverse_tree_id, is_build_pending)
 
   // Empty if is_primary.
   std::vector<uint32_t> ListOwnTrees() const;
   bool IsExclusion() const { return !keys.empty() && keys[0].exclusion_operator != ExclusionOperator::kNone; }
+  // See sql/table/inverted_terms.h.
+  bool IsInverted() const { return method >= IndexMethod::kGin && !is_unbuilt && !IsExclusion(); }
   // A copy for display, with the keys in the order of the definition.
   Index GetDeclaredForm() const;
 

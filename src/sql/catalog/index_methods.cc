@@ -1,5 +1,8 @@
 #include "sql/catalog/index_methods.h"
 
+#include <algorithm>
+
+#include "sql/functions/extensions/extensions.h"
 #include "sql/types/range.h"
 
 namespace tusker::sql {
@@ -142,8 +145,31 @@ constexpr OperatorClass kOperatorClasses[] = {
     {10080, kBtree, "multirange_ops", kAnyMultirange, true},
     {10082, kGist, "multirange_ops", kAnyMultirange, true},
     {10050, kBtree, "tid_ops", kTid, true},
-    {9001, kGin, "gin_trgm_ops", kText, false},
-    {9002, kGist, "gist_trgm_ops", kText, false},
+    {9001, kGin, "gin_trgm_ops", kText, false, kTrigramExtensionName},
+    {9002, kGist, "gist_trgm_ops", kText, false, kTrigramExtensionName},
+    {9003, kGin, "bool_ops", kBool, true, kBtreeGinExtensionName},
+    {9004, kGin, "bpchar_ops", kBpchar, true, kBtreeGinExtensionName},
+    {9005, kGin, "bytea_ops", kBytea, true, kBtreeGinExtensionName},
+    {9006, kGin, "char_ops", kChar, true, kBtreeGinExtensionName},
+    {9007, kGin, "date_ops", kDate, true, kBtreeGinExtensionName},
+    {9008, kGin, "float4_ops", kFloat4, true, kBtreeGinExtensionName},
+    {9009, kGin, "float8_ops", kFloat8, true, kBtreeGinExtensionName},
+    {9010, kGin, "inet_ops", kInet, true, kBtreeGinExtensionName},
+    {9011, kGin, "int2_ops", kInt2, true, kBtreeGinExtensionName},
+    {9012, kGin, "int4_ops", kInt4, true, kBtreeGinExtensionName},
+    {9013, kGin, "int8_ops", kInt8, true, kBtreeGinExtensionName},
+    {9014, kGin, "interval_ops", kInterval, true, kBtreeGinExtensionName},
+    {9015, kGin, "name_ops", kName, true, kBtreeGinExtensionName},
+    {9016, kGin, "numeric_ops", kNumeric, true, kBtreeGinExtensionName},
+    {9017, kGin, "oid_ops", kOid, true, kBtreeGinExtensionName},
+    {9018, kGin, "text_ops", kText, true, kBtreeGinExtensionName},
+    {9019, kGin, "time_ops", kTime, true, kBtreeGinExtensionName},
+    {9020, kGin, "timestamp_ops", kTimestamp, true, kBtreeGinExtensionName},
+    {9021, kGin, "timestamptz_ops", kTimestamptz, true, kBtreeGinExtensionName},
+    {9022, kGin, "timetz_ops", kTimetz, true, kBtreeGinExtensionName},
+    {9023, kGin, "uuid_ops", kUuid, true, kBtreeGinExtensionName},
+    {9024, kGin, "enum_ops", kAnyEnum, true, kBtreeGinExtensionName},
+    {9025, kGin, "varchar_ops", kVarchar, true, kBtreeGinExtensionName},
 };
 
 }  // namespace
@@ -167,6 +193,12 @@ const OperatorClass* FindOperatorClass(IndexMethod method, const IndexKey& key) 
       return &candidate;
   }
   return nullptr;
+}
+
+bool CanBeInverted(const Index& index) {
+  return index.method == kGin ||
+         (index.method == kGist && !index.IsExclusion() &&
+          std::ranges::count(index.keys, "gist_trgm_ops", &IndexKey::operator_class) > 0);
 }
 
 }  // namespace tusker::sql

@@ -27,13 +27,20 @@ struct OperatorClass {
   std::string_view name;
   Oid type;
   bool is_default;
+  std::string_view extension_name = {};  // Empty if it is built in.
 
   bool AcceptsType(Oid key_type) const;
-  bool BelongsToTrigramExtension() const { return name.ends_with("_trgm_ops"); }
 };
 
 std::span<const OperatorClass> GetOperatorClasses();
 // The class that the key names, or else the default one for its type. Null if there is none.
 const OperatorClass* FindOperatorClass(IndexMethod method, const IndexKey& key);
+
+// True for GIN, and for GiST on trigrams.
+bool CanBeInverted(const Index& index);
+// Whether an earlier release has only recorded such an index, and its build has not finished.
+inline bool NeedsInvertedBuild(const Index& index) {
+  return index.is_build_pending || (index.is_unbuilt && CanBeInverted(index));
+}
 
 }  // namespace tusker::sql

@@ -70,7 +70,7 @@ bool CallsRoutine(const CatalogSnapshot& catalog, const Index& index) {
 }
 
 bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index) {
-  if (!index.is_valid) return false;
+  if (!index.is_valid || index.IsInverted()) return false;
   const auto calls_routine = [&](const std::string& text) { return CallsRoutine(catalog, text); };
   if (index.reverse_tree_id == 0 && calls_routine(index.predicate) &&
       std::ranges::any_of(index.keys, calls_routine, &IndexKey::expression))

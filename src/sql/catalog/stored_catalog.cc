@@ -41,10 +41,12 @@ std::string_view ChooseFormatVersion(const CatalogChange& change) {
     const auto& table = GetObject<Table>(change);
     is_guarded = table.has_row_security || table.forces_row_security || !table.policies.empty() ||
                  IsSecurityInvoker(table) || std::ranges::any_of(table.indexes, &Index::IsExclusion) ||
+                 std::ranges::any_of(table.indexes, &Index::IsInverted) ||
                  std::ranges::any_of(table.constraints, &Constraint::has_linked_char_and_text);
   } else if (change.object != nullptr && change.kind == Kind::kSchema) {
-    is_guarded = std::ranges::count(GetObject<Schema>(change).extensions, kBtreeGistExtensionName,
-                                    &Extension::name) > 0;
+    is_guarded = std::ranges::any_of(GetObject<Schema>(change).extensions, [](const Extension& each) {
+      return each.name == kBtreeGistExtensionName || each.name == kBtreeGinExtensionName;
+    });
   }
   return is_guarded ? kGuardedFormatVersion : kFormatVersion;
 }

@@ -128,7 +128,7 @@ void CopyIndexes(const SchemaChange& change, const LikeSource& source, Oid table
     index.oid = 0;
     index.name.clear();
     index.is_replica_identity = false;
-    index.is_valid = index.is_ready = true;
+    MarkIndexBuilt(index);
     for (IndexKey& key : index.keys) key.column_index = source.MapColumn(*table, key.column_index);
     for (int& column : index.included_columns) column = source.MapColumn(*table, column);
     if (constraint != nullptr) {

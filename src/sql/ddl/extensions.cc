@@ -86,7 +86,7 @@ bool UsesExtension(const Index& index, std::string_view name) {
   return std::ranges::any_of(index.keys, [&](const IndexKey& key) {
     if (name == kBtreeGistExtensionName) return NeedsBtreeGist(index.method, key);
     const OperatorClass* operator_class = FindOperatorClass(index.method, key);
-    return operator_class != nullptr && operator_class->BelongsToTrigramExtension();
+    return operator_class != nullptr && operator_class->extension_name == name;
   });
 }
 
@@ -100,7 +100,9 @@ void ObjectDropper::DropExtension(const Schema& schema, const Extension& extensi
   EditExtensions(change_, schema.oid, [&](std::vector<Extension>& extensions) {
     std::erase_if(extensions, [&](const Extension& each) { return each.oid == extension.oid; });
   });
-  if (extension.name != kTrigramExtensionName && extension.name != kBtreeGistExtensionName) return;
+  if (extension.name != kTrigramExtensionName && extension.name != kBtreeGistExtensionName &&
+      extension.name != kBtreeGinExtensionName)
+    return;
   // Whoever creates an index with one of its operator classes holds a lock on the extension.
   change_.Lock(extension.oid, TableLockMode::kAccessExclusive);
   const std::shared_ptr<const CatalogSnapshot> remaining = change_.GetCatalog();

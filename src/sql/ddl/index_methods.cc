@@ -48,8 +48,8 @@ void CheckOperatorClass(const SchemaChange& change, IndexMethod method, const In
   } else if (operator_class == nullptr && method == IndexMethod::kGist && !key.operator_class.empty()) {
     ThrowNotSupported(fmt::format("the GiST operator class {}", key.operator_class));
   }
-  if (operator_class != nullptr && operator_class->BelongsToTrigramExtension() &&
-      !LockExtension(change, kTrigramExtensionName))
+  if (operator_class != nullptr && !operator_class->extension_name.empty() &&
+      !LockExtension(change, operator_class->extension_name))
     operator_class = nullptr;
   const std::string type_name = FormatTypeName(key.type_oid, &change.GetContext().functions);
   if (operator_class == nullptr) {
@@ -84,7 +84,8 @@ void ApplyIndexMethod(const SchemaChange& change, const Table& table, Index& ind
     CheckOperatorClass(change, index.method, key);
     refuse_if(key.is_descending || key.is_nulls_first, "a sort order");
   }
-  if (!index.is_unbuilt && (index.method >= IndexMethod::kGin || !DoAllKeysFit(table, index))) {
+  if (!index.is_unbuilt && !CanBeInverted(index) &&
+      (index.method >= IndexMethod::kGin || !DoAllKeysFit(table, index))) {
     index.is_unbuilt = true;
     change.SendNotice(sqlstate::kWarning,
                       fmt::format("{} index \"{}\" is defined but not built, so it will not speed up queries",

@@ -1,5 +1,6 @@
 #include "sql/ddl/index_upgrade.h"
 
+#include "sql/catalog/index_methods.h"
 #include "sql/catalog/outdated_indexes.h"
 #include "sql/ddl/indexes.h"
 
@@ -45,6 +46,10 @@ void MarkIndexCurrent(const SchemaChange& change, Oid table_oid, Oid index_oid) 
 
 // The first comparison blocks only a writer that would rebuild the index. It is repeated without writers.
 void UpgradeIndex(SchemaChange& change, IndexUpgrade& upgrade) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  if (const auto [table, index] = catalog->FindIndex(upgrade.index_oid);
+      index != nullptr && NeedsInvertedBuild(*index))
+    return BuildRecordedIndex(change, table->oid, index->oid);
   for (; upgrade.agreement != IndexAgreement::kNone; change.CommitAndBegin()) {
     const TableLockMode mode = !upgrade.agreement ? TableLockMode::kAccessShare
                                : upgrade.agreement == IndexAgreement::kCurrentEntries

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/index_methods.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/index_upgrade.h"
@@ -88,10 +89,6 @@ TablePointer LockForBuildStep(const SchemaChange& change, Oid table_oid, const I
 // First every writer learns to erase the index's entries, and next to add them. Then short transactions add
 // the rows that were there before. A failure leaves an invalid index behind, as in PostgreSQL.
 void BuildConcurrently(SchemaChange& change, Oid table_oid, Index index) {
-  index.oid = change.AllocateOid();
-  index.is_valid = index.is_ready = false;
-  CreateIndexTree(change, index);
-  change.EditTable(table_oid, [&](Table& table) { table.indexes.push_back(index); });
   change.CommitAndBegin();
   change.GetTransaction().WaitForTableLockHolders(table_oid, TableLockMode::kShare);
   LockForBuildStep(change, table_oid, index);
@@ -107,7 +104,7 @@ void BuildConcurrently(SchemaChange& change, Oid table_oid, Index index) {
   LockForBuildStep(change, table_oid, index);
   change.EditTable(table_oid, [&](Table& table) {
     Index& built = GetByOid(table.indexes, index.oid);
-    built.is_valid = true;
+    MarkIndexBuilt(built);
     built.builder_transaction_id = change.GetTransaction().GetOrAssignId();
     built.builder_command = change.GetTransaction().GetCommand();
   });
@@ -192,12 +189,32 @@ Oid AddIndex(const SchemaChange& change, Oid table_oid, Index index) {
   return index.oid;
 }
 
+void MarkIndexBuilt(Index& index) {
+  index.is_valid = index.is_ready = true;
+  index.is_build_pending = false;
+  if (CanBeInverted(index)) index.is_unbuilt = false;
+}
+
+void BuildRecordedIndex(SchemaChange& change, Oid table_oid, Oid index_oid) {
+  const TablePointer table = change.LockTable(table_oid, TableLockMode::kShareUpdateExclusive);
+  const Index* index = table->FindIndex(index_oid);
+  if (index == nullptr || !NeedsInvertedBuild(*index)) return;
+  if (index->is_unbuilt) {
+    change.EditTable(table_oid, [&](Table& edited) {
+      Index& pending = GetByOid(edited.indexes, index_oid);
+      pending.is_unbuilt = false;
+      pending.is_build_pending = pending.has_current_functions = true;
+    });
+  }
+  BuildConcurrently(change, table_oid, *index);
+}
+
 void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid) {
   const TablePointer table = change.EditTable(table_oid, [&](Table& edited) {
     Index& index = GetByOid(edited.indexes, index_oid);
     DropTrees(change, index);
     CreateIndexTree(change, index);
-    index.is_valid = index.is_ready = true;
+    MarkIndexBuilt(index);
   });
   FillIndexes(change, *table, {&index_oid, 1});
 }
@@ -211,8 +228,13 @@ void CreateIndex(SchemaChange& change, const ast::CreateIndexStatement& statemen
   if (statement.if_not_exists && !change.ClaimRelationName(table->schema_oid, index.name, true)) return;
   NameIndex(change, *table, index, "idx");
   ApplyIndexMethod(change, *table, index);
-  if (statement.is_concurrent && !index.is_unbuilt)
+  if (statement.is_concurrent && !index.is_unbuilt) {
+    index.oid = change.AllocateOid();
+    index.is_valid = index.is_ready = false;
+    CreateIndexTree(change, index);
+    change.EditTable(table->oid, [&](Table& edited) { edited.indexes.push_back(index); });
     return BuildConcurrently(change, table->oid, std::move(index));
+  }
   AddIndex(change, table->oid, std::move(index));
 }
 

@@ -25,4 +25,9 @@ void RebuildIndex(const SchemaChange& change, Oid table_oid, Oid index_oid);
 // The index of an exclusion constraint, without an OID.
 Index MakeExclusionIndex(const SchemaChange& change, const Table& table, const ast::Constraint& definition);
 
+// For an index that the current statement fills.
+void MarkIndexBuilt(Index& index);
+// Builds an index for which NeedsInvertedBuild holds, without blocking writers. Commits.
+void BuildRecordedIndex(SchemaChange& change, Oid table_oid, Oid index_oid);
+
 }  // namespace tusker::sql

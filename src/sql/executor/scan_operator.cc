@@ -4,7 +4,9 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/operator_sorter.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/index_search.h"
 #include "sql/planner/key_ranges.h"
+#include "sql/table/inverted_search.h"
 #include "sql/table/key_codec.h"
 #include "transaction/cursor.h"
 
@@ -14,6 +16,7 @@ namespace {
 // A scan's read-ahead doubles with each miss, so that one which a LIMIT ends early reads few pages in vain.
 constexpr int kFirstReadAheadCount = 4;
 constexpr int kMaxReadAheadCount = 64;
+constexpr size_t kMaxBatchBytes = 4 * kKiB;  // Small enough not to be charged.
 
 // The parts that point lookups and range scans share.
 class ScanOperator : public Operator {
@@ -23,7 +26,7 @@ class ScanOperator : public Operator {
         node_(node),
         ranges_(node, state.GetEvaluationState(), state.GetAccountant()),
         arena_(state),
-        is_secondary_(node.IsSecondary()),
+        is_secondary_(node.IsSecondary() && node.searches.empty()),
         is_counting_(node.table_columns == 0 && node.index_key_loads.empty() &&
                      node.table_key_loads.empty() && node.included_loads.empty() &&
                      node.filter.compiled == nullptr && node.key_column == kNoColumn) {}
@@ -270,8 +273,6 @@ class SortedFetchOperator final : public RangeScanOperator {
   }
 
  private:
-  static constexpr size_t kMaxBatchBytes = 4 * kKiB;  // Small enough not to be charged.
-
   // The sorter shows one entry at a time, and read-ahead needs several.
   bool ReadBatch() {
     batch_.clear();
@@ -299,9 +300,77 @@ class SortedFetchOperator final : public RangeScanOperator {
   std::string payload_;
 };
 
+// Fetches the candidates that an inverted index finds. Scans the table if the operands give no term.
+class InvertedScanOperator final : public ScanOperator {
+ public:
+  InvertedScanOperator(ExecutionState& state, const ScanNode& node)
+      : ScanOperator(state, node), reservation_(state.GetAccountant(), memory::Consumer::kOperators) {}
+
+  void Open() override {
+    cursor_.Close();
+    keys_ = nullptr;
+    reservation_.Shrink(reservation_.GetBytes());
+    unread_batch_ = {};
+    read_ahead_count_ = 1;
+    has_keys_ = true;
+    state_.AddReadCost(cost::kSeek);
+    TermQuery query =
+        EvaluateSearches(node_.searches, state_.GetEvaluationState(), state_.GetAccountant(), reservation_);
+    const transaction::TreeId tree = node_.index->tree_id;
+    if (!query.children.empty()) EstimateAndOrder(state_.GetTransaction().GetEngine(), tree, query);
+    keys_ = OpenKeyStream(state_.GetContext(), tree, GetReadOptions(true), query, reservation_);
+    if (keys_ == nullptr) cursor_.Open(state_.GetTransaction(), GetTree(), {}, GetReadOptions(false));
+  }
+
+  bool Next() override {
+    if (keys_ == nullptr) {
+      while (cursor_.Next()) {
+        if (Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes())) return true;
+      }
+      return false;
+    }
+    const auto prefetch = [this](buffer::BufferPool& pool) {
+      for (ByteReader reader(unread_batch_); !reader.GetRemaining().empty();)
+        btree::PrefetchPath(btree::Tree(pool, GetTree()), reader.ReadLengthPrefixed());
+    };
+    const buffer::MissScope miss_scope(prefetch);
+    while (!unread_batch_.empty() || ReadBatch()) {
+      ByteReader reader(unread_batch_);
+      const std::string_view key = reader.ReadLengthPrefixed();
+      unread_batch_ = reader.GetRemaining();
+      state_.AddReadCost(cost::kNearbySeek);
+      if (state_.GetTransaction().Get(GetTree(), key, row_, GetReadOptions(false)) &&
+          Accept(key, row_.GetRow().GetBytes()))
+        return true;
+    }
+    return false;
+  }
+
+ private:
+  bool ReadBatch() {
+    batch_.clear();
+    for (int count = TakeReadAheadCount(); has_keys_ && count > 0 && batch_.size() < kMaxBatchBytes;
+         --count) {
+      has_keys_ = keys_->Next();
+      if (has_keys_) AppendLengthPrefixed(batch_, keys_->GetKey());
+    }
+    unread_batch_ = batch_;
+    return !batch_.empty();
+  }
+
+  memory::Reservation reservation_;
+  std::unique_ptr<KeyStream> keys_;
+  bool has_keys_ = false;
+  std::string batch_;
+  std::string_view unread_batch_;
+  transaction::RowBuffer row_;
+  transaction::Cursor cursor_;
+};
+
 }  // namespace
 
 Operator* MakeScanOperator(ExecutionState& state, const ScanNode& node) {
+  if (!node.searches.empty()) return state.New<InvertedScanOperator>(state, node);
   if (node.is_point) return state.New<PointScanOperator>(state, node);
   if (node.sorts_table_keys) return state.New<SortedFetchOperator>(state, node);
   return state.New<RangeScanOperator>(state, node);

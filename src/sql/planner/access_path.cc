@@ -8,6 +8,7 @@
 #include "sql/planner/datetime_bounds.h"
 #include "sql/planner/expression_analysis.h"
 #include "sql/planner/index_matching.h"
+#include "sql/planner/index_search.h"
 #include "sql/planner/node_builders.h"
 #include "sql/planner/range_measurement.h"
 #include "sql/planner/selectivity.h"
@@ -26,6 +27,8 @@ constexpr size_t kMaxOptionalConditionCount = 32;
 constexpr double kUnrestrictedProbability = 0.01;
 constexpr size_t kMaxUnionBranchCount = 100'000;
 constexpr size_t kMaxBoundArmCount = 64;
+// Of a search in an inverted index whose operand is unknown.
+constexpr double kDefaultSearchSelectivity = 0.005;
 constexpr double kSeeksPerSkippedValue = 5;
 // Estimates cannot tell a filter that accepts every row from one that rejects this share.
 constexpr double kMinRejectedFraction = 0.2;
@@ -132,6 +135,9 @@ class AccessPlanner {
       // Nothing beats a lookup in the table's own tree, and matching other indexes could add guards.
       if (paths_[0].is_single_row) break;
     }
+    for (const IndexSource& index : table.inverted_indexes) {
+      if (!paths_[0].is_single_row) AddInvertedPath(index);
+    }
     EstimateRowCount();
   }
 
@@ -221,6 +227,8 @@ class AccessPlanner {
     }
     if (smallest == nullptr) {
       row_count_ = table_.row_count * EstimateSelectivity(context_, conjuncts_, table_.columns);
+      if (!paths_.back().searches.empty())
+        row_count_ = std::min(row_count_, table_.row_count * kDefaultSearchSelectivity);
       return;
     }
     ExpressionList remaining = smallest->filters;
@@ -368,6 +376,18 @@ class AccessPlanner {
     return path;
   }
 
+  void AddInvertedPath(const IndexSource& index) {
+    AccessPath path{.table = &table_, .index = &index, .filters = conjuncts_};
+    for (BoundExpression* conjunct : conjuncts_) {
+      const std::optional<IndexSearch> search = MatchIndexSearch(context_, table_, index, conjunct);
+      if (!search) continue;
+      path.searches.push_back(*search);
+      path.index_conjuncts.push_back(conjunct);
+    }
+    std::vector<bool> is_handled(conjuncts_.size());
+    if (!path.searches.empty() && MatchPredicate(index, is_handled)) paths_.push_back(std::move(path));
+  }
+
   bool IsConstant(BoundExpression* expression) {
     return std::any_of(restrictions_.begin(), restrictions_.end(), [&](const Restriction& restriction) {
       return restriction.condition && IsSingleValue(*restriction.condition) &&
@@ -391,6 +411,7 @@ class AccessPlanner {
       if (!table_.columns.ContainsColumnsOf(*key.expression)) return false;
     }
     if (path.is_single_row) return true;
+    if (!path.searches.empty()) return order.empty();
     const std::vector<IndexSource::Part>& parts = path.index->parts;
     std::optional<bool> is_backward;
     size_t position = 0;
@@ -442,7 +463,17 @@ class AccessPlanner {
                .is_referenced;
   }
 
+  // The rows are fetched in key order.
+  void EstimateInvertedPath(AccessPath& path) const {
+    path.scanned_row_count = std::max(
+        path.measured_entry_count.value_or(table_.row_count * kDefaultSearchSelectivity), row_count_);
+    const double startup_cost = 3 * cost::kSeek;
+    const double row_cost = cost::kScanRow + cost::kNearbySeek + EstimateConditionCost(path.filters);
+    path.estimate = {row_count_, startup_cost, startup_cost + path.scanned_row_count * row_cost};
+  }
+
   void EstimatePath(AccessPath& path) {
+    if (!path.searches.empty()) return EstimateInvertedPath(path);
     const IndexSource& index = *path.index;
     double range_count = 1;
     for (const AccessPath::Condition& condition : path.conditions) {

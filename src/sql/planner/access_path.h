@@ -18,6 +18,7 @@ struct AccessPath {
   const IndexSource* index = nullptr;
   std::vector<Condition> conditions;
   std::vector<KeyBound> bounds;
+  std::vector<IndexSearch> searches;
   ExpressionList index_conjuncts;
   ExpressionList filters;
   // If not empty, the path is the union of these, one for each arm of an OR, and has no index of its own.

@@ -12,6 +12,7 @@
 #include "sql/binder/bound_query.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/expression/compiled_expression.h"
+#include "sql/table/inverted_terms.h"
 #include "sql/types/key.h"
 #include "transaction/types.h"
 
@@ -128,12 +129,22 @@ struct KeyBoundArm {
   KeyBound bound;
 };
 
+// `function` holds between a key of an inverted index and one of `operands`, or one of their elements.
+struct IndexSearch {
+  TermSource source;
+  bool is_commuted = false;  // The key is the second argument.
+  bool has_array_operand = false;
+  const Function* function = nullptr;
+  std::span<PlanExpression> operands;
+};
+
 // A set of key ranges of one index.
 struct KeyAccess {
   // The columns of an entry's key. `column` is kNoColumn for an expression.
   std::span<KeyColumn> key_parts;
   std::span<KeyCondition> conditions;
   std::span<KeyBound> bounds;
+  std::span<IndexSearch> searches;  // An inverted index has only these. The filter repeats them.
   bool is_backward = false;
   bool is_point = false;  // `conditions` give complete unique keys.
 
@@ -141,6 +152,7 @@ struct KeyAccess {
   void VisitExpressions(Visit visit) {
     for (KeyCondition& condition : conditions)
       std::for_each(condition.values.begin(), condition.values.end(), visit);
+    for (IndexSearch& search : searches) std::for_each(search.operands.begin(), search.operands.end(), visit);
     for (KeyBound& bound : bounds) {
       if (bound.value.bound != nullptr) visit(bound.value);
       for (KeyBoundArm& arm : bound.arms) {

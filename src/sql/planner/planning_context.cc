@@ -91,7 +91,8 @@ const TableSource& PlanningContext::GetTableSource(const BoundFrom& from) {
   for (const Index& index : table.indexes) {
     if (index.is_primary || (index.is_valid && !IsIndexOutdated(*statement.catalog, index) &&
                              (options.reader == nullptr || CanReadIndex(*options.reader, index)))) {
-      source->indexes.push_back(MakeIndexSource(*this, from, index));
+      (index.IsInverted() ? source->inverted_indexes : source->indexes)
+          .push_back(MakeIndexSource(*this, from, index));
     }
   }
   return *(table_sources[&from] = std::move(source));

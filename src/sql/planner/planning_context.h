@@ -57,6 +57,7 @@ struct TableSource {
   ExpressionList policy_conjuncts;  // Of row-level security.
   ColumnSet columns;
   std::vector<IndexSource> indexes;  // The table's own tree comes first.
+  std::vector<IndexSource> inverted_indexes;
   mutable absl::flat_hash_map<size_t, IndexSample>
       samples;  // By column index, once an estimate has needed it.
   mutable std::vector<MeasuredRange> measured_ranges;

@@ -4,7 +4,9 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/index_search.h"
 #include "sql/planner/key_ranges.h"
+#include "sql/table/inverted_search.h"
 #include "transaction/engine.h"
 
 namespace tusker::sql {
@@ -17,6 +19,12 @@ constexpr int kMaxMeasuredRangeCount = 6;
 
 double CountEntries(Catalog& catalog, transaction::TreeId tree, const KeyAccess& access,
                     EvaluationState state) {
+  if (!access.searches.empty()) {
+    memory::Reservation reservation(catalog.GetAccountant(), memory::Consumer::kOperators);
+    TermQuery query = EvaluateSearches(access.searches, state, catalog.GetAccountant(), reservation);
+    EstimateAndOrder(catalog.GetEngine(), tree, query);
+    return query.MatchesAll() ? cost::kNoRowLimit : query.estimated_count;
+  }
   KeyRanges ranges(access, state, catalog.GetAccountant());
   ranges.Open();
   double entry_count = 0;
@@ -47,6 +55,9 @@ KeyAccess MakeKeyAccess(PlanningContext& context, const AccessPath& path) {
   }
   access.bounds = context.CopyArray(path.bounds);
   // Each access compiles its expressions in place, so none may share them with the path.
+  access.searches = context.CopyArray(path.searches);
+  for (IndexSearch& search : access.searches)
+    search.operands = context.CopyArray(std::vector(search.operands.begin(), search.operands.end()));
   for (KeyBound& bound : access.bounds) {
     bound.arms = context.CopyArray(std::vector(bound.arms.begin(), bound.arms.end()));
     for (KeyBoundArm& arm : bound.arms)
@@ -60,6 +71,8 @@ std::optional<double> MeasureRanges(PlanningContext& context, const AccessPath& 
   if (table.row_count < cost::kMinMeasuredRowCount ||
       (path.index_conjuncts.empty() && path.index->predicate.empty()))
     return std::nullopt;
+  // EXPLAIN would show how many hidden rows contain a term.
+  if (!path.searches.empty() && !table.policy_conjuncts.empty()) return std::nullopt;
   for (const MeasuredRange& range : table.measured_ranges) {
     if (range.index == path.index &&
         std::equal(range.conjuncts.begin(), range.conjuncts.end(), path.index_conjuncts.begin(),

@@ -39,6 +39,7 @@ std::span<FieldLoad> MakeIncludedLoads(PlanningContext& context, const ScanNode&
 
 // Loads `columns` from the index entry, if it has all of them.
 bool TryLoadFromEntry(PlanningContext& context, ScanNode& scan, ColumnSet columns) {
+  if (scan.index->IsInverted()) return false;
   const std::span<KeyColumn> index_key_loads = MakeKeyLoads(context, *scan.from, scan.index, columns);
   const std::span<KeyColumn> table_key_loads =
       MakeKeyLoads(context, *scan.from, scan.from->table->GetPrimaryIndex(), columns);

@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "common/units.h"
+#include "sql/catalog/index_methods.h"
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/temporary_schemas.h"
@@ -55,7 +56,7 @@ void OutdatedIndexRebuilder::Start(io::EventLoop& loop) {
   const std::shared_ptr<const CatalogSnapshot> catalog = database_.GetCatalog().GetSnapshot();
   for (const auto& [oid, table] : catalog->GetTables()) {
     for (const Index& index : table->indexes) {
-      if (!IsIndexOutdated(*catalog, index)) continue;
+      if (!IsIndexOutdated(*catalog, index) && !NeedsInvertedBuild(index)) continue;
       pending_indexes_[index.oid].setting_queries = {
           MakeDefaultQuery(catalog->FindSchema(table->schema_oid)->name), ""};
     }
@@ -140,13 +141,16 @@ bool OutdatedIndexRebuilder::TryCandidates(std::unique_lock<std::mutex>& lock, O
 OutdatedIndexRebuilder::Outcome OutdatedIndexRebuilder::TryUpgrade(const std::string& setting_query) {
   const std::shared_ptr<const CatalogSnapshot> catalog = database_.GetCatalog().GetSnapshot();
   const auto [table, index] = catalog->FindIndex(upgrade_.index_oid);
-  if (index == nullptr || !IsIndexOutdated(*catalog, *index)) return Outcome::kFinished;
+  if (index == nullptr || (!IsIndexOutdated(*catalog, *index) && !NeedsInvertedBuild(*index)))
+    return Outcome::kFinished;
   const std::string name = FormatQualifiedName(*catalog, table->schema_oid, index->name);
   std::string reason = "its entries were computed under other settings, or by another version of a routine";
   try {
-    // The parameters override the database's defaults. Other statements queue behind the lock request.
+    // The parameters override the database's defaults. Other statements queue behind the lock request of a
+    // rebuild.
     LocalSession session(database_, "tusker",
-                         {{"lock_timeout", "200ms"}, {"default_transaction_isolation", "read committed"}});
+                         {{"lock_timeout", NeedsInvertedBuild(*index) ? "0" : "200ms"},
+                          {"default_transaction_isolation", "read committed"}});
     const absl::Cleanup forget_session = [this] {
       const std::lock_guard lock(mutex_);
       process_id_ = 0;

@@ -37,18 +37,17 @@ void ProduceAccessMethods(SystemScan& scan) {
 }
 
 void ProduceOperatorClasses(SystemScan& scan) {
-  const std::optional<InstalledExtension> trigrams =
-      FindInstalledExtension(scan.catalog, kTrigramExtensionName);
   for (const OperatorClass& each : GetOperatorClasses()) {
-    if (each.BelongsToTrigramExtension() && !trigrams) continue;
-    scan.AddRow(
-        {{"oid", each.oid},
-         {"opcmethod", GetMethodInfo(each.method).oid},
-         {"opcname", each.name},
-         {"opcnamespace", each.BelongsToTrigramExtension() ? trigrams->schema->oid : kPgCatalogSchemaOid},
-         {"opcowner", kOwnerRoleOid},
-         {"opcintype", each.type},
-         {"opcdefault", each.is_default}});
+    const std::optional<InstalledExtension> installed =
+        FindInstalledExtension(scan.catalog, each.extension_name);
+    if (!each.extension_name.empty() && !installed) continue;
+    scan.AddRow({{"oid", each.oid},
+                 {"opcmethod", GetMethodInfo(each.method).oid},
+                 {"opcname", each.name},
+                 {"opcnamespace", installed ? installed->schema->oid : kPgCatalogSchemaOid},
+                 {"opcowner", kOwnerRoleOid},
+                 {"opcintype", each.type},
+                 {"opcdefault", each.is_default}});
   }
 }
 

@@ -44,8 +44,9 @@ std::string FormatKeyCollation(const Table& table, const IndexKey& key) {
 std::string FormatOperatorClass(const CatalogSnapshot& catalog, SearchPath search_path,
                                 const OperatorClass* operator_class) {
   if (operator_class == nullptr || operator_class->is_default) return "";
-  if (operator_class->BelongsToTrigramExtension()) {
-    const Oid schema_oid = FindInstalledExtension(catalog, kTrigramExtensionName).value().schema->oid;
+  if (!operator_class->extension_name.empty()) {
+    const Oid schema_oid =
+        FindInstalledExtension(catalog, operator_class->extension_name).value().schema->oid;
     if (std::ranges::count(search_path, schema_oid) == 0)
       return " " + FormatQualifiedName(catalog, schema_oid, operator_class->name);
   }

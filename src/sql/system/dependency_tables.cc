@@ -145,7 +145,7 @@ void AddExtensionDependencies(SystemScan& scan, const Extension& extension, Oid 
       AddDependency(scan, {kPgProcOid, oid}, address, kExtensionMember);
   }
   for (const OperatorClass& operator_class : GetOperatorClasses()) {
-    if (extension.name == kTrigramExtensionName && operator_class.BelongsToTrigramExtension())
+    if (extension.name == operator_class.extension_name)
       AddDependency(scan, {kPgOpclassOid, operator_class.oid}, address, kExtensionMember);
   }
 }

@@ -109,7 +109,7 @@ const Index* ChooseChildIndex(ExecutionContext& context, const WriteProgram& chi
   std::vector<const Index*> candidates;
   for (const IndexProgram& program : child.indexes) {
     const size_t key_count = CountMatchingKeys(*program.index, constraint.columns);
-    if (!program.index->is_valid || key_count == 0 ||
+    if (!program.index->is_valid || program.index->IsInverted() || key_count == 0 ||
         (program.calls_routines && IsIndexOutdated(*context.catalog.GetSnapshot(), *program.index)) ||
         !IndexesAllChildren(context, child, program, constraint, values))
       continue;

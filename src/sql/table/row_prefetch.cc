@@ -10,7 +10,8 @@ namespace tusker::sql {
 
 void PrefetchIndexEntry(buffer::BufferPool& pool, const IndexProgram& index, std::string_view table_key,
                         std::span<const Value> row) {
-  if (!index.index->is_ready || index.index->is_unbuilt || index.predicate != nullptr) return;
+  if (!index.index->is_ready || index.index->is_unbuilt || index.is_inverted || index.predicate != nullptr)
+    return;
   std::string key;
   for (size_t position = 0; position < index.keys.size(); ++position) {
     const int column = index.index->keys[position].column_index;

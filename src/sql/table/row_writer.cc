@@ -7,6 +7,7 @@
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/exclusion.h"
+#include "sql/table/inverted_entries.h"
 #include "sql/table/row_prefetch.h"
 #include "sql/table/unique_index_upgrade.h"
 #include "sql/table/violations.h"
@@ -156,7 +157,11 @@ const IndexProgram* RowWriter::InsertEntries(std::span<const Value> row) {
   }
   EvaluationState state = MakeState(row);
   for (const IndexProgram& index : program_->secondary_indexes) {
-    if (program_->EncodeEntry(index, state, key_, entry_) && !InsertEntry(index, entry_)) return &index;
+    if (index.is_inverted) {
+      ReplaceInvertedEntries(index, {}, {}, row);
+    } else if (program_->EncodeEntry(index, state, key_, entry_) && !InsertEntry(index, entry_)) {
+      return &index;
+    }
   }
   return nullptr;
 }
@@ -240,11 +245,40 @@ bool RowWriter::EncodeStoredEntry(const IndexProgram& index, std::string_view ke
 void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_view key,
                              std::span<const Value> row) {
   for (const IndexProgram& index : indexes) {
-    if (index.index->reverse_tree_id != 0) {
+    if (index.is_inverted) {
+      ReplaceInvertedEntries(index, key, row, {});
+    } else if (index.index->reverse_tree_id != 0) {
       EraseRecordedEntry(*index.index, key);
     } else if (EncodeStoredEntry(index, key, row)) {
       EraseEntry(index, old_entry_);
     }
+  }
+}
+
+// A routine that has changed may leave surplus entries. A search rechecks each row, so they do no harm.
+void RowWriter::ReplaceInvertedEntries(const IndexProgram& index, std::string_view old_key,
+                                       std::span<const Value> old_row, std::span<const Value> new_row) {
+  std::optional<InvertedEntries> old_entries;
+  std::optional<InvertedEntries> new_entries;
+  try {
+    if (!old_row.empty()) old_entries.emplace(context_->accountant, index, MakeState(old_row), old_key);
+  } catch (const Error& error) {
+    // While the index was unbuilt, a row could be stored on which its expressions fail.
+    if (!index.index->is_build_pending || IsCausedByEnvironment(error.sqlstate)) throw;
+  }
+  if (!new_row.empty() && index.index->is_ready)
+    new_entries.emplace(context_->accountant, index, MakeState(new_row), key_);
+  // Otherwise some of the old entries may not be stored.
+  const bool keeps_entries = old_entries && new_entries && index.index->is_valid && !index.calls_routines;
+  transaction::Transaction& transaction = context_->transaction;
+  const transaction::TreeId tree = index.index->tree_id;
+  if (old_entries) {
+    old_entries->Visit([&](std::string_view key, RowView) { transaction.Erase(tree, key); },
+                       keeps_entries ? &*new_entries : nullptr);
+  }
+  if (new_entries) {
+    new_entries->Visit([&](std::string_view key, RowView entry) { transaction.Put(tree, key, entry); },
+                       keeps_entries ? &*old_entries : nullptr);
   }
 }
 
@@ -275,8 +309,15 @@ void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
   EvaluationState state = MakeState(row);
   for (const IndexProgram& index : program_->secondary_indexes) {
     ++tree_index;
-    if (index.index->is_ready && program_->EncodeEntry(index, state, key_, entry_))
-      loader_->Add(tree_index, entry_.key, entry_.row, row_number);
+    if (!index.index->is_ready) continue;
+    const auto add_entry = [&](std::string_view key, RowView entry) {
+      loader_->Add(tree_index, key, entry, row_number);
+    };
+    if (index.is_inverted) {
+      InvertedEntries(context_->accountant, index, state, key_).Visit(add_entry);
+    } else if (program_->EncodeEntry(index, state, key_, entry_)) {
+      add_entry(entry_.key, entry_.row);
+    }
   }
   CheckInsertedRow(row);
 }
@@ -521,6 +562,7 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
 
 void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
                             std::span<const Value> new_row) {
+  if (index.is_inverted) return ReplaceInvertedEntries(index, old_key, old_values_, new_row);
   EvaluationState new_state = MakeState(new_row);
   const bool has_reverse_tree = index.index->reverse_tree_id != 0;
   if (has_reverse_tree) EraseRecordedEntry(*index.index, old_key);

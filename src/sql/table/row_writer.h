@@ -67,6 +67,9 @@ class RowWriter {
   bool ResolveStaleConflict(bool is_row_found);
   void EraseEntries(std::span<const IndexProgram> indexes, std::string_view key, std::span<const Value> row);
   void UpdateEntry(const IndexProgram& index, std::string_view old_key, std::span<const Value> new_row);
+  // Either row may be empty. The new one is under key_.
+  void ReplaceInvertedEntries(const IndexProgram& index, std::string_view old_key,
+                              std::span<const Value> old_row, std::span<const Value> new_row);
   bool IsAnyChanged(std::span<const int> columns) const;
   // After InsertEntry has returned false.
   [[noreturn]] void ThrowConflict(const IndexProgram& index, std::span<const Value> row);

@@ -97,6 +97,11 @@ void BuildIndex(ExecutionContext& context, const Table& table, const Index& inde
   cursor.Open(context.transaction, table.tree_id, {}, kBulkRead);
   transaction::RowBuilder builder;
   while (cursor.Next()) {
+    if (encoder.index_program.is_inverted) {
+      encoder.EncodeInverted(context.accountant, cursor.GetKey(), cursor.GetRow())
+          .Visit([&](std::string_view key, RowView entry) { loader.Add(0, key, entry); });
+      continue;
+    }
     if (!encoder.Encode(cursor.GetKey(), cursor.GetRow())) continue;
     loader.Add(0, encoder.entry.key, encoder.entry.row);
     if (index.reverse_tree_id != 0)
@@ -164,7 +169,9 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
         &row);
     if (status == transaction::RowStatus::kBusy) return true;
     if (status == transaction::RowStatus::kNotFound) continue;
-    const bool has_entry = encoder.Encode(next_key, row.GetRow());
+    std::optional<InvertedEntries> inverted;
+    if (index.IsInverted()) inverted = encoder.EncodeInverted(context.accountant, next_key, row.GetRow());
+    const bool has_entry = !inverted && encoder.Encode(next_key, row.GetRow());
     // A routine's write to any other row maintains the index, like that of another session.
     if (transaction.HasNestedWrites() &&
         (!transaction.Get(table.tree_id, next_key, current_row, {.view = ReadView::kLatest}) ||
@@ -172,6 +179,8 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
       ThrowError(sqlstate::kObjectInUse,
                  "a routine of index \"{}\" has changed the row that is being indexed", index.name);
     }
+    if (inverted)
+      inverted->Visit([&](std::string_view key, RowView each) { transaction.Put(index.tree_id, key, each); });
     if (!has_entry) continue;
     if (index.reverse_tree_id != 0) {
       if (ReadReverseEntry(transaction, index.reverse_tree_id, next_key)) continue;  // A writer has added it.

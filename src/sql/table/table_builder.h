@@ -9,6 +9,7 @@
 
 #include "sql/catalog/descriptors.h"
 #include "sql/expression/execution_context.h"
+#include "sql/table/inverted_entries.h"
 #include "sql/table/write_program.h"
 #include "sql/types/value.h"
 
@@ -26,10 +27,14 @@ class EntryEncoder {
 
   // Returns false if the row has no entry.
   bool Encode(std::string_view key, transaction::RowView stored_row) {
-    arena_.Reset();
-    for (const int column : index_program.input_columns)
-      row_[column] = program.DecodeColumn(stored_row, column);
+    DecodeRow(stored_row);
     return program.EncodeEntry(index_program, state_, key, entry);
+  }
+
+  InvertedEntries EncodeInverted(memory::Accountant& accountant, std::string_view key,
+                                 transaction::RowView stored_row) {
+    DecodeRow(stored_row);
+    return {accountant, index_program, state_, key};
   }
 
   const WriteProgram& program;
@@ -37,6 +42,12 @@ class EntryEncoder {
   IndexEntry entry;
 
  private:
+  void DecodeRow(transaction::RowView stored_row) {
+    arena_.Reset();
+    for (const int column : index_program.input_columns)
+      row_[column] = program.DecodeColumn(stored_row, column);
+  }
+
   memory::Arena arena_;
   std::vector<Value> row_;
   EvaluationState state_;

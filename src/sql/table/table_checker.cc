@@ -7,6 +7,7 @@
 #include "sql/table/exclusion.h"
 #include "sql/table/external_sort.h"
 #include "sql/table/foreign_key.h"
+#include "sql/table/inverted_entries.h"
 #include "sql/table/unique_index_upgrade.h"
 #include "sql/table/violations.h"
 #include "sql/types/format.h"
@@ -109,7 +110,14 @@ class TableChecker {
   void CheckIndex(const IndexProgram& index) {
     sorter_.Clear();
     ScanRows([&](std::string_view key) {
-      if (program_.EncodeEntry(index, state_, key, entry_)) sorter_.Add(entry_.key, entry_.row.GetBytes());
+      const auto add_entry = [&](std::string_view entry_key, RowView entry) {
+        sorter_.Add(entry_key, entry.GetBytes());
+      };
+      if (index.is_inverted) {
+        InvertedEntries(context_.accountant, index, state_, key).Visit(add_entry);
+      } else if (program_.EncodeEntry(index, state_, key, entry_)) {
+        add_entry(entry_.key, entry_.row);
+      }
     });
     sorter_.Finish();
     const auto report = [&](std::string_view description, std::string_view key, RowView entry) {

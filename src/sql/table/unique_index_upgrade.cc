@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "sql/catalog/index_methods.h"
 #include "sql/catalog/outdated_indexes.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/index_comparison.h"
@@ -63,7 +64,7 @@ void RebuildUniqueIndex(ExecutionContext& context, const Table& table, Oid index
 void CreateOwnTrees(ExecutionContext& context, Index& index) {
   const bool calls_routines = CallsRoutine(*context.catalog.GetSnapshot(), index.predicate);
   index.tree_id = context.transaction.CreateTree();
-  index.reverse_tree_id = calls_routines ? context.transaction.CreateTree() : 0;
+  index.reverse_tree_id = calls_routines && !CanBeInverted(index) ? context.transaction.CreateTree() : 0;
   index.has_current_functions = true;
 }
 

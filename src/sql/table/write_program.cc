@@ -114,6 +114,7 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context)
   IndexProgram program{.index = &index,
                        .input_columns = index.included_columns,
                        .is_referenceable = index.is_unique && index.predicate.empty(),
+                       .is_inverted = index.IsInverted(),
                        .has_outdated_unique_keys = HasOutdatedUniqueKeys(*context.catalog, index)};
   if (!index.is_unique) program.deferrable_key = table.FindOwningConstraint(index.oid);
   memory::Arena& arena = statement_->arena;
@@ -127,7 +128,8 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context)
       expression = Compile(key.expression, {ExpressionUsage::kIndexKey}, context, &program.input_columns);
       program.is_referenceable = false;
     }
-    program.keys.push_back({expression, GetRepresentation(key.type_oid), GetKeyOrder(key)});
+    program.keys.push_back({expression, GetRepresentation(key.type_oid), GetKeyOrder(key),
+                            TermSource::ForKey(index, program.keys.size())});
   }
   const size_t call_count_after_keys = statement_->routine_calls.size();
   if (!index.predicate.empty()) {

@@ -11,6 +11,7 @@
 #include "sql/binder/binder.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/expression/compiled_expression.h"
+#include "sql/table/inverted_terms.h"
 #include "sql/table/key_codec.h"
 #include "transaction/row.h"
 
@@ -24,6 +25,7 @@ struct IndexProgram {
     const CompiledExpression* expression;
     Representation representation;
     KeyOrder order;
+    TermSource term_source;
   };
 
   const Index* index;
@@ -33,6 +35,7 @@ struct IndexProgram {
   std::vector<int> input_columns;  // Of the keys, the predicate and the included columns.
   // Whether a foreign key could reference it, so that changing its columns needs a FOR UPDATE lock.
   bool is_referenceable = false;
+  bool is_inverted = false;     // Then use inverted_entries.h instead of EncodeEntry.
   bool calls_routines = false;  // In a key or the predicate. See stale_entry_finder.h.
   bool does_only_predicate_call_routines = false;
   bool has_outdated_unique_keys = false;       // See unique_index_upgrade.h.

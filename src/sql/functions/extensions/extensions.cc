@@ -20,6 +20,8 @@ std::span<const Function> GetStatementStatisticsFunctions() {
 }
 
 constexpr AvailableExtension kExtensions[] = {
+    {kBtreeGinExtensionName, "1.3", "scalar types in GIN indexes",
+     [] { return std::span<const Function>(); }},
     {kBtreeGistExtensionName, "1.7", "scalar types in GiST indexes and exclusion constraints",
      [] { return std::span<const Function>(); }},
     {kStatementStatisticsExtensionName, "1.10", "calls, rows and time of each statement",

@@ -8,6 +8,7 @@
 
 namespace tusker::sql {
 
+inline constexpr std::string_view kBtreeGinExtensionName = "btree_gin";
 inline constexpr std::string_view kBtreeGistExtensionName = "btree_gist";
 inline constexpr std::string_view kTrigramExtensionName = "pg_trgm";
 inline constexpr std::string_view kStatementStatisticsExtensionName = "pg_stat_statements";

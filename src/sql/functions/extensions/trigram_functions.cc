@@ -4,6 +4,7 @@
 #include "common/error.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/extensions/extensions.h"
+#include "sql/functions/extensions/trigrams.h"
 #include "sql/types/array.h"
 #include "sql/types/character_locale.h"
 #include "sql/types/interruption.h"
@@ -16,24 +17,6 @@ using namespace oid;
 using Text = std::string_view;
 
 constexpr Text kThresholdSetting = "pg_trgm.similarity_threshold";
-constexpr int kCodePointBits = 21;
-constexpr uint64_t kCodePointMask = (1 << kCodePointBits) - 1;
-
-// A trigram is three code points of a lower-case word that has two spaces before it and one after it.
-template <typename Visitor>
-void VisitTrigrams(Text text, Visitor visit) {
-  constexpr uint64_t kWordStart = uint64_t{' '} << kCodePointBits | ' ';
-  uint64_t trigram = kWordStart;
-  for (InterruptionCounter interruption; !text.empty() || trigram != kWordStart; interruption.AddSteps()) {
-    const uint32_t code_point = text.empty() ? ' ' : ConsumeCodePoint(text);
-    const bool is_in_word = IsInCharacterClass(code_point, CharacterClass::kAlnum);
-    if (!is_in_word && trigram == kWordStart) continue;
-    trigram =
-        (trigram << kCodePointBits | (is_in_word ? ToLowerCodePoint(code_point) : ' ')) & (UINT64_MAX >> 1);
-    visit(trigram);
-    if (!is_in_word) trigram = kWordStart;
-  }
-}
 
 absl::flat_hash_set<uint64_t> CollectTrigrams(Text text) {
   absl::flat_hash_set<uint64_t> trigrams(std::min<size_t>(2 * text.size(), 1024));
@@ -101,18 +84,15 @@ Value ListTrigrams(const FunctionCall& call, Text text) {
   const std::span<Value> values = call.arena.NewArray<Value>(sorted.size());
   std::ranges::transform(sorted, values.begin(), [&](uint64_t trigram) {
     std::string characters;
-    for (const int position : {2, 1, 0})
-      AppendCodePoint((trigram >> (position * kCodePointBits)) & kCodePointMask, characters);
+    AppendTrigram(trigram, characters);
     return CopyBytes(call.arena, characters);
   });
   return MakeArray(kText, values, call.arena);
 }
 
-double GetThreshold(const FunctionCall& call) {
-  return ParseFloat(kFloat8, *call.context.FindSetting(kThresholdSetting));
+float ShowThreshold(const FunctionCall& call) {
+  return static_cast<float>(GetSimilarityThreshold(call.context, /*is_for_words=*/false));
 }
-
-float ShowThreshold(const FunctionCall& call) { return static_cast<float>(GetThreshold(call)); }
 
 float SetThreshold(const FunctionCall& call, double threshold) {
   call.context.SetSetting(kThresholdSetting, fmt::format("{}", static_cast<float>(threshold)),
@@ -121,8 +101,7 @@ float SetThreshold(const FunctionCall& call, double threshold) {
 }
 
 bool HasSimilarWord(const FunctionCall& call, Text word, Text text) {
-  return ComputeWordSimilarity(word, text) >=
-         ParseFloat(kFloat8, *call.context.FindSetting("pg_trgm.word_similarity_threshold"));
+  return ComputeWordSimilarity(word, text) >= GetSimilarityThreshold(call.context, /*is_for_words=*/true);
 }
 
 constexpr Function kFunctions[] = {
@@ -144,7 +123,8 @@ constexpr Function kOperators[] = {
            [](Text text, Text word) { return 1 - ComputeWordSimilarity(word, text); }),
     Define("%", {kText, kText}, kBool,
            [](const FunctionCall& call, Text left, Text right) {
-             return ComputeSimilarity(left, right) >= GetThreshold(call);
+             return ComputeSimilarity(left, right) >=
+                    GetSimilarityThreshold(call.context, /*is_for_words=*/false);
            })
         .Stable(),
     Define("<->", {kText, kText}, kFloat4,
@@ -152,6 +132,17 @@ constexpr Function kOperators[] = {
 };
 
 }  // namespace
+
+void AppendTrigram(uint64_t trigram, std::string& output) {
+  constexpr int kBitCount = TrigramScanner::kCodePointBits;
+  for (const int position : {2, 1, 0})
+    AppendCodePoint((trigram >> (position * kBitCount)) & ((1 << kBitCount) - 1), output);
+}
+
+double GetSimilarityThreshold(FunctionContext& context, bool is_for_words) {
+  return ParseFloat(
+      kFloat8, *context.FindSetting(is_for_words ? "pg_trgm.word_similarity_threshold" : kThresholdSetting));
+}
 
 std::span<const Function> GetTrigramFunctions() { return kFunctions; }
 std::span<const Function> GetTrigramOperators() { return kOperators; }
