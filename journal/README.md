@@ -28,6 +28,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Replying to an UPDATE before the previous commit is durable](early-reply.md)
 - [Counters](counters.md)
 - [Serializable isolation](serializable.md)
+- [Inverted indexes](inverted-indexes.md)
 - [One undo log for a session's effects](undo-log.md)
 - [Backpressure from purge](purge-backpressure.md)
 - [Queue tables under an old snapshot](queue-tables.md)

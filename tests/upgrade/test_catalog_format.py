@@ -37,3 +37,26 @@ def test_old_compute_refuses_definitions_that_it_cannot_enforce(tmp_path, action
         install_compute(BIN_DIRECTORY)
         with psycopg.connect(cluster.url) as connection, pytest.raises(error_type):
             connection.execute("INSERT INTO t VALUES (2)")
+
+
+def test_recorded_gin_index_is_built_beside_writers(tmp_path):
+    query = "SELECT count(*) FROM t WHERE tags @> '{7}'"
+    install_programs(OLD_DIRECTORY, tmp_path)
+    with MixedCluster("--gateways", "1", bin_directory=tmp_path) as cluster:
+        with psycopg.connect(cluster.url) as connection:
+            connection.execute("""
+                CREATE TABLE t (id int PRIMARY KEY, tags int[]);
+                INSERT INTO t SELECT n, ARRAY[n % 1000] FROM generate_series(1, 30000) n;
+                CREATE INDEX by_tags ON t USING gin (tags)""")
+        replace_compute(BIN_DIRECTORY, tmp_path)
+        cluster.control.refresh()
+        cluster.control.kill([COMPUTE])
+        with psycopg.connect(cluster.url, autocommit=True) as connection:
+            def write_and_check_plan():
+                connection.execute("UPDATE t SET tags[2] = coalesce(tags[2], 0) - 1 WHERE id % 500 = 7")
+                assert connection.execute(query).fetchone() == (30,)
+                return "by_tags" in str(connection.execute("EXPLAIN " + query).fetchall())
+
+            wait_until(write_and_check_plan)
+            assert write_and_check_plan()
+            assert connection.execute("SELECT * FROM tusker_check('t')").fetchall() == []
