@@ -281,7 +281,7 @@ void TermSet::AddTerm(std::string term) {
   if (terms_.size() == terms_.capacity() && terms_.size() >= kMaxUnchargedCount) {
     Finish();
     const size_t capacity = std::max(terms_.capacity(), 2 * terms_.size());
-    reservation_.Grow(static_cast<int64_t>(capacity * (sizeof term + kMaxTermBytes)) -
+    reservation_.Grow(static_cast<int64_t>(capacity * (sizeof(std::string) + kMaxTermBytes)) -
                       reservation_.GetBytes());
     terms_.reserve(capacity);
   }
