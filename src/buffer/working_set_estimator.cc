@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <functional>
 #include <mutex>
 #include <numeric>
 #include <utility>
@@ -13,7 +14,16 @@ namespace tusker::buffer {
 namespace {
 
 constexpr double kScoreHalfLifeNs = 5.0 * kSecond;
-constexpr double kHistogramHalfLifeNs = 3.0 * kSecond;
+constexpr double kMinHistogramHalfLifeNs = 3.0 * kSecond;
+constexpr double kMaxHistogramHalfLifeNs = 30.0 * kSecond;
+constexpr double kHalfLifePerReuseInterval = 0.5;
+// The minimum half-life collects enough accesses from a sample of one page in this many. A sparser sample may
+// take proportionally longer.
+constexpr double kDenseSampleDivisor = 32;
+// Accesses within this time of a page's first one belong to the same operation, such as filling a new leaf.
+constexpr double kMinReuseGapNs = 0.5 * kSecond;
+// Fewer reuses of new pages give no usable rate.
+constexpr double kMinReusedWeight = 2;
 constexpr int64_t kDecayIntervalNs = 100 * kMillisecond;
 constexpr double kBucketsPerDoubling = 16;
 // A page also hits while it is in S3-FIFO's small queue, a tenth of the pool, whatever its score.
@@ -25,12 +35,20 @@ constexpr uint32_t kMaxScanGapMs = 10'000;
 constexpr uint32_t kRepeatedScanCount = 3;
 constexpr uint32_t kScanTimeMask = (1U << 30) - 1;
 
+// Returns the decayed `sum` after `elapsed_ns`, over which `added_count` events were spread evenly.
+double AdvanceDecayedSum(double sum, double added_count, int64_t elapsed_ns, double half_life_ns) {
+  const double half_lives = static_cast<double>(std::max<int64_t>(elapsed_ns, 1)) / half_life_ns;
+  const double factor = std::exp2(-half_lives);
+  return sum * factor + added_count * (1 - factor) / (half_lives * std::log(2.0));
+}
+
 }  // namespace
 
 WorkingSetEstimator::WorkingSetEstimator(size_t expected_frame_count)
     : sample_mask_(std::max<size_t>(std::bit_ceil(2 * expected_frame_count) / kEntryCount, 16) - 1),
       entries_(kEntryCount),
-      scanned_pages_(kEntryCount) {}
+      scanned_pages_(kEntryCount),
+      histogram_half_life_ns_(kMinHistogramHalfLifeNs) {}
 
 WorkingSetEstimator::Entry& WorkingSetEstimator::FindEntryOrVictim(page::PageId page_id) {
   Entry* const set = &entries_[GetSetIndex(page_id) * kWayCount];
@@ -77,11 +95,24 @@ void WorkingSetEstimator::RecordAccess(page::PageId page_id, int64_t now_ns) {
     const size_t recency_rank = size_t{sample_number_ - entry.last_sample_number} * kSmallQueueDivisor;
     bin = std::min(std::min(GetRank(entry.priority), recency_rank) / kRanksPerBin, kBinCount);
     priority += std::log2(1 + std::exp2(entry.priority - now));
+    RecordReuse(entry);
+  } else {
+    entry.first_access_half_lives = histogram_half_lives_;
+    new_pages_.weight += 1;
   }
   rank_histogram_[bin] += 1;
   if (entry.page_id != page::kNoPage) --bucket_counts_[GetBucket(entry.priority)];
   AddToBucket(priority);
-  entry = {page_id, sample_number_, priority};
+  entry = {page_id, sample_number_, priority, entry.first_access_half_lives};
+}
+
+void WorkingSetEstimator::RecordReuse(Entry& entry) {
+  const double age_half_lives = histogram_half_lives_ - entry.first_access_half_lives;
+  if (entry.first_access_half_lives < 0 || age_half_lives * histogram_half_life_ns_ < kMinReuseGapNs) return;
+  const double weight = std::exp2(-age_half_lives);
+  new_pages_.weight = std::max(new_pages_.weight - weight, 0.0);
+  new_pages_.reused_weight += weight;
+  entry.first_access_half_lives = -1;
 }
 
 int64_t WorkingSetEstimator::RecordScanAccess(page::PageId page_id, int64_t now_ns) {
@@ -111,38 +142,76 @@ int64_t WorkingSetEstimator::RecordScanAccess(page::PageId page_id, int64_t now_
 
 void WorkingSetEstimator::Decay(int64_t now_ns) {
   const int64_t elapsed_ns = std::max<int64_t>(now_ns - last_decay_ns_, 0);
-  const double factor = std::exp2(-static_cast<double>(elapsed_ns) / kHistogramHalfLifeNs);
+  const double elapsed_seconds = static_cast<double>(elapsed_ns) / kSecond;
+  const double half_lives = static_cast<double>(elapsed_ns) / histogram_half_life_ns_;
+  const double factor = std::exp2(-half_lives);
   for (float& count : rank_histogram_) count = count < 1e-6 ? 0 : static_cast<float>(count * factor);
+  histogram_seconds_ =
+      AdvanceDecayedSum(histogram_seconds_, elapsed_seconds, elapsed_ns, histogram_half_life_ns_);
+  new_pages_ = {
+      .weight = new_pages_.weight * factor,
+      .weighted_seconds = (new_pages_.weighted_seconds + new_pages_.weight * elapsed_seconds) * factor,
+      .reused_weight = new_pages_.reused_weight * factor};
+  histogram_half_lives_ += half_lives;
   last_decay_ns_ += elapsed_ns;
 }
 
+WorkingSetEstimator::Reuse WorkingSetEstimator::MeasureReuse() const {
+  double first_moment = 0;
+  double second_moment = 0;
+  for (size_t bin = 1; bin < kBinCount; ++bin) {
+    first_moment += rank_histogram_[bin] * static_cast<double>(bin);
+    second_moment += rank_histogram_[bin] * static_cast<double>(bin * bin);
+  }
+  if (first_moment < 1) return {};
+  const double mean_bin = second_moment / first_moment;
+  const double access_count = first_moment / mean_bin;
+  return {mean_bin, mean_bin * kRanksPerBin * histogram_seconds_ / access_count};
+}
+
+// A page that has not been accessed yet is taken to be as hot as those that have been accessed once. Their
+// rate of reuse is thus the least slope of the curve. For cold traffic it is nearly zero.
+void WorkingSetEstimator::ExtrapolateToUnseenPages(size_t first_bin, std::vector<double>& miss_counts) const {
+  if (new_pages_.reused_weight < kMinReusedWeight) return;
+  const double hits_per_bin =
+      new_pages_.reused_weight / new_pages_.weighted_seconds * histogram_seconds_ * kRanksPerBin;
+  for (size_t bin = first_bin + 1; bin < miss_counts.size(); ++bin) {
+    const double miss_count = miss_counts[first_bin] - hits_per_bin * static_cast<double>(bin - first_bin);
+    miss_counts[bin] = std::clamp(miss_count, 0.0, miss_counts[bin]);
+  }
+}
+
 MissRatioCurve WorkingSetEstimator::GetCurve(int64_t now_ns, int64_t access_count) {
-  const auto sample_divisor = static_cast<int64_t>(sample_mask_ + 1);
-  MissRatioCurve curve;
-  curve.step_bytes = static_cast<int64_t>(kRanksPerBin * page::kPageBytes) * sample_divisor;
-  curve.misses_per_second.resize(kBinCount + 1);
+  const auto sample_divisor = static_cast<double>(sample_mask_ + 1);
+  std::vector<double> misses(kBinCount + 1);
 
   const std::lock_guard lock(lock_);
   Decay(now_ns);
-  // The accesses since the last call are taken to be spread evenly over that time.
-  const double half_lives =
-      static_cast<double>(std::max<int64_t>(now_ns - last_curve_ns_, 1)) / kHistogramHalfLifeNs;
-  const double factor = std::exp2(-half_lives);
-  const double mean_weight = (1 - factor) / (half_lives * std::log(2.0));
-  weighted_access_count_ =
-      weighted_access_count_ * factor + static_cast<double>(access_count - last_access_count_) * mean_weight;
-  last_access_count_ = access_count;
-  last_curve_ns_ = now_ns;
+  const auto added_count =
+      static_cast<double>(access_count - std::exchange(last_access_count_, access_count));
+  const int64_t elapsed_ns = now_ns - std::exchange(last_curve_ns_, now_ns);
+  recent_access_count_ =
+      AdvanceDecayedSum(recent_access_count_, added_count, elapsed_ns, kMinHistogramHalfLifeNs);
+  histogram_access_count_ =
+      AdvanceDecayedSum(histogram_access_count_, added_count, elapsed_ns, histogram_half_life_ns_);
 
-  const double window_seconds = kHistogramHalfLifeNs / kSecond / std::log(2.0);
-  curve.accesses_per_second = weighted_access_count_ / window_seconds;
-  double miss_count = 0;
-  for (size_t bin = kBinCount + 1; bin-- > 0;) {
-    miss_count += rank_histogram_[bin];
-    curve.misses_per_second[bin] = std::min(miss_count * static_cast<double>(sample_divisor) / window_seconds,
-                                            curve.accesses_per_second);
-  }
-  return curve;
+  std::inclusive_scan(rank_histogram_.rbegin(), rank_histogram_.rend(), misses.rbegin(), std::plus(), 0.0);
+  const Reuse reuse = MeasureReuse();
+  histogram_half_life_ns_ =
+      std::clamp(std::min(reuse.interval_seconds * kSecond * kHalfLifePerReuseInterval,
+                          kMinHistogramHalfLifeNs * sample_divisor / kDenseSampleDivisor),
+                 kMinHistogramHalfLifeNs, kMaxHistogramHalfLifeNs);
+  if (histogram_half_life_ns_ > kMinHistogramHalfLifeNs)
+    ExtrapolateToUnseenPages(static_cast<size_t>(reuse.mean_bin), misses);
+
+  // The histogram gives the miss ratios, and the last few seconds give the rate.
+  const double accesses_per_second = recent_access_count_ * std::log(2.0) * kSecond / kMinHistogramHalfLifeNs;
+  for (double& value : misses)
+    value =
+        std::min(value * sample_divisor / std::max(histogram_access_count_, 1.0), 1.0) * accesses_per_second;
+  return {.step_bytes = static_cast<int64_t>(kRanksPerBin * page::kPageBytes * (sample_mask_ + 1)),
+          .accesses_per_second = accesses_per_second,
+          .misses_per_second = std::move(misses)};
 }
 
 }  // namespace tusker::buffer

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "buffer/miss_ratio_curve.h"
 #include "common/spin_lock.h"
@@ -13,7 +14,10 @@ namespace tusker::buffer {
 
 // Each sampled page has a score: its accesses, each weighted by a factor that halves every few seconds. A
 // pool that keeps the pages with the highest scores hits an access if the page's rank is within its size, so
-// one histogram of ranks gives the misses at every size. Takes at most 200 KiB. Thread-safe.
+// one histogram of ranks gives the misses at every size. Takes at most 270 KiB. Thread-safe.
+//
+// A hot set of many GiB takes minutes to access once. The histogram's half-life then follows the reuse
+// interval, and the curve is extrapolated to the pages not accessed yet. See journal/working-set.md.
 class WorkingSetEstimator {
  public:
   // The curve ends at twice `expected_frame_count` or more.
@@ -41,6 +45,22 @@ class WorkingSetEstimator {
     uint32_t last_sample_number;
     // The score's base-2 logarithm plus the time in half-lives, which does not change between accesses.
     double priority;
+    // The value of histogram_half_lives_ at the first access, or negative once the page has been reused.
+    double first_access_half_lives;
+  };
+
+  // Decayed sums over the new pages: those that have not been reused. Each has a weight that decays from its
+  // first access on.
+  struct NewPages {
+    double weight = 0;
+    double weighted_seconds = 0;
+    double reused_weight = 0;
+  };
+
+  // Of the accesses in the histogram, each weighted by its rank, so that a few very hot pages do not count.
+  struct Reuse {
+    double mean_bin = 0;
+    double interval_seconds = 0;
   };
 
   struct ScannedPage {
@@ -62,6 +82,9 @@ class WorkingSetEstimator {
   void AddToBucket(double priority);
   size_t GetRank(double priority) const;
   void Decay(int64_t now_ns);
+  void RecordReuse(Entry& entry);
+  Reuse MeasureReuse() const;
+  void ExtrapolateToUnseenPages(size_t first_bin, std::vector<double>& miss_counts) const;
 
   const uint64_t sample_mask_;
   alignas(64) SpinLock lock_;  // Guards everything below.
@@ -75,7 +98,12 @@ class WorkingSetEstimator {
   size_t top_bucket_ = 0;
   // Decayed sums. The last bin has the accesses that miss at every size.
   std::array<float, kBinCount + 1> rank_histogram_{};
-  double weighted_access_count_ = 0;
+  NewPages new_pages_;
+  double histogram_seconds_ = 0;
+  double histogram_access_count_ = 0;
+  double recent_access_count_ = 0;  // Always decays with the minimum half-life.
+  double histogram_half_life_ns_;
+  double histogram_half_lives_ = 0;  // Elapsed until last_decay_ns_.
   int64_t last_access_count_ = 0;
   int64_t last_decay_ns_ = 0;
   int64_t last_curve_ns_ = 0;
