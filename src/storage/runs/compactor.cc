@@ -137,6 +137,7 @@ absl::Status Compactor::ExecuteMerge(const MergePlan& plan) {
   // it yields most when the journal and the misses keep the disk busy.
   RunWriter writer(files_.GetVolume(), [&](int64_t byte_count, int64_t duration_ns) {
     (plan.is_fold ? counters.fold_written_bytes : counters.merge_written_bytes) += byte_count;
+    if (resources_.read_amplification.TrySpendMergeCredit(byte_count)) return;
     if (!HasBacklog()) resources_.store.fibers.Sleep(duration_ns);
     const double speedup = ComputeMergeSpeedup(resources_.store.options.runs, plan, files_.GetRunCount());
     const double cost = plan.compression == Compression::kDense ? kDenseByteCost : 1;

@@ -102,6 +102,7 @@ absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> fi
   }
   if (reads.empty()) return base;
   CountReads(reads, volume.resources.counters);
+  volume.resources.read_amplification.RecordMiss(reads.size());
 
   const auto read_entry = [&](size_t index) {
     reads[index].pieces = reads[index].file->ReadPieces(reads[index].entry, reads[index].window);

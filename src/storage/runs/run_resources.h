@@ -7,6 +7,7 @@
 
 #include "io/random.h"
 #include "storage/pages/store_resources.h"
+#include "storage/runs/read_amplification.h"
 #include "storage/scheduling/rate_limiter.h"
 #include "storage/scheduling/space_reclaimer.h"
 #include "storage/scheduling/worker_pool.h"
@@ -56,6 +57,7 @@ struct RunResources {
   std::function<void(const absl::Status&)> fail;
   OpenFileCache open_files{store.disk, store.options.runs.max_open_file_count};
   RunCounters counters;
+  ReadAmplification read_amplification{store.options.runs};
   RateLimiter merge_rate{store.fibers, store.options.runs.merge_bytes_per_second};
   // Log thread only.
   SpaceReclaimer reclaimer{store.disk, store.fibers, store.directory, store.options.runs.reclaim_step_bytes,

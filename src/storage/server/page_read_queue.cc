@@ -29,7 +29,8 @@ int PageReadQueue::GetMaxReaderCount() const {
   const int node_limit = context_.disk_sharing.IsShared(context_.fibers.GetNowNs())
                              ? options.max_concurrent_reads_while_shared
                              : options.max_concurrent_reads;
-  return std::max(kMinReaderCount, node_limit / std::max(1, context_.reading_connection_count.load()));
+  const int miss_count = context_.run_resources.read_amplification.GetMaxMissCount(node_limit);
+  return std::max(kMinReaderCount, miss_count / std::max(1, context_.reading_connection_count.load()));
 }
 
 void PageReadQueue::ServeQueuedReads() {
