@@ -25,8 +25,7 @@ constexpr ColumnMask GetColumnBit(size_t column_index) {
   return ColumnMask{1} << (column_index < 63 ? column_index : 63);
 }
 
-// kSerializable is snapshot isolation, with a validation of the reads at the commit of a writer.
-enum class IsolationLevel : uint8_t { kSnapshot, kReadCommitted, kSerializable };
+enum class IsolationLevel : uint8_t { kSnapshot, kReadCommitted };
 
 enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kExpired, kFuture };
 
@@ -44,7 +43,7 @@ struct ReadOptions {
   ColumnMask columns = kAllColumns;
   ReadView view = ReadView::kStatement;
   // Set on every access path of a table whose rows the statement locks with SKIP LOCKED. Such a read is not
-  // recorded below kSerializable: the rows that it returns are locked, and the others count as skipped.
+  // recorded: the rows that it returns are locked, and the others count as skipped.
   bool is_skip_locked = false;
   // The scan reads much of a large tree: it uses read-ahead and does not displace cached pages.
   bool is_bulk = false;

@@ -135,7 +135,9 @@ void Session::OpenFailedBlock(const ast::TransactionModes& modes) {
   const auto choose = [](ast::Choice choice, bool is_default) {
     return choice == ast::Choice::kUnspecified ? is_default : choice == ast::Choice::kYes;
   };
-  const bool has_level = modes.isolation != ast::IsolationLevel::kUnspecified;
+  // ReopenFailedBlock must not throw, and BEGIN refuses SERIALIZABLE.
+  const bool has_level = modes.isolation != ast::IsolationLevel::kUnspecified &&
+                         modes.isolation != ast::IsolationLevel::kSerializable;
   const FailedBlock block{
       .is_open = true,
       .isolation_level = static_cast<uint8_t>(has_level ? modes.isolation : settings.default_isolation),
