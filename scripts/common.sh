@@ -27,12 +27,27 @@ get_job_count() {
   echo $(($(nproc) < memory_gib ? $(nproc) : memory_gib))
 }
 
+# Copies Ninja's output, but of its status lines only the first in each tenth of the build.
+filter_progress() {
+  local line printed_tenths=0
+  while IFS= read -r line; do
+    if [[ ! $line =~ ^\[\ *([0-9]+)%\] ]]; then
+      printf '%s\n' "$line"
+    elif ((BASH_REMATCH[1] / 10 > printed_tenths)); then
+      printed_tenths=$((BASH_REMATCH[1] / 10))
+      printf '%s\n' "$line"
+    fi
+  done
+}
+
 # build_variant NAME TARGET [CMAKE_FLAG...]: builds the target in build/NAME.
 build_variant() {
   local directory=build/$1 target=$2
   shift 2
   cmake -S . -B "$directory" -G Ninja --log-level=WARNING "$@" >&2
   # Relative paths let other checkouts use the same entries of the compiler cache.
-  CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 \
-    nice -n 19 cmake --build "$directory" --target "$target" -j "$(get_job_count)" -- --quiet >&2
+  local command=(env CCACHE_BASEDIR="$PWD" CCACHE_NOHASHDIR=1 NINJA_STATUS='[%p] '
+    nice -n 19 cmake --build "$directory" --target "$target" -j "$(get_job_count)")
+  # On a terminal, Ninja overwrites one status line. Elsewhere it prints one for each file.
+  if [[ -t 2 ]]; then "${command[@]}"; else "${command[@]}" | filter_progress; fi >&2
 }
