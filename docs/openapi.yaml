@@ -77,7 +77,7 @@ paths:
                 cpu_percent: &cpu {type: integer, minimum: 20, maximum: 90}
                 storage_quota_mib: &quota {type: integer, description: Zero means none.}
                 archive_retention_seconds: &retention {type: integer, minimum: 0, description: Zero means no archive. A cluster without an archive refuses any other value.}
-                isolation: {type: string, enum: [repeatable read, read committed]}
+                isolation: {type: string, enum: [repeatable read, read committed, serializable]}
       responses: *responses
   /v1/databases/{name}:
     parameters: *name

@@ -16,4 +16,3 @@ These commits are in the history, but their changes are not in the tree, because
 | 03746ef6 | The prewarmer's window follows read latency | No rate was measured. |
 | bab2e7bb | An estimator for large hot sets | It overshoots and oscillates, and 3 of its tests fail. |
 | 6685eb05, 9a775f2e, b98b62c6 | Encryption at rest and key rotation | Its own tests pass, but older simulator tests fail with it. |
-| 33297951 | `SERIALIZABLE` | Its own tests pass. A run of the whole suite with it failed. |

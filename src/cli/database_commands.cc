@@ -26,8 +26,9 @@ std::string ParseIsolationFlag(const std::string& text) {
   std::string level =
       absl::StrReplaceAll(absl::AsciiStrToLower(absl::StripAsciiWhitespace(text)), {{"-", " "}, {"_", " "}});
   if (level == "snapshot" || level == "repeatable read") return "repeatable read";
-  if (level == "read committed") return level;
-  throw CLI::ValidationError("--isolation", fmt::format("\"{}\" is not snapshot or read-committed", text));
+  if (level == "read committed" || level == "serializable") return level;
+  throw CLI::ValidationError("--isolation",
+                             fmt::format("\"{}\" is not snapshot, read-committed or serializable", text));
 }
 
 // Returns seconds.
@@ -86,8 +87,9 @@ class DatabaseCommands {
       return command;
     };
     const auto add_creation_flags = [&](CLI::App* command) {
-      add_bounds(command)->add_option("--isolation", self->isolation_,
-                                      "The default of its transactions: snapshot or read-committed");
+      add_bounds(command)->add_option(
+          "--isolation", self->isolation_,
+          "The default of its transactions: snapshot, read-committed or serializable");
       return command;
     };
     add_creation_flags(add_command("create", "Create a database of 1 to 64 units, and print its URL",

@@ -49,8 +49,10 @@ absl::Status Fleet::ApplySettings(const DatabaseSettings& settings, DatabaseReco
     assignment.storage_quota_bytes = *settings.storage_quota_mib * kMiB;
   }
   if (settings.isolation) {
-    if (settings.isolation != "read committed" && settings.isolation != "repeatable read")
-      return absl::InvalidArgumentError(R"(isolation must be "read committed" or "repeatable read")");
+    if (settings.isolation != "read committed" && settings.isolation != "repeatable read" &&
+        settings.isolation != "serializable")
+      return absl::InvalidArgumentError(
+          R"(isolation must be "read committed", "repeatable read" or "serializable")");
     assignment.initial_isolation = *settings.isolation;
   }
   assignment.hold_seconds = settings.hold_seconds.value_or(assignment.hold_seconds);

@@ -57,7 +57,8 @@ void Cursor::Close() {
 void Cursor::RecordRead() {
   uint32_t& read_count = statement_->attempt_.read_count;
   read_count = std::min<uint64_t>(read_count + entry_count_, UINT32_MAX);
-  if (statement_->snapshot_ != &transaction_->snapshot_ || options_.is_skip_locked) return;
+  if (statement_->snapshot_ != &transaction_->snapshot_) return;
+  if (options_.is_skip_locked && transaction_->level_ != IsolationLevel::kSerializable) return;
   if (options_.view == ReadView::kLatest) {
     if (!transaction_->has_savepoint_) return;
     // The scan of an index build would use up the read set, although its table lock nearly always stays.

@@ -12,6 +12,7 @@
 #include "transaction/lock/spilled_row_locks.h"
 #include "transaction/lock/spilled_stamps.h"
 #include "transaction/lock/table_locks.h"
+#include "transaction/outcome/commit_sequencer.h"
 #include "transaction/outcome/status_log.h"
 #include "transaction/purge/dead_ranges.h"
 #include "transaction/purge/garbage.h"
@@ -50,6 +51,7 @@ struct EngineCore {
   TransactionTable transactions;
   SnapshotRegistry snapshots;
   StatusLog status_log;
+  CommitSequencer sequencer;
   UndoLogs undo_logs;
   VersionReader reader;
   VersionWriter writer;

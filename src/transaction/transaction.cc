@@ -18,6 +18,7 @@ Statement::~Statement() {
 
 Transaction::Transaction(Engine& engine, SessionState& session, IsolationLevel level)
     : core_(*engine.core_), locks_(*this, session), level_(level) {
+  SetIsolationLevel(level);
   StartPacing();
 }
 
@@ -28,6 +29,7 @@ Engine& Transaction::GetEngine() const { return core_.engine; }
 void Transaction::SetIsolationLevel(IsolationLevel level) {
   TUSKER_CHECK(!has_taken_snapshot_ || level == level_);
   level_ = level;
+  read_set_.SetEntryLimitEnabled(level != IsolationLevel::kSerializable);
 }
 
 Statement& Transaction::GetStatement() const {
@@ -78,7 +80,7 @@ void Transaction::BeginStatement(Statement& statement, const StatementOptions& o
   statement_ = &statement;
 
   has_taken_snapshot_ |= options.needs_snapshot;
-  const bool is_shared = level_ == IsolationLevel::kSnapshot && has_taken_snapshot_;
+  const bool is_shared = UsesOneSnapshot() && has_taken_snapshot_;
   statement.snapshot_ = is_shared ? &snapshot_ : &statement.private_snapshot_;
   if (!statement.snapshot_->IsRegistered())
     core_.snapshots.Take(*statement.snapshot_, GetSession().GetDependencyLsn());
@@ -162,11 +164,12 @@ Transaction::MoveResult Transaction::TryMoveSnapshot(Lsn min_lsn, bool checks_st
     core_.snapshots.Take(candidate, min_lsn);
     // Whether the check fails tells something about the commits up to the candidate.
     GetSession().RaiseDependencyLsn(candidate.lsn);
-    if (!read_set_.AreEarlierReadsUnchanged(core_, id_, snapshot, candidate) &&
+    if (!read_set_.AreEarlierReadsUnchanged({core_, GetSession(), id_, snapshot, candidate}) &&
         !IsMutationEnabled("advance_without_read_check")) {
       return MoveResult::kRefused;
     }
-    if (checks_statement && read_set_.AreStatementReadsUnchanged(core_, id_, snapshot, candidate)) {
+    if (checks_statement &&
+        read_set_.AreStatementReadsUnchanged({core_, GetSession(), id_, snapshot, candidate})) {
       result = MoveResult::kMovedWithSameReads;
     } else if (checks_statement && !FindRerunFrame(RerunReason::kConflict)) {
       return MoveResult::kRefused;

@@ -65,6 +65,7 @@ class Transaction {
   Engine& GetEngine() const;
   SessionState& GetSession() const { return locks_.GetSession(); }
   IsolationLevel GetIsolationLevel() const { return level_; }
+  bool UsesOneSnapshot() const { return level_ != IsolationLevel::kReadCommitted; }
   // True once a statement has needed a snapshot. The level may be set only before that.
   bool HasTakenSnapshot() const { return has_taken_snapshot_; }
   void SetIsolationLevel(IsolationLevel level);
@@ -138,9 +139,12 @@ class Transaction {
 
   // Ending.
 
+  // Does the part of a serializable writer's validation that can take long, or throws 40001. Optional: call
+  // it before taking a mutex around Commit. Only Commit or Abort may follow.
+  void PrepareCommit();
   // Appends the commit record, requests its flush, releases the locks and raises the dependency LSN, without
-  // waiting for durability. Returns the commit LSN, or zero if nothing was written. If it throws (58000), the
-  // transaction has been aborted.
+  // waiting for durability. Returns the commit LSN, or zero if nothing was written. If it throws (40001,
+  // 58000), the transaction has been aborted.
   Lsn Commit();
   // Releases the locks. Never parks, logs or throws: the writes are undone in the background.
   void Abort();
@@ -339,6 +343,10 @@ class Transaction {
   void UndoWrites(uint32_t first_command, bool were_reported);
   void Finish(Lsn commit_lsn);
 
+  // transaction_validation.cc
+  bool NeedsValidation() const;
+  Lsn CommitInSequence();
+
   // transaction_rows.cc
   Visibility GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot);
   bool FindVersion(TreeId tree, std::string_view key, const Visibility& visibility, ColumnMask columns,
@@ -386,6 +394,7 @@ class Transaction {
   bool has_savepoint_ = false;
   bool has_unrecorded_read_ = false;  // Only locks protect it, so a rollback to a savepoint bars an advance.
   bool has_write_lock_ = false;
+  bool has_validated_reads_ = false;
   bool is_finished_ = false;
 };
 

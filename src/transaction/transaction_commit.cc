@@ -73,8 +73,9 @@ Lsn Transaction::Commit() {
       if (failed_undo_command_ != UINT32_MAX) {
         ThrowError(sqlstate::kSystemError, "the transaction cannot commit because a partial rollback failed");
       }
+      PrepareCommit();
       if (increments_ != nullptr) RowIncrement::WritePendingIncrements(*this);
-      lsn = core_.status_log.Commit({id_, status_page_});
+      lsn = has_validated_reads_ ? CommitInSequence() : core_.status_log.Commit({id_, status_page_});
     } catch (const Error&) {
       Abort();
       throw;

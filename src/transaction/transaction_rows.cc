@@ -85,6 +85,7 @@ bool Transaction::Get(TreeId tree, std::string_view key, RowBuffer& row, const R
     RecordProtectedRead(tree, key, options.columns);
   } else if (options.is_skip_locked) {
     statement_->attempt_.has_read = statement_->attempt_.has_scanned = true;
+    if (level_ == IsolationLevel::kSerializable) RecordKeyRead(tree, key, options.columns);
   } else {
     RecordKeyRead(tree, key, options.columns);
   }

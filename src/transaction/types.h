@@ -25,7 +25,8 @@ constexpr ColumnMask GetColumnBit(size_t column_index) {
   return ColumnMask{1} << (column_index < 63 ? column_index : 63);
 }
 
-enum class IsolationLevel : uint8_t { kSnapshot, kReadCommitted };
+// kSerializable is snapshot isolation, with a validation of the reads at the commit of a writer.
+enum class IsolationLevel : uint8_t { kSnapshot, kReadCommitted, kSerializable };
 
 enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kExpired, kFuture };
 
@@ -43,7 +44,7 @@ struct ReadOptions {
   ColumnMask columns = kAllColumns;
   ReadView view = ReadView::kStatement;
   // Set on every access path of a table whose rows the statement locks with SKIP LOCKED. Such a read is not
-  // recorded: the rows that it returns are locked, and the others count as skipped.
+  // recorded below kSerializable: the rows that it returns are locked, and the others count as skipped.
   bool is_skip_locked = false;
   // The scan reads much of a large tree: it uses read-ahead and does not displace cached pages.
   bool is_bulk = false;

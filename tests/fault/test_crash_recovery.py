@@ -33,6 +33,7 @@ class TransferLoad:
         self.refused_tokens = set()
         self.unknown_outcomes = {}  # Transaction ids by token.
         self.sqlstates = set()
+        self.crash_sqlstates = []
         self._is_stopping = threading.Event()
         with psycopg.connect(url, autocommit=True) as connection:
             connection.execute(SCHEMA)
@@ -49,7 +50,9 @@ class TransferLoad:
                     while not self._is_stopping.is_set():
                         self._transfer(connection, generator)
             except psycopg.Error as error:
-                if "compute process ended" not in str(error):
+                if "compute process ended" in str(error):
+                    self.crash_sqlstates.append(error.sqlstate)
+                else:
                     self.sqlstates.add(error.sqlstate)
                 time.sleep(0.05)
 
@@ -82,10 +85,12 @@ class TransferLoad:
         for thread in self._threads:
             thread.join()
 
-    def stop_and_verify(self):
+    def stop_and_verify(self, crash_count=0):
         self.wait_for_commits()
         self.stop()
         assert not self.sqlstates & {"23503", "23505", "40001", "40P01", "XX000"}
+        assert set(self.crash_sqlstates) <= {"40001", "08007"}
+        assert len(self.crash_sqlstates) <= crash_count * CLIENT_COUNT
         with psycopg.connect(self.url, autocommit=True) as connection:
             stored_ids = dict(connection.execute("select token, id from transfers").fetchall())
             assert self.acknowledged_ids.items() <= stored_ids.items()
@@ -122,7 +127,7 @@ def test_compute_is_killed(private_cluster, load):
     for _ in range(5):
         private_cluster.signal_compute(DATABASE_NAME)
         load.wait_for_commits()
-    load.stop_and_verify()
+    load.stop_and_verify(crash_count=5)
 
 
 def test_large_unfinished_transaction_is_invisible_after_crash(private_cluster, load):
@@ -136,7 +141,7 @@ def test_large_unfinished_transaction_is_invisible_after_crash(private_cluster, 
     with psycopg.connect(load.url, autocommit=True) as connection:
         assert connection.execute("select count(*) from large where v <= 0").fetchone() == (0,)
         assert connection.execute("update large set v = v + 1 where v = id").rowcount == 200000
-    load.stop_and_verify()
+    load.stop_and_verify(crash_count=1)
 
 
 def test_pairs_of_storage_nodes_are_killed(private_cluster, load):
@@ -149,7 +154,7 @@ def test_pairs_of_storage_nodes_are_killed(private_cluster, load):
         for name in names:
             private_cluster.run("node", "start", name)
         load.wait_for_commits(1000)
-    load.stop_and_verify()
+    load.stop_and_verify(crash_count=3)
 
 
 def test_every_process_is_killed(private_cluster, load):
@@ -160,7 +165,7 @@ def test_every_process_is_killed(private_cluster, load):
                 os.kill(pid, signal.SIGKILL)
         private_cluster.run("up")
         load.wait_for_commits()
-    load.stop_and_verify()
+    load.stop_and_verify(crash_count=3)
 
 
 def test_commits_are_refused_with_three_storage_nodes_down(private_cluster, load):

@@ -31,7 +31,7 @@ def _get_fault_errors(record: Round) -> list[Transaction]:
     """Returns the failures that a conflict between transactions does not explain."""
     def is_conflict(transaction: Transaction) -> bool:
         return (transaction.sqlstate in CONFLICT_SQLSTATES and transaction.workload in CONFLICTING_WORKLOADS
-                and (transaction.isolation == "repeatable read" or transaction.sqlstate == "40P01"))
+                and (transaction.isolation != "read committed" or transaction.sqlstate == "40P01"))
 
     return [transaction for transaction in record.transactions
             if transaction.error and (transaction.is_lost_in_crash() or not is_conflict(transaction))]

@@ -8,6 +8,8 @@ from history.records import DatabaseState, Statement, Transaction, Violation
 
 
 def classify_cycle(cycle: list[Edge]) -> str:
+    if any(edge.kind == "serial" for edge in cycle):
+        return "G2"
     dependencies = [edge for edge in cycle if edge.kind in ("ww", "wr", "rw")]
     kinds = [edge.kind for edge in dependencies]
     is_realtime = any(edge.kind == "realtime" for edge in cycle)
@@ -103,7 +105,7 @@ class ListChecker:
 
     def _check_reads(self, transaction: Transaction) -> Iterator[Violation]:
         """Also covers transactions that did not commit: what they read must be valid too."""
-        is_snapshot_isolation = transaction.isolation == "repeatable read"
+        is_snapshot_isolation = transaction.isolation != "read committed"
         own_elements: dict[int, list[int]] = defaultdict(list)
         snapshot = None
         if is_snapshot_isolation:
@@ -174,6 +176,10 @@ class ListChecker:
         if length < len(final) and (append := (key, final[length])) in self._committed_appends:
             if (writer := self._writers[append]) is not reader:
                 self._graph.add_edge(snapshot, self._commit_nodes[writer.id], "rw", key)
+                if (reader.isolation == writer.isolation == "serializable" and reader.id in self._commit_nodes
+                        and reader.get_appends()):
+                    self._graph.add_edge(self._commit_nodes[reader.id], self._commit_nodes[writer.id],
+                                         "serial", key)
 
     def _describe_cycle(self, cycle: list[Edge]) -> str:
         lines = []

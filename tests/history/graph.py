@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 # "program" orders the events of one transaction. "clock" orders the nodes that stand for points in time.
-EdgeKind = Literal["ww", "wr", "rw", "program", "realtime", "clock"]
+EdgeKind = Literal["ww", "wr", "rw", "serial", "program", "realtime", "clock"]
 MAX_CYCLE_SEARCH_COUNT = 20
 
 

@@ -6,7 +6,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
-Isolation = Literal["repeatable read", "read committed"]
+Isolation = Literal["repeatable read", "read committed", "serializable"]
 # "refused": the client was told that nothing was saved, or it never sent COMMIT.
 Outcome = Literal["acknowledged", "refused", "unknown"]
 # What a fault may do to clients, from least to most:

@@ -123,6 +123,21 @@ def test_list_history(name, isolation):
     assert get_violation_kinds(make_round(transactions, lists)) == expected
 
 
+@pytest.mark.parametrize("levels, expected", [(("serializable", "serializable"), {"G2"}),
+                                              (("serializable", "repeatable read"), set())])
+def test_write_skew(levels, expected):
+    transactions = [T(read(Y, []), append(X, 1), isolation=levels[0]),
+                    T(read(X, []), append(Y, 2), isolation=levels[1])]
+    assert get_violation_kinds(make_round(transactions, {X: [1], Y: [2]})) == expected
+
+
+def test_read_only_anomaly():
+    transactions = [T(read(Y, []), append(X, 1)), T(append(Y, 2)), T(read(X, []), read(Y, [2]))]
+    for transaction in transactions:
+        transaction.isolation = "serializable"
+    assert get_violation_kinds(make_round(transactions, {X: [1], Y: [2]})) == {"G2"}
+
+
 def make_transfer(outcome="acknowledged", **fields):
     return T(outcome=outcome, workload="transfer", has_receipt=True, balance_changes=[(0, -5), (1, 5)],
              **fields)

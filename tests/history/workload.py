@@ -9,6 +9,7 @@ from typing import Any, TextIO
 
 import psycopg
 
+from history.check_availability import CONFLICTING_WORKLOADS
 from history.records import ACCOUNTS_PER_BRANCH, Isolation, Statement, Transaction, encode_record
 from history.schema import ACCOUNT_PADDING, ROUND_STRIDE, get_application_name, make_list_padding
 from history.session import Session
@@ -143,9 +144,13 @@ class Client:
         transaction.is_disconnected = session.connection.closed
         transaction.is_timed_out = session.is_timed_out
 
+    def _choose_isolation(self) -> Isolation:
+        if self._transaction.workload in CONFLICTING_WORKLOADS and self._random.random() < 0.4:
+            return "serializable"
+        return self._random.choice(ISOLATION_LEVELS)
+
     def _begin(self, isolation: Isolation | None = None) -> None:
-        levels = [isolation] if isolation else ISOLATION_LEVELS
-        self._transaction.isolation = self._random.choice(levels)
+        self._transaction.isolation = isolation or self._choose_isolation()
         self._session.execute(f"begin isolation level {self._transaction.isolation}")
 
     def _commit(self, text: str = "commit") -> None:
@@ -168,7 +173,7 @@ class Client:
     def _commit_batch(self, statements: list[str]) -> None:
         """Sends a whole transaction in one query string."""
         transaction = self._transaction
-        transaction.isolation = self._random.choice(ISOLATION_LEVELS)
+        transaction.isolation = self._choose_isolation()
         transaction.has_receipt = True
         self._commit("; ".join([f"begin isolation level {transaction.isolation}", *statements,
                                 INSERT_RECEIPT.format(transaction.id), "commit"]))

@@ -1,6 +1,6 @@
 """Runs interleavings of several sessions from the scripts in scripts/.
 
-    == name [snapshot|read-committed] [tusker-only]    A case. Without a level, it runs at both.
+    == name [LEVEL...] [tusker-only]                   A case. By default at snapshot and read-committed.
     a: SQL                                             Session a runs SQL, which must succeed.
     a: SQL => 1,10 2,20                                Its rows. Also: "none", a command tag, "error 40001".
     a: SQL => waits                                    It waits for a lock, and the script goes on.
@@ -18,7 +18,7 @@ import time
 
 import psycopg
 
-LEVELS = {"snapshot": "repeatable read", "read-committed": "read committed"}
+LEVELS = {"snapshot": "repeatable read", "read-committed": "read committed", "serializable": "serializable"}
 STEP_TIMEOUT_SECONDS = 30
 INITIAL_SCHEMA = """
     drop schema if exists public cascade;
@@ -52,7 +52,7 @@ def load_cases() -> list[Case]:
             if line.startswith("=="):
                 name, *tags = line[2:].split()
                 assert set(tags) <= {*LEVELS, "tusker-only"}, f"{path}:{line_number}: unknown tag"
-                levels = [level for level in LEVELS if level in tags] or list(LEVELS)
+                levels = [level for level in LEVELS if level in tags] or ["snapshot", "read-committed"]
                 current_cases = [Case(f"{path.stem}-{name}-{level}", level, "tusker-only" in tags)
                                  for level in levels]
                 cases += current_cases

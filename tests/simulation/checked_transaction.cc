@@ -47,7 +47,9 @@ CheckedTransaction::CheckedTransaction(Database& database, transaction::SessionS
       required_commit_(database.history.GetAcknowledged()),
       min_depth_(database.history.GetDepth(required_commit_)),
       read_groups_{{min_depth_}} {
-  TraceStep(level == IsolationLevel::kSnapshot ? "begin" : "begin read committed");
+  TraceStep(level == IsolationLevel::kSnapshot       ? "begin"
+            : level == IsolationLevel::kSerializable ? "begin serializable"
+                                                     : "begin read committed");
 }
 
 void CheckedTransaction::TraceStep(std::string_view description) const {
@@ -384,6 +386,7 @@ void CheckedTransaction::Commit() {
       ReportViolation("lost update: row {} had value {}, but a commit replaced value {}", row_number,
                       latest_value, value);
   }
+  if (transaction_.GetIsolationLevel() == IsolationLevel::kSerializable) VerifySerialOrder();
   if (effects_.counter_change != 0) {
     const size_t counter_row = database_.options.row_count;
     const int64_t value =
@@ -394,6 +397,9 @@ void CheckedTransaction::Commit() {
     effects_.writes[counter_row] = value;
   }
   TraceStep(fmt::format("commit at depth {}", database_.model.GetDepth() + 1));
+  for (const auto& [row_number, value] : effects_.writes)
+    database_.is_serializable_write[row_number] =
+        transaction_.GetIsolationLevel() == IsolationLevel::kSerializable;
   commit_ = database_.RecordCommit(ledger_number, lsn, {effects_.writes, id});
   for (const size_t row_number : effects_.deleted_rows)
     database_.delete_depths[row_number].push_back(database_.model.GetDepth());
@@ -404,6 +410,17 @@ void CheckedTransaction::Commit() {
   if (effects_.new_index_tree == 0) return;
   database_.index_tree = effects_.new_index_tree;
   database_.index_builder = id;
+}
+
+void CheckedTransaction::VerifySerialOrder() {
+  if (effects_.writes.empty() && effects_.counter_change == 0) return;
+  const size_t depth = database_.model.GetDepth();
+  for (const RowRead& read : read_groups_[0].reads) {
+    if (database_.is_serializable_write[read.row_number] &&
+        !database_.model.HasSnapshot({&read, 1}, depth, depth))
+      ReportViolation("not serializable: a commit after depth {} has read{}", depth,
+                      database_.model.DescribeReads({&read, 1}));
+  }
 }
 
 bool CheckedTransaction::ReleaseOutput() {

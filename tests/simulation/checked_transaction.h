@@ -81,6 +81,7 @@ class CheckedTransaction {
   ValueId LockAndRead(size_t row_number, transaction::RowLockMode mode);
   void WriteRow(size_t row_number, bool deletes);
   void RecordWrite(size_t row_number, ValueId old_value, ValueId value);
+  void VerifySerialOrder();
   void VerifyOutput();
 
   Database& database_;

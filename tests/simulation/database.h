@@ -101,6 +101,7 @@ class Database final : private volume::VolumeListener {
   std::map<size_t, std::array<size_t, 4>> row_lock_depths;
   // For each row, the depths of the commits that deleted it, even if they then inserted the key again.
   std::map<size_t, std::vector<size_t>> delete_depths;
+  std::map<size_t, bool> is_serializable_write;  // For the newest version of each row.
 
  private:
   void OnCommitPoint(page::Lsn /*commit_point*/) override { volume_changed_.NotifyAll(); }

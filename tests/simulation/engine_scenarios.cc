@@ -171,6 +171,22 @@ class EngineScript {
     first.ReleaseOutput();
   }
 
+  void CommitWriteSkew() {
+    CheckedTransaction first(database_, sessions_[1], transaction::IsolationLevel::kSerializable);
+    CheckedTransaction second(database_, sessions_[2], transaction::IsolationLevel::kSerializable);
+    first.Get(0);
+    second.Get(1);
+    first.Write(1, 2);
+    second.Write(0, 1);
+    first.Commit();
+    try {
+      second.Commit();
+    } catch (const Error& error) {
+      if (error.sqlstate != sqlstate::kSerializationFailure) throw;
+    }
+    first.ReleaseOutput();
+  }
+
  private:
   // The write needs a snapshot advance, which must fail if it would change what was read of the first row.
   static void WriteSecondRowAndRead(CheckedTransaction& transaction) {
@@ -227,6 +243,7 @@ std::vector<Scenario> ListEngineScenarios() {
            MakeBody(&EngineScript::ShareKeyAfterUpdateLock)},
           {"retry_session_lock_without_quorum", "keep_discarded_session_lock",
            MakeBody(&EngineScript::RetrySessionLockWithoutQuorum)},
+          {"commit_write_skew", "commit_without_validation", MakeBody(&EngineScript::CommitWriteSkew)},
           {"increment_past_pending_increment", "increment_without_escrow",
            MakeBody(&EngineScript::IncrementPastPendingIncrement)}};
 }

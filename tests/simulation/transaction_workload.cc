@@ -105,8 +105,9 @@ void TransactionWorkload::RunClient(Database& database, transaction::SessionStat
         database.engine->Interrupt(session, transaction::Interruption::kCancel);
       });
     }
-    const IsolationLevel level =
-        generator.DrawOneIn(4) ? IsolationLevel::kReadCommitted : IsolationLevel::kSnapshot;
+    const IsolationLevel level = generator.DrawOneIn(4)   ? IsolationLevel::kReadCommitted
+                                 : generator.DrawOneIn(2) ? IsolationLevel::kSerializable
+                                                          : IsolationLevel::kSnapshot;
     CheckedTransaction transaction(database, session, level,
                                    {.lock_timeout_ns = generator.DrawFrom({0, 0, 0, 2}) * kMillisecond,
                                     .is_rerunnable = !generator.DrawOneIn(8)});

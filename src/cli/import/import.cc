@@ -48,15 +48,10 @@ class StagingDatabase {
   std::string url_;
 };
 
-void ChooseIsolation(Connection& source, json& settings, std::vector<std::string>& problems) {
+void ChooseIsolation(Connection& source, json& settings) {
+  if (settings.contains("isolation")) return;
   const std::string isolation = source.Execute("SHOW default_transaction_isolation").GetText();
-  if (!settings.contains("isolation")) {
-    if (isolation == "serializable") {
-      problems.emplace_back("The default isolation level is SERIALIZABLE; --isolation chooses a weaker one");
-    } else {
-      settings["isolation"] = isolation == "repeatable read" ? isolation : "read committed";
-    }
-  }
+  settings["isolation"] = isolation == "read uncommitted" ? "read committed" : isolation;
 }
 
 std::vector<std::string> ApplyDefaults(Connection& target, std::vector<SchemaObject> defaults) {
@@ -133,7 +128,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   {
     Connection unchanged_session(options.source_url);
     unchanged_session.Execute("SET NAMES 'UTF8'");
-    ChooseIsolation(unchanged_session, settings, problems);
+    ChooseIsolation(unchanged_session, settings);
     defaults = ReadDefaults(unchanged_session, schema);
     if (unchanged_session.Execute("SHOW default_transaction_read_only").GetText() == std::string("on")) {
       fmt::print(stderr,

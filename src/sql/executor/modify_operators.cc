@@ -343,6 +343,9 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
   }
 
   bool TryIncrement() {
+    if (node_.has_counter_condition &&
+        state_.GetTransaction().GetIsolationLevel() == transaction::IsolationLevel::kSerializable)
+      return false;
     KeyRanges keys(node_.inputs[0]->As<ScanNode>(), state_.GetEvaluationState(), state_.GetAccountant());
     keys.Open();
     const auto evaluate = [this](transaction::RowView version, transaction::CounterAmounts& changes) {

@@ -120,7 +120,7 @@ class CounterAnalyzer {
 
 }  // namespace
 
-transaction::ColumnMask FindIncrementCounters(PlanningContext& context, const ModifyNode& node) {
+transaction::ColumnMask FindIncrementCounters(PlanningContext& context, ModifyNode& node) {
   const BoundFrom& target = *node.modification->target;
   const std::vector<Column>& columns = target.table->columns;
   const CounterAnalyzer analyzer(context, target);
@@ -135,6 +135,7 @@ transaction::ColumnMask FindIncrementCounters(PlanningContext& context, const Mo
   if ((condition != nullptr && !analyzer.IsConvex(condition)) || !analyzer.DoesTableAllowIncrements()) {
     return 0;
   }
+  node.has_counter_condition = condition != nullptr && analyzer.UsesCounter(condition);
   transaction::ColumnMask counters = 0;
   for (size_t index = 0; index < columns.size(); ++index) {
     if (columns[index].is_counter) counters |= transaction::GetColumnBit(index);

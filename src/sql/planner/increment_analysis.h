@@ -6,6 +6,7 @@ namespace tusker::sql {
 
 // For an UPDATE with ModifyNode::can_reply_early. Returns the table's counter columns if the statement only
 // adds to counters, and meets the requirements of transaction::IncrementEvaluator. Otherwise returns zero.
-transaction::ColumnMask FindIncrementCounters(PlanningContext& context, const ModifyNode& node);
+// Also sets node.has_counter_condition.
+transaction::ColumnMask FindIncrementCounters(PlanningContext& context, ModifyNode& node);
 
 }  // namespace tusker::sql

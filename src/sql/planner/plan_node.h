@@ -418,6 +418,8 @@ struct ModifyNode : PlanNodeOf<PlanKind::kModify> {
   // that row alone. See Transaction::ReplyEarly.
   bool can_reply_early = false;
   transaction::ColumnMask counter_columns = 0;  // Compiled. Not zero if such an UPDATE is an increment.
+  // Compiled. A later increment could make such a condition false, so SERIALIZABLE locks the row.
+  bool has_counter_condition = false;
 
   std::span<PlanExpression> row_sources;  // Parallel to those of `modification`.
   Assignments assignments;

@@ -31,8 +31,7 @@ void OpenCursor(ActiveSession& session, Portal& cursor, std::shared_ptr<const Ca
 void ResumeCursor(Portal& cursor) {
   transaction::Transaction& transaction = *cursor.transaction;
   transaction.ResumeStatement(cursor.statement);
-  if (cursor.produced_count > 0 || transaction.GetIsolationLevel() != transaction::IsolationLevel::kSnapshot)
-    return transaction.ForbidRerun();
+  if (cursor.produced_count > 0 || !transaction.UsesOneSnapshot()) return transaction.ForbidRerun();
   transaction.AllowRerun();
   transaction.ForbidRerun(transaction::RerunBarrier::kVisibleEffect);
 }

@@ -68,7 +68,7 @@ bool SpillRequestedRows(const ActiveSession& session, Portal& portal, uint64_t r
 // rerun. Returns whether that has completed its statement.
 bool SpillRowsBeforeOutput(const ActiveSession& session, Portal& portal, uint64_t requested_count) {
   if (requested_count == 0 || portal.source != Portal::Source::kRows || !portal.statement.IsOpen() ||
-      portal.transaction->GetIsolationLevel() != transaction::IsolationLevel::kSnapshot ||
+      !portal.transaction->UsesOneSnapshot() ||
       !portal.transaction->FindRerunFrame(transaction::RerunReason::kConflict)) {
     return false;
   }
@@ -297,8 +297,7 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
 
 void PinCatalogIfListed(ActiveSession& session, const CachedPlan& plan) {
   const std::vector<BoundRelation>& relations = plan.plan.GetStatement().relations;
-  if (session.block.IsExplicit() &&
-      session.block.GetIsolationLevel() == ast::IsolationLevel::kRepeatableRead &&
+  if (session.block.IsExplicit() && session.block.GetScope().transaction.UsesOneSnapshot() &&
       std::any_of(relations.begin(), relations.end(), [](const BoundRelation& relation) {
         return relation.table->kind == TableKind::kVirtual;
       })) {

@@ -135,9 +135,7 @@ void Session::OpenFailedBlock(const ast::TransactionModes& modes) {
   const auto choose = [](ast::Choice choice, bool is_default) {
     return choice == ast::Choice::kUnspecified ? is_default : choice == ast::Choice::kYes;
   };
-  // ReopenFailedBlock must not throw, and BEGIN refuses SERIALIZABLE.
-  const bool has_level = modes.isolation != ast::IsolationLevel::kUnspecified &&
-                         modes.isolation != ast::IsolationLevel::kSerializable;
+  const bool has_level = modes.isolation != ast::IsolationLevel::kUnspecified;
   const FailedBlock block{
       .is_open = true,
       .isolation_level = static_cast<uint8_t>(has_level ? modes.isolation : settings.default_isolation),

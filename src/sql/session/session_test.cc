@@ -75,7 +75,7 @@ TEST_F(SessionTest, SettingsFollowTheTransaction) {
   EXPECT_EQ(Run("SET no_such_setting = 1"), "ERROR 42704");
   EXPECT_EQ(Run("SET server_version = '9'"), "ERROR 55P02");
   EXPECT_EQ(Run("SET DateStyle = 'German'"), "ERROR 0A000");
-  EXPECT_EQ(Run("BEGIN ISOLATION LEVEL SERIALIZABLE"), "ERROR 0A000");
+  EXPECT_EQ(Run("BEGIN ISOLATION LEVEL SERIALIZABLE"), "BEGIN");
 }
 
 TEST_F(SessionTest, StartupOptionsOverrideDatabaseDefaults) {

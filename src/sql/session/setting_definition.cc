@@ -310,9 +310,6 @@ std::string CanonicalizeSettingValue(const SettingDefinition& definition, std::s
     ThrowError(sqlstate::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed", definition.name);
   }
   std::string canonical_value = CanonicalizeByType(definition, value);
-  if (definition.choices == kIsolationLevels && canonical_value == "serializable") {
-    ThrowNotSupported("isolation level SERIALIZABLE");
-  }
   const bool has_only_default = definition.access == kOnlyDefault ||
                                 (definition.name == "IntervalStyle" && canonical_value != "iso_8601");
   if (has_only_default && canonical_value != definition.default_value) {

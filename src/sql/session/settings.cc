@@ -211,6 +211,7 @@ SettingsPointer KeepCustomNames(SettingsPointer settings, const Settings& previo
 }
 
 ast::IsolationLevel ParseIsolationLevel(std::string_view canonical_value) {
+  if (canonical_value == "serializable") return ast::IsolationLevel::kSerializable;
   if (canonical_value == "read committed") return ast::IsolationLevel::kReadCommitted;
   if (canonical_value == "read uncommitted") return ast::IsolationLevel::kReadUncommitted;
   return ast::IsolationLevel::kRepeatableRead;

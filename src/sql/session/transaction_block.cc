@@ -22,6 +22,7 @@ constexpr size_t kMaxSavepointCount = 100'000;
 constexpr size_t kUnchargedSavepointCount = 4;
 
 transaction::IsolationLevel ToEngineLevel(ast::IsolationLevel level) {
+  if (level == ast::IsolationLevel::kSerializable) return transaction::IsolationLevel::kSerializable;
   return level == ast::IsolationLevel::kRepeatableRead ? transaction::IsolationLevel::kSnapshot
                                                        : transaction::IsolationLevel::kReadCommitted;
 }
@@ -98,8 +99,6 @@ void TransactionBlock::SetModes(const ast::TransactionModes& modes) {
   BeginIfNeeded();
   if (scope_) SaveSettings();
   const bool has_run_query = scope_ && scope_->transaction.HasTakenSnapshot();
-  if (modes.isolation == ast::IsolationLevel::kSerializable)
-    ThrowNotSupported("isolation level SERIALIZABLE");
   has_chosen_isolation_level_ |= modes.isolation != ast::IsolationLevel::kUnspecified;
   if (modes.isolation != ast::IsolationLevel::kUnspecified && modes.isolation != isolation_level_) {
     if (has_run_query || !savepoints_.empty()) {
@@ -312,6 +311,7 @@ void TransactionBlock::Commit() {
     if (scope_->catalog.attachment != nullptr) RunAsStatement(CheckDeferredConstraints);
     if (!session_.data.settings->temporary_schema.empty() && scope_->transaction.GetIdIfAssigned() != 0)
       RunAsStatement(ApplyOnCommitActions);
+    scope_->transaction.PrepareCommit();
     uint64_t commit_lsn = 0;
     const auto commit = [&] {
       commit_lsn = scope_->catalog.Commit([this] { return scope_->transaction.Commit(); });

@@ -184,7 +184,7 @@ class TransactionBlock {
   ast::IsolationLevel isolation_level_ = ast::IsolationLevel::kRepeatableRead;
   bool has_chosen_isolation_level_ = false;
   bool is_read_only_ = false;
-  bool is_deferrable_ = false;  // It has no effect below SERIALIZABLE.
+  bool is_deferrable_ = false;  // It has no effect, because every snapshot is safe for a reader.
   bool has_run_statement_ : 1 = false;
   bool has_parse_locks_ : 1 = false;
   bool has_unreported_commit_ = false;

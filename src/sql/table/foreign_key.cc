@@ -306,8 +306,7 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
   const ChildKeyRange keys = GetChildKeyRange(child.table, constraint, parent, index, values);
   if (keys.lower.size() > kMaxKeyBytes) return;
   const bool finds_other_rows = is_secondary && !keys.is_exact;
-  const bool needs_snapshot = mode != RowLockMode::kKeyShare &&
-                              transaction.GetIsolationLevel() == transaction::IsolationLevel::kSnapshot;
+  const bool needs_snapshot = mode != RowLockMode::kKeyShare && transaction.UsesOneSnapshot();
   const transaction::TreeId table_tree = child.table.tree_id;
   transaction::RowBuffer row;
   transaction::ColumnMask columns = is_secondary ? transaction::kAllColumns : 0;
@@ -353,7 +352,7 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
 void AdvancePastRemovedChildren(ExecutionContext& context, const WriteProgram& child,
                                 const Constraint& constraint, KeyValues values) {
   transaction::Transaction& transaction = context.transaction;
-  if (transaction.GetIsolationLevel() != transaction::IsolationLevel::kSnapshot) return;
+  if (!transaction.UsesOneSnapshot()) return;
   const Index* index = ChooseChildIndex(context, child, constraint, values);
   if (index != nullptr && !CanReadIndex(transaction, *index)) index = nullptr;
   const std::shared_ptr<const CatalogSnapshot> catalog = context.catalog.GetSnapshot();

@@ -34,9 +34,7 @@ const Table* LockRelatedTable(ExecutionContext& context, Oid table_oid, transact
 
 // The view in which a row lock conflicts with all that the isolation level must not overwrite.
 inline transaction::ReadView GetLockView(const transaction::Transaction& transaction) {
-  return transaction.GetIsolationLevel() == transaction::IsolationLevel::kSnapshot
-             ? transaction::ReadView::kCurrent
-             : transaction::ReadView::kLatest;
+  return transaction.UsesOneSnapshot() ? transaction::ReadView::kCurrent : transaction::ReadView::kLatest;
 }
 
 // Finds parent rows. Reuse one: it keeps its buffers.

@@ -5,6 +5,7 @@
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
 #include "transaction/row.h"
+#include "transaction/session_state.h"
 #include "transaction/snapshot/range_coarsening.h"
 
 namespace tusker::transaction {
@@ -13,9 +14,29 @@ namespace {
 // Compares what two snapshots see in entries.
 class ChangeDetector {
  public:
-  ChangeDetector(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
-                 const Snapshot& new_snapshot)
-      : core_(core), old_visibility_{&old_snapshot, own_id}, new_visibility_{&new_snapshot, own_id} {}
+  ChangeDetector(const ReadSet::Comparison& comparison, bool has_entry_limit)
+      : core_(comparison.core),
+        session_(comparison.session),
+        old_visibility_{&comparison.old_snapshot, comparison.own_id},
+        new_visibility_{&comparison.new_snapshot, comparison.own_id},
+        has_entry_limit_(has_entry_limit) {}
+
+  bool IsRetired(TreeId tree) {
+    if (!core_.retired_trees.IsRetiredBetween(tree, *old_visibility_.snapshot, *new_visibility_.snapshot) ||
+        IsMutationEnabled("advance_past_retired_tree")) {
+      return false;
+    }
+    CountRarePath("transaction.read_tree_retired");
+    return true;
+  }
+
+  // A short comparison does not yield, because other commits may be waiting for it.
+  void CountStep() {
+    constexpr uint64_t kYieldInterval = 256;
+    if (++step_count_ % kYieldInterval != 0) return;
+    session_.CheckInterruption();
+    io::YieldIfNeeded();
+  }
 
   bool HasKeyChanged(TreeId tree, std::string_view key, ColumnMask columns) {
     buffer::OverflowReference overflow;
@@ -29,8 +50,8 @@ class ChangeDetector {
       const btree::Entry entry = cursor.GetEntry();
       if (!range.upper.empty() && entry.key >= range.upper) break;
       // A coarsened range can hold far more entries than were read.
-      if (++visited_count_ > 2 * ReadSet::kMaxEntryCount) return true;
-      io::YieldIfNeeded();
+      if (has_entry_limit_ && step_count_ >= 2 * ReadSet::kMaxEntryCount) return true;
+      CountStep();
       if (VersionHeader::Decode(entry.value.data()).writer < core_.transactions.GetSettledLimit()) continue;
       new_value_.assign(entry.value);
       if (HasEntryChanged(entry.overflow, columns)) return true;
@@ -55,9 +76,11 @@ class ChangeDetector {
   }
 
   EngineCore& core_;
+  const SessionState& session_;
   const Visibility old_visibility_;
   const Visibility new_visibility_;
-  uint32_t visited_count_ = 0;
+  const bool has_entry_limit_;
+  uint64_t step_count_ = 0;
   std::string old_value_;
   std::string new_value_;
 };
@@ -74,12 +97,12 @@ void ReadSet::AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t
 
 void ReadSet::Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key, uint64_t entry_count) {
   const size_t record_bytes = sizeof(RecordHeader) + range.lower.size() + range.upper.size();
-  current_.is_exceeded |= current_.entry_count + entry_count > kMaxEntryCount;
+  current_.is_exceeded |= has_entry_limit_ && current_.entry_count + entry_count > kMaxEntryCount;
   if (!current_.is_exceeded && bytes_.size() + record_bytes > kMaxBytes) CoarsenStatementRecords();
   current_.is_exceeded |= bytes_.size() + record_bytes > kMaxBytes;
   if (current_.is_exceeded) return;
   AppendRecord(tree, range, columns, is_single_key);
-  current_.entry_count += entry_count;
+  current_.entry_count = std::min<uint64_t>(current_.entry_count + entry_count, UINT32_MAX);
 }
 
 void ReadSet::AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key) {
@@ -141,20 +164,52 @@ bool ReadSet::HasStatementReadOnly(TreeId tree, std::string_view key) const {
          record.range.lower == key;
 }
 
-bool ReadSet::AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
-                                const Snapshot& new_snapshot, size_t offset, const Extent& end) const {
-  if (end.is_exceeded) return new_snapshot.lsn == old_snapshot.lsn;
-  ChangeDetector detector(core, own_id, old_snapshot, new_snapshot);
+bool ReadSet::AreReadsUnchanged(const Comparison& comparison, size_t offset, const Extent& end) const {
+  if (end.is_exceeded) return comparison.new_snapshot.lsn == comparison.old_snapshot.lsn;
+  ChangeDetector detector(comparison, has_entry_limit_);
   while (offset < end.byte_count) {
     const auto [header, range] = ReadRecord(offset);
-    if (core.retired_trees.IsRetiredBetween(header.tree, old_snapshot, new_snapshot) &&
-        !IsMutationEnabled("advance_past_retired_tree")) {
-      CountRarePath("transaction.read_tree_retired");
+    if (detector.IsRetired(header.tree) ||
+        (header.is_single_key ? detector.HasKeyChanged(header.tree, range.lower, header.columns)
+                              : detector.HasRangeChanged(header.tree, range, header.columns))) {
       return false;
     }
-    if (header.is_single_key ? detector.HasKeyChanged(header.tree, range.lower, header.columns)
-                             : detector.HasRangeChanged(header.tree, range, header.columns)) {
-      return false;
+  }
+  return true;
+}
+
+std::optional<bool> ReadSet::AreReadsUnchangedByWrites(const Comparison& comparison,
+                                                       std::span<const UndoPointer> undo_chains,
+                                                       uint64_t max_record_count) const {
+  ChangeDetector detector(comparison, has_entry_limit_);
+  std::vector<Record> reads;
+  for (size_t offset = 0; offset < earlier_.byte_count;) {
+    reads.push_back(ReadRecord(offset));
+    if (detector.IsRetired(reads.back().header.tree)) return false;
+  }
+  const auto has_changed = [&](const Record& read, const UndoRecord& write) {
+    const auto& [header, range] = read;
+    const bool is_range_write = write.Has(UndoRecord::kCoversRange);  // Of any keys from write.key on.
+    if (header.is_single_key) {
+      return (is_range_write ? range.lower >= write.key : range.lower == write.key) &&
+             detector.HasKeyChanged(header.tree, range.lower, header.columns);
+    }
+    if (!range.upper.empty() && write.key >= range.upper) return false;
+    if (is_range_write)
+      return detector.HasRangeChanged(header.tree, {std::max(range.lower, write.key), range.upper},
+                                      header.columns);
+    return write.key >= range.lower && detector.HasKeyChanged(header.tree, write.key, header.columns);
+  };
+  std::string record_buffer;
+  for (UndoPointer pointer : undo_chains) {
+    while (pointer != 0) {
+      if (max_record_count-- == 0) return std::nullopt;
+      const UndoRecord write = comparison.core.undo_logs.Read(pointer, record_buffer);
+      for (const Record& read : reads) {
+        if (read.header.tree == write.tree && has_changed(read, write)) return false;
+      }
+      pointer = write.previous_record;
+      detector.CountStep();
     }
   }
   return true;

@@ -4,6 +4,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string_view>
 
 #include "transaction/snapshot/snapshot.h"
@@ -11,6 +13,7 @@
 namespace tusker::transaction {
 
 struct EngineCore;
+class SessionState;
 
 // To stay within kMaxBytes, it replaces neighboring records by a range that covers them. Past kMaxEntryCount,
 // or if the records cannot be merged further, it stops recording and counts as changed.
@@ -25,6 +28,17 @@ class ReadSet {
     uint16_t byte_count = 0;
     bool is_exceeded = false;
   };
+
+  struct Comparison {
+    EngineCore& core;
+    const SessionState& session;
+    TransactionId own_id;
+    const Snapshot& old_snapshot;  // Both are registered.
+    const Snapshot& new_snapshot;
+  };
+
+  // Whether kMaxEntryCount applies.
+  void SetEntryLimitEnabled(bool is_enabled) { has_entry_limit_ = is_enabled; }
 
   void AddKey(TreeId tree, std::string_view key, ColumnMask columns);
   // `entry_count` is how many entries the range had, visible or not.
@@ -44,15 +58,19 @@ class ReadSet {
   // True if the current statement has recorded exactly one read, which is of this key.
   bool HasStatementReadOnly(TreeId tree, std::string_view key) const;
 
-  // True if both snapshots, which are registered, see the same in what was read. Both park.
-  bool AreEarlierReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
-                                const Snapshot& new_snapshot) const {
-    return AreReadsUnchanged(core, own_id, old_snapshot, new_snapshot, 0, earlier_);
+  // True if both snapshots see the same in what was read. These park, and throw if the session is
+  // interrupted.
+  bool AreEarlierReadsUnchanged(const Comparison& comparison) const {
+    return AreReadsUnchanged(comparison, 0, earlier_);
   }
-  bool AreStatementReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
-                                  const Snapshot& new_snapshot) const {
-    return AreReadsUnchanged(core, own_id, old_snapshot, new_snapshot, earlier_.byte_count, current_);
+  bool AreStatementReadsUnchanged(const Comparison& comparison) const {
+    return AreReadsUnchanged(comparison, earlier_.byte_count, current_);
   }
+  // Compares only the entries that some commits have written, which are given by their last undo records.
+  // Returns nothing if they have more than `max_record_count` records.
+  std::optional<bool> AreReadsUnchangedByWrites(const Comparison& comparison,
+                                                std::span<const uint64_t> undo_chains,
+                                                uint64_t max_record_count) const;
 
   size_t GetHeapBytes() const { return bytes_.capacity() > kInlineBytes ? bytes_.capacity() : 0; }
 
@@ -76,14 +94,14 @@ class ReadSet {
   // Reduces the current statement's records to half their size, or to one for each tree.
   void CoarsenStatementRecords();
   void AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key);
-  bool AreReadsUnchanged(EngineCore& core, TransactionId own_id, const Snapshot& old_snapshot,
-                         const Snapshot& new_snapshot, size_t offset, const Extent& end) const;
+  bool AreReadsUnchanged(const Comparison& comparison, size_t offset, const Extent& end) const;
   // Moves `offset` past the record.
   Record ReadRecord(size_t& offset) const;
 
   absl::InlinedVector<char, kInlineBytes> bytes_;
   Extent earlier_;
   Extent current_;  // Includes earlier_.
+  bool has_entry_limit_ = true;
 };
 
 }  // namespace tusker::transaction

@@ -56,7 +56,7 @@ def test_begin_does_not_wait_for_the_compute(cluster, database_name, client):
         finally:
             os.kill(pid, signal.SIGCONT)
         assert client.exchange(make_query("SAVEPOINT a; COMMIT")) == "C(SAVEPOINT) C(COMMIT) Z(I)"
-    assert client.exchange(make_query("BEGIN ISOLATION LEVEL SERIALIZABLE")).startswith("E(0A000) Z")
+    assert client.exchange(make_query("BEGIN ISOLATION LEVEL SERIALIZABLE")) == "C(BEGIN) Z(T)"
 
 
 def test_random_requests_get_the_replies_of_postgresql(client, reference_url):

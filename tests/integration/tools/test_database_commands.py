@@ -47,9 +47,11 @@ def test_import_lists_everything_unsupported_before_it_starts(cluster, reference
     command = ("db", "import", "partial", "--from", reference_url)
     result = cluster.run(*command, check=False)
     assert result.returncode == 1 and list_names(cluster, "partial") == []
-    for expected in ("ignore_deletes", "CONFIGURATION public.search", "SERIALIZABLE", "1 large objects"):
+    for expected in ("ignore_deletes", "CONFIGURATION public.search", "1 large objects"):
         assert expected in result.stderr
-    assert query_value(cluster.run(*command, "--skip-unsupported").stdout.strip(), "TABLE t") == 1
+    url = cluster.run(*command, "--skip-unsupported").stdout.strip()
+    assert query_value(url, "TABLE t") == 1
+    assert query_value(url, ISOLATION_SQL) == "serializable"
     cluster.drop_database("partial")
 
 
@@ -67,7 +69,7 @@ def test_create_chooses_the_isolation_level(cluster):
     run_psql(url, "ALTER DATABASE committed SET default_transaction_isolation = 'repeatable read'")
     assert query_value(url, ISOLATION_SQL) == "repeatable read"
     cluster.drop_database("committed")
-    assert cluster.run("db", "create", "serial", "--isolation", "serializable", check=False).returncode == 2
+    assert cluster.run("db", "create", "serial", "--isolation", "linearizable", check=False).returncode == 2
 
 
 def test_rename_keeps_the_sessions_and_frees_the_name(cluster, database_name):
