@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import threading
 
 import psycopg
 
@@ -12,7 +13,8 @@ KILL_COUNT = 4
 DATA = b"".join(b"%d\t%d\n" % (number * 7919 % ROW_COUNT, number) for number in range(ROW_COUNT))
 
 
-def migrate_until_killed(url, table_numbers, acknowledged_tables):
+def migrate_until_killed(url, table_numbers, acknowledged_tables, is_killed, pauses_for_kill):
+    """A session that is idle at the kill resumes without an error, so `is_killed` has to end its loop."""
     try:
         with psycopg.connect(url, autocommit=True) as connection:
             for name in (f"t{number}" for number in table_numbers):
@@ -22,8 +24,12 @@ def migrate_until_killed(url, table_numbers, acknowledged_tables):
                         copy.write(DATA)
                     connection.execute(f"ALTER TABLE {name} ADD PRIMARY KEY (id), ADD flag int DEFAULT 1")
                 acknowledged_tables.append(name)
+                if pauses_for_kill:
+                    is_killed.wait()
                 connection.execute(f"ALTER TABLE {name} ALTER code TYPE numeric")
                 connection.execute(f"CREATE INDEX CONCURRENTLY ON {name} ((code + 1))")
+                if is_killed.is_set():
+                    return
     except psycopg.OperationalError:
         pass
 
@@ -34,15 +40,20 @@ def test_killed_migrations_leave_whole_tables(start_cluster):
     table_numbers = itertools.count()
     acknowledged_tables = []
     for _ in range(KILL_COUNT):
-        expected_count = len(acknowledged_tables) + 4
+        expected_count = len(acknowledged_tables) + 5
+        is_killed = threading.Event()
         with concurrent.futures.ThreadPoolExecutor() as pool:
             migrations = [
-                pool.submit(migrate_until_killed, url, table_numbers, acknowledged_tables) for _ in range(3)
+                pool.submit(migrate_until_killed, url, table_numbers, acknowledged_tables, is_killed, pauses)
+                for pauses in (False, False, False, True)
             ]
             try:
                 wait_until(lambda: len(acknowledged_tables) >= expected_count, timeout_seconds=120)
             finally:
-                cluster.signal_compute("migrated")
+                try:
+                    cluster.signal_compute("migrated")
+                finally:
+                    is_killed.set()
             for migration in migrations:
                 migration.result()
 
