@@ -12,6 +12,7 @@
 #include "memory/account.h"
 #include "resizing/allocation_guard.h"
 #include "resizing/memory_monitor.h"
+#include "sql/session/temporary_schema_reaper.h"
 #include "sql/session/testing/test_database.h"
 
 namespace tusker::compute {
@@ -158,6 +159,8 @@ class Trial {
     state += RunSql("COMMIT");
     state += RunSql(kTableCheck);
     session_.reset();
+    // Its session, which drops the temporary schema, has parser memory too.
+    database_.GetDatabase().GetTemporarySchemaReaper().WaitUntilIdle();
     database_.GetDatabase().ReleaseIdleMemory();
     return fmt::format("{}; {} bytes for operators, {} for the parser", state,
                        accountant_.GetUsedBytes(memory::Consumer::kOperators),

@@ -48,6 +48,11 @@ void TemporarySchemaReaper::EndAdoption() {
   changed_.NotifyAll();
 }
 
+void TemporarySchemaReaper::WaitUntilIdle() {
+  std::unique_lock lock(mutex_);
+  while (is_running_) changed_.Wait(lock);
+}
+
 void TemporarySchemaReaper::DropScheduledSchemas() {
   constexpr int64_t kRetryDelayNs = 5 * kSecond;
   std::unique_lock lock(mutex_);
@@ -66,6 +71,7 @@ void TemporarySchemaReaper::DropScheduledSchemas() {
     if (!is_dropped) due_times_ns_[name] = io::GetMonotonicNs() + kRetryDelayNs;
   }
   is_running_ = false;
+  changed_.NotifyAll();
 }
 
 bool TemporarySchemaReaper::TryDropSchema(const std::string& schema_name) {

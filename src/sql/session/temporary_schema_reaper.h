@@ -28,6 +28,8 @@ class TemporarySchemaReaper {
   bool Adopt(const std::string& schema_name);
   // Makes every scheduled drop due now. Call it once no further session can arrive.
   void EndAdoption();
+  // Parks until every scheduled drop has ended.
+  void WaitUntilIdle();
 
  private:
   void DropScheduledSchemas();
