@@ -144,6 +144,7 @@ void BenchmarkPauseDuringShrink(benchmark::State& state) {
 }
 BENCHMARK(BenchmarkPauseDuringShrink)->Arg(1)->Iterations(8)->UseManualTime()->Unit(benchmark::kMillisecond);
 BENCHMARK(BenchmarkPauseDuringShrink)->Arg(8)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(BenchmarkPauseDuringShrink)->Arg(32)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
 
 // Arguments: the pool in MiB, and the cold percentage. Runs 150,000 accesses a second for 15 s.
 void BenchmarkPredictedMissRatio(benchmark::State& state) {

@@ -25,6 +25,19 @@ constexpr int kMaxNewPageStepCount = 64;
 
 }  // namespace
 
+void EvictionQueues::QueueLock::lock() {
+  if (lock_.try_lock()) return;
+  ++started_wait_count_;
+  lock_.lock();
+  ++finished_wait_count_;
+}
+
+void EvictionQueues::QueueLock::YieldToWaiters() const {
+  const uint32_t finished_count = finished_wait_count_;
+  if (started_wait_count_ == finished_count) return;
+  for (SpinBackoff backoff; finished_wait_count_ == finished_count;) backoff.Pause();
+}
+
 EvictionQueues::EvictionQueues(FrameTable& frames, size_t expected_frame_count)
     : frames_(frames), max_ghost_count_(std::bit_ceil(expected_frame_count)), ghosts_(max_ghost_count_) {}
 
@@ -47,6 +60,7 @@ void EvictionQueues::Unlink(Frame& frame) {
 }
 
 void EvictionQueues::RaiseBoundary(bool is_new_chunk) {
+  if (!is_new_chunk) lock_.YieldToWaiters();
   const std::lock_guard lock(lock_);
   const size_t end_index = GetBoundary() + frames_.GetFramesPerChunk();
   for (size_t index = GetBoundary(); index < end_index; ++index) {
@@ -57,6 +71,7 @@ void EvictionQueues::RaiseBoundary(bool is_new_chunk) {
 }
 
 void EvictionQueues::LowerBoundary() {
+  lock_.YieldToWaiters();
   std::unique_lock lock(lock_);
   const size_t old_ghost_count = GetGhostCount();
   const size_t first_index = GetBoundary() - frames_.GetFramesPerChunk();

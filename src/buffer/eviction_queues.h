@@ -42,6 +42,20 @@ class EvictionQueues {
   Frame* PopVictim(page::Lsn max_lsn);
 
  private:
+  // A spin lock is unfair: a thread that takes it for one chunk after another would starve every miss.
+  class QueueLock {
+   public:
+    void lock();
+    void unlock() { lock_.unlock(); }
+    // Without the lock. Returns once one of its waiters has acquired it, or if it has none.
+    void YieldToWaiters() const;
+
+   private:
+    SpinLock lock_;
+    std::atomic<uint32_t> started_wait_count_{0};
+    std::atomic<uint32_t> finished_wait_count_{0};
+  };
+
   struct List {
     Frame* head = nullptr;
     Frame* tail = nullptr;
@@ -70,7 +84,7 @@ class EvictionQueues {
   FrameTable& frames_;
   const size_t max_ghost_count_;
   alignas(64) std::atomic<size_t> boundary_{0};
-  alignas(64) SpinLock lock_;
+  alignas(64) QueueLock lock_;
   std::array<List, static_cast<size_t>(FrameQueue::kRetired)> lists_;  // Guarded by lock_.
   // Pages that left the small queue unused. Direct-mapped, so newer ones overwrite older. Guarded by lock_.
   memory::MappedArray<page::PageId> ghosts_;
