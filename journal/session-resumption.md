@@ -62,6 +62,13 @@ than at their next request, because their temporary tables are dropped after 30 
   depend on it. So the compute resumes only sessions that logged in under its current name.
 - Waiting 30 s for sessions kept the source's temporary tables in a clone. A database's first compute still drops them at once.
 
+## A saved commit lost its `SET`
+
+After 08007, a client could find its rows saved while its session lacked that transaction's `SET ROLE`. The simulation expected the setting of the last acknowledged transaction, so it passed. It now expects that of the last saved one.
+
+Such a session now ends with 57P02. The transaction's image flags an answered change, and the tokens of the unanswered texts show the others. An unanswered `SET` by itself still gets 08007, since nothing else shows whether it ran.
+Ending every session with an unknown outcome would also cover a `SET` inside an unanswered routine call, but would close each session that was in an autocommit `SELECT`. Copying the pending settings would keep the session after a lone `COMMIT`, and was not built.
+
 ## Results
 
 One 32-core machine, with load averages of 60 to 280 from other work, so no tail latency is usable.
@@ -80,7 +87,7 @@ while a resumption checks roles and passwords again, and needs a successor of th
 ## Tests
 
 `tests/session_simulation` joins the gateway's tracker and copy to the compute's protocol session, and crashes between any two messages, also during a
-resumption. It catches eight mutations. The wait for the id's reservation has none, because that simulation keeps one engine.
+resumption. It catches nine mutations. The wait for the id's reservation has none, because that simulation keeps one engine.
 
 ## An abandoned login took the sessions' ids
 

@@ -24,16 +24,35 @@ Error MakeUnknownOutcomeError() {
       .WithHint("The session is still open. Check whether a write was saved before repeating it.");
 }
 
+bool ChangesSession(const sql::TransactionImage& transaction) {
+  return (transaction.flags & sql::TransactionImage::kChangesSession) != 0 &&
+         !IsMutationEnabled("ignore_commit_effects");
+}
+
+bool MayNotify(const sql::TransactionImage& transaction) {
+  return (transaction.flags & sql::TransactionImage::kMayNotify) != 0;
+}
+
 // Of the COMMIT that followed the last reply in a block.
 CommitOutcome FindCommitOutcome(transaction::Engine& engine, const sql::TransactionImage& transaction) {
   using enum transaction::TransactionStatus;
   if (transaction.stage == Stage::kBegun) return CommitOutcome::kCommitted;
-  const bool has_effects = (transaction.flags & sql::TransactionImage::kHasCommitEffects) != 0 &&
-                           !IsMutationEnabled("ignore_commit_effects");
-  if (transaction.id == 0) return has_effects ? CommitOutcome::kUnknown : CommitOutcome::kAborted;
+  if (transaction.id == 0) return MayNotify(transaction) ? CommitOutcome::kUnknown : CommitOutcome::kAborted;
   const transaction::TransactionStatus status = engine.GetTransactionStatus(transaction.id);
   if (status == kAborted || IsMutationEnabled("presume_abort")) return CommitOutcome::kAborted;
-  return status == kCommitted && !has_effects ? CommitOutcome::kCommitted : CommitOutcome::kUnknown;
+  return status == kCommitted && !ChangesSession(transaction) ? CommitOutcome::kCommitted
+                                                              : CommitOutcome::kUnknown;
+}
+
+// Whether a client that finds the work of `transaction` or `requests` saved would rely on a change of its
+// session that the gateway's copy lacks.
+bool MayHaveLostSessionChange(const sql::TransactionImage& transaction,
+                              std::span<const UnansweredRequest> requests) {
+  const bool changes_session =
+      ChangesSession(transaction) || (std::ranges::any_of(requests, &UnansweredRequest::changes_session) &&
+                                      !IsMutationEnabled("ignore_unanswered_set"));
+  return changes_session && (transaction.id != 0 || MayNotify(transaction) ||
+                             std::ranges::any_of(requests, &UnansweredRequest::may_write));
 }
 
 }  // namespace
@@ -95,6 +114,10 @@ void ProtocolSession::AnswerLostRequests(const pgwire::ResumeSession& resumption
   // 40001 would tell the client that a later COMMIT of its pipeline has saved nothing.
   const bool may_have_committed = std::ranges::any_of(requests, &UnansweredRequest::may_commit) &&
                                   !IsMutationEnabled("deny_unknown_commit");
+  if (may_have_committed &&
+      MayHaveLostSessionChange(outcome == CommitOutcome::kUnknown ? transaction : sql::TransactionImage(),
+                               requests))
+    ThrowError(sqlstate::kCrashShutdown, "a transaction that changes the session may have been committed");
   const Error error = may_have_committed ? MakeUnknownOutcomeError() : sql::MakeLostTransactionError();
   for (const UnansweredRequest& request : requests) {
     const bool is_repeatable = request.kind == Kind::kBegin || request.kind == Kind::kRollback ||

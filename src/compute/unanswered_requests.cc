@@ -1,5 +1,6 @@
 #include "compute/unanswered_requests.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <utility>
@@ -15,11 +16,53 @@ namespace {
 using Kind = UnansweredRequest::Kind;
 using Stage = sql::TransactionImage::Stage;
 
-// What running a text does to a transaction block. The default stands for an unknown text.
+// What running a text does to a transaction block and its session. The default stands for an unknown text.
 struct TextEffect {
   Kind kind = Kind::kOther;
   bool starts_with_begin = false;
   bool may_end_block = true;
+  bool may_write = true;
+  bool changes_session = false;
+};
+
+bool IsAnyWord(const sql::Token& token, std::initializer_list<std::string_view> words) {
+  return std::ranges::any_of(words, [&](std::string_view word) { return IsWord(token, word); });
+}
+
+// Detects, from the tokens of one statement, a change of the session that outlasts the transaction.
+class SessionChangeDetector {
+ public:
+  explicit SessionChangeDetector(const sql::Token& first)
+      : first_(first), previous_(first), has_change_(IsSessionStatement()) {}
+
+  void AddToken(const sql::Token& token) {
+    if (++token_count_ == 2 && IsWord(first_, "set") &&
+        IsAnyWord(token, {"local", "transaction", "constraints"}))
+      has_change_ = false;
+    // ROLLBACK TO can restore a SET that the transaction has reverted since.
+    has_change_ |= IsWord(first_, "rollback") && IsWord(token, "to");
+    has_change_ |= IsAnyWord(token, {"temp", "temporary"}) &&
+                   IsAnyWord(previous_, {"create", "replace", "local", "global", "into"});
+    if (token.text == "(") {
+      are_set_config_calls_.push_back(IsWord(previous_, "set_config"));
+      has_change_ |= IsAnyWord(previous_, {"pg_advisory_lock", "pg_advisory_lock_shared",
+                                           "pg_try_advisory_lock", "pg_try_advisory_lock_shared"});
+    } else if (token.text == ")" && !are_set_config_calls_.empty()) {
+      has_change_ |= are_set_config_calls_.back() && !IsWord(previous_, "true");  // The argument is_local.
+      are_set_config_calls_.pop_back();
+    }
+    previous_ = token;
+  }
+
+  bool IsSessionStatement() const { return IsAnyWord(first_, {"set", "reset", "discard", "listen"}); }
+  bool HasChange() const { return has_change_; }
+
+ private:
+  const sql::Token first_;
+  sql::Token previous_;
+  bool has_change_;
+  size_t token_count_ = 1;
+  std::vector<bool> are_set_config_calls_;  // For each open parenthesis.
 };
 
 // Consumes the statement that starts with `token`.
@@ -28,10 +71,12 @@ TextEffect ClassifyStatement(sql::Lexer& lexer, sql::Token token) {
   const bool is_commit = IsWord(token, "commit") || IsWord(token, "end");
   bool is_rollback = IsWord(token, "rollback") || IsWord(token, "abort");
   bool is_chained = false;
+  SessionChangeDetector detector(token);
   while (token.kind != sql::TokenKind::kEnd && token.text != ";") {
     if (token.kind == sql::TokenKind::kInvalid) return {};
     const bool follows_and = IsWord(token, "and");
     token = lexer.ReadToken();
+    detector.AddToken(token);
     is_chained |= follows_and && IsWord(token, "chain");
     is_rollback &= !IsWord(token, "to");
   }
@@ -40,7 +85,8 @@ TextEffect ClassifyStatement(sql::Lexer& lexer, sql::Token token) {
           : is_commit   ? commit_kind
           : is_rollback ? Kind::kRollback
                         : Kind::kOther,
-          is_begin, is_commit || is_rollback};
+          is_begin, is_commit || is_rollback,
+          !is_begin && !is_commit && !is_rollback && !detector.IsSessionStatement(), detector.HasChange()};
 }
 
 TextEffect ClassifyText(std::string_view text) {
@@ -48,9 +94,14 @@ TextEffect ClassifyText(std::string_view text) {
   sql::Lexer lexer(text);
   for (sql::Token token = lexer.ReadToken(); token.kind != sql::TokenKind::kEnd; token = lexer.ReadToken()) {
     if (token.text == ";") continue;
-    if (total && total->may_end_block) return {};
+    const bool is_invalid = token.kind == sql::TokenKind::kInvalid;
     const TextEffect effect = ClassifyStatement(lexer, token);
-    total = total ? TextEffect{Kind::kOther, total->starts_with_begin, effect.may_end_block} : effect;
+    total =
+        total ? TextEffect{Kind::kOther, total->starts_with_begin,
+                           total->may_end_block || effect.may_end_block, total->may_write || effect.may_write,
+                           total->changes_session || effect.changes_session}
+              : effect;
+    if (is_invalid) break;
   }
   return total.value_or(TextEffect());
 }
@@ -70,7 +121,8 @@ class RequestClassifier {
     if (type == 'P') {
       const std::string_view name = ReadName(body);
       const TextEffect effect = ClassifyText(body.ReadString());
-      statements_[name] = {effect, requests_.size()};
+      const bool may_change_session = effect.changes_session || FindStatement(name).changes_session;
+      statements_[name] = {effect, requests_.size(), may_change_session};
       has_other_statement_ |= effect.kind == Kind::kOther;
     } else if (type == 'B') {
       TextEffect& portal = portals_[ReadName(body)];
@@ -93,6 +145,7 @@ class RequestClassifier {
   struct ParsedStatement {
     TextEffect effect;
     size_t request_index = 0;
+    bool may_change_session = false;  // This statement, or an earlier one of its name.
   };
 
   static std::string_view ReadName(pgwire::MessageReader& body) {
@@ -102,12 +155,16 @@ class RequestClassifier {
   TextEffect FindStatement(std::string_view name) const {
     const auto entry = statements_.find(name);
     if (entry == statements_.end()) return ClassifyText(session_.FindStatementText(name));
-    return entry->second.request_index == requests_.size() ? entry->second.effect : TextEffect();
+    if (entry->second.request_index == requests_.size()) return entry->second.effect;
+    // The Parse may have failed, and left an earlier statement of that name.
+    return {.changes_session = entry->second.may_change_session};
   }
 
   void Execute(TextEffect effect) {
     has_other_statement_ |= effect.kind == Kind::kOther || request_.kind != Kind::kOther;
     request_.kind = effect.kind;
+    request_.may_write |= effect.may_write;
+    request_.changes_session |= effect.changes_session;
     has_begun_block_ |= effect.starts_with_begin;
     if (effect.may_end_block) is_in_block_ = has_begun_block_ = false;
     request_.may_commit |= !is_in_block_ && !has_begun_block_ && effect.kind != Kind::kRollback;

@@ -16,6 +16,8 @@ struct UnansweredRequest {
   std::vector<std::string_view> messages;
   Kind kind = Kind::kOther;
   bool may_commit = false;
+  bool may_write = false;
+  bool changes_session = false;  // As far as its texts show: the bodies of routines are not examined.
 };
 
 // `session` has the prepared statements, and `stage` is that of its transaction, before `input`. Throws 08P01

@@ -54,11 +54,13 @@ class CheckedClient {
     if (!condition && violation_.empty()) violation_ = fmt::format("{}: {}", rule, replies_);
   }
 
-  void Send(std::string_view input) {
+  // Returns false if the session has ended.
+  bool Send(std::string_view input, bool may_close = false) {
     const int crash_count = Choose(3) ? 1 + static_cast<int>(Choose(3)) : 0;
     const std::optional<std::string> replies = session_->Exchange(input, crash_count);
-    Require(replies.has_value(), "closed");
+    Require(replies.has_value() || may_close, "closed");
     replies_ += replies.value_or("") + " ";
+    return replies.has_value();
   }
 
   bool ReturnsValue(std::string_view text, int expected) {
@@ -85,10 +87,14 @@ class CheckedClient {
     std::string pipeline;
     for (size_t index = 0; index + 1 < parts.size(); ++index) {
       pipeline += parts[index];
-      if (!Choose(3)) Send(std::exchange(pipeline, {}));
+      // Outside a block, or after an unanswered BEGIN, each unanswered statement has an unknown outcome.
+      const bool may_close =
+          changes_setting && (is_block ? index >= 2 && pipeline.starts_with(parts[0]) : index >= 1);
+      if (!Choose(3) && !Send(std::exchange(pipeline, {}), may_close)) return Connect();
     }
     const size_t end_offset = replies_.size();
-    Send(pipeline + parts.back());
+    if (!Send(pipeline + parts.back(), /*may_close=*/changes_setting && (should_commit || !pipeline.empty())))
+      return Connect();
     if (!violation_.empty()) return;
 
     Require(std::ranges::count(replies_, 'Z') == (is_block ? std::ssize(parts) : 1), "ready count");
@@ -104,7 +110,7 @@ class CheckedClient {
             "rows");
     Require(is_acknowledged || !should_commit || Contains(replies_, "40001") || Contains(replies_, "08007"),
             "silent rollback");
-    if (is_acknowledged && changes_setting) setting_ = id;
+    if (changes_setting && ReturnsValue(count_query, 2)) setting_ = id;
     Require(ReturnsValue("SHOW app.id", setting_), "setting");
   }
 
@@ -158,6 +164,7 @@ TEST(ResumptionTest, EveryMutationIsCaught) {
        std::initializer_list<std::pair<const char*, const char*>>{{"resume_lock_holder", "lost lock"},
                                                                   {"resume_listener", "lost channel"},
                                                                   {"ignore_commit_effects", "setting"},
+                                                                  {"ignore_unanswered_set", "setting"},
                                                                   {"presume_abort", "rows"},
                                                                   {"forget_lost_block", "rows"},
                                                                   {"forget_implicit_transaction", "rows"},

@@ -133,6 +133,12 @@ bool HasCopiedUnnamedStatement(const SessionData& session) {
   return session.unnamed_statement != nullptr && session.unnamed_copy != UnnamedCopy::kOmitted;
 }
 
+void CaptureCommitEffects(TransactionBlock& block, TransactionImage& image) {
+  if (block.CommitChangesSession()) image.flags |= TransactionImage::kChangesSession;
+  if (block.HasNotificationActions()) image.flags |= TransactionImage::kMayNotify;
+  if (block.FindScope() != nullptr) image.id = block.FindScope()->transaction.GetIdIfAssigned();
+}
+
 TransactionImage CaptureTransaction(const SessionData& session) {
   TransactionImage image{.lost_statement_bits = session.lost_statements.bits};
   if (HasCopiedUnnamedStatement(session)) image.flags = TransactionImage::kHasUnnamedStatement;
@@ -140,8 +146,10 @@ TransactionImage CaptureTransaction(const SessionData& session) {
   if (modes.is_open) {
     image.stage = Stage::kFailed;
   } else if (session.active == nullptr || !session.active->block.IsExplicit()) {
-    if (session.active != nullptr && session.active->block.GetState() == BlockState::kImplicit)
+    if (session.active != nullptr && session.active->block.GetState() == BlockState::kImplicit) {
       image.stage = Stage::kImplicit;
+      CaptureCommitEffects(session.active->block, image);
+    }
     return image;
   } else {
     TransactionBlock& block = session.active->block;
@@ -154,8 +162,7 @@ TransactionImage CaptureTransaction(const SessionData& session) {
     image.stage = block.GetState() == BlockState::kFailed ? Stage::kFailed
                   : has_work                              ? Stage::kRunning
                                                           : Stage::kBegun;
-    if (block.HasCommitEffects()) image.flags |= TransactionImage::kHasCommitEffects;
-    if (block.FindScope() != nullptr) image.id = block.FindScope()->transaction.GetIdIfAssigned();
+    CaptureCommitEffects(block, image);
   }
   if (session.lost_block == LostBlock::kUnreported) image.stage = Stage::kRunning;
   image.isolation_level = modes.isolation_level;

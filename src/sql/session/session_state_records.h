@@ -21,8 +21,9 @@ struct TransactionImage {
   enum Flag : uint8_t {
     kReadOnly = 1,
     kDeferrable = 2,
-    kHasCommitEffects = 4,     // Its commit changes the session, or sends notifications.
+    kChangesSession = 4,       // Its commit changes the session's settings or channels.
     kHasUnnamedStatement = 8,  // Otherwise the entry of the unnamed statement is outdated.
+    kMayNotify = 16,           // Its commit can be observed even if it has no id.
   };
 
   bool operator==(const TransactionImage&) const = default;

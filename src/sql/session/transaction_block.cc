@@ -64,10 +64,12 @@ const Settings& TransactionBlock::GetSettingsAtStart() const {
                                                                        : *session_.data.settings;
 }
 
-bool TransactionBlock::HasCommitEffects() const {
+bool TransactionBlock::CommitChangesSession() const {
   return (changes_ != nullptr && changes_->settings_after_commit != changes_->settings_at_start) ||
-         (scope_ && scope_->notifications != nullptr);
+         (HasNotificationActions() && scope_->notifications->HasChannelChanges());
 }
+
+bool TransactionBlock::HasNotificationActions() const { return scope_ && scope_->notifications != nullptr; }
 
 int64_t TransactionBlock::GetStartUs() {
   BeginIfNeeded();

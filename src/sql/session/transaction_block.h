@@ -66,8 +66,9 @@ class TransactionBlock {
   const TransactionScope* FindScope() const { return scope_ ? &*scope_ : nullptr; }
   // Those that a rollback restores.
   const Settings& GetSettingsAtStart() const;
-  // Whether a commit would change the session's settings or channels, or send a notification.
-  bool HasCommitEffects() const;
+  // Whether a commit would change the session's settings or channels.
+  bool CommitChangesSession() const;
+  bool HasNotificationActions() const;  // NOTIFY, LISTEN or UNLISTEN.
   int64_t GetSavepointSerial() const { return savepoint_serial_; }
 
   // These begin an implicit transaction if there is none.

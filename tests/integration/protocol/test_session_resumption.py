@@ -148,7 +148,9 @@ def test_unanswered_requests_do_not_run_again(cluster, database, url, connect, c
 
 
 @pytest.mark.parametrize("statement, expected", [("SET LOCAL app.tenant = 1", "C(COMMIT) Z(I)"),
-                                                 ("SET app.tenant = 1", "E(08007) Z(I)")])
+                                                 ("NOTIFY jobs", "C(COMMIT) Z(I)"),
+                                                 ("SET app.tenant = 1", "E(57P02) EOF"),
+                                                 ("LISTEN jobs", "E(57P02) EOF")])
 def test_unanswered_commit_gets_its_outcome(cluster, database, connect, shim, statement, expected):
     name, url = database
     with proxy_compute_links(cluster, name, shim) as proxy:

@@ -22,6 +22,7 @@ class PendingNotifications {
   // An empty `channel` with kUnlisten means all. Throws 22023 for an invalid channel or payload.
   void Add(Action action, std::string_view channel, std::string_view payload);
 
+  bool HasChannelChanges() const { return commands_.size() > notified_.size(); }
   uint32_t GetMark() const { return static_cast<uint32_t>(commands_.size()); }
   void RollbackTo(uint32_t mark);
 
