@@ -30,15 +30,21 @@ inline void InsertChild(buffer::MiniTransaction& mini_transaction, const buffer:
   mini_transaction.Apply(parent, page::Operation::InsertCell(slot, separator, EncodeChild(child)));
 }
 
-// Copies the cells of `source` from `first_slot` on to the end of `destination`.
-inline void AppendCells(buffer::MiniTransaction& mini_transaction, const buffer::LatchedPage& destination,
-                        const Node& source, size_t first_slot) {
-  size_t destination_slot = Node(destination.data).GetCellCount();
-  for (size_t slot = first_slot; slot < source.GetCellCount(); ++slot) {
+// Inserts the cells of `source` in [`first_slot`, `end_slot`) at `destination_slot`.
+inline void CopyCells(buffer::MiniTransaction& mini_transaction, const buffer::LatchedPage& destination,
+                      size_t destination_slot, const Node& source, size_t first_slot, size_t end_slot) {
+  for (size_t slot = first_slot; slot < end_slot; ++slot) {
     const page::Cell cell = source.GetCell(slot);
     mini_transaction.Apply(destination, page::Operation::InsertCell(destination_slot++, cell.key, cell.value,
                                                                     cell.has_overflow));
   }
+}
+
+// Copies the cells of `source` from `first_slot` on to the end of `destination`.
+inline void AppendCells(buffer::MiniTransaction& mini_transaction, const buffer::LatchedPage& destination,
+                        const Node& source, size_t first_slot) {
+  CopyCells(mini_transaction, destination, Node(destination.data).GetCellCount(), source, first_slot,
+            source.GetCellCount());
 }
 
 // Also changes the node, so that every optimistic reader that still has it starts again.

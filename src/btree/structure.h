@@ -9,8 +9,9 @@
 
 namespace tusker::btree {
 
-// One step toward room for `key` with a cell value of `value_bytes`: splits its leaf or an ancestor, or does
-// nothing if the tree has changed. The caller checks again. Hold no latch.
+// One step toward room for `key` with a cell value of `value_bytes`: moves cells of its leaf to a neighbor,
+// splits the leaf or an ancestor, or does nothing if the tree has changed. The caller checks again. Hold no
+// latch.
 void SplitForInsert(const Tree& tree, std::string_view key, size_t value_bytes, buffer::AccessHint hint);
 
 // True for a node that has become worth a merge attempt.

@@ -12,6 +12,7 @@
 #include "btree/entry_editor.h"
 #include "btree/range_estimate.h"
 #include "buffer/testing/test_pool.h"
+#include "page/slotted_page.h"
 
 namespace tusker::btree {
 namespace {
@@ -65,6 +66,20 @@ class TreeTest : public testing::Test {
   buffer::TestPool test_pool_{256};
   page::PageId root_page_;
 };
+
+TEST_F(TreeTest, RandomInsertsKeepLeavesThreeQuartersFull) {
+  constexpr size_t kValueBytes = 86;
+  constexpr size_t kCellBytes = page::SlottedPage::GetStoredBytes(sizeof(uint64_t), kValueBytes);
+  std::mt19937_64 random(1);
+  Model model;
+  while (model.size() < 10'000) {
+    const auto& [key, value] = *model.emplace(MakeKey(random()), std::string(kValueBytes, 'v')).first;
+    GetTree().Put(key, value);
+  }
+  EXPECT_GT(model.size() * kCellBytes * 100 / (GetPageCount() * page::kPageBytes), 75);
+  test_pool_.ExpectReplayMatchesPool();
+  EXPECT_TRUE(ReadAll() == model);
+}
 
 struct Shape {
   size_t key_count;
