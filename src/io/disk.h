@@ -33,6 +33,8 @@ class File {
   virtual absl::Status PunchHole(uint64_t offset, uint64_t byte_count) = 0;
   virtual absl::Status Truncate(uint64_t size_bytes) = 0;
   virtual absl::StatusOr<uint64_t> GetSize() = 0;
+  // A divisor of kDirectIoAlignment that suffices for the offsets and lengths of direct reads. Never parks.
+  virtual size_t GetReadAlignment() const { return kDirectIoAlignment; }
 };
 
 struct OpenOptions {

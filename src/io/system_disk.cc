@@ -56,10 +56,24 @@ absl::Status ConvertResult(int64_t result, const char* operation, const std::str
                      : MakeErrnoStatus(static_cast<int>(-result), operation + (" " + path));
 }
 
+// Linux reports it from 6.1 on, and only for some file systems.
+size_t QueryDirectReadAlignment(int descriptor) {
+  struct statx attributes {};
+  const bool is_known =
+      statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_DIOALIGN, &attributes) == 0 &&
+      (attributes.stx_mask & STATX_DIOALIGN) != 0 && attributes.stx_dio_offset_align != 0;
+  return is_known ? std::min<size_t>(attributes.stx_dio_offset_align, kDirectIoAlignment)
+                  : kDirectIoAlignment;
+}
+
 class SystemFile final : public File {
  public:
   SystemFile(int descriptor, std::string path, bool is_direct, BlockingPoolKind pool)
-      : descriptor_(descriptor), path_(std::move(path)), is_direct_(is_direct), pool_(pool) {}
+      : descriptor_(descriptor),
+        path_(std::move(path)),
+        is_direct_(is_direct),
+        read_alignment_(is_direct ? QueryDirectReadAlignment(descriptor) : kDirectIoAlignment),
+        pool_(pool) {}
   // Closing a remote file, like reading its size, asks its server.
   ~SystemFile() override {
     if (pool_ == BlockingPoolKind::kLocal) {
@@ -68,6 +82,8 @@ class SystemFile final : public File {
       StartBlocking([descriptor = descriptor_] { close(descriptor); }, pool_);
     }
   }
+
+  size_t GetReadAlignment() const override { return read_alignment_; }
 
   absl::StatusOr<size_t> Read(uint64_t offset, std::span<char> buffer) override {
     size_t read_bytes = 0;
@@ -83,7 +99,7 @@ class SystemFile final : public File {
       TUSKER_RETURN_IF_ERROR(ConvertResult(result, "read", path_));
       read_bytes += result;
       // A direct read cannot continue from the unaligned end of a file.
-      if (result == 0 || (is_direct_ && result % kDirectIoAlignment != 0)) break;
+      if (result == 0 || (is_direct_ && result % read_alignment_ != 0)) break;
     }
     return read_bytes;
   }
@@ -156,6 +172,7 @@ class SystemFile final : public File {
   const int descriptor_;
   const std::string path_;
   const bool is_direct_;
+  const size_t read_alignment_;
   const BlockingPoolKind pool_;
 };
 

@@ -57,11 +57,12 @@ absl::StatusOr<std::string_view> RunFile::ReadBytes(uint64_t offset, uint64_t by
     const auto file = volume_.resources.open_files.OpenFile(cache_namespace_id_,
                                                             [&] { return volume_.GetFilePath(record_); });
     if (!file.ok()) return absl::IsResourceExhausted(file.status()) ? file.status() : MakeDamageError(offset);
-    window.offset = offset - offset % io::kDirectIoAlignment;
+    const uint64_t alignment = (*file)->GetReadAlignment();
+    window.offset = offset - offset % alignment;
     window.byte_count = 0;
     window.file_number = record_.number;
     const auto read_through = [&](uint64_t end_offset) {
-      const size_t read_bytes = std::min(AlignForDirectIo(end_offset), file_bytes) - window.offset;
+      const size_t read_bytes = std::min(AlignForDirectIo(end_offset, alignment), file_bytes) - window.offset;
       if (window.buffer.size() < read_bytes) window.buffer = io::AlignedBuffer(read_bytes);
       window.byte_count = (*file)->Read(window.offset, {window.buffer.data(), read_bytes}).value_or(0);
       volume_.resources.store.CountRead(read_bytes);

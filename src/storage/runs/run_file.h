@@ -65,8 +65,8 @@ struct RunVolume {
   std::string GetFilePath(const RunFileRecord& record) const;
 };
 
-constexpr uint64_t AlignForDirectIo(uint64_t byte_count) {
-  return (byte_count + io::kDirectIoAlignment - 1) / io::kDirectIoAlignment * io::kDirectIoAlignment;
+constexpr uint64_t AlignForDirectIo(uint64_t byte_count, uint64_t alignment = io::kDirectIoAlignment) {
+  return (byte_count + alignment - 1) / alignment * alignment;
 }
 
 inline uint64_t GetSecondDirectoryOffset(const RunFileRecord& record) {
