@@ -108,6 +108,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Measurements against earlier releases](release-measurements.md)
 - [Measuring the on-sale beside bulk work, logins, takeovers and overload](disturbance-benchmarks.md)
 - [The on-sale with random keys, and its roofline](random-key-benchmark.md)
+- [Overload with random keys](random-key-overload.md)
 - [Timing many features beside PostgreSQL](feature-timings.md)
 - [Runs on separate machines](separate-machines.md)
 - [Ten on-sales at once, and the peer on separate machines](scale-out.md)

@@ -58,7 +58,7 @@ std::string MakeDocument(uint64_t seed) {
 void LoadBookings(Connection& connection, int64_t row_count) {
   connection.Execute(kSchema);
   // The second pass inserts a random 30% of the rows between those of the first. That splits the pages, and
-  // leaves them about 70% full, as inserts in random order do.
+  // leaves them partly full, as inserts in random order do.
   for (const bool is_second_pass : {false, true}) {
     connection.CopyRows(
         "COPY bookings FROM STDIN", 0, row_count - 1, [&](int64_t number, std::string& output) {
