@@ -7,12 +7,11 @@
 #include "common/log.h"
 #include "io/fiber.h"
 #include "resizing/hot_page_list.h"
+#include "resizing/prewarm_window.h"
 
 namespace tusker::resizing {
 namespace {
 
-// Misses count toward this limit, and slow storage keeps reads in flight for longer. Both slow prewarming.
-constexpr int64_t kMaxReadsInFlight = 64;
 constexpr int64_t kPollIntervalNs = 200 * kMicrosecond;
 // More than a chunk of the pool, which otherwise stops growing until the host has answered.
 constexpr int64_t kMinGrantedBytes = 3 * kMiB;
@@ -78,12 +77,13 @@ void Prewarmer::StartFiber() {
 void Prewarmer::Prewarm() {
   memory::Reservation reservation(accountant_, memory::Consumer::kOperators);
   if (reservation.TryGrowOrReclaim(GetHotPageCount(pool_) * kHotPageListBytesPerPage)) {
+    PrewarmWindow window(pool_.GetStatistics());
     int64_t allowed_count = 0;
     for (const buffer::RankedPage& page : LoadHotPages(pool_)) {
       io::YieldIfNeeded();
       if (pool_.IsCached(page.page_id)) continue;
       while (is_prewarm_requested_ && allowed_count <= 0) {
-        allowed_count = kMaxReadsInFlight - pool_.GetStatistics().reads_in_flight;
+        allowed_count = window.CountAllowedReads(pool_.GetStatistics());
         if (allowed_count <= 0) io::SleepFor(kPollIntervalNs);
       }
       accountant_.WaitForGrant(kMinGrantedBytes);
