@@ -46,7 +46,8 @@ def _is_error_allowed(transaction: Transaction, fault: Fault, commit_timeout_sec
                 and transaction.end >= fault.start + commit_timeout_seconds - 0.5)
     if fault.impact == "compute-crash":
         return transaction.is_lost_in_crash() or (
-            transaction.sqlstate in CRASH_SQLSTATES and transaction.workload in UNRESUMABLE_WORKLOADS)
+            transaction.sqlstate in CRASH_SQLSTATES and transaction.workload in UNRESUMABLE_WORKLOADS) or (
+            transaction.sqlstate == "57P02" and transaction.changes_session)
     return fault.impact == "unavailability"
 
 

@@ -50,6 +50,7 @@ class Transaction:
     last_request_time: float = 0
     commit_request_time: float | None = None
     is_lone_commit: bool = False  # That request was only COMMIT.
+    changes_session: bool = False  # That request also sets the role and creates a temporary table.
     error: str | None = None
     sqlstate: str | None = None
     is_disconnected: bool = False

@@ -68,6 +68,7 @@ class TemporaryTableClient(Client):
         return "temporary", self._insert_row if self._session is self._prepared_session else self._set_up
 
     def _set_up(self) -> None:
+        self._transaction.changes_session = True
         self._commit(f"set role {ROLE_NAME}; create temp table if not exists history_scratch (id bigint)")
         self._prepared_session, self._first_id = self._session, self._transaction.id
 

@@ -235,6 +235,8 @@ def make_failure(sqlstate, start, end, error="failed", **fields):
     ("quorum-loss", make_failure("58000", 24, 29), {"late-error"}),
     ("compute-crash", make_failure("57P02", 11, 12, workload="listen"), set()),
     ("compute-crash", make_failure("57P02", 11, 12), {"unexplained-error"}),
+    ("compute-crash", make_failure("57P02", 11, 12, changes_session=True), set()),
+    ("compute-crash", make_failure(None, 11, 12, changes_session=True), {"unexplained-error"}),
     ("compute-crash", make_failure("40001", 11, 12, CRASH_MESSAGE, isolation=READ_COMMITTED), set()),
     ("compute-crash", make_failure("40001", 35, 36, CRASH_MESSAGE), {"unexplained-error"}),
     ("compute-crash", make_failure("08007", 11, 12, CRASH_MESSAGE), set()),
