@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
 
 #include "cli/context.h"
 #include "service/program.h"
@@ -52,7 +53,8 @@ int main(int argument_count, char** arguments) {
       return ReportMissingSubcommand(app);
     return app.exit(error) == 0 ? 0 : 2;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "tusker: {}\n", error.what());
+    // fmt::print throws if stderr is closed or full, which may be the error that is being reported.
+    std::fprintf(stderr, "tusker: %s\n", error.what());
     return 1;
   }
 }

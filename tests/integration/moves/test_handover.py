@@ -110,7 +110,8 @@ def test_a_gateway_that_stops_during_a_handover_calls_it_off(
             finally:
                 proxy.on_reply = None
                 proxy.is_open.set()
-        assert move.returncode == 0 and cluster.get_database_status("a")["host"] != old_host
+            errors = move.stderr.read()
+        assert move.returncode == 0 and cluster.get_database_status("a")["host"] != old_host, errors
         assert stalled.execute("SELECT id, pg_advisory_unlock(1) FROM own").fetchone() == (5, True)
 
 

@@ -124,4 +124,5 @@ def test_a_cancel_request_during_a_move_ends_the_waiting_request(two_hosts, tmp_
                 assert has_canceled.wait(60)
                 assert busy.receive().endswith("E(57014) Z(I)")
                 assert idle.receive().endswith("C(SELECT 1) Z(I)")
-            assert move.returncode == 0
+                errors = move.stderr.read()
+            assert move.returncode == 0, errors

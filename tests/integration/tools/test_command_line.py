@@ -59,3 +59,9 @@ def test_replace_refuses_directly_after_another_node_has_stopped(
     cluster.run("node", "stop", "storage-2")
     result = cluster.run("node", "replace", "storage-3", check=False)
     assert result.returncode == 1 and "storage-2 is down" in result.stderr
+
+
+def test_an_error_that_cannot_be_printed_gives_status_1(tmp_path) -> None:
+    with open("/dev/full", "w") as full_device:
+        command = [str(BIN_DIRECTORY / "tusker"), "--data-dir", str(tmp_path), "db", "list"]
+        assert subprocess.run(command, stderr=full_device, timeout=60).returncode == 1
