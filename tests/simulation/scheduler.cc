@@ -1,5 +1,7 @@
 #include "tests/simulation/scheduler.h"
 
+#include <ctime>
+
 #include "common/check.h"
 #include "common/units.h"
 #include "tests/simulation/report.h"
@@ -14,10 +16,17 @@ constexpr int64_t kSlowClockReadNs = 250 * kMicrosecond;
 // Timers beyond this never fire, which keeps the conversion between clocks from overflowing.
 constexpr int64_t kMaxSimulatedNs = 3600 * kSecond;
 
+int64_t GetThreadCpuNs() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
 }  // namespace
 
 Process::Process(Scheduler& scheduler, std::string name, const ProcessOptions& options)
     : scheduler_(scheduler),
+      index_(scheduler.processes_.size()),
       name_(std::move(name)),
       options_(options),
       clock_offset_ns_(scheduler.generator_.DrawUniform(kSecond, 1000 * kSecond)),
@@ -39,7 +48,7 @@ int64_t Process::GetWallTimeUs() const { return wall_offset_us_ + scheduler_.now
 
 void Process::Post(io::Task task) {
   posted_tasks_.push_back(std::move(task));
-  wake_time_ns_ = std::min(wake_time_ns_, std::max(busy_until_ns_, scheduler_.now_ns_));
+  if (const int64_t wake_time_ns = ComputeWakeTime(); wake_time_ns < wake_time_ns_) SetWakeTime(wake_time_ns);
 }
 
 void Process::Defer(io::Task task) {
@@ -50,21 +59,29 @@ void Process::Defer(io::Task task) {
 io::TimerId Process::RunAt(int64_t deadline_ns, io::Task task) {
   const io::TimerId timer{deadline_ns, ++timer_count_};
   timers_.emplace(timer, std::move(task));
-  if (GetCurrent() != this) UpdateWakeTime();
+  if (GetCurrent() != this) SetWakeTime(ComputeWakeTime());
   return timer;
 }
 
-void Process::UpdateWakeTime() {
-  if (!posted_tasks_.empty()) {
-    wake_time_ns_ = std::min(wake_time_ns_, std::max(busy_until_ns_, scheduler_.now_ns_));
-    return;
-  }
-  wake_time_ns_ = io::kNoDeadline;
-  if (timers_.empty()) return;
+void Process::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  SetWakeTime(wake_time_ns_);
+}
+
+void Process::SetWakeTime(int64_t wake_time_ns) {
+  scheduler_.wake_queue_.erase({wake_time_ns_, index_});
+  wake_time_ns_ = wake_time_ns;
+  if (wake_time_ns != io::kNoDeadline && !is_paused_ && !has_crashed_)
+    scheduler_.wake_queue_.emplace(wake_time_ns, index_);
+}
+
+int64_t Process::ComputeWakeTime() const {
+  if (!posted_tasks_.empty()) return std::min(wake_time_ns_, std::max(busy_until_ns_, scheduler_.now_ns_));
+  if (timers_.empty()) return io::kNoDeadline;
   const int64_t elapsed_ns =
       std::max(timers_.begin()->first.deadline_ns, clock_offset_ns_) - clock_offset_ns_;
-  if (elapsed_ns > kMaxSimulatedNs) return;
-  wake_time_ns_ = std::max(busy_until_ns_, elapsed_ns * kMillion / (kMillion + options_.clock_drift_ppm) + 2);
+  if (elapsed_ns > kMaxSimulatedNs) return io::kNoDeadline;
+  return std::max(busy_until_ns_, elapsed_ns * kMillion / (kMillion + options_.clock_drift_ppm) + 2);
 }
 
 void Process::RunIteration() {
@@ -85,33 +102,32 @@ void Process::RunIteration() {
   SetCurrent(nullptr);
 
   busy_until_ns_ = scheduler_.now_ns_ + scheduler_.generator_.DrawUniform(1, kMaxIterationNs);
-  wake_time_ns_ = io::kNoDeadline;
-  UpdateWakeTime();
+  SetWakeTime(io::kNoDeadline);
+  SetWakeTime(ComputeWakeTime());
 }
 
 Process& Scheduler::StartProcess(std::string name, const ProcessOptions& options) {
   processes_.push_back(std::make_unique<Process>(*this, std::move(name), options));
-  return *live_processes_.emplace_back(processes_.back().get());
+  return *processes_.back();
 }
 
 void Scheduler::Crash(Process& process) {
   TUSKER_CHECK(io::EventLoop::GetCurrent() == nullptr);
   process.has_crashed_ = true;
-  std::erase(live_processes_, &process);
+  process.SetWakeTime(io::kNoDeadline);
 }
 
 bool Scheduler::RunNextIteration(int64_t deadline_ns) {
-  Process* next = nullptr;
-  int64_t wake_time_ns = deadline_ns;
-  for (Process* process : live_processes_) {
-    if (process->wake_time_ns_ >= wake_time_ns || process->is_paused_) continue;
-    next = process;
-    wake_time_ns = process->wake_time_ns_;
+  if (wake_queue_.empty() || wake_queue_.begin()->first >= deadline_ns) {
+    now_ns_ = std::max(now_ns_, deadline_ns);
+    return false;
   }
-  now_ns_ = std::max(now_ns_, wake_time_ns);
-  if (next == nullptr) return false;
-  RecordStep(now_ns_, next->clock_offset_ns_);
-  next->RunIteration();
+  Process& next = *processes_[wake_queue_.begin()->second];
+  now_ns_ = std::max(now_ns_, next.wake_time_ns_);
+  RecordStep(now_ns_, next.clock_offset_ns_);
+  if (measures_cpu_) next.cpu_ns_ -= GetThreadCpuNs();
+  next.RunIteration();
+  if (measures_cpu_) next.cpu_ns_ += GetThreadCpuNs();
   return true;
 }
 

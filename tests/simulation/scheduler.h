@@ -1,6 +1,7 @@
 // Simulated time, and the processes that run in it on one thread.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 #include <fmt/core.h>
 
@@ -16,6 +17,9 @@
 namespace tusker::simulation {
 
 class Scheduler;
+
+// The wake time and index of each process that has work, and is neither paused nor crashed.
+using WakeQueue = absl::btree_set<std::pair<int64_t, size_t>>;
 
 struct ProcessOptions {
   int64_t clock_drift_ppm = 0;
@@ -38,19 +42,23 @@ class Process final : public io::EventLoop, public io::Clock {
 
   const std::string& GetName() const { return name_; }
   // The clock of a paused process keeps counting.
-  void SetPaused(bool is_paused) { is_paused_ = is_paused; }
+  void SetPaused(bool is_paused);
   bool IsPaused() const { return is_paused_; }
   bool HasCrashed() const { return has_crashed_; }
+  // Real CPU time. See Scheduler::StartMeasuringCpu.
+  int64_t GetCpuNs() const { return cpu_ns_; }
   void ShiftWallClock(int64_t shift_us) { wall_offset_us_ += shift_us; }
 
  private:
   friend class Scheduler;
 
   int64_t ConvertToLocalNs(int64_t global_ns) const;
-  void UpdateWakeTime();
+  void SetWakeTime(int64_t wake_time_ns);
+  int64_t ComputeWakeTime() const;
   void RunIteration();
 
   Scheduler& scheduler_;
+  const size_t index_;
   const std::string name_;
   const ProcessOptions options_;
   const int64_t clock_offset_ns_;
@@ -62,6 +70,7 @@ class Process final : public io::EventLoop, public io::Clock {
   uint64_t timer_count_ = 0;
   int64_t busy_until_ns_ = 0;
   int64_t wake_time_ns_ = io::kNoDeadline;
+  int64_t cpu_ns_ = 0;
   bool is_paused_ = false;
   bool has_crashed_ = false;
 };
@@ -77,6 +86,9 @@ class Scheduler {
   Process& StartProcess(std::string name, const ProcessOptions& options = {});
   // The process never runs again. Nothing in it is unwound or destroyed.
   void Crash(Process& process);
+  const std::vector<std::unique_ptr<Process>>& GetProcesses() const { return processes_; }
+  // Costs two system calls for each iteration of a loop.
+  void StartMeasuringCpu() { measures_cpu_ = true; }
 
   // Evaluates `is_done` after every iteration of any loop. Returns false after `timeout_ns`.
   bool RunUntil(absl::FunctionRef<bool()> is_done, int64_t timeout_ns);
@@ -92,7 +104,8 @@ class Scheduler {
   Generator generator_;
   int64_t now_ns_ = 0;
   std::vector<std::unique_ptr<Process>> processes_;
-  std::vector<Process*> live_processes_;
+  WakeQueue wake_queue_;
+  bool measures_cpu_ = false;
 };
 
 }  // namespace tusker::simulation
