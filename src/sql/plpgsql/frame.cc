@@ -27,6 +27,7 @@ void Frame::Initialize(Slot slot) {
   const Variable& variable = program_.variables[slot];
   states_[slot].fields = variable.fields;
   states_[slot].value.Assign(Value::Null(), arena_);
+  states_[slot].is_expanded = states_[slot].is_value_stale = false;
   if (variable.initializer != nullptr) Assign({slot}, Evaluate(*variable.initializer));
 }
 
@@ -37,6 +38,16 @@ void Frame::Store(Slot slot, Value value) {
                program_.variables[slot].name);
   }
   states_[slot].value.Assign(value, arena_);
+  states_[slot].is_expanded = states_[slot].is_value_stale = false;
+}
+
+Value Frame::GetFlatValue(Slot slot) {
+  VariableState& state = states_[slot];
+  if (state.is_value_stale) {
+    state.value.Assign(state.expanded->Flatten(scratch_), arena_);
+    state.is_value_stale = false;
+  }
+  return state.value.Get();
 }
 
 RowShape Frame::InternShape(RowShape fields) {
@@ -81,6 +92,79 @@ void Frame::AssignRecord(Slot slot, const Row& row, bool is_next_row) {
   states_[slot].fields = fields;
 }
 
+Frame::Subscripts Frame::EvaluateSubscripts(const Target& target) {
+  Subscripts subscripts;
+  for (const Fragment* expression : target.subscripts) {
+    const Value subscript = EvaluateAs(*expression, oid::kInt4);
+    if (subscript.IsNull())
+      ThrowError(sqlstate::kNullValueNotAllowed, "array subscript in assignment must not be null");
+    subscripts.push_back(subscript.GetInteger());
+  }
+  if (subscripts.size() > kMaxArrayDimensions)
+    ThrowError(sqlstate::kProgramLimitExceeded, "an array can have at most {} dimensions",
+               kMaxArrayDimensions);
+  return subscripts;
+}
+
+// Whether `target` is a variable, or an element of one, whose declared type is current and is not record.
+bool Frame::IsPlainVariable(const Target& target) const {
+  const Variable& variable = program_.variables[target.slot];
+  return target.field.empty() && variable.type.oid != oid::kRecord && !variable.is_dynamic &&
+         !table_types_.HasChanges();
+}
+
+bool Frame::TrySetExpandedElement(Slot slot, std::span<const int64_t> subscripts, Value element) {
+  VariableState& state = states_[slot];
+  if (state.GetArray().IsNull()) return false;
+  const ArrayView array(state.GetArray());
+  if (!ExpandedArray::CanSetElement(array, subscripts)) return false;
+  if (!state.is_expanded) {
+    if (state.expanded == nullptr) state.expanded = arena_.New<ExpandedArray>(arena_);
+    state.expanded->Load(array);
+    state.is_expanded = true;
+  }
+  state.expanded->SetElement(subscripts, element);
+  state.is_value_stale = true;
+  return true;
+}
+
+// Requires IsPlainVariable(target) and an array type.
+void Frame::AssignElement(const Target& target, TypedValue source) {
+  const Type array_type = states_[target.slot].type;
+  const Type element_type{GetElementType(array_type.oid), array_type.typmod};
+  const Subscripts subscripts = EvaluateSubscripts(target);
+  const TypeSource* type_source = program_.variables[target.slot].source;
+  const Value element =
+      ConvertForColumn(target.slot, {type_source != nullptr ? type_source->column_name : "", element_type},
+                       source, /*is_element=*/true);
+  if (TrySetExpandedElement(target.slot, subscripts, element)) return;
+  Store(target.slot,
+        SetArrayElement(element_type.oid, GetFlatValue(target.slot), subscripts, element, scratch_));
+}
+
+// Evaluates nothing if it returns false.
+bool Frame::TryAppendElement(const Fragment& expression) {
+  const VariableState& state = states_[expression.appended_slot];
+  if (state.GetArray().IsNull()) return false;
+  const ArrayView array(state.GetArray());
+  if (array.GetDimensions().size() != 1) return false;
+  const int64_t subscripts[] = {int64_t{array.GetDimensions()[0].lower_bound} +
+                                array.GetDimensions()[0].length};
+  if (!ExpandedArray::CanSetElement(array, subscripts)) return false;
+  const Oid element_type = GetElementType(state.type.oid);
+  const TypedValue element{EvaluateCompiled(expression, *expression.appended_element), element_type};
+  return TrySetExpandedElement(
+      expression.appended_slot, subscripts,
+      ConvertValue(element, {element_type, state.type.typmod}, functions_, scratch_));
+}
+
+void Frame::AssignExpression(const Target& target, const Fragment& expression) {
+  if (expression.appended_slot == target.slot && target.subscripts.empty() && IsPlainVariable(target) &&
+      CanUseCompiled(expression) && TryAppendElement(expression))
+    return;
+  Assign(target, Evaluate(expression));
+}
+
 // `current` is the variable or field that `target` names. Returns its new value.
 Value Frame::ConvertForTarget(const Target& target, TypedValue current, TypedValue source) {
   const TypeSource* type_source = program_.variables[target.slot].source;
@@ -93,16 +177,7 @@ Value Frame::ConvertForTarget(const Target& target, TypedValue current, TypedVal
     ThrowError(sqlstate::kDatatypeMismatch, "cannot subscript type {}",
                FormatTypeName(current.type, &functions_));
   }
-  absl::InlinedVector<int64_t, kMaxArrayDimensions> subscripts;
-  for (const Fragment* expression : target.subscripts) {
-    const Value subscript = EvaluateAs(*expression, oid::kInt4);
-    if (subscript.IsNull())
-      ThrowError(sqlstate::kNullValueNotAllowed, "array subscript in assignment must not be null");
-    subscripts.push_back(subscript.GetInteger());
-  }
-  if (subscripts.size() > kMaxArrayDimensions)
-    ThrowError(sqlstate::kProgramLimitExceeded, "an array can have at most {} dimensions",
-               kMaxArrayDimensions);
+  const Subscripts subscripts = EvaluateSubscripts(target);
   const RowField element{column_name, {element_type, current.type.typmod}};
   return SetArrayElement(element_type, current.value, subscripts,
                          ConvertForColumn(target.slot, element, source, /*is_element=*/true), scratch_);
@@ -112,6 +187,13 @@ void Frame::Assign(const Target& target, TypedValue source) {
   const Variable& variable = program_.variables[target.slot];
   VariableState& state = states_[target.slot];
   if (variable.source != nullptr && table_types_.DetectChanges()) UpdateFieldsIfNull(target.slot);
+  if (IsPlainVariable(target)) {
+    if (target.subscripts.empty())
+      return Store(target.slot, source.type == state.type
+                                    ? source.value
+                                    : ConvertValue(source, state.type, functions_, scratch_));
+    if (IsArrayType(state.type.oid)) return AssignElement(target, source);
+  }
   if (!target.field.empty()) {
     if (state.fields.empty())
       ThrowError(sqlstate::kObjectNotInPrerequisiteState, "record \"{}\" is not assigned yet", variable.name);
@@ -178,17 +260,33 @@ void Frame::AssignRow(std::span<const Target> targets, const Row& row, bool is_n
 
 std::span<Value> Frame::GatherValues(const Fragment& fragment) {
   const std::span<Value> values = scratch_.NewArray<Value>(fragment.slots.size());
-  for (size_t index = 0; index < values.size(); ++index)
-    values[index] = states_[fragment.slots[index]].value.Get();
+  for (size_t index = 0; index < values.size(); ++index) values[index] = GetFlatValue(fragment.slots[index]);
   return values;
 }
 
+bool Frame::CanUseCompiled(const Fragment& expression) const {
+  return expression.compiled != nullptr && !table_types_.HasChanges() &&
+         functions_.GetCatalogTransaction().GetVersion() == program_.catalog_version &&
+         functions_.GetSearchPathSetting() == program_.search_path_setting;
+}
+
+// `expression` is the `compiled` or the `appended_element` of `fragment`.
+Value Frame::EvaluateCompiled(const Fragment& fragment, const CompiledExpression& expression) {
+  for (const Slot slot : fragment.whole_array_slots) GetFlatValue(slot);
+  const std::span<Value> values = scratch_.NewArray<Value>(fragment.slots.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    const VariableState& variable = states_[fragment.slots[index]];
+    values[index] = variable.is_value_stale ? variable.expanded->GetReference() : variable.value.Get();
+  }
+  EvaluationState state{functions_, &scratch_, nullptr, values.data()};
+  return expression.Evaluate(state);
+}
+
 TypedValue Frame::Evaluate(const Fragment& expression) {
-  if (expression.compiled != nullptr && !table_types_.HasChanges() &&
-      functions_.GetCatalogTransaction().GetVersion() == program_.catalog_version &&
-      functions_.GetSearchPathSetting() == program_.search_path_setting) {
-    EvaluationState state{functions_, &scratch_, nullptr, GatherValues(expression).data()};
-    return {expression.compiled->Evaluate(state), expression.compiled_type, expression.compiled_fields};
+  if (CanUseCompiled(expression)) {
+    if (expression.appended_slot != kNoSlot) GetFlatValue(expression.appended_slot);
+    return {EvaluateCompiled(expression, *expression.compiled), expression.compiled_type,
+            expression.compiled_fields};
   }
   FirstRowSink sink(scratch_, 2);
   Execute({&expression}, sink);

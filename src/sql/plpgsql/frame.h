@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "sql/functions/owned_value.h"
+#include "sql/plpgsql/expanded_array.h"
 #include "sql/plpgsql/program.h"
 #include "sql/plpgsql/row_sinks.h"
 #include "sql/plpgsql/table_types.h"
@@ -18,12 +19,13 @@ class Frame {
   memory::Arena& GetScratchArena() const { return scratch_; }
   FunctionContext& GetFunctions() const { return functions_; }
 
-  TypedValue GetVariable(Slot slot) const { return {states_[slot].value.Get(), states_[slot].type}; }
+  TypedValue GetVariable(Slot slot) { return {GetFlatValue(slot), states_[slot].type}; }
   RowShape GetFields(Slot slot) const { return states_[slot].fields; }
   void SetFound(bool is_found) { states_[kFoundSlot].value.Assign(Value::FromBool(is_found), arena_); }
   // At the start of the variable's block.
   void Initialize(Slot slot);
   void Assign(const Target& target, TypedValue source);
+  void AssignExpression(const Target& target, const Fragment& expression);
   // A single record takes the whole row. Targets past the row's end become NULL. With `is_next_row`, the
   // targets have already been assigned a row of the same query result.
   void AssignRow(std::span<const Target> targets, const Row& row, bool is_next_row = false);
@@ -40,10 +42,25 @@ class Frame {
   struct VariableState {
     OwnedValue value;
     Type type;
-    RowShape fields;                   // A record that is not NULL has exactly these.
-    size_t assigned_column_count = 0;  // See TableTypes::ExtendToCurrentFields.
-  };
+    RowShape fields;                    // A record that is not NULL has exactly these.
+    size_t assigned_column_count = 0;   // See TableTypes::ExtendToCurrentFields.
+    ExpandedArray* expanded = nullptr;  // Created by the first assignment to an element.
+    bool is_expanded = false;           // `expanded` has the current value.
+    bool is_value_stale = false;        // Only `expanded` has it.
 
+    // For ArrayView only.
+    Value GetArray() const { return is_expanded ? expanded->GetReference() : value.Get(); }
+  };
+  using Subscripts = absl::InlinedVector<int64_t, kMaxArrayDimensions>;
+
+  Value GetFlatValue(Slot slot);
+  bool CanUseCompiled(const Fragment& expression) const;
+  bool IsPlainVariable(const Target& target) const;
+  Subscripts EvaluateSubscripts(const Target& target);
+  void AssignElement(const Target& target, TypedValue source);
+  bool TrySetExpandedElement(Slot slot, std::span<const int64_t> subscripts, Value element);
+  bool TryAppendElement(const Fragment& expression);
+  Value EvaluateCompiled(const Fragment& fragment, const CompiledExpression& expression);
   StatementResult ExecuteDynamic(const Query& query, RowSink& sink);
   StatementResult ExecuteRequest(const StatementRequest& request, RowSink& sink);
   void PrepareRowVariables(const Fragment& fragment);

@@ -129,7 +129,7 @@ class Interpreter {
       case Kind::kBlock:
         return RunBlock(statement);
       case Kind::kAssign:
-        frame_.Assign(statement.targets[0], frame_.Evaluate(*statement.expressions[0]));
+        frame_.AssignExpression(statement.targets[0], *statement.expressions[0]);
         break;
       case Kind::kIf:
       case Kind::kCase:

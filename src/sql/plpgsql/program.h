@@ -27,6 +27,12 @@ struct Fragment {
   const CompiledExpression* compiled = nullptr;
   Type compiled_type;
   RowShape compiled_fields;  // If the type is record and they are known.
+  // The array variables that `compiled` uses other than by reading their elements or dimensions, or
+  // as `appended_slot`.
+  std::span<const Slot> whole_array_slots;
+  // Set if `compiled` appends `appended_element` to the array variable in `appended_slot`.
+  Slot appended_slot = kNoSlot;
+  const CompiledExpression* appended_element = nullptr;
 };
 
 using FragmentList = std::span<const Fragment* const>;

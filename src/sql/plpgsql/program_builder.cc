@@ -22,6 +22,25 @@ bool IsSingleExpression(const ast::Query& query) {
          query.limit == nullptr && query.offset == nullptr;
 }
 
+// Whether `node` reads an array argument only through ArrayView, and never returns it. Requires that a
+// function is built in.
+bool AcceptsArrayReference(const BoundExpression& node) {
+  constexpr std::string_view kFunctionNames[] = {"array_length", "array_lower", "array_upper", "array_ndims",
+                                                 "cardinality"};
+  return node.kind == ExpressionKind::kSubscript ||
+         (node.kind == ExpressionKind::kFunction &&
+          std::ranges::count(kFunctionNames, node.function->name) != 0);
+}
+
+// Whether `node` is array_append(variable, element) or variable || element.
+bool IsAppendToVariable(const BoundExpression& node) {
+  return node.kind == ExpressionKind::kFunction &&
+         (node.function->name == "array_append" || node.function->name == "||") &&
+         IsArrayType(node.type.oid) && node.arguments[0]->kind == ExpressionKind::kParameter &&
+         node.arguments[0]->type.oid == node.type.oid &&
+         node.arguments[1]->type.oid == GetElementType(node.type.oid);
+}
+
 }  // namespace
 
 ProgramBuilder::ProgramBuilder(std::string_view routine_name, const BindContext& context,
@@ -202,6 +221,29 @@ void ProgramBuilder::CompileIfSimple(const ast::Query& query, Fragment& fragment
   fragment.compiled = CompileExpression(*bound, arena_);
   fragment.compiled_type = bound->type;
   fragment.compiled_fields = expressions_.result_fields;
+  AnalyzeArrayUses(*bound, fragment);
+}
+
+void ProgramBuilder::AnalyzeArrayUses(const BoundExpression& expression, Fragment& fragment) {
+  std::vector<Slot> whole_slots;
+  const auto add_whole_use = [&](const BoundExpression& node) {
+    if (node.kind == ExpressionKind::kParameter &&
+        IsArrayType(variables_[fragment.slots[node.index]].type.oid))
+      whole_slots.push_back(fragment.slots[node.index]);
+  };
+  const BoundExpression* root = &expression;
+  if (IsAppendToVariable(expression)) {
+    root = expression.arguments[1];
+    fragment.appended_slot = fragment.slots[expression.arguments[0]->index];
+    fragment.appended_element = CompileExpression(*root, arena_);
+  }
+  add_whole_use(*root);
+  ContainsExpression(*root, [&](const BoundExpression& node) {
+    for (const BoundExpression* argument : node.arguments.subspan(AcceptsArrayReference(node) ? 1 : 0))
+      add_whole_use(*argument);
+    return false;
+  });
+  fragment.whole_array_slots = CopyArray(whole_slots);
 }
 
 }  // namespace tusker::sql::plpgsql

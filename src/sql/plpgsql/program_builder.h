@@ -66,6 +66,7 @@ class ProgramBuilder {
   Fragment* MakeFragment(std::string_view text);
   const ast::Statement& ParseFragment(const Fragment& fragment);
   void CompileIfSimple(const ast::Query& query, Fragment& fragment);
+  void AnalyzeArrayUses(const BoundExpression& expression, Fragment& fragment);
 
   const BindContext& context_;
   memory::Arena& arena_;

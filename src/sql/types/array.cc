@@ -14,14 +14,24 @@ namespace {
 // The element type, the dimension count, the dimensions, the end offset of each element, and the elements.
 constexpr size_t kHeaderBytes = 5;
 constexpr uint32_t kNullFlag = uint32_t{1} << 31;
-constexpr int64_t kMaxElementCount = kMaxValueBytes / sizeof(Value);
+// In the dimension count of an array reference, which has a pointer after its dimensions. Never stored.
+constexpr uint8_t kReferenceFlag = 0x80;
 
 [[noreturn]] void ThrowArrayTooLarge() {
   ThrowError(sqlstate::kProgramLimitExceeded, "array size exceeds the maximum allowed ({})",
-             kMaxElementCount);
+             kMaxArrayElementCount);
 }
 
-// Empty if a subscript is out of bounds.
+// Returns the end of the dimensions.
+char* WriteHeader(char* bytes, Oid element_type, std::span<const ArrayDimension> dimensions, uint8_t flags) {
+  Store<Oid>(bytes, element_type);
+  bytes[sizeof(Oid)] = static_cast<char>(dimensions.size() | flags);
+  return std::copy_n(reinterpret_cast<const char*>(dimensions.data()), dimensions.size_bytes(),
+                     bytes + kHeaderBytes);
+}
+
+}  // namespace
+
 std::optional<size_t> FindElementIndex(const ArrayView& array, std::span<const int64_t> subscripts) {
   if (subscripts.size() != array.GetDimensions().size() || subscripts.empty()) return {};
   size_t element_index = 0;
@@ -33,21 +43,31 @@ std::optional<size_t> FindElementIndex(const ArrayView& array, std::span<const i
   return element_index;
 }
 
-}  // namespace
-
 ArrayView::ArrayView(Value array) {
   const char* bytes = array.GetBytes().data();
   element_type_ = Load<Oid>(bytes);
   representation_ = GetRepresentation(element_type_);
-  dimension_count_ = static_cast<uint8_t>(bytes[sizeof(Oid)]);
+  dimension_count_ = static_cast<uint8_t>(bytes[sizeof(Oid)]) & ~kReferenceFlag;
   std::memcpy(dimensions_, bytes + kHeaderBytes, dimension_count_ * sizeof(ArrayDimension));
   element_count_ = dimension_count_ == 0 ? 0 : 1;
   for (const ArrayDimension& dimension : GetDimensions()) element_count_ *= dimension.length;
   offsets_ = bytes + kHeaderBytes + dimension_count_ * sizeof(ArrayDimension);
-  data_ = offsets_ + element_count_ * sizeof(uint32_t);
+  if ((bytes[sizeof(Oid)] & kReferenceFlag) != 0) {
+    referenced_elements_ = reinterpret_cast<const Value*>(Load<uintptr_t>(offsets_));
+  } else {
+    data_ = offsets_ + element_count_ * sizeof(uint32_t);
+  }
+}
+
+Value MakeArrayReference(Oid element_type, const Value* elements, std::span<const ArrayDimension> dimensions,
+                         ArrayReferenceBuffer& buffer) {
+  char* const end = WriteHeader(buffer.bytes, element_type, dimensions, kReferenceFlag);
+  Store<uintptr_t>(end, reinterpret_cast<uintptr_t>(elements));
+  return Value::FromBytes({buffer.bytes, end + sizeof(uintptr_t)});
 }
 
 Value ArrayView::GetElement(size_t index) const {
+  if (referenced_elements_ != nullptr) return referenced_elements_[index];
   const auto end = Load<uint32_t>(offsets_ + index * sizeof(uint32_t));
   if ((end & kNullFlag) != 0) return Value::Null();
   const uint32_t start =
@@ -83,10 +103,7 @@ Value MakeArray(Oid element_type, std::span<const Value> elements, std::span<con
   }
   CheckValueSize(size);
   char* const bytes = arena.Allocate(size);
-  Store<Oid>(bytes, element_type);
-  bytes[sizeof(Oid)] = static_cast<char>(dimensions.size());
-  char* offsets = std::copy_n(reinterpret_cast<const char*>(dimensions.data()), dimensions.size_bytes(),
-                              bytes + kHeaderBytes);
+  char* offsets = WriteHeader(bytes, element_type, dimensions, /*flags=*/0);
   char* const data = offsets + elements.size() * sizeof(uint32_t);
   char* end = data;
   for (const Value element : elements) {
@@ -116,7 +133,7 @@ Value MakeNestedArray(Oid element_type, std::span<const Value> arrays, memory::A
   const ArrayView first(arrays[0].IsNull() ? empty : arrays[0]);
   std::vector<ArrayDimension> dimensions{{static_cast<int32_t>(arrays.size()), 1}};
   dimensions.insert(dimensions.end(), first.GetDimensions().begin(), first.GetDimensions().end());
-  if (arrays.size() * first.GetElementCount() > kMaxElementCount) ThrowArrayTooLarge();
+  if (arrays.size() * first.GetElementCount() > kMaxArrayElementCount) ThrowArrayTooLarge();
   const std::span<Value> elements = arena.NewArray<Value>(arrays.size() * first.GetElementCount());
   size_t count = 0;
   for (const Value value : arrays) {
@@ -186,7 +203,7 @@ Value SetArrayElement(Oid element_type, Value array, std::span<const int64_t> su
   const auto [old_length, old_lower] = view.GetDimensions()[0];
   const int64_t lower = std::min<int64_t>(old_lower, subscripts[0]);
   const int64_t length = std::max<int64_t>(old_lower + old_length - 1, subscripts[0]) - lower + 1;
-  if (length > kMaxElementCount) ThrowArrayTooLarge();
+  if (length > kMaxArrayElementCount) ThrowArrayTooLarge();
   const std::span<Value> elements = arena.NewArray<Value>(length);
   for (int32_t index = 0; index < old_length; ++index)
     elements[old_lower - lower + index] = view.GetElement(index);

@@ -15,6 +15,7 @@
 namespace tusker::sql {
 
 inline constexpr int kMaxArrayDimensions = 6;
+inline constexpr int64_t kMaxArrayElementCount = kMaxValueBytes / sizeof(Value);
 
 struct ArrayDimension {
   int32_t length;
@@ -42,9 +43,21 @@ class ArrayView {
   size_t dimension_count_;
   size_t element_count_;
   ArrayDimension dimensions_[kMaxArrayDimensions];
-  const char* offsets_;
-  const char* data_;
+  const char* offsets_ = nullptr;
+  const char* data_ = nullptr;
+  const Value* referenced_elements_ = nullptr;  // Replaces offsets_ and data_ in an array reference.
 };
+
+struct ArrayReferenceBuffer {
+  char bytes[sizeof(Oid) + 1 + kMaxArrayDimensions * sizeof(ArrayDimension) + sizeof(uintptr_t)];
+};
+// An array that points to `elements`, which are not empty. Only ArrayView may read it: unlike other values,
+// it must never be copied, stored or returned.
+Value MakeArrayReference(Oid element_type, const Value* elements, std::span<const ArrayDimension> dimensions,
+                         ArrayReferenceBuffer& buffer);
+
+// In row-major order. Empty if a subscript is out of bounds.
+std::optional<size_t> FindElementIndex(const ArrayView& array, std::span<const int64_t> subscripts);
 
 // One dimension that starts at 1. Copies the elements.
 Value MakeArray(Oid element_type, std::span<const Value> elements, memory::Arena& arena);
