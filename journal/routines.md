@@ -34,3 +34,18 @@ Instructions in process, from cachegrind: the difference between 22,000 and 2,00
 | A function that loops over 10 point queries | 69,221 |
 | An `UPDATE` of one row, with its commit | 24,969 |
 | A function with only that `UPDATE` | 28,526 |
+
+## Array variables
+
+`a[i] := x` rebuilt the array, so filling one was quadratic. Now the first such assignment or append expands the variable into a vector of values.
+Subscripts and dimension functions in compiled expressions read that vector, and any other use flattens it once. Editing the flat form was rejected
+without a measurement: its offsets precede the data and its integers vary in width, so each assignment would still move a linear number of bytes.
+The cost is 16 bytes an element, 32 more in an array with external bytes, and up to four times that after growth in the arena.
+
+CPU time of `sql_shell` in ms, of which about 12 are its start, in three alternating runs on an overloaded machine:
+
+| Loop | Before | After | After, 1,000,000 times |
+| --- | --- | --- | --- |
+| `a[i] := i`, 10,000 times | 789, 787, 785 | 15.6, 14.5, 16.2 | 317, 202, 264 |
+| `a := array_append(a, i::text)`, 10,000 times | 786, 734, 824 | 17.1, 14.4, 17.2 | 302, 394, 296 |
+| `s := s + i % 7`, 2,000,000 times, which only gained a direct path for scalar assignment | 304, 277, 321 | 229, 233, 167 | |
