@@ -40,7 +40,10 @@ Instructions in process, from cachegrind: the difference between 22,000 and 2,00
 `a[i] := x` rebuilt the array, so filling one was quadratic. Now the first such assignment or append expands the variable into a vector of values.
 Subscripts and dimension functions in compiled expressions read that vector, and any other use flattens it once. Editing the flat form was rejected
 without a measurement: its offsets precede the data and its integers vary in width, so each assignment would still move a linear number of bytes.
-The cost is 16 bytes an element, 32 more in an array with external bytes, and up to four times that after growth in the arena.
+The vector costs 16 bytes an element, and up to four times that after growth in the arena.
+
+At first each index kept its own buffer. Moving one element of 100 KB through 2,000 indexes then took 200 MB, where the flat form had needed 100 KB.
+Now assigned bytes go to one buffer of at least the array's size, and a full buffer is compacted by flattening and loading the array.
 
 CPU time of `sql_shell` in ms, of which about 12 are its start, in three alternating runs on an overloaded machine:
 

@@ -22,23 +22,33 @@ bool ExpandedArray::CanSetElement(const ArrayView& array, std::span<const int64_
   return index >= 0 && index < kMaxArrayElementCount && subscripts[0] < INT32_MAX;
 }
 
-void ExpandedArray::CopyElement(size_t index, Value element) {
-  if (element.GetExternalSize() != 0) {
-    ReserveItems(copies_, elements_.size(), arena_);
-    copies_[index].Assign(element, arena_);
-    element = copies_[index].Get();
+Value ExpandedArray::CopyElement(Value element, memory::Arena& scratch) {
+  const size_t size = element.GetExternalSize();
+  if (size == 0) return element;
+  if (size > assigned_bytes_.size() - assigned_byte_count_) {
+    // Frees the bytes of replaced elements. A buffer of the array's size amortizes the cost.
+    element = element.CopyTo(scratch);
+    const Value array = Flatten(scratch);
+    Load(array);
+    ReserveItems(assigned_bytes_, array.GetExternalSize() + size, arena_);
   }
-  elements_[index] = element;
+  char* const bytes = assigned_bytes_.data() + assigned_byte_count_;
+  std::ranges::copy(element.GetBytes(), bytes);
+  assigned_byte_count_ += size;
+  return element.WithAddress(bytes);
 }
 
-void ExpandedArray::Load(const ArrayView& array) {
-  ReserveItems(elements_, array.GetElementCount(), arena_);
-  for (size_t index = 0; index < array.GetElementCount(); ++index)
-    CopyElement(index, array.GetElement(index));
-  reference_ = MakeArrayReference(array.GetElementType(), elements_.data(), array.GetDimensions(), buffer_);
+void ExpandedArray::Load(Value array) {
+  ReserveItems(elements_, ArrayView(array).GetElementCount(), arena_);
+  loaded_array_.Assign(array, arena_);
+  const ArrayView view(loaded_array_.Get());
+  for (size_t index = 0; index < view.GetElementCount(); ++index) elements_[index] = view.GetElement(index);
+  assigned_byte_count_ = 0;
+  reference_ = MakeArrayReference(view.GetElementType(), elements_.data(), view.GetDimensions(), buffer_);
 }
 
-void ExpandedArray::SetElement(std::span<const int64_t> subscripts, Value element) {
+void ExpandedArray::SetElement(std::span<const int64_t> subscripts, Value element, memory::Arena& scratch) {
+  element = CopyElement(element, scratch);
   const ArrayView array(reference_);
   std::span<const ArrayDimension> dimensions = array.GetDimensions();
   ArrayDimension extended = dimensions[0];
@@ -50,7 +60,7 @@ void ExpandedArray::SetElement(std::span<const int64_t> subscripts, Value elemen
     ReserveItems(elements_, extended.length, arena_);
     std::fill(elements_.data() + array.GetElementCount(), elements_.data() + *index, Value::Null());
   }
-  CopyElement(*index, element);
+  elements_[*index] = element;
   reference_ = MakeArrayReference(array.GetElementType(), elements_.data(), dimensions, buffer_);
 }
 

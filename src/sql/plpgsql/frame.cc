@@ -116,14 +116,13 @@ bool Frame::IsPlainVariable(const Target& target) const {
 bool Frame::TrySetExpandedElement(Slot slot, std::span<const int64_t> subscripts, Value element) {
   VariableState& state = states_[slot];
   if (state.GetArray().IsNull()) return false;
-  const ArrayView array(state.GetArray());
-  if (!ExpandedArray::CanSetElement(array, subscripts)) return false;
+  if (!ExpandedArray::CanSetElement(ArrayView(state.GetArray()), subscripts)) return false;
   if (!state.is_expanded) {
     if (state.expanded == nullptr) state.expanded = arena_.New<ExpandedArray>(arena_);
-    state.expanded->Load(array);
+    state.expanded->Load(state.value.Get());
     state.is_expanded = true;
   }
-  state.expanded->SetElement(subscripts, element);
+  state.expanded->SetElement(subscripts, element, scratch_);
   state.is_value_stale = true;
   return true;
 }

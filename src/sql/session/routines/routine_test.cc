@@ -127,6 +127,19 @@ TEST_F(RoutineTest, AnOverloadCannotChangeAStoredCall) {
   EXPECT_EQ(Query("CREATE FUNCTION f(date) RETURNS text IMMUTABLE RETURN 'a'"), "CREATE FUNCTION");
 }
 
+TEST_F(RoutineTest, ReplacedArrayElementsReleaseTheirMemory) {
+  memory::Accountant& accountant = database_.GetEngine().GetAccountant();
+  accountant.SetMaxStallNs(0);
+  accountant.SetCap(64 * kMiB, 64 * kMiB);
+  EXPECT_EQ(Query(R"(
+    DO $$ DECLARE a text[] := ARRAY[repeat('x', 100000)];
+    BEGIN
+      FOR i IN 2..2000 LOOP a[i] := a[i - 1]; a[i - 1] := ''; END LOOP;
+      ASSERT array_to_string(a, '') = repeat('x', 100000);
+    END $$)"),
+            "DO");
+}
+
 TEST_F(RoutineTest, DeepNestingIsRefused) {
   std::string body;
   for (int depth = 0; depth < 300; ++depth) body = fmt::format("BEGIN {} END;", body);
