@@ -9,7 +9,6 @@ These commits are in the history, but their changes are not in the tree, because
 | Through 0c019dab | Replica reads, routing and up to 8 replicas | The simulator catches its 7 mutations. No history check or timing. |
 | Through 9d10b42f | Copy-on-write clones, and seedings that resume | Hardly tested. |
 | Through fe8cf580 | GIN indexes | A trigram index takes 277 MB against PostgreSQL's 17 MB, so the format needs work first. |
-| Through 62bf7e59 | Array assignment in constant time | 10,000 assignments take 15 ms instead of 785. |
 | 09eaf510, 991f4ce5, a42a4d1d | Leaves move cells to a sibling; reads align to sectors | Random-key rows take 485 MiB instead of 527. The last commit analyzes the collapse under overload. |
 | 45629281 | Merges speed up as reads for each miss rise | Commits stalled in its one run. |
 | 65723b4d | A shrink no longer starves misses of a spin lock | The slowest access fell from 16.1, 8.2 and 11.3 ms to 4.5, 0.2 and 1.6. |
