@@ -5,13 +5,9 @@ These commits are in the history, but their changes are not in the tree, because
 | Commits | Change | What is known |
 | --- | --- | --- |
 | 5b42a06a, e1664d67 | `db recover` keeps every slice readable | Two scenarios catch its mutations. A copy's promise is only in memory. Apart from this, seed 99 of `random_on_slices` fails at f20f41fc: two log members never catch up. |
-| 50f00f04 | A session ends with 57P02 instead of losing a saved `SET` | Not for a `SET` inside a routine. Its simulation was loosened after a failure. The routine workload forbids the new error. |
 | Through 0c019dab | Replica reads, routing and up to 8 replicas | The simulator catches its 7 mutations. No history check or timing. |
 | Through 9d10b42f | Copy-on-write clones, and seedings that resume | Hardly tested. |
 | Through fe8cf580 | GIN indexes | A trigram index takes 277 MB against PostgreSQL's 17 MB, so the format needs work first. |
-| 09eaf510, 991f4ce5, a42a4d1d | Leaves move cells to a sibling; reads align to sectors | Random-key rows take 485 MiB instead of 527. The last commit analyzes the collapse under overload. |
 | 45629281 | Merges speed up as reads for each miss rise | Commits stalled in its one run. |
-| 65723b4d | A shrink no longer starves misses of a spin lock | The slowest access fell from 16.1, 8.2 and 11.3 ms to 4.5, 0.2 and 1.6. |
-| 03746ef6 | The prewarmer's window follows read latency | No rate was measured. |
 | bab2e7bb | An estimator for large hot sets | It overshoots and oscillates, and 3 of its tests fail. |
 | 6685eb05, 9a775f2e, b98b62c6 | Encryption at rest and key rotation | Its own tests pass, but older simulator tests fail with it. |
