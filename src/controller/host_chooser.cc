@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "common/fault_injection.h"
 #include "common/status.h"
 #include "controller/placement.h"
 
@@ -45,21 +44,35 @@ bool HostChooser::IsAvoided(const std::string& host) const {
   return entry != avoidance_ends_ns_.end() && clock_.GetMonotonicNs() < entry->second;
 }
 
-std::map<std::string, HostChooser::HostLoad> HostChooser::SumLoads(control::DatabaseId excluded_id) const {
-  CountRarePath("controller.host_loads_summed");
-  std::map<std::string, HostLoad> loads;
-  for (const auto& [host, units] : pending_units_) loads[host].units = units;
-  for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state > DatabaseState::kReady || id == excluded_id) continue;
-    for (const std::string* host : {&record.host, &record.standby.host}) {
-      if (host->empty()) continue;
-      HostLoad& load = loads[*host];
-      load.units += std::max(record.assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
-      ++load.database_count;
-      if (record.assignment.min_units > 1 || !record.assignment.schedules.empty())
-        load.reserving_assignments.push_back(&record.assignment);
+void HostChooser::AddTerm(std::map<std::string, HostLoad>& loads, const DatabaseTerm& term, int sign) {
+  for (const std::string& host : term.hosts) {
+    HostLoad& load = loads[host];
+    load.units += int64_t{sign} * term.units;
+    load.database_count += sign;
+    if (term.reserving_id == 0) continue;
+    if (sign > 0) {
+      load.reserving_ids.insert(term.reserving_id);
+    } else {
+      load.reserving_ids.erase(term.reserving_id);
     }
   }
+}
+
+std::map<std::string, HostChooser::HostLoad> HostChooser::SumLoads(control::DatabaseId excluded_id) const {
+  const auto make_term = [&](const DatabaseRecord& record) {
+    if (record.state > DatabaseState::kReady) return DatabaseTerm();
+    const control::Assignment& assignment = record.assignment;
+    DatabaseTerm term{.units = std::max(assignment.min_units,
+                                        nodes_.GetComputeSummary(assignment.database_id).granted_units)};
+    if (assignment.min_units > 1 || !assignment.schedules.empty()) term.reserving_id = assignment.database_id;
+    if (!record.host.empty()) term.hosts.push_back(record.host);
+    if (!record.standby.host.empty()) term.hosts.push_back(record.standby.host);
+    return term;
+  };
+  sum_.Update(make_term, [&](const DatabaseTerm& term, int sign) { AddTerm(loads_, term, sign); });
+  std::map<std::string, HostLoad> loads = loads_;
+  if (const DatabaseTerm* excluded = sum_.FindTerm(excluded_id)) AddTerm(loads, *excluded, -1);
+  for (const auto& [host, units] : pending_units_) loads[host].units += units;
   return loads;
 }
 
@@ -72,7 +85,8 @@ absl::Status HostChooser::CheckSchedulesKeepRoom(const std::string& host,
                                                  const control::Assignment& assignment) const {
   if (assignment.min_units <= 1 && assignment.schedules.empty()) return absl::OkStatus();
   const HostLoad load = SumLoads(assignment.database_id)[host];
-  for (const control::Assignment* neighbor : load.reserving_assignments) {
+  for (const control::DatabaseId id : load.reserving_ids) {
+    const control::Assignment* const neighbor = &store_.FindDatabase(id)->assignment;
     if (control::GetScheduledUnits(*neighbor, clock_.GetWallTimeUs(), INT64_MAX) == 0) continue;
     const absl::Status status = CheckRoom(host, load, assignment);
     if (status.ok()) break;
@@ -82,10 +96,11 @@ absl::Status HostChooser::CheckSchedulesKeepRoom(const std::string& host,
   return absl::OkStatus();
 }
 
-absl::Status HostChooser::CheckRoom(const std::string& host, HostLoad load,
+absl::Status HostChooser::CheckRoom(const std::string& host, const HostLoad& load,
                                     const control::Assignment& assignment) const {
-  std::vector<const control::Assignment*>& assignments = load.reserving_assignments;
-  assignments.push_back(&assignment);
+  std::vector<const control::Assignment*> assignments = {&assignment};
+  for (const control::DatabaseId id : load.reserving_ids)
+    assignments.push_back(&store_.FindDatabase(id)->assignment);
   const NodeRecord* const node = store_.FindNode(host);
   const int budget_units = node != nullptr ? node->budget_units : 0;
   if (const int peak_units = GetPeakReservedUnits(assignments, clock_.GetWallTimeUs());
@@ -129,7 +144,7 @@ absl::StatusOr<std::string> HostChooser::ChooseHost(
   std::sort(ranks.begin(), ranks.end());
   for (const auto& [is_avoided, negated_version, utilization, name] : ranks) {
     if (is_avoided != std::get<bool>(ranks[0])) break;
-    if (CheckRoom(name, std::move(loads[name]), assignment).ok()) return name;
+    if (CheckRoom(name, loads[name], assignment).ok()) return name;
   }
   // Without room anywhere the database still runs, and shows its growth as delayed.
   return std::get<std::string>(ranks[0]);

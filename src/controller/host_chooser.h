@@ -2,15 +2,16 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "controller/incremental_sum.h"
 #include "controller/node_registry.h"
 
 namespace tusker::controller {
 
-// Chooses compute hosts. No function parks, and each makes at most one pass over the databases.
+// Chooses compute hosts. No function parks, and none visits the idle databases that have not changed.
 class HostChooser {
  public:
   HostChooser(io::Clock& clock, StateStore& store, NodeRegistry& nodes)
-      : clock_(clock), store_(store), nodes_(nodes) {}
+      : clock_(clock), store_(store), nodes_(nodes), sum_(store) {}
 
   // It is up, reachable and not draining.
   bool CanTakeDatabases(const NodeRecord& node) const;
@@ -40,15 +41,25 @@ class HostChooser {
   struct HostLoad {
     int64_t units = 0;
     int64_t database_count = 0;
-    std::vector<const control::Assignment*> reserving_assignments;
+    std::set<control::DatabaseId> reserving_ids;
   };
 
+  struct DatabaseTerm {
+    std::vector<std::string> hosts;
+    int units = 0;
+    control::DatabaseId reserving_id = 0;  // Zero if it has neither a minimum size nor a schedule.
+  };
+
+  static void AddTerm(std::map<std::string, HostLoad>& loads, const DatabaseTerm& term, int sign);
   std::map<std::string, HostLoad> SumLoads(control::DatabaseId excluded_id) const;
-  absl::Status CheckRoom(const std::string& host, HostLoad load, const control::Assignment& assignment) const;
+  absl::Status CheckRoom(const std::string& host, const HostLoad& load,
+                         const control::Assignment& assignment) const;
 
   io::Clock& clock_;
   StateStore& store_;
   NodeRegistry& nodes_;
+  mutable IncrementalSum<DatabaseTerm> sum_;
+  mutable std::map<std::string, HostLoad> loads_;
   std::map<std::string, int> pending_units_;
   std::map<std::string, int64_t> avoidance_ends_ns_;
 };

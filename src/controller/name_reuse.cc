@@ -84,7 +84,8 @@ absl::Status CheckFormerHolder(const StateStore& store, NodeRegistry& nodes, con
 absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes, const std::string& name,
                                     control::DatabaseId claimant_id) {
   std::vector<control::DatabaseId> ids;
-  for (const auto& [id, record] : store.GetDatabases()) {
+  for (const control::DatabaseId id : store.ListNameHolders(name)) {
+    const DatabaseRecord& record = *store.FindDatabase(id);
     if (id != claimant_id && (std::ranges::count(record.name_history, name, &NameInterval::name) > 0 ||
                               (record.needs_fencing && record.assignment.database_name == name)))
       ids.push_back(id);
@@ -107,7 +108,8 @@ absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes
 absl::Status CheckDroppedWritersHaveEnded(const StateStore& store, NodeRegistry& nodes,
                                           const std::string& name) {
   std::vector<DatabaseRecord> records;
-  for (const auto& [id, record] : store.GetDatabases()) {
+  for (const control::DatabaseId id : store.ListNameHolders(name)) {
+    const DatabaseRecord& record = *store.FindDatabase(id);
     if (record.assignment.database_name == name && AwaitsFencing(store, id)) records.push_back(record);
   }
   for (const DatabaseRecord& record : records)

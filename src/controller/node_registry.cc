@@ -77,12 +77,12 @@ void NodeRegistry::HandleLeadershipChange() {
   // An address from an earlier term may be the only one, if the compute's agent has stopped since.
   std::erase_if(computes_, [&](const auto& entry) {
     const DatabaseRecord* const record = store_.FindDatabase(entry.first);
+    store_.MarkChanged(entry.first);
     return record == nullptr || record->assignment.generation != entry.second.generation;
   });
   for (const control::ComputeSummary& summary : monitor_.TakeComputes()) {
     const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
-    if (record != nullptr && record->assignment.generation == summary.generation)
-      computes_[summary.database_id] = summary;
+    if (record != nullptr && record->assignment.generation == summary.generation) SetComputeSummary(summary);
   }
   environment_.loop.SpawnFiber([this, term = store_.GetTerm()] {
     do io::SleepFor(control::kHeartbeatTimeoutNs);
@@ -183,6 +183,11 @@ control::ComputeSummary NodeRegistry::GetComputeSummary(control::DatabaseId id) 
   return entry == computes_.end() ? control::ComputeSummary() : entry->second;
 }
 
+void NodeRegistry::SetComputeSummary(const control::ComputeSummary& summary) {
+  computes_[summary.database_id] = summary;
+  store_.MarkChanged(summary.database_id);
+}
+
 const control::Heartbeat& NodeRegistry::GetLastHeartbeat(const std::string& name) const {
   static const control::Heartbeat kEmpty;
   const auto entry = states_.find(name);
@@ -236,7 +241,7 @@ void NodeRegistry::RecordHeartbeat(const rpc::Channel& channel, const control::H
   for (const control::ComputeSummary& summary : heartbeat.changed_computes) {
     // A host that returns after a failover first reports the assignments that it has lost.
     const DatabaseRecord* const record = store_.FindDatabase(summary.database_id);
-    if (record != nullptr && &states_[record->host] == state) computes_[summary.database_id] = summary;
+    if (record != nullptr && &states_[record->host] == state) SetComputeSummary(summary);
   }
   for (const control::ComputeSummary& summary : heartbeat.linked_computes) RecordComputeAddress(summary);
 }
@@ -542,6 +547,7 @@ absl::Status NodeRegistry::PublishDatabase(control::DatabaseId id, const std::st
   for (const control::GatewayPeer& peer : route_update.gateways) send_update(peer.name, route_update);
   if (!is_served || record->host != previous_host) {
     computes_.erase(id);
+    store_.MarkChanged(id);
     send_update(previous_host, control::HostUpdate{.removed_database_ids = {id}});
   }
   PublishStandby(id);

@@ -133,6 +133,7 @@ class NodeRegistry {
   void SendStorageSpace() const;
   // For how long `gateway` has had no answer from the agent of `host`, which is up.
   int64_t GetGatewaySilenceNs(const NodeState& gateway, const NodeRecord& host) const;
+  void SetComputeSummary(const control::ComputeSummary& summary);
   NodeState* FindState(const rpc::Channel& channel);
   control::RouteUpdate MakeRouteUpdate(bool includes_all_routes) const;
   bool HasStorageNodes() const;

@@ -67,11 +67,11 @@ bool CanTakeCopies(const Candidate& node) {
   return node.is_up && !node.node.is_draining && HasFreeDisk(node, kLowFreePercent);
 }
 
-int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node) {
+int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node, int64_t copy_count) {
   const double disk_share =
       static_cast<double>(demand.GetMemberBytes()) /
       static_cast<double>(node.disk_total_bytes != 0 ? node.disk_total_bytes : 1024 * kGiB);
-  return kIdleCopyWeight + (demand.units - 1) * kUnitWeight +
+  return copy_count * kIdleCopyWeight + (demand.units - copy_count) * kUnitWeight +
          static_cast<int64_t>(disk_share * kFullNodeWeight);
 }
 

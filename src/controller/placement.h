@@ -34,8 +34,8 @@ inline constexpr int64_t kIdleCopyWeight = 1000;
 // True if the node is up, is not draining, and has free disk.
 bool CanTakeCopies(const Candidate& node);
 
-// How much of the node a copy of the volume takes.
-int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node);
+// How much of the node a copy of the volume takes, or `copy_count` copies whose demands add up to `demand`.
+int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node, int64_t copy_count = 1);
 // Adds a copy's weight and bytes to the node, or removes them if `count` is -1.
 void AddCopies(Candidate& node, const VolumeDemand& demand, int count);
 

@@ -42,6 +42,7 @@ absl::Status StateStore::LoadRecords() {
   TUSKER_ASSIGN_OR_RETURN(const auto database_entries, etcd_.ReadPrefix(kDatabasePrefix));
   TUSKER_ASSIGN_OR_RETURN(const auto node_entries, etcd_.ReadPrefix(kNodePrefix));
   TUSKER_ASSIGN_OR_RETURN(const auto tombstone_entries, etcd_.ReadPrefix(kTombstonePrefix));
+  for (const auto& [id, record] : databases_) UnindexDatabase(record);
   databases_.clear();
   tombstones_.clear();
   tentative_changes_.clear();
@@ -166,8 +167,31 @@ void StateStore::CacheDatabase(DatabaseRecord record) {
   if (const DatabaseRecord* old = FindDatabase(id); old != nullptr && old->state == DatabaseState::kReady)
     live_database_ids_.erase(old->assignment.database_name);
   if (record.state == DatabaseState::kReady) live_database_ids_[record.assignment.database_name] = id;
+  if (const DatabaseRecord* old = FindDatabase(id)) UnindexDatabase(*old);
+  name_holders_.emplace(record.assignment.database_name, id);
+  for (const NameInterval& interval : record.name_history) name_holders_.emplace(interval.name, id);
+  MarkChanged(id);
   databases_[id] = std::move(record);
   tentative_changes_.erase(id);
+}
+
+void StateStore::UnindexDatabase(const DatabaseRecord& record) {
+  const control::DatabaseId id = record.assignment.database_id;
+  name_holders_.erase({record.assignment.database_name, id});
+  for (const NameInterval& interval : record.name_history) name_holders_.erase({interval.name, id});
+  MarkChanged(id);
+}
+
+std::vector<control::DatabaseId> StateStore::ListNameHolders(const std::string& name) const {
+  std::vector<control::DatabaseId> ids;
+  for (auto entry = name_holders_.lower_bound({name, 0});
+       entry != name_holders_.end() && entry->first == name; ++entry)
+    ids.push_back(entry->second);
+  return ids;
+}
+
+void StateStore::MarkChanged(control::DatabaseId id) {
+  for (std::set<control::DatabaseId>* changed_ids : change_watchers_) changed_ids->insert(id);
 }
 
 absl::Status StateStore::CheckNodesExist(const DatabaseRecord& record) const {
@@ -230,6 +254,7 @@ absl::Status StateStore::DeleteDatabase(control::DatabaseId id) {
   tombstone.verifier = {};
   TUSKER_RETURN_IF_ERROR(
       Write({{GetDatabaseKey(id), std::nullopt}, {GetTombstoneKey(id), control::EncodeState(tombstone)}}));
+  if (const DatabaseRecord* record = FindDatabase(id)) UnindexDatabase(*record);
   databases_.erase(id);
   audited_ids_.erase(id);
   tombstones_[id] = std::move(tombstone);

@@ -34,6 +34,12 @@ class StateStore {
   // The database of this name that is ready, or null.
   const DatabaseRecord* FindLiveDatabase(const std::string& name) const;
   const NodeRecord* FindNode(const std::string& name) const;
+  // The databases in any state that have this name, or have it in their history.
+  std::vector<control::DatabaseId> ListNameHolders(const std::string& name) const;
+
+  // Inserts into `changed_ids` each database whose record or granted units change from now on.
+  void WatchChanges(std::set<control::DatabaseId>& changed_ids) { change_watchers_.push_back(&changed_ids); }
+  void MarkChanged(control::DatabaseId id);
 
   // Whether this leader knows that the record is not that of an old backup. Until then it confirms no
   // generation, and neither moves nor purges the database by itself.
@@ -79,6 +85,8 @@ class StateStore {
   absl::StatusOr<int64_t> GetReceiptLease();
   absl::Status CheckNodesExist(const DatabaseRecord& record) const;
   void CacheDatabase(DatabaseRecord record);
+  // Call it before `record` is replaced or erased.
+  void UnindexDatabase(const DatabaseRecord& record);
 
   EtcdClient& etcd_;
   Election& election_;
@@ -92,6 +100,8 @@ class StateStore {
   std::multiset<const DatabaseRecord*> pending_records_;
   std::multiset<std::string> removing_node_names_;
   std::map<std::string, control::DatabaseId> live_database_ids_;
+  std::set<std::pair<std::string, control::DatabaseId>> name_holders_;
+  std::vector<std::set<control::DatabaseId>*> change_watchers_;
   std::set<control::DatabaseId> audited_ids_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<std::string, int64_t> key_revisions_;

@@ -1,7 +1,5 @@
 #include "controller/storage_loads.h"
 
-#include <absl/container/flat_hash_map.h>
-
 namespace tusker::controller {
 
 VolumeDemand StorageLoads::GetDemand(const DatabaseRecord& record, Basis basis) const {
@@ -16,36 +14,62 @@ VolumeDemand StorageLoads::GetDemand(const DatabaseRecord& record, Basis basis) 
   return demand;
 }
 
+void StorageLoads::SetStoredBytes(std::map<control::DatabaseId, int64_t> stored_bytes) {
+  for (const auto* sizes : {&stored_bytes_, &stored_bytes}) {
+    for (const auto& [id, byte_count] : *sizes) sum_.MarkChanged(id);
+  }
+  stored_bytes_ = std::move(stored_bytes);
+}
+
+void StorageLoads::SetSlicedIds(std::set<control::DatabaseId> ids) {
+  for (const auto* sliced_ids : {&sliced_ids_, &ids}) {
+    for (const control::DatabaseId id : *sliced_ids) sum_.MarkChanged(id);
+  }
+  sliced_ids_ = std::move(ids);
+}
+
+void StorageLoads::UpdateTotals() const {
+  const auto make_term = [&](const DatabaseRecord& record) {
+    // A schedule's units end with time.
+    if (!record.assignment.schedules.empty()) sum_.MarkChanged(record.assignment.database_id);
+    VolumeTerm term{.current_demand = GetDemand(record, Basis::kCurrent),
+                    .lasting_units = GetDemand(record, Basis::kLasting).units};
+    for (const storage::Member& member : record.assignment.members) term.member_names.push_back(member.name);
+    for (const storage::Member& member : record.next_members) term.next_member_names.push_back(member.name);
+    return term;
+  };
+  sum_.Update(make_term, [&](const VolumeTerm& term, int sign) {
+    const int64_t member_bytes = sign * term.current_demand.GetMemberBytes();
+    const bool is_changing = !term.next_member_names.empty();
+    for (const std::string& name : is_changing ? term.next_member_names : term.member_names) {
+      NodeTotal& total = totals_[name];
+      total.copy_count += sign;
+      total.stored_bytes += member_bytes;
+      total.current_units += sign * term.current_demand.units;
+      total.lasting_units += sign * term.lasting_units;
+      if (is_changing) total.incoming_bytes += member_bytes;
+    }
+    if (!is_changing) return;
+    for (const std::string& name : term.member_names) totals_[name].incoming_bytes -= member_bytes;
+  });
+}
+
 std::vector<Candidate> StorageLoads::ListCandidates(Basis basis) const {
+  UpdateTotals();
   std::vector<Candidate> candidates;
-  absl::flat_hash_map<std::string, size_t> indexes;
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role != control::NodeRole::kStorage) continue;
-    indexes[name] = candidates.size();
-    candidates.push_back({node, nodes_.IsUp(name)});
+    Candidate& candidate = candidates.emplace_back(Candidate{node, nodes_.IsUp(name)});
     if (const storage::NodeStatus* status = nodes_.FindStorageStatus(name)) {
-      candidates.back().disk_free_bytes = static_cast<int64_t>(status->disk_free_bytes);
-      candidates.back().disk_total_bytes = static_cast<int64_t>(status->disk_total_bytes);
+      candidate.disk_free_bytes = static_cast<int64_t>(status->disk_free_bytes);
+      candidate.disk_total_bytes = static_cast<int64_t>(status->disk_total_bytes);
     }
-  }
-  const auto find_candidate = [&](const std::string& name) {
-    const auto entry = indexes.find(name);
-    return entry != indexes.end() ? &candidates[entry->second] : nullptr;
-  };
-  for (const auto& [name, count] : pending_counts_) {
-    if (Candidate* candidate = find_candidate(name)) AddCopies(*candidate, {}, count);
-  }
-  for (const auto& [id, record] : store_.GetDatabases()) {
-    const VolumeDemand demand = GetDemand(record, basis);
-    for (const storage::Member& member : record.assignment.members) {
-      Candidate* const candidate = find_candidate(member.name);
-      if (candidate == nullptr) continue;
-      candidate->load += GetCopyWeight(demand, *candidate);  // Its bytes are on the disk already.
-      if (!record.next_members.empty()) AddCopies(*candidate, demand, -1);
-    }
-    for (const storage::Member& member : record.next_members) {
-      if (Candidate* candidate = find_candidate(member.name)) AddCopies(*candidate, demand, 1);
-    }
+    if (const auto pending = pending_counts_.find(name); pending != pending_counts_.end())
+      AddCopies(candidate, {}, pending->second);
+    const NodeTotal& total = totals_[name];
+    const int units = basis == Basis::kCurrent ? total.current_units : total.lasting_units;
+    candidate.load += GetCopyWeight({total.stored_bytes, units}, candidate, total.copy_count);
+    candidate.disk_free_bytes -= total.incoming_bytes;
   }
   return candidates;
 }

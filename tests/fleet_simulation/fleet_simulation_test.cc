@@ -51,15 +51,18 @@ TEST(FleetSimulationTest, SeedReplays) {
     EXPECT_EQ(result.trace_hash, first_results.at(seed).trace_hash) << "seed " << seed;
 }
 
-TEST(FleetSimulationTest, PlacementScansTheDatabasesOnceForAllHosts) {
-  constexpr uint64_t kDatabaseCount = 10;
+TEST(FleetSimulationTest, PlacementVisitsOnlyTheDatabasesThatHaveChanged) {
+  constexpr int64_t kDatabaseCount = 20;
   const auto create_databases = [](uint64_t seed) {
     SimulatedFleet& fleet = SimulatedFleet::Start(seed);
-    for (uint64_t index = 0; index < kDatabaseCount; ++index)
+    for (int64_t index = 0; index < kDatabaseCount; ++index)
       fleet.RunApiCall("POST", "/v1/databases", {{"name", fmt::format("d{}", index)}});
   };
-  EXPECT_EQ(RunAndExpect(create_databases, 1).begin()->second.counters["controller.host_loads_summed"],
-            kDatabaseCount);
+  const int64_t update_count =
+      RunAndExpect(create_databases, 1).begin()->second.counters["controller.load_term_updated"];
+  // In each of two sums, a creation changes its record and its compute's summary. Scans would visit 380.
+  EXPECT_GE(update_count, kDatabaseCount);
+  EXPECT_LE(update_count, 2 * 4 * kDatabaseCount);
 }
 
 TEST(FleetSimulationTest, DirectedSchedulesPassAndCatchTheirMutations) {
