@@ -30,7 +30,7 @@ class GrowingFleet {
   void CreateDatabases(int64_t total_count, int concurrent_count) {
     RunOperatorFibers(concurrent_count, [&] {
       while (database_count_ < total_count)
-        CallApi("POST", "/v1/databases", {{"name", fmt::format("d{}", database_count_++)}});
+        CallApi("POST", "/v1/databases", {{"name", fmt::format("d{}", database_count_++)}, {"max_units", 1}});
     });
   }
 

@@ -62,7 +62,9 @@ void WriterOracle::CheckSessionState(control::DatabaseId id, pgwire::SessionId s
 control::AgentClient::Handlers SimulatedCompute::MakeAgentHandlers() {
   control::AgentClient::Handlers handlers;
   handlers.hand_over = std::bind_front(&SimulatedCompute::HandOver, this);
-  handlers.get_status = [] { return control::ComputeStatus{.units = 2}; };
+  handlers.get_status = [this] {
+    return control::ComputeStatus{.units = std::min(2, config_.assignment.max_units)};
+  };
   handlers.on_assignment = [this](const control::Assignment& assignment) {
     if (standby_) standby_->SetAssignment(assignment);
   };

@@ -1,6 +1,7 @@
 #include "tests/simulation/simulated_disk.h"
 
 #include <algorithm>
+#include <boost/range/iterator_range.hpp>
 #include <cstring>
 
 #include "common/check.h"
@@ -38,6 +39,14 @@ Block OverwriteBlock(const Block& block, size_t offset, std::string_view bytes) 
   if (bytes.size() < kBlockBytes) *copy = GetBytes(block);
   std::memcpy(copy->data() + offset, bytes.data(), bytes.size());
   return copy;
+}
+
+// The entries of an ordered map whose paths are in `directory` or its subdirectories.
+template <typename Map>
+auto FindPathsBelow(Map& entries, std::string directory) {
+  if (directory.ends_with('/')) directory.pop_back();
+  return boost::make_iterator_range(entries.lower_bound(directory + '/'),
+                                    entries.lower_bound(directory + static_cast<char>('/' + 1)));
 }
 
 bool IsInDirectory(std::string_view path, std::string_view directory) {
@@ -236,8 +245,7 @@ absl::StatusOr<std::vector<std::string>> SimulatedDisk::ListDirectory(const std:
   WaitForDevice();
   const std::string prefix = path.ends_with('/') ? path : path + "/";
   std::set<std::string> names;
-  for (const auto& [name, inode] : names_) {
-    if (!name.starts_with(prefix)) continue;
+  for (const auto& [name, inode] : FindPathsBelow(names_, prefix)) {
     const std::string relative_path = name.substr(prefix.size());
     names.insert(relative_path.substr(0, relative_path.find('/')));
   }
@@ -259,8 +267,10 @@ absl::Status SimulatedDisk::Remove(const std::string& path) {
 
 absl::Status SimulatedDisk::SyncDirectory(const std::string& path) {
   WaitForChange();
-  std::erase_if(durable_names_, [&](const auto& entry) { return IsInDirectory(entry.first, path); });
-  for (const auto& entry : names_) {
+  const auto durable_paths = FindPathsBelow(durable_names_, path);
+  for (auto entry = durable_paths.begin(); entry != durable_paths.end();)
+    entry = IsInDirectory(entry->first, path) ? durable_names_.erase(entry) : std::next(entry);
+  for (const auto& entry : FindPathsBelow(names_, path)) {
     if (IsInDirectory(entry.first, path)) durable_names_.insert(entry);
   }
   return absl::OkStatus();
