@@ -97,8 +97,13 @@ std::vector<SecuredObject> LockObjects(const SchemaChange& change, const ast::Gr
       if (name != change.GetContext().functions.GetDatabaseName())
         ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", name);
       objects.push_back({SecuredKind::kDatabase, kDatabaseOid});
-    } else if (const Oid oid = change.OpenSchema(name, TableLockMode::kAccessShare).oid;
-               statement.target == Target::kAllInSchemas) {
+      continue;
+    }
+    const Oid oid = change.OpenSchema(name, TableLockMode::kAccessShare).oid;
+    if (statement.target == Target::kAllInSchemas) {
+      if (!statement.is_grant && (oid == kPgCatalogSchemaOid || oid == kInformationSchemaOid))
+        ThrowError(sqlstate::kFeatureNotSupported,
+                   "privileges on the built-in objects of schema \"{}\" cannot be revoked", name);
       AddSchemaMembers(*change.GetCatalog(), statement, oid, objects);
     } else {
       objects.push_back({SecuredKind::kSchema, oid});

@@ -160,3 +160,12 @@ def test_stored_calls_of_extension_functions_need_no_schema_usage(database_url, 
         assert app.execute("SELECT count(*) FROM ticket WHERE id IS NOT NULL").fetchone() == (2,)
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="schema extensions"):
             app.execute("SELECT extensions.uuid_generate_v4()")
+
+
+def test_revoking_on_built_in_objects_is_refused(database_url):
+    with psycopg.connect(database_url, autocommit=True) as owner:
+        for objects in ("ALL TABLES IN SCHEMA pg_catalog", "ALL FUNCTIONS IN SCHEMA public, pg_catalog",
+                        "ALL TABLES IN SCHEMA information_schema"):
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="cannot be revoked"):
+                owner.execute(f"REVOKE ALL ON {objects} FROM PUBLIC")
+            owner.execute(f"GRANT ALL ON {objects} TO CURRENT_USER")
