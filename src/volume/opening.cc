@@ -368,6 +368,20 @@ absl::StatusOr<Opening> FenceAndChooseLog(const io::Environment& environment,
   return opening;
 }
 
+bool IsForcedOpening(const QuorumVolumeOptions& options) {
+  return options.GetMaxRollbackNodes(true) < options.max_rollback_nodes;
+}
+
+storage::History MakeOpenedHistory(const QuorumVolumeOptions& options, const Opening& opening) {
+  storage::History history = opening.log.history;
+  history.push_back({opening.epoch, opening.log.end_lsn, options.lease_ns, page::kRedoVersion});
+  auto& forced_openings = history.back().forced_openings = storage::ListForcedOpenings(opening.log.history);
+  if (IsForcedOpening(options))
+    storage::AddForcedOpening(forced_openings,
+                              {opening.epoch, opening.log.end_lsn, opening.log.GetLastEpoch()});
+  return history;
+}
+
 Member ResolveAddress(const QuorumVolumeOptions& options, const Member& member) {
   const Member* configured = storage::FindMember(options.members, member.name);
   return configured != nullptr ? *configured : member;

@@ -33,4 +33,10 @@ absl::StatusOr<Opening> FenceAndChooseLog(const io::Environment& environment,
 // `member`, at the address that `options` gives for its name, if any.
 storage::Member ResolveAddress(const QuorumVolumeOptions& options, const storage::Member& member);
 
+// True if the opening tolerates fewer rollbacks than the volume does, so that it may abandon commits.
+bool IsForcedOpening(const QuorumVolumeOptions& options);
+
+// The chosen log's history, and then the marker that the opening appends.
+storage::History MakeOpenedHistory(const QuorumVolumeOptions& options, const Opening& opening);
+
 }  // namespace tusker::volume

@@ -6,9 +6,12 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "common/status.h"
+#include "io/fiber.h"
 #include "volume/pacing/lag_limiter.h"
 #include "volume/read/read_dispatcher.h"
 #include "volume/replicator.h"
+#include "volume/slice_recovery.h"
 #include "volume/slow_commit_log.h"
 
 namespace tusker::volume {
@@ -396,24 +399,33 @@ absl::StatusOr<std::unique_ptr<QuorumVolume>> OpenInMode(const io::Environment& 
                                                          const QuorumVolumeOptions& options, OpeningMode mode,
                                                          int64_t deadline_ns) {
   if (absl::Status status = storage::ValidateMembers(options.members); !status.ok()) return status;
+  const auto report_wait = [&](const std::string& status) {
+    if (environment.GetClock().GetMonotonicNs() >= deadline_ns) return absl::DeadlineExceededError(status);
+    LogInfo("{}", status);
+    if (options.on_opening_status) options.on_opening_status(status);
+    return absl::OkStatus();
+  };
   // The only holder of the chosen log may die before the others have copied it. A new opening then chooses
   // again, and the copying that is under way goes on.
   for (int64_t timeout_ns = options.node_timeout_ns;;
        timeout_ns = std::min(2 * timeout_ns, 8 * options.node_timeout_ns)) {
     const absl::StatusOr<Opening> opening = FenceAndChooseLog(environment, options, mode, deadline_ns);
     if (!opening.ok()) return opening.status();
+    if (const absl::Status refusal = PrepareSliceRecovery(environment, options, *opening); !refusal.ok()) {
+      // A copy of the slice, or a log member with a longer log, may yet return.
+      TUSKER_RETURN_IF_ERROR(report_wait(std::string(refusal.message())));
+      io::SleepFor(std::min(timeout_ns, deadline_ns - environment.GetClock().GetMonotonicNs()));
+      continue;
+    }
     auto volume = std::make_unique<OpenVolume>(environment, accountant, options, *opening);
     if (volume->CommitMarker(std::min(deadline_ns, environment.GetClock().GetMonotonicNs() + timeout_ns)))
       return volume;
     volume->Close();
 
     CountRarePath("opening_restarted");
-    const std::string status =
-        fmt::format("volume {} is waiting for 4 storage nodes to hold its log through LSN {}",
-                    options.volume_id, opening->log.end_lsn);
-    if (environment.GetClock().GetMonotonicNs() >= deadline_ns) return absl::DeadlineExceededError(status);
-    LogInfo("{}", status);
-    if (options.on_opening_status) options.on_opening_status(status);
+    TUSKER_RETURN_IF_ERROR(
+        report_wait(fmt::format("volume {} is waiting for 4 storage nodes to hold its log through LSN {}",
+                                options.volume_id, opening->log.end_lsn)));
   }
 }
 

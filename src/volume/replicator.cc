@@ -31,16 +31,10 @@ Replicator::Replicator(const io::Environment& environment, const QuorumVolumeOpt
       observer_(observer),
       stream_{environment, options, buffer, opening.epoch, opening.log.end_lsn},
       opening_(opening),
-      history_(opening.log.history),
+      history_(MakeOpenedHistory(options, opening)),
       buffer_limit_bytes_(options.log_buffer_limit_bytes),
       configuration_(opening.log.configuration),
-      configuration_lsn_(opening.log.configuration_lsn) {
-  history_.push_back({opening.epoch, opening.log.end_lsn, options.lease_ns, page::kRedoVersion});
-  auto& forced_openings = history_.back().forced_openings = storage::ListForcedOpenings(opening.log.history);
-  if (options.GetMaxRollbackNodes(true) < options.max_rollback_nodes)
-    storage::AddForcedOpening(forced_openings,
-                              {opening.epoch, opening.log.end_lsn, opening.log.GetLastEpoch()});
-}
+      configuration_lsn_(opening.log.configuration_lsn) {}
 
 Lsn Replicator::Start() {
   if (opening_.log.HasValidSliceMap()) observer_.OnSliceMap(*opening_.log.slice_map);

@@ -247,6 +247,13 @@ void CommitWhileSlicesCannotCheckpoint(uint64_t seed) {
   run.VerifyPages();
 }
 
+void SeparateSlicesFromLog(Cluster& cluster) {
+  for (const char log_name : kLogNames) {
+    for (const char name : kSliceNames)
+      cluster.GetNetwork().SetBlocked(cluster.GetNode(log_name).host, cluster.GetNode(name).host, true);
+  }
+}
+
 // The slices have applied commits that a forced opening abandons, and hear of it only later.
 void AbandonCommitsThatSlicesHaveApplied(uint64_t seed) {
   Cluster& cluster = StartCluster(seed);
@@ -259,10 +266,7 @@ void AbandonCommitsThatSlicesHaveApplied(uint64_t seed) {
   for (const char name : kSliceNames.substr(seed % 2 * 3)) cluster.GetNode(name).disk.SetFull(true);
   CommitPages(cluster, writer, 1, 4, 'b');
   cluster.GetScheduler().RunFor(kSecond);
-  for (const char log_name : kLogNames) {
-    for (const char name : kSliceNames)
-      cluster.GetNetwork().SetBlocked(cluster.GetNode(log_name).host, cluster.GetNode(name).host, true);
-  }
+  SeparateSlicesFromLog(cluster);
   cluster.CrashWriter(writer);
   script.RestoreDisks(kLogNames);
   volume::QuorumVolumeOptions options = cluster.MakeWriterOptions(2);
@@ -292,6 +296,79 @@ void AbandonCommitsThatSlicesHaveApplied(uint64_t seed) {
   cluster.VerifyCopies(successor, cluster.GetMembers(kLogNames));
 }
 
+// Pages 1 to 4 hold 'a' in the slices' checkpoints and in the log members' snapshots.
+struct RecoveryScript {
+  explicit RecoveryScript(uint64_t seed) : cluster(StartCluster(seed)) {
+    CommitPages(cluster, writer, 1, 4, 'a');
+    SliceVolume(cluster, *new SliceController(cluster, kSliceCount, std::string(kSliceNames)));
+    cluster.GetScheduler().RunFor(kSecond);
+    script.TakeSnapshots(kLogNames);
+  }
+
+  void CommitAndRollBack(std::string_view names) {
+    CommitPages(cluster, writer, 1, 4, 'b');
+    cluster.GetScheduler().RunFor(kSecond);
+    cluster.CrashWriter(writer);
+    script.RestoreDisks(names);
+  }
+
+  Writer& StartRecovery() {
+    volume::QuorumVolumeOptions options = cluster.MakeWriterOptions(2);
+    options.opening_max_rollback_nodes = 0;
+    Writer& successor = StartPlainWriter(cluster, options);
+    cluster.GetScheduler().RunFor(2 * kSecond);
+    return successor;
+  }
+
+  void VerifyPage(Writer& successor, char expected_value) {
+    cluster.RequireProgress("the writer opens", [&] { return successor.volume != nullptr; });
+    const auto value = std::make_shared<char>(0);
+    successor.volume->ReadPage(1, successor.volume->GetOpeningLsn(),
+                               [value](const absl::StatusOr<std::string_view>& image) {
+                                 if (image.ok()) *value = (*image)[page::kPageHeaderBytes];
+                               });
+    if (!cluster.GetScheduler().RunUntil([&] { return *value != 0; }, 3 * kSecond))
+      ReportViolation("lost page: the recovery left its slice unreadable");
+    if (*value != expected_value) ReportViolation("wrong page: it has {}, not {}", *value, expected_value);
+    cluster.VerifyCopies(successor, cluster.GetMembers(kLogNames));
+  }
+
+  Cluster& cluster;
+  Script script{cluster, *new PageWorkload(cluster)};
+  Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+};
+
+// Only F, which is down, has the log that every slice has checkpointed.
+void RecoverBehindEverySliceCheckpoint(uint64_t seed) {
+  RecoveryScript run(seed);
+  run.CommitAndRollBack("ABCDE");
+  CrashNodes(run.cluster, "F");
+  Writer& successor = run.StartRecovery();
+  StartNodes(run.cluster, "F");
+  run.VerifyPage(successor, 'b');
+}
+
+// The slices become able to checkpoint the abandoned commits after the check, and before they hear of the
+// marker.
+void DelayTheMarkerOfARecovery(uint64_t seed) {
+  RecoveryScript run(seed);
+  Cluster& cluster = run.cluster;
+  const auto set_capacities = [&](bool is_low) {
+    for (const char name : kSliceNames) {
+      SimulatedDisk& disk = cluster.GetNode(name).disk;
+      disk.SetCapacity(is_low ? disk.MeasureUsedBytes() : kGiB);
+    }
+  };
+  set_capacities(true);
+  run.CommitAndRollBack(kLogNames);
+  SeparateSlicesFromLog(cluster);
+  Writer& successor = run.StartRecovery();
+  set_capacities(false);
+  cluster.GetScheduler().RunFor(2 * kSecond);
+  cluster.GetNetwork().Heal();
+  run.VerifyPage(successor, 'a');
+}
+
 }  // namespace
 
 std::vector<Scenario> ListSliceScenarios() {
@@ -309,6 +386,9 @@ std::vector<Scenario> ListSliceScenarios() {
       {"read_slices_after_commits", "read_slice_without_waiting", ReadPagesJustAfterTheirCommits},
       {"pause_every_slice", "", CommitWhileEverySliceIsPaused},
       {"stall_slice_checkpoints", "share_redo_memory_with_slices", CommitWhileSlicesCannotCheckpoint},
+      {"recover_behind_slice_checkpoints", "recover_without_checking_slices",
+       RecoverBehindEverySliceCheckpoint},
+      {"delay_recovery_marker_to_slices", "checkpoint_slices_during_recovery", DelayTheMarkerOfARecovery},
       {"abandon_commits_in_slices", "serve_pages_in_any_epoch", AbandonCommitsThatSlicesHaveApplied}};
 }
 

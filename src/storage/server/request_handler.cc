@@ -92,6 +92,8 @@ bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& me
       return StartCall<SliceStatusRequest>(channel, message);
     case ChangeSliceMapRequest::kType:
       return StartCall<ChangeSliceMapRequest>(channel, message);
+    case PrepareSliceRecoveryRequest::kType:
+      return StartCall<PrepareSliceRecoveryRequest>(channel, message);
     case DeleteSlicesRequest::kType:
       return StartCall<DeleteSlicesRequest>(channel, message);
     default:

@@ -48,6 +48,7 @@ class RequestHandler {
   absl::StatusOr<FetchPagesReply> Serve(const FetchSlicePagesRequest& request, rpc::Channel& channel);
   absl::StatusOr<SliceStatus> Serve(const SliceStatusRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const ChangeSliceMapRequest& request, rpc::Channel& channel);
+  absl::StatusOr<SliceCheckpoints> Serve(const PrepareSliceRecoveryRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const DeleteSlicesRequest& request, rpc::Channel& channel);
   void Handle(const AdmitMessage& message);
   void Handle(const RetireMessage& message);

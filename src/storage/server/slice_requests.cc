@@ -53,6 +53,11 @@ absl::StatusOr<EmptyReply> RequestHandler::Serve(const ChangeSliceMapRequest& re
   return EmptyReply{};
 }
 
+absl::StatusOr<SliceCheckpoints> RequestHandler::Serve(const PrepareSliceRecoveryRequest& request,
+                                                       rpc::Channel& /*channel*/) {
+  return slices_.PrepareRecovery(request);
+}
+
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const DeleteSlicesRequest& request,
                                                  rpc::Channel& /*channel*/) {
   slices_.DeleteSlices(request.volume_id);

@@ -89,6 +89,14 @@ SliceCopyReport SliceCopy::MakeReport() const {
   return report;
 }
 
+std::optional<Lsn> SliceCopy::FindCheckpointWithin(const History& history) const {
+  if (!IsComplete() || !IsAssigned() || is_record_uncertain_ ||
+      HoldsAbandonedCommits(record_.checkpoint_epoch, record_.checkpoint_lsn, record_.max_fetched_lsn,
+                            history))
+    return std::nullopt;
+  return record_.checkpoint_lsn;
+}
+
 bool SliceCopy::HasLargeShareOf(int64_t total_bytes) const {
   return total_redo_bytes_ >= total_bytes && GetRedoBytes() * context_.copy_count >= total_bytes;
 }
@@ -363,6 +371,12 @@ absl::Status SliceCopy::Checkpoint() {
 }
 
 absl::Status SliceCopy::Publish(Lsn checkpoint_lsn, const Epoch& checkpoint_epoch) {
+  if (const History& recovery = volume_->recovery_history;
+      !recovery.empty() && recovery.back().epoch > volume_->known_log.GetLastEpoch() &&
+      HoldsAbandonedCommits(checkpoint_epoch, checkpoint_lsn, max_fetched_lsn_, recovery) &&
+      !IsMutationEnabled("checkpoint_slices_during_recovery"))
+    return absl::CancelledError("a recovery relies on the previous checkpoint");
+  is_record_uncertain_ = true;
   SliceRecord record{.lineage_id = record_.lineage_id,
                      .known_log = volume_->known_log,
                      .checkpoint_lsn = checkpoint_lsn,
@@ -374,6 +388,7 @@ absl::Status SliceCopy::Publish(Lsn checkpoint_lsn, const Epoch& checkpoint_epoc
     TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
     return io::ReplaceFile(node_.environment.disk, GetRecordPath(), EncodeSliceRecord(id_, record));
   }));
+  is_record_uncertain_ = false;
   record_ = std::move(record);
   record_.known_log = {};
   pages_->GetStore().FreeSupersededSpace();

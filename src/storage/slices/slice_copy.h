@@ -23,6 +23,8 @@ class SliceCopy {
   // These never park.
   SlicePosition GetPosition() const { return {id_.slice_index, pages_ != nullptr ? pages_->GetEndLsn() : 0}; }
   SliceCopyReport MakeReport() const;
+  // Nothing if the copy has no checkpoint, or may have checkpointed a commit that `history` abandons.
+  std::optional<Lsn> FindCheckpointWithin(const History& history) const;
   bool CanTakeLog() const;
   // `frame` is this copy's in a verified `reply`. Does nothing unless it continues the copy's log.
   void ApplyFrame(Lsn start_lsn, std::string frame, const FetchSliceLogReply& reply);
@@ -80,6 +82,7 @@ class SliceCopy {
   std::optional<int64_t> frozen_frame_bytes_;  // Of a checkpoint that has not stored its redo yet.
 
   bool needs_pages_ = false;
+  bool is_record_uncertain_ = false;  // The file may have a later checkpoint than `record_`.
   bool is_fetching_pages_ = false;
   Lsn held_lsn_ = 0;
   uint64_t fetched_bytes_ = 0;

@@ -67,6 +67,19 @@ void SliceFollower::RequestReviews() {
   for (const auto& [index, copy] : copies_) copy->RequestReview();
 }
 
+SliceCheckpoints SliceFollower::PrepareRecovery(const History& history) {
+  SliceCheckpoints checkpoints{.node_name = node_.options.name};
+  History& recovery = volume_->recovery_history;
+  if (history.empty() || (!recovery.empty() && recovery.back().epoch > history.back().epoch))
+    return checkpoints;
+  recovery = history;
+  for (const auto& [index, copy] : copies_) {
+    if (const std::optional<Lsn> lsn = copy->FindCheckpointWithin(history))
+      checkpoints.positions.push_back({index, *lsn});
+  }
+  return checkpoints;
+}
+
 SliceNodeReport SliceFollower::MakeReport() const {
   SliceNodeReport report{.node_name = node_.options.name,
                          .slice_map_lsn = volume_->known_log.slice_map_lsn,

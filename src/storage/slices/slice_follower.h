@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/slices/slice_copy.h"
+#include "storage_protocol/slice_recovery.h"
 
 namespace tusker::storage {
 
@@ -19,6 +20,7 @@ class SliceFollower : public std::enable_shared_from_this<SliceFollower> {
   void StartPurge();
   void RequestReviews();
 
+  SliceCheckpoints PrepareRecovery(const History& history);
   SliceNodeReport MakeReport() const;
   // Returns null if this node has no such copy.
   std::shared_ptr<SliceCopy> FindCopy(uint32_t slice_index) const;

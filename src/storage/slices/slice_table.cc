@@ -65,6 +65,12 @@ absl::StatusOr<SliceNodeReport> SliceTable::HandlePoll(const PollSlicesRequest& 
   return position->second->MakeReport();
 }
 
+SliceCheckpoints SliceTable::PrepareRecovery(const PrepareSliceRecoveryRequest& request) {
+  const auto position = followers_.find(request.volume_id);
+  return position == followers_.end() ? SliceCheckpoints()
+                                      : position->second->PrepareRecovery(request.history);
+}
+
 absl::StatusOr<std::shared_ptr<SliceCopy>> SliceTable::FindCopy(const SliceId& id) const {
   if (const auto position = followers_.find(id.volume_id); position != followers_.end()) {
     if (auto copy = position->second->FindCopy(id.slice_index)) return copy;

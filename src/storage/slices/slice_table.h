@@ -18,6 +18,7 @@ class SliceTable {
   void Interrupt();
 
   absl::StatusOr<SliceNodeReport> HandlePoll(const PollSlicesRequest& request);
+  SliceCheckpoints PrepareRecovery(const PrepareSliceRecoveryRequest& request);
   // Fails with kDataLoss, which callers retry, if this node has no such copy yet.
   absl::StatusOr<std::shared_ptr<SliceCopy>> FindCopy(const SliceId& id) const;
   // Parks.
