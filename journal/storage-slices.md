@@ -29,6 +29,15 @@ Retained log of an earlier boot may be readable without being durable, so a slic
 - One of those 700 schedules did not converge, and is not fixed. Two lagging log members replayed about as fast as the load wrote. The probable
   cause is that a whole volume escapes by copying pages, whereas a sliced one must write all unreleased log. No commit stalled, and nothing was lost.
 
+## Forced recovery
+
+`db recover` could choose a log that ended before every checkpoint of a slice. All six copies had then diverged, and none could be rebuilt.
+The check is in the writer's opening, because the controller does not know which log the opening will choose.
+
+Checking alone is not enough. A copy that has the abandoned commits only in memory passes, and can checkpoint them before it hears of the new marker.
+So the request also stops such checkpoints. `recover_behind_slice_checkpoints` without the check, and `delay_recovery_marker_to_slices` without the
+promise, each lose a page in 4 of 4 seeds. With them, each passes 20 of 20. A refused opening retries, since a log member with the longer log may return.
+
 ## Measurements
 
 One run each, with all processes on one 32-core machine at a load average above 200, and data on tmpfs. The table has 160,000 rows of 896
@@ -48,7 +57,7 @@ Slicing stays off by default until the first four are done.
 
 1. Independent fault testing with the history checker, a test with nodes of the previous release, and a format fixture with a sliced volume.
 2. Clones and restores that seed slices directly. Until then a database above one disk cannot be restored.
-3. `db recover` must refuse to abandon commits that every copy of a slice has checkpointed.
+3. A copy's promise to a recovery must survive its restart, and lagging log members must catch up under load.
 4. Repair and scrubbing of unreleased log; pacing of bulk writers by the slices' lag; alerts on the two controller metrics.
 5. Archive images written by the slices in parallel, direct reads by replicas, and placement by bytes.
 6. Fuzz targets for slice frames and slice records; measurements on separate machines, including the on-sale's p99.
