@@ -38,6 +38,14 @@ Checking alone is not enough. A copy that has the abandoned commits only in memo
 So the request also stops such checkpoints. `recover_behind_slice_checkpoints` without the check, and `delay_recovery_marker_to_slices` without the
 promise, each lose a page in 4 of 4 seeds. With them, each passes 20 of 20. A refused opening retries, since a log member with the longer log may return.
 
+The promise as first written could serve a wrong page. A refused checkpoint has already written its run, and the next merge published that run under the
+old checkpoint's LSN. The copy then looked clean, and skipped the new history's redo because its pages had higher LSNs. A checkpoint that failed on a full disk, and
+a page that was repaired from a peer with more log, had the same effect. The record now counts the highest LSN in the runs, and repaired pages count as fetched.
+`merge_slice_runs_during_recovery` covers the first case; no scenario covers the repair.
+
+The promise stays in memory. Losing it cannot cause a wrong page: a copy that has checkpointed abandoned commits serves no reader of the new epoch. It can
+make a slice unreadable, but only if every usable copy restarts in the seconds before the marker reaches it, and finds a log member that the recovery did not.
+
 ## Measurements
 
 One run each, with all processes on one 32-core machine at a load average above 200, and data on tmpfs. The table has 160,000 rows of 896

@@ -4,7 +4,6 @@ These commits are in the history, but their changes are not in the tree, because
 
 | Commits | Change | What is known |
 | --- | --- | --- |
-| 5b42a06a, e1664d67 | `db recover` keeps every slice readable | Two scenarios catch its mutations. A copy's promise is only in memory. Apart from this, seed 99 of `random_on_slices` fails at f20f41fc: two log members never catch up. |
 | Through 0c019dab | Replica reads, routing and up to 8 replicas | The simulator catches its 7 mutations. No history check or timing. |
 | Through 9d10b42f | Copy-on-write clones, and seedings that resume | Hardly tested. |
 | Through fe8cf580 | GIN indexes | A trigram index takes 277 MB against PostgreSQL's 17 MB, so the format needs work first. |

@@ -17,8 +17,7 @@ constexpr std::string_view kAllNames = "ABCDEFGHIJKLM";
 constexpr size_t kSliceCount = 2;
 
 // Nodes keep no released log. M is a spare in the zone of G and H.
-Cluster& StartCluster(uint64_t seed) {
-  ClusterOptions options = MakeSmallClusterOptions();
+Cluster& StartCluster(uint64_t seed, ClusterOptions options = MakeSmallClusterOptions()) {
   options.node.retention.max_bytes = 0;
   Cluster& cluster = Cluster::Start(seed, options);
   for (const int zone : {0, 0, 1, 1, 2, 2, 0}) cluster.AddNode(fmt::format("zone-{}", zone));
@@ -298,7 +297,8 @@ void AbandonCommitsThatSlicesHaveApplied(uint64_t seed) {
 
 // Pages 1 to 4 hold 'a' in the slices' checkpoints and in the log members' snapshots.
 struct RecoveryScript {
-  explicit RecoveryScript(uint64_t seed) : cluster(StartCluster(seed)) {
+  explicit RecoveryScript(uint64_t seed, const ClusterOptions& options = MakeSmallClusterOptions())
+      : cluster(StartCluster(seed, options)) {
     CommitPages(cluster, writer, 1, 4, 'a');
     SliceVolume(cluster, *new SliceController(cluster, kSliceCount, std::string(kSliceNames)));
     cluster.GetScheduler().RunFor(kSecond);
@@ -350,8 +350,7 @@ void RecoverBehindEverySliceCheckpoint(uint64_t seed) {
 
 // The slices become able to checkpoint the abandoned commits after the check, and before they hear of the
 // marker.
-void DelayTheMarkerOfARecovery(uint64_t seed) {
-  RecoveryScript run(seed);
+void DelayTheMarker(RecoveryScript& run) {
   Cluster& cluster = run.cluster;
   const auto set_capacities = [&](bool is_low) {
     for (const char name : kSliceNames) {
@@ -367,6 +366,24 @@ void DelayTheMarkerOfARecovery(uint64_t seed) {
   cluster.GetScheduler().RunFor(2 * kSecond);
   cluster.GetNetwork().Heal();
   run.VerifyPage(successor, 'a');
+}
+
+void DelayTheMarkerOfARecovery(uint64_t seed) {
+  RecoveryScript run(seed);
+  DelayTheMarker(run);
+}
+
+// Only memory makes a checkpoint due. So after one that was refused, the next publication is that of a merge.
+void MergeRunsDuringARecovery(uint64_t seed) {
+  ClusterOptions options = MakeSmallClusterOptions();
+  options.node.checkpoint_bytes = 2 * kKiB;
+  options.node.idle_timeout_ns = 60 * kSecond;
+  options.node.runs.runs_in_first_tier = options.node.runs.runs_per_tier = 2;
+  RecoveryScript run(seed, options);
+  CommitPages(run.cluster, run.writer, 1, 4, 'a');  // The first input of the merge.
+  run.cluster.GetScheduler().RunFor(kSecond);
+  run.script.TakeSnapshots(kLogNames);
+  DelayTheMarker(run);
 }
 
 }  // namespace
@@ -389,6 +406,7 @@ std::vector<Scenario> ListSliceScenarios() {
       {"recover_behind_slice_checkpoints", "recover_without_checking_slices",
        RecoverBehindEverySliceCheckpoint},
       {"delay_recovery_marker_to_slices", "checkpoint_slices_during_recovery", DelayTheMarkerOfARecovery},
+      {"merge_slice_runs_during_recovery", "ignore_unpublished_slice_redo", MergeRunsDuringARecovery},
       {"abandon_commits_in_slices", "serve_pages_in_any_epoch", AbandonCommitsThatSlicesHaveApplied}};
 }
 

@@ -139,6 +139,12 @@ void SliceCopy::ApplyFrame(Lsn start_lsn, std::string frame, const FetchSliceLog
   if (HasLargeShareOf(node_.options.checkpoint_bytes)) RequestReview();
 }
 
+void SliceCopy::RaiseMaxFetchedLsn(const std::vector<PageImage>& images) {
+  for (const PageImage& image : images)
+    max_fetched_lsn_ = std::max(max_fetched_lsn_, page::GetPageLsn(image.block->bytes));
+  if (max_fetched_lsn_ > pages_->GetEndLsn()) pages_->SetReaderEpoch(std::nullopt);
+}
+
 void SliceCopy::HandleReleasedLog() {
   needs_pages_ = true;
   RequestReview();
@@ -174,8 +180,11 @@ absl::StatusOr<bool> SliceCopy::RunStep() {
     return true;
   }
   DamagedPages& damaged_pages = pages_->GetDamagedPages();
-  const bool has_repaired = damaged_pages.GetDamagedCount() > 0 &&
-                            SliceFetcher(node_, *volume_, id_.slice_index).RepairPages(damaged_pages);
+  const bool has_repaired =
+      damaged_pages.GetDamagedCount() > 0 &&
+      SliceFetcher(node_, *volume_, id_.slice_index).RepairPages(damaged_pages, [this](const auto& images) {
+        RaiseMaxFetchedLsn(images);
+      });
   if (has_repaired) node_.background_workers.Run([&] { ReportLostPages(*pages_, 0); });
   const std::lock_guard store_lock(store_mutex_);
   if (needs_pages_ || !IsComplete()) {
@@ -329,8 +338,7 @@ absl::Status SliceCopy::FetchPages() {
   const auto store_images = [&](const std::vector<PageImage>& images) -> absl::Status {
     TUSKER_RETURN_IF_ERROR(check_running());
     if (images.empty()) return absl::OkStatus();
-    for (const PageImage& image : images)
-      max_fetched_lsn_ = std::max(max_fetched_lsn_, page::GetPageLsn(image.block->bytes));
+    RaiseMaxFetchedLsn(images);
     fetched_bytes_ += images.size() * page::kPageBytes;
     node_.counters.fetched_page_count += images.size();
     return node_.background_workers.Call([&]() -> absl::Status {
@@ -371,19 +379,24 @@ absl::Status SliceCopy::Checkpoint() {
 }
 
 absl::Status SliceCopy::Publish(Lsn checkpoint_lsn, const Epoch& checkpoint_epoch) {
-  if (const History& recovery = volume_->recovery_history;
-      !recovery.empty() && recovery.back().epoch > volume_->known_log.GetLastEpoch() &&
-      HoldsAbandonedCommits(checkpoint_epoch, checkpoint_lsn, max_fetched_lsn_, recovery) &&
-      !IsMutationEnabled("checkpoint_slices_during_recovery"))
-    return absl::CancelledError("a recovery relies on the previous checkpoint");
-  is_record_uncertain_ = true;
   SliceRecord record{.lineage_id = record_.lineage_id,
                      .known_log = volume_->known_log,
                      .checkpoint_lsn = checkpoint_lsn,
                      .checkpoint_epoch = checkpoint_epoch,
                      .max_fetched_lsn = max_fetched_lsn_};
+  TUSKER_ASSIGN_OR_RETURN(record.root,
+                          node_.background_workers.Call([&] { return pages_->GetStore().Flush(); }));
+  // The runs keep the redo of a checkpoint that was not published.
+  if (const auto& runs = record.root.runs; runs != nullptr && runs->max_lsn > checkpoint_lsn &&
+                                           !IsMutationEnabled("ignore_unpublished_slice_redo"))
+    record.max_fetched_lsn = std::max(record.max_fetched_lsn, runs->max_lsn);
+  if (const History& recovery = volume_->recovery_history;
+      !recovery.empty() && recovery.back().epoch > volume_->known_log.GetLastEpoch() &&
+      HoldsAbandonedCommits(checkpoint_epoch, checkpoint_lsn, record.max_fetched_lsn, recovery) &&
+      !IsMutationEnabled("checkpoint_slices_during_recovery"))
+    return absl::CancelledError("a recovery relies on the previous checkpoint");
+  is_record_uncertain_ = true;
   TUSKER_RETURN_IF_ERROR(node_.background_workers.Call([&]() -> absl::Status {
-    TUSKER_ASSIGN_OR_RETURN(record.root, pages_->GetStore().Flush());
     // After a failed sync, the node is stopping and the files of the root may not be durable.
     TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
     return io::ReplaceFile(node_.environment.disk, GetRecordPath(), EncodeSliceRecord(id_, record));

@@ -49,6 +49,8 @@ class SliceCopy {
   bool HasLargeShareOf(int64_t total_bytes) const;
   bool IsCheckpointDue() const;
   std::string GetRecordPath() const;
+  // `images` are from a peer, whose log may be ahead of this copy's.
+  void RaiseMaxFetchedLsn(const std::vector<PageImage>& images);
 
   // The steps of Run, which alone changes the page store. They park.
   // Returns false if there was nothing to do.

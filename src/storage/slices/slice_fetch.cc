@@ -93,7 +93,8 @@ absl::Status SliceFetcher::FetchChangedPages(Lsn changed_after_lsn, Lsn min_lsn,
   return status;
 }
 
-bool SliceFetcher::RepairPages(DamagedPages& damaged_pages) {
+bool SliceFetcher::RepairPages(DamagedPages& damaged_pages,
+                               absl::FunctionRef<void(const std::vector<PageImage>&)> on_fetched) {
   bool has_progressed = false;
   uint64_t next_page_id = 0;
   for (int count = 0; count < kRangesPerRepair; ++count) {
@@ -101,7 +102,10 @@ bool SliceFetcher::RepairPages(DamagedPages& damaged_pages) {
     if (!range.has_value() || range->first_page_id < next_page_id) break;
     const auto images =
         FetchPages(MakeRequest(range->min_lsn, range->first_page_id, range->end_page_id), next_page_id);
-    if (images.has_value()) ReplaceDamagedPages(context_, damaged_pages, *range, *images, next_page_id);
+    if (images.has_value()) {
+      on_fetched(*images);
+      ReplaceDamagedPages(context_, damaged_pages, *range, *images, next_page_id);
+    }
     has_progressed = has_progressed || images.has_value();
     next_page_id =
         images.has_value() ? std::min(next_page_id, range->end_page_id) : uint64_t{range->first_page_id} + 1;

@@ -15,8 +15,10 @@ class SliceFetcher {
   // Passes on the pages that changed after `changed_after_lsn`, each as of `min_lsn` or later. Concurrent
   // calls of `sink` are for different stripes. Fails with kCancelled if no source has a page.
   absl::Status FetchChangedPages(Lsn changed_after_lsn, Lsn min_lsn, ImageSink sink);
-  // Fetches replacements for the next damaged pages. Returns false if it got none.
-  bool RepairPages(DamagedPages& damaged_pages);
+  // Fetches replacements for the next damaged pages. Returns false if it got none. `on_fetched` sees them
+  // before any reader does, and must not park.
+  bool RepairPages(DamagedPages& damaged_pages,
+                   absl::FunctionRef<void(const std::vector<PageImage>&)> on_fetched);
   // The other copies that have the known log. Before the slices serve, the log members count too.
   size_t CountCurrentSources();
 

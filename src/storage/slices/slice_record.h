@@ -28,7 +28,8 @@ struct SliceRecord {
   LogSummary known_log;    // The newest committed log that the node knew. It has a slice map.
   Lsn checkpoint_lsn = 0;  // The pages under the root include all redo through here.
   Epoch checkpoint_epoch;
-  Lsn max_fetched_lsn = 0;  // Of the pages that came from peers, which can be ahead of the checkpoint.
+  // Of the pages that can be ahead of the checkpoint: those from peers, and those of a failed checkpoint.
+  Lsn max_fetched_lsn = 0;
   StoreRoot root;
   std::optional<RunRoot> runs;  // Only on disk. In memory it is `root.runs`.
   TUSKER_FIELDS(required_features, lineage_id, known_log, checkpoint_lsn, checkpoint_epoch, max_fetched_lsn,
