@@ -26,8 +26,10 @@ Retained log of an earlier boot may be readable without being durable, so a slic
   looked like page files without a journal. Such a node now writes two batches.
 - Three mutations passed at first. The simulator did not compile mutations into `storage_protocol`, and the planner had its own copy of the rule for
   removing a leaving copy. Both now call one function.
-- One of those 700 schedules did not converge, and is not fixed. Two lagging log members replayed about as fast as the load wrote. The probable
-  cause is that a whole volume escapes by copying pages, whereas a sliced one must write all unreleased log. No commit stalled, and nothing was lost.
+- In one of those 700 schedules (seed 99), two lagging log members never caught up. The first guess, that a sliced volume must write more log, was only
+  the condition. The seed draws 1 KiB for `fetch_log_bytes`, which was also the size of a chunk of retained log, and chunks are padded to 4 KiB. A laggard's frames
+  are that small and its peers' are not, so it alone wrote a file for every 2.3 KB of log and could not exceed the load's 460 KB/s. A chunk now has at least a block
+  of log. Switching that on 3, 4 or 5 MB into the failing schedule made it converge each time. The default of 512 KiB was never affected.
 
 ## Forced recovery
 
@@ -65,7 +67,7 @@ Slicing stays off by default until the first four are done.
 
 1. Independent fault testing with the history checker, a test with nodes of the previous release, and a format fixture with a sliced volume.
 2. Clones and restores that seed slices directly. Until then a database above one disk cannot be restored.
-3. A copy's promise to a recovery must survive its restart, and lagging log members must catch up under load.
+3. A copy's promise to a recovery must survive its restart.
 4. Repair and scrubbing of unreleased log; pacing of bulk writers by the slices' lag; alerts on the two controller metrics.
 5. Archive images written by the slices in parallel, direct reads by replicas, and placement by bytes.
 6. Fuzz targets for slice frames and slice records; measurements on separate machines, including the on-sale's p99.

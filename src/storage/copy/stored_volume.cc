@@ -274,8 +274,11 @@ absl::Status StoredVolume::Checkpoint() {
 absl::Status StoredVolume::RetainFrames(Lsn end_lsn, const CheckpointPacer& pacer) {
   if (context_.options.retention.max_bytes == 0 && !record_.required_log.has_value()) return absl::OkStatus();
   const Lsn first_lsn = record_.checkpoint.end_lsn;
+  // Chunks are padded to whole blocks. With less than a block in each, a copy that catches up in small frames
+  // would write more than its peers, and never gain on them.
+  const size_t chunk_bytes = std::max<size_t>(context_.options.fetch_log_bytes, io::kDirectIoAlignment);
   for (Lsn lsn = first_lsn; lsn < end_lsn && !context_.fibers.IsStopping();) {
-    std::vector<SharedBytes> frames = log_.Read(lsn, end_lsn, context_.options.fetch_log_bytes);
+    std::vector<SharedBytes> frames = log_.Read(lsn, end_lsn, chunk_bytes);
     const Lsn start_lsn = lsn;
     for (const SharedBytes& frame : frames) lsn += frame.view.size();
     TUSKER_RETURN_IF_ERROR(retained_log_.Append(start_lsn, std::move(frames)));
