@@ -322,11 +322,12 @@ struct RecoveryScript {
 
   void VerifyPage(Writer& successor, char expected_value) {
     cluster.RequireProgress("the writer opens", [&] { return successor.volume != nullptr; });
+    // The writer would reject a page whose LSN is beyond its log, so the log must pass the abandoned commits.
+    const page::Lsn lsn = CommitPages(cluster, successor, 5, 16, 'c');
     const auto value = std::make_shared<char>(0);
-    successor.volume->ReadPage(1, successor.volume->GetOpeningLsn(),
-                               [value](const absl::StatusOr<std::string_view>& image) {
-                                 if (image.ok()) *value = (*image)[page::kPageHeaderBytes];
-                               });
+    successor.volume->ReadPage(1, lsn, [value](const absl::StatusOr<std::string_view>& image) {
+      if (image.ok()) *value = (*image)[page::kPageHeaderBytes];
+    });
     if (!cluster.GetScheduler().RunUntil([&] { return *value != 0; }, 3 * kSecond))
       ReportViolation("lost page: the recovery left its slice unreadable");
     if (*value != expected_value) ReportViolation("wrong page: it has {}, not {}", *value, expected_value);
