@@ -222,7 +222,7 @@ void CommitWhileEverySliceIsPaused(uint64_t seed) {
 
 // The slices are on the log members, whose disks have less than 5% free. So the slices' redo stays in memory.
 void CommitWhileSlicesCannotCheckpoint(uint64_t seed) {
-  constexpr size_t kFillerBytes = 48 * kMiB;
+  constexpr size_t kFillerBytes = 96 * kMiB;
   SlicedScript run(seed, kLogNames);
   const auto measure_commits_ns = [&](int round_count) {
     const int64_t start_ns = run.cluster.GetScheduler().GetNowNs();
@@ -234,7 +234,8 @@ void CommitWhileSlicesCannotCheckpoint(uint64_t seed) {
     for (const char name : {'A', 'B', 'C'}) {
       SimulatedDisk& disk = run.cluster.GetNode(name).disk;
       TUSKER_CHECK(disk.Open("/data/filler", {.create = true}).value()->Allocate(0, kFillerBytes).ok());
-      disk.SetCapacity(disk.MeasureUsedBytes() * 21 / 20);
+      // With 4% free, the removal of journal segments cannot free enough for a checkpoint.
+      disk.SetCapacity(disk.MeasureUsedBytes() * 25 / 24);
     }
   });
   measure_commits_ns(30);
