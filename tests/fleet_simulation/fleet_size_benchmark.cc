@@ -113,7 +113,8 @@ void MeasureFailover(benchmark::State& state, GrowingFleet& growing_fleet) {
 }
 
 [[maybe_unused]] const bool kIsRegistered = [] {
-  for (const int64_t database_count : {300, 3'000, 30'000}) {
+  // All simulated fibers share one process, whose 65,530 memory mappings last for about 10,000 databases.
+  for (const int64_t database_count : {900, 3'000, 9'000}) {
     for (const auto& [name, measure] :
          {std::pair("Growth", &MeasureGrowth), std::pair("IdleSecond", &MeasureIdleSecond),
           std::pair("Creation", &MeasureCreation), std::pair("Status", &MeasureStatus),
