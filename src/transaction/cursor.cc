@@ -33,16 +33,16 @@ void Cursor::Open(Transaction& transaction, TreeId tree, KeyRange range, const R
   state_ = State::kBeforeFirst;
 }
 
-void Cursor::PeekEntries(int max_count,
-                         absl::FunctionRef<void(std::string_view key, RowView row)> visit) const {
+void Cursor::PeekEntries(int max_count, EntryVisitor visit, bool is_settled_only) const {
   const int step = direction_ == ScanDirection::kForward ? 1 : -1;
   const KeyRange range = GetRange();
   std::string key;
   std::string value;
   for (int count = 1; count <= max_count && tree_cursor_->PeekEntry(count * step, key, value); ++count) {
     if (key < range.lower || (!range.upper.empty() && key >= range.upper)) return;
-    if (value.size() > VersionHeader::kBytes &&
-        !VersionHeader::Decode(value.data()).Has(VersionHeader::kDeleted))
+    if (value.size() <= VersionHeader::kBytes) continue;
+    const VersionHeader header = VersionHeader::Decode(value.data());
+    if (!header.Has(VersionHeader::kDeleted) && (!is_settled_only || header.writer < settled_limit_))
       visit(key, RowView(std::string_view(value).substr(VersionHeader::kBytes)));
   }
 }

@@ -39,8 +39,11 @@ class Cursor {
   std::string_view GetKey() const { return key_; }
   RowView GetRow() const { return RowView(row_); }
   // Visits up to `max_count` of the stored entries that follow in the current leaf and in the range, whether
-  // or not they are visible: for read-ahead. Never parks, and does not count as a read.
-  void PeekEntries(int max_count, absl::FunctionRef<void(std::string_view key, RowView row)> visit) const;
+  // or not they are visible: for read-ahead. Never parks, and does not count as a read. Set
+  // `is_settled_only` to decode table rows: an unsettled one may have columns of a definition that was rolled
+  // back.
+  using EntryVisitor = absl::FunctionRef<void(std::string_view key, RowView row)>;
+  void PeekEntries(int max_count, EntryVisitor visit, bool is_settled_only = false) const;
 
  private:
   enum class State : uint8_t { kClosed, kBeforeFirst, kMoving, kOnEntry, kAtEnd };

@@ -130,6 +130,8 @@ class InstrumentedOperator final : public Operator {
     return has_row;
   }
 
+  void PeekTableRows(transaction::Cursor::EntryVisitor visit) override { input_->PeekTableRows(visit); }
+
  private:
   int64_t ReadClock() const { return measures_time_ ? io::GetMonotonicNs() : 0; }
 

@@ -42,6 +42,8 @@ class LockRowsOperator final : public Operator {
     return true;
   }
 
+  void PeekTableRows(transaction::Cursor::EntryVisitor visit) override { input_->PeekTableRows(visit); }
+
   // Before Next. See Transaction::NeedsLockPass.
   void RunLockPassIfNeeded() {
     transaction::Transaction& transaction = state_.GetTransaction();
@@ -134,6 +136,7 @@ class ModifyOperator : public Operator {
         arena_(state) {}
   ~ModifyOperator() = default;
 
+  bool HasWriter() const { return writer_ != nullptr; }
   TableWriter& GetWriter() {
     if (writer_ != nullptr) return *writer_;
     writer_ = &state_.AddWriter(*node_.modification->target->table);
@@ -309,12 +312,22 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
         return false;
       }
       arena_.Reset();
+      ReadIndexesAheadAfterMiss();
     } while (!(node_.modification->kind == ModificationKind::kUpdate ? UpdateRow() : DeleteRow()));
     CountRow();
     return true;
   }
 
  private:
+  // Otherwise each row would wait for a leaf of every index whose order differs from the table's. It precedes
+  // the write, after which the scan's leaf has changed.
+  void ReadIndexesAheadAfterMiss() {
+    if (!HasWriter() || !GetWriter().TakeIndexMiss()) return;
+    input_.PeekTableRows([this](std::string_view key, transaction::RowView row) {
+      GetWriter().PrefetchMissedIndexes(key, row);
+    });
+  }
+
   bool UpdateRow() {
     // The result of a routine may depend on other rows, and it must not run for the durable version too.
     const bool replies_early = node_.can_reply_early && !state_.GetTree().calls_routines &&

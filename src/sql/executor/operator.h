@@ -7,6 +7,7 @@
 #include "sql/executor/execution_state.h"
 #include "sql/executor/row_codec.h"
 #include "sql/types/stored.h"
+#include "transaction/cursor.h"
 
 namespace tusker::sql {
 
@@ -18,6 +19,8 @@ class Operator {
   // Writes the next row to the slots, or returns false; Open must then come before another call. The values
   // stay valid until the next call. Whoever overwrites those slots meanwhile must restore them first.
   virtual bool Next() = 0;
+  // After Next has returned true. Visits stored rows of a table that are likely to come next, for read-ahead.
+  virtual void PeekTableRows(transaction::Cursor::EntryVisitor /*visit*/) {}
 
  protected:
   explicit Operator(ExecutionState& state) : state_(state), slots_(state.GetSlots()) {}

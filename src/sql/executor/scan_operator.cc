@@ -14,6 +14,10 @@ namespace {
 // A scan's read-ahead doubles with each miss, so that one which a LIMIT ends early reads few pages in vain.
 constexpr int kFirstReadAheadCount = 4;
 constexpr int kMaxReadAheadCount = 64;
+// Peeked rows are not filtered, so they are shown only while the filter accepts over a third of the recent
+// rows. A rejected row costs one point.
+constexpr int kAcceptedRowScore = 2;
+constexpr int kMaxAcceptanceScore = 64;
 
 // The parts that point lookups and range scans share.
 class ScanOperator : public Operator {
@@ -188,12 +192,20 @@ class RangeScanOperator : public ScanOperator {
     while (is_in_range_ || OpenNextRange()) {
       while (is_range_empty_ ? MoveToFirstEntry() : cursor_.Next()) {
         is_range_empty_ = false;
-        if (FetchesRows() ? FetchAndAccept() : Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes()))
+        if (FetchesRows() ? FetchAndAccept() : Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes())) {
+          acceptance_score_ = std::min(acceptance_score_ + kAcceptedRowScore, kMaxAcceptanceScore);
           return true;
+        }
+        acceptance_score_ -= acceptance_score_ > 0;
       }
       is_in_range_ = false;
     }
     return false;
+  }
+
+  void PeekTableRows(transaction::Cursor::EntryVisitor visit) override {
+    if (!node_.IsSecondary() && acceptance_score_ >= kMaxAcceptanceScore / 2)
+      cursor_.PeekEntries(TakeReadAheadCount(), visit, /*is_settled_only=*/true);
   }
 
  protected:
@@ -226,6 +238,7 @@ class RangeScanOperator : public ScanOperator {
   }
 
   transaction::Cursor cursor_;
+  int acceptance_score_ = 0;
   bool is_in_range_ = false;
   bool is_range_empty_ = false;  // The range that was opened last has given no entry.
 };

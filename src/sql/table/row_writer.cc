@@ -49,6 +49,7 @@ void RowWriter::Open(ExecutionContext& context, const Table& table, ConstraintEv
   failed_row_number_.reset();
   postpones_parent_checks_ = false;
   conflict_index_ = nullptr;
+  missed_indexes_ = {};
   old_values_.resize(table.columns.size());
   if (parent_lookups_.size() < program_->foreign_keys.size()) {
     parent_lookups_.resize(program_->foreign_keys.size());
@@ -494,7 +495,7 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
   const auto prefetch = [&](buffer::BufferPool& pool) {
     for (const IndexProgram& index : program_->secondary_indexes) {
       if (!is_moved && !IsAnyChanged(index.input_columns)) continue;
-      PrefetchIndexEntry(pool, index, key, old_values_);
+      PrefetchOldEntry(pool, index, key);
       PrefetchIndexEntry(pool, index, key_, new_row);
     }
   };
@@ -544,8 +545,7 @@ bool RowWriter::Delete(std::string_view key, RowView old_row) {
   PrepareOutdatedIndexes(EntryChange::kErase);
   context_->transaction.Delete(program_->table.tree_id, key);
   const auto prefetch = [&](buffer::BufferPool& pool) {
-    for (const IndexProgram& index : program_->secondary_indexes)
-      PrefetchIndexEntry(pool, index, key, old_values_);
+    for (const IndexProgram& index : program_->secondary_indexes) PrefetchOldEntry(pool, index, key);
   };
   const buffer::MissScope miss_scope(prefetch);
   EraseEntries(program_->secondary_indexes, key, old_values_);
@@ -553,6 +553,20 @@ bool RowWriter::Delete(std::string_view key, RowView old_row) {
   QueueParentEvents({});
   QueueTriggers({trigger_type::kDelete}, TriggerOrder::kAfterForeignKeys, old_values_, {});
   return true;
+}
+
+void RowWriter::PrefetchOldEntry(buffer::BufferPool& pool, const IndexProgram& index, std::string_view key) {
+  PrefetchIndexEntry(pool, index, key, old_values_);
+  const auto position = static_cast<size_t>(&index - program_->secondary_indexes.data());
+  if (position < 64) missed_indexes_ = {true, &pool, missed_indexes_.positions | uint64_t{1} << position};
+}
+
+void RowWriter::PrefetchMissedIndexes(std::string_view key, RowView row) {
+  program_->DecodeRow(row, old_values_);
+  for (size_t position = 0; position < std::min<size_t>(program_->secondary_indexes.size(), 64); ++position) {
+    if ((missed_indexes_.positions >> position & 1) != 0)
+      PrefetchIndexEntry(*missed_indexes_.pool, program_->secondary_indexes[position], key, old_values_);
+  }
 }
 
 void RowWriter::CheckInsertedRow(std::span<const Value> row) {

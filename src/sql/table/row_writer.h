@@ -44,6 +44,8 @@ class RowWriter {
   bool CheckIsolatedUpdate(transaction::RowView old_row, std::span<Value> new_row,
                            std::span<const int> assigned_columns);
   bool Delete(std::string_view key, transaction::RowView old_row);
+  bool TakeIndexMiss() { return std::exchange(missed_indexes_.is_new, false); }
+  void PrefetchMissedIndexes(std::string_view key, transaction::RowView row);
   void Finish();
 
  private:
@@ -55,6 +57,7 @@ class RowWriter {
   void RequireCurrentVersion(std::string_view key, transaction::RowView old_row, uint32_t start_command);
   void EncodeRow(std::span<const Value> row);
   void PrefetchForInsert(buffer::BufferPool& pool, std::span<const Value> row);
+  void PrefetchOldEntry(buffer::BufferPool& pool, const IndexProgram& index, std::string_view key);
   void PrepareKey(std::span<const Value> row);
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
   const IndexProgram* InsertEntries(std::span<const Value> row);
@@ -101,6 +104,11 @@ class RowWriter {
   std::map<transaction::TreeId, StaleEntryFinder> stale_entry_finders_;
   std::vector<Value> old_values_;
   std::vector<uint8_t> is_changed_;  // By column, during Update.
+  struct MissedIndexes {
+    bool is_new = false;
+    buffer::BufferPool* pool = nullptr;
+    uint64_t positions = 0;  // A bit for each of the first 64 secondary indexes.
+  } missed_indexes_;
 
   const IndexProgram* conflict_index_ = nullptr;
   std::string conflict_index_key_;

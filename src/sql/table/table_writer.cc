@@ -86,6 +86,12 @@ bool TableWriter::Delete(std::string_view key, transaction::RowView old_row) {
   return writer_->Delete(key, old_row);
 }
 
+bool TableWriter::TakeIndexMiss() { return writer_->TakeIndexMiss(); }
+
+void TableWriter::PrefetchMissedIndexes(std::string_view key, transaction::RowView row) {
+  writer_->PrefetchMissedIndexes(key, row);
+}
+
 void TableWriter::Finish() { writer_->Finish(); }
 
 void TableWriter::SetPolicyCheck(std::function<void(bool is_update)> check) {

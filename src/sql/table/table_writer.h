@@ -79,6 +79,10 @@ class TableWriter {
   // `old_row` is what Transaction::LockRow returned, with kUpdate. Returns false if a trigger cancels the
   // delete.
   bool Delete(std::string_view key, transaction::RowView old_row);
+  // Whether an Update or Delete has waited for storage since the last call.
+  bool TakeIndexMiss();
+  // Starts reading a stored row's entries in the indexes that those writes have changed.
+  void PrefetchMissedIndexes(std::string_view key, transaction::RowView row);
 
   // Runs referential actions, the AFTER triggers, and the foreign key checks that had to wait for the end of
   // the statement. Call it once, after every writer of the statement has written its last row.

@@ -41,3 +41,26 @@ def test_a_cold_query_waits_for_few_of_its_pages(cluster, database, query):
         first_miss_count = get_miss_count(connection)
         assert sorted(connection.execute(query)) == [(key, f"{key:0200}") for key in GROUP_IDS]
         assert 0 < get_miss_count(connection) - first_miss_count < len(GROUP_IDS)
+
+
+def create_cold_tokens(cluster, database):
+    """Returns a connection to a restarted compute. Neighboring rows have different leaves in the index."""
+    name, url = database
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute(f"""
+            CREATE TABLE ticket (id int PRIMARY KEY, token text, note int);
+            INSERT INTO ticket SELECT id, repeat(md5(id::text), 6), 0 FROM generate_series(1, {ROW_COUNT}) id;
+            CREATE INDEX ON ticket (token); ANALYZE ticket""")
+    cluster.signal_compute(name)
+    return wait_until(lambda: try_connect(url))
+
+
+@pytest.mark.parametrize("statement", ["DELETE FROM ticket", "UPDATE ticket SET token = NULL"])
+def test_a_cold_bulk_write_waits_for_few_index_leaves(cluster, database, statement):
+    changed_count = 800
+    with create_cold_tokens(cluster, database) as connection:
+        first_miss_count = get_miss_count(connection)
+        assert connection.execute(f"{statement} WHERE id <= {changed_count}").rowcount == changed_count
+        assert 0 < get_miss_count(connection) - first_miss_count < changed_count / 2
+        remaining = connection.execute("SELECT count(*), min(id) FROM ticket WHERE token > ''").fetchone()
+        assert remaining == (ROW_COUNT - changed_count, changed_count + 1)
