@@ -54,6 +54,28 @@ comparable in detail: the first had a disk and a load average of 40, the second 
 During that `delete`, reads were as slow as writes, and no commit in its last 80 s took more than 74 ms. So its queue was not in the log. The likely cause is the
 machine's load, but that is not shown: pacing also lengthens the statement's snapshot. On a quiet machine at 40,000 transactions/s, neither version ended within the 230 s that its run was given.
 
+## Why the `DELETE` did not end
+
+Wait events showed it in `DataFileRead`, not in pacing or purge. Beside a sale of 8,000/s it wrote 0.6 MiB of undo a second for half a minute, and 10 MiB once an index was cached.
+Its table has an index on a random token, which the sale had evicted, so each row waited for one leaf. A write prefetched only its own row's entries. The statement took 136 s, against 26 on an idle database.
+
+| Option | Verdict |
+| --- | --- |
+| Collect the entries, sort them, and erase them at the statement's end | Reads each leaf once, even with a small pool. But triggers, cascades and unique checks would see stale entries meanwhile. Not built. |
+| Prefetch inside the miss callback, as scans do | The write has changed the scan's leaf by then, so the cursor can no longer look at it. |
+| **After a miss, prefetch the entries of the rest of the scan's leaf, before the next write** | Chosen. The cached path tests one flag. |
+
+The following rows are not filtered, so a selective statement would read many leaves in vain. The scan therefore offers them only while it accepts over a third of its rows.
+
+With 600,000 rows, two indexes and a pool of 2 units, old and new code alternately, on a busy machine with storage on tmpfs:
+
+| Statement | Before | After |
+| --- | --- | --- |
+| Deletes 45,000 of 50,000 rows | 10.8, 16.7, 17.3 s; 37,000 to 39,000 waits | 4.2, 4.0, 3.9 s; 3,000 waits |
+| Deletes 1,500 of 150,000 rows | 1.2, 1.0, 1.3 s | 1.7, 1.3, 1.1 s; it reads nothing ahead |
+
+It covers scans of the table's own tree. Rows that come from a secondary index or a join, and the new entries of an `UPDATE`, still wait one row at a time.
+
 ## Independent updates
 
 `write-scaling --scale full --peak-seconds 6`, with run files on a quiet machine, gave 456,000, 569,000 and 686,000 rows/s at 16, 32 and 64 units (one run). In a profiled run at 64 units (530,000 rows/s):
