@@ -102,8 +102,10 @@ void Agent::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
     return controller->Call(request, kCallTimeoutNs);
   });
   rpc::AnswerCall<control::LocateCompute>(channel, message, std::bind_front(&Agent::LocateCompute, this));
-  rpc::AnswerCall<control::OpenReplicaStream>(channel, message,
-                                              std::bind_front(&Agent::OpenReplicaStream, this));
+  rpc::AnswerCall<control::OpenReplicaStream>(
+      channel, message, std::bind_front(&Agent::OpenComputePort<control::OpenReplicaStream>, this));
+  rpc::AnswerCall<control::OpenReadService>(
+      channel, message, std::bind_front(&Agent::OpenComputePort<control::OpenReadService>, this));
   rpc::AnswerCall<control::ForwardAssignment>(channel, message, [this](const auto& request) {
     return MakeAcknowledgement(AcceptForwardedAssignment(request));
   });

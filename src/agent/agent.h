@@ -135,7 +135,9 @@ class Agent {
   absl::StatusOr<control::ComputeLocation> LocateCompute(const control::LocateCompute& request);
 
   // In agent_replicas.cc. The first three park.
-  absl::StatusOr<control::ReplicaStreamLocation> OpenReplicaStream(control::OpenReplicaStream request);
+  // For control::OpenReplicaStream and control::OpenReadService.
+  template <typename Request>
+  absl::StatusOr<control::ReplicaStreamLocation> OpenComputePort(Request request);
   // Delays the restart of a writer that has crashed, if the controller promotes its standby instead.
   void RequestPromotionAfterCrash(Compute& compute);
   absl::Status PromoteStandby(Compute& compute, const control::Assignment& assignment,

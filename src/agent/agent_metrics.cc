@@ -92,6 +92,8 @@ std::vector<service::Sample> Agent::CollectMetrics() {
       add_sample("tusker_replica_ready", description.replica && description.replica->is_ready);
       if (!description.replica) return;
       add_sample("tusker_replica_lag_bytes", description.replica->lag_bytes);
+      add_sample("tusker_replica_statements_total", description.replica->statement_count);
+      add_sample("tusker_replica_refusals_total", description.replica->refused_count);
       add_sample("tusker_replica_units", description.status.units);
       add_sample("tusker_replica_buffer_pool_bytes", description.status.buffer_pool_bytes);
       add_sample("tusker_replica_memory_used_bytes", description.status.memory_used_bytes);

@@ -16,14 +16,18 @@ constexpr int64_t kPromotionCommitTimeoutNs = 1500 * kMillisecond;
 
 }  // namespace
 
-absl::StatusOr<control::ReplicaStreamLocation> Agent::OpenReplicaStream(control::OpenReplicaStream request) {
+template <typename Request>
+absl::StatusOr<control::ReplicaStreamLocation> Agent::OpenComputePort(Request request) {
   const Compute* const compute = FindCompute(request.database_id);
   if (compute == nullptr || compute->channel == nullptr)
     return absl::AbortedError(DescribeWait(request.database_id));
-  // A writer that listens already needs no free port.
+  // A compute that listens already needs no free port.
   request.listen_address = ChooseListenAddress().value_or("");
   return std::shared_ptr(compute->channel)->Call(request, kStreamTimeoutNs);
 }
+
+template absl::StatusOr<control::ReplicaStreamLocation> Agent::OpenComputePort(control::OpenReplicaStream);
+template absl::StatusOr<control::ReplicaStreamLocation> Agent::OpenComputePort(control::OpenReadService);
 
 void Agent::RequestPromotionAfterCrash(Compute& compute) {
   const control::Assignment& assignment = compute.config.assignment;

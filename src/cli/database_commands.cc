@@ -73,7 +73,7 @@ class DatabaseCommands {
       command->add_option("--min-units", self->min_units_, "The smallest size");
       command->add_option("--max-units", self->max_units_, "The largest size");
       command->add_option("--min-replicas", self->min_replicas_,
-                          "1 keeps a warm standby on another host (0)");
+                          "Replicas on other hosts: they serve reads, and the first is a standby (0)");
       command->add_option("--max-replicas", self->max_replicas_,
                           "Must equal --min-replicas, which is the default");
       command->add_option("--hold-seconds", self->hold_seconds_,
@@ -121,7 +121,8 @@ class DatabaseCommands {
     add_command("logs", "Print the end of the compute's log", &DatabaseCommands::PrintLog)
         ->add_option("-n,--lines", self->line_count_, "How many lines (100)")
         ->check(CLI::Range(1, 1'000'000));
-    add_command("url", "Print the saved URL", &DatabaseCommands::PrintUrl);
+    add_command("url", "Print the saved URL", &DatabaseCommands::PrintUrl)
+        ->add_flag("--read-only", self->is_read_only_, "For sessions that refuse writes and prefer replicas");
     add_command("password", "Replace the password, and print the new URL; sessions stay open",
                 &DatabaseCommands::RotatePassword);
     add_command("list", "List the databases", &DatabaseCommands::List);
@@ -243,7 +244,14 @@ class DatabaseCommands {
     name_ = GetApi().RestoreInPlace(name_, settings["time"]);
     WaitUntilServing();
   }
-  void PrintUrl() { PrintUrlText(GetApi().GetSavedUrl(name_)); }
+  void PrintUrl() {
+    std::string url = GetApi().GetSavedUrl(name_);
+    if (is_read_only_) {
+      url += url.find('?') == std::string::npos ? '?' : '&';
+      url += "options=-c%20default_transaction_read_only%3Don";
+    }
+    PrintUrlText(url);
+  }
   void RotatePassword() { PrintUrlText(GetApi().RotatePassword(name_)); }
   void Drop() {
     if (purges_ && !is_confirmed_ && !accepts_data_loss_) ConfirmPurge(GetApi(), name_);
@@ -367,6 +375,7 @@ class DatabaseCommands {
   std::optional<int> max_units_;
   std::optional<int> min_replicas_;
   std::optional<int> max_replicas_;
+  bool is_read_only_ = false;
   std::optional<int> hold_seconds_;
   std::optional<int> cpu_percent_;
   std::optional<int> storage_quota_mib_;

@@ -133,9 +133,12 @@ void ComputeNode::ConnectToAgent() {
   };
   handlers.get_lag_bytes = [this] { return replica_volume_->GetLagBytes(); };
   handlers.listen_for_replicas = [this](const std::string& address) {
-    return volume_->ListenForReplicas(address, [this](rpc::Channel& channel, const rpc::Message& message) {
-      AnswerStandbyCall(channel, message, *pool_, ready_resizer_->GetStatus().units);
-    });
+    return volume_->ListenForReplicas(address, std::bind_front(&ComputeNode::AnswerReplicaCall, this));
+  };
+  handlers.listen_for_reads = [this](const std::string& address) { return read_service_->Listen(address); };
+  handlers.fill_read_counts = [this](control::ReplicaDescription& description) {
+    description.statement_count = read_service_->GetAnsweredCount();
+    description.refused_count = read_service_->GetRefusedCount();
   };
   handlers.on_memory_grant = [this](int64_t bytes) {
     accountant_.SetGrant(bytes == control::kWholeCap ? memory::Accountant::kUnlimited : bytes);
@@ -217,17 +220,38 @@ absl::StatusOr<control::Handover> ComputeNode::HandOver(const control::HandOverS
   return control::Handover{config_.assignment.database_id, ready_resizer_->GetStatus().units};
 }
 
+void ComputeNode::AnswerReplicaCall(rpc::Channel& channel, const rpc::Message& message) {
+  if (message.type == control::ListCache::kType)
+    return AnswerStandbyCall(channel, message, *pool_, ready_resizer_->GetStatus().units);
+  if (snapshot_exporter_ == nullptr) {
+    snapshot_exporter_ = std::make_unique<transaction::SnapshotExporter>(*engine_, [this](page::Lsn lsn) {
+      const sql::Catalog::CommittedVersion& version = catalog_->FindVersion(lsn);
+      return version.commit_lsn <= lsn ? std::optional(version.snapshot->GetVersion()) : std::nullopt;
+    });
+  }
+  snapshot_exporter_->HandleMessage(channel, message);
+}
+
 void ComputeNode::RunAsStandby() {
   const io::Environment environment = io::MakeSystemEnvironment(volume_thread_.GetLoop());
   replica_volume_ = std::make_unique<volume::ReplicaVolume>(environment, MakeVolumeOptions());
   pool_.emplace(*replica_volume_, accountant_, resizing::MakePoolOptions(config_, background_loop_));
   replica_sizer_ =
       std::make_unique<resizing::ReplicaSizer>(*pool_, accountant_, static_cast<ResizeHost&>(*this), config_);
-  standby_ = std::make_unique<Standby>(environment, config_, *replica_volume_, *pool_, *agent_,
-                                       [this](int units) { replica_sizer_->FollowWriter(units); });
+  standby_ =
+      std::make_unique<Standby>(environment, config_, *replica_volume_, *pool_, *agent_, [this](int units) {
+        replica_sizer_->FollowWriter(units);
+        scheduler_.SetCpuCores(UnitScale::GetCpuCores(replica_sizer_->GetUnits()));
+      });
+  read_service_ = std::make_unique<ReadService>(
+      environment, ReadService::Dependencies{config_, *standby_, *replica_volume_, *pool_, accountant_,
+                                             scheduler_, spill_space_, background_loop_});
+  resizing::SetGuardedAccountant(&accountant_);
   LogInfo("following database {} as its standby", config_.assignment.database_name);
   promoted_.Wait();
   standby_->StopFollowing();
+  read_service_->Stop();
+  resizing::SetGuardedAccountant(nullptr);
   config_.initial_units = replica_sizer_->Stop();
 }
 

@@ -12,6 +12,7 @@
 #include "compute/cpu_slot.h"
 #include "compute/link_server.h"
 #include "compute/monitoring/wait_sampler.h"
+#include "compute/read_service.h"
 #include "compute/scheduler.h"
 #include "compute/session_load.h"
 #include "compute/standby.h"
@@ -24,6 +25,7 @@
 #include "sql/session/database.h"
 #include "sql/table/spill_file.h"
 #include "transaction/engine.h"
+#include "transaction/replica/snapshot_exporter.h"
 #include "volume/quorum_volume.h"
 
 namespace tusker::compute {
@@ -46,6 +48,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   void RunAsStandby();
   volume::QuorumVolumeOptions MakeVolumeOptions();
   absl::Status OpenVolume();
+  void AnswerReplicaCall(rpc::Channel& channel, const rpc::Message& message);
   absl::StatusOr<control::Handover> HandOver(const control::HandOverSessions& request);
   void ApplyAssignment(const control::Assignment& assignment);
   void StoreInitialIsolation();
@@ -95,6 +98,8 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   std::unique_ptr<volume::ReplicaVolume> replica_volume_;
   std::unique_ptr<resizing::ReplicaSizer> replica_sizer_;  // Used only on the volume's thread.
   std::unique_ptr<Standby> standby_;
+  std::unique_ptr<ReadService> read_service_;
+  std::unique_ptr<transaction::SnapshotExporter> snapshot_exporter_;  // Null until a replica connects.
   io::Event promoted_;
   std::optional<resizing::Resizer> resizer_;
   std::optional<transaction::Engine> engine_;

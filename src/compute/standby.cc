@@ -51,6 +51,8 @@ Standby::Standby(const io::Environment& environment, const control::ComputeConfi
 }
 
 void Standby::SetAssignment(const control::Assignment& assignment) {
+  database_name_ = assignment.database_name;
+  max_units_ = assignment.max_units;
   if (assignment.replica) writer_agent_address_ = assignment.replica->writer_agent_address;
 }
 

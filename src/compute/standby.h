@@ -23,6 +23,12 @@ class Standby {
           std::function<void(int)> follow_size);
 
   void SetAssignment(const control::Assignment& assignment);
+  const std::string& GetDatabaseName() const { return database_name_; }
+  bool CanServeReads() const {
+    return mirror_.IsWarm() && !volume_.IsWriterSilent() && volume_.GetLagBytes() == 0;
+  }
+  // The writer has at least three quarters of max_units.
+  bool IsWriterNearMaximum() const { return 4 * writer_units_ >= 3 * max_units_; }
   // Parks until `follow_size` is no longer called.
   void StopFollowing();
   // After StopFollowing. Parks. Makes the cached pages current, and moves the pool to `successor`.
@@ -44,6 +50,8 @@ class Standby {
   buffer::CacheMirror mirror_;
   rpc::ChannelPool agents_;
   std::string writer_agent_address_;
+  std::string database_name_;
+  int max_units_ = 0;
   int writer_units_;
   bool is_writer_cache_stable_ = true;
   // At the end of the last sweep.

@@ -276,6 +276,14 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
           TUSKER_ASSIGN_OR_RETURN(std::string address, handlers_.listen_for_replicas(request.listen_address));
           return ReplicaStreamLocation{std::move(address)};
         });
+  } else if (message.type == OpenReadService::kType) {
+    rpc::AnswerCall<OpenReadService>(
+        channel, message, [this](const OpenReadService& request) -> absl::StatusOr<ReplicaStreamLocation> {
+          if (!report_.replica || !handlers_.listen_for_reads)
+            return absl::AbortedError("the compute is no replica");
+          TUSKER_ASSIGN_OR_RETURN(std::string address, handlers_.listen_for_reads(request.listen_address));
+          return ReplicaStreamLocation{std::move(address)};
+        });
   } else if (message.type == ShrinkRequest::kType) {
     const auto request = Decode<ShrinkRequest>(message.payload);
     if (request && handlers_.on_shrink_request) handlers_.on_shrink_request(request->max_units);
@@ -318,6 +326,7 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
     if (report_.replica && handlers_.get_status && handlers_.get_lag_bytes) {
       description.replica = {report_.replica->is_warm && !report_.replica->is_writer_silent,
                              handlers_.get_lag_bytes()};
+      if (handlers_.fill_read_counts) handlers_.fill_read_counts(*description.replica);
       description.status = handlers_.get_status();
     }
     channel.Reply(message.call_id, Encode(description));

@@ -35,6 +35,8 @@ class AgentClient {
     // These two are for a replica. The first is called instead of on_assignment.
     std::function<void(const Assignment&, const Handover&)> on_promotion;
     std::function<int64_t()> get_lag_bytes;
+    std::function<void(ReplicaDescription&)> fill_read_counts;
+    std::function<absl::StatusOr<std::string>(const std::string& address)> listen_for_reads;
     // These are called only after ReportServing, the first two on a fiber.
     std::function<absl::StatusOr<Handover>(const HandOverSessions&)> hand_over;
     std::function<absl::Status(const std::string& sql)> check_prewarm_sql;

@@ -98,7 +98,9 @@ struct SpaceUsage {
 struct ReplicaDescription {
   bool is_ready = false;  // It is warm, and follows the writer.
   int64_t lag_bytes = 0;
-  TUSKER_FIELDS(is_ready, lag_bytes)
+  int64_t statement_count = 0;  // The requests that it has answered.
+  int64_t refused_count = 0;    // Those that it has left to the writer.
+  TUSKER_FIELDS(is_ready, lag_bytes, statement_count, refused_count)
 };
 
 // Counters since the compute started.

@@ -251,8 +251,9 @@ struct Route {
   uint64_t generation = 0;
   std::string compute_address;  // Only while the agent is down.
   uint64_t login_version = 0;   // See Assignment.
+  std::vector<std::string> replica_agent_addresses;
   TUSKER_FIELDS(database_id, database_name, owner_name, verifier, agent_address, generation, compute_address,
-                login_version)
+                login_version, replica_agent_addresses)
 };
 
 // The top bits of a session id are the index of its gateway.

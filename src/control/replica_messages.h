@@ -49,4 +49,21 @@ struct RequestPromotion {
   TUSKER_FIELDS(database_id, generation, handover_id)
 };
 
+// Gateway to a replica's agent, and that agent to the replica. Returns the address for RunRead.
+struct OpenReadService : OpenReplicaStream {
+  static constexpr uint16_t kType = 193;
+};
+
+// Gateway to replica. The reply's payload is the protocol's replies through ReadyForQuery. After any failure
+// the request has had no effect. kFailedPrecondition concerns the statement, and other codes the replica.
+struct RunRead {
+  static constexpr uint16_t kType = 194;
+
+  DatabaseId database_id = 0;
+  std::string_view state;  // The session's settings and the statements that it binds: pgwire/session_state.h.
+  std::string_view request;      // A Query message, or messages through a Sync.
+  bool prefers_replica = false;  // Otherwise it is refused while the writer can still grow.
+  TUSKER_FIELDS(database_id, state, request, prefers_replica)
+};
+
 }  // namespace tusker::control

@@ -60,9 +60,8 @@ json DescribeStatus(const control::ComputeStatus& status) {
 }
 
 // Parks.
-json DescribeReplicas(NodeRegistry& nodes, const DatabaseRecord& record) {
-  const std::string& host = record.standby.host;
-  if (host.empty()) return json::array();
+json DescribeReplica(NodeRegistry& nodes, const DatabaseRecord& record, const StandbyRecord& placement) {
+  const std::string& host = placement.host;
   control::ComputeDescription compute;
   if (nodes.IsUp(host))
     compute =
@@ -70,13 +69,23 @@ json DescribeReplicas(NodeRegistry& nodes, const DatabaseRecord& record) {
             .value_or(compute);
   const control::ReplicaDescription replica = compute.replica.value_or(control::ReplicaDescription());
   const auto get_if_answered = [&](int64_t value) { return compute.replica ? json(value) : json(); };
-  return json::array({{{"host", host},
-                       {"state", replica.is_ready && HasReadyStandby(nodes, record) ? "ready" : "warming"},
-                       {"pid", get_if_answered(compute.pid)},
-                       {"units", get_if_answered(compute.status.units)},
-                       {"lag_bytes", get_if_answered(replica.lag_bytes)},
-                       {"buffer_pool_bytes", get_if_answered(compute.status.buffer_pool_bytes)},
-                       {"statement_count", 0}}});  // A standby runs none.
+  return {{"host", host},
+          {"state", replica.is_ready && IsReplicaReady(nodes, record, placement) ? "ready" : "warming"},
+          {"pid", get_if_answered(compute.pid)},
+          {"units", get_if_answered(compute.status.units)},
+          {"lag_bytes", get_if_answered(replica.lag_bytes)},
+          {"buffer_pool_bytes", get_if_answered(compute.status.buffer_pool_bytes)},
+          {"statement_count", get_if_answered(replica.statement_count)}};
+}
+
+// Parks.
+json DescribeReplicas(NodeRegistry& nodes, const DatabaseRecord& record) {
+  const std::vector<const StandbyRecord*> placements = record.ListReplicas();
+  json::array_t replicas(placements.size());
+  io::ForEachConcurrently(placements.size(), placements.size(), [&](size_t index) {
+    replicas[index] = DescribeReplica(nodes, record, *placements[index]);
+  });
+  return replicas;
 }
 
 }  // namespace

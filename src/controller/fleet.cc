@@ -265,6 +265,10 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
                                   !hosts_.CheckSchedulesKeepRoom(record.standby.host, record.assignment).ok();
   if (record.state != DatabaseState::kReady || record.standby.host == record.host || displaces_schedule)
     ReplaceStandby(record, "", GetWallTimeUs());
+  RemoveReadReplicas(record, GetWallTimeUs(), [&](const std::string& host) {
+    return record.state != DatabaseState::kReady || host == record.host ||
+           (has_new_reservation && !hosts_.CheckSchedulesKeepRoom(host, record.assignment).ok());
+  });
   if (std::vector<uint64_t>& generations = record.previous_generations;
       record.assignment.generation != previous.assignment.generation) {
     generations.push_back(previous.assignment.generation);

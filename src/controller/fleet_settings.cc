@@ -17,18 +17,18 @@ absl::Status Fleet::ApplyReplicaSettings(const DatabaseSettings& settings,
                                          control::Assignment& assignment) const {
   const int min_replicas = settings.min_replicas.value_or(assignment.min_replicas);
   const int max_replicas = settings.max_replicas.value_or(min_replicas);
-  if (min_replicas < 0 || min_replicas > 1 || max_replicas != min_replicas) {
+  constexpr int kMaxReplicaCount = 8;
+  if (min_replicas < 0 || min_replicas > kMaxReplicaCount || max_replicas != min_replicas) {
     return absl::InvalidArgumentError(
-        fmt::format("min_replicas is {} and max_replicas is {}, but both must be 0, or both 1 for a standby; "
-                    "read replicas are not supported",
-                    min_replicas, max_replicas));
+        fmt::format("min_replicas is {} and max_replicas is {}, but they must be equal, and between 0 and {}",
+                    min_replicas, max_replicas, kMaxReplicaCount));
   }
   const auto host_count = std::ranges::count_if(
       store_.GetNodes(), [](const auto& entry) { return entry.second.supports_replicas; });
-  if (min_replicas > std::exchange(assignment.min_replicas, min_replicas) && host_count < 2) {
+  if (min_replicas > std::exchange(assignment.min_replicas, min_replicas) && host_count <= min_replicas) {
     return absl::FailedPreconditionError(fmt::format(
-        "a standby needs 2 compute hosts of a release that supports replicas, and the cluster has {}",
-        host_count));
+        "min_replicas {} needs {} compute hosts of a release that supports replicas, and the cluster has {}",
+        min_replicas, min_replicas + 1, host_count));
   }
   return absl::OkStatus();
 }

@@ -66,7 +66,7 @@ std::map<std::string, HostChooser::HostLoad> HostChooser::SumLoads(control::Data
                                         nodes_.GetComputeSummary(assignment.database_id).granted_units)};
     if (assignment.min_units > 1 || !assignment.schedules.empty()) term.reserving_id = assignment.database_id;
     if (!record.host.empty()) term.hosts.push_back(record.host);
-    if (!record.standby.host.empty()) term.hosts.push_back(record.standby.host);
+    for (const StandbyRecord* replica : record.ListReplicas()) term.hosts.push_back(replica->host);
     return term;
   };
   sum_.Update(make_term, [&](const DatabaseTerm& term, int sign) { AddTerm(loads_, term, sign); });

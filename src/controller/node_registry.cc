@@ -72,7 +72,7 @@ void NodeRegistry::HandleLeadershipChange() {
     if (state.channel != nullptr) server_->CloseChannel(*state.channel);
   }
   are_routes_complete_ = false;
-  standby_hosts_.clear();
+  replica_hosts_.clear();
   if (!store_.IsLeader()) return;
   // An address from an earlier term may be the only one, if the compute's agent has stopped since.
   std::erase_if(computes_, [&](const auto& entry) {
@@ -311,7 +311,7 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
     SendToGateways(MakeRouteUpdate(request.role == NodeRole::kAgent));
     // So do the assignments of standbys.
     for (const auto& [id, database] : store_.GetDatabases()) {
-      if (database.host == request.name) PublishStandby(id);
+      if (database.host == request.name) PublishReplicas(id);
     }
   }
   if (!store_.IsLeader()) return MakeNotLeaderError();
@@ -334,29 +334,38 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   return absl::OkStatus();
 }
 
-control::Assignment NodeRegistry::MakeStandbyAssignment(const DatabaseRecord& record) const {
+control::Assignment NodeRegistry::MakeReplicaAssignment(const DatabaseRecord& record,
+                                                        const std::string& host) const {
+  const StandbyRecord& replica = *record.FindReplica(host);
   const NodeRecord* const writer_host = store_.FindNode(record.host);
   control::Assignment assignment = record.assignment;
-  assignment.replica = {record.standby.id, std::exchange(assignment.generation, 0),
-                        writer_host != nullptr ? writer_host->address : "", record.standby.is_billed};
+  assignment.replica = {replica.id, std::exchange(assignment.generation, 0),
+                        writer_host != nullptr ? writer_host->address : "", replica.is_billed};
   assignment.members.clear();
   assignment.opening_max_rollback_nodes.reset();
   for (control::Schedule& schedule : assignment.schedules) schedule.prewarm_sql.clear();
   return assignment;
 }
 
-void NodeRegistry::PublishStandby(control::DatabaseId id) {
+void NodeRegistry::PublishReplicas(control::DatabaseId id) {
   const DatabaseRecord* const record = store_.FindDatabase(id);
   const bool is_served = record != nullptr && record->state == DatabaseState::kReady;
-  const std::string host = is_served ? record->standby.host : "";
-  if (const auto previous = standby_hosts_.extract(id); previous && previous.mapped() != host &&
-                                                        !(is_served && previous.mapped() == record->host) &&
-                                                        !IsMutationEnabled("keep_replaced_standby"))
-    WithdrawAssignment(id, previous.mapped());
-  if (!is_served || host.empty() || states_[host].retained_generations.contains(id)) return;
-  standby_hosts_[id] = host;
-  if (const auto& agent = states_[host].channel)
-    SendWithoutWaiting(*agent, control::HostUpdate{.replica_assignments = {MakeStandbyAssignment(*record)}});
+  if (const auto previous = replica_hosts_.extract(id);
+      previous && !IsMutationEnabled("keep_replaced_standby")) {
+    for (const std::string& host : previous.mapped()) {
+      if (!is_served || (host != record->host && record->FindReplica(host) == nullptr))
+        WithdrawAssignment(id, host);
+    }
+  }
+  if (!is_served) return;
+  for (const StandbyRecord* replica : record->ListReplicas()) {
+    const std::string& host = replica->host;
+    if (states_[host].retained_generations.contains(id)) continue;
+    replica_hosts_[id].insert(host);
+    if (const auto& agent = states_[host].channel)
+      SendWithoutWaiting(*agent,
+                         control::HostUpdate{.replica_assignments = {MakeReplicaAssignment(*record, host)}});
+  }
 }
 
 void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& host) {
@@ -366,9 +375,9 @@ void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& hos
   size_t update_bytes = 0;
   for (const auto& [id, database] : store_.GetDatabases()) {
     if (database.state != DatabaseState::kReady || retained_generations.contains(id)) continue;
-    if (database.standby.host == host) {
-      update.replica_assignments.push_back(MakeStandbyAssignment(database));
-      standby_hosts_[id] = host;
+    if (database.FindReplica(host) != nullptr) {
+      update.replica_assignments.push_back(MakeReplicaAssignment(database, host));
+      replica_hosts_[id].insert(host);
     }
     if (database.host != host || database.is_assignment_withheld) continue;
     update.assignments.push_back(database.assignment);
@@ -471,6 +480,11 @@ control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) const {
   const control::Assignment& assignment = record.assignment;
   const NodeRecord* const host = store_.FindNode(record.host);
   const control::ComputeSummary compute = GetComputeSummary(assignment.database_id);
+  std::vector<std::string> replica_agent_addresses;
+  for (const StandbyRecord* replica : record.ListReplicas()) {
+    const NodeRecord* const node = store_.FindNode(replica->host);
+    if (node != nullptr && replica->is_billed) replica_agent_addresses.push_back(node->address);
+  }
   return {assignment.database_id,
           assignment.database_name,
           assignment.owner_name,
@@ -478,7 +492,8 @@ control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) const {
           host != nullptr ? host->address : "",
           assignment.generation,
           !IsUp(record.host) && compute.generation == assignment.generation ? compute.address : "",
-          assignment.login_version};
+          assignment.login_version,
+          std::move(replica_agent_addresses)};
 }
 
 control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) const {
@@ -550,7 +565,7 @@ absl::Status NodeRegistry::PublishDatabase(control::DatabaseId id, const std::st
     store_.MarkChanged(id);
     send_update(previous_host, control::HostUpdate{.removed_database_ids = {id}});
   }
-  PublishStandby(id);
+  PublishReplicas(id);
   if (pending_count > 0) answered.Wait();
   return refusal;
 }
@@ -558,8 +573,8 @@ absl::Status NodeRegistry::PublishDatabase(control::DatabaseId id, const std::st
 void NodeRegistry::WithdrawAssignment(control::DatabaseId id, const std::string& host) {
   control::HostUpdate update{.removed_database_ids = {id}};
   if (const DatabaseRecord* record = store_.FindDatabase(id);
-      record != nullptr && record->state == DatabaseState::kReady && record->standby.host == host)
-    update.replica_assignments.push_back(MakeStandbyAssignment(*record));
+      record != nullptr && record->state == DatabaseState::kReady && record->FindReplica(host) != nullptr)
+    update.replica_assignments.push_back(MakeReplicaAssignment(*record, host));
   if (const auto& agent = states_[host].channel) SendWithoutWaiting(*agent, update);
 }
 

@@ -127,9 +127,9 @@ class NodeRegistry {
   void RecordHeartbeat(const rpc::Channel& channel, const control::Heartbeat& heartbeat);
   absl::Status Register(const std::shared_ptr<rpc::Channel>& channel, const control::RegisterNode& request);
   void SendAssignments(rpc::Channel& channel, const std::string& host);
-  control::Assignment MakeStandbyAssignment(const DatabaseRecord& record) const;
-  // Updates the hosts of the present and the previous standby, without waiting for them.
-  void PublishStandby(control::DatabaseId id);
+  control::Assignment MakeReplicaAssignment(const DatabaseRecord& record, const std::string& host) const;
+  // Updates the hosts of the present and the previous replicas, without waiting for them.
+  void PublishReplicas(control::DatabaseId id);
   void SendStorageSpace() const;
   // For how long `gateway` has had no answer from the agent of `host`, which is up.
   int64_t GetGatewaySilenceNs(const NodeState& gateway, const NodeRecord& host) const;
@@ -155,7 +155,7 @@ class NodeRegistry {
   // Every live agent has had time to register, and so to reveal the databases that etcd lacks.
   bool are_routes_complete_ = false;
   std::map<std::string, NodeState> states_;
-  std::map<control::DatabaseId, std::string> standby_hosts_;  // As last published.
+  std::map<control::DatabaseId, std::set<std::string>> replica_hosts_;  // As last published.
   std::map<control::DatabaseId, control::ComputeSummary> computes_;
 };
 

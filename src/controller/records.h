@@ -73,6 +73,7 @@ struct DatabaseRecord {
   bool is_name_history_complete = false;
   control::DatabaseId replaced_id = 0;  // The database that it was restored in place of, or zero.
   StandbyRecord standby;
+  std::vector<StandbyRecord> read_replicas;  // The replicas after the standby, each on a host of its own.
   // The latest ones by replica id, oldest first. Like `previous_generations`, they end the usage of a lost
   // host.
   std::vector<std::pair<uint64_t, int64_t>> replica_end_times_us;
@@ -87,7 +88,21 @@ struct DatabaseRecord {
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
                 is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
-                undecided_host)
+                undecided_host, read_replicas)
+
+  // The standby first.
+  std::vector<const StandbyRecord*> ListReplicas() const {
+    std::vector<const StandbyRecord*> replicas;
+    if (!standby.host.empty()) replicas.push_back(&standby);
+    for (const StandbyRecord& replica : read_replicas) replicas.push_back(&replica);
+    return replicas;
+  }
+  const StandbyRecord* FindReplica(const std::string& host_name) const {
+    for (const StandbyRecord* replica : ListReplicas()) {
+      if (replica->host == host_name) return replica;
+    }
+    return nullptr;
+  }
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
   // The members and the newcomers.

@@ -9,9 +9,12 @@ namespace {
 constexpr int64_t kMeterRetentionNs = 600 * kSecond;
 
 std::optional<int64_t> FindReplicaEndTimeUs(const DatabaseRecord& record, uint64_t replica_id) {
-  // A replica that is no longer listed has ended before the oldest one that is.
-  for (const auto& [id, time_us] : record.replica_end_times_us) {
-    if (id >= replica_id && !IsMutationEnabled("bill_replaced_standby")) return time_us;
+  const auto& ends = record.replica_end_times_us;
+  if (!ends.empty() && std::ranges::count(record.ListReplicas(), replica_id, &StandbyRecord::id) == 0 &&
+      !IsMutationEnabled("bill_replaced_standby")) {
+    const auto end = std::ranges::find(ends, replica_id, [](const auto& entry) { return entry.first; });
+    // A replica that is no longer listed has ended before the oldest one that is.
+    return end != ends.end() ? end->second : ends.front().second;
   }
   return record.state == DatabaseState::kDropped ? std::optional(record.drop_time_us) : std::nullopt;
 }

@@ -60,6 +60,10 @@ Client::~Client() {
 }
 
 size_t Client::OnData(std::string_view input) {
+  if (routing_ != nullptr && routing_->answered_bytes > 0) {
+    const size_t answered_bytes = std::exchange(routing_->answered_bytes, 0);
+    return answered_bytes + (input.size() > answered_bytes ? OnData(input.substr(answered_bytes)) : 0);
+  }
   if (IsMoving()) {
     has_unread_request_ = tracker_.IsIdle();
     if (is_resumption_queued_) link_->EnqueueResumption(*this);
@@ -68,6 +72,7 @@ size_t Client::OnData(std::string_view input) {
   }
   if ((needs_route_ || needs_verifier_ || IsOpening()) && !is_closing_) return 0;
   if (link_ != nullptr) {
+    if ((routing_ != nullptr || link_->HasReplicas()) && DivertInput(input)) return 0;
     const size_t forwarded_bytes = ForwardInput(input);
     if (std::exchange(has_unread_request_, false)) SendPendingCancel();
     return forwarded_bytes;
@@ -277,6 +282,9 @@ void Client::SendPendingCancel() {
 
 void Client::SendKeyData() {
   database_name_ = gateway_.GetStatePool().Acquire(handshake_->GetDatabaseName());
+  for (const auto& [name, value] : handshake_->GetSession().parameters)
+    prefers_replica_ |=
+        name == "options" && value.find("default_transaction_read_only=on") != std::string::npos;
   handshake_.reset();
   stream_->SetLowPriority(false);
   cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());
@@ -461,6 +469,7 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   is_inside_message_ = record.kind == pgwire::RecordKind::kPartialData;
   tracker_.TrackOutput(record.payload);
   if (tracker_.IsIdle() && TakeUncreditedFlag()) --link_->GetUncreditedCount();
+  if (routing_ != nullptr && DiscardHiddenReply(record.payload.size())) return;
   QueueOutput(record.payload);
 }
 
@@ -503,6 +512,11 @@ void Client::OnClose(const absl::Status& /*reason*/) { gateway_.RemoveClient(id_
 
 void Client::Cancel(uint32_t secret) {
   if (handshake_ != nullptr || is_closing_ || secret != cancel_secret_) return;
+  if (routing_ != nullptr && routing_->stage != Routing::Stage::kIdle) {
+    routing_->is_canceled = true;  // The writer gets the request together with its cancellation.
+    if (IsOnReplica()) ContinueOnWriter();
+    return;
+  }
   if (!IsMoving() && !has_unread_request_) return link_->Send({pgwire::RecordKind::kCancel, id_});
   has_pending_cancel_ |= has_unread_request_ || !tracker_.IsIdle();
 }

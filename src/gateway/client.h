@@ -6,6 +6,7 @@
 #include "control/assignment.h"
 #include "gateway/connection_slots.h"
 #include "gateway/handshake.h"
+#include "gateway/replica_router.h"
 #include "gateway/session_copy.h"
 #include "gateway/session_tracker.h"
 #include "io/network.h"
@@ -111,6 +112,35 @@ class Client final : private io::StreamHandler {
   void CloseSession();
   void CloseWhenSent();
 
+  // client_routing.cc
+  // Returns true if `input` must not go to the writer now.
+  bool DivertInput(std::string_view input);
+  bool TryReadOnReplica(std::string_view input);
+  bool IsOnReplica() const {
+    return routing_ != nullptr && routing_->stage == Routing::Stage::kOnReplica && !is_closing_;
+  }
+  void FinishReplicaRead(std::string_view output, size_t request_bytes, std::string unnamed_statement_change);
+  void ContinueOnWriter();
+  // For each output of the writer. Returns true if it answers a request of the gateway's own.
+  bool DiscardHiddenReply(size_t reply_bytes);
+
+  struct Routing {
+    enum class Stage : uint8_t {
+      kIdle,
+      kOnReplica,
+      kUpdatingWriter,  // With `unnamed_statement_change`.
+      kBoundForWriter,
+    };
+
+    Stage stage = Stage::kIdle;
+    bool is_canceled = false;
+    uint64_t read_number = 0;
+    size_t answered_bytes = 0;             // At the start of the stream's input.
+    std::string unnamed_statement_change;  // See ReadRequest. The writer has yet to get it.
+    std::string unsent_input;              // In kUpdatingWriter.
+    ReplicaRouter::WriterToken writer_token;
+  };
+
   // A login that waits for SharedVerifiers.
   struct SharedLogin {
     std::shared_ptr<SharedVerifiers> verifiers;
@@ -128,6 +158,7 @@ class Client final : private io::StreamHandler {
   std::string queued_output_;             // Waits for the session's turn in the SendQueue.
   std::string returned_input_;            // Stored for the compute, which had no memory for it.
   std::unique_ptr<SharedLogin> shared_login_;
+  std::unique_ptr<Routing> routing_;  // Null unless the database has had a replica.
   SessionTracker tracker_;
   SessionCopy copy_;
   std::optional<StatePool::Index> database_name_;  // At the login.
@@ -146,6 +177,7 @@ class Client final : private io::StreamHandler {
   size_t buffered_bytes_ = 0;           // Output that the client has not taken.
   bool is_inside_message_ = false;
   bool has_uncredited_input_ = false;
+  bool prefers_replica_ = false;  // It has connected through the read-only URL.
   bool is_closing_ = false;
   bool needs_route_ = false;
   bool needs_verifier_ = false;

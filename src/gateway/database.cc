@@ -22,6 +22,7 @@ constexpr size_t kClientsPerNewLink = 4;
 void Database::SetRoute(control::Route route) {
   const bool has_moved = route.generation != route_.generation;
   route_ = std::move(route);
+  UpdateRouter();
   // It is not saved with the route, because only the agent can tell a restarted gateway that that is
   // outdated.
   std::string address = std::exchange(route_.compute_address, "");
@@ -30,6 +31,13 @@ void Database::SetRoute(control::Route route) {
     compute_address_ = std::move(address);
   if (!has_moved) return;
   CloseLinks(MakeComputeLostError(), route_.generation);
+}
+
+void Database::UpdateRouter() {
+  if (router_ == nullptr && route_.replica_agent_addresses.empty()) return;
+  if (router_ == nullptr) router_ = std::make_shared<ReplicaRouter>(gateway_);
+  router_->SetRoute(route_);
+  for (const auto& link : links_) link->SetRouter(router_);
 }
 
 bool Database::HasOpenLink(std::optional<uint64_t> generation) const {
@@ -186,6 +194,7 @@ absl::Status Database::OpenLink() {
 
 bool Database::AddLink(std::shared_ptr<Link> link) {
   RemoveUnusedLinks();
+  link->SetRouter(router_);
   if (!is_dropped_) links_.push_back(std::move(link));
   return !is_dropped_;
 }

@@ -15,7 +15,9 @@ namespace tusker::gateway {
 // A database's route, its links, and the authenticated clients that wait for one.
 class Database : public std::enable_shared_from_this<Database> {
  public:
-  Database(Gateway& gateway, control::Route route) : gateway_(gateway), route_(std::move(route)) {}
+  Database(Gateway& gateway, control::Route route) : gateway_(gateway), route_(std::move(route)) {
+    UpdateRouter();
+  }
   virtual ~Database() = default;
 
   const control::Route& GetRoute() const { return route_; }
@@ -59,6 +61,7 @@ class Database : public std::enable_shared_from_this<Database> {
  private:
   bool HasOpenLink(std::optional<uint64_t> generation = {}) const;
   void RemoveUnusedLinks();
+  void UpdateRouter();
   void AttachOrEnqueue(Client& client);
   void RefuseClient(Client& client, const absl::Status& reason) const;
   void ServeWaitingClients(const absl::Status& last_attempt);
@@ -68,6 +71,7 @@ class Database : public std::enable_shared_from_this<Database> {
   control::Route route_;
   std::string compute_address_;  // The last one that the agent gave, for use while the agent is down.
   std::vector<std::shared_ptr<Link>> links_;
+  std::shared_ptr<ReplicaRouter> router_;  // Null unless the route has had a replica.
   std::vector<WaitingClient> waiting_clients_;
   bool is_connecting_ = false;
   bool is_dropped_ = false;

@@ -46,6 +46,9 @@ class Gateway {
     uint64_t accepted_count = 0;
     uint64_t refused_count = 0;
     uint64_t login_query_count = 0;
+    uint64_t routable_request_count = 0;
+    uint64_t replica_read_count = 0;
+    uint64_t replica_fallback_count = 0;
     uint64_t authentication_failure_count = 0;
     uint64_t answered_begin_count = 0;
     uint64_t interrupted_session_count = 0;

@@ -46,6 +46,10 @@ class Link final : public std::enable_shared_from_this<Link> {
   void SetUserName(std::string name) { user_name_ = std::move(name); }
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   IdBlock GetIdBlock() const { return {cluster_database_id_, session_id_offset_}; }
+  // False on an application gateway.
+  bool HasReplicas() const { return router_ != nullptr && router_->HasReplicas(); }
+  ReplicaRouter& GetRouter() const { return *router_; }
+  void SetRouter(std::shared_ptr<ReplicaRouter> router) { router_ = std::move(router); }
   size_t GetClientCount() const { return clients_.size(); }
   // The id under which the compute knows a session of this gateway.
   pgwire::SessionId GetProcessId(pgwire::SessionId id) const { return session_id_offset_ + id; }
@@ -76,6 +80,7 @@ class Link final : public std::enable_shared_from_this<Link> {
 
   io::EventLoop& loop_;
   std::shared_ptr<rpc::Channel> channel_;
+  std::shared_ptr<ReplicaRouter> router_;
   io::Event handshake_ended_;
   absl::flat_hash_map<pgwire::SessionId, Client*> clients_;
   std::array<std::list<pgwire::SessionId>, 2> resumption_queues_;      // With and without a request.

@@ -128,4 +128,13 @@ std::string SessionCopy::EncodeEntries() const {
   return changes;
 }
 
+bool SessionCopy::AppendEntry(StateKind kind, std::string_view name, std::string& changes) const {
+  const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
+    const pgwire::StateChange stored{pool_.GetBytes(candidate.key)};
+    return stored.GetKind() == kind && stored.GetName() == name;
+  });
+  if (entry != entries_.end()) pgwire::AppendStateChange(changes, kind, pool_.GetBytes(entry->value), name);
+  return entry != entries_.end();
+}
+
 }  // namespace tusker::gateway

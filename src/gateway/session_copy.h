@@ -69,6 +69,8 @@ class SessionCopy {
   size_t GetSizeBytes() const { return size_bytes_; }
   // Returns pgwire::ResumeSession::state.
   std::string EncodeEntries() const;
+  // Appends one of those entries to `changes`. Returns false if there is none.
+  bool AppendEntry(pgwire::StateKind kind, std::string_view name, std::string& changes) const;
 
  private:
   struct Entry {

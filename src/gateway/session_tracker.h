@@ -45,6 +45,7 @@ class SessionTracker {
 
   // Every request so far has been answered completely.
   bool IsIdle() const;
+  bool IsIdleOutsideTransaction() const { return transaction_status_ == 'I' && IsIdle(); }
   // The input ends with a whole request, which has not been answered.
   bool IsAwaitingReply() const {
     return due_ready_count_ > 0 && !is_request_open_ && input_scanner_.IsAtBoundary();

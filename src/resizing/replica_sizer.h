@@ -17,6 +17,8 @@ class ReplicaSizer {
   // Withdraws the request for a larger size, and returns the present one. Later grants are ignored.
   int Stop();
 
+  int GetUnits() const { return units_; }
+
   // As those of Resizer.
   void SetAssignment(const control::Assignment& assignment) { min_units_ = assignment.min_units; }
   void SetGrant(int units);

@@ -27,7 +27,8 @@ void Cursor::Open(Transaction& transaction, TreeId tree, KeyRange range, const R
   tree_cursor_.emplace(btree::Tree(core.pool, tree),
                        options.is_bulk ? buffer::AccessHint::kScan : buffer::AccessHint::kNormal);
   visibility_ = transaction.GetVisibility(options.view, latest_snapshot_);
-  settled_limit_ = core.transactions.GetSettledLimit();
+  settled_limit_ = visibility_.imported != nullptr ? visibility_.imported->GetVisibleLimit()
+                                                   : core.transactions.GetSettledLimit();
   if (options.view != ReadView::kLatest)
     statement_->attempt_.has_read = statement_->attempt_.has_scanned = true;
   state_ = State::kBeforeFirst;
@@ -151,6 +152,7 @@ void Cursor::AddPendingIncrements() {
 // Returns false at the end of the tree.
 bool Cursor::SkipDeletedEntry(std::string_view key, TransactionId writer, Lsn commit_lsn) {
   if (direction_ != ScanDirection::kForward || writer == visibility_.own_id) return Step();
+  if (visibility_.imported != nullptr) return Step();  // Only the writer maintains DeadRanges.
   if (std::exchange(dead_run_end_, entry_count_) + 1 != entry_count_) dead_run_ = {};
   Snapshot& oldest_reader = dead_run_.oldest_reader;
   oldest_reader = {std::max(oldest_reader.lsn, commit_lsn), std::max(oldest_reader.id_limit, writer + 1)};

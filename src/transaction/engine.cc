@@ -40,9 +40,15 @@ AdvisoryLock DescribeSessionLock(const LockRequest& request) {
 
 Engine::Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Accountant& accountant,
                io::EventLoop& background_loop, const EngineOptions& options)
-    : core_(std::make_unique<EngineCore>(*this, pool, volume, accountant, background_loop.GetClock(),
+    : is_replica_(!options.imported_snapshots.empty()),
+      core_(std::make_unique<EngineCore>(*this, pool, volume, accountant, background_loop.GetClock(),
                                          options)) {
   EngineCore& core = *core_;
+  if (is_replica_) {
+    // The table then limits no snapshot's ids, so that the imported one alone decides.
+    core.transactions.Initialize(std::numeric_limits<TransactionId>::max(), {});
+    return;
+  }
   for (const page::PageId page_id : {kStatusTree, kCatalogTree}) pool.Prefetch(page_id);
   const RootPage root = RootPage::Read(pool);
   if (root.format_version == 0) {

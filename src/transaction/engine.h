@@ -8,6 +8,7 @@
 #include <limits>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,7 @@ class Volume;
 namespace tusker::transaction {
 
 struct EngineCore;
+struct ExportedSnapshot;
 
 struct EngineOptions {
   // Once this many fibers are parked on locks, or one for each 2 MiB of the memory cap, further short
@@ -44,6 +46,9 @@ struct EngineOptions {
   int64_t purge_delay_ns = 10'000'000;
   // A deadlock is reported within about this time, or later if thousands of locks are held.
   int64_t deadlock_check_delay_ns = 5'000'000;
+  // If not empty, the engine is a replica's: it recovers nothing, has no background work and cannot write.
+  // Each session reads at the element that its id indexes, which is set while it has a transaction.
+  std::span<const ExportedSnapshot* const> imported_snapshots;
 };
 
 struct SequenceOptions {
@@ -109,6 +114,7 @@ class Engine {
   // commit_timeout. No transaction may be open.
   ~Engine();
 
+  bool IsReplica() const { return is_replica_; }
   // Exists from the start, initially empty, and is never dropped.
   TreeId GetCatalogTree() const;
   // Throws 53100 if the database must not grow. Call it before adding or changing a row of a table.
@@ -183,8 +189,10 @@ class Engine {
   void WaitForPurge();
 
  private:
+  friend class SnapshotExporter;
   friend class Transaction;
 
+  const bool is_replica_;
   std::unique_ptr<EngineCore> core_;
 };
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 
+#include "common/check.h"
 #include "transaction/counter/escrow_table.h"
 #include "transaction/engine.h"
 #include "transaction/lock/lock_table.h"
@@ -31,6 +32,13 @@ struct EngineCore {
              memory::Accountant& memory_accountant, io::Clock& clock, const EngineOptions& engine_options);
 
   Lsn GetNewestCommitLsn() const { return status_log.GetNewestCommitLsn().load(); }
+  // Null on a writer.
+  const ExportedSnapshot* FindImportedSnapshot(const SessionState& session) const {
+    if (options.imported_snapshots.empty()) return nullptr;
+    const ExportedSnapshot* const snapshot = options.imported_snapshots[session.GetSessionId()];
+    TUSKER_CHECK(snapshot != nullptr);
+    return snapshot;
+  }
   void Count(int64_t EngineStatistics::*counter) {
     std::atomic_ref(statistics[GetThreadShardIndex()].*counter).fetch_add(1, std::memory_order_relaxed);
   }

@@ -252,6 +252,8 @@ void Transaction::ThrowSerializationFailure(std::string_view detail) {
 
 bool Transaction::IsVisible(TransactionId writer) {
   if (writer == id_ || writer == kFrozenTransactionId) return true;
+  if (const ExportedSnapshot* imported = core_.FindImportedSnapshot(GetSession()))
+    return imported->IsVisible(writer);
   return VersionReader::IsCommitVisible(writer, core_.transactions.GetOutcome(writer),
                                         *GetStatement().snapshot_);
 }

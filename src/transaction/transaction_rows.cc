@@ -28,13 +28,16 @@ void AddSaturating(uint32_t& counter, size_t amount) {
 }  // namespace
 
 Visibility Transaction::GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot) {
+  const ExportedSnapshot* const imported = core_.FindImportedSnapshot(GetSession());
   if (view == ReadView::kLatest) {
     core_.snapshots.Take(latest_snapshot, core_.GetNewestCommitLsn());
-    return {&latest_snapshot, id_};
+    return {.snapshot = &latest_snapshot, .own_id = id_, .imported = imported};
   }
   const Statement& statement = GetStatement();
-  return {statement.snapshot_, id_,
-          view == ReadView::kStatement ? statement.command_limit_ : Visibility::kAllCommands};
+  return {.snapshot = statement.snapshot_,
+          .own_id = id_,
+          .command_limit = view == ReadView::kStatement ? statement.command_limit_ : Visibility::kAllCommands,
+          .imported = imported};
 }
 
 bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibility& visibility,

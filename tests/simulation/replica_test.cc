@@ -6,17 +6,11 @@
 
 #include "buffer/cache_mirror.h"
 #include "io/fiber.h"
-#include "tests/simulation/report.h"
+#include "tests/simulation/seed_expectations.h"
 #include "tests/simulation/volume_script.h"
 
 namespace tusker::simulation {
 namespace {
-
-#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-constexpr bool kIsSanitized = true;
-#else
-constexpr bool kIsSanitized = false;
-#endif
 
 constexpr page::PageId kPageCount = 96;
 constexpr size_t kContentBytes = 64;
@@ -311,27 +305,6 @@ void AbandonAppliedLog(uint64_t seed) {
   auto& run = *new ReplicaRun(seed, 16 * kMiB);
   run.RunFor(100 * kMillisecond);
   run.AbandonAppliedLog();
-}
-
-// Returns the rare paths that the seeds have reached.
-std::set<std::string> ExpectPasses(const RunBody& body, uint64_t seed_count) {
-  std::set<std::string> reached_paths;
-  RunSeeds({.seed_count = kIsSanitized ? 1 : seed_count, .job_count = 4}, body, [&](const RunResult& result) {
-    EXPECT_EQ(result.outcome, RunResult::Outcome::kPassed) << "seed " << result.seed << "\n" << result.output;
-    for (const auto& [name, count] : result.counters) reached_paths.insert(name);
-    return result.outcome == RunResult::Outcome::kPassed;
-  });
-  return reached_paths;
-}
-
-void ExpectMutationIsCaught(const RunBody& body, const std::string& mutation) {
-  if (kIsSanitized) return;
-  bool is_caught = false;
-  RunSeeds({.seed_count = 100, .job_count = 4, .mutation = mutation}, body, [&](const RunResult& result) {
-    is_caught |= result.outcome == RunResult::Outcome::kViolation;
-    return !is_caught;
-  });
-  EXPECT_TRUE(is_caught) << mutation;
 }
 
 TEST(ReplicaTest, CachedPagesEqualTheWritersThroughFaultsAndPromotion) {

@@ -161,4 +161,8 @@ bool HasSideEffects(BoundQuery& query) {
   });
 }
 
+bool CallsMatchingFunction(BoundQuery& query, bool (*is_match)(const Function&)) {
+  return CallsFunction(query, is_match);
+}
+
 }  // namespace tusker::sql

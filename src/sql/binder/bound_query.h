@@ -274,5 +274,6 @@ bool CallsWaitingFunction(BoundQuery& query);
 bool CallsUnrepeatableFunction(BoundQuery& query);
 // Whether it calls only immutable functions.
 bool IsImmutable(BoundQuery& query);
+bool CallsMatchingFunction(BoundQuery& query, bool (*is_match)(const Function&));
 
 }  // namespace tusker::sql

@@ -42,7 +42,7 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
   RegisterMonitoringTables(catalog);
   RegisterCheckFunction();
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
-  outdated_index_rebuilder_->Start(timer_loop);
+  if (!GetEngine().IsReplica()) outdated_index_rebuilder_->Start(timer_loop);
 }
 
 Database::~Database() {

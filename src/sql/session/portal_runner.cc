@@ -9,6 +9,7 @@
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/replica_eligibility.h"
 #include "sql/session/statement_rerun.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/scratch_memory.h"
@@ -29,6 +30,7 @@ bool StartTemplateQuery(ActiveSession& session, Portal& portal) {
 
 void StartPortal(ActiveSession& session, Portal& portal) {
   if (portal.syntax != nullptr && portal.syntax->kind != ast::StatementKind::kQuery) {
+    if (session.data.database.GetEngine().IsReplica()) ThrowNeedsWriter();
     portal.command_tag = portal.syntax->command_tag;
     StartUtilityStatement(session, portal);
     return;
@@ -365,6 +367,7 @@ void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::S
 }
 
 void RequirePlanAllowed(ActiveSession& session, const CachedPlan& plan) {
+  if (session.data.database.GetEngine().IsReplica()) RequireReplicaCanRun(session, plan);
   const BoundStatement& statement = plan.plan.GetStatement();
   if (!(statement.has_modification || statement.has_row_locks) || !session.block.IsReadOnly()) return;
   const auto is_permanent_target = [&](const BoundRelation& relation) {

@@ -7,6 +7,7 @@
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/session/database.h"
 #include "sql/session/local_session.h"
+#include "transaction/engine.h"
 
 namespace tusker::sql {
 
@@ -28,6 +29,7 @@ TemporarySchemaReaper::~TemporarySchemaReaper() {
 }
 
 void TemporarySchemaReaper::ScheduleDrop(std::string schema_name, int64_t delay_ns) {
+  if (database_.GetEngine().IsReplica()) return;
   const std::lock_guard lock(mutex_);
   due_times_ns_[std::move(schema_name)] = io::GetMonotonicNs() + delay_ns;
   changed_.NotifyAll();

@@ -137,6 +137,23 @@ TransactionId TransactionTable::FindFirstFailing(TransactionId begin, Transactio
   return std::max(begin, std::min(id, end));
 }
 
+void TransactionTable::VisitUnfinishedIds(IdRange range, Lsn lsn,
+                                          absl::FunctionRef<void(IdRange)> visit) const {
+  const auto is_finished = [lsn](Outcome outcome) { return outcome.IsFinished() && outcome.lsn <= lsn; };
+  range.begin = std::max(range.begin, GetSettledLimit());
+  auto aborted = std::ranges::partition_point(recovered_aborted_ranges_,
+                                              [&](IdRange each) { return each.end <= range.begin; });
+  for (; aborted != recovered_aborted_ranges_.end() && aborted->begin < range.end; ++aborted) {
+    const IdRange overlap{std::max(aborted->begin, range.begin), std::min(aborted->end, range.end)};
+    if (overlap.begin < overlap.end && !is_finished(GetRecoveredOutcome(overlap.begin))) visit(overlap);
+  }
+  for (TransactionId id = std::max(range.begin, first_id_); id < range.end; ++id) {
+    id = FindFirstFailing(id, range.end, is_finished);
+    // GetOutcome waits for the LSN of a commit that is being appended.
+    if (id < range.end && !is_finished(GetOutcome(id))) visit({id, id + 1});
+  }
+}
+
 void TransactionTable::Prune(std::span<const Snapshot> snapshots) {
   const Snapshot& horizon = snapshots.front();
   const TransactionId next_id = GetNextId();

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
@@ -75,6 +76,10 @@ class TransactionTable {
   bool IsSettled(TransactionId id, const Snapshot& horizon) const;
   // No transaction below this id needs a rollback after a crash.
   TransactionId GetFinishedLimit() const { return finished_limit_.load(); }
+
+  // Visits, in ascending order, the allocated ids in `range` that have neither committed nor been rolled back
+  // by `lsn`, which is that of a registered snapshot.
+  void VisitUnfinishedIds(IdRange range, Lsn lsn, absl::FunctionRef<void(IdRange)> visit) const;
 
   // From one fiber only. Raises both limits and shrinks the overflow map. `snapshots` comes from
   // SnapshotRegistry::Collect.

@@ -12,6 +12,8 @@
 
 namespace tusker::transaction {
 
+struct ExportedSnapshot;
+
 // A page id shifted left by 16, and the record's offset in the page. Zero: none.
 using UndoPointer = uint64_t;
 // Counts the statements of one transaction.
@@ -60,6 +62,7 @@ struct Visibility {
   // After passing this many versions, a read may stop at a committed one that it does not see, and report the
   // entry as live and its trail as truncated. A hot row has one such version for each commit in flight.
   uint32_t max_passed_count = UINT32_MAX;
+  const ExportedSnapshot* imported = nullptr;  // On a replica, it replaces the TransactionTable.
 };
 
 }  // namespace tusker::transaction

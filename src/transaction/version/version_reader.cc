@@ -17,7 +17,7 @@ bool VersionReader::Resolve(const Visibility& visibility, std::string& value,
     const bool is_live = !header.Has(VersionHeader::kDeleted);
     const bool is_own = header.writer == visibility.own_id && header.writer != kFrozenTransactionId;
     if (!is_own) {
-      const Outcome outcome = transactions_.GetOutcome(header.writer);
+      const Outcome outcome = GetOutcome(visibility, header.writer);
       if (IsCommitVisible(header.writer, outcome, *visibility.snapshot)) {
         trail.visible_commit_lsn = outcome.lsn;
         return is_live;

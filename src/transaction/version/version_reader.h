@@ -7,6 +7,7 @@
 #include "btree/tree.h"
 #include "memory/string_reservation.h"
 #include "transaction/outcome/transaction_table.h"
+#include "transaction/replica/exported_snapshot.h"
 #include "transaction/version/undo_logs.h"
 #include "transaction/version/version.h"
 
@@ -52,7 +53,7 @@ class VersionReader {
       return visibility.command_limit == Visibility::kAllCommands ||
              (!header.Has(VersionHeader::kHasPrevious) && header.link < visibility.command_limit);
     }
-    const Outcome outcome = transactions_.GetOutcome(header.writer);
+    const Outcome outcome = GetOutcome(visibility, header.writer);
     commit_lsn = outcome.lsn;
     return IsCommitVisible(header.writer, outcome, *visibility.snapshot);
   }
@@ -76,6 +77,11 @@ class VersionReader {
   }
 
  private:
+  Outcome GetOutcome(const Visibility& visibility, TransactionId writer) const {
+    if (visibility.imported == nullptr) [[likely]]
+      return transactions_.GetOutcome(writer);
+    return {visibility.imported->IsVisible(writer) ? Outcome::Kind::kCommitted : Outcome::Kind::kAborted};
+  }
   void AppendOverflowIfNeeded(std::string& value, const buffer::OverflowReference& overflow,
                               ColumnMask columns, memory::StringReservation* reservation) const;
 

@@ -19,6 +19,7 @@ absl::StatusOr<std::string> LogPublisher::Listen(const std::string& address, Mes
   handlers.on_message = [this, on_other_message = std::move(on_message)](rpc::Channel& channel,
                                                                          const rpc::Message& message) {
     if (message.type == SubscribeMessage::kType) return Subscribe(channel, message.payload);
+    FlushPendingFrame();  // A replica that gets a snapshot waits for the log up to it.
     if (on_other_message) on_other_message(channel, message);
   };
   TUSKER_ASSIGN_OR_RETURN(
@@ -81,7 +82,7 @@ void LogPublisher::SendHeartbeats() {
     SendIfRoom(subscriber, LogPosition::kType, payload);
     // Only closing the connection frees the backlog of a replica that has stopped reading.
     const int64_t stall_ns = environment_.GetClock().GetMonotonicNs() - subscriber.progress_time_ns;
-    if (!subscriber.channel->IsClosed() && stall_ns > options_.node_timeout_ns)
+    if (subscriber.channel->IsClosed() || stall_ns > options_.node_timeout_ns)
       server_->CloseChannel(*subscriber.channel);
   }
   subscribers_.remove_if([](const Subscriber& subscriber) { return subscriber.channel->IsClosed(); });

@@ -50,6 +50,10 @@ void ReplicaVolume::MaintainConnection(const WriterLocator& locate_writer) {
                               io::GetMonotonicNs() - message_time_ns_ < options_.node_timeout_ns;
     if (is_connected || is_catching_up_) continue;
     Disconnect();
+    if (on_disconnection_) {
+      reader_.reset();  // A page that is ahead would wait for log that cannot arrive.
+      on_disconnection_();
+    }
     // A writer outlives its agent, without which it cannot be located.
     address = locate_writer().value_or(address);
     if (address.empty() || !is_following_) continue;

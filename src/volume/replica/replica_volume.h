@@ -34,6 +34,9 @@ class ReplicaVolume final : public Volume {
 
   // Follows the writer and its successors.
   void StartFollowing(ReplicaCache& cache, WriterLocator locate_writer);
+  // `handler` runs before each new connection to a writer, and may park. Until it returns, page reads fail
+  // and no log is applied.
+  void SetDisconnectionHandler(std::function<void()> handler) { on_disconnection_ = std::move(handler); }
   // Fails the reads in flight. Never parks.
   void StopFollowing();
   // After StopFollowing. Brings the cache to the commit point of `successor`, the writer that this process
@@ -84,6 +87,7 @@ class ReplicaVolume final : public Volume {
   QuorumVolumeOptions options_;
   rpc::ChannelPool storage_nodes_;
   ReplicaCache* cache_ = nullptr;
+  std::function<void()> on_disconnection_;
   LogPosition position_;  // Its history is empty until a writer has answered.
   std::optional<ReplicaPageReader> reader_;
   bool is_following_ = false;

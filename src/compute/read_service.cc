@@ -1,0 +1,180 @@
+#include "compute/read_service.h"
+
+#include "common/log.h"
+#include "common/status.h"
+#include "compute/catch_error.h"
+#include "sql/system/system_catalog.h"
+
+namespace tusker::compute {
+namespace {
+
+// Below the time for which the writer holds a snapshot.
+constexpr int64_t kReadTimeoutNs = 5 * kSecond;
+constexpr int64_t kDeadlineCheckIntervalNs = 250 * kMillisecond;
+// Frequent schema changes may take a fifth of the background thread's time.
+constexpr int64_t kIdleTimePerLoadTime = 4;
+// Sessions with other states are kept up to this number.
+constexpr size_t kMaxIdleSlotCount = 64;
+
+}  // namespace
+
+ReadService::ReadService(const io::Environment& environment, const Dependencies& dependencies)
+    : environment_(environment),
+      node_(dependencies),
+      importer_(node_.volume, [this] { InterruptExpiredReads(); }) {}
+
+absl::StatusOr<std::string> ReadService::Listen(const std::string& address) {
+  if (server_ != nullptr) return server_->GetAddress();
+  rpc::Channel::Handlers handlers;
+  handlers.on_message = std::bind_front(&ReadService::HandleMessage, this);
+  TUSKER_ASSIGN_OR_RETURN(
+      server_, rpc::Server::Listen(environment_, address, node_.config.cluster_key, std::move(handlers)));
+  return server_->GetAddress();
+}
+
+void ReadService::Stop() {
+  importer_.RevokeSnapshots();
+  server_.reset();
+  if (!engine_) return;
+  std::deque<Slot> old_slots = std::exchange(slots_, {});
+  idle_slots_.clear();
+  io::RunOnFiber(node_.background_loop, [this, &old_slots] {
+    old_slots.clear();
+    DestroyDatabase();
+    engine_.reset();
+  });
+}
+
+void ReadService::HandleMessage(rpc::Channel& channel, const rpc::Message& message) {
+  if (message.type != control::RunRead::kType) return;
+  ++call_count_;
+  Call call{channel.shared_from_this(), message.call_id};
+  const auto read = Decode<control::RunRead>(message.payload);
+  const control::Assignment& assignment = node_.config.assignment;
+  if (!read || read->database_id != assignment.database_id)
+    return Refuse(call, absl::UnavailableError("the request is not for this database"));
+  if (!node_.standby.CanServeReads() || call_count_ > kMaxCallCount)
+    return Refuse(call, absl::UnavailableError("the replica is cold, lagging or full"));
+  if (!read->prefers_replica && !node_.standby.IsWriterNearMaximum())
+    return Refuse(call, absl::UnavailableError("the writer can still grow"));
+  call.state = read->state;
+  call.request = read->request;
+  importer_.Import([this, waiting_call = std::move(call)](const SnapshotPointer& snapshot) mutable {
+    StartRead(std::move(waiting_call), snapshot);
+  });
+}
+
+void ReadService::StartRead(Call call, const SnapshotPointer& snapshot) {
+  if (snapshot == nullptr) return Refuse(call, absl::UnavailableError("the writer has sent no snapshot"));
+  if (is_loading_ || catalog_key_ != std::pair(snapshot->stream_number, snapshot->catalog_version) ||
+      database_->GetName() != node_.standby.GetDatabaseName()) {
+    if (io::GetMonotonicNs() >= next_load_ns_ && !std::exchange(is_loading_, true))
+      environment_.loop.SpawnFiber([this, snapshot] { LoadCatalog(snapshot); });
+    return Refuse(call, absl::UnavailableError("the replica is loading the catalog"));
+  }
+  Slot& slot = AcquireSlot(call.state);
+  slot.read->Prepare(std::exchange(call.state, {}), std::exchange(call.request, {}));
+  slot.call = std::move(call);
+  slot.snapshot = snapshot;
+  slot.deadline_ns = io::GetMonotonicNs() + kReadTimeoutNs;
+  session_snapshots_[slot.read->GetSessionId()] = snapshot.get();
+  if (unsubmitted_reads_.IsEmpty()) environment_.loop.Defer([this] { SubmitReads(); });
+  unsubmitted_reads_.Push(*slot.read);
+  if (std::exchange(has_deadline_timer_, true)) return;
+  environment_.loop.SpawnFiber([this] {
+    for (; HasRunningReads(); io::SleepFor(kDeadlineCheckIntervalNs)) InterruptExpiredReads();
+    has_deadline_timer_ = false;
+  });
+}
+
+ReadService::Slot& ReadService::AcquireSlot(std::string_view state) {
+  const auto match = std::find_if(idle_slots_.rbegin(), idle_slots_.rend(),
+                                  [&](const Slot* slot) { return slot->read->HasState(state); });
+  if (match != idle_slots_.rend() || idle_slots_.size() >= kMaxIdleSlotCount ||
+      slots_.size() == kMaxCallCount) {
+    const auto position = match != idle_slots_.rend() ? std::prev(match.base()) : idle_slots_.begin();
+    Slot& slot = **position;
+    idle_slots_.erase(position);
+    return slot;
+  }
+  Slot& slot = slots_.emplace_back();
+  slot.read = std::make_unique<ReplicaRead>(*database_, slots_.size(), [this, &slot] {
+    environment_.loop.Post([this, &slot] { FinishRead(slot); });
+  });
+  return slot;
+}
+
+void ReadService::SubmitReads() {
+  node_.scheduler.GetFirstLoop().Post([reads = JobQueue(std::move(unsubmitted_reads_))]() mutable {
+    while (!reads.IsEmpty()) Worker::GetCurrent()->Submit(reads.Pop(), /*is_lock_holder=*/false);
+  });
+}
+
+void ReadService::FinishRead(Slot& slot) {
+  session_snapshots_[slot.read->GetSessionId()] = nullptr;
+  const bool was_interrupted = std::exchange(slot.snapshot, nullptr)->is_revoked || is_loading_;
+  idle_slots_.push_back(&slot);
+  const Call call = std::move(slot.call);
+  const std::string output = slot.read->TakeOutput();
+  if (output.empty()) {
+    return Refuse(call, was_interrupted ? absl::UnavailableError("the read was interrupted")
+                                        : absl::FailedPreconditionError("the statement needs the writer"));
+  }
+  --call_count_;
+  ++answered_count_;
+  call.channel->Reply(call.id, output);
+}
+
+void ReadService::Refuse(const Call& call, const absl::Status& reason) {
+  --call_count_;
+  ++refused_count_;
+  call.channel->ReplyError(call.id, reason);
+}
+
+void ReadService::LoadCatalog(const SnapshotPointer& snapshot) {
+  for (; HasRunningReads(); io::SleepFor(kMillisecond)) InterruptExpiredReads();
+  const int64_t start_ns = io::GetMonotonicNs();
+  const std::string name = node_.standby.GetDatabaseName();
+  catalog_key_.reset();
+  session_snapshots_[0] = snapshot.get();
+  std::deque<Slot> old_slots = std::exchange(slots_, {});
+  idle_slots_.clear();
+  std::optional<Error> error;
+  io::RunOnFiber(node_.background_loop, [&] {
+    old_slots.clear();
+    DestroyDatabase();
+    error = CatchError([&] {
+      if (!engine_) {
+        engine_.emplace(node_.pool, node_.volume, node_.accountant, node_.background_loop,
+                        transaction::EngineOptions{.imported_snapshots = session_snapshots_});
+      }
+      sql::RegisterSystemCatalog(catalog_.emplace(*engine_, node_.accountant));
+      database_.emplace(name, *catalog_, node_.spill_space, node_.background_loop);
+    });
+  });
+  session_snapshots_[0] = nullptr;
+  if (error) {
+    LogWarning("cannot load the catalog for reads: {}", error->message);
+  } else {
+    catalog_key_.emplace(snapshot->stream_number, snapshot->catalog_version);
+  }
+  const int64_t now_ns = io::GetMonotonicNs();
+  next_load_ns_ = now_ns + (error ? kSecond : (now_ns - start_ns) * kIdleTimePerLoadTime);
+  is_loading_ = false;
+}
+
+void ReadService::DestroyDatabase() {
+  database_.reset();
+  catalog_.reset();
+}
+
+void ReadService::InterruptExpiredReads() {
+  const int64_t now_ns = io::GetMonotonicNs();
+  for (const Slot& slot : slots_) {
+    if (slot.snapshot != nullptr && (slot.snapshot->is_revoked || is_loading_ || now_ns >= slot.deadline_ns ||
+                                     slot.call.channel->IsClosed()))
+      database_->TerminateSession(slot.read->GetSessionId());
+  }
+}
+
+}  // namespace tusker::compute

@@ -1,0 +1,109 @@
+#include "compute/replica_read.h"
+
+#include "compute/catch_error.h"
+#include "io/fiber.h"
+#include "memory/account.h"
+#include "sql/session/database.h"
+#include "sql/session/replica_eligibility.h"
+
+namespace tusker::compute {
+namespace {
+
+constexpr size_t kMaxOutputBytes = kMiB;
+
+bool ContainsError(std::string_view messages) {
+  while (!messages.empty() && messages[0] != 'E')
+    messages.remove_prefix(1 + pgwire::MessageReader(messages.substr(1)).ReadInt32());
+  return !messages.empty();
+}
+
+}  // namespace
+
+class ReplicaRead::Session final : public ProtocolSession {
+ public:
+  using ProtocolSession::ProtocolSession;
+  ~Session() {
+    std::string discarded_output;
+    if (!IsClosed())
+      Terminate(Error(sqlstate::kAdminShutdown, "the session is no longer needed"), discarded_output);
+  }
+
+  // After Status::kWaitingForLock.
+  void WaitForMemory() {
+    std::unique_lock lock(mutex_);
+    woken_.Wait(lock, [this] { return is_woken_; });
+    is_woken_ = false;
+  }
+
+ private:
+  void WakeAfterLockWait() override {
+    const std::lock_guard lock(mutex_);
+    is_woken_ = true;
+    woken_.NotifyAll();
+  }
+  void WakeForTermination() override {}  // Its next request fails.
+  void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) override {
+    discarded_messages_ = std::move(messages);
+  }
+  DiscardedMessages& FindDiscardedMessages() override { return *discarded_messages_; }
+
+  std::unique_ptr<DiscardedMessages> discarded_messages_;
+  std::mutex mutex_;
+  io::ConditionVariable woken_;
+  bool is_woken_ = false;  // Guarded by mutex_.
+};
+
+ReplicaRead::ReplicaRead(sql::Database& database, pgwire::SessionId id, std::function<void()> on_finish)
+    : database_(database),
+      id_(id),
+      on_finish_(std::move(on_finish)),
+      output_reservation_(database.GetAccountant(), memory::Consumer::kSessions) {}
+
+ReplicaRead::~ReplicaRead() = default;
+
+void ReplicaRead::Prepare(std::string state, std::string request) {
+  needs_new_session_ = !HasState(state);
+  state_ = std::move(state);
+  request_ = std::move(request);
+}
+
+void ReplicaRead::Run() {
+  if (CatchError([this] { RunRequest(); })) {
+    session_.reset();
+    output_.clear();
+  }
+  std::function(on_finish_).operator()();  // A copy, because the call lets another thread destroy this job.
+}
+
+void ReplicaRead::RunRequest() {
+  std::string part;
+  if (needs_new_session_) {
+    session_.reset();
+    session_ = std::make_unique<Session>(database_, id_);
+    if (session_->Resume({.state = state_}, {}, part).status == TurnStatus::kClosed) sql::ThrowNeedsWriter();
+  }
+  const int64_t start_ns = io::GetMonotonicNs();
+  for (std::string_view input = request_;; part.clear()) {
+    ProtocolSession::Result result;
+    {
+      const memory::AccountScope scope(database_.GetAccountant(), account_, start_ns);
+      result = session_->Process(input, part);
+    }
+    input.remove_prefix(result.consumed_bytes);
+    if (result.status == TurnStatus::kWaitingForLock) session_->WaitForMemory();
+    if (result.status == TurnStatus::kClosed || ContainsError(part) ||
+        output_.size() + part.size() > kMaxOutputBytes || !output_reservation_.TryGrow(std::ssize(part)))
+      sql::ThrowNeedsWriter();
+    output_.empty() ? output_.swap(part) : void(output_ += part);
+    if (result.status != TurnStatus::kNeedsInput) continue;
+    if (!input.empty() || !session_->IsBetweenTransactions()) sql::ThrowNeedsWriter();
+    return;
+  }
+}
+
+std::string ReplicaRead::TakeOutput() {
+  output_reservation_.Shrink(output_reservation_.GetBytes());
+  return std::exchange(output_, {});
+}
+
+}  // namespace tusker::compute

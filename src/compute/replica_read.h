@@ -1,0 +1,46 @@
+// Runs routed requests on a replica, one at a time, in a session that no client owns.
+#pragma once
+
+#include <functional>
+
+#include "compute/job.h"
+#include "compute/protocol_session.h"
+#include "io/sync.h"
+#include "memory/account.h"
+
+namespace tusker::compute {
+
+class ReplicaRead final : public Job {
+ public:
+  // `on_finish` runs on the worker, as the last step of Run.
+  ReplicaRead(sql::Database& database, pgwire::SessionId id, std::function<void()> on_finish);
+  ~ReplicaRead();
+
+  uint32_t GetSessionId() override { return id_; }
+  // Whether its session can be reused for `state`.
+  bool HasState(std::string_view state) const { return session_ != nullptr && state_ == state; }
+  // The arguments are those of control::RunRead.
+  void Prepare(std::string state, std::string request);
+  void Run() override;
+  // The replies through ReadyForQuery. Empty if the writer has to run the request.
+  std::string TakeOutput();
+
+ private:
+  class Session;
+
+  // Throws if the writer has to run the request.
+  void RunRequest();
+
+  sql::Database& database_;
+  const pgwire::SessionId id_;
+  const std::function<void()> on_finish_;
+  memory::Account account_;
+  memory::Reservation output_reservation_;
+  std::unique_ptr<Session> session_;
+  bool needs_new_session_ = true;
+  std::string state_;
+  std::string request_;
+  std::string output_;
+};
+
+}  // namespace tusker::compute

@@ -1,0 +1,83 @@
+// How a Client sends a read to a replica. The request stays unconsumed in the stream until the replica has
+// answered, so after a refusal it takes the usual path to the writer, also across a move or a crash.
+#include "gateway/client.h"
+#include "gateway/gateway.h"
+#include "pgwire/message.h"
+
+namespace tusker::gateway {
+
+bool Client::DivertInput(std::string_view input) {
+  if (routing_ == nullptr) routing_ = std::make_unique<Routing>();
+  Routing& routing = *routing_;
+  if (routing.stage == Routing::Stage::kIdle && TryReadOnReplica(input)) return true;
+  if (routing.stage != Routing::Stage::kOnReplica && !routing.unnamed_statement_change.empty()) {
+    std::string change = std::exchange(routing.unnamed_statement_change, {});
+    if (!ReplacesUnnamedStatement(input)) {
+      pgwire::MessageWriter(change, 'S').AddBytes({});
+      routing.unsent_input = std::move(change);
+      routing.stage = Routing::Stage::kUpdatingWriter;
+    }
+  }
+  if (routing.stage == Routing::Stage::kOnReplica || routing.stage == Routing::Stage::kUpdatingWriter) {
+    if (!routing.unsent_input.empty()) routing.unsent_input.erase(0, ForwardInput(routing.unsent_input));
+    stream_->SetReading(false);
+    return true;
+  }
+  routing.stage = Routing::Stage::kIdle;
+  if (std::exchange(routing.is_canceled, false)) has_pending_cancel_ = has_unread_request_ = true;
+  return false;
+}
+
+bool Client::TryReadOnReplica(std::string_view input) {
+  if (!link_->HasReplicas() || !tracker_.IsIdleOutsideTransaction() || !copy_.IsResumable() ||
+      has_pending_cancel_ || buffered_bytes_ > 0)
+    return false;
+  const std::optional<ReadRequest> request = ParseReadRequest(input, copy_);
+  if (!request) return false;
+  // Unlike a session id, the number is never reused.
+  routing_->read_number = ++gateway_.GetCounters().routable_request_count;
+  routing_->writer_token = link_->GetRouter().StartRead(
+      input, *request, prefers_replica_,
+      [&gateway = gateway_, id = id_, number = routing_->read_number, request_bytes = input.size(),
+       change =
+           std::string(request->unnamed_statement_change)](std::optional<std::string_view> output) mutable {
+        Client* const client = gateway.FindClient(id);
+        if (client == nullptr || !client->IsOnReplica() || client->routing_->read_number != number) return;
+        output ? client->FinishReplicaRead(*output, request_bytes, std::move(change))
+               : client->ContinueOnWriter();
+      });
+  if (routing_->writer_token != nullptr) return false;
+  routing_->stage = Routing::Stage::kOnReplica;
+  has_unread_request_ = false;
+  return true;
+}
+
+void Client::FinishReplicaRead(std::string_view output, size_t request_bytes,
+                               std::string unnamed_statement_change) {
+  routing_->stage = Routing::Stage::kIdle;
+  routing_->answered_bytes = request_bytes;
+  if (!unnamed_statement_change.empty())
+    routing_->unnamed_statement_change = std::move(unnamed_statement_change);
+  has_unread_request_ = false;
+  SendQueuedOutput();
+  stream_->Write(output);
+  stream_->Flush();
+  UpdateOutputCredit();
+  UpdateReading();
+}
+
+void Client::ContinueOnWriter() {
+  routing_->stage = Routing::Stage::kBoundForWriter;
+  stream_->SetReading(false);  // Enabling it again redelivers the request.
+  UpdateReading();
+}
+
+bool Client::DiscardHiddenReply(size_t reply_bytes) {
+  routing_->writer_token = nullptr;
+  if (routing_->stage != Routing::Stage::kUpdatingWriter) return false;
+  due_output_credit_bytes_ += reply_bytes;
+  if (tracker_.IsIdle() && routing_->unsent_input.empty()) ContinueOnWriter();
+  return true;
+}
+
+}  // namespace tusker::gateway

@@ -1,0 +1,227 @@
+"""Reads on replicas: freshness, the fallback to the writer, and the loss or promotion of a replica."""
+
+import contextlib
+import os
+import random
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.cluster import Cluster, wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster("--compute-hosts", "3") as cluster:
+        yield cluster
+
+
+class Database:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.name = cluster.make_database_name()
+        self.url = cluster.run("db", "create", self.name, "--min-units=4", "--max-units=4",
+                               "--min-replicas=2").stdout.strip()
+        self.read_only_url = cluster.run("db", "url", self.name, "--read-only").stdout.strip()
+        self.writer = psycopg.connect(self.url, autocommit=True)
+        self.reader = psycopg.connect(self.read_only_url, autocommit=True)
+        self.writer.execute("""
+            create table accounts (id int primary key, balance int, note text);
+            create index on accounts (balance);
+            insert into accounts select id, 0, repeat('x', 200) from generate_series(1, 1000) id;
+            create table counter as select 0 as value""")
+
+    def get_replicas(self):
+        return self.cluster.get_database_status(self.name)["replicas"]
+
+    def get_statement_counts(self):
+        return {replica["pid"]: replica["statement_count"] or 0 for replica in self.get_replicas()}
+
+    def read_on_replica(self, read):
+        """Repeats `read` until a replica has answered it, and returns that result."""
+        def attempt():
+            before = self.get_statement_counts()
+            result = read()
+            after = self.get_statement_counts()
+            return any(after.get(pid, 0) > count for pid, count in before.items()) and [result]
+
+        return wait_until(attempt, 60, "a replica answers")[0]
+
+    def query_replica(self, query):
+        return self.read_on_replica(lambda: self.reader.execute(query, prepare=False).fetchall())
+
+
+@pytest.fixture
+def database(cluster):
+    database = Database(cluster)
+    database.query_replica("select 1")
+    yield database
+    database.reader.close()
+    database.writer.close()
+    cluster.drop_database(database.name)
+
+
+@contextlib.contextmanager
+def run_checked_load(database):
+    """Checks that each read is a snapshot, and has every commit that was acknowledged or read before it."""
+    stop_requested = threading.Event()
+    known_values = [0] * 4
+
+    def run_loop(url, step):
+        with psycopg.connect(url, autocommit=True) as connection:
+            while not stop_requested.is_set():
+                try:
+                    step(connection)
+                except psycopg.Error as error:
+                    if not (database.has_lost_writer and error.sqlstate in ("08007", "40001", "26000")):
+                        raise
+                    connection.execute("rollback")
+
+    def write(connection):
+        first_id, second_id = random.sample(range(1, 990), 2)
+        connection.execute(f"""begin;
+            update accounts set balance = balance - 7 where id between {first_id} and {first_id + 9}""")
+        if random.random() < 0.3:
+            connection.execute("rollback")
+            return
+        connection.execute(f"""update accounts set balance = balance + 70,
+            note = repeat('y', {random.choice([10, 900, 20000])}) where id = {second_id}; commit""")
+        known_values[0], = connection.execute("update counter set value = value + 1 returning *").fetchone()
+
+    def make_read(index):
+        def read(connection):
+            minimum = max(known_values)
+            value, *totals = connection.execute(
+                """select (select value from counter), sum(balance), count(length(note)),
+                   (select count(*) from accounts where balance > %s) from accounts""",
+                [-10**9], prepare=index % 2 == 0).fetchone()
+            assert value >= minimum and totals == [0, 1000, 1000]
+            known_values[index] = value
+
+        return read
+
+    database.has_lost_writer = False
+    with ThreadPoolExecutor(4) as pool:
+        futures = [pool.submit(run_loop, database.url, write)]
+        futures += [pool.submit(run_loop, url, make_read(index)) for index, url in
+                    enumerate([database.read_only_url, database.read_only_url, database.url], 1)]
+        try:
+            yield known_values
+        finally:
+            stop_requested.set()
+            for future in futures:
+                future.result()
+
+
+def wait_for_reads_on_replicas(database, replica_count):
+    before = database.get_statement_counts()
+    wait_until(lambda: sum(count > before.get(pid, 0) + 50 for pid, count in
+                           database.get_statement_counts().items()) == replica_count, 60, "replicas answer")
+
+
+def test_reads_are_current_while_replicas_pause_die_and_are_removed(database):
+    with run_checked_load(database) as known_values:
+        wait_for_reads_on_replicas(database, 2)
+        paused_pid, killed_pid = database.get_statement_counts()
+        paused_host = database.get_replicas()[0]["host"]
+        database.cluster.signal_node(paused_host, signal.SIGSTOP)  # Its agent would kill the replica after 2 s.
+        os.kill(paused_pid, signal.SIGSTOP)
+        try:
+            time.sleep(2.5)  # The writer revokes its snapshots after 2 s.
+            value = max(known_values)
+            wait_until(lambda: min(known_values) > value, 30, "commits and reads continue")
+        finally:
+            os.kill(paused_pid, signal.SIGCONT)
+            database.cluster.signal_node(paused_host, signal.SIGCONT)
+        os.kill(killed_pid, signal.SIGKILL)
+        wait_for_reads_on_replicas(database, 2)
+        assert paused_pid in database.get_statement_counts()
+        database.cluster.run("db", "resize", database.name, "--min-replicas=0")
+        wait_until(lambda: not database.get_replicas(), 30, "the replicas are removed")
+        value = max(known_values)
+        wait_until(lambda: min(known_values) > value, 30, "the writer answers")
+
+
+def test_a_replica_that_serves_reads_is_promoted(database):
+    with run_checked_load(database):
+        wait_for_reads_on_replicas(database, 2)
+        standby = wait_until(lambda: (replica := database.get_replicas()[0])["state"] == "ready" and replica,
+                             30, "the standby is ready")
+        database.cluster.run("db", "move", database.name, "--host", standby["host"])
+        assert database.cluster.get_database_status(database.name)["pid"] == standby["pid"]
+        wait_for_reads_on_replicas(database, 2)
+        database.has_lost_writer = True
+        os.kill(standby["pid"], signal.SIGKILL)
+        wait_for_reads_on_replicas(database, 2)
+
+
+def test_schema_and_privilege_changes_apply_at_once(database):
+    query = "select * from counter"
+    for change, expected in [("alter table counter add label text default 'a'", [(0, "a")]),
+                             ("alter table counter alter value type text", [("0", "a")]),
+                             ("truncate counter", []),
+                             ("drop table counter; create view counter as select 5", [(5,)])]:
+        database.writer.execute(change)
+        assert database.reader.execute(query, prepare=False).fetchall() == expected
+        assert database.query_replica(query) == expected
+    database.writer.execute("create role analyst; grant select on counter to analyst")
+    database.reader.execute("set role analyst; set timezone = 'Asia/Tokyo'")
+    assert database.query_replica("select current_user, to_timestamp(0)::text from counter") == [
+        ("analyst", "1970-01-01 09:00:00+09")]
+    database.query_replica(query)
+    database.writer.execute("revoke select on counter from analyst")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        database.reader.execute(query)
+
+
+def test_the_writer_runs_what_a_replica_cannot(database):
+    reader = database.reader
+    database.writer.execute("""create sequence numbers; select nextval('numbers');
+        create function get_pid() returns int stable language plpgsql as 'begin return pg_backend_pid(); end';
+        create function get_sql_pid() returns int immutable language sql as 'select pg_backend_pid()';
+        create view pids as select pg_backend_pid() as pid""")
+    pid = reader.info.backend_pid
+    for query, expected in [
+            ("select pg_backend_pid()", pid), ("select get_pid()", pid), ("select get_sql_pid()", pid),
+            ("select pid from pids", pid), ("select max(pg_backend_pid()) from accounts", pid),
+            (f"select count(*) from accounts where id = pg_backend_pid() - {pid - 1}", 1),
+            ("select count(*) from accounts a join accounts b on a.id = b.id and pg_backend_pid() = "
+             f"{pid}", 1000),
+            ("select last_value from numbers", 1), ("select pg_try_advisory_xact_lock(1)", True),
+            (f"select count(*) from pg_stat_activity where pid = {pid}", 1),
+            ("select set_config('a.b', 'c', false)", "c"), ("select current_setting('a.b')", "c"),
+            ("select 1; set a.b = 'd'", 1), ("show a.b", "d"), ("select units from tusker_status", 4),
+            ("select repeat('z', 2000000)", "z" * 2000000)]:
+        database.query_replica("select 1")
+        assert reader.execute(query).fetchone() == (expected,), query
+    for statement in ["delete from accounts", "select nextval('numbers')", "select * from counter for update",
+                      "with gone as (delete from counter returning *) select * from gone",
+                      "select 1 into other"]:
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            reader.execute(statement)
+    reader.execute("select 1; begin")
+    assert reader.info.transaction_status == psycopg.pq.TransactionStatus.INTRANS
+    reader.execute("savepoint only_valid_in_a_block; rollback")
+    assert len(database.query_replica("select * from accounts")) == 1000
+
+
+def test_the_writer_gets_the_unnamed_statement_that_a_replica_has_parsed(database):
+    connection = database.reader.pgconn
+    for padding in (b"", b" " * 3000):
+        connection.prepare(b"", b"select 'outdated', $1::int")
+        database.read_on_replica(lambda: connection.exec_params(b"select $1::int + 1" + padding, [b"1"]))
+        assert connection.exec_prepared(b"", [b"41"]).get_value(0, 0) == b"42"
+
+
+def test_a_read_on_a_replica_can_be_canceled(database):
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(database.reader.execute,
+                             "select sum(a.id + b.id + c.id + d.id) from accounts a, accounts b, accounts c, "
+                             "accounts d")
+        wait_until(lambda: time.sleep(0.2) or database.reader.cancel() or future.done(), 30, "it ends")
+        assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
+    assert database.query_replica("select 2") == [(2,)]
