@@ -42,7 +42,6 @@ class ReplicaReadRun {
 
   void InjectRandomFault() {
     SimulatedNetwork& network = cluster_.GetNetwork();
-    Writer& old_writer = *writer_;
     fault_index_ = static_cast<int>(generator_.DrawIndex(5));
     switch (fault_index_) {
       case 0:
@@ -65,7 +64,6 @@ class ReplicaReadRun {
     RunFor(generator_.DrawLogarithmic(10 * kMillisecond, 200 * kMillisecond));
     process_.SetPaused(false);
     network.Heal();
-    if (fault_index_ == 3) cluster_.CrashWriter(old_writer);  // A compute exits when it is fenced.
     RequireRead();
   }
 
@@ -79,6 +77,15 @@ class ReplicaReadRun {
     RunFor(kSecond);
     are_readers_stalled_ = false;
     RunFor(100 * kMillisecond);
+    RequireRead();
+  }
+
+  // The writer drops log that the paused replica does not read. A snapshot then precedes the next heartbeat,
+  // which reveals the gap.
+  void ReadAcrossDroppedLog() {
+    process_.SetPaused(true);
+    RunFor(200 * kMillisecond);
+    process_.SetPaused(false);
     RequireRead();
   }
 
@@ -216,8 +223,17 @@ void RevokeSnapshotsInUse(uint64_t seed) { (new ReplicaReadRun(seed))->RevokeSna
 TEST(ReplicaReadTest, EachReadIsACurrentSnapshot) {
   ExpectPasses(ReadThroughRandomFaults, 20);
   for (const char* mutation : {"export_without_hold", "export_unfinished_as_visible", "export_without_lease",
-                               "join_sent_snapshot_request", "read_before_applying"})
+                               "join_sent_snapshot_request"})
     ExpectMutationIsCaught(ReadThroughRandomFaults, mutation, kVersionDirectory);
+}
+
+TEST(ReplicaReadTest, AReadWaitsForDroppedLog) {
+  const auto read_across_gaps = [](uint64_t seed) {
+    auto& run = *new ReplicaReadRun(seed);
+    for (int step = 0; step < 6; ++step) run.ReadAcrossDroppedLog();
+  };
+  ExpectPasses(read_across_gaps, 8);
+  ExpectMutationIsCaught(read_across_gaps, "read_before_applying");
 }
 
 TEST(ReplicaReadTest, ARevokedSnapshotNeverMeetsPurgedVersions) {

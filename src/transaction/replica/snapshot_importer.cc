@@ -44,6 +44,8 @@ std::shared_ptr<ImportedSnapshot> SnapshotImporter::RequestSnapshot() {
     io::EventLoop::GetCurrent()->SpawnFiber([this] { ReleasePeriodically(); });
   const int64_t deadline_ns = io::GetMonotonicNs() + kImportTimeoutNs;
   auto exported = writer->Call(ExportSnapshot{next_number_ - 1, FindOldestUsedNumber()}, kImportTimeoutNs);
+  // A writer without a lease may have been fenced. Reconnecting locates its successor.
+  if (absl::IsUnavailable(exported.status())) writer->Close();
   if (!exported.ok()) return nullptr;
   static_cast<ExportedSnapshot&>(*snapshot) = *std::move(exported);
   const bool is_applied =
