@@ -71,7 +71,7 @@ paths:
                 name: {type: string}
                 min_units: {type: integer}
                 max_units: {type: integer}
-                min_replicas: &replicas {type: integer, minimum: 0, maximum: 1, description: One keeps a warm standby. The two counts must be equal.}
+                min_replicas: &replicas {type: integer, minimum: 0, maximum: 8, description: The first replica is the standby. The two counts must be equal.}
                 max_replicas: *replicas
                 hold_seconds: &hold {type: integer, minimum: 0, maximum: 300}
                 cpu_percent: &cpu {type: integer, minimum: 20, maximum: 90}

@@ -128,7 +128,7 @@ def test_reads_are_current_while_replicas_pause_die_and_are_removed(database):
         wait_for_reads_on_replicas(database, 2)
         paused_pid, killed_pid = database.get_statement_counts()
         paused_host = database.get_replicas()[0]["host"]
-        database.cluster.signal_node(paused_host, signal.SIGSTOP)  # Its agent would kill the replica after 2 s.
+        database.cluster.signal_node(paused_host, signal.SIGSTOP)  # It would kill the replica after 2 s.
         os.kill(paused_pid, signal.SIGSTOP)
         try:
             time.sleep(2.5)  # The writer revokes its snapshots after 2 s.
@@ -176,6 +176,34 @@ def test_schema_and_privilege_changes_apply_at_once(database):
     database.writer.execute("revoke select on counter from analyst")
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         database.reader.execute(query)
+
+
+@pytest.mark.parametrize("change", ["truncate accounts", "drop table accounts",
+                                    "alter table accounts alter balance type bigint using 1"])
+def test_a_running_read_keeps_the_rows_that_a_schema_change_replaces(database, change):
+    """The join rescans the table until long after the change, whose freed pages the writer would reuse."""
+    query = """select sum((select sum(b.balance + 1) from accounts b where b.id + a.id + step > 0))
+               from accounts a, generate_series(1, 4) step"""
+
+    def attempt():
+        database.writer.execute("""drop table if exists accounts, filler;
+            create table accounts as select id, 0 as balance from generate_series(1, 1000) id""")
+        for _ in range(8):  # Both replicas load the catalog.
+            database.query_replica("select 1")
+        before = database.get_statement_counts()
+        with ThreadPoolExecutor(1) as pool:
+            future = pool.submit(lambda: database.reader.execute(query, prepare=False).fetchone())
+            time.sleep(0.05)
+            database.writer.execute(change)
+            database.writer.execute("create table filler as select id, 7 from generate_series(1, 5000) id")
+            has_overlapped = not future.done()
+        if isinstance(future.exception(), psycopg.errors.UndefinedTable):
+            return False
+        assert future.result() in [(4_000_000,), (8_000_000,), (None,)]
+        was_routed = database.get_statement_counts() != before
+        return has_overlapped and was_routed and future.result() == (4_000_000,)
+
+    wait_until(attempt, 60, "a read on a replica overlaps the change")
 
 
 def test_the_writer_runs_what_a_replica_cannot(database):

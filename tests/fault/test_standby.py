@@ -188,10 +188,10 @@ def test_concurrent_moves_to_different_hosts_finish(cluster):
     cluster.drop_database(database.name)
 
 
-@pytest.mark.parametrize("flag", ["--min-replicas=2", "--min-replicas=-1", "--max-replicas=1"])
+@pytest.mark.parametrize("flag", ["--min-replicas=9", "--min-replicas=-1", "--max-replicas=1"])
 def test_other_replica_counts_are_refused(cluster, flag):
     result = cluster.run("db", "create", "refused", flag, check=False)
-    assert result.returncode != 0 and "both 1 for a standby" in result.stderr
+    assert result.returncode != 0 and "must be equal, and between 0 and 8" in result.stderr
 
 
 def test_a_standby_needs_a_second_host(start_cluster):

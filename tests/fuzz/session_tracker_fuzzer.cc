@@ -1,6 +1,7 @@
 // Links: gateway
 // Feeds arbitrary bytes to a gateway's view of a session. How the bytes are split must not change that view.
 #include "common/check.h"
+#include "gateway/read_request.h"
 #include "gateway/session_copy.h"
 #include "gateway/session_tracker.h"
 
@@ -22,6 +23,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   TUSKER_CHECK(whole.GetUnansweredInput() == split.GetUnansweredInput());
   tusker::gateway::StatePool pool(/*max_bytes=*/0);
   tusker::gateway::SessionCopy(pool).ApplyChanges(bytes);
+  // No request is routed without the session's settings.
+  TUSKER_CHECK(!tusker::gateway::ParseReadRequest(bytes, tusker::gateway::SessionCopy(pool)));
   TUSKER_CHECK(pool.GetUsedBytes() == 0);
   // A predicted reply answers the whole request, and leaves the session in a transaction.
   TUSKER_CHECK(reply.empty() || (whole.IsIdle() && whole.PredictBeginReply(bytes).empty()));
