@@ -11,6 +11,7 @@
 #include "cli/context.h"
 #include "cli/import/import.h"
 #include "cli/time_flags.h"
+#include "pgwire/read_only_option.h"
 
 namespace tusker::cli {
 namespace {
@@ -248,7 +249,9 @@ class DatabaseCommands {
     std::string url = GetApi().GetSavedUrl(name_);
     if (is_read_only_) {
       url += url.find('?') == std::string::npos ? '?' : '&';
-      url += "options=-c%20default_transaction_read_only%3Don";
+      // The first option is for drivers that check it, and for computes that predate the second.
+      url += fmt::format("options=-c%20default_transaction_read_only%3Don%20-c%20{}%3Don",
+                         pgwire::kReadOnlySettingName);
     }
     PrintUrlText(url);
   }

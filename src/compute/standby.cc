@@ -33,6 +33,12 @@ void AnswerStandbyCall(rpc::Channel& channel, const rpc::Message& message, buffe
   });
 }
 
+bool ShouldShareLoad(const control::Assignment& assignment, int writer_units, bool is_sharing_load) {
+  if (4 * writer_units >= 3 * assignment.max_units) return true;
+  return is_sharing_load && writer_units > assignment.min_units &&
+         2 * writer_units * (assignment.min_replicas + 1) > assignment.max_units;
+}
+
 Standby::Standby(const io::Environment& environment, const control::ComputeConfig& config,
                  volume::ReplicaVolume& volume, buffer::BufferPool& pool, control::AgentClient& agent,
                  std::function<void(int)> follow_size)
@@ -51,8 +57,7 @@ Standby::Standby(const io::Environment& environment, const control::ComputeConfi
 }
 
 void Standby::SetAssignment(const control::Assignment& assignment) {
-  database_name_ = assignment.database_name;
-  max_units_ = assignment.max_units;
+  assignment_ = assignment;
   if (assignment.replica) writer_agent_address_ = assignment.replica->writer_agent_address;
 }
 
@@ -87,6 +92,7 @@ void Standby::MirrorCachePeriodically() {
     absl::StatusOr<control::CacheListing> listing;
     if (writer != nullptr && volume_.CanReadPages()) listing = writer->Call(request, kCallTimeoutNs);
     if (listing.ok()) writer_units_ = listing->units;
+    is_sharing_load_ = ShouldShareLoad(assignment_, writer_units_, is_sharing_load_);
     follow_size_(writer_units_);
     delay_ns = kListingIntervalNs;
     if (!listing.ok()) continue;

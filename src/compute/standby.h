@@ -15,6 +15,10 @@ void AnswerStandbyCall(rpc::Channel& channel, const rpc::Message& message, buffe
                        int units);
 
 // Belongs to the environment's loop, which is that of `volume` and `agent`, and lives as long.
+// Replicas start to take the ordinary URL's reads at three quarters of max_units. That shrinks the writer, so
+// they stop only at a size where the load of all computes together would need half of max_units.
+bool ShouldShareLoad(const control::Assignment& assignment, int writer_units, bool is_sharing_load);
+
 class Standby {
  public:
   // `pool` is on `volume`. `follow_size` is called periodically with the writer's units, and may park.
@@ -23,12 +27,13 @@ class Standby {
           std::function<void(int)> follow_size);
 
   void SetAssignment(const control::Assignment& assignment);
-  const std::string& GetDatabaseName() const { return database_name_; }
+  const std::string& GetDatabaseName() const { return assignment_.database_name; }
   bool CanServeReads() const {
     return mirror_.IsWarm() && !volume_.IsWriterSilent() && volume_.GetLagBytes() == 0;
   }
-  // The writer has at least three quarters of max_units.
-  bool IsWriterNearMaximum() const { return 4 * writer_units_ >= 3 * max_units_; }
+  // Whether sessions of the ordinary URL are served.
+  bool IsSharingLoad() const { return is_sharing_load_; }
+  bool CanWriterGrow() const { return writer_units_ < assignment_.max_units; }
   // Parks until `follow_size` is no longer called.
   void StopFollowing();
   // After StopFollowing. Parks. Makes the cached pages current, and moves the pool to `successor`.
@@ -50,8 +55,8 @@ class Standby {
   buffer::CacheMirror mirror_;
   rpc::ChannelPool agents_;
   std::string writer_agent_address_;
-  std::string database_name_;
-  int max_units_ = 0;
+  control::Assignment assignment_;
+  bool is_sharing_load_ = false;
   int writer_units_;
   bool is_writer_cache_stable_ = true;
   // At the end of the last sweep.

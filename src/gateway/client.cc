@@ -3,6 +3,7 @@
 #include "common/units.h"
 #include "gateway/gateway.h"
 #include "pgwire/message.h"
+#include "pgwire/read_only_option.h"
 
 namespace tusker::gateway {
 namespace {
@@ -283,8 +284,7 @@ void Client::SendPendingCancel() {
 void Client::SendKeyData() {
   database_name_ = gateway_.GetStatePool().Acquire(handshake_->GetDatabaseName());
   for (const auto& [name, value] : handshake_->GetSession().parameters)
-    prefers_replica_ |=
-        name == "options" && value.find("default_transaction_read_only=on") != std::string::npos;
+    prefers_replica_ |= name == "options" && value.find(pgwire::kReadOnlyOption) != std::string::npos;
   handshake_.reset();
   stream_->SetLowPriority(false);
   cancel_secret_ = static_cast<uint32_t>(gateway_.GetEnvironment().random.GenerateUint64());

@@ -86,6 +86,11 @@ Engine::~Engine() {
   core_->background_fibers.Join();
 }
 
+std::optional<int64_t> Engine::FindSnapshotTimeUs(const SessionState& session) const {
+  if (!is_replica_) return std::nullopt;
+  return core_->FindImportedSnapshot(session)->wall_time_us;
+}
+
 TreeId Engine::GetCatalogTree() const { return kCatalogTree; }
 
 void Engine::RequireSpace() const { buffer::GetSpaceLimit(core_->pool).RequireSpace(core_->pool); }

@@ -115,6 +115,8 @@ class Engine {
   ~Engine();
 
   bool IsReplica() const { return is_replica_; }
+  // On a replica, the writer's clock when it exported the session's snapshot.
+  std::optional<int64_t> FindSnapshotTimeUs(const SessionState& session) const;
   // Exists from the start, initially empty, and is never dropped.
   TreeId GetCatalogTree() const;
   // Throws 53100 if the database must not grow. Call it before adding or changing a row of a table.

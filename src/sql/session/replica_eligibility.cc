@@ -26,9 +26,10 @@ void RequireReplicaCanRun(const ActiveSession& session, const CachedPlan& plan) 
     return relation.table->kind == TableKind::kVirtual || relation.table->kind == TableKind::kSequence ||
            IsTemporarySchema(*statement.catalog, relation.table->schema_oid);
   };
+  const Settings& settings = *session.data.settings;
   // With idle_session_timeout, the writer would end a session whose reads it does not see.
-  if (statement.has_modification || statement.has_row_locks ||
-      session.data.settings->idle_session_timeout_ns != 0 ||
+  if (statement.has_modification || statement.has_row_locks || settings.idle_session_timeout_ns != 0 ||
+      settings.default_isolation == ast::IsolationLevel::kSerializable ||
       std::ranges::any_of(statement.relations, is_local_to_writer) ||
       CallsMatchingFunction(*statement.query, NeedsWriter))
     ThrowNeedsWriter();

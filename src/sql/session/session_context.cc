@@ -55,6 +55,12 @@ bool ReleaseSessionLock(ActiveSession& session, const transaction::AdvisoryLock&
   return true;
 }
 
+// A replica uses the writer's clock instead of `start_us`.
+int64_t MakeStartTimestamp(const ActiveSession& session, int64_t start_us) {
+  return UnixUsToTimestamp(
+      session.data.database.GetEngine().FindSnapshotTimeUs(session.data.engine_state).value_or(start_us));
+}
+
 // How long a cancel of pg_sleep() can take.
 constexpr int64_t kSleepSliceNs = 20 * kMillisecond;
 
@@ -63,8 +69,12 @@ constexpr int64_t kSleepSliceNs = 20 * kMillisecond;
 TimeZone SessionContext::GetTimeZone() { return session_.data.settings->time_zone; }
 int SessionContext::GetExtraFloatDigits() { return session_.data.settings->extra_float_digits; }
 IntervalStyle SessionContext::GetIntervalStyle() { return session_.data.settings->interval_style; }
-int64_t SessionContext::GetTransactionTimestamp() { return UnixUsToTimestamp(session_.block.GetStartUs()); }
-int64_t SessionContext::GetStatementTimestamp() { return UnixUsToTimestamp(session_.statement_start_us); }
+int64_t SessionContext::GetTransactionTimestamp() {
+  return MakeStartTimestamp(session_, session_.block.GetStartUs());
+}
+int64_t SessionContext::GetStatementTimestamp() {
+  return MakeStartTimestamp(session_, session_.statement_start_us);
+}
 int64_t SessionContext::GetClockTimestamp() {
   return UnixUsToTimestamp(io::GetSystemClock().GetWallTimeUs());
 }

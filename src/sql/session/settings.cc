@@ -7,6 +7,7 @@
 #include "common/codec.h"
 #include "common/error.h"
 #include "common/units.h"
+#include "pgwire/read_only_option.h"
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schemas.h"
@@ -92,7 +93,8 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
   extra_float_digits = std::stoi(std::string(*Find("extra_float_digits")));
   interval_style = Find("intervalstyle") == "iso_8601" ? IntervalStyle::kIso8601 : IntervalStyle::kPostgres;
   default_isolation = ParseIsolationLevel(*Find("default_transaction_isolation"));
-  is_default_read_only = Find("default_transaction_read_only") == "on";
+  is_always_read_only = FindValue(reset_values_, pgwire::kReadOnlySettingName) == "on";
+  is_default_read_only = is_always_read_only || Find("default_transaction_read_only") == "on";
   is_default_deferrable = Find("default_transaction_deferrable") == "on";
   const std::string_view message_level = *Find("client_min_messages");
   sends_warnings = message_level != "error";
@@ -159,11 +161,21 @@ void Settings::Assign(SettingValues& values, std::string_view name, std::string_
   std::string canonical_value =
       definition != nullptr ? CanonicalizeSettingValue(*definition, value) : std::string(value);
   std::string lower_name = ToLowerCase(name);
+  if (lower_name == pgwire::kReadOnlySettingName) {
+    ThrowError(sqlstate::kCantChangeRuntimeParam,
+               "parameter \"{}\" can be set only in a connection's options", lower_name);
+  }
   auto position = FindPosition(values, lower_name);
   if (position == values.end() || position->first != lower_name) {
     position = values.emplace(position, std::move(lower_name), "");
   }
   position->second = std::move(canonical_value);
+}
+
+void Settings::AssignStartupOption(SettingValues& values, std::string_view name, std::string_view value) {
+  if (ToLowerCase(name) != pgwire::kReadOnlySettingName) return Assign(values, name, value);
+  constexpr SettingDefinition kDefinition{pgwire::kReadOnlySettingName, SettingType::kBool};
+  PutValue(values, kDefinition.name, CanonicalizeSettingValue(kDefinition, value));
 }
 
 SettingsPointer Settings::With(std::string_view name, std::optional<std::string_view> value) const {

@@ -33,6 +33,9 @@ class Settings {
   // Validates as SET does, and stores the canonical value under the lower-case name.
   static void Assign(SettingValues& values, std::string_view name, std::string_view value);
 
+  // Like Assign, but also accepts the setting that only a startup packet can give.
+  static void AssignStartupOption(SettingValues& values, std::string_view name, std::string_view value);
+
   // Without a value, resets the setting. Throws like Assign.
   SettingsPointer With(std::string_view name, std::optional<std::string_view> value) const;
   SettingsPointer WithAllReset() const { return std::make_shared<Settings>(reset_values_, SettingValues()); }
@@ -75,6 +78,7 @@ class Settings {
   int extra_float_digits;
   IntervalStyle interval_style;
   ast::IsolationLevel default_isolation;
+  bool is_always_read_only;  // The session has connected through the read-only URL.
   bool is_default_read_only;
   bool is_default_deferrable;
   bool sends_notices;

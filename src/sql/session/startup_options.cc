@@ -43,7 +43,7 @@ void ApplyOptions(std::string_view options, SettingValues& values) {
     }
     std::string name = assignment.substr(0, separator);
     std::replace(name.begin(), name.end(), '-', '_');
-    Settings::Assign(values, name, assignment.substr(separator + 1));
+    Settings::AssignStartupOption(values, name, assignment.substr(separator + 1));
   }
 }
 

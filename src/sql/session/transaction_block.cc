@@ -113,7 +113,8 @@ void TransactionBlock::SetModes(const ast::TransactionModes& modes) {
   if (modes.read_only == ast::Choice::kNo && is_read_only_ && (has_run_query || !savepoints_.empty())) {
     ThrowError(sqlstate::kActiveSqlTransaction, "transaction read-write mode must be set before any query");
   }
-  if (modes.read_only != ast::Choice::kUnspecified) is_read_only_ = modes.read_only == ast::Choice::kYes;
+  if (modes.read_only != ast::Choice::kUnspecified && !session_.data.settings->is_always_read_only)
+    is_read_only_ = modes.read_only == ast::Choice::kYes;
   if (modes.deferrable != ast::Choice::kUnspecified) is_deferrable_ = modes.deferrable == ast::Choice::kYes;
 }
 

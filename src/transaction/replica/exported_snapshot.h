@@ -25,7 +25,9 @@ struct ExportedSnapshot {
   TransactionId id_limit = 0;
   std::vector<std::pair<TransactionId, TransactionId>> invisible_ranges;  // Half-open and ascending.
   uint64_t catalog_version = 0;  // Equal for two snapshots of one writer only if they see the same catalog.
-  TUSKER_FIELDS(lsn, id_limit, invisible_ranges, catalog_version)
+  // The writer's clock, for now(). By a replica's own, a row that has been saved could lie in the future.
+  int64_t wall_time_us = 0;
+  TUSKER_FIELDS(lsn, id_limit, invisible_ranges, catalog_version, wall_time_us)
 };
 
 }  // namespace tusker::transaction

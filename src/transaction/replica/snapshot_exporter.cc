@@ -74,6 +74,7 @@ absl::StatusOr<ExportedSnapshot> SnapshotExporter::Export(rpc::Channel& channel,
   const std::optional<uint64_t> catalog_version = find_catalog_version_(snapshot.lsn);
   if (!catalog_version) return absl::AbortedError("the catalog has changed since the snapshot");
   snapshot.catalog_version = *catalog_version;
+  snapshot.wall_time_us = io::EventLoop::GetCurrent()->GetClock().GetWallTimeUs();
   if (!IsMutationEnabled("export_without_lease") && !volume.HasReadLease() &&
       !volume.WaitForReadLease(io::GetMonotonicNs() + kLeaseTimeoutNs))
     return absl::UnavailableError("the writer has no read lease");

@@ -9,6 +9,7 @@
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
+#include "sql/session/replica_eligibility.h"
 #include "sql/session/routines/routine_cache.h"
 #include "sql/session/routines/routine_statements.h"
 #include "sql/session/session_roles.h"
@@ -50,6 +51,8 @@ RoutineCall::RoutineCall(ActiveSession& session, bool allows_transaction_control
       allows_transaction_control_(allows_transaction_control) {
   // A lock holder does not wait for memory, but must not take an unbounded amount that way.
   constexpr int kMaxUnthrottledDepth = 4;
+  // Planning calls immutable routines before the plan is checked, and their handlers would catch a refusal.
+  if (session.data.database.GetEngine().IsReplica()) ThrowNeedsWriter();
   io::CheckStackDepth();
   if (depth_ > kMaxDepth)
     ThrowError(sqlstate::kStatementTooComplex,
