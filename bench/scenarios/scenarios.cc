@@ -17,6 +17,7 @@ std::vector<Scenario> ListScenarios() {
         "slow-node", "long-report", "bulk", "rates", "overload", "sizes", "load"}},
       {"join", "A share of the on-sale that another machine runs with --machines", JoinOnSale, {}},
       {"write-scaling", "Updates of independent rows at three sizes, each saturated", RunWriteScaling, {}},
+      {"read-scaling", "96% searches at a fixed size, saturated, with 0 and 3 replicas", RunReadScaling, {}},
       {"fleet",
        "Many idle databases beside an on-sale",
        RunFleet,

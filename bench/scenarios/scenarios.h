@@ -22,6 +22,7 @@ std::vector<Scenario> ListScenarios();
 Report RunOnSale(const BenchOptions& options);
 Report RunRateSearch(const BenchOptions& options);
 Report RunWriteScaling(const BenchOptions& options);
+Report RunReadScaling(const BenchOptions& options);
 Report RunWarming(const BenchOptions& options);
 Report RunShrink(const BenchOptions& options);
 Report RunGrowth(const BenchOptions& options);

@@ -4,9 +4,11 @@ import contextlib
 import os
 import random
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -211,10 +213,14 @@ def test_the_writer_runs_what_a_replica_cannot(database):
     database.writer.execute("""create sequence numbers; select nextval('numbers');
         create function get_pid() returns int stable language plpgsql as 'begin return pg_backend_pid(); end';
         create function get_sql_pid() returns int immutable language sql as 'select pg_backend_pid()';
+        create function try_get_pid() returns int immutable language plpgsql as
+            'begin return (select pg_backend_pid()); exception when others then return 0; end';
         create view pids as select pg_backend_pid() as pid""")
     pid = reader.info.backend_pid
     for query, expected in [
             ("select pg_backend_pid()", pid), ("select get_pid()", pid), ("select get_sql_pid()", pid),
+            ("select try_get_pid()", pid),
+            (f"select count(*) from accounts where id = try_get_pid() - {pid - 1}", 1),
             ("select pid from pids", pid), ("select max(pg_backend_pid()) from accounts", pid),
             (f"select count(*) from accounts where id = pg_backend_pid() - {pid - 1}", 1),
             ("select count(*) from accounts a join accounts b on a.id = b.id and pg_backend_pid() = "
@@ -253,3 +259,131 @@ def test_a_read_on_a_replica_can_be_canceled(database):
         wait_until(lambda: time.sleep(0.2) or database.reader.cancel() or future.done(), 30, "it ends")
         assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
     assert database.query_replica("select 2") == [(2,)]
+
+
+def test_a_read_only_session_cannot_become_writable(database):
+    reader = database.reader
+    database.writer.execute("""create procedure clear_counter() language plpgsql as
+        'begin commit; set transaction read write; delete from counter; end'""")
+    for statements in ["set default_transaction_read_only = off", "reset all", "discard all",
+                       "set session characteristics as transaction read write", "begin read write",
+                       "begin; set transaction read write", "begin; set transaction_read_only = off",
+                       "begin; select set_config('transaction_read_only', 'on', true); commit and chain"]:
+        reader.execute(statements)
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            reader.execute("delete from counter")
+        reader.execute("rollback")
+    for statements in ["begin read write; delete from counter; commit", "call clear_counter()"]:
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            reader.execute(statements)
+        reader.execute("rollback")
+    for connection, statement in [
+            (reader, "set tusker.read_only = off"), (reader, "reset tusker.read_only"),
+            (database.writer, f"alter database {database.name} set tusker.read_only = on")]:
+        with pytest.raises(psycopg.errors.CantChangeRuntimeParam):
+            connection.execute(statement)
+    database.cluster.signal_compute(database.name)
+    wait_until(lambda: try_query(reader, "show tusker.read_only") == [("on",)], 30, "the session has resumed")
+    assert try_query(reader, "begin read write; delete from counter") == "25006"
+
+
+def try_query(connection, query, prepare=False):
+    """Returns the rows, or the SQLSTATE."""
+    try:
+        return connection.execute(query, prepare=prepare).fetchall()
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+@pytest.mark.parametrize("prepare", [False, True])
+def test_policies_and_privileges_apply_as_on_the_writer(database, prepare):
+    database.writer.execute("""
+        create table notes (id int primary key, author text, tenant int, secret text);
+        insert into notes values (1, 'first', 1, 'a'), (2, 'second', 1, 'b'), (3, 'second', 2, 'c');
+        create role first login password 'password'; create role second login password 'password';
+        create role auditor; grant auditor to second;
+        grant select (id, author, tenant) on notes to first, second, auditor;
+        alter table notes enable row level security;
+        create policy by_author on notes using (author = current_user);
+        create policy by_tenant on notes to auditor
+            using (tenant = current_setting('app.tenant', true)::int)""")
+    query = "select array_agg(id order by id) from notes"
+
+    def connect(user):
+        return psycopg.connect(database.read_only_url, user=user, password="password", autocommit=True)
+
+    with connect("first") as first, connect("second") as second:
+        def check_ids(connection, expected_ids):
+            def read():
+                assert try_query(connection, query, prepare) == [(expected_ids,)]
+
+            database.read_on_replica(read)
+
+        def check_refusal(connection, refused_query):
+            for _ in range(4):  # Both replicas have the catalog, and a plan of another role.
+                database.query_replica(refused_query)
+            assert try_query(connection, refused_query, prepare) == "42501"
+
+        for _ in range(2):
+            check_ids(database.reader, [1, 2, 3])
+            check_ids(first, [1])
+            check_ids(second, [2, 3])
+        check_refusal(first, "select secret from notes")
+        check_refusal(first, "select * from accounts")
+        second.execute("set role auditor")
+        check_ids(second, None)
+        for tenant, expected_ids in [(1, [1, 2]), (2, [3])]:
+            second.execute(f"select set_config('app.tenant', '{tenant}', false)")
+            check_ids(second, expected_ids)
+        second.execute("begin; set app.tenant = 1; reset role; rollback")
+        check_ids(second, [3])
+        second.execute("reset role; set row_security = off")
+        check_refusal(second, query)
+        second.execute("reset all; set app.tenant = 0")
+        database.writer.execute("alter policy by_author on notes using (author <> current_user)")
+        check_ids(first, [2, 3])
+        check_ids(second, [1])
+        database.writer.execute("revoke select (id) on notes from first")
+        assert try_query(first, query, prepare) == "42501"
+        check_refusal(first, query)
+
+
+def test_a_temporary_table_hides_the_table_that_replicas_have(database):
+    query = "select value from counter"
+    database.read_on_replica(lambda: database.writer.execute(query, prepare=True))
+    database.writer.execute("create temporary table counter as select 7 as value")
+    for _ in range(4):
+        assert database.query_replica(query) == [(0,)]
+        assert try_query(database.writer, query, prepare=True) == [(7,)]
+
+
+def test_a_replica_uses_the_clock_of_the_writer(database, tmp_path):
+    shim_path = tmp_path / "clock_shim.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-DOFFSET_SECONDS=-20", "-o", shim_path,
+                    Path(__file__).parents[1] / "integration/backups/clock_shim.c"], check=True)
+    cluster = database.cluster
+    replica = database.get_replicas()[0]
+
+    def restart_replica(variables):
+        cluster.run("node", "stop", replica["host"])
+        subprocess.run(cluster.make_command("node", "start", replica["host"]), env=os.environ | variables,
+                       check=True)
+        os.kill(wait_until(lambda: find_replica()["pid"]), signal.SIGKILL)
+
+    def find_replica():
+        return next((each for each in database.get_replicas() if each["host"] == replica["host"]),
+                    {"pid": None, "statement_count": None})
+
+    def read_new_row():
+        database.writer.execute("update events set created = now()")
+        assert try_query(database.reader, """select count(*) from events where created <= now()
+            and created <= statement_timestamp() and created <= 'now'""") == [(1,)]
+        shifted = find_replica()
+        return shifted["statement_count"] and "clock_shim" in Path(f"/proc/{shifted['pid']}/maps").read_text()
+
+    database.writer.execute("create table events as select now() as created")
+    restart_replica({"LD_PRELOAD": str(shim_path)})
+    try:
+        wait_until(read_new_row, 60, "the replica with the late clock answers")
+    finally:
+        restart_replica({})

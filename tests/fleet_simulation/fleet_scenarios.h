@@ -9,6 +9,7 @@ namespace tusker::simulation {
 void RunRandomFleetFaults(uint64_t seed);
 // The same, with one more compute for each of the first databases.
 void RunRandomFleetFaultsWithStandbys(uint64_t seed);
+void RunRandomFleetFaultsWithReplicas(uint64_t seed);
 
 // In handover_scenarios.cc. None of their faults may close a session.
 void FailControllerDuringMove(uint64_t seed);

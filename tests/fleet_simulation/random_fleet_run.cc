@@ -184,12 +184,13 @@ class Operator {
   bool has_stopped_ = false;
 };
 
-void RunRandomFaults(uint64_t seed, size_t standby_count) {
+// Each of the initial databases has `replica_count` replicas.
+void RunRandomFaults(uint64_t seed, size_t replica_count) {
   SimulatedFleet& fleet = SimulatedFleet::Start(seed);
   Generator& generator = fleet.GetGenerator();
   Operator commands(fleet);
-  for (size_t index = 0; index < standby_count; ++index)
-    fleet.RunApiCall("PATCH", fmt::format("/v1/databases/d{}", index), {{"min_replicas", 1}});
+  for (size_t index = 0; replica_count > 0 && index < kInitialDatabaseCount; ++index)
+    fleet.RunApiCall("PATCH", fmt::format("/v1/databases/d{}", index), {{"min_replicas", replica_count}});
   std::deque<Undo> undos;
   const auto end_faults = [&](size_t remaining_count) {
     for (; undos.size() > remaining_count; undos.pop_front()) {
@@ -205,7 +206,7 @@ void RunRandomFaults(uint64_t seed, size_t standby_count) {
   end_faults(0);
   commands.StopAndVerify();
   fleet.RequireCommits(kRecoveryTimeoutNs);
-  const size_t expected_count = commands.GetDatabaseCount() + standby_count;
+  const size_t expected_count = commands.GetDatabaseCount() + kInitialDatabaseCount * replica_count;
   if (!fleet.RunUntil([&] { return fleet.CountComputes() == expected_count; }, kRecoveryTimeoutNs))
     ReportViolation("{} computes run instead of {}", fleet.CountComputes(), expected_count);
   fleet.RequireCommits(kRecoveryTimeoutNs);
@@ -214,6 +215,7 @@ void RunRandomFaults(uint64_t seed, size_t standby_count) {
 }  // namespace
 
 void RunRandomFleetFaults(uint64_t seed) { RunRandomFaults(seed, 0); }
-void RunRandomFleetFaultsWithStandbys(uint64_t seed) { RunRandomFaults(seed, kInitialDatabaseCount); }
+void RunRandomFleetFaultsWithStandbys(uint64_t seed) { RunRandomFaults(seed, 1); }
+void RunRandomFleetFaultsWithReplicas(uint64_t seed) { RunRandomFaults(seed, 2); }
 
 }  // namespace tusker::simulation

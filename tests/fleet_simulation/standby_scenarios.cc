@@ -174,6 +174,32 @@ void CutStandbyFromControllers(uint64_t seed) {
                     writer_seconds);
 }
 
+// The second replica takes the place of a promoted standby, and each is billed until it is removed.
+void FailOverWithTwoReplicas(uint64_t seed) {
+  const ReplicatedDatabase setup(seed);
+  SimulatedFleet& fleet = setup.fleet;
+  fleet.RunApiCall("PATCH", "/v1/databases/a", {{"min_replicas", 2}});
+  setup.RequireComputeCount(3);
+  fleet.RunFor(kLongFaultNs);
+  const Machine& standby_host = setup.WaitForStandby();
+  const json second_replica = setup.GetStatus().at("replicas").at(1);
+  setup.GetWriterHost().CrashComputes();
+  setup.RequirePromotion(standby_host, kCrashRecoveryNs);
+  if (&setup.WaitForStandby() != &setup.GetHost(second_replica) ||
+      setup.GetStatus().at("replicas").at(0).at("pid") != second_replica.at("pid"))
+    ReportViolation("the second replica has not become the standby");
+  setup.RequireComputeCount(3);
+  fleet.RunApiCall("DELETE", "/v1/databases/a");
+  setup.RequireComputeCount(0);
+  fleet.RunFor(kLongFaultNs);
+  const json usage = fleet.GetUsage("a");
+  const double replica_seconds = usage.at("replica_unit_seconds");
+  const double writer_seconds = usage.at("unit_seconds").get<double>() - replica_seconds;
+  if (replica_seconds > 2 * writer_seconds + 1 || replica_seconds < 2 * writer_seconds - 8)
+    ReportViolation("two replicas are billed {} unit-seconds, and the writer {}", replica_seconds,
+                    writer_seconds);
+}
+
 void MoveToStandby(uint64_t seed) {
   const ReplicatedDatabase setup(seed);
   for (int round = 1; round <= 3; ++round) {
@@ -217,7 +243,9 @@ std::vector<Scenario> ListStandbyScenarios() {
           {"standby_replaced_while_cut_off", "bill_replaced_standby", CutStandbyFromControllers},
           {"standby_as_destination", "", MoveToStandby},
           {"standby_stall_sweep", "", MeasureFailoversAfterStalls},
-          {"standby_under_random_faults", "", RunRandomFleetFaultsWithStandbys}};
+          {"standby_under_random_faults", "", RunRandomFleetFaultsWithStandbys},
+          {"replicas_after_crash", "", FailOverWithTwoReplicas},
+          {"replicas_under_random_faults", "", RunRandomFleetFaultsWithReplicas}};
 }
 
 }  // namespace tusker::simulation

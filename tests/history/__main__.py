@@ -23,7 +23,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="seconds for which the database may be unavailable between rounds")
     run = commands.add_parser("run", help="start a local cluster, inject faults, record and check")
     run.add_argument("--faults", nargs="*", choices=ALL_FAULT_WEIGHTS, default=list(FAULT_WEIGHTS),
-                     metavar="NAME", help="default: all but those of a standby; without names, only resizes")
+                     metavar="NAME", help="default: all but those of replicas; without names, only resizes")
     run.add_argument("--restores", type=int, default=0,
                      help="after each round, restore so many random moments of it from the archive")
     run.add_argument("--keep-going", action="store_true", help="continue after a violation")

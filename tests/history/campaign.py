@@ -13,7 +13,8 @@ from pathlib import Path
 
 from history.check_restores import record_restores
 from history.checker import Report, check_round
-from history.nemesis import RECOVERY_TIMEOUT_SECONDS, STANDBY_FAULT_WEIGHTS, Nemesis, Resizer
+from history.nemesis import (RECOVERY_TIMEOUT_SECONDS, REPLICA_FAULT_WEIGHTS, STANDBY_FAULT_WEIGHTS, Nemesis,
+                             Resizer)
 from history.recorder import Recorder
 from history.records import Round
 from history.resource_monitor import ResourceMonitor
@@ -36,13 +37,20 @@ class CampaignOptions:
     is_continued_after_violation: bool = False
     restores_per_round: int = 0
 
+    def has_read_replicas(self) -> bool:
+        return bool(REPLICA_FAULT_WEIGHTS.keys() & self.fault_names)
+
 
 class Campaign:
     """Keeps the directory of a round only if it has a violation, and then adds the cluster's logs to it."""
 
     def __init__(self, cluster: Cluster, workload: WorkloadOptions, options: CampaignOptions) -> None:
         url = cluster.create_database(DATABASE_NAME)
-        if STANDBY_FAULT_WEIGHTS.keys() & options.fault_names:
+        if options.has_read_replicas():
+            cluster.run("db", "resize", DATABASE_NAME, "--min-replicas=2")
+            read_only_url = cluster.run("db", "url", DATABASE_NAME, "--read-only").stdout.strip()
+            workload = dataclasses.replace(workload, read_only_url=read_only_url)
+        elif STANDBY_FAULT_WEIGHTS.keys() & options.fault_names:
             cluster.run("db", "resize", DATABASE_NAME, "--min-replicas=1")
         self.total = Report()
         self._cluster = cluster
@@ -129,8 +137,9 @@ class Campaign:
 def run_campaign(workload: WorkloadOptions, options: CampaignOptions) -> Report:
     node_flags = [f"controller:--commit-timeout-ms={round(options.commit_timeout_seconds * 1000)}",
                   *(f"storage:{flag}" for flag in STORAGE_FLAGS)]
+    host_count = "3" if options.has_read_replicas() else "2"
     with (tempfile.TemporaryDirectory(prefix="tusker-archive-") as archive_directory,
-          Cluster("--compute-hosts", "2", "--gateways", "2", "--storage-nodes", "9",
+          Cluster("--compute-hosts", host_count, "--gateways", host_count, "--storage-nodes", "9",
                   *(["--archive-dir", archive_directory] if options.restores_per_round > 0
                     else ["--no-archive"]),
                   *(f"--node-flag={flag}" for flag in node_flags)) as cluster):

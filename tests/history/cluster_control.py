@@ -45,6 +45,8 @@ class ClusterControl:
         self.nodes[COMPUTE] = {"role": COMPUTE, "pid": self.database_status["pid"]}
         if self.database_status.get("min_replicas"):
             self.nodes[STANDBY] = {"role": STANDBY, "pid": self.get_standby().get("pid")}
+        for index, replica in enumerate(self.database_status.get("replicas", [])[1:], 2):
+            self.nodes[f"replica-{index}"] = {"role": STANDBY, "pid": replica["pid"]}
 
     def get_standby(self) -> Any:
         return next(iter(self.database_status["replicas"]), {})

@@ -40,7 +40,9 @@ STANDBY_FAULT_WEIGHTS = {
     "stop_standby": 4, "promote_after_crash": 4, "promote_after_host_loss": 4, "promote_lagging_standby": 4,
     "promote_without_quorum": 4,
 }
-ALL_FAULT_WEIGHTS = FAULT_WEIGHTS | STANDBY_FAULT_WEIGHTS
+# A run with any of these has two replicas, and clients of the read-only URL.
+REPLICA_FAULT_WEIGHTS = {"stop_serving_replicas": 4, "stop_writer_of_serving_replicas": 4}
+ALL_FAULT_WEIGHTS = FAULT_WEIGHTS | STANDBY_FAULT_WEIGHTS | REPLICA_FAULT_WEIGHTS
 
 
 class Nemesis:
@@ -231,7 +233,7 @@ class Nemesis:
 
     def _get_move_arguments(self) -> list[str]:
         status = self._control.database_status
-        [host] = set(self._control.get_names("agent")) - {status["host"]}
+        host = min(set(self._control.get_names("agent")) - {status["host"]})
         return ["db", "move", status["name"], "--host", host]
 
     def move_database(self) -> None:
@@ -362,6 +364,29 @@ class Nemesis:
     def promote_without_quorum(self) -> None:
         self._wait_for_standby()
         self.kill_compute_without_quorum()
+
+    def _wait_for_reads_on_replicas(self) -> None:
+        control = self._control
+
+        def get_statement_counts() -> dict[int, int]:
+            replicas = control.database_status["replicas"] if control.try_refresh() else []
+            return {replica["pid"]: replica["statement_count"] for replica in replicas if replica["pid"]}
+
+        initial_counts = get_statement_counts()
+        wait_until(lambda: sum(count > initial_counts.get(pid, 0) + 20
+                               for pid, count in get_statement_counts().items()) == 2,
+                   RECOVERY_TIMEOUT_SECONDS, "both replicas answer reads")
+
+    def stop_serving_replicas(self) -> None:
+        self._set_impact("none")
+        self._wait_for_reads_on_replicas()
+        self._kill_or_pause(self._choose(STANDBY, 1, 2))
+        self._hold(0.2, 4)
+
+    def stop_writer_of_serving_replicas(self) -> None:
+        """A paused writer still has its replicas' connections when it resumes, after a successor's commit."""
+        self._wait_for_reads_on_replicas()
+        self._random.choice([self.promote_after_crash, self.kill_host, self.pause_host])()
 
     def kill_all_storage(self) -> None:
         self._control.kill(self._control.get_names("storage", "spare-storage"))

@@ -23,7 +23,7 @@ from history.onsale import OnSale
 from history.records import Round, get_history_path, read_transactions, write_round
 from history.routine_workload import ROUTINE_CLIENT_COUNT, ListenerClient, RoutineClient, TemporaryTableClient
 from history.session import run_with_retries
-from history.workload import Client, WorkloadOptions
+from history.workload import REPLICA_CLIENT_COUNT, Client, ReplicaClient, WorkloadOptions
 
 SAMPLED_XID_COUNT = 2000
 
@@ -37,7 +37,8 @@ def _run_clients(options: WorkloadOptions, round_number: int, process_index: int
                     *[ErrorClient] * ERROR_CLIENT_COUNT, *[EscrowClient] * ESCROW_CLIENT_COUNT,
                     *[DeclaredCounterClient] * DECLARED_COUNTER_CLIENT_COUNT,
                     *[RoutineClient] * ROUTINE_CLIENT_COUNT, ListenerClient, TemporaryTableClient,
-                    *[LongMessageClient] * LONG_MESSAGE_CLIENT_COUNT]
+                    *[LongMessageClient] * LONG_MESSAGE_CLIENT_COUNT,
+                    *[ReplicaClient] * (REPLICA_CLIENT_COUNT if options.read_only_url else 0)]
 
     def run_client(index: int) -> None:
         with gzip.open(get_history_path(round_directory, index), "wt", compresslevel=1) as output:

@@ -8,6 +8,7 @@ import pytest
 
 from history.campaign import CampaignOptions, run_campaign
 from history.checker import find_violations
+from history.nemesis import REPLICA_FAULT_WEIGHTS
 from history.recorder import Recorder
 from history.records import get_history_path, read_round
 from history.schema import ROUND_STRIDE
@@ -39,6 +40,15 @@ def test_faults_under_load(schedule, restores_per_round, tmp_path):
     assert report.counts["restores"] == restores_per_round
     assert set(report.fault_counts) == set(SCHEDULES[schedule])
     assert report.counts["acknowledged writers"] > 0
+
+
+@pytest.mark.heavy
+def test_reads_on_replicas_under_faults(tmp_path):
+    """The realtime edges check read-your-writes and monotonic reads across sessions and gateways."""
+    report = run_campaign(make_workload_options(), CampaignOptions(
+        tmp_path, None, list(REPLICA_FAULT_WEIGHTS), commit_timeout_seconds=3, max_hold_seconds=1))
+    assert not report.violation_counts, report.examples
+    assert set(report.fault_counts) == set(REPLICA_FAULT_WEIGHTS)
 
 
 def test_resizes_under_load(tmp_path):

@@ -1,6 +1,7 @@
 """The clients. Each generates random transactions, and records what it sent and received."""
 
 import contextlib
+import dataclasses
 import random
 import time
 from collections.abc import Callable
@@ -18,6 +19,8 @@ from history.session import Session
 PRIVATE_CLIENT_INDEX = 0
 READ_ONLY_CLIENT_INDEX = 1
 LONG_TRANSACTION_CLIENT_INDEX = 2
+
+REPLICA_CLIENT_COUNT = 4
 
 CLIENT_STRIDE = 10**7  # Of transaction ids.
 FIRST_PRIVATE_KEY = ROUND_STRIDE // 2
@@ -55,6 +58,7 @@ class WorkloadOptions:
     has_idle_intervals: bool = False
     onsale_rate: float = 0  # Of `tusker bench onsale` on the same database. 0 runs none.
     onsale_session_count: int = 500
+    read_only_url: str | None = None  # If set, further clients read through it.
 
 
 class Client:
@@ -336,3 +340,26 @@ class Client:
         [(row_count, total)] = self._session.execute("select count(*), sum(balance) from history_accounts")
         self._transaction.bank_total = (row_count, int(total or 0))
         self._commit()
+
+
+class ReplicaClient(Client):
+    """Reads hot lists in autocommit mode through the read-only URL, so that replicas answer."""
+
+    def __init__(self, options: WorkloadOptions, round_number: int, index: int, round_start: float) -> None:
+        assert options.read_only_url is not None
+        super().__init__(dataclasses.replace(options, urls=[options.read_only_url]), round_number, index,
+                         round_start)
+
+    def _choose_transaction(self) -> tuple[str, Callable[[], None]]:
+        return "read", self._read_hot_keys
+
+    def _read_hot_keys(self) -> None:
+        first_key = max(self._round_number * ROUND_STRIDE, self._choose_key() - HOT_KEY_COUNT // 2)
+        keys = range(first_key, first_key + HOT_KEY_COUNT)
+        self._transaction.commit_request_time = time.monotonic()
+        statement = self._add_statement()
+        rows = self._session.execute("select key, elements from history_lists where key between %s and %s",
+                                     [keys[0], keys[-1]])
+        statement.reads = rows + [(missing, []) for missing in set(keys) - set(dict(rows))]
+        statement.end = time.monotonic()
+        self._transaction.outcome = "acknowledged"

@@ -96,6 +96,14 @@ def test_write_scaling(cluster):
     assert [size["units"] for size in sizes] == [2, 4, 8] and "gain" in sizes[2]
 
 
+def test_read_scaling(start_cluster):
+    cluster = start_cluster("--compute-hosts", "4")
+    figures = run_benchmark(cluster, "read-scaling", "--rate", 300, "--sessions", 4, "--peak-seconds", 2)
+    alone, replicated = figures["runs"]
+    assert (alone["replicas"], replicated["replicas"]) == (0, 3) and figures["gain"] > 0
+    assert alone["percent_on_replicas"] == 0 < replicated["percent_on_replicas"]
+
+
 def test_warming(cluster):
     figures = run_benchmark(cluster, "growth", "--variant", "warming", "--rate", 100, "--sessions", 4)
     assert figures["warming_seconds"] > 0 and figures["hit_percent_after_warming"] > 95
