@@ -6,6 +6,7 @@
 #include "bench/load/shared_memory.h"
 #include "bench/scenarios/resize_control.h"
 #include "bench/scenarios/scenarios.h"
+#include "io/clock.h"
 
 namespace tusker::bench {
 namespace {
@@ -107,11 +108,11 @@ void SetReplicaCount(const Target& target, int replica_count, int units) {
   const auto is_ready = [units](const nlohmann::json& replica) {
     return replica.at("state") == "ready" && replica.at("units") == units;
   };
-  for (const int64_t deadline_ns = io::GetMonotonicNs() + kWarmingTimeoutNs;;) {
+  for (const int64_t deadline_ns = io::GetSystemClock().GetMonotonicNs() + kWarmingTimeoutNs;;) {
     const nlohmann::json replicas = GetReplicas(target);
     if (std::ssize(replicas) == replica_count && std::all_of(replicas.begin(), replicas.end(), is_ready))
       return;
-    if (io::GetMonotonicNs() > deadline_ns) {
+    if (io::GetSystemClock().GetMonotonicNs() > deadline_ns) {
       throw std::runtime_error(fmt::format("expected {} ready replicas of {} units, but the database has {}",
                                            replica_count, units, replicas.dump()));
     }

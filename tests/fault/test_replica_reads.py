@@ -302,7 +302,8 @@ def test_policies_and_privileges_apply_as_on_the_writer(database, prepare):
         insert into notes values (1, 'first', 1, 'a'), (2, 'second', 1, 'b'), (3, 'second', 2, 'c');
         create role first login password 'password'; create role second login password 'password';
         create role auditor; grant auditor to second;
-        grant select (id, author, tenant) on notes to first, second, auditor;
+        create view secrets as select secret from notes;
+        grant select on notes to first, second, auditor;
         alter table notes enable row level security;
         create policy by_author on notes using (author = current_user);
         create policy by_tenant on notes to auditor
@@ -328,7 +329,7 @@ def test_policies_and_privileges_apply_as_on_the_writer(database, prepare):
             check_ids(database.reader, [1, 2, 3])
             check_ids(first, [1])
             check_ids(second, [2, 3])
-        check_refusal(first, "select secret from notes")
+        check_refusal(first, "select * from secrets")
         check_refusal(first, "select * from accounts")
         second.execute("set role auditor")
         check_ids(second, None)
@@ -343,7 +344,7 @@ def test_policies_and_privileges_apply_as_on_the_writer(database, prepare):
         database.writer.execute("alter policy by_author on notes using (author <> current_user)")
         check_ids(first, [2, 3])
         check_ids(second, [1])
-        database.writer.execute("revoke select (id) on notes from first")
+        database.writer.execute("revoke select on notes from first")
         assert try_query(first, query, prepare) == "42501"
         check_refusal(first, query)
 

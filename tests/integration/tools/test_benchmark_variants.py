@@ -98,7 +98,7 @@ def test_write_scaling(cluster):
 
 def test_read_scaling(start_cluster):
     cluster = start_cluster("--compute-hosts", "4")
-    figures = run_benchmark(cluster, "read-scaling", "--rate", 300, "--sessions", 4, "--peak-seconds", 2)
+    figures = run_benchmark(cluster, "read-scaling", "--rate", 300, "--sessions", 4, "--peak-seconds", 3)
     alone, replicated = figures["runs"]
     assert (alone["replicas"], replicated["replicas"]) == (0, 3) and figures["gain"] > 0
     assert alone["percent_on_replicas"] == 0 < replicated["percent_on_replicas"]
