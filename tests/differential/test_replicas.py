@@ -37,8 +37,8 @@ def replicated_url(cluster, monkeypatch):
         if not re.match(r"select|with", request.text, re.I):
             return original_compare(servers, request)
         count = get_read_count()
-        count = wait_until(lambda: probe.execute("select 1") and (new := get_read_count()) > count and new, 60,
-                           "the replica answers")
+        count = wait_until(lambda: probe.execute("select 1") and (new := get_read_count()) > count and new,
+                           60, "the replica answers")
         difference = original_compare(servers, request)
         if get_read_count() > count:
             routed_queries.append(request.text)
