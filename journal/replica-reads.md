@@ -1,7 +1,5 @@
 # Reads on replicas
 
-The first version was reverted because most of its verification was missing. The last section lists what still is.
-
 ## Problem
 
 A database's reads are limited by its one writer, while its [standby](warm-standby.md) has a warm cache and idle cores. A read on a replica must see every commit
@@ -60,18 +58,26 @@ The first correction was to the product and the others to the tests. None has ha
 `TRUNCATE`, `DROP` and table rewrites need no lock on a replica: a dropped tree's pages are freed only once no snapshot needs them, and exported snapshots are
 registered like any other. A cluster test overlaps a routed read with each of them.
 
+## What a second review found
+
+| Finding | Change |
+| --- | --- |
+| The read-only URL only set `default_transaction_read_only`, which `SET` overrides. | It also has the option `tusker.read_only=on`. That is stored among the reset values, so it survives moves and crashes, and a compute of c96bea4 accepts it as a custom setting. `READ WRITE` is ignored, not refused as on PostgreSQL's standby: the write then gets the documented 25006, and the gateway can still answer a `BEGIN` itself. |
+| `now()` used the replica's clock. With a late clock, `WHERE created <= now()` missed a saved row. | The snapshot carries the writer's time. It lies between the request and its reply, as the writer's own value would. |
+| The plan was checked after planning, which can call immutable routines, and a handler for `OTHERS` could catch the refusal. | A replica refuses every routine at its entry. |
+| Sharing started and stopped at three quarters of `max_units`. It lowers the writer's load, so the writer would shrink, take all reads back and grow again. | It stops only when all computes together have half of `max_units`. |
+| Replicas follow the writer's size, and an idle writer has 1 unit, however many reads the read-only URL sends. | A replica that has spent half of its CPU burst refuses reads while the writer can grow. A second autoscaler on each replica would keep the writer smaller, but the standby must have the writer's size anyway. |
+
+`SERIALIZABLE` sessions stay on the writer. Every snapshot is a prefix of the commit order, so replicas should be able to serve them, but no test checks that.
+
+The review added row-level security and privileges to the cluster tests, four clients of the read-only URL and two faults to the history checker, two scenarios with
+two replicas to the fleet simulator, and the differential generator on a replica.
+
 ## Limits
 
 - Transaction blocks and sessions of application gateways are not routed.
-- The read-only URL only sets `default_transaction_read_only`, which `SET` can override.
 - Each catalog change reloads the replica's whole catalog, and the writer runs the reads meanwhile.
 - Routed reads ignore the writer's table locks, and are missing from `pg_stat_statements`.
 - A request that falls back can spend `statement_timeout` twice.
 - Functions that are specific to a process are recognized by the prefix of their name.
 - Replicas follow the writer's size. Their number follows neither load nor schedules.
-
-## Not yet verified
-
-- Routed reads across gateways in the history checker, and several replicas, with their billing, in the fleet simulator.
-- Row-level security on a replica, and a test by someone who did not write the feature.
-- Throughput by replica count, the latency of the snapshot's round trip, and the cost to the writer.

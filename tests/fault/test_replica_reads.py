@@ -349,6 +349,15 @@ def test_policies_and_privileges_apply_as_on_the_writer(database, prepare):
         check_refusal(first, query)
 
 
+def test_a_serializable_session_reads_on_the_writer(database):
+    with psycopg.connect(database.read_only_url, autocommit=True) as connection:
+        connection.execute("set default_transaction_isolation = serializable")
+        database.query_replica("select 1")
+        before = database.get_statement_counts()
+        assert try_query(connection, "select value from counter") == [(0,)]
+        assert database.get_statement_counts() == before
+
+
 def test_a_temporary_table_hides_the_table_that_replicas_have(database):
     query = "select value from counter"
     database.read_on_replica(lambda: database.writer.execute(query, prepare=True))
