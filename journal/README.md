@@ -85,7 +85,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Partial failures](partial-failures.md)
 - [A warm standby](warm-standby.md)
 - [Resuming sessions after a crash](session-resumption.md)
-- [Reads on replicas: a prototype](replica-reads.md)
+- [Reads on replicas](replica-reads.md)
 - [The fleet](fleet.md)
 - [The CPU of an idle cluster](idle-cpu.md)
 - [Wait events and activity metrics](wait-events.md)
