@@ -69,6 +69,10 @@ After 08007, a client could find its rows saved while its session lacked that tr
 Such a session now ends with 57P02. The transaction's image flags an answered change, and the tokens of the unanswered texts show the others. An unanswered `SET` by itself still gets 08007, since nothing else shows whether it ran.
 Ending every session with an unknown outcome would also cover a `SET` inside an unanswered routine call, but would close each session that was in an autocommit `SELECT`. Copying the pending settings would keep the session after a lone `COMMIT`, and was not built.
 
+The tokens of a request did not show a `SET` in a routine that it calls. The successor now follows every name in the text through the catalog: routines' bodies, views, defaults, policies, triggers, and the
+tables that a foreign key's action can reach. Dynamic SQL counts as a change. Treating every request as a change once the database has one such routine would be simpler, but a single maintenance routine
+with `EXECUTE` would then close every session that was in a statement. Recording the change in the commit's log would be exact, but needs a new stored record. A routine that the lost transaction itself has dropped or replaced is not seen.
+
 ## Results
 
 One 32-core machine, with load averages of 60 to 280 from other work, so no tail latency is usable.

@@ -5,10 +5,12 @@
 #include <optional>
 #include <utility>
 
+#include "compute/session_changes.h"
 #include "compute/transaction_control.h"
 #include "io/fiber.h"
 #include "pgwire/link.h"
 #include "pgwire/message.h"
+#include "sql/session/database.h"
 
 namespace tusker::compute {
 namespace {
@@ -23,46 +25,6 @@ struct TextEffect {
   bool may_end_block = true;
   bool may_write = true;
   bool changes_session = false;
-};
-
-bool IsAnyWord(const sql::Token& token, std::initializer_list<std::string_view> words) {
-  return std::ranges::any_of(words, [&](std::string_view word) { return IsWord(token, word); });
-}
-
-// Detects, from the tokens of one statement, a change of the session that outlasts the transaction.
-class SessionChangeDetector {
- public:
-  explicit SessionChangeDetector(const sql::Token& first)
-      : first_(first), previous_(first), has_change_(IsSessionStatement()) {}
-
-  void AddToken(const sql::Token& token) {
-    if (++token_count_ == 2 && IsWord(first_, "set") &&
-        IsAnyWord(token, {"local", "transaction", "constraints"}))
-      has_change_ = false;
-    // ROLLBACK TO can restore a SET that the transaction has reverted since.
-    has_change_ |= IsWord(first_, "rollback") && IsWord(token, "to");
-    has_change_ |= IsAnyWord(token, {"temp", "temporary"}) &&
-                   IsAnyWord(previous_, {"create", "replace", "local", "global", "into"});
-    if (token.text == "(") {
-      are_set_config_calls_.push_back(IsWord(previous_, "set_config"));
-      has_change_ |= IsAnyWord(previous_, {"pg_advisory_lock", "pg_advisory_lock_shared",
-                                           "pg_try_advisory_lock", "pg_try_advisory_lock_shared"});
-    } else if (token.text == ")" && !are_set_config_calls_.empty()) {
-      has_change_ |= are_set_config_calls_.back() && !IsWord(previous_, "true");  // The argument is_local.
-      are_set_config_calls_.pop_back();
-    }
-    previous_ = token;
-  }
-
-  bool IsSessionStatement() const { return IsAnyWord(first_, {"set", "reset", "discard", "listen"}); }
-  bool HasChange() const { return has_change_; }
-
- private:
-  const sql::Token first_;
-  sql::Token previous_;
-  bool has_change_;
-  size_t token_count_ = 1;
-  std::vector<bool> are_set_config_calls_;  // For each open parenthesis.
 };
 
 // Consumes the statement that starts with `token`.
@@ -120,7 +82,7 @@ class RequestClassifier {
     const char type = message[0];
     if (type == 'P') {
       const std::string_view name = ReadName(body);
-      const TextEffect effect = ClassifyText(body.ReadString());
+      const TextEffect effect = ClassifyWithObjects(body.ReadString());
       const bool may_change_session = effect.changes_session || FindStatement(name).changes_session;
       statements_[name] = {effect, requests_.size(), may_change_session};
       has_other_statement_ |= effect.kind == Kind::kOther;
@@ -129,7 +91,11 @@ class RequestClassifier {
       portal = FindStatement(ReadName(body));
       has_other_statement_ |= portal.kind == Kind::kOther;
     } else if (type == 'E' || type == 'Q') {
-      Execute(type == 'E' ? portals_[ReadName(body)] : ClassifyText(body.ReadString()));
+      Execute(type == 'E' ? FindPortal(ReadName(body)) : ClassifyWithObjects(body.ReadString()));
+    } else if (type == 'c') {
+      // The end of a COPY whose text may have been answered.
+      request_.may_write = true;
+      request_.changes_session |= GetFinder().MayAnyObjectChangeSession();
     } else if (type == pgwire::kAnsweredBeginType) {
       is_in_block_ = true;  // Its failure would have ended the session.
     }
@@ -152,9 +118,28 @@ class RequestClassifier {
     return body.ReadString().substr(0, sql::StatementTable::kMaxNameBytes);
   }
 
-  TextEffect FindStatement(std::string_view name) const {
+  IndirectChangeFinder& GetFinder() {
+    if (!finder_) finder_.emplace(session_.GetDatabase().GetCatalog().GetSnapshot());
+    return *finder_;
+  }
+
+  TextEffect ClassifyWithObjects(std::string_view text) {
+    TextEffect effect = ClassifyText(text);
+    if (effect.may_write && !effect.changes_session)
+      effect.changes_session = GetFinder().MayChangeSession(text);
+    return effect;
+  }
+
+  // The text of a portal whose Bind was answered is not known. It is usually that of the unnamed statement.
+  TextEffect FindPortal(std::string_view name) {
+    const auto entry = portals_.find(name);
+    if (entry != portals_.end()) return entry->second;
+    return {.changes_session = FindStatement("").changes_session || GetFinder().MayAnyObjectChangeSession()};
+  }
+
+  TextEffect FindStatement(std::string_view name) {
     const auto entry = statements_.find(name);
-    if (entry == statements_.end()) return ClassifyText(session_.FindStatementText(name));
+    if (entry == statements_.end()) return ClassifyWithObjects(session_.FindStatementText(name));
     if (entry->second.request_index == requests_.size()) return entry->second.effect;
     // The Parse may have failed, and left an earlier statement of that name.
     return {.changes_session = entry->second.may_change_session};
@@ -181,6 +166,7 @@ class RequestClassifier {
   std::vector<UnansweredRequest> requests_;
   std::map<std::string_view, ParsedStatement> statements_;
   bool is_in_block_;  // For certain.
+  std::optional<IndirectChangeFinder> finder_;
 
   // Of the current request.
   UnansweredRequest request_;

@@ -17,7 +17,7 @@ struct UnansweredRequest {
   Kind kind = Kind::kOther;
   bool may_commit = false;
   bool may_write = false;
-  bool changes_session = false;  // As far as its texts show: the bodies of routines are not examined.
+  bool changes_session = false;  // Possibly, and possibly through an earlier request.
 };
 
 // `session` has the prepared statements, and `stage` is that of its transaction, before `input`. Throws 08P01

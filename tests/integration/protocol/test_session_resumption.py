@@ -147,6 +147,36 @@ def test_unanswered_requests_do_not_run_again(cluster, database, url, connect, c
     assert query_value(url, "SELECT count(*) FROM items") == 0
 
 
+def test_unanswered_request_that_may_reach_a_set_ends_its_session(cluster, database, connect, connection):
+    name, url = database
+    connection.execute("""
+        CREATE FUNCTION "Log In"() RETURNS int LANGUAGE plpgsql
+          AS $$ BEGIN IF true THEN SET app.tenant = 1; END IF; RETURN 1; END $$;
+        CREATE FUNCTION enter() RETURNS int RETURN "Log In"();
+        CREATE FUNCTION configure() RETURNS text LANGUAGE sql AS $$ SELECT set_config('a.b', '1', false) $$;
+        CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; END $$;
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RESET ROLE; RETURN NULL; END $$;
+        CREATE TABLE plain (id int);
+        CREATE FUNCTION harmless() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET LOCAL app.tenant = 1;
+          PERFORM set_config('a.b', '1', true); UPDATE plain SET id = 1; END $$;
+        CREATE VIEW configured AS SELECT configure();
+        CREATE TABLE stamped (id int DEFAULT enter());
+        CREATE TABLE parent (id int PRIMARY KEY);
+        CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);
+        CREATE TRIGGER audit AFTER DELETE ON child FOR EACH ROW EXECUTE FUNCTION audit();
+        SELECT pg_advisory_lock(1)""")
+    ending_texts = ["SELECT ENTER()", "TABLE configured", "SELECT run('SELECT 1')", "DO $$ BEGIN END $$",
+                    "INSERT INTO stamped DEFAULT VALUES", "DELETE FROM parent"]
+    resuming_texts = ["SELECT harmless()", "INSERT INTO plain VALUES (1)", "SELECT 'enter()'"]
+    clients = {text: connect(url) for text in ending_texts + resuming_texts}
+    for text, client in clients.items():
+        client.send(make_query(f"SELECT pg_advisory_xact_lock(1); {text}"))
+    wait_until(lambda: query_value(url, "SELECT count(*) FROM pg_locks WHERE NOT granted") == len(clients))
+    crash_compute(cluster, name)
+    assert {text: client.receive() for text, client in clients.items()} == (
+        dict.fromkeys(ending_texts, "E(57P02) EOF") | dict.fromkeys(resuming_texts, "E(08007) Z(I)"))
+
+
 @pytest.mark.parametrize("statement, expected", [("SET LOCAL app.tenant = 1", "C(COMMIT) Z(I)"),
                                                  ("NOTIFY jobs", "C(COMMIT) Z(I)"),
                                                  ("SET app.tenant = 1", "E(57P02) EOF"),
