@@ -41,7 +41,8 @@ std::string DescribeCandidate(const DatabaseRecord& record) {
 std::vector<const DatabaseRecord*> Fleet::FindDatabases(const DatabaseReference& reference,
                                                         DatabaseState state) const {
   std::vector<const DatabaseRecord*> records;
-  for (const auto& [id, record] : store_.GetDatabases()) {
+  for (const control::DatabaseId id : store_.ListNameHolders(reference.name)) {
+    const DatabaseRecord& record = *store_.FindDatabase(id);
     if (record.state == state && record.purge_request_time_us == 0 && reference.Matches(record))
       records.push_back(&record);
   }
