@@ -91,6 +91,8 @@ class LayoutBuilder {
                    {"listen", node.address},
                    {"metrics-listen", node.metrics_address},
                    {"cluster-key-file", root_ + "/cluster.key"}};
+    if (!settings_.data_key_path.empty() && (role == "storage" || role == "controller"))
+      node.config["data-key-file"] = settings_.data_key_path;
     return node;
   }
 

@@ -31,11 +31,12 @@ struct LocalSettings {
   std::map<std::string, double> round_trip_ms;  // By the kind of link. Empty: no delays.
   std::string archive_directory;                // Absolute, or relative to the data directory.
   std::map<std::string, std::string> s3_flags;  // The controllers' archive-url and its options.
+  std::string data_key_path;                    // Absolute. Empty: no encryption.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, format_version, port, storage_node_count,
                                                 compute_host_count, gateway_count, controller_count,
                                                 host_budget_units, compute_cpus, storage_cpus, node_flags,
-                                                round_trip_ms, archive_directory, s3_flags)
+                                                round_trip_ms, archive_directory, s3_flags, data_key_path)
 
 struct LocalNode {
   std::string name;

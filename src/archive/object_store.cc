@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <lz4.h>
 
+#include "archive/objects.h"
 #include "common/check.h"
 #include "common/checksum.h"
 
@@ -10,7 +11,8 @@ namespace tusker::archive {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-constexpr size_t kHeaderBytes = 3 * sizeof(uint32_t);
+// Its header ends with a key id, and its compressed block is in an envelope of DataKeys.
+constexpr uint32_t kEncryptedFormatVersion = 2;
 constexpr size_t kMaxCompressionRatio = 255;  // Of LZ4.
 constexpr int kMaxReadAttemptCount = 3;
 
@@ -24,31 +26,43 @@ uint32_t ComputeObjectChecksum(std::string_view key, std::string_view bytes) {
 
 }  // namespace
 
-std::string EncodeObject(std::string_view key, std::string_view contents) {
+std::string EncodeObject(std::string_view key, std::string_view contents, const DataKeys& data_keys) {
   TUSKER_CHECK(contents.size() <= LZ4_MAX_INPUT_SIZE);
   const int content_bytes = static_cast<int>(contents.size());
   const int capacity = LZ4_compressBound(content_bytes);
   std::string bytes(sizeof(uint32_t), '\0');
-  Append<uint32_t>(bytes, kFormatVersion);
+  const uint32_t key_id = data_keys.GetCurrentId();
+  Append<uint32_t>(bytes, key_id != 0 ? kEncryptedFormatVersion : kFormatVersion);
   Append<uint32_t>(bytes, content_bytes);
-  bytes.resize(kHeaderBytes + capacity);
-  bytes.resize(kHeaderBytes +
-               LZ4_compress_default(contents.data(), bytes.data() + kHeaderBytes, content_bytes, capacity));
+  if (key_id != 0) Append<uint32_t>(bytes, key_id);
+  const size_t header_bytes = bytes.size();
+  const size_t overhead_bytes = header_bytes + DataKeys::GetTrailerBytes(key_id);
+  bytes.resize(overhead_bytes + capacity);
+  char* const block = bytes.data() + header_bytes;
+  const int block_bytes = LZ4_compress_default(contents.data(), block, content_bytes, capacity);
+  data_keys.SealEnvelope(HashBytes(key), block, block_bytes);
+  bytes.resize(overhead_bytes + block_bytes);
   Store<uint32_t>(bytes.data(), ComputeObjectChecksum(key, bytes));
   return bytes;
 }
 
-absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view bytes) {
+absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view bytes,
+                                         const DataKeys& data_keys) {
   ByteReader reader(bytes);
   const auto checksum = reader.Read<uint32_t>();
   const auto version = reader.Read<uint32_t>();
   const auto content_bytes = reader.Read<uint32_t>();
   if (!reader.IsValid() || checksum != ComputeObjectChecksum(key, bytes))
     return MakeObjectError(key, "damaged");
-  if (version != kFormatVersion)
-    return MakeObjectError(
-        key, fmt::format("of format {}, but this release reads format {}", version, kFormatVersion));
-  const std::string_view block = reader.GetRemaining();
+  if (version != kFormatVersion && version != kEncryptedFormatVersion)
+    return MakeObjectError(key, fmt::format("of format {}, but this release reads formats {} and {}", version,
+                                            kFormatVersion, kEncryptedFormatVersion));
+  const uint32_t key_id = version == kEncryptedFormatVersion ? reader.Read<uint32_t>() : 0;
+  TUSKER_RETURN_IF_ERROR(data_keys.CheckKeyId(fmt::format("archive object {}", key), key_id));
+  std::string buffer;
+  const auto opened = data_keys.OpenEnvelope(key_id, HashBytes(key), reader.GetRemaining(), buffer);
+  if (!reader.IsValid() || !opened.has_value()) return MakeObjectError(key, "damaged");
+  const std::string_view block = *opened;
   if (block.size() > INT32_MAX ||
       content_bytes > std::min<size_t>(block.size() * kMaxCompressionRatio, LZ4_MAX_INPUT_SIZE))
     return MakeObjectError(key, "damaged");
@@ -64,20 +78,24 @@ absl::Status ObjectStore::MakeDamageError(const std::string& name) const {
 }
 
 absl::Status ObjectStore::WriteObject(const std::string& name, std::string_view contents) const {
-  return backend_->WriteBytes(GetKey(name), EncodeObject(GetKey(name), contents));
+  // A manifest has only object names and sizes. Expiry depends on it, and must not depend on a key.
+  const bool is_manifest = ImageObject::ParseName(name).has_value();
+  return backend_->WriteBytes(GetKey(name),
+                              EncodeObject(GetKey(name), contents, is_manifest ? DataKeys() : data_keys_));
 }
 
 absl::StatusOr<std::string> ObjectStore::ReadObject(const std::string& name) const {
   for (int attempt_count = 1;; ++attempt_count) {
     const absl::StatusOr<std::string> bytes = backend_->ReadBytes(GetKey(name));
     if (absl::IsNotFound(bytes.status())) return MakeObjectError(GetKey(name), "missing");
-    absl::StatusOr<std::string> contents = bytes.ok() ? DecodeObject(GetKey(name), *bytes) : bytes.status();
+    absl::StatusOr<std::string> contents =
+        bytes.ok() ? DecodeObject(GetKey(name), *bytes, data_keys_) : bytes.status();
     if (contents.ok() || attempt_count == kMaxReadAttemptCount) return contents;
   }
 }
 
-ObjectStore OpenVolumeStore(std::shared_ptr<Backend> backend, uint64_t volume_id) {
-  return {std::move(backend), fmt::format("{:016x}", volume_id)};
+ObjectStore OpenVolumeStore(std::shared_ptr<Backend> backend, uint64_t volume_id, const DataKeys& data_keys) {
+  return {std::move(backend), fmt::format("{:016x}", volume_id), data_keys};
 }
 
 }  // namespace tusker::archive

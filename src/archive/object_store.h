@@ -1,20 +1,23 @@
-// Compressed, checksummed objects under one prefix of the archive.
+// Compressed, checksummed and optionally encrypted objects under one prefix of the archive.
 #pragma once
 
 #include "archive/backend.h"
 #include "common/codec.h"
+#include "common/data_keys.h"
 
 namespace tusker::archive {
 
 // `key` seeds the checksum, so an object is valid only under its own name.
-std::string EncodeObject(std::string_view key, std::string_view contents);
-absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view bytes);
+std::string EncodeObject(std::string_view key, std::string_view contents, const DataKeys& data_keys = {});
+// Fails with kFailedPrecondition if `data_keys` lacks the object's key, and otherwise with kDataLoss.
+absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view bytes,
+                                         const DataKeys& data_keys = {});
 
 // Thread-safe. Every call parks.
 class ObjectStore {
  public:
-  ObjectStore(std::shared_ptr<Backend> backend, std::string prefix)
-      : backend_(std::move(backend)), prefix_(std::move(prefix)) {}
+  ObjectStore(std::shared_ptr<Backend> backend, std::string prefix, DataKeys data_keys = {})
+      : backend_(std::move(backend)), prefix_(std::move(prefix)), data_keys_(std::move(data_keys)) {}
 
   // Atomic and durable. Fails with kResourceExhausted if the archive is full.
   absl::Status WriteObject(const std::string& name, std::string_view contents) const;
@@ -38,8 +41,11 @@ class ObjectStore {
 
   const std::shared_ptr<Backend> backend_;
   const std::string prefix_;
+  const DataKeys data_keys_;
 };
 
-ObjectStore OpenVolumeStore(std::shared_ptr<Backend> backend, uint64_t volume_id);
+// Only log and pages need `data_keys`. Listings and manifests do not.
+ObjectStore OpenVolumeStore(std::shared_ptr<Backend> backend, uint64_t volume_id,
+                            const DataKeys& data_keys = {});
 
 }  // namespace tusker::archive

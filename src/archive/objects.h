@@ -117,7 +117,8 @@ struct Manifest {
   std::vector<std::string> object_names;
   uint64_t page_count = 0;    // In all of them.
   uint64_t stored_bytes = 0;  // An estimate of the volume's size.
-  TUSKER_FIELDS(lineage_id, redo_version, object_names, page_count, stored_bytes)
+  uint32_t key_id = 0;        // Of all of them.
+  TUSKER_FIELDS(lineage_id, redo_version, object_names, page_count, stored_bytes, key_id)
 };
 
 // The writer's wall-clock time, if `entry` commits a transaction or announces the change of a sequence.

@@ -13,6 +13,7 @@
 #include "archive/s3/s3_backend.h"
 #include "cli/context.h"
 #include "io/fiber.h"
+#include "service/data_key_flag.h"
 
 namespace tusker::cli {
 namespace {
@@ -94,6 +95,10 @@ void AddUpCommand(CLI::App& app, Context& context) {
               "Each host's budget (what its CPUs and memory can back)");
   const auto location = std::make_shared<storage::ArchiveLocation>();
   archive::AddArchiveChoiceFlags(*command, *location);
+  const auto data_keys = std::make_shared<DataKeys>();
+  service::AddDataKeyFlag(*command, *data_keys)->each([overrides, data_keys](const std::string& path) {
+    (*overrides)["data_key_path"] = std::filesystem::absolute(path).string();
+  });
   add_text("--compute-cpus", "compute_cpus", "CPUs for gateways and computes, such as 0-15");
   add_text("--storage-cpus", "storage_cpus", "CPUs for the other nodes");
   command

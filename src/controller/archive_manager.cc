@@ -275,7 +275,7 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, in
     return absl::InvalidArgumentError(archive::FormatTime(time_us) + " is in the future");
   TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source found, FindDatabase(name, time_us));
   const control::Assignment& source = found.assignment;
-  const archive::ObjectStore objects = archive::OpenVolumeStore(backend_, source.database_id);
+  const archive::ObjectStore objects = archive::OpenVolumeStore(backend_, source.database_id, data_keys_);
   const DatabaseRecord* const record = store_.FindDatabase(source.database_id);
   const bool has_record = record != nullptr;
   const bool is_dropped = has_record && record->state == DatabaseState::kDropped;

@@ -15,11 +15,12 @@ class ArchiveManager {
  public:
   // With an empty `location`, nothing is archived.
   ArchiveManager(const io::Environment& environment, StateStore& store, NodeRegistry& nodes,
-                 const storage::ArchiveLocation& location)
+                 const storage::ArchiveLocation& location, DataKeys data_keys)
       : environment_(environment),
         store_(store),
         nodes_(nodes),
         location_(location),
+        data_keys_(std::move(data_keys)),
         backend_(archive::OpenBackend(environment.disk, location)),
         catalog_(environment, store, backend_) {}
 
@@ -71,6 +72,7 @@ class ArchiveManager {
   StateStore& store_;
   NodeRegistry& nodes_;
   const storage::ArchiveLocation location_;
+  const DataKeys data_keys_;
   const std::shared_ptr<archive::Backend> backend_;
   ArchiveCatalog catalog_;
   absl::Status catalog_status_;

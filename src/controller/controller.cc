@@ -42,7 +42,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       storage_rebalancer_(environment.GetClock(), store_, nodes_, storage_loads_, fleet_,
                           options_.rebalance_delay_ns),
       seeder_(store_, nodes_, fleet_, options_.archive),
-      archives_(environment, store_, nodes_, options_.archive),
+      archives_(environment, store_, nodes_, options_.archive, options_.data_keys),
       api_({store_, nodes_, fleet_, mover_, auditor_, membership_, slices_, usage_, seeder_, archives_,
             etcd_.GetMembers(), tokens_, audit_log_},
            credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,

@@ -37,6 +37,7 @@ struct ControllerOptions {
   // and storage nodes share, with room for a week of log. Set it wherever the data matters. See
   // journal/archive.md.
   storage::ArchiveLocation archive;
+  DataKeys data_keys;  // To find a restore's moment in the archived log.
   SliceOptions slices;
   int64_t replace_delay_ns = 600 * kSecond;
   int64_t rebalance_delay_ns = 60 * kSecond;

@@ -8,6 +8,7 @@
 #include "controller/controller.h"
 #include "io/resolver.h"
 #include "io/system_loop.h"
+#include "service/data_key_flag.h"
 #include "service/program.h"
 #include "service/signals.h"
 
@@ -83,6 +84,7 @@ int main(int argument_count, char** arguments) {
   app.get_option("--archive-dir")->check([](const std::string& path) {
     return path.starts_with('/') ? "" : "it is not an absolute path";
   });
+  service::AddDataKeyFlag(app, options.data_keys);
   service::AddMetricsFlags(app, metrics_options);
   service::ParseFlags(app, argument_count, arguments);
 

@@ -12,6 +12,7 @@
 #include "common/check.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "service/data_key_flag.h"
 #include "service/metrics.h"
 #include "service/program.h"
 #include "service/signals.h"
@@ -63,6 +64,7 @@ Flags ParseFlags(int argument_count, char** arguments) {
       ->required();
   app.add_option("--data-dir", node.data_directory, "The directory of the journal and the pages")->required();
   app.add_option("--cluster-key-file", flags.cluster_key_path, "The file with the cluster key")->required();
+  service::AddDataKeyFlag(app, node.data_keys);
   service::AddMetricsFlags(app, flags.metrics_options);
   node.page_thread_count = node.background_thread_count = ChooseThreadCount();
   app.add_option("--page-threads", node.page_thread_count, "Threads that serve page reads")

@@ -188,8 +188,13 @@ void Maintenance::ScrubPeriodically() {
   const int64_t interval_ns = context_.options.scrub_interval_ns;
   // A random start keeps the nodes apart, and lets a node that restarts often still scrub.
   int64_t delay_ns = static_cast<int64_t>(context_.environment.random.GenerateUint64() % interval_ns);
-  for (; context_.fibers.Sleep(delay_ns); delay_ns = interval_ns)
-    VisitVolumeCopies([](VolumeCopy& volume_copy) { volume_copy.Scrub(); });
+  for (; context_.fibers.Sleep(delay_ns); delay_ns = interval_ns) ScrubVolumes([](VolumeId) { return true; });
+}
+
+void Maintenance::ScrubVolumes(absl::FunctionRef<bool(VolumeId)> is_selected) {
+  VisitVolumeCopies([&](VolumeCopy& volume_copy) {
+    if (is_selected(volume_copy.GetStored().GetId())) volume_copy.Scrub();
+  });
 }
 
 }  // namespace tusker::storage

@@ -22,6 +22,9 @@ class Maintenance {
   void RequestReview();
   void RecordActivity();
 
+  // Parks.
+  void ScrubVolumes(absl::FunctionRef<bool(VolumeId)> is_selected);
+
  private:
   void ReclaimRedoMemory();
   void ReclaimJournalSpace();

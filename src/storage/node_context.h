@@ -2,6 +2,8 @@
 // atomics and the members whose types are thread-safe.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <memory>
 
@@ -45,6 +47,7 @@ struct NodeContext {
   std::atomic<int64_t> redo_bytes{0};
   std::atomic<int64_t> early_frame_bytes{0};
   NodeCounters counters;
+  absl::btree_set<std::string> old_key_paths;  // See key_rotation.h.
 
   FiberScope fibers{environment.loop};
   WorkerPool page_workers{environment.loop, options.page_thread_count, "pages"};
@@ -52,7 +55,8 @@ struct NodeContext {
   SpaceReclaimer reclaimer{environment.disk, fibers, options};
   DiskReserve reserve{environment.disk, options};
   RetentionResources retention{
-      environment.disk, fibers, background_workers, reclaimer, options.retention, options.data_directory};
+      environment.disk,       fibers,           background_workers, reclaimer, options.retention,
+      options.data_directory, options.data_keys};
   BlockCache cache{options.page_cache_bytes};
   StoreResources store_resources{environment.disk, fibers, cache, options,
                                  GetPagesDirectory(options.data_directory)};

@@ -6,6 +6,7 @@
 #include <functional>
 #include <string>
 
+#include "common/data_keys.h"
 #include "common/units.h"
 #include "storage/runs/run_options.h"
 
@@ -57,6 +58,7 @@ struct StorageNodeOptions {
   std::string listen_address;
   std::string data_directory;
   std::string cluster_key;
+  DataKeys data_keys;  // Without any, nothing is encrypted.
   // Called once, after a failed fsync or write. The node has then stopped answering. The default aborts.
   std::function<void(const absl::Status&)> on_failure;
 

@@ -6,6 +6,7 @@
 
 #include "common/log.h"
 #include "common/status.h"
+#include "storage/key_rotation.h"
 #include "storage/migration/migrator.h"
 #include "storage/server/connection_set.h"
 
@@ -65,6 +66,8 @@ class RunningNode final : public StorageNode {
     maintenance_.Start();
     slices_.Start();
     migrator_.Start();
+    if (!context_.old_key_paths.empty())
+      context_.fibers.Start([this] { ReplaceFilesWithOldKeys(context_, maintenance_, slices_); });
     AnnounceRestart();
     return absl::OkStatus();
   }

@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "io/parallel.h"
+#include "storage/key_rotation.h"
 #include "storage/seeding/archive_source.h"
 #include "storage/seeding/live_source.h"
 
@@ -56,11 +57,13 @@ std::vector<RequiredFile> ListRequiredFiles(VolumeId volume_id, const StoreRoot&
 
 absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_ids) {
   const StorageNodeOptions& options = context_.options;
+  const auto check_key = std::bind_front(CheckAndRecordKey, std::ref(context_));
   absl::StatusOr<uint64_t> salt;
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
-    salt = OpenDataDirectory(context_.environment, options.data_directory, options.name);
+    salt = OpenDataDirectory(context_.environment, options.data_directory, options.name, check_key);
     return salt.status();
   }));
+  TUSKER_RETURN_IF_ERROR(CheckLogFileKeys(context_.retention, check_key));
 
   const std::string directory = GetJournalDirectory(options.data_directory);
   ReplayedVolumes volumes;
@@ -76,11 +79,23 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
   const bool is_damaged = recovered->is_damaged;
   const bool may_lack_records = recovered->may_lack_several_batches;
   if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
+  bool has_old_key = false;
+  for (const auto* segments : {&recovered->live_segments, &recovered->free_segments}) {
+    for (const SegmentFile& segment : *segments) {
+      if (segment.has_old_key) context_.old_key_paths.insert(GetSegmentPath(directory, segment.file_number));
+      has_old_key = has_old_key || segment.has_old_key;
+    }
+  }
   context_.journal = std::make_unique<Journal>(
       context_.environment.disk, context_.fibers, options.journal, directory, *salt, *std::move(recovered),
       Journal::Callbacks{.on_new_segment = context_.request_maintenance,
                          .on_failure = context_.fail,
-                         .remove_file = std::bind_front(&SpaceReclaimer::RemoveFile, &context_.reclaimer)});
+                         .remove_file = std::bind_front(&SpaceReclaimer::RemoveFile, &context_.reclaimer)},
+      options.data_keys);
+  // Even a node without volumes needs a newer batch before it can release those segments.
+  if (has_old_key)
+    context_.journal->Append(RecordType::kNothing, 0, {}, {},
+                             [this](uint64_t) { context_.request_maintenance(); });
 
   for (auto& [volume_id, replayed] : volumes) {
     if (!replayed.record.has_value()) continue;
@@ -92,8 +107,9 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
     const auto volume_copy = std::make_shared<VolumeCopy>(context_, volume_id, std::move(replayed), false);
     if (incomplete_ids.contains(volume_id)) volume_copy->SetLacksPageFile();
     AddVolumeCopy(volume_copy);
-    // Once every volume has been copied forward, the next recovery starts after the damage.
-    if (is_damaged) {
+    // Once every volume has been copied forward, the next recovery starts after the damage, and needs no old
+    // key.
+    if (is_damaged || has_old_key) {
       volume_copy->GetStored().CopyForward();
     } else if (!has_two_records) {
       volume_copy->GetStored().SaveRecord();
@@ -116,8 +132,8 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
   const auto check_device = [&] { return CanReadIdentity(disk, context_.options.data_directory); };
   for (int attempt_count = 1, stable_count = 0;; ++attempt_count) {
     volumes.clear();
-    const auto previous =
-        std::exchange(journal, RecoverJournal(disk, directory, salt, replay_batch, check_device));
+    const auto previous = std::exchange(journal, RecoverJournal(disk, directory, salt, replay_batch,
+                                                                check_device, context_.options.data_keys));
     if (journal.ok() ? IsIntact(*journal) : !absl::IsUnavailable(journal.status())) break;
     const bool is_unchanged =
         journal.ok() && previous.ok() ? HaveSameDamage(*journal, *previous) : journal.ok() == previous.ok();

@@ -14,9 +14,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       std::ignore = ApplyDelta(image.bytes, *delta);
   }
 
-  ParseLogChunk(input, 1, 0);
-  const tusker::io::AlignedBuffer chunk = EncodeLogChunk(1, 0, std::vector{SharedBytes{nullptr, input}});
-  TUSKER_CHECK(ParseLogChunk({chunk.data(), chunk.size()}, 1, 0) == input);
-  TUSKER_CHECK(!ParseLogChunk({chunk.data(), size}, 1, 0).has_value());
+  static const tusker::DataKeys key_sets[] = {{}, tusker::DataKeys::Parse(std::string(64, '1')).value()};
+  const tusker::DataKeys& keys = key_sets[size % 2];
+  std::string buffer;
+  ParseLogChunk(input, 1, 0, keys, buffer);
+  TUSKER_CHECK(!key_sets[1].OpenEnvelope(key_sets[1].GetCurrentId(), 0, input, buffer).has_value());
+  tusker::DataKeys::Parse(input).IgnoreError();
+  const tusker::io::AlignedBuffer chunk =
+      EncodeLogChunk(1, 0, std::vector{SharedBytes{nullptr, input}}, keys);
+  TUSKER_CHECK(ParseLogChunk({chunk.data(), chunk.size()}, 1, 0, keys, buffer) == input);
+  TUSKER_CHECK(!ParseLogChunk({chunk.data(), size}, 1, 0, keys, buffer).has_value());
   return 0;
 }

@@ -87,6 +87,8 @@ void Cluster::StartNode(Node& node) {
     options.listen_address = node.member.address;
     options.data_directory = "/data";
     options.cluster_key = kClusterKey;
+    if (const auto& keys = options_.data_keys_by_boot; !keys.empty())
+      options.data_keys = keys[node.boot_count == 1 ? 0 : 1 + node.boot_count % (keys.size() - 1)];
     options.on_failure = [&node](const absl::Status&) { node.has_failed = true; };
     auto server =
         storage::StorageNode::Start({*node.process, network_, node.disk, GetGenerator()}, std::move(options));

@@ -6,5 +6,6 @@ int main(int argument_count, char** arguments) {
   std::vector<Scenario> scenarios = ListScenarios();
   scenarios.push_back({"random_with_read_errors", "", RunRandomFaultsWithReadErrors});
   scenarios.push_back({"random_on_slices", "", RunRandomFaultsOnSlices});
+  scenarios.push_back({"random_with_key_rotation", "", RunRandomFaultsWithKeyRotation});
   return RunCampaignFromFlags(argument_count, arguments, RunRandomFaults, scenarios);
 }

@@ -100,10 +100,12 @@ SliceController& StartSlicing(Cluster& cluster) {
   return slices;
 }
 
-void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = false) {
+void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = false,
+                       std::vector<DataKeys> data_keys_by_boot = {}) {
   Generator options_generator(~seed);
   ClusterOptions options = DrawClusterOptions(options_generator);
   options.has_read_errors = has_read_errors;
+  options.data_keys_by_boot = std::move(data_keys_by_boot);
   Cluster& cluster = Cluster::Start(seed, options);
   Generator& generator = cluster.GetGenerator();
   Workload& workload = seed % kTransactionSeedInterval == 0
@@ -140,6 +142,15 @@ void RunRandomFaults(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=
 
 void RunRandomFaultsOnSlices(uint64_t seed) {
   RunRandomSchedule(seed, /*has_read_errors=*/seed % 4 == 0, /*has_slices=*/true);
+}
+
+void RunRandomFaultsWithKeyRotation(uint64_t seed) {
+  const auto make_keys = [](char first_digit, char second_digit) {
+    return DataKeys::Parse(std::string(64, first_digit) + "\n" + std::string(64, second_digit)).value();
+  };
+  RunRandomSchedule(
+      seed, /*has_read_errors=*/seed % 5 == 0, /*has_slices=*/seed % 3 == 0,
+      {seed % 2 == 0 ? DataKeys() : make_keys('b', 'b'), make_keys('a', 'b'), make_keys('b', 'a')});
 }
 
 void RunRandomFaultsWithReadErrors(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/true); }

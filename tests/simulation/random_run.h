@@ -11,5 +11,7 @@ void RunRandomFaults(uint64_t seed);
 void RunRandomFaultsWithReadErrors(uint64_t seed);
 // Either of them, on 9 to 12 nodes, with a volume that is sliced before or during the faults.
 void RunRandomFaultsOnSlices(uint64_t seed);
+// Any of them, with nodes that enable encryption or replace its key at each restart.
+void RunRandomFaultsWithKeyRotation(uint64_t seed);
 
 }  // namespace tusker::simulation

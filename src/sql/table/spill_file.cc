@@ -5,15 +5,17 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "common/checksum.h"
+#include "common/check.h"
 #include "common/encoding.h"
 #include "common/error.h"
 
 namespace tusker::sql {
 namespace {
 
-// A block is its body's length and checksum, then the body: length-prefixed keys and payloads.
-constexpr size_t kHeaderBytes = 8;
+// A block is its body's length and nonce, then the body: length-prefixed keys and payloads, encrypted, and
+// the tag.
+constexpr size_t kNonceOffset = sizeof(uint32_t);
+constexpr size_t kHeaderBytes = kNonceOffset + sizeof(uint64_t);
 
 void ThrowIfFailed(const absl::Status& status) {
   if (status.ok()) return;
@@ -78,7 +80,7 @@ SpillFile::~SpillFile() {
 }
 
 void SpillFile::Append(std::string_view key, std::string_view payload) {
-  const size_t record_bytes = key.size() + payload.size() + 2 * kMaxVarintBytes;
+  const size_t record_bytes = key.size() + payload.size() + 2 * kMaxVarintBytes + Cipher::kTagBytes;
   if (!block_.empty() && block_.size() + record_bytes > kBlockBytes) WriteBlock();
   if (block_.empty()) {
     ReserveBuffer(block_, std::max(kBlockBytes, kHeaderBytes + record_bytes), reservation_);
@@ -97,17 +99,26 @@ uint64_t SpillFile::Flush() {
 
 void SpillFile::WriteBlock() {
   if (file_ == nullptr) {
+    cipher_ = std::make_unique<Cipher>(GenerateSecretBytes(Cipher::kKeyBytes));
     auto file = space_.disk.OpenTemporary(space_.directory);
     ThrowIfFailed(file.status());
     file_ = std::move(*file);
     ++space_.file_count;
   }
-  const std::string_view body = std::string_view(block_).substr(kHeaderBytes);
-  const uint64_t offset = size_bytes_;
-  Store<uint32_t>(block_.data(), body.size());
-  Store<uint32_t>(block_.data() + 4, ComputeChecksum(body, offset));
+  const size_t record_bytes = block_.size() - kHeaderBytes;
+  const size_t body_bytes = record_bytes + Cipher::kTagBytes;
+  block_.resize(kHeaderBytes + body_bytes);
+  char* const body = block_.data() + kHeaderBytes;
+  Store<uint32_t>(block_.data(), body_bytes);
+  // Mixed with the offset, so that a block is valid only at its own.
+  Store<uint64_t>(block_.data() + kNonceOffset, ++last_nonce_ ^ size_bytes_);
+  cipher_->Encrypt(last_nonce_, {body, record_bytes}, body);
   // A block that is not written stays in memory, so the file has no hole if its owner outlives the error.
-  absl::Cleanup return_space = [&] { space_.used_bytes -= std::ssize(block_); };
+  absl::Cleanup restore_block = [&] {
+    space_.used_bytes -= std::ssize(block_);
+    TUSKER_CHECK(cipher_->Decrypt(last_nonce_, {body, body_bytes}, body));
+    block_.resize(kHeaderBytes + record_bytes);
+  };
   if ((space_.used_bytes += static_cast<int64_t>(block_.size())) > space_.quota_bytes) {
     ThrowError(sqlstate::kConfigurationLimitExceeded, "temporary files exceed the spill quota ({} bytes)",
                space_.quota_bytes);
@@ -116,8 +127,8 @@ void SpillFile::WriteBlock() {
       used_bytes / kShareCheckBytes != (used_bytes - std::ssize(block_)) / kShareCheckBytes) {
     RequireShareOfDisk(space_);
   }
-  ThrowIfFailed(file_->Write(offset, block_));
-  std::move(return_space).Cancel();
+  ThrowIfFailed(file_->Write(size_bytes_, block_));
+  std::move(restore_block).Cancel();
   size_bytes_ += block_.size();
   block_.clear();
 }
@@ -145,10 +156,10 @@ void SpillReader::ReadBlock() {
   const size_t block_bytes = kHeaderBytes + body_bytes;
   if (block_bytes > extent_bytes) ThrowCorrupted(extent_.begin_offset);
   if (block_bytes > first_bytes) ReadBytes(first_bytes, block_bytes - first_bytes);
-  remaining_ = std::string_view(block_).substr(kHeaderBytes, body_bytes);
-  if (ComputeChecksum(remaining_, extent_.begin_offset) != Load<uint32_t>(block_.data() + 4)) {
-    ThrowCorrupted(extent_.begin_offset);
-  }
+  char* const body = block_.data() + kHeaderBytes;
+  const uint64_t nonce = Load<uint64_t>(block_.data() + kNonceOffset) ^ extent_.begin_offset;
+  if (!file_.cipher_->Decrypt(nonce, {body, body_bytes}, body)) ThrowCorrupted(extent_.begin_offset);
+  remaining_ = {body, body_bytes - Cipher::kTagBytes};
   extent_.begin_offset += block_bytes;
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/cipher.h"
 #include "common/units.h"
 #include "io/disk.h"
 #include "memory/accountant.h"
@@ -69,6 +70,8 @@ class SpillFile {
   std::unique_ptr<io::File> file_;
   std::string block_;
   uint64_t size_bytes_ = 0;
+  std::unique_ptr<const Cipher> cipher_;  // Created with `file_`, from a key that is never stored.
+  uint64_t last_nonce_ = 0;
 };
 
 // Reads the records of an extent in order. `file` must outlive it.

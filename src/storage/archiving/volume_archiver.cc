@@ -30,7 +30,8 @@ VolumeArchiver::VolumeArchiver(ArchiveResources& resources, std::shared_ptr<arch
                                const ArchiveTask& task)
     : resources_(resources),
       context_(resources.context),
-      store_(archive::OpenVolumeStore(std::move(backend), task.volume_id)),
+      store_(
+          archive::OpenVolumeStore(std::move(backend), task.volume_id, resources.context.options.data_keys)),
       task_(task),
       log_reader_(context_) {}
 
@@ -264,11 +265,13 @@ absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& i
   StoredVolume& stored = volume_copy.GetStored();
   archive::Manifest& manifest = image.manifest;
   manifest.stored_bytes = stored.GetStoredBytes();
+  manifest.key_id = context_.options.data_keys.GetCurrentId();
   FetchPagesRequest request{.min_lsn = image.object.start.lsn};
   if (image.base.has_value()) {
     auto base = CallWorker([&] { return store_.ReadStruct<archive::Manifest>(image.base->FormatName()); });
-    // A full image lets the superseded pages expire.
-    if (base.ok() && base->page_count * page::kPageBytes <= 2 * manifest.stored_bytes + kLogObjectBytes) {
+    // A full image lets the superseded pages expire, and those under an old key.
+    if (base.ok() && base->key_id == manifest.key_id &&
+        base->page_count * page::kPageBytes <= 2 * manifest.stored_bytes + kLogObjectBytes) {
       manifest.object_names = std::move(base->object_names);
       manifest.page_count = base->page_count;
       request.changed_after_lsn = image.base->start.lsn;

@@ -62,7 +62,7 @@ absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, co
 }
 
 // A header that is unreadable or damaged says nothing. The next scrub rewrites it.
-absl::Status CheckPageFile(io::Disk& disk, const std::string& path) {
+absl::Status CheckPageFile(io::Disk& disk, const std::string& path, KeyCheck check_key) {
   const auto file = disk.Open(path, {.direct = true});
   const io::AlignedBuffer buffer(io::kDirectIoAlignment);
   if (!file.ok() || (*file)->Read(0, {buffer.data(), buffer.size()}).value_or(0) < sizeof(PageFileHeader)) {
@@ -70,15 +70,16 @@ absl::Status CheckPageFile(io::Disk& disk, const std::string& path) {
   }
   const auto header = Load<PageFileHeader>(buffer.data());
   if (header.checksum != header.ComputeChecksum()) return absl::OkStatus();
-  return CheckFileFormat(path, {.version = header.format_version, .key_id = header.key_id});
+  TUSKER_RETURN_IF_ERROR(CheckFileFormat(path, {header.format_version}));
+  return check_key(path, header.key_id);
 }
 
-absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory) {
+absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory, KeyCheck check_key) {
   const std::vector<std::string> names = disk.ListDirectory(directory).value_or(std::vector<std::string>());
   absl::Status status;
   io::ForEachConcurrently(names.size(), kConcurrentCheckCount, [&](size_t index) {
     if (names[index].ends_with(".pages") || names[index].ends_with(".run"))
-      status.Update(CheckPageFile(disk, directory + "/" + names[index]));
+      status.Update(CheckPageFile(disk, directory + "/" + names[index], check_key));
   });
   return status;
 }
@@ -97,7 +98,7 @@ std::optional<VolumeId> ParseRunFileVolume(std::string_view name) {
 }
 
 absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
-                                           const std::string& node_name) {
+                                           const std::string& node_name, KeyCheck check_key) {
   if (node_name.empty() || node_name.size() > kMaxNameBytes) {
     return absl::InvalidArgumentError(fmt::format("the node name must have 1 to {} bytes", kMaxNameBytes));
   }
@@ -109,7 +110,7 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
         fmt::format("{} belongs to node \"{}\", not to \"{}\"", path, identity->node_name, node_name));
   }
 
-  TUSKER_RETURN_IF_ERROR(CheckPageFiles(environment.disk, GetPagesDirectory(path)));
+  TUSKER_RETURN_IF_ERROR(CheckPageFiles(environment.disk, GetPagesDirectory(path), check_key));
 
   io::Disk& disk = environment.disk;
   absl::Status status = disk.CreateDirectories(GetJournalDirectory(path));

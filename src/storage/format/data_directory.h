@@ -7,6 +7,8 @@
 //   pages/VOLUME_ID.pages     from format 1 or 2, until it is converted
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 
 #include "io/environment.h"
@@ -25,10 +27,14 @@ std::string GetRunFileName(VolumeId volume_id, uint64_t file_number);
 // Returns nothing unless `name` is that of a run file.
 std::optional<VolumeId> ParseRunFileVolume(std::string_view name);
 
+using KeyCheck = absl::FunctionRef<absl::Status(const std::string& path, uint32_t key_id)>;
+
 // Initializes an unused directory, and returns the journal's salt. Refuses, without changing it, a directory
-// of another node or of a format that this release cannot read. Parks.
-absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, const std::string& path,
-                                           const std::string& node_name);
+// of another node or of a format that this release cannot read, or with a run file or page file that fails
+// `check_key`. Parks.
+absl::StatusOr<uint64_t> OpenDataDirectory(
+    const io::Environment& environment, const std::string& path, const std::string& node_name,
+    KeyCheck check_key = [](const std::string&, uint32_t) { return absl::OkStatus(); });
 
 // True if a read of an opened directory's identity file, past the page cache, is valid now. Parks.
 bool CanReadIdentity(io::Disk& disk, const std::string& path);

@@ -16,10 +16,6 @@ absl::Status CheckFileFormat(std::string_view path, const FileFormat& format) {
     return absl::FailedPreconditionError(
         fmt::format("{} has format flags {:#x}, which this release does not know", path, format.flags));
   }
-  if (format.key_id != 0) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} is encrypted with key {}, but this release cannot decrypt", path, format.key_id));
-  }
   return absl::OkStatus();
 }
 

@@ -19,7 +19,6 @@ inline constexpr uint16_t kOldestFormatVersion = 1;
 struct FileFormat {
   uint32_t version = 0;
   uint32_t flags = 0;
-  uint32_t key_id = 0;
 };
 
 // Fails with kFailedPrecondition unless this release can read `format`. `path` is for the message.

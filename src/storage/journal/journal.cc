@@ -20,13 +20,14 @@ constexpr int64_t kStalledWriteNs = 2 * kSecond;
 }  // namespace
 
 Journal::Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& options, std::string directory,
-                 uint64_t salt, RecoveredJournal recovered, Callbacks callbacks)
+                 uint64_t salt, RecoveredJournal recovered, Callbacks callbacks, DataKeys keys)
     : disk_(disk),
       fibers_(fibers),
       options_(options),
       directory_(std::move(directory)),
       salt_(salt),
       callbacks_(std::move(callbacks)),
+      keys_(std::move(keys)),
       live_segments_(recovered.live_segments.begin(), recovered.live_segments.end()),
       offset_(recovered.needs_new_segment ? options.segment_bytes : recovered.end_offset),
       last_header_(recovered.last_header),
@@ -129,17 +130,21 @@ BatchHeader Journal::EncodeBatch(const std::vector<QueuedRecord>& records) {
   header.number = last_header_.number + 1;
   header.first_live_number = first_live_number_;
   header.previous_checksum = last_header_.header_checksum;
+  header.key_id = keys_.GetCurrentId();
+  header.payload_bytes = DataKeys::GetTrailerBytes(header.key_id);
   for (const QueuedRecord& record : records) header.payload_bytes += record.GetBytes();
   const size_t batch_bytes = GetBatchBytes(header.payload_bytes);
   if (buffer_.size() < batch_bytes) buffer_ = io::AlignedBuffer(std::bit_ceil(batch_bytes));
 
-  char* position = buffer_.data() + sizeof(BatchHeader);
+  char* const payload = buffer_.data() + sizeof(BatchHeader);
+  char* position = payload;
   for (const QueuedRecord& record : records) {
     position =
         StoreRecordHeader(position, record.type, record.volume_id, record.GetBytes() - kRecordHeaderBytes);
     position = std::copy(record.head.begin(), record.head.end(), position);
     position = std::copy(record.tail.view.begin(), record.tail.view.end(), position);
   }
+  keys_.SealEnvelope(header.number, payload, position - payload);
   SealBatch(buffer_.data(), header, salt_);
   return header;
 }
@@ -269,7 +274,9 @@ void Journal::RemoveSegment(SegmentFile& segment) {
 }
 
 void Journal::AddFreeSegment(const SegmentFile& segment) {
-  if (IsPrewritten(segment)) {
+  if (segment.has_old_key) {
+    fibers_.StartDeferred([this, old_segment = segment]() mutable { RemoveSegment(old_segment); });
+  } else if (IsPrewritten(segment)) {
     free_segments_.push_back(segment);
   } else {
     free_segments_.push_front(segment);

@@ -31,7 +31,7 @@ class Journal {
   };
 
   Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& options, std::string directory,
-          uint64_t salt, RecoveredJournal recovered, Callbacks callbacks);
+          uint64_t salt, RecoveredJournal recovered, Callbacks callbacks, DataKeys keys = {});
 
   // The payload is `head` followed by `tail`. The records of one volume become durable, and their callbacks
   // run, in order. Callbacks never run inside this call, nor once the node is stopping.
@@ -98,6 +98,7 @@ class Journal {
   const std::string directory_;
   const uint64_t salt_;
   const Callbacks callbacks_;
+  const DataKeys keys_;
 
   std::vector<QueuedRecord> queue_;
   int64_t queued_bytes_ = 0;

@@ -2,6 +2,7 @@
 //
 //   uint32 payload length, uint8 RecordType, uint64 volume id, payload
 //
+// With a key id, the records are in an envelope of DataKeys, which the payload's length and checksum cover.
 // Batch numbers never repeat in a journal, which tells new batches from those left in a recycled segment.
 #pragma once
 

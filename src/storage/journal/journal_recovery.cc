@@ -39,8 +39,8 @@ std::string ReadBytes(io::File& file, uint64_t offset, size_t byte_count) {
 
 class SegmentReader {
  public:
-  SegmentReader(uint64_t salt, absl::FunctionRef<bool()> check_device)
-      : salt_(salt), check_device_(check_device) {}
+  SegmentReader(uint64_t salt, uint32_t current_key_id, absl::FunctionRef<bool()> check_device)
+      : salt_(salt), current_key_id_(current_key_id), check_device_(check_device) {}
 
   // The result is valid until the next call.
   std::vector<Batch> ReadCurrentBatches(Candidate& candidate) {
@@ -111,12 +111,12 @@ class SegmentReader {
   }
 
   // Of the block at `offset` in `buffer_`.
-  void InspectHeader(const Candidate& candidate, uint64_t offset) {
+  void InspectHeader(Candidate& candidate, uint64_t offset) {
     const std::string_view block(buffer_.data() + offset, kBatchAlignment);
     const std::optional<BatchHeader> header = ParseBatchHeader(block, salt_);
     if (!header.has_value()) return;
-    format_status_.Update(
-        CheckFileFormat(candidate.path, {header->format_version, header->flags, header->key_id}));
+    format_status_.Update(CheckFileFormat(candidate.path, {header->format_version, header->flags}));
+    if (header->key_id != current_key_id_) candidate.segment.has_old_key = true;
     if (offset == 0 && candidate.segment.size_bytes >= kBatchAlignment)
       known_block_ = {candidate.segment.file, std::string(block)};
   }
@@ -152,6 +152,7 @@ class SegmentReader {
   }
 
   const uint64_t salt_;
+  const uint32_t current_key_id_;
   const absl::FunctionRef<bool()> check_device_;
   KnownBlock known_block_;
   io::AlignedBuffer buffer_;
@@ -232,6 +233,21 @@ void CheckForHiddenBatches(std::vector<Candidate>& candidates, SegmentReader& re
   journal.last_header.number += max_batch_count;
 }
 
+// The checksum of `batch` is valid, so a failure is no damage.
+absl::Status VisitDecryptedBatch(const std::string& path, const Batch& batch, const DataKeys& keys,
+                                 BatchVisitor visit) {
+  const BatchHeader& header = batch.header;
+  TUSKER_RETURN_IF_ERROR(keys.CheckKeyId(path, header.key_id));
+  std::string buffer;
+  const auto records = keys.OpenEnvelope(header.key_id, header.number, batch.payload, buffer);
+  if (!records.has_value()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "key {} of --data-key-file does not decrypt batch {} of {}", header.key_id, header.number, path));
+  }
+  visit({header, *records, batch.end_offset});
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 std::string GetSegmentPath(const std::string& directory, uint64_t file_number) {
@@ -239,8 +255,9 @@ std::string GetSegmentPath(const std::string& directory, uint64_t file_number) {
 }
 
 absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::string& directory, uint64_t salt,
-                                                BatchVisitor visit, absl::FunctionRef<bool()> check_device) {
-  SegmentReader reader(salt, check_device);
+                                                BatchVisitor visit, absl::FunctionRef<bool()> check_device,
+                                                const DataKeys& keys) {
+  SegmentReader reader(salt, keys.GetCurrentId(), check_device);
   auto candidates = OpenSegments(disk, directory, reader);
   if (!candidates.ok()) return candidates.status();
   uint64_t expected_number = 0;
@@ -248,6 +265,7 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
 
   RecoveredJournal journal;
   io::File* last_file = nullptr;
+  absl::Status key_status;
   for (size_t index = 0; index < candidates->size(); ++index) {
     Candidate& candidate = (*candidates)[index];
     for (const Batch& batch :
@@ -261,7 +279,7 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
           journal.may_lack_several_batches = true;
         journal.is_damaged = true;
       }
-      visit(batch);
+      if (key_status.ok()) key_status = VisitDecryptedBatch(candidate.path, batch, keys, visit);
       expected_number = batch.header.number + 1;
       journal.last_header = batch.header;
       journal.end_offset = batch.end_offset;
@@ -274,7 +292,10 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
   CheckForHiddenBatches(*candidates, reader, journal);
 
   if (!reader.GetFormatStatus().ok()) return reader.GetFormatStatus();
+  TUSKER_RETURN_IF_ERROR(key_status);
   TUSKER_RETURN_IF_ERROR(reader.GetReadStatus());
+  if (!journal.live_segments.empty() && journal.live_segments.back().has_old_key)
+    journal.needs_new_segment = true;
   journal.unreadable_blocks = reader.GetUnreadableBlocks();
 
   // After a process crash, the last batch and the newest file's name can be readable and yet not durable.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/data_keys.h"
 #include "io/disk.h"
 #include "storage/journal/journal_format.h"
 
@@ -17,6 +18,8 @@ struct SegmentFile {
   uint64_t size_bytes = 0;
   uint64_t last_batch_number = 0;
   std::shared_ptr<io::File> file;  // Stays open, so that a switch of segments needs no system call.
+  // It has a batch that the current key has not encrypted, so it is neither extended nor recycled.
+  bool has_old_key = false;
 };
 
 struct RecoveredJournal {
@@ -35,10 +38,12 @@ using BatchVisitor = absl::FunctionRef<void(const Batch&)>;
 
 std::string GetSegmentPath(const std::string& directory, uint64_t file_number);
 
-// Visits the readable live batches in order, and makes them durable. Refuses a journal of an unknown format.
-// Fails with kUnavailable if many blocks are unreadable, or if the device misreads. `check_device` is for
-// RereadUntilConfirmed, until an intact batch can serve instead. Parks.
+// Visits the readable live batches in order, and makes them durable. Refuses a journal of an unknown format,
+// or with a live batch whose key is missing. Fails with kUnavailable if many blocks are unreadable, or if the
+// device misreads. `check_device` is for RereadUntilConfirmed, until an intact batch can serve instead.
+// Parks.
 absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::string& directory, uint64_t salt,
-                                                BatchVisitor visit, absl::FunctionRef<bool()> check_device);
+                                                BatchVisitor visit, absl::FunctionRef<bool()> check_device,
+                                                const DataKeys& keys = {});
 
 }  // namespace tusker::storage

@@ -16,11 +16,12 @@ uint32_t ComputeHeaderChecksum(const LogChunkHeader& header, VolumeId volume_id)
 
 size_t LogChunkHeader::GetChunkBytes() const {
   constexpr size_t kAlignment = io::kDirectIoAlignment;
-  return (sizeof(LogChunkHeader) + payload_bytes + kAlignment - 1) / kAlignment * kAlignment;
+  return (sizeof(LogChunkHeader) + GetEnvelopeBytes() + kAlignment - 1) / kAlignment * kAlignment;
 }
 
-io::AlignedBuffer EncodeLogChunk(VolumeId volume_id, Lsn start_lsn, std::span<const SharedBytes> frames) {
-  LogChunkHeader header{.start_lsn = start_lsn};
+io::AlignedBuffer EncodeLogChunk(VolumeId volume_id, Lsn start_lsn, std::span<const SharedBytes> frames,
+                                 const DataKeys& keys) {
+  LogChunkHeader header{.key_id = keys.GetCurrentId(), .start_lsn = start_lsn};
   for (const SharedBytes& frame : frames) header.payload_bytes += frame.view.size();
   io::AlignedBuffer chunk(header.GetChunkBytes());
   char* const payload = chunk.data() + sizeof header;
@@ -28,7 +29,8 @@ io::AlignedBuffer EncodeLogChunk(VolumeId volume_id, Lsn start_lsn, std::span<co
   for (const SharedBytes& frame : frames)
     position = std::copy(frame.view.begin(), frame.view.end(), position);
   std::fill(position, chunk.data() + chunk.size(), '\0');
-  header.payload_checksum = ComputeChecksum({payload, header.payload_bytes}, start_lsn);
+  keys.SealEnvelope(start_lsn, payload, header.payload_bytes);
+  header.payload_checksum = ComputeChecksum({payload, header.GetEnvelopeBytes()}, start_lsn);
   header.header_checksum = ComputeHeaderChecksum(header, volume_id);
   Store<LogChunkHeader>(chunk.data(), header);
   return chunk;
@@ -38,20 +40,21 @@ std::optional<LogChunkHeader> ParseLogChunkHeader(std::string_view bytes, Volume
   if (bytes.size() < sizeof(LogChunkHeader)) return std::nullopt;
   const auto header = Load<LogChunkHeader>(bytes.data());
   if (header.header_checksum != ComputeHeaderChecksum(header, volume_id) || header.start_lsn != start_lsn ||
-      !CheckFileFormat("a log chunk", {header.format_version, header.flags, header.key_id}).ok()) {
+      !CheckFileFormat("a log chunk", {header.format_version, header.flags}).ok()) {
     return std::nullopt;
   }
   return header;
 }
 
-std::optional<std::string_view> ParseLogChunk(std::string_view bytes, VolumeId volume_id, Lsn start_lsn) {
+std::optional<std::string_view> ParseLogChunk(std::string_view bytes, VolumeId volume_id, Lsn start_lsn,
+                                              const DataKeys& keys, std::string& buffer) {
   const std::optional<LogChunkHeader> header = ParseLogChunkHeader(bytes, volume_id, start_lsn);
   if (!header.has_value()) return std::nullopt;
-  const std::string_view payload = bytes.substr(sizeof(LogChunkHeader), header->payload_bytes);
-  if (payload.size() != header->payload_bytes ||
-      ComputeChecksum(payload, start_lsn) != header->payload_checksum)
+  const std::string_view envelope = bytes.substr(sizeof(LogChunkHeader), header->GetEnvelopeBytes());
+  if (envelope.size() != header->GetEnvelopeBytes() ||
+      ComputeChecksum(envelope, start_lsn) != header->payload_checksum)
     return std::nullopt;
-  return payload;
+  return keys.OpenEnvelope(header->key_id, start_lsn, envelope, buffer);
 }
 
 }  // namespace tusker::storage

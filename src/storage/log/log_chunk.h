@@ -1,12 +1,14 @@
 // A file of retained log is a sequence of chunks, each padded to 4 KiB: a LogChunkHeader, then whole log
 // entries. Each chunk starts at the LSN at which its predecessor ends, and the first at the LSN in the file's
-// name. That exposes the old content of a recycled file.
+// name. That exposes the old content of a recycled file. With a key id, the entries are in an envelope of
+// DataKeys.
 #pragma once
 
 #include <optional>
 #include <span>
 #include <string_view>
 
+#include "common/data_keys.h"
 #include "io/disk.h"
 #include "storage/format/disk_format.h"
 #include "storage/log/shared_bytes.h"
@@ -18,23 +20,27 @@ struct LogChunkHeader {
   uint32_t magic = 0x4c4b5354;  // "TSKL"
   uint16_t format_version = kFormatVersion;
   uint16_t flags = 0;
-  uint32_t key_id = 0;  // Zero: not encrypted.
-  uint32_t payload_bytes = 0;
+  uint32_t key_id = 0;         // Zero: not encrypted.
+  uint32_t payload_bytes = 0;  // Without the trailer of the envelope.
   Lsn start_lsn = 0;
-  uint32_t payload_checksum = 0;  // Seeded with `start_lsn`.
+  uint32_t payload_checksum = 0;  // Of the envelope, seeded with `start_lsn`.
   uint32_t header_checksum = 0;   // Seeded with the volume id.
 
   Lsn GetEndLsn() const { return start_lsn + payload_bytes; }
+  size_t GetEnvelopeBytes() const { return payload_bytes + DataKeys::GetTrailerBytes(key_id); }
   // With the header and the padding.
   size_t GetChunkBytes() const;
 };
 static_assert(sizeof(LogChunkHeader) == 32);
 
 // `frames` are consecutive, from `start_lsn` on.
-io::AlignedBuffer EncodeLogChunk(VolumeId volume_id, Lsn start_lsn, std::span<const SharedBytes> frames);
+io::AlignedBuffer EncodeLogChunk(VolumeId volume_id, Lsn start_lsn, std::span<const SharedBytes> frames,
+                                 const DataKeys& keys);
 
 // Both take untrusted bytes, and return nothing unless they are intact and of a known format.
 std::optional<LogChunkHeader> ParseLogChunkHeader(std::string_view bytes, VolumeId volume_id, Lsn start_lsn);
-std::optional<std::string_view> ParseLogChunk(std::string_view bytes, VolumeId volume_id, Lsn start_lsn);
+// The result points into `bytes` or `buffer`.
+std::optional<std::string_view> ParseLogChunk(std::string_view bytes, VolumeId volume_id, Lsn start_lsn,
+                                              const DataKeys& keys, std::string& buffer);
 
 }  // namespace tusker::storage

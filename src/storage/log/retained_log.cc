@@ -31,6 +31,10 @@ Lsn TrimFrames(std::vector<SharedBytes>& frames, Lsn start_lsn, Lsn lsn) {
   return start_lsn;
 }
 
+std::string GetLogFilePath(const std::string& directory, VolumeId volume_id, Lsn start_lsn) {
+  return fmt::format("{}/{}-{:020}.log", directory, volume_id, start_lsn);
+}
+
 }  // namespace
 
 absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory) {
@@ -56,6 +60,25 @@ absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string&
   return volumes;
 }
 
+absl::Status CheckLogFileKeys(const RetentionResources& resources, KeyCheck check_key) {
+  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume volumes, ListLogFiles(resources.disk, resources.directory));
+  std::vector<std::pair<VolumeId, Lsn>> files;
+  for (const auto& [volume_id, infos] : volumes) {
+    for (const LogFileInfo& info : infos) files.emplace_back(volume_id, info.start_lsn);
+  }
+  absl::Status status;
+  io::ForEachConcurrently(files.size(), kConcurrentOpenCount, [&](size_t index) {
+    const auto [volume_id, start_lsn] = files[index];
+    const std::string path = GetLogFilePath(resources.directory, volume_id, start_lsn);
+    const auto file = resources.disk.Open(path, {.direct = true});
+    const io::AlignedBuffer buffer(io::kDirectIoAlignment);
+    const size_t read_bytes = file.ok() ? (*file)->Read(0, {buffer.data(), buffer.size()}).value_or(0) : 0;
+    if (const auto header = ParseLogChunkHeader({buffer.data(), read_bytes}, volume_id, start_lsn))
+      status.Update(check_key(path, header->key_id));
+  });
+  return status;
+}
+
 void RetainedLog::AdoptFiles(const std::vector<LogFileInfo>& files) {
   for (const LogFileInfo& info : files) {
     files_.push_back({info, io::GetMonotonicNs()});
@@ -64,7 +87,7 @@ void RetainedLog::AdoptFiles(const std::vector<LogFileInfo>& files) {
 }
 
 std::string RetainedLog::GetPath(Lsn start_lsn) const {
-  return fmt::format("{}/{}-{:020}.log", resources_.directory, volume_id_, start_lsn);
+  return GetLogFilePath(resources_.directory, volume_id_, start_lsn);
 }
 
 void RetainedLog::AddFileBytes(int64_t byte_count) {
@@ -156,9 +179,10 @@ std::optional<std::string> RetainedLog::ReadChunks(File& file, Lsn start_lsn, si
   std::optional<std::string> result;
   const auto parse_chunks = [&](std::string_view bytes) {
     std::string entries;
+    std::string buffer;
     for (const auto& [header, offset] : chunks) {
       const auto payload = ParseLogChunk(bytes.substr(std::min<size_t>(bytes.size(), offset - first->offset)),
-                                         volume_id_, header.start_lsn);
+                                         volume_id_, header.start_lsn, resources_.keys, buffer);
       if (!payload.has_value() || payload->size() != header.payload_bytes) break;
       entries += payload->substr(std::max(start_lsn, header.start_lsn) - header.start_lsn);
     }
@@ -222,7 +246,7 @@ absl::Status RetainedLog::WriteChunk(Lsn start_lsn, std::span<const SharedBytes>
   }
   Chunk chunk{.offset = *output_offset_};
   TUSKER_RETURN_IF_ERROR(resources_.workers.Call([&] {
-    const io::AlignedBuffer bytes = EncodeLogChunk(volume_id_, start_lsn, frames);
+    const io::AlignedBuffer bytes = EncodeLogChunk(volume_id_, start_lsn, frames, resources_.keys);
     chunk.header = Load<LogChunkHeader>(bytes.data());
     return output_->Write(chunk.offset, {bytes.data(), bytes.size()});
   }));

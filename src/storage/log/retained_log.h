@@ -29,6 +29,7 @@ struct RetentionResources {
   SpaceReclaimer& reclaimer;
   RetentionOptions options;
   std::string data_directory;
+  DataKeys keys;
   std::string directory = GetLogDirectory(data_directory);
   int64_t file_bytes = 0;  // Of all files.
   uint64_t written_bytes = 0;
@@ -47,6 +48,10 @@ using LogFilesByVolume = absl::btree_map<VolumeId, std::vector<LogFileInfo>>;
 
 // The files of each volume, oldest first. Parks.
 absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory);
+
+// Calls `check_key` for each file whose first header is intact. A file has the chunks of one boot, and so of
+// one key. Parks.
+absl::Status CheckLogFileKeys(const RetentionResources& resources, KeyCheck check_key);
 
 // Log thread only. Every method that is not const parks, and any number of fibers may call them.
 class RetainedLog {

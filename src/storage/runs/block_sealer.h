@@ -3,7 +3,8 @@
 //
 //   sealed block: content, tag
 //
-// The tag is a uint32 checksum that also covers the file's number and the block's offset. No offset of a file
+// The tag is a uint32 checksum that also covers the file's number and the block's offset. In an encrypted
+// file it is that of a Cipher with the file's own subkey. The offset is the nonce, since no offset of a file
 // is written twice. Thread-safe.
 #pragma once
 
@@ -19,7 +20,7 @@ class BlockSealer {
 
   BlockSealer(RunResources& resources, const RunFileRecord& record);
 
-  size_t GetTagBytes() const { return tag_bytes_; }
+  size_t GetTagBytes() const { return is_encrypted_ ? Cipher::kTagBytes : sizeof(uint32_t); }
   // Replaces `sealed` by the block that is to be stored at `offset`.
   void SealBlock(uint64_t offset, std::string_view content, std::string& sealed) const;
   // Returns the content, which points into `sealed` or `buffer`, or nothing if the tag is wrong.
@@ -30,7 +31,8 @@ class BlockSealer {
   uint32_t ComputeBlockChecksum(uint64_t offset, std::string_view content) const;
 
   const uint64_t file_number_;
-  const size_t tag_bytes_ = sizeof(uint32_t);
+  const bool is_encrypted_;
+  const std::optional<Cipher> cipher_;  // Nothing if the file is not encrypted, or its key is missing.
 };
 
 }  // namespace tusker::storage

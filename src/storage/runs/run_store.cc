@@ -223,7 +223,7 @@ absl::Status RunStore::VerifyMap() {
   for (const RunFilePointer& file : state->GetFiles().CopyLayout().ListAllFiles()) {
     const absl::Status status = file->VerifyIndex();
     if (!absl::IsDataLoss(status)) TUSKER_RETURN_IF_ERROR(status);
-    file->needs_rewrite = !status.ok();
+    file->needs_rewrite = !status.ok() || file->GetRecord().key_id != options_.data_keys.GetCurrentId();
   }
   if (!state->compactor->RequestDensePass(/*requires_idle=*/false)) state->compactor->RequestReview();
   return absl::OkStatus();

@@ -23,7 +23,7 @@ class ArchiveSource final : public SeedSource {
         origin_(std::move(origin)),
         store_(archive::OpenVolumeStore(
             archive::OpenBackend(context.environment.disk, {origin_.archive_path, origin_.s3}),
-            origin_.volume_id)) {}
+            origin_.volume_id, context.options.data_keys)) {}
 
   absl::Status ReadPages(ImageSink sink) override {
     TUSKER_ASSIGN_OR_RETURN(const std::vector<Names> leaves, CallWithRetries([&] { return ListLeaves(); }));

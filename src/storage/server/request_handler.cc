@@ -405,6 +405,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"fetched_pages_total", counters.fetched_page_count},
                      {"repaired_pages_total", counters.repaired_page_count},
                      {"scrubbed_pages_total", counters.scrubbed_page_count},
+                     {"files_with_old_key", context_.old_key_paths.size()},
                      {"unconverted_volumes", unconverted_count},
                      {"unconverted_bytes", unconverted_bytes},
                      {"retained_log_written_bytes_total", context_.retention.written_bytes},

@@ -35,6 +35,7 @@ class SliceCopy {
   absl::StatusOr<FetchPagesReply> ServeFetchPages(const FetchPagesRequest& request);
   absl::StatusOr<PageHashes> ServePageHashes(page::PageId first_page_id);
   void Scrub();
+  VolumeId GetStoreId() const { return id_.GetStoreId(); }
 
  private:
   bool IsAssigned() const;

@@ -114,11 +114,16 @@ void SliceTable::ScrubPeriodically() {
   NodeContext& node = context_.node;
   const int64_t interval_ns = node.options.scrub_interval_ns;
   for (auto delay_ns = static_cast<int64_t>(node.environment.random.GenerateUint64() % interval_ns);
-       node.fibers.Sleep(delay_ns); delay_ns = interval_ns) {
-    for (const auto& [volume_id, follower] : decltype(followers_)(followers_)) {
-      for (uint32_t index = 0; index < kMaxSliceCount; ++index) {
-        if (const std::shared_ptr<SliceCopy> copy = follower->FindCopy(index)) copy->Scrub();
-      }
+       node.fibers.Sleep(delay_ns); delay_ns = interval_ns)
+    ScrubSlices([](VolumeId) { return true; });
+}
+
+void SliceTable::ScrubSlices(absl::FunctionRef<bool(VolumeId)> is_selected) {
+  for (const auto& [volume_id, follower] : decltype(followers_)(followers_)) {
+    for (uint32_t index = 0; index < kMaxSliceCount; ++index) {
+      if (const std::shared_ptr<SliceCopy> copy = follower->FindCopy(index);
+          copy != nullptr && is_selected(copy->GetStoreId()))
+        copy->Scrub();
     }
   }
 }

@@ -23,6 +23,8 @@ class SliceTable {
   absl::StatusOr<std::shared_ptr<SliceCopy>> FindCopy(const SliceId& id) const;
   // Parks.
   void DeleteSlices(VolumeId volume_id);
+  // Parks.
+  void ScrubSlices(absl::FunctionRef<bool(VolumeId store_id)> is_selected);
   // Adds the slices' sizes, volume ids and counters.
   void AddStatus(NodeStatus& status) const;
 

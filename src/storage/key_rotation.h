@@ -1,0 +1,18 @@
+// Replaces the files that a node finds at its start without encryption, or under another key than the current
+// one. Log thread only.
+#pragma once
+
+#include "storage/maintenance.h"
+#include "storage/slices/slice_table.h"
+
+namespace tusker::storage {
+
+// A KeyCheck. It fails if the node lacks the key, and adds the file to `context.old_key_paths` unless that
+// key is current.
+absl::Status CheckAndRecordKey(NodeContext& context, const std::string& path, uint32_t key_id);
+
+// Returns once `context.old_key_paths` is empty. Scrubs rewrite the run files. The journal's recovery has
+// already started to replace its segments, and retained log expires by itself. Parks.
+void ReplaceFilesWithOldKeys(NodeContext& context, Maintenance& maintenance, SliceTable& slices);
+
+}  // namespace tusker::storage
