@@ -63,7 +63,9 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
     salt = OpenDataDirectory(context_.environment, options.data_directory, options.name, check_key);
     return salt.status();
   }));
-  TUSKER_RETURN_IF_ERROR(CheckLogFileKeys(context_.retention, check_key));
+  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume log_files,
+                          ListLogFiles(context_.environment.disk, context_.retention.directory));
+  TUSKER_RETURN_IF_ERROR(CheckLogFileKeys(context_.retention, log_files, check_key));
 
   const std::string directory = GetJournalDirectory(options.data_directory);
   ReplayedVolumes volumes;
@@ -116,7 +118,7 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
     }
   }
   RemoveOrphanedPageFiles(slice_store_ids);
-  return AdoptLogFiles();
+  return AdoptLogFiles(log_files);
 }
 
 // Damage is recorded for good, and a fault that passes may affect every node. So it counts only if several
@@ -201,9 +203,8 @@ absl::Status VolumeTable::RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()>
   return status;
 }
 
-absl::Status VolumeTable::AdoptLogFiles() {
+absl::Status VolumeTable::AdoptLogFiles(const LogFilesByVolume& volumes) {
   io::Disk& disk = context_.environment.disk;
-  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume volumes, ListLogFiles(disk, context_.retention.directory));
   for (const auto& [volume_id, files] : volumes) {
     if (const std::shared_ptr<VolumeCopy> volume_copy = Find(volume_id)) {
       volume_copy->GetStored().GetRetainedLog().AdoptFiles(files);

@@ -60,8 +60,8 @@ absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string&
   return volumes;
 }
 
-absl::Status CheckLogFileKeys(const RetentionResources& resources, KeyCheck check_key) {
-  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume volumes, ListLogFiles(resources.disk, resources.directory));
+absl::Status CheckLogFileKeys(const RetentionResources& resources, const LogFilesByVolume& volumes,
+                              KeyCheck check_key) {
   std::vector<std::pair<VolumeId, Lsn>> files;
   for (const auto& [volume_id, infos] : volumes) {
     for (const LogFileInfo& info : infos) files.emplace_back(volume_id, info.start_lsn);

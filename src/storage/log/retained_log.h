@@ -51,7 +51,8 @@ absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string&
 
 // Calls `check_key` for each file whose first header is intact. A file has the chunks of one boot, and so of
 // one key. Parks.
-absl::Status CheckLogFileKeys(const RetentionResources& resources, KeyCheck check_key);
+absl::Status CheckLogFileKeys(const RetentionResources& resources, const LogFilesByVolume& volumes,
+                              KeyCheck check_key);
 
 // Log thread only. Every method that is not const parks, and any number of fibers may call them.
 class RetainedLog {
