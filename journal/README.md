@@ -11,6 +11,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Serializable transactions](serializable.md)
 - [Run files: a page store for random writes](storage-run-files.md)
 - [Slices that subscribe to the committed log](storage-slices.md)
+- [Encryption at rest](encryption.md)
 - [Migrating page files to run files](storage-migration.md)
 - [Catching up under load](storage-catch-up.md)
 - [Sharing a storage node among volumes](storage-isolation.md)
