@@ -208,6 +208,8 @@ TEST(ArchiverTest, ABulkLoadIsSlowedOnlyIfItOutrunsTheArchive) {
     options.writer.log_buffer_limit_bytes = 32 * kMiB;
     options.writer.log_chunk_bytes = options.writer.max_unsent_bytes = 64 * kKiB;
     options.network.window_bytes = kMiB;
+    // With random latencies a member can fall a send window behind, which throttles the log too.
+    options.network.max_latency_ns = options.max_disk_latency_ns = 20 * kMicrosecond;
     ArchiverScript(seed, options).LoadInBulk(/*is_archived=*/seed % 2 == 0);
   };
   EXPECT_EQ(FindFailure(2, body), "");

@@ -1,4 +1,5 @@
 // Copies that look whole and are not: after a recovery that abandoned commits, a seeding, or a read error.
+#include <absl/strings/match.h>
 #include <gtest/gtest.h>
 
 #include "common/check.h"
@@ -168,13 +169,18 @@ TEST(CopyIntegrityTest, AComparisonDoesNotExcuseACopyThatIsBeingRebuilt) {
       cluster.GetNetwork().SetBlocked(node.host, cluster.GetNode(name).host, true);
     cluster.GetScheduler().RunFor(kSecond);
     StartNodes(cluster, "A");
+    // The idle writer's connection may be half-open. The simulated network has no TCP keepalive to reset it.
+    cluster.GetNetwork().ResetConnections(writer.host, node.host);
     cluster.RequireProgress("the copy exists", [&] { return Cluster::GetStatus(node).has_value(); });
     cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
-      if (storage::CompareCopies(channels, writer.options.members, kVolumeId).ok())
-        ReportViolation("an empty copy compares equal");
+      const absl::Status status =
+          storage::CompareCopies(channels, writer.options.members, kVolumeId).status();
+      if (status.ok()) ReportViolation("an empty copy compares equal");
+      if (!absl::StrContains(status.message(), "the copy is being rebuilt"))
+        FailRun("the comparison failed for another reason: {}", status.ToString());
     });
   };
-  EXPECT_EQ(FindFailure(1, body), "");
+  EXPECT_EQ(FindFailure(8, body), "");
 }
 
 // Clones the volume as of an LSN before its end, and cuts the power of two nodes at a step of their seeding.

@@ -234,16 +234,18 @@ void CommitWhileSlicesCannotCheckpoint(uint64_t seed) {
     for (const char name : {'A', 'B', 'C'}) {
       SimulatedDisk& disk = run.cluster.GetNode(name).disk;
       TUSKER_CHECK(disk.Open("/data/filler", {.create = true}).value()->Allocate(0, kFillerBytes).ok());
-      // With 4% free, the removal of journal segments cannot free enough for a checkpoint.
-      disk.SetCapacity(disk.MeasureUsedBytes() * 25 / 24);
+      // 3.2% is free. Merges and removals of log, of at most 1 MiB together, cannot raise that to 5%.
+      disk.SetCapacity(disk.MeasureUsedBytes() * 31 / 30);
     }
   });
   measure_commits_ns(30);
   if (const int64_t last_ns = measure_commits_ns(40); last_ns > 2 * first_ns)
     ReportViolation("commits wait for the slices: they took {} ns instead of {} ns", last_ns, first_ns);
   for (const char name : kLogNames) run.cluster.GetNode(name).disk.SetCapacity(kGiB);
-  if (GetNodeCounter(run.cluster.GetNode('A'), "slice_redo_memory_bytes") < 400 * kKiB)
-    FailRun("the slices' memory did not fill");
+  for (const char name : {'A', 'B', 'C'}) {
+    if (GetNodeCounter(run.cluster.GetNode(name), "slice_redo_memory_bytes") < 400 * kKiB)
+      FailRun("the slices' memory did not fill on node {}", name);
+  }
   run.VerifyPages();
 }
 
