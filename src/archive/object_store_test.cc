@@ -1,5 +1,6 @@
 #include "archive/object_store.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -14,6 +15,19 @@
 
 namespace tusker::archive {
 namespace {
+
+// The format is permanent. This object was built by a separate program, from the description in the manual.
+TEST(ObjectStoreTest, AStoredObjectOfFormat2NeedsItsKeyAndItsName) {
+  const DataKeys keys =
+      DataKeys::Parse("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f").value();
+  const std::string bytes = absl::HexStringToBytes(
+      "9d7266a3020000000500000099503b02f64b07582151210f1f9b88fc0088a5c013df2a7455cb6465666768696a6b6c6d6e6f70"
+      "717273");
+  EXPECT_EQ(DecodeObject("volume/name", bytes, keys).value_or(""), "a row");
+  EXPECT_TRUE(absl::IsFailedPrecondition(DecodeObject("volume/name", bytes).status()));
+  EXPECT_TRUE(absl::IsDataLoss(DecodeObject("volume/other", bytes, keys).status()));
+  EXPECT_EQ(DecodeObject("volume/name", EncodeObject("volume/name", "a row"), keys).value_or(""), "a row");
+}
 
 // A lease blocks every other open of its file, as an unreachable file server does.
 TEST(ObjectStoreTest, AHungArchiveDoesNotDelayLocalFiles) {

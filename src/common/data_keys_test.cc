@@ -1,5 +1,6 @@
 #include "common/data_keys.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -21,6 +22,17 @@ TEST(CipherTest, MatchesTheSpecification) {
   std::string sealed(32, '\0');
   Cipher(std::string(32, '\0')).Encrypt(0, std::string(16, '\0'), sealed.data());
   EXPECT_EQ(EncodeHex(sealed), "cea7403d4d606b6e074ec5d3baf39d18d0d1c8a799996bf0265b98b5d48ab919");
+}
+
+// The format is permanent. These values are from the HKDF and AES-GCM of Python's `cryptography`.
+TEST(DataKeysTest, OpensAStoredEnvelope) {
+  const DataKeys keys =
+      DataKeys::Parse("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f").value();
+  ASSERT_EQ(keys.GetCurrentId(), 37441689);
+  const std::string envelope =
+      absl::HexStringToBytes("b3235db69cf503455a9a827e2a5d03a423190d8f046465666768696a6b6c6d6e6f70717273");
+  std::string buffer;
+  EXPECT_EQ(keys.OpenEnvelope(keys.GetCurrentId(), 0x0102030405060708, envelope, buffer), "a row");
 }
 
 TEST(DataKeysTest, AcceptsFilesAsEditorsSaveThem) {

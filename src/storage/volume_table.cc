@@ -63,7 +63,7 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
     salt = OpenDataDirectory(context_.environment, options.data_directory, options.name, check_key);
     return salt.status();
   }));
-  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume log_files,
+  TUSKER_ASSIGN_OR_RETURN(LogFilesByVolume log_files,
                           ListLogFiles(context_.environment.disk, context_.retention.directory));
   TUSKER_RETURN_IF_ERROR(CheckLogFileKeys(context_.retention, log_files, check_key));
 

@@ -16,8 +16,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string input(reinterpret_cast<const char*>(data), size);
   std::string object;
   Append<uint32_t>(object, ComputeChecksum(input, HashBytes("key")));
-  archive::DecodeObject("key", object + input).IgnoreError();
-  TUSKER_CHECK(*archive::DecodeObject("key", archive::EncodeObject("key", input)) == input);
+  static const DataKeys kKeySets[] = {{}, DataKeys::Parse(std::string(64, '1')).value()};
+  for (const DataKeys& keys : kKeySets) {
+    archive::DecodeObject("key", object + input, keys).IgnoreError();
+    TUSKER_CHECK(*archive::DecodeObject("key", archive::EncodeObject("key", input, keys), keys) == input);
+  }
   Decode<archive::Manifest>(input);
   archive::ParseCommitTimeUs({.body = input});
 

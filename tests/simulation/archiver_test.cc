@@ -1,7 +1,9 @@
 // The archiver of node A, with the archive on that node's disk.
+#include <absl/strings/match.h>
 #include <gtest/gtest.h>
 
 #include "archive/objects.h"
+#include "archive/restore_point.h"
 #include "common/check.h"
 #include "page/operation.h"
 #include "page/redo.h"
@@ -111,6 +113,36 @@ class ArchiverScript {
       FailRun("{} bytes of log remain", byte_count);
   }
 
+  // Each restart of the node is with `key_id` as its current key.
+  void ReplaceKeyOfIdleVolume(uint32_t key_id) {
+    StartArchiving();
+    SyncArchive();
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      CrashNodes(cluster_, "A");
+      StartNodes(cluster_, "A");
+      AssignTask();
+      if (GetNodeCounter(node_, "archives_with_old_key") != 1) FailRun("an unlisted archive is not counted");
+      cluster_.RequireProgress("the archive needs no old key",
+                               [&] { return GetNodeCounter(node_, "archives_with_old_key") == 0; });
+      cluster_.GetScheduler().RunFor(30 * kSecond);
+      if (const size_t image_count = ListObjects<archive::ImageObject>().size(); image_count != 2)
+        FailRun("the archive has {} images instead of 2", image_count);
+    }
+    cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool&) {
+      const archive::ObjectStore store =
+          archive::OpenVolumeStore(archive::OpenBackend(node_.disk, {"/archive"}), kVolumeId);
+      const auto point = archive::FindRestorePoint(store, archive::kLatestTimeUs, std::nullopt).value();
+      if (point.end_lsn != point.image.start.lsn) FailRun("a restore needs log under the old key");
+      const auto manifest = store.ReadStruct<archive::Manifest>(point.image.FormatName()).value();
+      if (manifest.object_names.empty()) FailRun("the image has no pages");
+      for (const std::string& name : manifest.object_names) {
+        const std::string error = store.ReadObject(name).status().ToString();
+        if (!absl::StrContains(error, fmt::format("is encrypted with key {},", key_id)))
+          FailRun("{} is not under key {}: {}", name, key_id, error);
+      }
+    });
+  }
+
  private:
   template <typename Request>
   void CallNode(const Request& request) {
@@ -142,9 +174,13 @@ class ArchiverScript {
     });
   }
 
-  void StartArchiving() {
+  void AssignTask() {
     CallNode(
         storage::AssignArchiveTasksRequest{"/archive", {{kVolumeId, writer_.process.GetWallTimeUs(), 3600}}});
+  }
+
+  void StartArchiving() {
+    AssignTask();
     CommitAndWaitForImages(1);
     if (!HasFirstLog()) FailRun("the first log was not archived");
   }
@@ -194,6 +230,17 @@ TEST(ArchiverTest, UnarchivedLogIsHeldWhileTheDiskHasRoom) {
 TEST(ArchiverTest, ARestartedNodeHoldsItsLogUntilAControllerCallsOrTheDiskFills) {
   const auto body = [](uint64_t seed) {
     ArchiverScript(seed).RestartWithoutController(/*has_room=*/seed % 2 == 0);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(ArchiverTest, AnIdleVolumeGetsOneFullImageUnderANewKey) {
+  const auto body = [](uint64_t seed) {
+    const std::string old_key(64, 'a');
+    const DataKeys both_keys = DataKeys::Parse(std::string(64, 'b') + "\n" + old_key).value();
+    ClusterOptions options = ArchiverScript::MakeOptions();
+    options.data_keys_by_boot = {seed % 2 == 0 ? DataKeys() : DataKeys::Parse(old_key).value(), both_keys};
+    ArchiverScript(seed, options).ReplaceKeyOfIdleVolume(both_keys.GetCurrentId());
   };
   EXPECT_EQ(FindFailure(2, body), "");
 }

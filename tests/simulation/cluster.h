@@ -28,8 +28,8 @@ struct ClusterOptions {
   int64_t max_clock_drift_ppm = 0;
   bool has_read_errors = false;         // See SimulatedDisk.
   size_t slow_clock_read_interval = 0;  // Of writers. See ProcessOptions.
-  std::vector<DataKeys>
-      data_keys_by_boot;  // A node starts with the first, and then cycles through the others.
+  // A node starts with the first, and then cycles through the others.
+  std::vector<DataKeys> data_keys_by_boot;
 };
 
 // Sizes at which a few KiB of log cause checkpoints and recycling, and a twentieth of the real timeouts.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/random_run.h"
+#include "tests/simulation/report.h"
 #include "tests/simulation/volume_script.h"
 
 namespace tusker::simulation {
@@ -15,6 +16,44 @@ constexpr uint64_t kSeedCount = 40;
 TEST(KeyRotationTest, RandomFaultsBreakNoPromise) {
   EXPECT_EQ(FindFailure(kSeedCount, RunRandomFaultsWithKeyRotation), "")
       << "simulate --scenario random_with_key_rotation";
+}
+
+// The last old file of retained log is due for recycling, and the new log is too short to overwrite it.
+TEST(KeyRotationTest, NoPlaintextRemainsOnceNoFileHasAnOldKey) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 96 * kKiB;
+    options.node.retention.file_bytes = 32 * kKiB;
+    options.data_keys_by_boot = {DataKeys(), DataKeys::Parse(std::string(64, 'a')).value()};
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    const auto commit_and_checkpoint = [&](char value) {
+      CommitPages(cluster, writer, 1, 3, value);
+      cluster.GetScheduler().RunFor(kSecond);
+    };
+    const auto find_plaintext = [&]() -> std::string {
+      for (const auto& [path, content] : node.disk.TakeSnapshot()) {
+        for (const SimulatedDisk::Block& block : content.blocks) {
+          if (block != nullptr &&
+              std::string_view(block->data(), block->size()).find(std::string(100, 'p')) !=
+                  std::string_view::npos)
+            return path;
+        }
+      }
+      return "";
+    };
+    for (int round = 0; round < 20; ++round) commit_and_checkpoint('p');
+    if (find_plaintext().empty()) FailRun("no file has plaintext before the encryption");
+    CrashNodes(cluster, "A");
+    StartNodes(cluster, "A");
+    for (int round = 0; GetNodeCounter(node, "files_with_old_key") > 0; ++round) {
+      if (round == 100) FailRun("files with an old key remain");
+      commit_and_checkpoint('q');
+    }
+    if (const std::string path = find_plaintext(); !path.empty()) ReportViolation("{} has plaintext", path);
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
 }
 
 }  // namespace

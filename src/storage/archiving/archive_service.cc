@@ -72,6 +72,10 @@ std::optional<FirstImageProgress> ArchiveService::PollFirstImage(const FirstImag
   return progress;
 }
 
+uint64_t ArchiveService::CountArchivesWithOldKey() const {
+  return std::ranges::count_if(archivers_, [](const auto& item) { return item.second->NeedsImageWithKey(); });
+}
+
 void ArchiveService::StartPolling() {
   if (!std::exchange(is_polling_, true)) resources_.context.fibers.Start([this] { PollVolumes(); });
 }

@@ -16,6 +16,7 @@ class ArchiveService {
   // Archives a seeded volume for as long as the calls repeat. Returns nothing once that is complete. Never
   // parks.
   std::optional<FirstImageProgress> PollFirstImage(const FirstImageTask& task);
+  uint64_t CountArchivesWithOldKey() const;
 
  private:
   struct FirstImage {

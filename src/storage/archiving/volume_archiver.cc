@@ -33,7 +33,8 @@ VolumeArchiver::VolumeArchiver(ArchiveResources& resources, std::shared_ptr<arch
       store_(
           archive::OpenVolumeStore(std::move(backend), task.volume_id, resources.context.options.data_keys)),
       task_(task),
-      log_reader_(context_) {}
+      log_reader_(context_),
+      needs_image_with_key_(GetKeyId() != 0) {}
 
 ArchiveLag VolumeArchiver::GetLag() const {
   const int64_t now_ns = context_.fibers.GetNowNs();
@@ -59,7 +60,10 @@ void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
   if (std::exchange(volume_copy_, volume_copy).lock() != volume_copy) image_ = nullptr;
   const Position committed = GetCommittedEnd(volume_copy->GetStored());
   if (end_.has_value() && log_status_.ok()) volume_copy->RecordArchiveProgress(end_->lsn);
-  const bool has_image_work = image_ != nullptr ? image_->has_all_pages : unrestorable_since_ns_.has_value();
+  if (committed.lsn == 0 && !end_.has_value()) needs_image_with_key_ = false;
+  const bool can_replace_key = needs_image_with_key_ && end_.has_value() && committed >= *end_;
+  const bool has_image_work =
+      image_ != nullptr ? image_->has_all_pages : unrestorable_since_ns_.has_value() || can_replace_key;
   const bool has_other_work = has_image_work || (needs_listing_ && committed.lsn > 0);
   if (!has_other_work && committed <= end_.value_or(Position())) {
     unarchived_since_ns_.reset();
@@ -94,6 +98,10 @@ absl::StatusOr<bool> VolumeArchiver::HasWholeImage(const archive::VolumeIndex& i
   return CallWorker([&] { return index.HasWholeImage(store_, image); });
 }
 
+absl::StatusOr<archive::Manifest> VolumeArchiver::ReadManifest(const archive::ImageObject& image) {
+  return CallWorker([&] { return store_.ReadStruct<archive::Manifest>(image.FormatName()); });
+}
+
 absl::Status VolumeArchiver::ListArchive() {
   TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
                           CallWorker([&] { return archive::VolumeIndex::Load(store_); }));
@@ -111,6 +119,10 @@ absl::Status VolumeArchiver::ListArchive() {
   if (base.has_value()) {
     TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(index, *base));
     if (!is_whole) base.reset();
+  }
+  if (base.has_value() && GetKeyId() != 0) {
+    TUSKER_ASSIGN_OR_RETURN(const archive::Manifest manifest, ReadManifest(*base));
+    needs_image_with_key_ = manifest.key_id != GetKeyId();
   }
   if (last_image_.has_value() && !base.has_value()) ReportGap("objects have been lost");
   end_ = index.GetEnd();
@@ -235,7 +247,7 @@ absl::Status VolumeArchiver::WriteEndMarker() {
 }
 
 bool VolumeArchiver::IsImageDue(const StoredVolume& stored) const {
-  if (!last_image_.has_value()) return true;
+  if (!last_image_.has_value() || needs_image_with_key_) return true;
   const int64_t age_us = context_.environment.GetClock().GetWallTimeUs() - last_image_->time_us;
   return end_->lsn - last_image_->start.lsn >= std::max(kMinLogBytesPerImage, stored.GetStoredBytes()) ||
          age_us / kMicrosecondsPerSecond >= std::min(kMaxImageIntervalSeconds, task_.retention_seconds / 2);
@@ -246,10 +258,12 @@ void VolumeArchiver::StartImage(const std::shared_ptr<VolumeCopy>& volume_copy) 
   image_ = std::make_shared<PendingImage>(
       PendingImage{{*end_, end_->lsn, task_.create_time_us, context_.environment.random.GenerateUint64()},
                    last_image_,
-                   {stored.GetRecord().identity.lineage_id, page::kRedoVersion}});
+                   {.lineage_id = stored.GetRecord().identity.lineage_id,
+                    .redo_version = page::kRedoVersion,
+                    .key_id = GetKeyId()}});
   image_->has_all_pages = end_->lsn == 0;  // A volume starts without pages.
   if (image_->has_all_pages) return;
-  image_->is_first = end_->generation == 0;
+  image_->is_first = end_->generation == 0 && !last_image_.has_value();
   TaskQueue& tasks = image_->is_first ? resources_.first_image_tasks : resources_.image_tasks;
   tasks.Start([this, self = shared_from_this(), volume_copy, image = image_] {
     const absl::Status status = WritePages(*volume_copy, *image);
@@ -265,10 +279,9 @@ absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& i
   StoredVolume& stored = volume_copy.GetStored();
   archive::Manifest& manifest = image.manifest;
   manifest.stored_bytes = stored.GetStoredBytes();
-  manifest.key_id = context_.options.data_keys.GetCurrentId();
   FetchPagesRequest request{.min_lsn = image.object.start.lsn};
   if (image.base.has_value()) {
-    auto base = CallWorker([&] { return store_.ReadStruct<archive::Manifest>(image.base->FormatName()); });
+    auto base = ReadManifest(*image.base);
     // A full image lets the superseded pages expire, and those under an old key.
     if (base.ok() && base->key_id == manifest.key_id &&
         base->page_count * page::kPageBytes <= 2 * manifest.stored_bytes + kLogObjectBytes) {
@@ -337,6 +350,7 @@ absl::Status VolumeArchiver::PublishImage() {
       CallWorker([&] { return store_.WriteObject(image->object.FormatName(), Encode(image->manifest)); }));
   last_image_ = image->object;
   image_ = nullptr;
+  needs_image_with_key_ = false;
   unrestorable_since_ns_.reset();
   if (image->object.start.lsn == 0) return absl::OkStatus();
   needs_listing_ = true;  // Its first pages may have been lost while the others were written.

@@ -38,6 +38,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   // Absent if the archive has all committed log.
   std::optional<LogHold> GetHold() const;
   bool HasImage() const { return last_image_.has_value(); }
+  // True until the newest image is known to be under this node's current key. Always false without a key.
+  bool NeedsImageWithKey() const { return needs_image_with_key_; }
   uint64_t GetImagePageCount() const { return image_ != nullptr ? image_->written_page_count : 0; }
 
  private:
@@ -56,6 +58,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   auto CallWorker(Body body) {
     return context_.background_workers.Call(body);
   }
+  uint32_t GetKeyId() const { return context_.options.data_keys.GetCurrentId(); }
+  absl::StatusOr<archive::Manifest> ReadManifest(const archive::ImageObject& image);
   absl::Status ArchiveLog(const std::shared_ptr<VolumeCopy>& volume_copy);
   bool IsListingDue();
   // Finds the archive's end and the image before it, unless the archive still has all that led to `end_`.
@@ -82,6 +86,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   const archive::ObjectStore store_;
   ArchiveTask task_;
   CommittedLogReader log_reader_;
+  // An idle volume gets no other image, so its restore would need an old key for ever.
+  bool needs_image_with_key_;
   std::optional<archive::Position> end_;            // Of the archive. Absent until it has been listed.
   std::optional<archive::ImageObject> last_image_;  // The newest from which the log reaches `end_`.
   std::shared_ptr<PendingImage> image_;

@@ -43,15 +43,17 @@ struct RetentionResources {
 struct LogFileInfo {
   Lsn start_lsn = 0;
   uint64_t size_bytes = 0;
+  // Such a file is not recycled, because its old chunks would stay behind the new ones.
+  bool has_old_key = false;
 };
 using LogFilesByVolume = absl::btree_map<VolumeId, std::vector<LogFileInfo>>;
 
 // The files of each volume, oldest first. Parks.
 absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory);
 
-// Calls `check_key` for each file whose first header is intact. A file has the chunks of one boot, and so of
-// one key. Parks.
-absl::Status CheckLogFileKeys(const RetentionResources& resources, const LogFilesByVolume& volumes,
+// Calls `check_key`, and sets `has_old_key`, for each file whose first header is intact. A file has the
+// chunks of one boot, and so of one key. Parks.
+absl::Status CheckLogFileKeys(const RetentionResources& resources, LogFilesByVolume& volumes,
                               KeyCheck check_key);
 
 // Log thread only. Every method that is not const parks, and any number of fibers may call them.

@@ -406,6 +406,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"repaired_pages_total", counters.repaired_page_count},
                      {"scrubbed_pages_total", counters.scrubbed_page_count},
                      {"files_with_old_key", context_.old_key_paths.size()},
+                     {"archives_with_old_key", archive_service_.CountArchivesWithOldKey()},
                      {"unconverted_volumes", unconverted_count},
                      {"unconverted_bytes", unconverted_bytes},
                      {"retained_log_written_bytes_total", context_.retention.written_bytes},

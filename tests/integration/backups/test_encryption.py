@@ -12,6 +12,7 @@ from support.clients import run_psql
 from support.cluster import wait_until
 
 ROW_COUNT = 20000
+COUNT_SQL = "SELECT count(*) FROM (TABLE plain UNION TABLE secret) u"
 FILLER_SQL = "CREATE TABLE {0} AS SELECT md5('{0}' || n) FROM generate_series(1, {1}) n"
 
 
@@ -38,7 +39,8 @@ def wait_for_run_files(cluster):
 
 def wait_for_rotation(cluster):
     for node in cluster.get_nodes("storage"):
-        wait_until(lambda: read_metric(node, "tusker_storage_files_with_old_key") == 0, 180)
+        for name in ("files", "archives"):
+            wait_until(lambda: read_metric(node, f"tusker_storage_{name}_with_old_key") == 0, 180)
 
 
 def test_encryption_is_enabled_and_its_key_is_replaced(start_cluster, tmp_path):
@@ -84,6 +86,7 @@ def test_encryption_is_enabled_and_its_key_is_replaced(start_cluster, tmp_path):
 
     key_path.write_text(second_key)
     cluster.run("up")
-    assert query_value(url, "SELECT count(*) FROM (TABLE plain UNION TABLE secret) u") == 2 * ROW_COUNT
+    assert query_value(url, COUNT_SQL) == 2 * ROW_COUNT
+    assert read_restored(cluster, "latest", lambda url: query_value(url, COUNT_SQL)) == 2 * ROW_COUNT
     assert cluster.run_json("db", "verify", "source")["repaired_page_count"] == 0
     assert "--data-key-file lacks that key" in get_restore_error(cluster, encrypted_moment)
