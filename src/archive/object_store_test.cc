@@ -16,7 +16,7 @@
 namespace tusker::archive {
 namespace {
 
-// The format is permanent. This object was built by a separate program, from the description in the manual.
+// The format is permanent. This object was built with Python's `cryptography`.
 TEST(ObjectStoreTest, AStoredObjectOfFormat2NeedsItsKeyAndItsName) {
   const DataKeys keys =
       DataKeys::Parse("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f").value();
