@@ -54,9 +54,10 @@ struct NodeContext {
   WorkerPool background_workers{environment.loop, options.background_thread_count, "background"};
   SpaceReclaimer reclaimer{environment.disk, fibers, options};
   DiskReserve reserve{environment.disk, options};
-  RetentionResources retention{
-      environment.disk,       fibers,           background_workers, reclaimer, options.retention,
-      options.data_directory, options.data_keys};
+  RetentionResources retention{environment.disk,   fibers,
+                               background_workers, reclaimer,
+                               options.retention,  options.data_directory,
+                               options.data_keys,  old_key_paths};
   BlockCache cache{options.page_cache_bytes};
   StoreResources store_resources{environment.disk, fibers, cache, options,
                                  GetPagesDirectory(options.data_directory)};

@@ -63,9 +63,9 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
     salt = OpenDataDirectory(context_.environment, options.data_directory, options.name, check_key);
     return salt.status();
   }));
-  TUSKER_ASSIGN_OR_RETURN(LogFilesByVolume log_files,
-                          ListLogFiles(context_.environment.disk, context_.retention.directory));
-  TUSKER_RETURN_IF_ERROR(CheckLogFileKeys(context_.retention, log_files, check_key));
+  // Without any key, the journal refuses the start if a checkpoint has relied on an encrypted chunk.
+  if (options.data_keys.GetCurrentId() != 0)
+    TUSKER_RETURN_IF_ERROR(CheckLogFileKeys(context_.retention, check_key));
 
   const std::string directory = GetJournalDirectory(options.data_directory);
   ReplayedVolumes volumes;
@@ -118,7 +118,7 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
     }
   }
   RemoveOrphanedPageFiles(slice_store_ids);
-  return AdoptLogFiles(log_files);
+  return AdoptLogFiles();
 }
 
 // Damage is recorded for good, and a fault that passes may affect every node. So it counts only if several
@@ -203,8 +203,9 @@ absl::Status VolumeTable::RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()>
   return status;
 }
 
-absl::Status VolumeTable::AdoptLogFiles(const LogFilesByVolume& volumes) {
+absl::Status VolumeTable::AdoptLogFiles() {
   io::Disk& disk = context_.environment.disk;
+  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume volumes, ListLogFiles(disk, context_.retention.directory));
   for (const auto& [volume_id, files] : volumes) {
     if (const std::shared_ptr<VolumeCopy> volume_copy = Find(volume_id)) {
       volume_copy->GetStored().GetRetainedLog().AdoptFiles(files);

@@ -44,7 +44,7 @@ class VolumeTable {
   // Returns true if the volume has a seeding, which still owns its files.
   bool CancelSeeding(VolumeId volume_id);
   void RemoveOrphanedPageFiles(const absl::btree_set<VolumeId>& slice_store_ids);
-  absl::Status AdoptLogFiles(const LogFilesByVolume& volumes);
+  absl::Status AdoptLogFiles();
 
   NodeContext& context_;
   mutable std::mutex mutex_;  // The log thread holds it to change `replicas_`, and other threads to read it.

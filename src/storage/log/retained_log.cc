@@ -60,23 +60,21 @@ absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string&
   return volumes;
 }
 
-absl::Status CheckLogFileKeys(const RetentionResources& resources, LogFilesByVolume& volumes,
-                              KeyCheck check_key) {
-  std::vector<std::pair<VolumeId, LogFileInfo*>> files;
-  for (auto& [volume_id, infos] : volumes) {
-    for (LogFileInfo& info : infos) files.emplace_back(volume_id, &info);
+absl::Status CheckLogFileKeys(const RetentionResources& resources, KeyCheck check_key) {
+  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume volumes, ListLogFiles(resources.disk, resources.directory));
+  std::vector<std::pair<VolumeId, Lsn>> files;
+  for (const auto& [volume_id, infos] : volumes) {
+    for (const LogFileInfo& info : infos) files.emplace_back(volume_id, info.start_lsn);
   }
   absl::Status status;
   io::ForEachConcurrently(files.size(), kConcurrentOpenCount, [&](size_t index) {
-    const auto [volume_id, info] = files[index];
-    const std::string path = GetLogFilePath(resources.directory, volume_id, info->start_lsn);
+    const auto [volume_id, start_lsn] = files[index];
+    const std::string path = GetLogFilePath(resources.directory, volume_id, start_lsn);
     const auto file = resources.disk.Open(path, {.direct = true});
     const io::AlignedBuffer buffer(io::kDirectIoAlignment);
     const size_t read_bytes = file.ok() ? (*file)->Read(0, {buffer.data(), buffer.size()}).value_or(0) : 0;
-    const auto header = ParseLogChunkHeader({buffer.data(), read_bytes}, volume_id, info->start_lsn);
-    if (!header.has_value()) return;
-    info->has_old_key = header->key_id != resources.keys.GetCurrentId();
-    status.Update(check_key(path, header->key_id));
+    if (const auto header = ParseLogChunkHeader({buffer.data(), read_bytes}, volume_id, start_lsn))
+      status.Update(check_key(path, header->key_id));
   });
   return status;
 }
@@ -271,7 +269,7 @@ absl::Status RetainedLog::StartFile(Lsn start_lsn) {
   // A file ends with the chunk that takes it past `file_bytes`.
   const bool has_room = resources_.file_bytes + 2 * options.file_bytes <= options.max_bytes;
   File file{{start_lsn}, io::GetMonotonicNs(), std::vector<Chunk>()};
-  if (files_.size() > 1 && !files_.front().has_old_key &&
+  if (files_.size() > 1 && !resources_.old_key_paths.contains(GetPath(files_.front().start_lsn)) &&
       CanRemoveOldestFile(has_room ? options.max_age_ns : 0)) {
     CountRarePath("retained_log_file_recycled");
     const absl::Status status = resources_.disk.Rename(GetPath(files_.front().start_lsn), GetPath(start_lsn));

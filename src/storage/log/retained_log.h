@@ -8,6 +8,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <vector>
@@ -30,6 +31,8 @@ struct RetentionResources {
   RetentionOptions options;
   std::string data_directory;
   DataKeys keys;
+  // These files are not recycled, because their old chunks would stay behind the new ones.
+  const absl::btree_set<std::string>& old_key_paths;
   std::string directory = GetLogDirectory(data_directory);
   int64_t file_bytes = 0;  // Of all files.
   uint64_t written_bytes = 0;
@@ -43,18 +46,15 @@ struct RetentionResources {
 struct LogFileInfo {
   Lsn start_lsn = 0;
   uint64_t size_bytes = 0;
-  // Such a file is not recycled, because its old chunks would stay behind the new ones.
-  bool has_old_key = false;
 };
 using LogFilesByVolume = absl::btree_map<VolumeId, std::vector<LogFileInfo>>;
 
 // The files of each volume, oldest first. Parks.
 absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory);
 
-// Calls `check_key`, and sets `has_old_key`, for each file whose first header is intact. A file has the
-// chunks of one boot, and so of one key. Parks.
-absl::Status CheckLogFileKeys(const RetentionResources& resources, LogFilesByVolume& volumes,
-                              KeyCheck check_key);
+// Calls `check_key` for each file whose first header is intact. A file has the chunks of one boot, and so of
+// one key. Parks.
+absl::Status CheckLogFileKeys(const RetentionResources& resources, KeyCheck check_key);
 
 // Log thread only. Every method that is not const parks, and any number of fibers may call them.
 class RetainedLog {
