@@ -46,9 +46,7 @@ def wait_for_rotation(cluster):
 def test_encryption_is_enabled_and_its_key_is_replaced(start_cluster, tmp_path):
     key_path, archive_directory = tmp_path / "data.key", tmp_path / "archive"
     first_key, second_key = secrets.token_hex(32), secrets.token_hex(32)
-    cluster = start_cluster(
-        "--archive-dir", archive_directory, "--node-flag=storage:--retained-log-seconds=5"
-    )
+    cluster = start_cluster("--archive-dir", archive_directory)
     nodes_directory = Path(cluster.data_directory) / "nodes"
     url = create_with_row(cluster, "source")
     run_psql(url, FILLER_SQL.format("plain", ROW_COUNT))
@@ -76,7 +74,7 @@ def test_encryption_is_enabled_and_its_key_is_replaced(start_cluster, tmp_path):
     assert hash_files(node_directory) == hashes
 
     key_path.write_text(f"{second_key}\n{first_key}\n")
-    cluster.run("up")
+    cluster.run("up", "--node-flag=storage:--retained-log-seconds=5")
     assert read_restored(cluster, plain_moment) == [1]
     assert read_restored(cluster, encrypted_moment) == [1, 2]
     wait_for_rotation(cluster)
