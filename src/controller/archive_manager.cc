@@ -3,7 +3,6 @@
 #include "archive/s3/s3_client.h"
 #include "common/checksum.h"
 #include "common/log.h"
-#include "controller/clone_plan.h"
 #include "controller/copy_health.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
@@ -220,10 +219,12 @@ absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   return absl::OkStatus();
 }
 
-bool ArchiveManager::IsAbandoned(control::DatabaseId id, const archive::RestorePoint& latest_point) const {
+Abandonment ArchiveManager::FindAbandonment(control::DatabaseId id,
+                                            const archive::RestorePoint& latest_point) const {
   const DatabaseRecord* const record = store_.FindDatabase(id);
-  return latest_point.is_abandoned ||
-         (record != nullptr && IsAbandonedByVolume(nodes_, DatabaseRecord(*record), latest_point.end));
+  if (latest_point.is_abandoned) return Abandonment::kCertain;
+  if (record == nullptr) return Abandonment::kNone;
+  return controller::FindAbandonment(nodes_, DatabaseRecord(*record), latest_point.end);
 }
 
 std::optional<archive::Position> ArchiveManager::WaitForArchive(control::DatabaseId id) const {
@@ -280,26 +281,33 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, in
   const bool has_record = record != nullptr;
   const bool is_dropped = has_record && record->state == DatabaseState::kDropped;
   auto point = archive::FindRestorePoint(objects, time_us, std::nullopt);
-  const auto is_abandoned = [&] {
-    return is_latest && point.ok() && IsAbandoned(source.database_id, *point);
+  const auto find_abandonment = [&] {
+    return is_latest && point.ok() ? FindAbandonment(source.database_id, *point) : Abandonment::kNone;
   };
-  bool ends_in_abandoned_log = is_abandoned();
+  Abandonment abandonment = find_abandonment();
   std::optional<archive::Position> volume_end;
   // If no archived commit follows the time, the volume must show that the archive lacks none.
-  if ((has_record && (ends_in_abandoned_log || absl::IsOutOfRange(point.status()))) ||
+  if ((has_record && (abandonment != Abandonment::kNone || absl::IsOutOfRange(point.status()))) ||
       (is_latest && is_dropped)) {
     const std::optional<archive::Position> abandoned_end =
-        ends_in_abandoned_log ? std::optional(point->end) : std::nullopt;
+        abandonment == Abandonment::kCertain ? std::optional(point->end) : std::nullopt;
     volume_end = WaitForArchive(source.database_id);
     point = archive::FindRestorePoint(objects, time_us, is_latest ? std::nullopt : volume_end);
-    ends_in_abandoned_log = (point.ok() && point->end == abandoned_end) || is_abandoned();
+    abandonment = point.ok() && point->end == abandoned_end ? Abandonment::kCertain : find_abandonment();
   }
   if (!point.ok()) return absl::FailedPreconditionError(point.status().message());
   if (point->precedes_first_commit) {
     TUSKER_ASSIGN_OR_RETURN(const auto predecessor_id, FindServingPredecessor(found, name, time_us));
     if (predecessor_id) return PlanRestore(FormatQualifiedName(name, *predecessor_id), time_us);
   }
-  if (ends_in_abandoned_log) {
+  if (abandonment == Abandonment::kUnknown) {
+    return absl::FailedPreconditionError(fmt::format(
+        "\"db recover\" may have abandoned the commits that the archive ends in, and too few of the "
+        "database's "
+        "storage nodes answer to show that; start them, or restore the end of the archive with --at {}",
+        archive::FormatTime(point->time_us)));
+  }
+  if (abandonment == Abandonment::kCertain) {
     return absl::FailedPreconditionError(
         fmt::format("the archive ends in commits that \"db recover\" abandoned, and has no image of the "
                     "recovered database yet; "

@@ -4,6 +4,7 @@
 
 #include "archive/restore_point.h"
 #include "controller/archive_catalog.h"
+#include "controller/clone_plan.h"
 #include "controller/seeder.h"
 #include "service/metrics.h"
 #include "storage_protocol/archiving.h"
@@ -59,7 +60,7 @@ class ArchiveManager {
   // replaced, if that still committed after `time_us`. Parks.
   absl::StatusOr<std::optional<control::DatabaseId>> FindServingPredecessor(
       const ArchiveCatalog::Source& source, const std::string& name, int64_t time_us) const;
-  bool IsAbandoned(control::DatabaseId id, const archive::RestorePoint& latest_point) const;
+  Abandonment FindAbandonment(control::DatabaseId id, const archive::RestorePoint& latest_point) const;
   // The lower of this controller's wall-clock time and the median of the storage nodes', or zero without any.
   int64_t GetConfirmedTimeUs() const;
   // A new database is not archived before it has an entry, for as long as the catalog makes progress.

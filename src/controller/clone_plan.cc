@@ -30,6 +30,11 @@ std::vector<CopyState> InspectCopies(NodeRegistry& nodes, const std::vector<stor
   return states;
 }
 
+bool IntersectsEveryWriteQuorum(const std::vector<CopyState>& states,
+                                const std::vector<storage::Member>& members) {
+  return !states.empty() && members.size() - states.size() < storage::kWriteQuorum;
+}
+
 // The nodes hear of a commit after its client does, so their commit points are too low. But the highest log
 // of sufficient copies has every commit. Returns nothing if `states` are not sufficient.
 std::optional<LogPosition> FindHighestLogEnd(const std::vector<CopyState>& states, int max_rollback_nodes) {
@@ -95,11 +100,28 @@ absl::StatusOr<archive::Position> ReadVolumeEnd(NodeRegistry& nodes, const Datab
   return archive::GetPosition(state->log.history, state->commit_point);
 }
 
-bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,
-                         const archive::Position& position) {
-  return std::ranges::any_of(
-      InspectCopies(nodes, source.ListAllMembers(), source.assignment.database_id),
-      [&](const CopyState& state) { return archive::IsAbandoned(position, state.log.history); });
+std::optional<storage::EpochStart> ReadLastOpening(NodeRegistry& nodes, const DatabaseRecord& source) {
+  const std::vector<storage::Member> members = source.ListAllMembers();
+  const std::vector<CopyState> states = InspectCopies(nodes, members, source.assignment.database_id);
+  if (!IntersectsEveryWriteQuorum(states, members)) return std::nullopt;
+  const storage::History& history = std::ranges::max_element(states, {}, [](const CopyState& state) {
+                                      return state.log.GetLastEpoch();
+                                    })->log.history;
+  return history.empty() ? storage::EpochStart() : history.back();
+}
+
+Abandonment FindAbandonment(NodeRegistry& nodes, const DatabaseRecord& source,
+                            const archive::Position& position) {
+  if (source.recovery_history.has_value() && archive::IsAbandoned(position, *source.recovery_history))
+    return Abandonment::kCertain;
+  const std::vector<storage::Member> members = source.ListAllMembers();
+  const std::vector<CopyState> states = InspectCopies(nodes, members, source.assignment.database_id);
+  if (std::ranges::any_of(
+          states, [&](const CopyState& state) { return archive::IsAbandoned(position, state.log.history); }))
+    return Abandonment::kCertain;
+  return source.IsRecoveryOutcomeUnknown() && !IntersectsEveryWriteQuorum(states, members)
+             ? Abandonment::kUnknown
+             : Abandonment::kNone;
 }
 
 size_t CountPossibleCopies(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source) {

@@ -13,9 +13,13 @@ absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& so
 // log, and with kUnavailable if too few nodes answer.
 absl::StatusOr<archive::Position> ReadVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source);
 
-// These park too. True if a copy's history shows that a forced recovery cut the log before `position`.
-bool IsAbandonedByVolume(NodeRegistry& nodes, const DatabaseRecord& source,
-                         const archive::Position& position);
+// These park too. Returns nothing if too few copies answer to include the last opening that has committed.
+std::optional<storage::EpochStart> ReadLastOpening(NodeRegistry& nodes, const DatabaseRecord& source);
+// Whether a forced recovery cut the log before `position`. It is kUnknown if one was requested, and neither
+// the record nor enough copies show its outcome.
+enum class Abandonment : uint8_t { kNone, kUnknown, kCertain };
+Abandonment FindAbandonment(NodeRegistry& nodes, const DatabaseRecord& source,
+                            const archive::Position& position);
 // The storage nodes of `source` that neither have been removed nor answer that they have no copy.
 size_t CountPossibleCopies(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source);
 

@@ -97,6 +97,7 @@ absl::Status Controller::Start() {
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(/*checks_archive=*/false); });
   RunWhileLeading(1 * kSecond, [this] { usage_estimator_.SaveEstimates(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.ClearOpeningSettings(); });
+  RunWhileLeading(1 * kSecond, [this] { fleet_.SaveRecoveryOutcomes(); });
   // Without an archive, this ends the tasks and holds of one that has been switched off.
   RunWhileLeading(1 * kSecond, [this] { archives_.AssignTasks(); });
   if (archives_.IsEnabled()) {

@@ -74,47 +74,6 @@ bool Fleet::IsPasswordDelivered(const DatabaseRecord& record) {
          nodes_.ProbeCompute(compute, kLoginVersionTimeoutNs) == NodeRegistry::ProbeResult::kAnswered;
 }
 
-absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt) {
-  return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
-    if (max_rollback_nodes < 0 || max_rollback_nodes >= record.assignment.max_rollback_nodes) {
-      return absl::InvalidArgumentError(
-          fmt::format("max_rollback_nodes must be from 0 to {}", record.assignment.max_rollback_nodes - 1));
-    }
-    // A compute that serves gets no confirmation of its generation, and so no write quorum, before the audit.
-    if (store_.IsAudited(record.assignment.database_id) &&
-        DescribeCompute(record, false).waiting_for.empty()) {
-      const std::string stall = DescribeStall(record);
-      return absl::FailedPreconditionError(
-          stall.empty() ? "the database serves already"
-                        : "a recovery cannot help, because the volume is open: " + stall);
-    }
-    LogWarning("database {} may open with max_rollback_nodes {}", name, max_rollback_nodes);
-    record.assignment.opening_max_rollback_nodes = max_rollback_nodes;
-    return absl::OkStatus();
-  });
-}
-
-void Fleet::ClearOpeningSettings() {
-  std::vector<DatabaseRecord> records;
-  for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state == DatabaseState::kReady &&
-        (record.assignment.opening_max_rollback_nodes || !record.assignment.initial_isolation.empty()))
-      records.push_back(record);
-  }
-  for (const DatabaseRecord& record : records) {
-    if (!store_.IsAudited(record.assignment.database_id) ||
-        !DescribeCompute(record, false).waiting_for.empty() ||
-        (record.assignment.opening_max_rollback_nodes && !DescribeStall(record).empty()))
-      continue;
-    UpdateDatabase(record.assignment.database_id, [&](DatabaseRecord& recovered) {
-      if (recovered.version != record.version) return absl::AbortedError("the record has changed");
-      recovered.assignment.opening_max_rollback_nodes.reset();
-      recovered.assignment.initial_isolation.clear();
-      return absl::OkStatus();
-    }).IgnoreError();  // The next round tries again.
-  }
-}
-
 absl::StatusOr<DatabaseRecord> Fleet::GetReadyDatabase(const std::string& name) const {
   const DatabaseRecord* const record = store_.FindLiveDatabase(name);
   if (record == nullptr) return MakeNotFoundError(name);

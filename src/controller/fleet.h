@@ -104,6 +104,8 @@ class Fleet {
   absl::Status StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt);
   // Removes the settings that are for one opening from the databases that now serve.
   void ClearOpeningSettings();
+  // Fills in `recovery_history` for the recoveries that have ended.
+  void SaveRecoveryOutcomes();
   // Starts the databases that were restored in place, once no dropped database of their names can commit.
   void ReleaseWithheldAssignments();
 

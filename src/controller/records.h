@@ -6,6 +6,7 @@
 
 #include "control/controller_messages.h"
 #include "storage_protocol/admin.h"
+#include "storage_protocol/log_format.h"
 
 namespace tusker::controller {
 
@@ -83,12 +84,15 @@ struct DatabaseRecord {
   // Of a dropped database: the destination of a move that was undecided at the drop. It may have a compute
   // too.
   std::string undecided_host;
+  // Set by `db recover`. Once that has ended, it has the volume's last opening, which shows what was
+  // abandoned even if the storage nodes are lost.
+  std::optional<storage::History> recovery_history;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
                 is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
-                undecided_host, read_replicas)
+                undecided_host, read_replicas, recovery_history)
 
   // The standby first.
   std::vector<const StandbyRecord*> ListReplicas() const {
@@ -105,6 +109,7 @@ struct DatabaseRecord {
   }
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
+  bool IsRecoveryOutcomeUnknown() const { return recovery_history.has_value() && recovery_history->empty(); }
   // The members and the newcomers.
   std::vector<storage::Member> ListAllMembers() const {
     std::vector<storage::Member> members = assignment.members;

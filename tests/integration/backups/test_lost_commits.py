@@ -60,11 +60,8 @@ def test_a_purge_waits_for_the_archive_unless_the_loss_is_accepted(start_cluster
     assert "may have later commits" in result.stderr
 
 
-def test_latest_is_not_the_history_that_a_recovery_abandoned(start_cluster, tmp_path):
-    directory = tmp_path / "archive"
-    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
-    url = create_with_row(cluster, "source")
-    volume_directory = directory / cluster.get_database_status("source")["id"]
+def archive_a_commit_and_roll_back_its_copies(cluster, url):
+    """Leaves the agent and all storage nodes stopped. Of those, only storage-1 and storage-2 have row 2."""
     old_directories = [cluster.data_directory / f"nodes/storage-{number}/data" for number in (3, 4)]
     wait_until(lambda: list_copy_states(cluster) == ["current"] * 6)
     stop_nodes(cluster, "storage-3", "storage-4")
@@ -78,6 +75,14 @@ def test_latest_is_not_the_history_that_a_recovery_abandoned(start_cluster, tmp_
     for path in old_directories:
         shutil.rmtree(path)
         path.with_name("old").rename(path)
+
+
+def test_latest_is_not_the_history_that_a_recovery_abandoned(start_cluster, tmp_path):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    url = create_with_row(cluster, "source")
+    volume_directory = directory / cluster.get_database_status("source")["id"]
+    archive_a_commit_and_roll_back_its_copies(cluster, url)
     start_nodes(cluster, "storage-3", "storage-4", "storage-5", "storage-6", "agent-1")
     cluster.run("db", "recover", "source", "--max-rollback-nodes", 1, "--accept-data-loss")
     assert query_value(url, IDS_SQL) == [1]
@@ -97,6 +102,32 @@ def test_latest_is_not_the_history_that_a_recovery_abandoned(start_cluster, tmp_
     empty_cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
     abandoned_time = re.search(r"with --at (\S+)", get_restore_error(empty_cluster, "latest"))[1]
     assert read_restored(empty_cluster, abandoned_time) == [1, 2]
+
+
+def test_latest_knows_of_a_recovery_while_the_storage_nodes_are_down(start_cluster, tmp_path):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    url = create_with_row(cluster, "source")
+    survivor_names = [f"storage-{number}" for number in (3, 4, 5, 6)]
+    archive_a_commit_and_roll_back_its_copies(cluster, url)
+    make_api_caller(cluster)("POST", "/v1/databases/source/recover", {"max_rollback_nodes": 1})
+    assert "may have abandoned" in get_restore_error(cluster, "latest")
+
+    # No archiver can write the abandonment marker.
+    directory.rename(tmp_path / "unmounted")
+    start_nodes(cluster, *survivor_names, "agent-1")
+    log_path = cluster.data_directory / "nodes/controller-1/log"
+    wait_until(lambda: "saved the outcome of its recovery" in log_path.read_text(), 60)
+    assert query_value(url, IDS_SQL) == [1]
+    stop_nodes(cluster, *survivor_names)
+    (tmp_path / "unmounted").rename(directory)
+    assert 'that "db recover" abandoned' in get_restore_error(cluster, "latest")
+
+    # Once the archive has the recovered database, a restore needs none of its storage nodes.
+    cluster.run("up", "--storage-nodes", "12")
+    insert_and_archive(cluster, url, 3)
+    stop_nodes(cluster, "storage-1", "storage-2", *survivor_names)
+    assert read_restored(cluster, "latest") == [1, 3]
 
 
 def test_a_step_of_the_wall_clock_ends_no_grace_period_or_retention(start_cluster, tmp_path):
