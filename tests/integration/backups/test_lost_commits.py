@@ -125,8 +125,11 @@ def test_latest_knows_of_a_recovery_while_the_storage_nodes_are_down(start_clust
 
     # Once the archive has the recovered database, a restore needs none of its storage nodes.
     cluster.run("up", "--storage-nodes", "12")
+    wait_until(lambda: list_copy_states(cluster) == ["current"] * 6, 60)
+    wait_until(lambda: cluster.get_database_status("source")["state"] != "stalled", 60)
     insert_and_archive(cluster, url, 3)
     stop_nodes(cluster, "storage-1", "storage-2", *survivor_names)
+    wait_until(lambda: sum(node["state"] == "up" for node in cluster.get_nodes("storage")) == 6)
     assert read_restored(cluster, "latest") == [1, 3]
 
 
