@@ -113,6 +113,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Timing many features beside PostgreSQL](feature-timings.md)
 - [Runs on separate machines](separate-machines.md)
 - [Ten on-sales at once, and the peer on separate machines](scale-out.md)
+- [The control plane's cost by fleet size](fleet-size.md)
 
 ## Testing
 
