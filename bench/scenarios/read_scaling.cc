@@ -15,8 +15,8 @@ constexpr int kReplicaCount = 3;
 constexpr int kSectionCount = 1000;
 constexpr int kRowsPerSection = 200;
 constexpr double kSaleShare = 0.04;
-constexpr int kOfferedRatePerUnit = 6000;  // For each compute.
-constexpr int kSessionsPerUnit = 64;
+constexpr int kOfferedRatePerUnit = 9000;  // For each compute.
+constexpr int kSessionsPerUnit = 500;
 constexpr int64_t kWarmingTimeoutNs = 120 * kSecond;
 
 // A search reads every offer of a section. Its total of sales must include each sale that any session had

@@ -242,7 +242,10 @@ void ComputeNode::RunAsStandby() {
       std::make_unique<Standby>(environment, config_, *replica_volume_, *pool_, *agent_, [this](int units) {
         replica_sizer_->FollowWriter(units);
         scheduler_.SetCpuCores(UnitScale::GetCpuCores(replica_sizer_->GetUnits()));
+        // Only a worker's iteration updates the limiter's level.
+        if (scheduler_.GetCpuLimiter().IsDraining()) scheduler_.GetFirstLoop().Post([] {});
       });
+  scheduler_.PaceLoop(volume_thread_.GetLoop(), /*max_mean_idle_ns=*/0);
   read_service_ = std::make_unique<ReadService>(
       environment, ReadService::Dependencies{config_, *standby_, *replica_volume_, *pool_, accountant_,
                                              scheduler_, spill_space_, background_loop_});

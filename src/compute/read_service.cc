@@ -53,15 +53,14 @@ void ReadService::HandleMessage(rpc::Channel& channel, const rpc::Message& messa
   const control::Assignment& assignment = node_.config.assignment;
   if (!read || read->database_id != assignment.database_id)
     return Refuse(call, absl::UnavailableError("the request is not for this database"));
-  if (!node_.standby.CanServeReads() || call_count_ > kMaxCallCount)
-    return Refuse(call, absl::UnavailableError("the replica is cold, lagging or full"));
+  if (!node_.standby.CanServeReads())
+    return Refuse(call, absl::UnavailableError("the replica is cold or lagging"));
+  if (call_count_ > kMaxCallCount) return Refuse(call, absl::ResourceExhaustedError("the replica is full"));
   if (!read->prefers_replica && !node_.standby.IsSharingLoad())
     return Refuse(call, absl::UnavailableError("the writer can still grow"));
   // A replica has the writer's size, so it grows only if the writer sees the excess load.
-  if (node_.standby.CanWriterGrow() && node_.scheduler.GetCpuLimiter().IsDraining()) {
-    node_.scheduler.GetFirstLoop().Post([] {});  // Only a worker's iteration updates the limiter's level.
+  if (node_.standby.CanWriterGrow() && node_.scheduler.GetCpuLimiter().IsDraining())
     return Refuse(call, absl::UnavailableError("the replica is at its CPU limit"));
-  }
   call.state = read->state;
   call.request = read->request;
   importer_.Import([this, waiting_call = std::move(call)](const SnapshotPointer& snapshot) mutable {

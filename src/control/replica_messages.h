@@ -56,6 +56,7 @@ struct OpenReadService : OpenReplicaStream {
 
 // Gateway to replica. The reply's payload is the protocol's replies through ReadyForQuery. After any failure
 // the request has had no effect. kFailedPrecondition concerns the statement, and other codes the replica.
+// kResourceExhausted means that it has too many unanswered calls.
 struct RunRead {
   static constexpr uint16_t kType = 194;
 

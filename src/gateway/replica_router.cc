@@ -12,6 +12,7 @@ constexpr int64_t kReconnectionDelayNs = 250 * kMillisecond;
 constexpr int64_t kPingTimeoutNs = 250 * kMillisecond;
 constexpr int64_t kCallTimeoutNs = 8 * kSecond;
 constexpr int64_t kUnavailableDelayNs = 50 * kMillisecond;
+constexpr int64_t kShareLifetimeNs = 100 * kMillisecond;
 // A refused statement stays on the writer for this many times what the attempt took.
 constexpr int64_t kRefusalDelayFactor = 50;
 constexpr int64_t kMinRefusalDelayNs = kSecond;
@@ -29,8 +30,10 @@ void ReplicaRouter::SetRoute(const control::Route& route) {
 }
 
 bool ReplicaRouter::IsUsable(const std::shared_ptr<Replica>& replica, bool prefers_replica, int64_t now_ns) {
-  if (replica->channel != nullptr && replica->channel->IsReady())
-    return now_ns >= replica->retry_times_ns[prefers_replica];
+  if (replica->channel != nullptr && replica->channel->IsReady()) {
+    return now_ns >= replica->retry_times_ns[prefers_replica] &&
+           (now_ns >= replica->share_expiry_ns || replica->call_count < replica->max_call_count);
+  }
   if (now_ns >= replica->next_connection_ns) {
     replica->next_connection_ns = io::kNoDeadline;
     gateway_.GetLoop().SpawnFiber([self = shared_from_this(), replica] { self->Connect(*replica); });
@@ -94,6 +97,9 @@ ReplicaRouter::WriterToken ReplicaRouter::StartRead(std::string_view input, cons
       if (refused_shapes_.size() == kMaxRefusedShapeCount) refused_shapes_.clear();
       refused_shapes_[shape_hash] =
           now_ns + std::max(kMinRefusalDelayNs, (now_ns - start_ns) * kRefusalDelayFactor);
+    } else if (absl::IsResourceExhausted(reply.status())) {
+      chosen->max_call_count = std::max<int64_t>(chosen->call_count, 1);
+      chosen->share_expiry_ns = now_ns + kShareLifetimeNs;
     } else {
       chosen->retry_times_ns[prefers_replica] = now_ns + kUnavailableDelayNs;
     }

@@ -34,6 +34,9 @@ class ReplicaRouter : public std::enable_shared_from_this<ReplicaRouter> {
     std::string agent_address;
     std::shared_ptr<rpc::Channel> channel;
     int64_t call_count = 0;
+    // This gateway's share of a replica that was full. It lapses at `share_expiry_ns`.
+    int64_t max_call_count = 0;
+    int64_t share_expiry_ns = 0;
     int64_t next_connection_ns = 0;
     std::array<int64_t, 2> retry_times_ns{};  // By `prefers_replica`.
     bool is_pinging = false;

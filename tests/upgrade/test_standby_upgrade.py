@@ -4,6 +4,7 @@ import time
 from pathlib import Path
 
 import psycopg
+import pytest
 
 from support.cluster import wait_until
 from upgrade import test_rolling_upgrade
@@ -19,10 +20,18 @@ def test_an_old_agent_starts_no_writer_from_the_files_of_a_standby():
         cluster.bin_directory = test_rolling_upgrade.BIN_DIRECTORY
         wait_until(lambda: not cluster.run("db", "resize", DATABASE_NAME, "--min-replicas=1",
                                            check=False).returncode)
+        read_only_url = cluster.run("db", "url", DATABASE_NAME, "--read-only").stdout.strip()
+        reader = psycopg.connect(read_only_url, autocommit=True)
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            reader.execute("CREATE TABLE t ()")
         cluster.run("upgrade")
         control = cluster.control
         wait_until(lambda: control.try_refresh() and control.get_standby().get("state") == "ready")
         writer, standby = control.database_status, control.get_standby()
+        with reader:  # Its gateway is old, and has received a route with a replica.
+            assert reader.execute("SELECT 1").fetchone() == (1,)
+            with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+                reader.execute("BEGIN READ WRITE; CREATE TABLE t ()")
 
         with psycopg.connect(cluster.url, autocommit=True) as connection:
             # Without a controller, the old agent has only the assignment on its disk.
