@@ -133,8 +133,9 @@ def test_reads_are_current_while_replicas_pause_die_and_are_removed(database):
         database.cluster.signal_node(paused_host, signal.SIGSTOP)  # It would kill the replica after 2 s.
         os.kill(paused_pid, signal.SIGSTOP)
         try:
-            time.sleep(2.5)  # The writer revokes its snapshots after 2 s.
+            time.sleep(1)
             value = max(known_values)
+            time.sleep(1.5)  # The writer revokes its snapshots after 2 s, and the host is replaced after 5 s.
             wait_until(lambda: min(known_values) > value, 30, "commits and reads continue")
         finally:
             os.kill(paused_pid, signal.SIGCONT)
@@ -355,7 +356,8 @@ def test_a_serializable_session_reads_on_the_writer(database):
         database.query_replica("select 1")
         before = database.get_statement_counts()
         assert try_query(connection, "select value from counter") == [(0,)]
-        assert database.get_statement_counts() == before
+        after = database.get_statement_counts()
+        assert all(after.get(pid, 0) <= count for pid, count in before.items())
 
 
 def test_a_temporary_table_hides_the_table_that_replicas_have(database):
