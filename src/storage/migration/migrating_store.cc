@@ -29,28 +29,24 @@ absl::StatusOr<BlockPointer> MigratingStore::Read(page::PageId page_id, const Bl
   return RunStore::Read(page_id, cached_image);
 }
 
+absl::StatusOr<std::vector<page::PageId>> MigratingStore::ListUnconvertedPages(Lsn lsn,
+                                                                               uint64_t first_page_id,
+                                                                               size_t max_count) {
+  return page_file_->ListPagesAfter(lsn, first_page_id, max_count,
+                                    std::bind_front(&MigratingStore::ListPagesWithImages, this));
+}
+
 absl::StatusOr<std::vector<page::PageId>> MigratingStore::ListPagesAfter(Lsn lsn, uint64_t first_page_id,
                                                                          size_t max_count) {
   // Pages move from the page file to the runs, so this order misses none.
-  TUSKER_ASSIGN_OR_RETURN(const auto unconverted_ids,
-                          page_file_->ListPagesAfter(lsn, first_page_id, max_count));
+  TUSKER_ASSIGN_OR_RETURN(const auto unconverted_ids, ListUnconvertedPages(lsn, first_page_id, max_count));
   TUSKER_ASSIGN_OR_RETURN(const auto run_ids, RunStore::ListPagesAfter(lsn, first_page_id, max_count));
   return MergePageIds(unconverted_ids, run_ids, max_count);
 }
 
 absl::StatusOr<std::vector<page::PageId>> MigratingStore::ListLostPages(uint64_t first_page_id,
                                                                         size_t max_count) {
-  std::vector<page::PageId> lost_ids;
-  for (uint64_t next_page_id = first_page_id; lost_ids.size() < max_count;) {
-    TUSKER_ASSIGN_OR_RETURN(const auto page_ids, page_file_->ListPagesAfter(kLostLsn - 1, next_page_id,
-                                                                            max_count - lost_ids.size()));
-    if (page_ids.empty()) break;
-    // A repaired page stays lost in the page file.
-    std::ranges::copy_if(page_ids, std::back_inserter(lost_ids), [&](page::PageId page_id) {
-      return absl::IsDataLoss(Read(page_id, nullptr).status());
-    });
-    next_page_id = uint64_t{page_ids.back()} + 1;
-  }
+  TUSKER_ASSIGN_OR_RETURN(const auto lost_ids, ListUnconvertedPages(kLostLsn - 1, first_page_id, max_count));
   TUSKER_ASSIGN_OR_RETURN(const auto run_ids, RunStore::ListLostPages(first_page_id, max_count));
   return MergePageIds(lost_ids, run_ids, max_count);
 }
@@ -78,8 +74,7 @@ void MigratingStore::Unload() {
 
 absl::StatusOr<size_t> MigratingStore::ConvertPages(size_t max_count,
                                                     absl::FunctionRef<void(page::PageId)> report_damage) {
-  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> page_ids,
-                          page_file_->ListPagesAfter(0, 0, max_count));
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> page_ids, ListUnconvertedPages(0, 0, max_count));
   uint64_t converted_limit = page_ids.size() < max_count ? kPageIdLimit : uint64_t{page_ids.back()} + 1;
   std::vector<absl::StatusOr<BlockPointer>> images(pages_per_transfer_);
   size_t next_index = 0;

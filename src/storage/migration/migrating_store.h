@@ -30,6 +30,11 @@ class MigratingStore final : public RunStore {
   absl::StatusOr<size_t> ConvertPages(size_t max_count, absl::FunctionRef<void(page::PageId)> report_damage);
 
  private:
+  // A lost map directory covers 262,144 ids. Once they are repaired, they need neither listing nor
+  // conversion.
+  absl::StatusOr<std::vector<page::PageId>> ListUnconvertedPages(Lsn lsn, uint64_t first_page_id,
+                                                                 size_t max_count);
+
   const std::shared_ptr<PageFile> page_file_;
   const size_t pages_per_transfer_;
 };

@@ -173,7 +173,8 @@ absl::StatusOr<BlockPointer> PageFile::ReadPage(page::PageId page_id, const Bloc
 }
 
 absl::StatusOr<std::vector<page::PageId>> PageFile::ListPagesAfter(Lsn lsn, uint64_t first_page_id,
-                                                                   size_t max_count) {
+                                                                   size_t max_count,
+                                                                   HiddenPageLister list_hidden_pages) {
   std::vector<page::PageId> page_ids;
   for (uint64_t page_id = std::max<uint64_t>(first_page_id, converted_limit_); page_id < GetPageIdLimit();) {
     const uint32_t leaf_index = page_id / kMapFanout;
@@ -188,8 +189,17 @@ absl::StatusOr<std::vector<page::PageId>> PageFile::ListPagesAfter(Lsn lsn, uint
     }
     const absl::StatusOr<Leaves> leaves = ReadLeaves(leaf_index);
     if (!absl::IsDataLoss(leaves.status())) TUSKER_RETURN_IF_ERROR(leaves.status());
+    std::optional<std::vector<page::PageId>> hidden_ids;
     for (; page_id < end_page_id; ++page_id) {
-      if (!leaves.ok() || GetStoredLsn(*leaves, page_id) > lsn) page_ids.push_back(page_id);
+      const Lsn stored_lsn = leaves.ok() ? GetStoredLsn(*leaves, page_id) : kLostLsn;
+      if (stored_lsn <= lsn) continue;
+      if (stored_lsn == kLostLsn) {
+        if (!hidden_ids.has_value()) {
+          TUSKER_ASSIGN_OR_RETURN(hidden_ids, list_hidden_pages(page_id, end_page_id));
+        }
+        if (std::ranges::binary_search(*hidden_ids, page_id)) continue;
+      }
+      page_ids.push_back(page_id);
       if (page_ids.size() == max_count) return page_ids;
     }
   }

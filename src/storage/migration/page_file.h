@@ -21,8 +21,12 @@ class PageFile final : public BottomLayer {
 
   // A converted page counts as never written.
   absl::StatusOr<BlockPointer> ReadPage(page::PageId page_id, const BlockPointer& cached_image) override;
-  // As in PageStore, without converted pages.
-  absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count);
+  // Returns the ascending ids of the pages in a range that have an image in the run files.
+  using HiddenPageLister = absl::FunctionRef<absl::StatusOr<std::vector<page::PageId>>(uint64_t first_page_id,
+                                                                                       uint64_t end_page_id)>;
+  // As in PageStore, without converted pages, and without hidden pages whose locations are lost.
+  absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count,
+                                                           HiddenPageLister list_hidden_pages);
   absl::Status CheckLeafIntact(uint32_t leaf_index);
   void Close() { resources_.open_files.CloseFile(namespace_id_); }
 

@@ -20,6 +20,22 @@ constexpr double kMinThrottledBytesPerSecond = kMiB;
 
 bool HasIndexError(const RunFilePointer& file) { return file->HasIndexError(); }
 
+bool IsAnyFile(const RunFilePointer&) { return true; }
+
+// An unknown entry may be after any LSN.
+bool HasEntryAfter(Lsn lsn, std::span<RunCursor* const> cursors) {
+  return std::ranges::any_of(cursors, [&](const RunCursor* cursor) {
+    return cursor->GetEntry().lsn > lsn || cursor->GetEntry().kind == RunEntryKind::kUnknown;
+  });
+}
+
+bool HasUnknownEntry(std::span<RunCursor* const> cursors) { return HasEntryAfter(kLostLsn, cursors); }
+
+bool HasImageEntry(std::span<RunCursor* const> cursors) {
+  const RunEntryKind kind = cursors.back()->GetEntry().kind;
+  return kind == RunEntryKind::kImage || kind == RunEntryKind::kBlank;
+}
+
 }  // namespace
 
 RunStore::RunStore(RunResources& resources, VolumeId volume_id, uint64_t lineage_id, StoreRoot root,
@@ -56,17 +72,14 @@ absl::StatusOr<BlockPointer> RunStore::Read(page::PageId page_id, const BlockPoi
                           volume_, page_id, cached_image);
 }
 
-absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& range, Lsn lsn,
+absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& range, PageFilter is_listed,
                                                               size_t max_count, FileFilter filter) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
   const RunSet& run_set = state->GetFiles();
   const Partitioning& partitioning = volume_.partitioning;
   std::vector<page::PageId> page_ids;
   const auto visit_page = [&](std::span<RunCursor* const> cursors) {
-    const auto is_listed = [&](const RunCursor* cursor) {
-      return cursor->GetEntry().lsn > lsn || cursor->GetEntry().kind == RunEntryKind::kUnknown;
-    };
-    if (std::ranges::any_of(cursors, is_listed)) page_ids.push_back(cursors.front()->GetEntry().page_id);
+    if (is_listed(cursors)) page_ids.push_back(cursors.front()->GetEntry().page_id);
     return page_ids.size() < max_count;
   };
   for (auto index = run_set.FindPartition(partitioning.GetPartitionIndex(range.first_page_id));
@@ -85,18 +98,23 @@ absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& r
 
 absl::StatusOr<std::vector<page::PageId>> RunStore::ListPagesAfter(Lsn lsn, uint64_t first_page_id,
                                                                    size_t max_count) {
-  return ListPages({.first_page_id = first_page_id, .min_lsn = lsn}, lsn, max_count,
-                   [](const RunFilePointer&) { return true; });
+  return ListPages({.first_page_id = first_page_id, .min_lsn = lsn}, std::bind_front(HasEntryAfter, lsn),
+                   max_count, IsAnyFile);
+}
+
+absl::StatusOr<std::vector<page::PageId>> RunStore::ListPagesWithImages(uint64_t first_page_id,
+                                                                        uint64_t end_page_id) {
+  return ListPages({first_page_id, end_page_id}, HasImageEntry, SIZE_MAX, IsAnyFile);
 }
 
 absl::StatusOr<std::vector<page::PageId>> RunStore::ListLostPages(uint64_t first_page_id, size_t max_count) {
-  return ListPages({.first_page_id = first_page_id}, kLostLsn, max_count, HasIndexError);
+  return ListPages({.first_page_id = first_page_id}, HasUnknownEntry, max_count, HasIndexError);
 }
 
 absl::Status RunStore::CheckLeafIntact(uint32_t leaf_index) {
   const ScanRange range{leaf_index * kMapFanout, (uint64_t{leaf_index} + 1) * kMapFanout};
   TUSKER_ASSIGN_OR_RETURN(const std::vector<page::PageId> lost_ids,
-                          ListPages(range, kLostLsn, 1, HasIndexError));
+                          ListPages(range, HasUnknownEntry, 1, HasIndexError));
   if (lost_ids.empty()) return absl::OkStatus();
   return absl::DataLossError(fmt::format("an index block for page {} of volume {} is unreadable",
                                          lost_ids.front(), volume_.volume_id));

@@ -46,6 +46,10 @@ class RunStore : public PageStore {
   bool IsLoaded() const override { return FindState() != nullptr; }
   void Unload() override;
 
+ protected:
+  // The pages in the range whose reads do not reach the bottom layer.
+  absl::StatusOr<std::vector<page::PageId>> ListPagesWithImages(uint64_t first_page_id, uint64_t end_page_id);
+
  private:
   // What an idle volume does not have.
   struct State {
@@ -57,13 +61,14 @@ class RunStore : public PageStore {
     absl::btree_map<page::PageId, EncodedPage> buffered_pages;
   };
   using FileFilter = absl::FunctionRef<bool(const RunFilePointer&)>;
+  using PageFilter = absl::FunctionRef<bool(std::span<RunCursor* const>)>;  // See PageVisitor.
 
   std::shared_ptr<State> FindState() const;
   absl::StatusOr<std::shared_ptr<State>> LoadState();
-  // Up to `max_count` pages in `range` with an entry that is unknown or after `lsn`. It skips the partitions
+  // Up to `max_count` pages in `range` whose entries pass `is_listed`. It skips the partitions
   // in which no file passes `filter`.
-  absl::StatusOr<std::vector<page::PageId>> ListPages(const ScanRange& range, Lsn lsn, size_t max_count,
-                                                      FileFilter filter);
+  absl::StatusOr<std::vector<page::PageId>> ListPages(const ScanRange& range, PageFilter is_listed,
+                                                      size_t max_count, FileFilter filter);
   std::optional<EncodedPage> EncodeUpdate(const PageUpdate& update) const;
   // These need `write_mutex`.
   absl::Status WriteBufferedPages(State& state);
