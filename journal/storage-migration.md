@@ -46,6 +46,10 @@ restart, under the usual random faults, with steps of 1 to 16 pages.
   exposed the damaged leaf again. They now stay while the store has a bottom layer.
 - **9 seeds** remained, most with pages that were still damaged. The pages under a lost map block are now listed for repair together.
 - **4 seeds** of a third, unfinished run did not end the comparison of the copies within 60 simulated seconds. In seed 8108, each of 120,000 page ids read the same bad sector. A failed
-  read of a map block now holds for 20 ms, but that seed still times out: two nodes are still converting, and list every id under the lost directory. Whether the default step of 4,096 pages avoids it is untested.
+  read of a map block now holds for 20 ms, which was not enough. Every id under the lost directory was still listed after its repair, for each comparison and for
+  a conversion of 1 to 16 pages a step. Omitting the ids that a run already hides moved the failure: the search for lost pages read each id in turn, which took 4 s for 4,096. It now uses the same listing,
+  one scan of the run indexes for each leaf. With both changes applied to that commit, seeds 6421, 6500, 8108 and 8483 end in 3 to 9 simulated seconds.
+
+That scenario went with the old write path. `StoredStateTest` damages the stored directory of format 2 instead, and repairs it from a second one.
 
 No seed lost a commit or returned a wrong page.

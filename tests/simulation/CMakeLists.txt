@@ -8,7 +8,7 @@ if(TARGET simulation_test)
        DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/format_1 PATTERNS "*/storage-1/data/*")
   # This archive has storage format 2.
   file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/formats/format_3.tar.xz
-       DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/format_2 PATTERNS "*/storage-1/data/*")
+       DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/format_2 PATTERNS "*/storage-1/data/*" "*/storage-2/data/*")
   set_source_files_properties(stored_state_test.cc PROPERTIES COMPILE_DEFINITIONS
       TUSKER_FORMATS_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
   # Under a sanitizer it takes far longer than any other test, so it runs in five shards, which start first.

@@ -131,6 +131,7 @@ SimulatedNetwork::Port* SimulatedNetwork::FindPort(const Endpoint& endpoint) {
 }
 
 std::unique_ptr<io::Stream> SimulatedNetwork::Connect(io::EventLoop& loop, const std::string& address) {
+  if (const auto alias = aliases_.find(address); alias != aliases_.end()) return Connect(loop, alias->second);
   auto* const client =
       new Endpoint{.host = process_hosts_.at(&loop), .process = static_cast<Process*>(&loop)};
   // The addresses in a stored directory of a real cluster lead to the last host, on which nothing listens.

@@ -36,6 +36,8 @@ class SimulatedNetwork final : public io::Network {
   static std::string GetAddress(HostId host, int port = 7400) { return fmt::format("{}:{}", host, port); }
   // Also powers the host on.
   void AddProcess(Process& process, HostId host);
+  // Connections to `alias`, such as an address in a real cluster's files, lead to `address`.
+  void AddAlias(const std::string& alias, const std::string& address) { aliases_[alias] = address; }
   // For a crash. After a power loss the peers are told nothing until they send to the restarted host.
   void RemoveProcess(Process& process, bool is_power_loss);
 
@@ -78,6 +80,7 @@ class SimulatedNetwork final : public io::Network {
   const NetworkOptions options_;
   Process& process_;  // Moves the segments.
   std::array<Host, kMaxHostCount> hosts_;
+  std::map<std::string, std::string> aliases_;
   size_t host_count_ = 0;
   std::map<const io::EventLoop*, HostId> process_hosts_;  // Only for lookups: its order is not deterministic.
   std::vector<Endpoint*> endpoints_;                      // Never freed.

@@ -31,10 +31,11 @@ void RunSteps(uint64_t step_count, const RunBody& body) {
       });
 }
 
-// Runs a node of the released cluster in tests/formats, alone.
+// Runs a node of the released cluster in tests/formats, alone or with one peer.
 class MigrationScript {
  public:
   static constexpr const char* kNodeName = "storage-1";
+  static constexpr const char* kPeerName = "storage-2";
 
   MigrationScript(uint64_t seed, const SimulatedDisk::Snapshot& files, uint64_t step_page_count)
       : cluster_(Cluster::Start(seed, {.node = {.migration_step_page_count = step_page_count,
@@ -75,7 +76,44 @@ class MigrationScript {
     if (HashPages() != expected_hashes) ReportViolation("the pages differ");
   }
 
+  // `is_damaged` selects the blocks of the page file in which a bit flips.
+  void ConvertAfterDamage(const SimulatedDisk::Snapshot& peer_files,
+                          absl::FunctionRef<bool(size_t, std::string_view)> is_damaged,
+                          int64_t min_repaired_page_count) {
+    RestoreFiles();
+    const std::string expected_hashes = HashPages();
+    StartPeer(peer_files);
+    cluster_.CrashNode(node_, CrashKind::kPowerLoss);
+    node_.disk.Restore(files_);
+    for (const auto& [path, content] : files_) {
+      for (size_t index = 0; path.ends_with(".pages") && index < content.blocks.size(); ++index) {
+        if (is_damaged(index, {content.blocks[index]->data(), SimulatedDisk::kBlockBytes}))
+          node_.disk.FlipBit(path, index * SimulatedDisk::kBlockBytes + 1);
+      }
+    }
+    cluster_.StartNode(node_);
+    cluster_.RequireProgress("the page file is converted", [&] { return IsConverted(); });
+    const int64_t repaired_page_count = GetNodeCounter(node_, "repaired_pages_total");
+    if (repaired_page_count < min_repaired_page_count)
+      FailRun("only {} pages were repaired", repaired_page_count);
+    cluster_.CrashNode(cluster_.GetNode('B'), CrashKind::kPowerLoss);
+    cluster_.CrashNode(node_, CrashKind::kPowerLoss);
+    cluster_.StartNode(node_);
+    if (HashPages() != expected_hashes) ReportViolation("the pages differ");
+  }
+
  private:
+  void StartPeer(const SimulatedDisk::Snapshot& files) {
+    Node& peer = cluster_.GetNode('B');
+    cluster_.CrashNode(peer, CrashKind::kPowerLoss);
+    peer.member.name = kPeerName;
+    const std::vector<storage::Member> members =
+        node_.server->GetStatus({.includes_all_volumes = true}).volumes.at(0).members;
+    cluster_.GetNetwork().AddAlias(storage::FindMember(members, kPeerName)->address, peer.member.address);
+    peer.disk.Restore(files);
+    cluster_.StartNode(peer);
+  }
+
   bool HasCheckpointed() const { return GetNodeCounter(node_, "checkpoints_total") > 0; }
 
   bool IsConverted() const {
@@ -113,9 +151,10 @@ class MigrationScript {
   const SimulatedDisk::Snapshot& files_;
 };
 
-SimulatedDisk::Snapshot LoadFiles(int format_version) {
+SimulatedDisk::Snapshot LoadFiles(int format_version,
+                                  std::string_view node_name = MigrationScript::kNodeName) {
   const std::filesystem::path directory =
-      fmt::format("{}/format_{}/nodes/storage-1/data", TUSKER_FORMATS_DIRECTORY, format_version);
+      fmt::format("{}/format_{}/nodes/{}/data", TUSKER_FORMATS_DIRECTORY, format_version, node_name);
   SimulatedDisk::Snapshot files;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
     if (!entry.is_regular_file()) continue;
@@ -161,6 +200,26 @@ TEST(StoredStateTest, ANearlyFullDiskIsMigrated) {
   std::erase_if(files, [](const auto& file) { return file.first.ends_with(".log"); });
   RunSteps(2,
            [&](uint64_t seed) { MigrationScript(seed, files, 4096).ConvertOnANearlyFullDisk(256 * kKiB); });
+}
+
+TEST(StoredStateTest, DamagedPagesOfFormat2AreRepairedAndMigrated) {
+  const SimulatedDisk::Snapshot files = LoadFiles(2);
+  const SimulatedDisk::Snapshot peer_files = LoadFiles(2, MigrationScript::kPeerName);
+  RunSteps(4, [&](uint64_t seed) {
+    const auto is_damaged = [&](size_t index, std::string_view) { return index % 37 == seed; };
+    MigrationScript(seed, files, 256).ConvertAfterDamage(peer_files, is_damaged, 20);
+  });
+}
+
+// With a step for each page, this ends in time only if the repaired pages are not converted again.
+TEST(StoredStateTest, AFormat2CopyWithALostMapDirectoryIsMigrated) {
+  const SimulatedDisk::Snapshot files = LoadFiles(2);
+  const SimulatedDisk::Snapshot peer_files = LoadFiles(2, MigrationScript::kPeerName);
+  // The directories of a small volume are among the blocks that have only their first bytes set.
+  const auto is_damaged = [](size_t, std::string_view block) { return block.find_last_not_of('\0') < 256; };
+  RunSteps(2, [&](uint64_t seed) {
+    MigrationScript(seed, files, 1).ConvertAfterDamage(peer_files, is_damaged, 1000);
+  });
 }
 
 // Damages one block of node A's journal, in which a batch takes at least one.
