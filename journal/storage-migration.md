@@ -48,7 +48,7 @@ restart, under the usual random faults, with steps of 1 to 16 pages.
 - **4 seeds** of a third, unfinished run did not end the comparison of the copies within 60 simulated seconds. In seed 8108, each of 120,000 page ids read the same bad sector. A failed
   read of a map block now holds for 20 ms, which was not enough. Every id under the lost directory was still listed after its repair, for each comparison and for
   a conversion of 1 to 16 pages a step. Omitting the ids that a run already hides moved the failure: the search for lost pages read each id in turn, which took 4 s for 4,096. It now uses the same listing,
-  one scan of the run indexes for each leaf. With both changes applied to that commit, seeds 6421, 6500, 8108 and 8483 end in 3 to 9 simulated seconds.
+  one scan of the run indexes for each leaf. With both changes applied to that commit, seeds 6421, 6500, 8108 and 8483 end in 3 to 9 simulated seconds, and seeds 6000 to 8499 pass.
 
 That scenario went with the old write path. `StoredStateTest` damages the stored directory of format 2 instead, and repairs it from a second one.
 

@@ -158,7 +158,8 @@ class PageFileBuilder {
 
 // A page is refused as damaged, or has the LSN of the map. A page that was ever written is listed.
 void CheckPages(PageFile& file, const PageFileBuilder& builder) {
-  const std::vector<page::PageId> page_ids = file.ListPagesAfter(0, 0, kPageCount).value();
+  const auto list_no_pages = [](uint64_t, uint64_t) { return std::vector<page::PageId>(); };
+  const std::vector<page::PageId> page_ids = file.ListPagesAfter(0, 0, kPageCount, list_no_pages).value();
   for (page::PageId page_id = 0; page_id < kPageCount; ++page_id) {
     const Lsn lsn = builder.GetExpectedLsn(page_id);
     TUSKER_CHECK(lsn == 0 || std::ranges::count(page_ids, page_id) == 1);

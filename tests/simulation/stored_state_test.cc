@@ -76,10 +76,11 @@ class MigrationScript {
     if (HashPages() != expected_hashes) ReportViolation("the pages differ");
   }
 
-  // `is_damaged` selects the blocks of the page file in which a bit flips.
-  void ConvertAfterDamage(const SimulatedDisk::Snapshot& peer_files,
-                          absl::FunctionRef<bool(size_t, std::string_view)> is_damaged,
-                          int64_t min_repaired_page_count) {
+  // `is_damaged` selects the blocks of the page file in which a bit flips. Returns the number of disk steps
+  // that the repair and the conversion took.
+  int64_t ConvertAfterDamage(const SimulatedDisk::Snapshot& peer_files,
+                             absl::FunctionRef<bool(size_t, std::string_view)> is_damaged,
+                             int64_t min_repaired_page_count) {
     RestoreFiles();
     const std::string expected_hashes = HashPages();
     StartPeer(peer_files);
@@ -91,8 +92,10 @@ class MigrationScript {
           node_.disk.FlipBit(path, index * SimulatedDisk::kBlockBytes + 1);
       }
     }
+    const int64_t start_step_count = node_.disk.GetStepCount();
     cluster_.StartNode(node_);
     cluster_.RequireProgress("the page file is converted", [&] { return IsConverted(); });
+    const int64_t step_count = node_.disk.GetStepCount() - start_step_count;
     const int64_t repaired_page_count = GetNodeCounter(node_, "repaired_pages_total");
     if (repaired_page_count < min_repaired_page_count)
       FailRun("only {} pages were repaired", repaired_page_count);
@@ -100,6 +103,7 @@ class MigrationScript {
     cluster_.CrashNode(node_, CrashKind::kPowerLoss);
     cluster_.StartNode(node_);
     if (HashPages() != expected_hashes) ReportViolation("the pages differ");
+    return step_count;
   }
 
  private:
@@ -211,14 +215,17 @@ TEST(StoredStateTest, DamagedPagesOfFormat2AreRepairedAndMigrated) {
   });
 }
 
-// With a step for each page, this ends in time only if the repaired pages are not converted again.
 TEST(StoredStateTest, AFormat2CopyWithALostMapDirectoryIsMigrated) {
   const SimulatedDisk::Snapshot files = LoadFiles(2);
   const SimulatedDisk::Snapshot peer_files = LoadFiles(2, MigrationScript::kPeerName);
   // The directories of a small volume are among the blocks that have only their first bytes set.
   const auto is_damaged = [](size_t, std::string_view block) { return block.find_last_not_of('\0') < 256; };
   RunSteps(2, [&](uint64_t seed) {
-    MigrationScript(seed, files, 1).ConvertAfterDamage(peer_files, is_damaged, 1000);
+    constexpr int64_t kMinLostPageCount = 2000;
+    const int64_t step_count =
+        MigrationScript(seed, files, 1).ConvertAfterDamage(peer_files, is_damaged, kMinLostPageCount);
+    if (step_count >= kMinLostPageCount)
+      FailRun("{} disk steps: the repaired pages were converted again", step_count);
   });
 }
 
