@@ -23,4 +23,15 @@ The price is that one changed read aborts a writer, where PostgreSQL needs a sec
 - `SKIP LOCKED` scans were not recorded, and two that find nothing can form a write skew.
 - Past 1,048,576 entries every concurrent commit was a conflict, so a large report could never save its result. The limit only bounded time, and does not apply at this level.
 
+## Writes that are rolled back
+
+`tests/isolation/test_serial_orders.py` runs three random transactions at once, and replays those that commit in every order. At `REPEATABLE READ` it finds an anomaly
+in 10 of 2,073 rounds. At `SERIALIZABLE` it found one in 6,506: a transaction got 23P01 for an insert, repeated it with success after another had deleted the
+conflicting row, and rolled it back to a savepoint. It had no undo record left, so it passed as a reader, although constraints are checked against the newest rows and not the snapshot.
+
+- Such a transaction is now validated. That alone misses a row that is deleted before the write and inserted again after its rollback, so a changed key counts even if the values are equal.
+- Counting every new version was rejected: one caught error would make each later read of a hot row a conflict.
+- The scan of a schema change depends on values, so its rollback invalidates the read set.
+- An increment records no read of its counter, and only escrow keeps its success true. After a savepoint, increments are ordinary updates.
+
 The simulator's mutation `commit_without_validation` is caught by `commit_write_skew`.

@@ -64,7 +64,9 @@ void Cursor::RecordRead() {
     if (!transaction_->has_savepoint_) return;
     // The scan of an index build would use up the read set, although its table lock nearly always stays.
     constexpr uint64_t kMaxRecordedEntryCount = 4096;
-    if (entry_count_ > kMaxRecordedEntryCount) {
+    // At kSerializable, a record would miss a value that held only during the scan.
+    if (entry_count_ > kMaxRecordedEntryCount ||
+        (options_.is_bulk && transaction_->level_ == IsolationLevel::kSerializable)) {
       transaction_->has_unrecorded_read_ = true;
       return;
     }

@@ -150,6 +150,7 @@ class Transaction {
   void Abort();
   // Call it between statements.
   Savepoint CreateSavepoint();
+  bool HasCreatedSavepoint() const { return has_savepoint_; }
   // Undoes later writes and releases later locks. The savepoint stays valid. If it throws, Commit will throw
   // too, unless a later rollback to this savepoint or an earlier one succeeds.
   void RollbackToSavepoint(const Savepoint& savepoint);
@@ -394,6 +395,7 @@ class Transaction {
   bool has_savepoint_ = false;
   bool has_unrecorded_read_ = false;  // Only locks protect it, so a rollback to a savepoint bars an advance.
   bool has_write_lock_ = false;
+  bool has_undone_reported_write_ = false;  // Only at kSerializable.
   bool has_validated_reads_ = false;
   bool is_finished_ = false;
 };

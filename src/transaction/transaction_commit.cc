@@ -29,6 +29,11 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   while (last_undo_record_ != 0) {
     const UndoRecord record = core_.undo_logs.Read(last_undo_record_, record_buffer);
     if (record.command < first_command) break;
+    if (were_reported && level_ == IsolationLevel::kSerializable) {
+      // The write's constraints held at some moment after the snapshot, and nothing protects that any longer.
+      has_undone_reported_write_ = true;
+      read_set_.RequireStableKeys();
+    }
     // A successful insert has told the client that the key was free, and from now on nothing keeps it so.
     if (were_reported && !record.Has(UndoRecord::kCoversRange) && record.tree != kGarbageTree)
       read_set_.AddKey(record.tree, record.key, /*columns=*/0);

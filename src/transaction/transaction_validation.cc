@@ -26,7 +26,8 @@ constexpr uint32_t kEntriesPerCommit = 16;
 
 bool Transaction::NeedsValidation() const {
   return level_ == IsolationLevel::kSerializable &&
-         (last_undo_record_ != 0 || (increments_ != nullptr && increments_->GetCount() != 0)) &&
+         (last_undo_record_ != 0 || has_undone_reported_write_ ||
+          (increments_ != nullptr && increments_->GetCount() != 0)) &&
          !IsMutationEnabled("commit_without_validation");
 }
 

@@ -356,8 +356,9 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
   }
 
   bool TryIncrement() {
-    if (node_.has_counter_condition &&
-        state_.GetTransaction().GetIsolationLevel() == transaction::IsolationLevel::kSerializable)
+    // Escrow keeps neither a condition true, nor the success of an increment that is rolled back.
+    if (state_.GetTransaction().GetIsolationLevel() == transaction::IsolationLevel::kSerializable &&
+        (node_.has_counter_condition || state_.GetTransaction().HasCreatedSavepoint()))
       return false;
     KeyRanges keys(node_.inputs[0]->As<ScanNode>(), state_.GetEvaluationState(), state_.GetAccountant());
     keys.Open();

@@ -14,12 +14,13 @@ namespace {
 // Compares what two snapshots see in entries.
 class ChangeDetector {
  public:
-  ChangeDetector(const ReadSet::Comparison& comparison, bool has_entry_limit)
+  ChangeDetector(const ReadSet::Comparison& comparison, bool has_entry_limit, bool requires_stable_keys)
       : core_(comparison.core),
         session_(comparison.session),
         old_visibility_{&comparison.old_snapshot, comparison.own_id},
         new_visibility_{&comparison.new_snapshot, comparison.own_id},
-        has_entry_limit_(has_entry_limit) {}
+        has_entry_limit_(has_entry_limit),
+        requires_stable_keys_(requires_stable_keys) {}
 
   bool IsRetired(TreeId tree) {
     if (!core_.retired_trees.IsRetiredBetween(tree, *old_visibility_.snapshot, *new_visibility_.snapshot) ||
@@ -67,6 +68,7 @@ class ChangeDetector {
     VersionTrail trail;
     const bool was_live = core_.reader.Resolve(old_visibility_, old_value_, old_overflow, trail);
     if (!trail.has_newer_commit) return false;
+    if (requires_stable_keys_ && (trail.newer_flags & VersionHeader::kChangesKey) != 0) return true;
     const bool is_live = core_.reader.Resolve(new_visibility_, new_value_, new_overflow, trail);
     if (!was_live || !is_live) return was_live != is_live;
     core_.reader.AppendOverflow(old_value_, old_overflow, columns);
@@ -80,6 +82,7 @@ class ChangeDetector {
   const Visibility old_visibility_;
   const Visibility new_visibility_;
   const bool has_entry_limit_;
+  const bool requires_stable_keys_;
   uint64_t step_count_ = 0;
   std::string old_value_;
   std::string new_value_;
@@ -166,7 +169,7 @@ bool ReadSet::HasStatementReadOnly(TreeId tree, std::string_view key) const {
 
 bool ReadSet::AreReadsUnchanged(const Comparison& comparison, size_t offset, const Extent& end) const {
   if (end.is_exceeded) return comparison.new_snapshot.lsn == comparison.old_snapshot.lsn;
-  ChangeDetector detector(comparison, has_entry_limit_);
+  ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
   while (offset < end.byte_count) {
     const auto [header, range] = ReadRecord(offset);
     if (detector.IsRetired(header.tree) ||
@@ -181,7 +184,7 @@ bool ReadSet::AreReadsUnchanged(const Comparison& comparison, size_t offset, con
 std::optional<bool> ReadSet::AreReadsUnchangedByWrites(const Comparison& comparison,
                                                        std::span<const UndoPointer> undo_chains,
                                                        uint64_t max_record_count) const {
-  ChangeDetector detector(comparison, has_entry_limit_);
+  ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
   std::vector<Record> reads;
   for (size_t offset = 0; offset < earlier_.byte_count;) {
     reads.push_back(ReadRecord(offset));

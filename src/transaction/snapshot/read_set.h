@@ -39,6 +39,8 @@ class ReadSet {
 
   // Whether kMaxEntryCount applies.
   void SetEntryLimitEnabled(bool is_enabled) { has_entry_limit_ = is_enabled; }
+  // From now on, a key that was deleted and inserted again, or the reverse, counts as changed.
+  void RequireStableKeys() { requires_stable_keys_ = true; }
 
   void AddKey(TreeId tree, std::string_view key, ColumnMask columns);
   // `entry_count` is how many entries the range had, visible or not.
@@ -102,6 +104,7 @@ class ReadSet {
   Extent earlier_;
   Extent current_;  // Includes earlier_.
   bool has_entry_limit_ = true;
+  bool requires_stable_keys_ = false;
 };
 
 }  // namespace tusker::transaction
