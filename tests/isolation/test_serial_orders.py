@@ -22,21 +22,23 @@ SCHEMA = """
     create table bookings (id int, during int4range, exclude using gist (during with &&));
     create table counters (id int primary key, n int check (n between 0 and 6), v int);
     alter table counters alter n set (counter = true);
+    create table slots (id int primary key, position int unique deferrable);
     create function count_parents() returns trigger language plpgsql as $$ begin
       new.id := (select count(*) from parents where v = lower(new.during)); return new; end $$;
     create trigger count_parents before insert on bookings for each row execute function count_parents();
-    create function try_insert(key int) returns bool language plpgsql as $$ begin
+    create function add_to_parents(key int) returns bool language plpgsql as $$ begin
       insert into parents values (key, key, 0, 0); return true;
       exception when unique_violation then return false; end $$
 """
 RESET = """
-    delete from children; delete from parents; delete from bookings; delete from counters;
+    delete from children; delete from parents; delete from bookings; delete from counters; delete from slots;
     insert into parents select n, n, n, n from generate_series(0, 4, 2) n;
     insert into children values (0, 0, null, 1), (1, 2, 4, 0), (3, null, null, 2);
     insert into bookings values (0, '[2,4)');
+    insert into slots values (0, 0), (1, 1), (2, 3);
     insert into counters values (0, 1, 0), (1, 5, 0)
 """
-TABLES = ["parents", "children", "bookings", "counters"]
+TABLES = ["parents", "children", "bookings", "counters", "slots"]
 READS = [
     "select v from parents where id = {0}",
     "select w from parents where code = {0}",
@@ -46,6 +48,7 @@ READS = [
     "select count(*) from children where parent_id = {0} and v > 0",
     "select p.w, c.v from parents p left join children c on c.parent_id = p.id where p.id = {0}",
     "select exists (select from bookings where during @> {0})",
+    "select id from slots where position = {0}",
     "select n from counters where id = {0} % 2",
     "select v from counters where id = {0} % 2",
     "select v, w from parents where id = {0} for key share",
@@ -57,7 +60,7 @@ WRITES = [
     "insert into parents values ({0}, {1}, {2}, 0) on conflict do nothing",
     "insert into parents values ({0}, null, {1}, 0) on conflict (id) do update set w = parents.w + 1 "
     "where parents.v > {2} returning w",
-    "select try_insert({0})",
+    "select add_to_parents({0})",
     "update parents set v = {1} where id = {0}",
     "update parents set w = w + {1} where id = {0}",
     "update parents set w = w + 1 where id = {0} and v < {1}",
@@ -74,6 +77,9 @@ WRITES = [
     "insert into bookings values (0, int4range({0}, {0} + 2))",
     "insert into bookings values (0, int4range({0}, {0} + 1)) on conflict do nothing",
     "delete from bookings where during @> {0}",
+    "insert into slots values ({0}, {1})",
+    "update slots set position = position + 1 where id >= {0}",
+    "delete from slots where position = {0}",
     "update counters set n = n + {1} - 2 where id = {0} % 2",
     "update counters set n = n + 1 where id = {0} % 2 and v < {1}",
     "update counters set n = n - 1 where id = {0} % 2 and n >= {1}",
@@ -81,11 +87,18 @@ WRITES = [
 ]
 
 
+def choose_statements(generator):
+    """Returns a few reads and writes of two tables, since those collide more often than all statements."""
+    tables = generator.sample(TABLES, 2)
+    return [generator.choices([sql for sql in statements if any(table in sql for table in tables)], k=count)
+            for statements, count in ((READS, 3), (WRITES, 5))]
+
+
 def generate_transaction(generator, reads, writes):
     """Each step is a statement, the command that ends its savepoint if it has one, and a delay in seconds."""
     return [
-        (generator.choice(generator.choice([reads, writes])).format(*generator.choices(range(KEY_COUNT), k=3)),
-         generator.choice([None, None, None, "release", "rollback to"]), generator.random() * 0.002)
+        (generator.choice(reads + writes).format(*generator.choices(range(KEY_COUNT), k=3)),
+         generator.choice([None, None, "release", "rollback to"]), generator.random() * 0.002)
         for _ in range(generator.randint(2, 4))
     ]
 
@@ -139,8 +152,7 @@ def test_committed_transactions_have_a_serial_order(connection, database_url):
             session.execute("set default_transaction_isolation = serializable; set deadlock_timeout = 10")
         for seed in SEEDS:
             generator = random.Random(seed)
-            # A few kinds of statement collide more often than all of them.
-            reads, writes = generator.sample(READS, 3), generator.sample(WRITES, 4)
+            reads, writes = choose_statements(generator)
             transactions = [generate_transaction(generator, reads, writes) for _ in sessions]
             connection.execute(RESET)
             results = list(executor.map(run_transaction, sessions, transactions, itertools.repeat(True)))
