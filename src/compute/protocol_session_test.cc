@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "compute/testing/client_messages.h"
 #include "sql/session/testing/test_database.h"
 
@@ -123,6 +125,31 @@ TEST_F(ProtocolSessionTest, IdleSessionWithTwentyStatementsCostsAtMost512Bytes) 
   DirectSession session(database_.GetDatabase());
   session.Exchange(prepare + sync_);
   EXPECT_LE(accountant.GetUsedBytes() - used_bytes, 512);
+}
+
+TEST_F(ProtocolSessionTest, IdleSessionsDoNotFillMemoryWithUsedUnnamedStatements) {
+  constexpr int64_t kCapBytes = 64 * kMiB;
+  memory::Accountant& accountant = database_.GetDatabase().GetAccountant();
+  accountant.SetCap(kCapBytes, kCapBytes);
+  accountant.SetMaxStallNs(0);
+  const std::string rerun = MakeBind("", "") + MakeExecute("") + sync_;
+  std::deque<DirectSession> sessions;
+  for (const size_t comment_bytes : {60'000, 100'000}) {
+    const std::string comment = "-- " + std::string(comment_bytes, 'x');
+    for (int index = 0; index < 300; ++index) {
+      DirectSession& session = sessions.emplace_back(database_.GetDatabase());
+      const std::string text = fmt::format("SELECT 1 {} {}", comment, index);
+      ASSERT_EQ(SummarizeMessages(session.Exchange(MakeExtendedQuery(text) + sync_)),
+                "1 2 D(1) C(SELECT 1) Z(I)");
+    }
+    EXPECT_LT(accountant.GetUsedBytes(memory::Consumer::kPlans), kCapBytes / 3);
+    EXPECT_EQ(SummarizeMessages(sessions.back().Exchange(rerun)), "E(26000) Z(I)");
+    Exchange(MakeParse("", "SELECT 1 " + comment) + sync_);
+    EXPECT_EQ(Exchange(rerun), "2 D(1) C(SELECT 1) Z(I)");
+  }
+  EXPECT_EQ(SummarizeMessages(sessions.front().Exchange(rerun)), "2 D(1) C(SELECT 1) Z(I)");
+  Exchange(MakeExtendedQuery("SELECT 1") + sync_);
+  EXPECT_EQ(Exchange(rerun), "2 D(1) C(SELECT 1) Z(I)");
 }
 
 }  // namespace

@@ -7,5 +7,5 @@ Found by the independent test of the fix that makes Parse wait for a migration, 
 - **Fix.** A Parse of up to 256 KiB returns its budget when it begins to wait, and its message counts as waiting input. That alone covered 170 waiters at 1 unit, because each also kept a second, empty buffer
   of the message's size, which is now freed.
 - **Limit.** Waiting input may take a third of the capacity. Further waiters keep their budgets, or they would leave no memory in which to parse any of them.
-- **Also found, not fixed.** Each session keeps its unnamed statement, with or without a migration. 800 different ones of 30 KB fill 1 unit, and further long statements then wait until a session replaces its own or ends.
+- **Also found.** [Unnamed statements fill the memory](unnamed-statements-fill-memory.md), with or without a migration.
 - **Test.** `tests/integration/memory/test_long_parse_waits.py`.

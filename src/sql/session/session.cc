@@ -32,6 +32,17 @@ void ReopenFailedBlock(TransactionBlock& block, FailedBlock failed_block) {
   block.Fail();
 }
 
+// Most clients never bind their unnamed statement again, and never close it. Idle sessions must not fill the
+// memory with those.
+bool ShouldDropUnnamedStatement(const SessionData& session) {
+  constexpr size_t kMaxKeptTextBytes = 1024;
+  if (session.unnamed_statement == nullptr || session.unnamed_copy != UnnamedCopy::kOmitted ||
+      session.unnamed_statement->text.size() <= kMaxKeptTextBytes)
+    return false;
+  const memory::Accountant& accountant = session.database.GetAccountant();
+  return accountant.GetUsedBytes(memory::Consumer::kPlans) > accountant.GetReachableCapBytes() / 4;
+}
+
 }  // namespace
 
 Session::~Session() { Close(); }
@@ -189,6 +200,7 @@ char Session::BecomeReady() {
   }
   if (data_.activity.failed_block.is_open) state = ActivityState::kIdleInFailedTransaction;
   DeliverNotifications();
+  if (state == ActivityState::kIdle && ShouldDropUnnamedStatement(data_)) CloseStatement("");
   if (data_.unnamed_statement != nullptr &&
       data_.unnamed_statement->text.size() > PlanCache::kMaxSharedTextBytes) {
     data_.unnamed_statement->DropPlans();  // The plan cache cannot reclaim them.

@@ -70,8 +70,7 @@ Progress Session::Parse(std::string_view name, std::string_view text, std::span<
     RequireUsableTransaction(session, statement->syntax);
   if (name.empty()) {
     data_.unnamed_statement = std::move(statement);
-    data_.unnamed_copy =
-        text.size() <= PlanCache::kMaxSharedTextBytes ? UnnamedCopy::kParsed : UnnamedCopy::kOmitted;
+    data_.unnamed_copy = UnnamedCopy::kParsed;
   } else {
     ValidateUtf8(name);
     data_.AddStatement(name, std::move(statement), /*is_from_sql=*/false);

@@ -130,7 +130,8 @@ bool IsResumable(const SessionData& session) {
 }
 
 bool HasCopiedUnnamedStatement(const SessionData& session) {
-  return session.unnamed_statement != nullptr && session.unnamed_copy != UnnamedCopy::kOmitted;
+  return session.unnamed_statement != nullptr && session.unnamed_copy != UnnamedCopy::kOmitted &&
+         session.unnamed_statement->text.size() <= PlanCache::kMaxSharedTextBytes;
 }
 
 void CaptureCommitEffects(TransactionBlock& block, TransactionImage& image) {
