@@ -34,4 +34,7 @@ conflicting row, and rolled it back to a savepoint. It had no undo record left, 
 - The scan of a schema change depends on values, so its rollback invalidates the read set.
 - An increment records no read of its counter, and only escrow keeps its success true. After a savepoint, increments are ordinary updates.
 
+With statements concentrated on two tables, 4 of 27,631 rounds showed another cause. `ON CONFLICT DO NOTHING` did not record the row that an exclusion constraint had found,
+so the row's deletion neither failed the commit nor, at `REPEATABLE READ`, barred a snapshot advance. It is recorded now, as a duplicate key is.
+
 The simulator's mutation `commit_without_validation` is caught by `commit_write_skew`.

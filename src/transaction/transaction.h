@@ -204,9 +204,7 @@ class Transaction {
                                  absl::FunctionRef<bool(std::string_view key, RowView row)> is_relevant);
   // Call it before throwing an error that reports the entry's latest version. If a savepoint lets the
   // transaction outlive the error, its snapshot then agrees with the error.
-  void PrepareToReport(TreeId tree, std::string_view key) {
-    if (has_savepoint_) AdvanceToLatestVersion(tree, key);
-  }
+  void PrepareToReport(TreeId tree, std::string_view key);
 
   // Early replies. The holder of a hot row would otherwise keep its lock through the flush of the previous
   // holder's commit.

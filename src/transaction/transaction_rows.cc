@@ -104,6 +104,14 @@ bool Transaction::AdvanceToLatestVersion(TreeId tree, std::string_view key) {
   return trail.has_newer_commit;
 }
 
+void Transaction::PrepareToReport(TreeId tree, std::string_view key) {
+  if (!has_savepoint_ || !AdvanceToLatestVersion(tree, key)) return;
+  RowBuffer row;
+  VersionTrail trail;
+  if (!FindVersion(tree, key, {&snapshot_, id_}, /*columns=*/0, row, trail))
+    ThrowSerializationFailure("The row that violated a constraint has been deleted since.");
+}
+
 void Transaction::VisitChangedEntries(
     TreeId tree, KeyRange range, absl::FunctionRef<bool(std::string_view key, const RowView* row)> visit) {
   if (GetSnapshotLsn() >= core_.GetNewestCommitLsn()) return;

@@ -350,9 +350,14 @@ bool RowWriter::FindConflict(const IndexProgram& index, std::span<const Value> r
   EvaluationState state = MakeState(row);
   if (index.HasExclusionCheck()) {
     ExclusionChecker checker(*context_, *program_, index);
-    if (!program_->EncodeEntry(index, state, {}, entry_) || !checker.WaitAndFindConflict(entry_))
-      return false;
-    transaction.AdvanceToLatestVersion(index.index->tree_id, checker.GetConflictKey());
+    if (!program_->EncodeEntry(index, state, {}, entry_)) return false;
+    do {
+      if (!checker.WaitAndFindConflict(entry_)) return false;
+    } while (transaction.AdvanceToLatestVersion(index.index->tree_id, checker.GetConflictKey()));
+    // No lock keeps the conflicting entry, so it has to count as read.
+    if (transaction.UsesOneSnapshot())
+      transaction.Get(index.index->tree_id, checker.GetConflictKey(), found_row_,
+                      {.view = ReadView::kCurrent});
     return true;
   }
   if (!program_->EncodeEntry(index, state, key_, entry_) || !entry_.must_be_unique ||
