@@ -38,14 +38,20 @@ void SessionChangeDetector::AddToken(const sql::Token& token) {
   has_change_ |= IsWord(first_, "rollback") && IsWord(token, "to");
   has_change_ |= IsAnyWord(token, {"temp", "temporary"}) &&
                  IsAnyWord(previous_, {"create", "replace", "local", "global", "into"});
+  has_change_ |= IsWord(previous_, "table") && GetLowerCaseName(token) == "pg_temp";
+  // U&"..." can spell any name.
+  has_change_ |=
+      token.kind == sql::TokenKind::kQuotedIdentifier && (token.text[0] != '"' || previous_.text == "&");
   if (token.text == "(") {
-    are_set_config_calls_.push_back(IsWord(previous_, "set_config"));
-    has_change_ |= IsAnyWord(previous_, {"pg_advisory_lock", "pg_advisory_lock_shared",
-                                         "pg_try_advisory_lock", "pg_try_advisory_lock_shared"});
+    const std::string name = GetLowerCaseName(previous_);
+    are_set_config_calls_.push_back(name == "set_config");
+    has_change_ |= name == "pg_advisory_lock" || name == "pg_advisory_lock_shared" ||
+                   name == "pg_try_advisory_lock" || name == "pg_try_advisory_lock_shared";
   } else if (token.text == ")" && !are_set_config_calls_.empty()) {
-    has_change_ |= are_set_config_calls_.back() && !IsWord(previous_, "true");  // The argument is_local.
+    has_change_ |= are_set_config_calls_.back() && !follows_true_argument_;  // That is is_local.
     are_set_config_calls_.pop_back();
   }
+  follows_true_argument_ = previous_.text == "," && IsWord(token, "true");
   previous_ = token;
 }
 

@@ -28,6 +28,7 @@ class SessionChangeDetector {
   const sql::Token first_;
   sql::Token previous_;
   bool has_change_;
+  bool follows_true_argument_ = false;
   size_t token_count_ = 1;
   std::vector<bool> are_set_config_calls_;  // For each open parenthesis.
 };

@@ -166,7 +166,9 @@ def test_unanswered_request_that_may_reach_a_set_ends_its_session(cluster, datab
         CREATE TRIGGER audit AFTER DELETE ON child FOR EACH ROW EXECUTE FUNCTION audit();
         SELECT pg_advisory_lock(1)""")
     ending_texts = ["SELECT ENTER()", "TABLE configured", "SELECT run('SELECT 1')", "DO $$ BEGIN END $$",
-                    "INSERT INTO stamped DEFAULT VALUES", "DELETE FROM parent"]
+                    "INSERT INTO stamped DEFAULT VALUES", "DELETE FROM parent",
+                    "SELECT set_config('a.b', '1', NOT true)", """SELECT "set_config"('a.b', '1', false)""",
+                    r'SELECT U&"\0065nter"()', "CREATE TABLE pg_temp.scratch ()"]
     resuming_texts = ["SELECT harmless()", "INSERT INTO plain VALUES (1)", "SELECT 'enter()'"]
     clients = {text: connect(url) for text in ending_texts + resuming_texts}
     for text, client in clients.items():
