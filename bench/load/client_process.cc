@@ -18,7 +18,7 @@ namespace {
 constexpr int kConnectorThreadCount = 8;
 constexpr int kMinConnectorCpuCount = 2;
 constexpr int64_t kPollDurationNs = 200 * kMicrosecond;
-constexpr int64_t kOverdueDelayNs = 3 * kSecond;
+constexpr int64_t kOverdueDelayNs = kSecond;
 constexpr int64_t kConnectorPollIntervalNs = 20 * kMillisecond;
 constexpr int64_t kPollIntervalNs = 2 * kMillisecond;
 constexpr double kProbesPerTransaction = 0.01;
@@ -99,7 +99,7 @@ class ClientProcess {
 
   // SCRAM costs libpq 4 to 7 ms of CPU, which must not delay the transactions of other sessions. Only
   // SCHED_IDLE gives way at once, but it starves on a busy machine. So a fallback thread opens the sessions
-  // that are overdue.
+  // that are overdue, including those that a starved thread has claimed. The surplus is closed.
   void OpenSessions(bool is_fallback) {
     pthread_setname_np(pthread_self(), "connector");
     if (!is_fallback) sched_setaffinity(0, sizeof(cpu_set_t), &cpus_.connector_cpus);
@@ -107,7 +107,8 @@ class ClientProcess {
     sched_setscheduler(0, is_fallback ? SCHED_BATCH : SCHED_IDLE, &no_priority);
     while (true) {
       int count = claimed_session_count_;
-      if (count >= GetTargetSessionCount(is_fallback ? kOverdueDelayNs : 0) ||
+      if ((is_fallback ? connected_session_count_ >= GetTargetSessionCount(kOverdueDelayNs)
+                       : count >= GetTargetSessionCount()) ||
           !claimed_session_count_.compare_exchange_strong(count, count + 1)) {
         io::SleepFor(kConnectorPollIntervalNs);
         continue;
@@ -118,6 +119,11 @@ class ClientProcess {
         for (const auto& [name, sql] : assignment_.workload.ListStatements()) connection->Prepare(name, sql);
         if (const int timeout_ms = assignment_.plan.statement_timeout_ms; timeout_ms > 0)
           connection->Execute("SET statement_timeout = " + std::to_string(timeout_ms));
+        if (++connected_session_count_ > GetTargetSessionCount()) {
+          --connected_session_count_;
+          --claimed_session_count_;
+          continue;
+        }
         loop_.Post([this, connection = std::move(connection),
                     latency_ns = io::GetMonotonicNs() - start_ns]() mutable {
           assignment_.report.connect_latencies.Add(latency_ns);
@@ -151,6 +157,7 @@ class ClientProcess {
     sessions_[index] = {};
     --assignment_.report.open_session_count;
     ++assignment_.report.disconnect_count;
+    --connected_session_count_;
     --claimed_session_count_;
   }
 
@@ -278,6 +285,7 @@ class ClientProcess {
   io::SystemLoop loop_;
   std::mt19937_64 random_;
   std::atomic<int> claimed_session_count_{0};  // Open, or being opened.
+  std::atomic<int> connected_session_count_{0};
   std::vector<Session> sessions_;
   std::deque<size_t> idle_indexes_;  // Used in turn, so that every session takes part.
   std::deque<Arrival> arrivals_;
