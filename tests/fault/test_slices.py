@@ -109,7 +109,7 @@ def test_a_sliced_database_is_cloned_restored_moved_and_purged(sliced_cluster):
     wait_until(lambda: cluster.get_database_status("large")["replicas"], timeout_seconds=60)
     cluster.signal_compute("large")
     assert read_digest(url) == expected
-    restored_url = cluster.run("db", "restore", "large", "--at=latest", "--to=restored").stdout.strip()
+    restored_url = cluster.run("db", "restore", "large", "--at=now", "--to=restored").stdout.strip()
     assert read_digest(restored_url) == expected
 
     for name in ("large", "cloned", "restored"):
