@@ -112,6 +112,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Overload with random keys](random-key-overload.md)
 - [Timing many features beside PostgreSQL](feature-timings.md)
 - [Runs on separate machines](separate-machines.md)
+- [Storage format 3 on separate machines](separate-machines-format-3.md)
 - [Ten on-sales at once, and the peer on separate machines](scale-out.md)
 - [The control plane's cost by fleet size](fleet-size.md)
 
