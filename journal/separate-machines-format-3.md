@@ -10,3 +10,28 @@ One machine cannot answer these. Its processes share one page cache, so a kill l
 | 2 | What are the rates of misses and warming when each storage node has its own disk (targets 31 and 42)? | With random keys, the shared disk is at its limit, and three runs [collapsed](storage-run-files.md#full-scale). | Six storage nodes, a compute host and a client |
 | 3 | Does the loss of the compute's host at the peak meet target 37, and do replicas on their own machines meet target 39? | A lost host was emulated by pausing processes, and replicas share the writer's CPUs. | The same, with a host for each compute, and enough clients for 40,000 transactions/s |
 | 4 | Does repair scale from 6 to 30 storage nodes (target 43), and does the on-sale hold at the largest size that can be loaded (target 41)? | Repair was [measured](storage-slices.md#measurements) only under an artificial rate limit, and no database above 5 GB fits six times on the disk. | 30 storage nodes, a compute host and the clients |
+
+## Method
+
+Virtual machines with AMD EPYC processors, whose speed differs by up to a factor of two. Their traffic goes through tunnels that use their own CPUs, a round trip takes about 3 ms, and
+every link between machines has TLS. `tusker configure` wrote the configurations. No cluster had an archive.
+
+## 1. Power losses and partitions
+
+**No acknowledged commit was lost, and no answer was wrong.** Commit `ca7a6ed2`, so without encryption. Nine storage nodes of 2 vCPUs in three zones, of which three also ran etcd and a controller,
+two compute hosts, and a recorder with a gateway. Release `c96bea4` loaded 3,008 MiB, and the pool held at most 192 MiB.
+
+A power loss here drops buffered writes that were not synced, but keeps direct ones, and the storage nodes write nearly everything directly. So it would have tested little. A preloaded library refused
+`O_DIRECT`, which makes the nodes use buffered files, for all but the last power loss. As a control, an unsynced append to a file was gone on all three machines that had one. A power loss of this kind tears no
+4 KiB block, and any fsync saves all renames, so those cases remain the simulator's.
+
+Three loads ran together: the history checker, an on-sale of 500 transactions/s, and 16 clients that each rewrite one of 4.2 million rows and insert a receipt. After each run, every row's version and content
+was compared with those clients' acknowledgements, which covers the cold pages that migration and slicing copy.
+
+| Run | Faults | Checker's transactions; acknowledged writers | Acknowledged rewrites | Result |
+| --- | --- | --- | --- | --- |
+| Migration, 215 s. The zones restarted as the new release at successive power losses, and so did the computes. | 11 power losses of all storage nodes, 3 of them with both compute hosts; 1 of a zone; 3 partitions, one of them one-way | 152,505; 83,080 | 61,399 | No violation. Each copy's conversion was interrupted at least three times. |
+| Slicing of that database into 64 slices, 175 s, at `--repair-mib-per-second 48` | 7 power losses of all storage nodes, 3 of them with both compute hosts; 1 of a zone; 3 partitions | 148,590; 82,211 | 67,992 | No violation. `db verify` found all 451,618 pages equal. |
+
+Four of the second run's power losses of all nodes came while the slices were being built, and two after the log members had deleted their whole pages. Commits resumed 1.5 to 1.8 s after a power loss of the storage nodes, and
+3.0 to 3.6 s after one that included the computes. The machines were off for 1 s of that. The longest gap, 7.1 s, was a power loss during a partition, when only four copies were reachable and five are needed.
