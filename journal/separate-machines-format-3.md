@@ -35,3 +35,24 @@ was compared with those clients' acknowledgements, which covers the cold pages t
 
 Four of the second run's power losses of all nodes came while the slices were being built, and two after the log members had deleted their whole pages. Commits resumed 1.5 to 1.8 s after a power loss of the storage nodes, and
 3.0 to 3.6 s after one that included the computes. The machines were off for 1 s of that. The longest gap, 7.1 s, was a power loss during a partition, when only four copies were reachable and five are needed.
+
+## 2. Misses and warming
+
+Commit `59f27686`. Six storage nodes of 4 vCPUs with 64 MiB each, compute hosts of 8 vCPUs, and a client of 8 vCPUs with its own gateways. The limits, measured first: 390 MiB/s of plain TCP
+from the six nodes into a compute host, and 49,000 to 77,000 random 8 KiB direct reads a second on each disk. So the link allows 50,000 pages a second, and the disks eight times as many.
+
+| Load | Result | Bound by |
+| --- | --- | --- |
+| `pgbench`, ten uniform lookups in each statement, 2 GiB with a pool of 512 MiB; one run of 14 s each | About 27,000 misses/s with 256 sessions, and 36,000 with 512 | The link, at 75% of its rate. Each miss took one disk read of 0.3 to 0.5 ms, and a storage node used 1 vCPU. |
+| `growth --variant warming`, 3 GiB under 10,000 transactions/s; three runs | **81, 81 and 80 MiB/s**, or 21% of the link: target 42 is missed. The worst second's p99 was 279, 254 and 254 ms, against 209, 295 and 254 ms before the warming began. | Probably the read-ahead |
+| `onsale --style random-keys`, 1,934 MiB, a 30 s ramp and a 40 s peak; one run | All 8,000 transactions/s. Worst 5-second p99 **111 ms**, and 29 and 88 ms for the peak's p50 and p99: target 31's 50 ms is missed. 1.1 misses for each transaction. | Not established |
+
+The warming benchmark calls `tusker_prewarm`, which does not use the hot page list's adaptive window. A scan reads at most 64 leaves ahead, and 64 pages in 5 to 6 ms are the measured rate.
+No tier was busy: a storage node used 0.7 vCPUs, and read 2,000 pages a second. Warming from the hot page list was not timed.
+
+The run with random keys did not collapse, and its answers and stored rows were right. But the client had only 16,384 ephemeral ports, so 16,280 of the 20,000 sessions opened, and the other attempts failed two of
+the benchmark's checks. A second run ended with a connection error before it gave a report. Loading those 1,934 MiB took 300 s, beside two other loads at first; from then on the compute missed 7,000 pages a second on one vCPU.
+
+## 3 and 4
+
+Not measured yet.
