@@ -38,3 +38,22 @@ With statements concentrated on two tables, 4 of 27,631 rounds showed another ca
 so the row's deletion neither failed the commit nor, at `REPEATABLE READ`, barred a snapshot advance. It is recorded now, as a duplicate key is.
 
 The simulator's mutation `commit_without_validation` is caught by `commit_write_skew`.
+
+After both fixes, 23,963 rounds had no anomaly, while 88 of 7,367 at `REPEATABLE READ` did.
+
+## Retries beside PostgreSQL 18.6
+
+`bench/small_bank.py` with 32 clients, in three alternating runs of 8 s. The table has the retries for each committed transaction.
+
+| Keys | Tusker, `REPEATABLE READ` | Tusker, `SERIALIZABLE` | PostgreSQL, `REPEATABLE READ` | PostgreSQL, `SERIALIZABLE` |
+| --- | --- | --- | --- | --- |
+| Uniform | 0.0001 | 0.0001 to 0.0002 | 0.0002 to 0.0003 | 0.0006 to 0.0007 |
+| Zipf 1.1 | 0.41 to 0.42 | 0.54 to 0.59 | 0.39 to 0.70 | 0.57 to 0.98 |
+
+So the expected excess over PostgreSQL did not appear on this mix. The machine was overloaded, and rates varied five times between runs. With Zipf keys, Tusker's `SERIALIZABLE`
+had 0.28 to 0.65 of its `REPEATABLE READ` rate in each pair, and was below PostgreSQL's in two of three. The retries do not explain all of that. The sequencer's mutex may, if its holder is descheduled; that was not measured.
+
+## A hang that was blamed on it
+
+`test_killed_migrations_leave_whole_tables` hung in two runs of the whole suite with this feature. Its threads migrated until a crash gave them an error, but a session that is idle
+at a crash resumes without one. That happened in 2 of 27 kills without the feature. The test now stops its threads, and always has one such session.
