@@ -68,6 +68,16 @@ In the whole cycle:
 | Cores at the peak | Compute 4.1, gateways 5.5, storage 2.2, clients 5.8 |
 | Holds that got seats, checkouts that sold some | 99.9%, 100% |
 
+## Higher rates on 0.1.0
+
+Figures of 0.1.0, one run for each row.
+
+| Command | Stolen CPU | Result |
+| --- | --- | --- |
+| `compare --variant onsale --rate 110000 --time-scale 0.5`, on commit `1aa79fa`: Tusker at 64 units, 2,000 sessions | 29 s for both | Worst p99 9.7 ms at 110,000/s, 8.2 ms at **132,000/s**, and 36 ms at 158,400/s |
+| The same: the peer, with 256 or 96 sessions | | 4.7 ms at 21,496/s, 7.4 ms at **25,795/s**, and 410 ms at 30,954/s. The ratio is **5.1**, in steps of 20% with peaks of 6 s. |
+| `onsale --variant peak-only --rate 100000 --peak-seconds 12 --processes 8`, with libpq 18: automatic sizing, 20,000 sessions | 23 s | The rate is sustained at 33 units without an error. Worst p99 **26 ms**, at the end of the ramp, where the clients also open sessions and their own delay has a p99 of 4 to 11 ms. |
+
 ## 0.1.0 beside PostgreSQL 18.6
 
 `compare --time-scale 0.25`, so runs of at most 3 s, on commit `1aa79fa`, with 55 s of stolen CPU in 460 s. Figures are the median of
