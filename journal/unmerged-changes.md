@@ -4,9 +4,7 @@ These commits are in the history, but their changes are not in the tree, because
 
 | Commits | Change | What is known |
 | --- | --- | --- |
-| Through 0c019dab | Replica reads, routing and up to 8 replicas | The simulator catches its 7 mutations. No history check or timing. |
 | Through 9d10b42f | Copy-on-write clones, and seedings that resume | Hardly tested. |
 | Through fe8cf580 | GIN indexes | A trigram index takes 277 MB against PostgreSQL's 17 MB, so the format needs work first. |
 | 45629281 | Merges speed up as reads for each miss rise | Commits stalled in its one run. |
 | bab2e7bb | An estimator for large hot sets | It overshoots and oscillates, and 3 of its tests fail. |
-| 6685eb05, 9a775f2e, b98b62c6 | Encryption at rest and key rotation | Its own tests pass, but older simulator tests fail with it. |
