@@ -64,20 +64,40 @@ registered like any other. A cluster test overlaps a routed read with each of th
 | --- | --- |
 | The read-only URL only set `default_transaction_read_only`, which `SET` overrides. | It also has the option `tusker.read_only=on`. That is stored among the reset values, so it survives moves and crashes, and a compute of c96bea4 accepts it as a custom setting. `READ WRITE` is ignored, not refused as on PostgreSQL's standby: the write then gets the documented 25006, and the gateway can still answer a `BEGIN` itself. |
 | `now()` used the replica's clock. With a late clock, `WHERE created <= now()` missed a saved row. | The snapshot carries the writer's time. It lies between the request and its reply, as the writer's own value would. |
-| The plan was checked after planning, which can call immutable routines, and a handler for `OTHERS` could catch the refusal. | A replica refuses every routine at its entry. |
+| The plan was checked after planning, which can call immutable routines, and a handler for `OTHERS` could catch the refusal. | A replica refuses every routine at its entry. This is a precaution: no query was found that went wrong without it. |
 | Sharing started and stopped at three quarters of `max_units`. It lowers the writer's load, so the writer would shrink, take all reads back and grow again. | It stops only when all computes together have half of `max_units`. |
 | Replicas follow the writer's size, and an idle writer has 1 unit, however many reads the read-only URL sends. | A replica that has spent half of its CPU burst refuses reads while the writer can grow. A second autoscaler on each replica would keep the writer smaller, but the standby must have the writer's size anyway. |
 
 `SERIALIZABLE` sessions stay on the writer. Every snapshot is a prefix of the commit order, so replicas should be able to serve them, but no test checks that.
 
 The review added row-level security and privileges to the cluster tests, four clients of the read-only URL and two faults to the history checker, two scenarios with
-two replicas to the fleet simulator, and the differential generator on a replica.
+two replicas to the fleet simulator, and the differential generator on a replica. The history checker reports `stale-read` if a replica reuses a snapshot for 100 ms.
+
+## Throughput
+
+`tusker bench read-scaling`, with four hosts on one busy machine of 32 cores and the data in memory. Rates are thousands of transactions a second, and no answer was stale or wrong.
+
+| Units, sessions, gateways | Version | Writer alone | Three replicas | Gain |
+| --- | --- | --- | --- | --- |
+| 2, 1,000, 4 | The replica's volume thread is not paced | 13.2, 12.4, 14.4 | 34.0, 35.4, 32.2 | 2.6, 2.9, 2.2 |
+| 2, 1,000, 4 | It is paced (alternating with the runs above) | 11.5, 12.6, 12.4 | 55.0, 59.8, 54.0 | 4.8, 4.7, 4.4 |
+| 2, 1,000, 4 | Final | 12.9, 12.8, 12.0 | 56.2, 57.0, 49.9 | 4.4, 4.5, 4.1 |
+| 2, 1,000, 4 | Final, at a load average of 110 | 16.2 | 44.8 | 2.8 |
+| 2, 128, 4 | Paced | 12.4 | 33.7 | 2.7 |
+| 8, 4,000, 4 | Final | 65, 73, 69 | 137, 143, 164 | 2.1, 2.0, 2.4 |
+| 8, 4,000, 8 | Final | 59, 65, 75 | 254, 213, 280 | 4.3, 3.3, 3.7 |
+
+- **Pacing.** A saturated replica spent 45% of its CPU time on the volume thread, mostly in wake-ups and system calls for single reads. It now lets work accumulate for 1.5 ms while its
+  burst is spent, as the writer does. With 128 sessions that gains nothing.
+- **A gain above 4** means that a replica spends less on a read than the overloaded writer on an average transaction, 4% of which are writes.
+- **A wrong guess.** At 8 units the gain was 2.1. A gateway avoided a full replica for 50 ms, although its 512 calls take about 7 ms, so it now only limits its unanswered calls
+  for 100 ms. That changed nothing here: the four gateways were at 89% of a core each, and eight removed the limit.
 
 ## Limits
 
 - Transaction blocks and sessions of application gateways are not routed.
 - Each catalog change reloads the replica's whole catalog, and the writer runs the reads meanwhile.
-- Routed reads ignore the writer's table locks, and are missing from `pg_stat_statements`.
+- Routed reads ignore the writer's table locks, and are missing from `pg_stat_statements` and `pg_stat_activity`. `pg_cancel_backend` misses them: the writer would have to tell the gateway.
 - A request that falls back can spend `statement_timeout` twice.
 - Functions that are specific to a process are recognized by the prefix of their name.
 - Replicas follow the writer's size. Their number follows neither load nor schedules.
