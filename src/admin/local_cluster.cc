@@ -346,7 +346,8 @@ void LocalCluster::ReplaceStorageNode(const LocalNode& node) {
   if (node.role != "storage") throw std::runtime_error(fmt::format("{} is not a storage node", node.name));
   ApiClient api(GetApiEndpoint());
   const auto count_missing_copies = [&](const json& status) {
-    return status.at("database_count").get<int>() - status.value("trusted_volume_count", 0);
+    return status.at("database_count").get<int>() - status.value("slice_only_database_count", 0) -
+           status.value("trusted_volume_count", 0);
   };
   for (std::string printed_reason;; io::SleepFor(20 * kPollIntervalNs)) {
     const std::string waiting_for = EraseNodeIfUnneeded(api, node);

@@ -26,9 +26,11 @@ Api::Result Api::ConfirmLeader(const Call& /*call*/) {
 Api::Result Api::ListNodes(const Call& call) {
   constexpr const char* kRoleNames[] = {"storage", "agent", "gateway", "controller"};
   std::map<std::string, int> database_counts;
+  std::map<std::string, int> slice_only_counts;  // The databases of which a node has slices, but not the log.
   for (const auto& [id, record] : store_.GetDatabases()) {
     std::set<std::string> names = record.ListUsedNodeNames();
-    names.merge(slices_.ListHolderNames(id));
+    for (const std::string& name : slices_.ListHolderNames(id))
+      slice_only_counts[name] += names.insert(name).second;
     for (const std::string& name : names) ++database_counts[name];
     // A drain is not over while the move may yet be called off.
     const NodeRecord* const source = store_.FindNode(record.move_source_host);
@@ -52,6 +54,7 @@ Api::Result Api::ListNodes(const Call& call) {
                                           {"state", nodes_.IsUp(name) ? "up" : "down"},
                                           {"is_draining", node.is_draining}});
     if (node.role != NodeRole::kGateway) entry["database_count"] = database_counts[name];
+    if (slice_only_counts[name] > 0) entry["slice_only_database_count"] = slice_only_counts[name];
     if (node.is_draining && drain_errors.contains(name)) entry["waiting_for"] = drain_errors[name];
     if (node.role == NodeRole::kAgent) {
       const control::Heartbeat& heartbeat = nodes_.GetLastHeartbeat(name);

@@ -95,6 +95,17 @@ def test_a_zone_and_a_node_are_lost_under_load(sliced_cluster):
     wait_until(lambda: not list(Path(lost_nodes[-1]["data_dir"]).glob("slices/*.slice")), timeout_seconds=60)
 
 
+def test_a_node_with_only_slices_is_replaced(sliced_cluster):
+    cluster = sliced_cluster
+    url = create_sliced_database(cluster, "large")
+    log_members = cluster.get_database_status("large")["storage_nodes"]
+    node = next(node for node in cluster.get_nodes("storage") if node["name"] not in log_members)
+    cluster.run("node", "replace", node["name"], timeout=120)
+    wait_until(lambda: list(Path(node["data_dir"]).glob("slices/*.slice")), timeout_seconds=120)
+    wait_until_current(cluster, "large", 12)
+    assert read_digest(url) == (ROW_COUNT, 0, ROW_COUNT)
+
+
 def test_a_sliced_database_is_cloned_restored_moved_and_purged(sliced_cluster):
     cluster = sliced_cluster
     url = create_sliced_database(cluster, "large")
