@@ -51,8 +51,40 @@ The warming benchmark calls `tusker_prewarm`, which does not use the hot page li
 No tier was busy: a storage node used 0.7 vCPUs, and read 2,000 pages a second. Warming from the hot page list was not timed.
 
 The run with random keys did not collapse, and its answers and stored rows were right. But the client had only 16,384 ephemeral ports, so 16,280 of the 20,000 sessions opened, and the other attempts failed two of
-the benchmark's checks. A second run ended with a connection error before it gave a report. Loading those 1,934 MiB took 300 s, beside two other loads at first; from then on the compute missed 7,000 pages a second on one vCPU.
+the benchmark's checks. A second run ran out of ports for its final queries, and gave no report. Loading those 1,934 MiB took 300 s, beside two other loads at first; from then on the compute missed 7,000 pages a second on one vCPU.
 
-## 3 and 4
+## 3. A lost host, and replicas
 
-Not measured yet.
+Commit `5ef25d7e`, on the same machines, with five more clients of 4 vCPUs that had their own gateways.
+
+One on-sale on 2 GiB with a standby: 20,000 sessions, 40,000 transactions/s, a 25 s ramp and a 100 s peak. The writer was killed twice, and its host was cut off from every machine twice, for 8 s. Another client
+committed in a loop and held 200 idle sessions. **No session closed, every answer was right, and the stored orders were exactly the acknowledged ones. A lost host missed target 37's 3 s.**
+
+| Fault | Gap in commits | Until the p99 was back under 300 ms |
+| --- | --- | --- |
+| The writer is killed | Not timed, because that client was still connecting; 0.85 s | About 4 and 4 s |
+| Its host is cut off | **4.0 and 3.4 s** | About 25 and 8 s |
+
+The target's 10 ms cannot be checked here: even in the best stretch, the p99 was 100 to 170 ms. The machines were also contended. Other tenants took 1.6 to 2.3 of the 8 vCPUs of one compute host, which is the one that took over
+after both partitions, and an idle statement took 13 ms. The 46,545 failed transactions all had 08007 or the crash's 40001. Of the latter, the benchmark did not count 279 as `crash_rollback`, which was not investigated.
+
+`bench read-scaling --sessions 1000 --peak-seconds 6`, with a host of 8 vCPUs for each of the four computes, and one client machine with two gateways. No read was stale.
+
+| Units | Offered each second | The writer alone | With three replicas | Gain |
+| --- | --- | --- | --- | --- |
+| 2 | 70,000 | 15,168 | 49,230 | 3.25 |
+| 2 | 70,000 | 13,093 | 43,721 | 3.34 |
+| 4 | 140,000 | 31,249 | 70,184 | **2.25** |
+
+So target 39's gain of 3.2 is met only at 2 units, and **100,000/s was not reached**. At 4 units a replica's machine used under 2 vCPUs, and the client's 5.5 of its 8. The single client machine is the likely limit, and
+this benchmark cannot use several.
+
+## 4. Repair and size
+
+**Not answered.** With six nodes and no load, a wiped node rebuilt four volumes of 10,616 MiB in all in 47 s. That is 226 MiB/s, near the default `--repair-mib-per-second` of 256 (one run).
+
+With 24 more nodes and `--slice-above-mib 1024`, slicing did not start within 100 s, so there is no figure for 30 nodes. The probable cause is that these machines' root file systems report 24 of 252 GB free, and a node with less than a
+tenth free takes no copies. The first cluster used other, empty file systems. Neither `db status` nor the controller's log says why a database is not being sliced.
+
+Target 41 was not run. Loads ran at 13 to 35 MiB/s for each database, so 100 GB would take at least 45 minutes, and `--data-mib` ends at 32 GiB. Whether a restarted compute shrinks below a large hot set, and whether `--min-units`
+prevents that, was not tested either.
