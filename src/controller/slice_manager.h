@@ -14,7 +14,7 @@ namespace tusker::controller {
 struct SliceOptions {
   // A volume is sliced from this size on, and with zero never. Slices let a volume outgrow one disk, and
   // spread its reads and repairs over all storage nodes. They are off because slicing cannot be undone, and
-  // has had no independent fault testing yet. Set it, to 8 GiB or more, only for a database that would not
+  // has had little independent fault testing. Set it, to 8 GiB or more, only for a database that would not
   // fit one disk and that has an archive. See journal/storage-slices.md.
   int64_t min_volume_bytes = 0;
   int slice_count = storage::kMaxSliceCount;
