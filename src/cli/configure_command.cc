@@ -33,6 +33,13 @@ void AddConfigureCommand(CLI::App& app) {
                             arguments->list_path)
               : "choose where the backups go with --archive-url or --archive-dir, or give --no-archive");
     }
+    const auto storage_flags = list.flags_by_role.find("storage");
+    if (flags.contains("data-key-file") !=
+        (storage_flags != list.flags_by_role.end() && storage_flags->second.contains("data-key-file"))) {
+      throw std::runtime_error(fmt::format(
+          "{} must set data-key-file in both the [storage] and the [controller] table, or in neither",
+          arguments->list_path));
+    }
     flags.update(archive::FormatLocationFlags(arguments->archive));
     const std::vector<std::string> join_commands = admin::WriteDeployment(list, arguments->output_directory);
     fmt::print(

@@ -40,6 +40,15 @@ def test_an_archive_or_its_absence_must_be_chosen(tmp_path):
     assert tomllib.loads(path.read_text())["archive-dir"] == "/mnt/archive"
 
 
+def test_storage_nodes_and_controllers_both_need_the_data_key(tmp_path):
+    setting = 'data-key-file = "/etc/tusker/data.key"\n'
+    storage_text = EXAMPLE.replace("\n[storage]\n", "\n[storage]\n" + setting)
+    for text in (storage_text, EXAMPLE + "[controller]\n" + setting):
+        assert "data-key-file in both" in run_configure(tmp_path, text).stderr
+    assert not (tmp_path / "output").exists()
+    assert run_configure(tmp_path, storage_text + "[controller]\n" + setting).returncode == 0
+
+
 def test_each_machine_gets_valid_flags_and_only_its_own_secrets(tmp_path):
     assert run_configure(tmp_path, EXAMPLE).returncode == 0
     machines, admin = tmp_path / "output/machines", tmp_path / "output/admin"
