@@ -181,3 +181,44 @@ Every check passed. Together they cost no CPU that three runs can show, though p
 | MiB in pages/ | 10443, 10437, 10445 | 4710, 4735, 4725 |
 | MiB in retained/ (journal 672 and reserve 96 in all) | 6060, 6014, 6016 | 6045, 6041, 6012 |
 | The whole case, with loading and checks, s | 109, 111, 113 | 115, 113, 117 |
+
+## 0.2.0 against release c96bea4
+
+Replica reads, `SERIALIZABLE` and encryption each added code to the on-sale's path, even when unused. So `5ef25d7`, which has all three, alternated with `c96bea4`, that one first. Each run had a new cluster with its release's defaults,
+and the load generator of `5ef25d7`: `onsale --scale full --variant peak-only --ramp-seconds 60 --peak-seconds 60`. That is all of the data, but a third of the peak, and no decay. Every check passed.
+
+| Figure | c96bea4 | 5ef25d7 |
+| --- | --- | --- |
+| Worst 5-second p99, ms | 86, 10.8, 270 | 4.48, 4.35, 22.5 |
+| Stolen CPU in the run, s | 804, 72, 100 | 2.7, 1.2, 283 |
+| In that window, s | 48, 13, 0.3 | 0.02, 0.03, 30 |
+| p50 of the peak, ms | 2.94, 0.248, 0.304 | 0.224, 0.148, 0.752 |
+| p99 of the peak, ms | 39.9, 4.22, 5.25 | 3.46, 2.62, 10.5 |
+| Slowest write, ms | 467, 35, 377 | 21, 14, 59 |
+| Cores at the peak: compute | 3.79, 4.46, 4.21 | 4.52, 4.21, 4.01 |
+| Gateways | 3.85, 5.88, 5.57 | 6.01, 6.02, 4.71 |
+| Storage | 2.27, 2.53, 2.45 | 2.65, 2.40, 2.48 |
+| Largest size, units | 28, 27, 27 | 22, 23, 23 |
+| Unit-seconds | 2,653, 2,402, 2,416 | 2,191, 2,261, 2,329 |
+| Disk reads for each transaction | 0.080, 0.117, 0.111 | 0.211, 0.207, 0.175 |
+| Storage's bytes read for each transaction | 1,876, 2,178, 2,134 | 1,873, 1,750, 1,645 |
+| Its bytes written | 5,355, 5,502, 5,486 | 4,972, 5,031, 4,758 |
+| MiB in pages/ | 25,994, 25,739, 25,757 | 11,607, 11,600, 11,669 |
+| Disk bytes for each page byte | 7.43, 7.61, 7.87 | 4.35, 4.29, 4.69 |
+
+The runs show no regression in latency or CPU. They do not show a gain in latency either: all three runs of the old release had a contended host, and only one of the new. One result is independent of that: the old release's 270 ms came
+early in the ramp, with almost no stolen CPU, like its stalls in the two comparisons above. Pages take 55% less disk. The cost is nearly twice as many disk reads, of fewer bytes in all.
+
+### Other cases, before and after their fixes
+
+These did not alternate, and each is one run.
+
+| Case | ca7a6ed | Later |
+| --- | --- | --- |
+| The `DELETE` of `--variant bulk`, at the peak | Unfinished after more than 200 s | 47.5 s on `9c323bd`, which reads index leaves ahead |
+| The other steps' worst second, ms: `copy`, `index`, `concurrent_index`, `backfill`, `report` | 6.1, 6.1, 9.2, 13, 3.6, with 13 s stolen | 9.7, 8.1, 15, 18, 5.5, with 32 s stolen |
+| `growth --variant warming` | 113 MiB/s | 115 MiB/s on `9c323bd`. Its adaptive window does not apply to `tusker_prewarm`. |
+| `write-scaling`, thousands of rows a second | 413, 497, 454, with 113 s stolen | 433, 534, 421, with 1 s |
+| The worst of the large statements, over PostgreSQL's time | 160, for array assignment, on a busy machine | 5.8 on `5ef25d7` |
+
+A login storm with ten client processes on ten CPUs opened only 16,053 of 20,000 sessions in 16 s. Four processes on 14 CPUs opened all in 12 s, so the clients limit that figure at least in part.
