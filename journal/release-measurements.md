@@ -184,7 +184,7 @@ Every check passed. Together they cost no CPU that three runs can show, though p
 
 ## 0.2.0 against release c96bea4
 
-Replica reads, `SERIALIZABLE` and encryption each added code to the on-sale's path, even when unused. So `5ef25d7`, which has all three, alternated with `c96bea4`, that one first. Each run had a new cluster with its release's defaults,
+Replica reads, `SERIALIZABLE` and encryption could each slow the on-sale, even when unused. So `5ef25d7`, which has all three, alternated with `c96bea4`, that one first. Each run had a new cluster with its release's defaults,
 and the load generator of `5ef25d7`: `onsale --scale full --variant peak-only --ramp-seconds 60 --peak-seconds 60`. That is all of the data, but a third of the peak, and no decay. Every check passed.
 
 | Figure | c96bea4 | 5ef25d7 |
