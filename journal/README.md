@@ -121,6 +121,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [The simulator](simulator.md)
 - [The simulator under ThreadSanitizer](simulator-under-tsan.md)
 - [The history checker](history-checker.md)
+- [An independent fault check of 0.2.0](fault-check-0.2.0.md)
 - [Differential testing against PostgreSQL](differential-testing.md)
 - [Fuzzing: the leak check, coverage, and long runs](fuzzing.md)
 - [The duration of CI](ci-duration.md)
