@@ -37,3 +37,10 @@ The random histories missed the first finding, and the directed schedules found 
 
 The runs used development builds up to 1a4c04d7, and were not repeated after the fixes. One machine shows nothing about power loss, damaged disks or clocks.
 Memory caps, 20,000 sessions and latency were not checked.
+
+## The repeat on the released code
+
+The whole check ran again on 3afc454b: 735,591 records and 91 faults, with two rolling upgrades from c96bea4 and the data of all three earlier releases. It found no lost commit and no wrong answer.
+
+It failed one check. In one of three histories with a key rotation, two of nine nodes still counted one file with the old key after two and a half minutes; the others had finished within 45 s. The run had deleted the
+nodes' files, and their logs do not name the file, so the cause is not known. The count errs toward keeping the key. The next step is to log the remaining paths.
