@@ -60,11 +60,13 @@ void CacheMirror::Clear() {
   is_sweep_interrupted_ |= !sweep_.is_frame_listed.empty();
   is_warm_ = false;
   sweep_ = {};
-  for (size_t index = 0; index < pool_.allocator.GetAllocatedBytes() / page::kPageBytes; ++index) {
-    const page::PageId page_id = pool_.frames.GetFrame(index).GetPageId();
-    if (Frame* frame = page_id != page::kNoPage ? LatchCachedPage(page_id) : nullptr)
-      pool_.allocator.FreeFrame(*frame);
-  }
+  // Other threads move and evict pages meanwhile, and start reads. Only this one completes a read.
+  pool_.page_table.ForEachPage([&](page::PageId page_id) {
+    if (Frame* frame = LatchCachedPage(page_id)) pool_.allocator.FreeFrame(*frame);
+  });
+  for (size_t index = 0; index < pool_.queues.GetBoundary(); ++index)
+    TUSKER_CHECK(!pool_.frames.GetFrame(index).TryLatchResident());
+  pool_.page_table.ClearLastWrittenLsns();
 }
 
 void CacheMirror::MarkListed(const Frame& frame) {
@@ -100,8 +102,8 @@ bool CacheMirror::MirrorPage(RankedPage page, bool may_load) {
 void CacheMirror::FinishSweep() {
   const size_t resident_count = pool_.queues.GetResidentCount();
   if (sweep_.lacks_frames) EvictUnlistedPages();
-  // The next sweep fills the frames that have become free.
-  sweep_.missing_count += resident_count - pool_.queues.GetResidentCount();
+  // The next sweep fills the frames that have become free. Reads on other threads can have added pages.
+  sweep_.missing_count += resident_count - std::min(resident_count, pool_.queues.GetResidentCount());
   if (!std::exchange(is_sweep_interrupted_, false))
     is_warm_ |= sweep_.missing_count * kCachedPagesPerMiss <= sweep_.cached_count;
 

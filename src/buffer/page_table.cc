@@ -1,5 +1,7 @@
 #include "buffer/page_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 #include <mutex>
@@ -57,6 +59,30 @@ void PageTable::Replace(Frame& old_frame, Frame& new_frame) {
   new_frame.page_id.store(page_id, std::memory_order_release);
   FindLink(page_id).store(MakeLink(new_frame), std::memory_order_release);
   old_frame.page_id.store(page::kNoPage, std::memory_order_release);
+}
+
+void PageTable::ForEachPage(absl::FunctionRef<void(page::PageId)> visit) {
+  for (size_t index = 0; index <= bucket_mask_; ++index) {
+    if (buckets_[index].load(std::memory_order_acquire) == 0) continue;
+    absl::InlinedVector<page::PageId, 16> page_ids;
+    {
+      const std::lock_guard lock(GetLock(static_cast<page::PageId>(index)));
+      for (uint32_t link = buckets_[index].load(std::memory_order_relaxed); link != 0;) {
+        const Frame& frame = frames_.GetFrame(link - 1);
+        page_ids.push_back(frame.GetPageId());
+        link = frame.hash_next.load(std::memory_order_relaxed);
+      }
+    }
+    for (const page::PageId page_id : page_ids) visit(page_id);
+  }
+}
+
+void PageTable::ClearLastWrittenLsns() {
+  for (size_t index = 0; index < kLastWrittenCount; ++index) {
+    // A store would make the array's untouched memory resident.
+    if (last_written_lsns_[index].load(std::memory_order_relaxed) != 0)
+      last_written_lsns_[index].store(0, std::memory_order_release);
+  }
 }
 
 }  // namespace tusker::buffer

@@ -1,6 +1,8 @@
 // The map from page ids to frames, and the LSNs of pages that have left it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -36,6 +38,12 @@ class PageTable {
   void Remove(Frame& frame);
   void Replace(Frame& old_frame, Frame& new_frame);
 
+  // Calls `visit`, without a lock, for each page that stays in the table meanwhile. Unlike a walk over the
+  // frames, it cannot miss a page that the shrinker moves.
+  void ForEachPage(absl::FunctionRef<void(page::PageId)> visit);
+
+  // For a log that does not continue the earlier one. Requires that no page of that one is in the table.
+  void ClearLastWrittenLsns();
   // At least the LSN of the page when it was last removed.
   page::Lsn GetLastWrittenLsn(page::PageId page_id) const {
     return last_written_lsns_[page_id % kLastWrittenCount].load(std::memory_order_acquire);

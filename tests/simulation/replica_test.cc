@@ -5,6 +5,7 @@
 #include <set>
 
 #include "buffer/cache_mirror.h"
+#include "common/error.h"
 #include "io/fiber.h"
 #include "tests/simulation/seed_expectations.h"
 #include "tests/simulation/volume_script.h"
@@ -106,8 +107,8 @@ class ReplicaRun {
     RequireCatchUp();
   }
 
-  // Every node returns to an old disk, and the next writer's log grows past the replica's.
-  void AbandonAppliedLog() {
+  // Every node returns to an old disk. With `replaces_log`, the next writer's log grows past the replica's.
+  void AbandonAppliedLog(bool replaces_log = true) {
     std::vector<SimulatedDisk::Snapshot> snapshots;
     for (Node& node : cluster_.GetNodes()) snapshots.push_back(node.disk.TakeSnapshot());
     RunFor(50 * kMillisecond);
@@ -121,6 +122,13 @@ class ReplicaRun {
     StartNodes(cluster_, "ABCDEF");
     is_checking_ = is_writing_ = false;
     StartWriter();
+    if (!replaces_log) {
+      process_.SetPaused(false);
+      RequireProgress("the replica follows the new log",
+                      [&] { return volume_->GetCommitPoint() == writer_->volume->GetCommitPoint(); });
+      is_checking_ = true;
+      return;
+    }
     // An entry must end at the replica's LSN, or the replica could not parse the new log from there.
     while (const page::Lsn remaining_bytes = abandoned_lsn - writer_->volume->GetAppendedLsn()) {
       const page::Lsn start_lsn = writer_->volume->GetAppendedLsn();
@@ -154,7 +162,44 @@ class ReplicaRun {
     return CheckCachedPages(opening_lsn.value_or(0));
   }
 
+  // After Promote. Reads each page, from the storage nodes unless it is cached.
+  void CheckAllPages() {
+    bool is_done = false;
+    process_.SpawnFiber([&] {
+      for (page::PageId page_id = 1; page_id <= kPageCount; ++page_id) {
+        const std::optional<std::string> content = TryReadContent(page_id);
+        if (content != versions_[page_id].rbegin()->second)
+          ReportViolation("the promoted replica's page {} is {}", page_id, content ? "wrong" : "unreadable");
+      }
+      is_done = true;
+    });
+    if (!cluster_.GetScheduler().RunUntil([&] { return is_done; }, kProgressTimeoutNs))
+      FailRun("expected that the promoted replica reads every page");
+  }
+
+  // Like queries, they miss pages and take memory from the pool, until the promotion.
+  void StartReaders() {
+    for (int count = 0; count < 3; ++count) {
+      process_.SpawnFiber([this] {
+        for (; is_mirroring_; io::SleepFor(generator_.DrawLogarithmic(50 * kMicrosecond, 2 * kMillisecond))) {
+          TryReadContent(DrawPageId());
+          if (generator_.DrawOneIn(8)) accountant_.Reclaim(generator_.DrawUniform(1, kPoolBytes));
+        }
+      });
+    }
+  }
+
  private:
+  std::optional<std::string> TryReadContent(page::PageId page_id) {
+    std::string content;
+    try {
+      pool_->ReadPage(page_id, [&](const char* page) { content = GetContent(page); });
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+    return content;
+  }
+
   static ClusterOptions MakeOptions(int64_t retained_bytes) {
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.retention.max_bytes = retained_bytes;
@@ -336,6 +381,30 @@ TEST(ReplicaTest, APausedReplicaDelaysNoCommitAndHoldsBoundedMemory) {
 TEST(ReplicaTest, ARecoveryThatAbandonsAppliedLogClearsTheCache) {
   ExpectPasses(AbandonAppliedLog, 8);
   ExpectMutationIsCaught(AbandonAppliedLog, "keep_diverged_cache");
+}
+
+TEST(ReplicaTest, APromotionAfterAbandonedLogReadsEveryPage) {
+  ExpectPasses(
+      [](uint64_t seed) {
+        auto& run = *new ReplicaRun(seed, 16 * kMiB);
+        run.RunFor(100 * kMillisecond);
+        run.AbandonAppliedLog(/*replaces_log=*/false);
+        run.Promote();
+        run.CheckAllPages();
+      },
+      8);
+}
+
+TEST(ReplicaTest, ReadsAndShrinksBesideClearedCachesLeaveNoStalePage) {
+  const auto body = [](uint64_t seed) {
+    auto& run = *new ReplicaRun(seed, /*retained_bytes=*/0);
+    run.StartReaders();
+    for (int count = 0; count < 8; ++count) run.InjectRandomFault();
+    run.RequireCommitsWhileReplicaIsPaused();
+    run.Promote();
+    run.CheckAllPages();
+  };
+  EXPECT_TRUE(ExpectPasses(body, 20).contains("replica_cache_cleared") || kIsSanitized);
 }
 
 }  // namespace
