@@ -80,10 +80,11 @@ absl::Status Api::AuthorizeCall(const Call& call) {
   }
   if (token.database_pattern.empty() || kSharedRoutes.contains(call.route)) return absl::OkStatus();
   const std::vector<std::string> names = call.ListDatabaseNames();
-  if (!names.empty() && std::ranges::all_of(names, std::bind_front(&TokenRecord::CoversDatabase, &token)))
-    return absl::OkStatus();
-  return absl::PermissionDeniedError(
-      fmt::format("token \"{}\" is only for databases that match {}", token.name, token.database_pattern));
+  if (names.empty()) return token.MakeCoverageError();
+  // A lookup in etcd's records returns only a database that has the name. One in the archive can return
+  // another, and so takes the token itself.
+  for (const std::string& name : names) TUSKER_RETURN_IF_ERROR(token.AuthorizeDatabase(name));
+  return absl::OkStatus();
 }
 
 absl::Status Api::BeginAudit(const service::HttpRequest& request, Call& call) {

@@ -60,10 +60,12 @@ Api::Result Api::CloneDatabase(const Call& call) {
 Api::Result Api::RestoreDatabase(const Call& call) {
   const int64_t time_us =
       call.body.at("time") == "latest" ? archive::kLatestTimeUs : ParseTimeUs(call.body, "time");
-  return StartSeeding(call, [&] { return archives_.PlanRestore(call.arguments[0], time_us); });
+  return StartSeeding(call, [&] { return archives_.PlanRestore(call.arguments[0], call.token, time_us); });
 }
 
-Api::Result Api::GetArchive(const Call& call) { return archives_.DescribeArchive(call.arguments[0]); }
+Api::Result Api::GetArchive(const Call& call) {
+  return archives_.DescribeArchive(call.arguments[0], call.token);
+}
 
 Api::Result Api::GetCreation(const Call& call) {
   constexpr const char* kStageNames[] = {"copying pages", "applying log", "complete"};

@@ -256,6 +256,12 @@ bool ArchiveCatalog::IsNameHistoryComplete(const Entry& entry) const {
   return history.ok() && history->version >= entry.version && history->is_complete;
 }
 
+bool ArchiveCatalog::HasHadName(const Entry& entry, const std::string& name) const {
+  return entry.database_name == name ||
+         FindInterval(ReadNameHistory(entry).value_or(std::vector<NameInterval>()), name, INT64_MAX) !=
+             nullptr;
+}
+
 std::optional<int> ArchiveCatalog::FindRetentionSeconds(control::DatabaseId id) const {
   if (const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id))
     return record->archive_retention_seconds;
@@ -343,7 +349,9 @@ absl::Status ArchiveCatalog::DescribeAmbiguity(std::vector<Entry> candidates, co
 }
 
 absl::StatusOr<ArchiveCatalog::Source> ArchiveCatalog::FindDatabase(const DatabaseReference& reference,
+                                                                    const TokenRecord& token,
                                                                     int64_t time_us) const {
+  TUSKER_RETURN_IF_ERROR(token.AuthorizeDatabase(reference.name));
   // SaveChanges may not have run yet.
   if (term_ == 0) backend_->CreateCatalog().IgnoreError();
   if (const DatabaseRecord* record = reference.id ? store_.FindDatabase(*reference.id) : nullptr;
@@ -373,10 +381,13 @@ absl::StatusOr<ArchiveCatalog::Source> ArchiveCatalog::FindDatabase(const Databa
     // A missing entry would select another database of the name.
     if (time_us == archive::kLatestTimeUs) TUSKER_RETURN_IF_ERROR(CheckEveryVolumeIsListed(entries));
     candidates = ListCandidates(entries, reference.name, time_us);
-  } else if (entries.contains(*reference.id)) {
+  } else if (entries.contains(*reference.id) && HasHadName(entries.at(*reference.id), reference.name)) {
     candidates = {entries.at(*reference.id)};
   }
-  if (candidates.size() > 1) return DescribeAmbiguity(std::move(candidates), reference.name);
+  if (candidates.size() > 1) {
+    std::erase_if(candidates, [&](const Entry& entry) { return !token.CoversDatabase(entry.database_name); });
+    return DescribeAmbiguity(std::move(candidates), reference.name);
+  }
   if (candidates.empty() || (candidates[0].expiry_time_us != 0 && candidates[0].expiry_time_us <= now_us)) {
     return absl::NotFoundError(
         fmt::format("the archive has no database \"{}\" that existed at that time", reference.name));
@@ -390,6 +401,9 @@ absl::StatusOr<ArchiveCatalog::Source> ArchiveCatalog::FindDatabase(const Databa
     TUSKER_ASSIGN_OR_RETURN(source.assignment,
                             objects_.ReadStruct<control::Assignment>(candidates[0].FormatName()));
   }
+  // A record from an etcd snapshot can lack a rename that the entry has.
+  TUSKER_RETURN_IF_ERROR(token.AuthorizeDatabase(candidates[0].database_name));
+  TUSKER_RETURN_IF_ERROR(token.AuthorizeDatabase(source.assignment.database_name));
   return source;
 }
 

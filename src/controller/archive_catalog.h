@@ -3,6 +3,7 @@
 #include "archive/object_store.h"
 #include "controller/database_names.h"
 #include "controller/state_store.h"
+#include "controller/token_store.h"
 
 namespace tusker::controller {
 
@@ -55,8 +56,10 @@ class ArchiveCatalog {
   // wrong.
   absl::Status SaveChanges(int64_t confirmed_time_us);
   // The database that had the name at `time_us` or, if none is known to, the only one whose last name it is.
-  // Fails, and lists the candidates, rather than guess.
-  absl::StatusOr<Source> FindDatabase(const DatabaseReference& reference, int64_t time_us) const;
+  // Fails, and lists the candidates, rather than guess. The result may have been renamed since, so this also
+  // fails unless `token` covers its last name.
+  absl::StatusOr<Source> FindDatabase(const DatabaseReference& reference, const TokenRecord& token,
+                                      int64_t time_us) const;
   // Parks. No value if only an entry of an older release describes the database.
   std::optional<int> FindRetentionSeconds(control::DatabaseId id) const;
 
@@ -73,6 +76,7 @@ class ArchiveCatalog {
   // Absent if an older release wrote `entry`, and no current record stands in for it.
   std::optional<std::vector<NameInterval>> ReadNameHistory(const Entry& entry) const;
   bool IsNameHistoryComplete(const Entry& entry) const;
+  bool HasHadName(const Entry& entry, const std::string& name) const;
   // For an entry of an older release: the database had no other name in this interval, but may have been
   // dropped in it.
   NameInterval EstimateNameInterval(const Entry& entry) const;

@@ -147,18 +147,20 @@ void ArchiveManager::AddSamples(std::vector<service::Sample>& samples) const {
 }
 
 absl::StatusOr<ArchiveCatalog::Source> ArchiveManager::FindDatabase(const std::string& name,
+                                                                    const TokenRecord& token,
                                                                     int64_t time_us) const {
   if (!IsEnabled())
     return absl::FailedPreconditionError("the cluster has no archive; see --archive-dir and --archive-url");
-  return catalog_.FindDatabase(DatabaseReference::Parse(name), time_us);
+  return catalog_.FindDatabase(DatabaseReference::Parse(name), token, time_us);
 }
 
-absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string& name) {
+absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string& name,
+                                                               const TokenRecord& token) {
   const DatabaseRecord* const live_record = store_.FindLiveDatabase(name);
   const std::string reference =
       live_record != nullptr ? FormatQualifiedName(name, live_record->assignment.database_id) : name;
   TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source source,
-                          FindDatabase(reference, archive::kLatestTimeUs));
+                          FindDatabase(reference, token, archive::kLatestTimeUs));
   const control::DatabaseId id = source.assignment.database_id;
   const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, id));
   storage::ArchiveLag lag = lags_.contains(id) ? lags_.at(id) : storage::ArchiveLag();
@@ -256,7 +258,8 @@ absl::StatusOr<std::optional<control::DatabaseId>> ArchiveManager::FindServingPr
   if (source.name_history.empty()) return std::nullopt;
   const auto& [first_name, swap_time_us, end_time_us] = source.name_history.front();
   if (first_name != name || time_us < swap_time_us || time_us >= end_time_us) return std::nullopt;
-  const auto predecessor = FindDatabase(name, swap_time_us - 1);
+  // The caller authorizes the result. A refusal here would select the wrong database.
+  const auto predecessor = FindDatabase(name, TokenRecord(), swap_time_us - 1);
   if (absl::IsUnavailable(predecessor.status())) return predecessor.status();
   if (!predecessor.ok()) return std::nullopt;
   const std::vector<NameInterval>& history = predecessor->name_history;
@@ -270,11 +273,12 @@ absl::StatusOr<std::optional<control::DatabaseId>> ArchiveManager::FindServingPr
   return index.HasCommitBetween(time_us, undrop_time_us) ? std::optional(id) : std::nullopt;
 }
 
-absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, int64_t time_us) const {
+absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, const TokenRecord& token,
+                                                     int64_t time_us) const {
   const bool is_latest = time_us == archive::kLatestTimeUs;
   if (!is_latest && time_us > environment_.GetClock().GetWallTimeUs())
     return absl::InvalidArgumentError(archive::FormatTime(time_us) + " is in the future");
-  TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source found, FindDatabase(name, time_us));
+  TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source found, FindDatabase(name, token, time_us));
   const control::Assignment& source = found.assignment;
   const archive::ObjectStore objects = archive::OpenVolumeStore(backend_, source.database_id, data_keys_);
   const DatabaseRecord* const record = store_.FindDatabase(source.database_id);
@@ -298,7 +302,7 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, in
   if (!point.ok()) return absl::FailedPreconditionError(point.status().message());
   if (point->precedes_first_commit) {
     TUSKER_ASSIGN_OR_RETURN(const auto predecessor_id, FindServingPredecessor(found, name, time_us));
-    if (predecessor_id) return PlanRestore(FormatQualifiedName(name, *predecessor_id), time_us);
+    if (predecessor_id) return PlanRestore(FormatQualifiedName(name, *predecessor_id), token, time_us);
   }
   if (abandonment == Abandonment::kUnknown) {
     return absl::FailedPreconditionError(fmt::format(

@@ -33,11 +33,12 @@ class ArchiveManager {
   // These park.
   void AssignTasks();
   void SaveCatalog();
-  absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name);
+  absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name, const TokenRecord& token);
   // For a dropped volume; see Fleet::ArchiveCheck. Marks the archive if that can restore the last commit.
   absl::Status PreparePurge(const DatabaseRecord& record);
   // `time_us` may be archive::kLatestTimeUs.
-  absl::StatusOr<SeedPlan> PlanRestore(const std::string& name, int64_t time_us) const;
+  absl::StatusOr<SeedPlan> PlanRestore(const std::string& name, const TokenRecord& token,
+                                       int64_t time_us) const;
   // Parks. No value if it is unknown, or the cluster has no archive.
   std::optional<int> FindRetentionSeconds(control::DatabaseId id) const {
     return IsEnabled() ? catalog_.FindRetentionSeconds(id) : std::nullopt;
@@ -67,7 +68,8 @@ class ArchiveManager {
   bool WaitsForEntry(const DatabaseRecord& record) const;
   std::map<std::string, std::vector<storage::LogHold>> GroupHoldsByNode() const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
-  absl::StatusOr<ArchiveCatalog::Source> FindDatabase(const std::string& name, int64_t time_us) const;
+  absl::StatusOr<ArchiveCatalog::Source> FindDatabase(const std::string& name, const TokenRecord& token,
+                                                      int64_t time_us) const;
 
   const io::Environment environment_;
   StateStore& store_;

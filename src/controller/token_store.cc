@@ -51,6 +51,15 @@ bool TokenRecord::CoversDatabase(const std::string& database_name) const {
                                       fnmatch(database_pattern.c_str(), database_name.c_str(), 0) == 0);
 }
 
+absl::Status TokenRecord::AuthorizeDatabase(const std::string& database_name) const {
+  return CoversDatabase(database_name) ? absl::OkStatus() : MakeCoverageError();
+}
+
+absl::Status TokenRecord::MakeCoverageError() const {
+  return absl::PermissionDeniedError(
+      fmt::format("token \"{}\" is only for databases that match {}", name, database_pattern));
+}
+
 absl::StatusOr<std::string> TokenStore::CreateToken(TokenRecord record, const std::string& secret,
                                                     const Receipt& receipt) {
   if (!IsValidName(record.name)) {

@@ -28,6 +28,9 @@ struct TokenRecord {
   TUSKER_FIELDS(name, scope, database_pattern, create_time_us, token_hash)
 
   bool CoversDatabase(const std::string& database_name) const;
+  // The error does not contain `database_name`, which the token's holder may not know.
+  absl::Status AuthorizeDatabase(const std::string& database_name) const;
+  absl::Status MakeCoverageError() const;
 };
 
 // Every method reads or writes etcd, so a revocation applies to the next request on any controller.
