@@ -1,7 +1,13 @@
 #include "compute/prewarm_script.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "common/units.h"
+#include "control/prewarm_error.h"
+#include "io/event_loop.h"
+#include "io/fiber.h"
 #include "sql/parser/parser.h"
 #include "sql/session/database.h"
 #include "sql/session/local_session.h"
@@ -11,25 +17,31 @@ namespace {
 
 namespace ast = sql::ast;
 
-sql::LocalSession OpenSession(sql::Database& database, const std::string& user_name) {
-  return sql::LocalSession(database, user_name,
-                           {{"application_name", "prewarm"}, {"default_transaction_read_only", "on"}});
+using Sandbox = sql::LocalSession::Sandbox;
+
+// Well within the timeout of the agent's call.
+constexpr int64_t kCheckTimeoutNs = 4 * kSecond;
+
+sql::LocalSession OpenSession(sql::Database& database, const std::string& user_name, Sandbox sandbox) {
+  return sql::LocalSession(database, user_name, {{"application_name", "prewarm"}}, sandbox);
 }
 
-bool IsReadOnly(const ast::Query& query) {
-  return query.target == nullptr && query.locking.empty() &&
-         std::ranges::all_of(query.ctes, [](const ast::Cte& cte) { return IsReadOnly(*cte.query); });
-}
-
+// `session` is in a block, which keeps the effect of SET LOCAL for the later statements.
 void CheckStatement(sql::LocalSession& session, const ast::Statement& statement) {
   using Kind = ast::StatementKind;
   if (statement.kind == Kind::kTransaction || statement.kind == Kind::kSetTransaction) return;
-  const bool is_read = statement.kind == Kind::kExecute ||
-                       (statement.kind == Kind::kQuery &&
-                        IsReadOnly(*static_cast<const ast::QueryStatement&>(statement).query));
-  // The others run, because later statements can depend on SET or PREPARE, and so that a write gets its
-  // error.
-  session.RunAndDiscard(fmt::format("{}{}", is_read ? "EXPLAIN " : "", statement.text));
+  if (statement.kind == Kind::kSet && statement.As<ast::SetStatement>().name.starts_with("transaction_"))
+    return;
+  session.RunAndDiscard("SAVEPOINT statement");
+  std::string_view cleanup_sql = "RELEASE statement";
+  try {
+    session.RunAndDiscard(statement.text);
+  } catch (const Error& error) {
+    // The statement has been planned, or one of the script's own timeouts has expired.
+    if (error.sqlstate != sqlstate::kQueryCanceled && error.sqlstate != sqlstate::kLockNotAvailable) throw;
+    cleanup_sql = "ROLLBACK TO statement; RELEASE statement";
+  }
+  session.RunAndDiscard(cleanup_sql);
 }
 
 size_t GetStatementOffset(std::string_view script, const ast::Statement& statement) {
@@ -37,20 +49,20 @@ size_t GetStatementOffset(std::string_view script, const ast::Statement& stateme
 }
 
 std::string DescribeFailure(std::string_view script, size_t offset, const Error& error) {
-  return fmt::format("line {} of the prewarm statements: {}",
-                     1 + std::ranges::count(script.substr(0, offset), '\n'), error.message);
+  return control::FormatPrewarmError(1 + std::ranges::count(script.substr(0, offset), '\n'), error.message);
 }
 
 }  // namespace
 
 void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script,
                       std::stop_token stop_token) {
-  sql::LocalSession session = OpenSession(database, user_name);
+  sql::LocalSession session = OpenSession(database, user_name, Sandbox::kReadOnly);
   const std::stop_callback terminator(stop_token, [&] { database.TerminateSession(session.GetProcessId()); });
   memory::Arena arena(database.GetAccountant(), memory::Consumer::kParser);
   std::optional<Error> first_error;
   for (const ast::Statement* statement : sql::ParseStatements(script, arena, &database.GetAccountant())) {
     if (stop_token.stop_requested()) return;
+    if (first_error && session.IsTerminated()) break;
     try {
       session.RunAndDiscard(statement->text);
     } catch (const Error& error) {
@@ -65,18 +77,23 @@ void RunPrewarmScript(sql::Database& database, const std::string& user_name, con
 absl::Status CheckPrewarmScript(sql::Database& database, const std::string& user_name,
                                 const std::string& script) {
   std::optional<size_t> statement_offset;
+  io::EventLoop& loop = *io::EventLoop::GetCurrent();
+  const int64_t deadline_ns = io::GetMonotonicNs() + kCheckTimeoutNs;
   try {
     memory::Arena arena(database.GetAccountant(), memory::Consumer::kParser);
-    sql::LocalSession session = OpenSession(database, user_name);
-    // Never committed.
-    session.RunAndDiscard("BEGIN READ ONLY; SET statement_timeout = '2s'");
+    sql::LocalSession session = OpenSession(database, user_name, Sandbox::kPlanOnly);
+    const auto timer =
+        loop.RunAfter(kCheckTimeoutNs, [&] { database.TerminateSession(session.GetProcessId()); });
+    const absl::Cleanup cancel_timer = [&] { loop.CancelTimer(timer); };
+    session.RunAndDiscard("BEGIN");
     for (const ast::Statement* statement : sql::ParseStatements(script, arena, &database.GetAccountant())) {
       statement_offset = GetStatementOffset(script, *statement);
       CheckStatement(session, *statement);
     }
   } catch (const Error& error) {
     // A statement that is slow, or waits for a lock, is not wrong.
-    if (error.sqlstate == sqlstate::kQueryCanceled) return absl::OkStatus();
+    if (error.sqlstate == sqlstate::kQueryCanceled || io::GetMonotonicNs() >= deadline_ns)
+      return absl::OkStatus();
     return absl::InvalidArgumentError(
         DescribeFailure(script, statement_offset.value_or(std::max(error.query_offset, 0)), error));
   }

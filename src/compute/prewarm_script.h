@@ -1,4 +1,5 @@
-// The read-only statements of a schedule. Call both functions on a fiber.
+// The statements of a schedule, which run in a sandbox (sql/session/sandbox.h). Call both functions on a
+// fiber.
 #pragma once
 
 #include <absl/status/status.h>
@@ -15,7 +16,8 @@ namespace tusker::compute {
 // Runs every statement, and then throws the first Error, if any. A stop request terminates the session.
 void RunPrewarmScript(sql::Database& database, const std::string& user_name, const std::string& script,
                       std::stop_token stop_token);
-// Plans the queries without running them. Fails with kInvalidArgument, which names the line.
+// Plans the statements without evaluating anything, so its message has no row's value. Fails with
+// kInvalidArgument, which names the line. What it has not reached within a few seconds is accepted.
 absl::Status CheckPrewarmScript(sql::Database& database, const std::string& user_name,
                                 const std::string& script);
 

@@ -3,6 +3,7 @@
 
 #include "archive/restore_point.h"
 #include "common/status.h"
+#include "control/prewarm_error.h"
 #include "controller/api_call.h"
 
 namespace tusker::controller {
@@ -20,13 +21,17 @@ json DescribeSchedule(const control::Schedule& schedule) {
           {"prewarm_sql", schedule.prewarm_sql}};
 }
 
-json DescribePrewarm(const control::Schedule& schedule, const control::ComputeDescription& compute) {
+json DescribePrewarm(const control::Schedule& schedule, const control::ComputeDescription& compute,
+                     TokenScope scope) {
   if (schedule.prewarm_sql.empty()) return json::object();
   const std::vector<control::PrewarmOutcome>& outcomes = compute.status.prewarm_outcomes;
   const auto outcome = std::ranges::find(outcomes, schedule.id, &control::PrewarmOutcome::schedule_id);
   if (outcome == outcomes.end()) return {{"prewarm", compute.waiting_for.empty() ? "pending" : "unknown"}};
-  return {{"prewarm", outcome->state},
-          {"prewarm_error", outcome->error_message.empty() ? json() : json(outcome->error_message)}};
+  if (outcome->error_message.empty()) return {{"prewarm", outcome->state}, {"prewarm_error", nullptr}};
+  return {
+      {"prewarm", outcome->state},
+      {"prewarm_error", scope == TokenScope::kAdmin ? outcome->error_message
+                                                    : control::RedactPrewarmError(outcome->error_message)}};
 }
 
 }  // namespace
@@ -40,7 +45,8 @@ Api::Result Api::ListSchedules(const Call& call) {
   json schedules = json::array();
   for (const control::Schedule& schedule : record.assignment.schedules) {
     if (schedule.end_time_us <= io::GetSystemClock().GetWallTimeUs()) continue;
-    schedules.emplace_back(DescribeSchedule(schedule)).update(DescribePrewarm(schedule, compute));
+    schedules.emplace_back(DescribeSchedule(schedule))
+        .update(DescribePrewarm(schedule, compute, call.token.scope));
   }
   return json{{"schedules", schedules}};
 }

@@ -1,5 +1,9 @@
 #include "sql/session/local_session.h"
 
+#include "io/event_loop.h"
+#include "io/fiber.h"
+#include "io/fiber_local.h"
+#include "pgwire/read_only_option.h"
 #include "sql/session/database.h"
 #include "sql/session/session_file.h"
 #include "sql/types/format.h"
@@ -7,12 +11,14 @@
 namespace tusker::sql {
 
 LocalSession::LocalSession(Database& database, std::string_view user_name,
-                           const std::vector<std::pair<std::string, std::string>>& parameters)
-    : session_(database, *this, database.AllocateProcessId()) {
+                           const std::vector<std::pair<std::string, std::string>>& parameters,
+                           Sandbox sandbox)
+    : sandbox_(sandbox), session_(database, *this, database.AllocateProcessId()) {
   std::vector<std::pair<std::string, std::string>> all_parameters = {
       {"options",
        "--statement_timeout=0 --lock_timeout=0 --idle_in_transaction_session_timeout=0 "
        "--idle_session_timeout=0 --default_transaction_read_only=off"}};
+  if (sandbox != Sandbox::kNone) all_parameters[0].second += fmt::format(" --{}", pgwire::kReadOnlyOption);
   all_parameters.insert(all_parameters.end(), parameters.begin(), parameters.end());
   session_.Open(user_name, all_parameters);
 }
@@ -27,13 +33,18 @@ std::vector<LocalResult> LocalSession::Run(std::string_view text, std::string_vi
   current_ = {};
   results_.clear();
   std::optional<Error> failure;
+  if (transaction_status_ == 'I') transaction_start_ns_ = io::GetMonotonicNs();
+  std::optional<memory::AccountScope> scope;
+  OpenAccountScope(scope);
   try {
-    RunToCompletion(text, copy_data);
+    if (std::optional<Error> termination = session_.GetTerminationError()) throw *std::move(termination);
+    RunToCompletion(text, copy_data, scope);
   } catch (Error& error) {
     failure = std::move(error);
   }
   if (failure) session_.HandleError(*failure);
   transaction_status_ = session_.BecomeReady();
+  CloseAccountScope(scope);
   keeps_rows_ = true;
   if (failure) throw Error(*std::move(failure));
   return std::move(results_);
@@ -44,7 +55,18 @@ void LocalSession::RunAndDiscard(std::string_view text) {
   Run(text);
 }
 
-void LocalSession::RunToCompletion(std::string_view text, std::string_view copy_data) {
+void LocalSession::OpenAccountScope(std::optional<memory::AccountScope>& scope) {
+  if (io::EventLoop::GetCurrent() != nullptr && io::GetAccountScope() == nullptr)
+    scope.emplace(session_.GetDatabase().GetAccountant(), account_, transaction_start_ns_);
+}
+
+void LocalSession::CloseAccountScope(std::optional<memory::AccountScope>& scope) {
+  if (scope) transaction_start_ns_ = scope->GetStartNs();
+  scope.reset();
+}
+
+void LocalSession::RunToCompletion(std::string_view text, std::string_view copy_data,
+                                   std::optional<memory::AccountScope>& scope) {
   for (Progress progress = session_.RunQuery(text); progress != Progress::kDone;) {
     if (progress == Progress::kAwaitingCopyData) {
       session_.WriteCopyData(std::exchange(copy_data, {}));
@@ -52,8 +74,12 @@ void LocalSession::RunToCompletion(std::string_view text, std::string_view copy_
       continue;
     }
     if (progress == Progress::kWaitingForLock) {
+      // The arbiter counts a statement as running while it has a scope.
+      if (scope) scope->RecordLockWait();
+      CloseAccountScope(scope);
       std::unique_lock lock(mutex_);
       lock_wait_ended_.Wait(lock, [this] { return std::exchange(has_lock_wait_ended_, false); });
+      OpenAccountScope(scope);
     }
     progress = session_.Resume();
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/sync.h"
+#include "memory/account.h"
 #include "sql/session/session.h"
 
 namespace tusker::sql {
@@ -19,13 +20,17 @@ struct LocalResult {
   std::vector<Error> notices;
 };
 
-// Use it on a fiber, or on a thread without a loop. Calls wait until the statement ends.
+// Use it on a fiber, or on a thread without a loop. Calls wait until the statement ends. On a fiber, its
+// statements have a memory::AccountScope, like those of a client.
 class LocalSession final : private SessionClient {
  public:
+  using SessionClient::Sandbox;
+
   // `parameters` are those of a startup packet. The database's default timeouts and read-only mode are meant
   // for applications, and do not apply. Throws Error.
   explicit LocalSession(Database& database, std::string_view user_name = "tusker",
-                        const std::vector<std::pair<std::string, std::string>>& parameters = {});
+                        const std::vector<std::pair<std::string, std::string>>& parameters = {},
+                        Sandbox sandbox = Sandbox::kNone);
 
   // Continues the next session of `reader`.
   LocalSession(Database& database, SessionReader& reader);
@@ -38,11 +43,15 @@ class LocalSession final : private SessionClient {
   void RunAndDiscard(std::string_view text);
 
   uint32_t GetProcessId() const { return session_.GetProcessId(); }
+  bool IsTerminated() const { return session_.GetTerminationError().has_value(); }
   // 'I', 'T' or 'E', as in ReadyForQuery.
   char GetTransactionStatus() const { return transaction_status_; }
 
  private:
-  void RunToCompletion(std::string_view text, std::string_view copy_data);
+  void OpenAccountScope(std::optional<memory::AccountScope>& scope);
+  void CloseAccountScope(std::optional<memory::AccountScope>& scope);
+  void RunToCompletion(std::string_view text, std::string_view copy_data,
+                       std::optional<memory::AccountScope>& scope);
 
   void SendRowDescription(const ResultShape& shape) override;
   bool SendRow(const ResultShape& shape, const Value* row, TypeContext& context) override;
@@ -50,7 +59,7 @@ class LocalSession final : private SessionClient {
   void SendEmptyQueryResponse() override {}
   void SendPortalSuspended() override {}
   void SendNotice(std::string_view /*severity*/, const Error& notice) override {
-    current_.notices.push_back(notice);
+    if (keeps_rows_) current_.notices.push_back(notice);
   }
   void SendParameterStatus(std::string_view /*name*/, std::string_view /*value*/) override {}
   void SendCopyInResponse(bool /*is_binary*/, int /*column_count*/) override {}
@@ -60,10 +69,14 @@ class LocalSession final : private SessionClient {
   size_t GetOutputMark() override { return 0; }
   void DiscardOutput(size_t /*mark*/) override { current_ = {}; }
   Origin GetOrigin() const override { return Origin::kInternal; }
+  Sandbox GetSandbox() const override { return sandbox_; }
   bool IsOutputFull() override { return false; }
   void WakeAfterLockWait() override;
   void WakeForTermination() override {}
 
+  const Sandbox sandbox_ = Sandbox::kNone;
+  memory::Account account_;
+  int64_t transaction_start_ns_ = 0;
   bool keeps_rows_ = true;
   char transaction_status_ = 'I';
   LocalResult current_;

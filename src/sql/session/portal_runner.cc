@@ -10,6 +10,7 @@
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/replica_eligibility.h"
+#include "sql/session/sandbox.h"
 #include "sql/session/statement_rerun.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/scratch_memory.h"
@@ -323,6 +324,20 @@ void ResetForRerun(ActiveSession& session, Portal& portal) {
   session.sent_row_count = 0;
 }
 
+void RequireWritableIfModifying(ActiveSession& session, const CachedPlan& plan) {
+  const BoundStatement& statement = plan.plan.GetStatement();
+  if (!(statement.has_modification || statement.has_row_locks) || !session.block.IsReadOnly()) return;
+  const auto is_permanent_target = [&](const BoundRelation& relation) {
+    return relation.lock_mode > 1 && !IsTemporarySchema(*statement.catalog, relation.table->schema_oid);
+  };
+  if (std::ranges::none_of(statement.relations, is_permanent_target)) return;
+  if (statement.has_modification) {
+    session.block.RequireWritable(plan.command_tag.substr(0, plan.command_tag.find(' ')));
+  } else {
+    session.block.RequireWritable("SELECT FOR UPDATE");
+  }
+}
+
 }  // namespace
 
 Progress RunPortal(ActiveSession& session) {
@@ -368,17 +383,8 @@ void BeginEngineStatement(ActiveSession& session, Portal& portal, transaction::S
 
 void RequirePlanAllowed(ActiveSession& session, const CachedPlan& plan) {
   if (session.data.database.GetEngine().IsReplica()) RequireReplicaCanRun(session, plan);
-  const BoundStatement& statement = plan.plan.GetStatement();
-  if (!(statement.has_modification || statement.has_row_locks) || !session.block.IsReadOnly()) return;
-  const auto is_permanent_target = [&](const BoundRelation& relation) {
-    return relation.lock_mode > 1 && !IsTemporarySchema(*statement.catalog, relation.table->schema_oid);
-  };
-  if (std::ranges::none_of(statement.relations, is_permanent_target)) return;
-  if (statement.has_modification) {
-    session.block.RequireWritable(plan.command_tag.substr(0, plan.command_tag.find(' ')));
-  } else {
-    session.block.RequireWritable("SELECT FOR UPDATE");
-  }
+  RequireWritableIfModifying(session, plan);
+  RequireEvaluationAllowed(session);
 }
 
 void StartExecution(ActiveSession& session, Portal& portal, std::shared_ptr<const CachedPlan> plan,

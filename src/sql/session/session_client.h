@@ -93,6 +93,11 @@ class SessionClient {
   enum class Origin : uint8_t { kLogin, kMove, kInternal };
   virtual Origin GetOrigin() const { return Origin::kLogin; }
 
+  // For SQL from someone who may neither change data nor disturb other sessions. No statement changes it.
+  // kPlanOnly also ends each statement with 57014 before it evaluates anything. See sandbox.h.
+  enum class Sandbox : uint8_t { kNone, kReadOnly, kPlanOnly };
+  virtual Sandbox GetSandbox() const { return Sandbox::kNone; }
+
   // On any thread. False while a request or a reply waits for the server, so that no idle timeout applies.
   // Call Session::RestartIdleTimeout when such a wait ends.
   virtual bool IsAwaited() { return true; }

@@ -12,6 +12,7 @@
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
 #include "sql/session/routines/routine_call.h"
+#include "sql/session/sandbox.h"
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
@@ -80,6 +81,7 @@ int64_t SessionContext::GetClockTimestamp() {
 }
 
 void SessionContext::ResetStatementStatistics() {
+  RequireNoSandbox(session_, "pg_stat_statements_reset()");
   if (!PrivilegeChecker(GetCatalogSnapshot(), *this).IsOwner())
     ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for function pg_stat_statements_reset");
   session_.data.database.GetStatementStatistics().Reset();
@@ -146,6 +148,8 @@ void SessionContext::SetSetting(std::string_view name, std::optional<std::string
                "cannot set parameter \"{}\" inside a SECURITY DEFINER routine or a foreign key's action",
                lower_name);
   }
+  // Whoever may list the sessions sees this one, so it could carry a row's value out of the sandbox.
+  if (lower_name == "application_name" && IsSandboxed(session_)) return;
   if (!is_local) session_.block.OverrideRoutineSetting(lower_name);
   if (lower_name == "role") return SetCurrentRole(session_, value.value_or("none"), is_local);
   if (lower_name == "session_authorization" && (!value || value == session_.data.settings->Find(lower_name)))
@@ -229,6 +233,7 @@ int64_t SessionContext::GetLastSequenceValue() {
 }
 
 bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode mode, bool should_wait) {
+  RequireNoSandbox(session_, "a function that takes an advisory lock");
   const transaction::AdvisoryLock lock{static_cast<uint64_t>(key.key), key.is_pair, mode.is_shared,
                                        !mode.is_transaction_level};
   const bool is_acquired = session_.block.GetScope().transaction.LockAdvisory(

@@ -9,6 +9,7 @@
 #include "sql/session/database.h"
 #include "sql/session/monitoring/session_activity.h"
 #include "sql/session/routines/routine_call.h"
+#include "sql/session/sandbox.h"
 #include "sql/session/session_roles.h"
 #include "sql/session/setting_definition.h"
 #include "sql/types/array.h"
@@ -157,6 +158,7 @@ Value GetBlockingPids(const FunctionCall& call, const Value* arguments) {
 
 Value SignalBackend(const FunctionCall& call, int64_t process_id, bool (Database::*signal)(uint32_t)) {
   ActiveSession& session = GetSession(call.context);
+  RequireNoSandbox(session, "a function that signals a session");
   SettingsPointer settings;
   session.data.database.VisitSession(process_id,
                                      [&](SessionData& other) { settings = ReadActivity(other).settings; });

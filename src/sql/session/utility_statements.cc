@@ -14,6 +14,7 @@
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/routines/routine_statements.h"
+#include "sql/session/sandbox.h"
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
@@ -233,6 +234,7 @@ PlanWithParameters PlanExecute(ActiveSession& session, Portal& portal,
         *statement.arguments[index],
         {.usage = ExpressionUsage::kExecuteArgument, .target_type = prepared.parameter_types[index]},
         bind.context, *arguments);
+    RequireEvaluationAllowed(session);
     parameters[index] = EvaluateOnce(*argument, session.context, arena).CopyTo(arena);
   }
   try {
@@ -341,6 +343,7 @@ bool NeedsSnapshot(ast::StatementKind kind) {
 
 void StartUtilityStatement(ActiveSession& session, Portal& portal) {
   const ast::Statement& statement = *portal.syntax;
+  CheckSandboxedStatement(session, statement);
   switch (statement.kind) {
     case Kind::kUnsupported:
       ThrowNotSupported(statement.As<ast::UnsupportedStatement>().feature);

@@ -4,6 +4,7 @@
 
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/sandbox.h"
 #include "sql/session/session_undo.h"
 
 namespace tusker::sql {
@@ -131,6 +132,7 @@ void QueueNotificationCommand(ActiveSession& session, PendingNotifications::Acti
       (open_scope == nullptr || open_scope->notifications == nullptr)) {
     return;
   }
+  RequireNoSandbox(session, "NOTIFY or LISTEN");
   std::unique_ptr<PendingNotifications>& pending = session.block.GetScope().notifications;
   if (pending == nullptr) pending = std::make_unique<PendingNotifications>(session.data);
   pending->Add(action, channel, payload);

@@ -12,6 +12,7 @@
 #include "sql/session/replica_eligibility.h"
 #include "sql/session/routines/routine_cache.h"
 #include "sql/session/routines/routine_statements.h"
+#include "sql/session/sandbox.h"
 #include "sql/session/session_roles.h"
 #include "sql/session/statement_rerun.h"
 #include "sql/session/utility_statements.h"
@@ -53,6 +54,7 @@ RoutineCall::RoutineCall(ActiveSession& session, bool allows_transaction_control
   constexpr int kMaxUnthrottledDepth = 4;
   // Planning calls immutable routines before the plan is checked, and their handlers would catch a refusal.
   if (session.data.database.GetEngine().IsReplica()) ThrowNeedsWriter();
+  RequireEvaluationAllowed(session);
   io::CheckStackDepth();
   if (depth_ > kMaxDepth)
     ThrowError(sqlstate::kStatementTooComplex,
