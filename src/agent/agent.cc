@@ -207,6 +207,12 @@ absl::StatusOr<control::ComputeDescription> Agent::DescribeCompute(const control
   const Compute* const compute = FindCompute(request.database_id);
   const int pid = compute != nullptr ? compute->process->GetPid() : 0;
   const bool is_outdated = pid != 0 && !launcher_.IsRunningProgram(pid, options_.compute_program);
+  // An update is pending until its file is durable. A compute without an address may be of an older
+  // generation.
+  const bool is_stored = compute != nullptr && !compute->report.address.empty() &&
+                         !compute->config.assignment.replica &&
+                         !pending_updates_.contains(request.database_id);
+  const uint64_t stored_login_version = is_stored ? compute->config.assignment.login_version : 0;
   control::ComputeDescription description{.waiting_for = DescribeWait(request.database_id)};
   if (compute != nullptr && compute->channel != nullptr) {
     description = std::shared_ptr(compute->channel)
@@ -214,6 +220,7 @@ absl::StatusOr<control::ComputeDescription> Agent::DescribeCompute(const control
                       .value_or(control::ComputeDescription{pid, "its compute does not answer"});
   }
   description.is_outdated = is_outdated;
+  description.stored_login_version = stored_login_version;
   return description;
 }
 

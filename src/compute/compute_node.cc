@@ -81,11 +81,14 @@ absl::Status ComputeNode::Start() {
   StoreInitialIsolation();
   link_server_.emplace(scheduler_, *database_, *pool_, *volume_,
                        LinkServerOptions{config_.assignment.database_id, config_.cluster_key,
-                                         config_.assignment.commit_timeout_ns, [this] {
+                                         config_.assignment.commit_timeout_ns,
+                                         [this] {
                                            resizer_->NotifyActivity();
                                            wait_sampler_->NotifyActivity();
-                                         }});
+                                         },
+                                         std::bind_front(&ComputeNode::StoreLoginVersion, this)});
   link_server_->GetGrants().SetAssignedLoginVersion(config_.assignment.login_version);
+  link_server_->GetGrants().RaiseLoginVersion(login_version_file_.LoadVersion());
   link_server_->AwaitLockHolders(config_.handover.lock_holder_count);
   buffer::SpaceLimit& space_limit = buffer::GetSpaceLimit(*pool_);
   space_limit.SetErrorAnnotator(MakeSpaceErrorAnnotator(*database_, space_limit));
@@ -301,6 +304,14 @@ void ComputeNode::ApplyAssignment(const control::Assignment& assignment) {
   buffer::GetSpaceLimit(*pool_).SetQuota(assignment.storage_quota_bytes);
   ready_resizer_->SetAssignment(assignment);
   link_server_->GetGrants().SetAssignedLoginVersion(assignment.login_version);
+}
+
+absl::Status ComputeNode::StoreLoginVersion(const control::StoreLoginVersion& request) {
+  if (request.database_id != config_.assignment.database_id ||
+      request.generation != config_.assignment.generation)
+    return absl::FailedPreconditionError("the compute has another database or generation");
+  link_server_->GetGrants().RaiseLoginVersion(request.login_version);
+  return login_version_file_.RaiseVersion(request.login_version);
 }
 
 void ComputeNode::StoreInitialIsolation() {

@@ -11,6 +11,7 @@
 #include "buffer/buffer_pool.h"
 #include "compute/cpu_slot.h"
 #include "compute/link_server.h"
+#include "compute/login_version_file.h"
 #include "compute/monitoring/wait_sampler.h"
 #include "compute/read_service.h"
 #include "compute/scheduler.h"
@@ -51,6 +52,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   void AnswerReplicaCall(rpc::Channel& channel, const rpc::Message& message);
   absl::StatusOr<control::Handover> HandOver(const control::HandOverSessions& request);
   void ApplyAssignment(const control::Assignment& assignment);
+  absl::Status StoreLoginVersion(const control::StoreLoginVersion& request);
   void StoreInitialIsolation();
   // Returns for how long the first worker has not run the task that an earlier call posted.
   int64_t ProbeWorker();
@@ -106,6 +108,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   std::optional<sql::Catalog> catalog_;
   std::optional<sql::Database> database_;
   std::optional<WaitSampler> wait_sampler_;
+  LoginVersionFile login_version_file_{config_.directory};
   std::optional<LinkServer> link_server_;
 };
 

@@ -287,6 +287,11 @@ void Connection::Run() {
     }
     case Work::kReplaceOutput:
       buffers.state_changes.reset();
+      if (buffers.gate.IsLogin()) {
+        buffers.output.clear();
+        result = Terminate(std::exchange(buffers.gate, {}).MakeTimeoutError(), buffers.output);
+        break;
+      }
       result = FailRequest({.error = std::exchange(buffers.gate, {}).MakeTimeoutError(),
                             .commit_point = link_->GetServer().GetVolume().GetCommitPoint()},
                            buffers.output);
@@ -383,6 +388,7 @@ Connection::Result Connection::OpenOrRestore(Connection*& detached) {
   if (!request) return Terminate({sqlstate::kProtocolViolation, "malformed session request"}, buffers.output);
   if (request->claim) return AnswerClaim(*request->claim);
   if (request->session_image.empty()) {
+    buffers.gate.AddLogin();
     return Open(*request, buffers.output, [&] {
       link_->GetServer().GetGrants().AdmitSession(link_->GetGrant(), *request, buffers.output);
     });

@@ -52,6 +52,8 @@ void Link::Start(std::unique_ptr<io::Stream> stream) {
 
 void Link::HandleMessage(const rpc::Message& message) {
   if (!has_hello_) {
+    if (message.type == control::StoreLoginVersion::kType && grant_ == nullptr)
+      return server_.StoreLoginVersion(*channel_, message);
     const auto hello = Decode<pgwire::LinkHello>(message.payload);
     has_hello_ =
         message.type == pgwire::LinkHello::kType && hello && hello->database_id == server_.GetDatabaseId();

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/log.h"
+#include "common/status.h"
 #include "compute/link.h"
 #include "transaction/engine.h"
 
@@ -34,6 +35,17 @@ LinkServer::~LinkServer() {
   volume_.RemoveListener(this);
   io::RunOnFiber(scheduler_.GetFirstLoop(), [this] { *is_serving_ = false; });
   scheduler_.WaitUntilIdle();
+}
+
+void LinkServer::StoreLoginVersion(rpc::Channel& channel, const rpc::Message& message) const {
+  rpc::AnswerCall<control::StoreLoginVersion>(
+      channel, message,
+      [store =
+           options_.store_login_version](const auto& request) -> absl::StatusOr<control::Acknowledgement> {
+        TUSKER_RETURN_IF_ERROR(store ? store(request)
+                                     : absl::UnimplementedError("the compute has no directory"));
+        return control::Acknowledgement();
+      });
 }
 
 absl::StatusOr<std::string> LinkServer::Listen(const std::string& address) {

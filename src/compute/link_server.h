@@ -21,6 +21,7 @@
 #include "io/network.h"
 #include "io/random.h"
 #include "io/sync.h"
+#include "rpc/server.h"
 #include "sql/session/database.h"
 #include "volume/volume.h"
 
@@ -33,6 +34,7 @@ struct LinkServerOptions {
   std::string cluster_key;
   int64_t commit_timeout_ns = 10 * kSecond;
   std::function<void()> on_activity;  // Optional. Runs on a worker for each batch of input.
+  std::function<absl::Status(const control::StoreLoginVersion&)> store_login_version;  // Optional. Parks.
 };
 
 // Thread-safe. The arguments outlive it. Construct and destroy it outside the scheduler's workers.
@@ -67,6 +69,8 @@ class LinkServer final : private volume::VolumeListener {
   // Returns false if the wait for lock holders is over.
   bool AdmitLockHolder();
   LinkGrants& GetGrants() { return grants_; }
+  // Answers the control::StoreLoginVersion in `message`.
+  void StoreLoginVersion(rpc::Channel& channel, const rpc::Message& message) const;
   Scheduler& GetScheduler() const { return scheduler_; }
   sql::Database& GetDatabase() const { return database_; }
   memory::Accountant& GetAccountant() const { return database_.GetAccountant(); }

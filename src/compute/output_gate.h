@@ -30,7 +30,11 @@ class OutputGate {
     has_commit_ |= has_commit;
   }
 
+  // The output answers a login. A replaced writer does not know the passwords and roles of its successor.
+  void AddLogin() { is_login_ = needs_read_lease_ = true; }
+
   void AddRequirements(const OutputGate& other) {
+    is_login_ |= other.is_login_;
     AddRequirements(other.dependency_lsn_, other.needs_read_lease_, other.has_commit_);
   }
 
@@ -69,7 +73,13 @@ class OutputGate {
   page::Lsn GetDependencyLsn() const { return dependency_lsn_; }
   bool HasCommit() const { return has_commit_; }
 
+  bool IsLogin() const { return is_login_; }
+
   Error MakeTimeoutError() const {
+    if (is_login_) {
+      return {sqlstate::kCannotConnectNow,
+              "the login cannot be confirmed: too few storage nodes answered within commit_timeout"};
+    }
     if (has_commit_) {
       return Error(sqlstate::kTransactionResolutionUnknown,
                    "the outcome of the commit is unknown: 4 of 6 storage nodes did not confirm it within "
@@ -91,6 +101,7 @@ class OutputGate {
   int64_t last_decision_ns_ = 0;
   bool needs_read_lease_ = false;
   bool has_commit_ = false;
+  bool is_login_ = false;
 };
 
 }  // namespace tusker::compute

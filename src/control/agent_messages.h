@@ -132,8 +132,11 @@ struct ComputeDescription {
   bool can_stream_log = false;    // It answers OpenReplicaStream, unlike a writer of an older release.
   uint64_t activity_version = 0;  // Constant while no session is active.
   std::optional<ComputeActivity> activity;  // Comes with `space_usage`.
+  // Set by the agent: the Assignment::login_version that is durable on the host and that the serving compute
+  // has been sent, or zero. No value from an agent of 0.2.0 or earlier.
+  std::optional<uint64_t> stored_login_version;
   TUSKER_FIELDS(pid, waiting_for, status, history, worker_stall_ns, is_outdated, former_logins, space_usage,
-                replica, can_stream_log, activity_version, activity)
+                replica, can_stream_log, activity_version, activity, stored_login_version)
 };
 
 // Controller to agent, and agent to compute.
@@ -146,6 +149,18 @@ struct DescribeCompute {
   bool includes_former_logins = false;
   bool includes_space_usage = false;
   TUSKER_FIELDS(database_id, includes_history, includes_former_logins, includes_space_usage)
+};
+
+// Controller to compute, as the only message of a link. Succeeds once the compute refuses the owner's logins
+// under a lower version, and will after a restart of its host. A compute of 0.2.0 or earlier closes the link.
+struct StoreLoginVersion {
+  static constexpr uint16_t kType = 189;
+  using Reply = Acknowledgement;
+
+  DatabaseId database_id = 0;
+  uint64_t generation = 0;
+  uint64_t login_version = 0;
+  TUSKER_FIELDS(database_id, generation, login_version)
 };
 
 // Compute to agent, and agent to controller. Succeeds only if etcd has this generation now.

@@ -110,7 +110,8 @@ Api::Result Api::RotatePassword(const Call& call) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
   if (!fleet_.IsPasswordDelivered(record))
     reply["waiting_for"] =
-        fmt::format("host {} has not heard of the change, so the old password may still work", record.host);
+        fmt::format("no serving compute on host {} has stored the change, so the old password may still work",
+                    record.host);
   return reply;
 }
 

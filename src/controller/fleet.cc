@@ -65,13 +65,20 @@ absl::Status Fleet::SetPassword(const std::string& name, const std::string& pass
 }
 
 bool Fleet::IsPasswordDelivered(const DatabaseRecord& record) {
-  const control::DatabaseId id = record.assignment.database_id;
-  if (nodes_.IsUp(record.host) &&
-      nodes_.CallAgent(record.host, control::DescribeCompute{id}, kDescribeTimeoutNs).ok())
-    return true;
-  const control::ComputeSummary compute = nodes_.GetComputeSummary(id);
-  return !compute.address.empty() &&
-         nodes_.ProbeCompute(compute, kLoginVersionTimeoutNs) == NodeRegistry::ProbeResult::kAnswered;
+  const control::Assignment& assignment = record.assignment;
+  // Only a compute that serves proves that the read lease of each earlier writer has ended.
+  if (nodes_.IsUp(record.host)) {
+    const auto description =
+        nodes_.CallAgent(record.host, control::DescribeCompute{assignment.database_id}, kDescribeTimeoutNs);
+    if (description.ok() && description->waiting_for.empty() &&
+        description->stored_login_version.value_or(UINT64_MAX) >= assignment.login_version)
+      return true;
+  }
+  const control::ComputeSummary compute = nodes_.GetComputeSummary(assignment.database_id);
+  if (compute.address.empty()) return false;
+  const control::StoreLoginVersion request{assignment.database_id, assignment.generation,
+                                           assignment.login_version};
+  return nodes_.CallCompute(compute, request, kLoginVersionTimeoutNs).ok();
 }
 
 absl::StatusOr<DatabaseRecord> Fleet::GetReadyDatabase(const std::string& name) const {

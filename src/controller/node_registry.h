@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -88,6 +90,15 @@ class NodeRegistry {
     kUnreachable,
   };
   ProbeResult ProbeCompute(const control::ComputeSummary& compute, int64_t timeout_ns);
+
+  template <typename Request>
+  absl::StatusOr<typename Request::Reply> CallCompute(const control::ComputeSummary& compute,
+                                                      const Request& request, int64_t timeout_ns) {
+    // An open link would keep a handover waiting.
+    rpc::ChannelPool link(environment_, cluster_key_);
+    const absl::Cleanup close_link = [&] { link.CloseChannels(); };
+    return link.Call(compute.address, request, timeout_ns);
+  }
 
   rpc::ChannelPool& GetChannels() { return channels_; }
   template <typename Request>

@@ -175,7 +175,10 @@ void Client::HandleLoginReply(const pgwire::LinkRecord& record) {
   const bool is_data =
       record.kind == pgwire::RecordKind::kData || record.kind == pgwire::RecordKind::kPartialData;
   if (is_data && shared_login_ != nullptr) shared_login_->reply.append(record.payload);
-  if (is_data && shared_login_ == nullptr) handshake_->SetVerifier(record.payload);
+  // A compute that cannot confirm its reply sends an error in its place.
+  if (is_data && shared_login_ == nullptr && !handshake_->SetVerifier(record.payload))
+    return Fail(
+        Error(sqlstate::kCannotConnectNow, "the login cannot be confirmed: too few storage nodes answered"));
   if (record.kind != pgwire::RecordKind::kClose) return;
   std::exchange(link_, nullptr)->RemoveClient(*this);
   if (shared_login_ != nullptr) {

@@ -152,8 +152,10 @@ bool Handshake::StartResumptionLogin() {
   return true;
 }
 
-void Handshake::SetVerifier(std::string_view encoded_verifier) {
-  verifier_ = Decode<pgwire::ScramVerifier>(encoded_verifier).value_or(verifier_);
+bool Handshake::SetVerifier(std::string_view encoded_verifier) {
+  const auto verifier = Decode<pgwire::ScramVerifier>(encoded_verifier);
+  verifier_ = verifier.value_or(verifier_);
+  return verifier.has_value() || encoded_verifier.empty();
 }
 
 void Handshake::OfferMechanisms(std::string& output) {

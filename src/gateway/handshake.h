@@ -48,8 +48,8 @@ class Handshake {
   // next Advance looks it up again, and fails if it still is.
   const std::string& GetDatabaseName() const { return database_name_; }
   // After kNeedsVerifier. Only the compute knows the passwords of the roles other than the owner. Without a
-  // call of SetVerifier, every password is wrong.
-  void SetVerifier(std::string_view encoded_verifier);
+  // call of SetVerifier, every password is wrong. Returns false if `encoded_verifier` is malformed.
+  bool SetVerifier(std::string_view encoded_verifier);
   void OfferMechanisms(std::string& output);
   // After kNeedsVerifier or kAuthenticated.
   control::DatabaseId GetDatabaseId() const { return database_id_; }

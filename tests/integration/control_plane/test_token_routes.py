@@ -72,7 +72,8 @@ def tenants():
         run_psql(url, "CREATE TABLE t AS SELECT 1 AS n")
         time_text = get_time()
         run_psql(url, "INSERT INTO t VALUES (2)")
-        wait_until(lambda: parse_time(list_ranges(cluster, "venue-2")[-1]["end_time"]) > parse_time(time_text))
+        restore_time = parse_time(time_text)
+        wait_until(lambda: parse_time(list_ranges(cluster, "venue-2")[-1]["end_time"]) > restore_time)
         cluster.run("db", "rename", "venue-2", "payroll")
         yield cluster, time_text
 
@@ -94,7 +95,8 @@ def test_tables_have_every_documented_route():
     documented_routes = {
         f"{method.upper()} " + "/".join("1" if part.startswith("{") else part for part in path.split("/"))
         for path, methods in paths.items() for method in methods.keys() - {"parameters"}}
-    assert documented_routes == {*CLUSTER_ROUTES, *(make_database_route(route, 1) for route in DATABASE_ROUTES)}
+    database_routes = {make_database_route(route, 1) for route in DATABASE_ROUTES}
+    assert documented_routes == CLUSTER_ROUTES.keys() | database_routes
 
 
 @pytest.mark.parametrize("scope", SCOPES)
