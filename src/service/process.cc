@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 
@@ -16,28 +17,48 @@
 
 namespace tusker::service {
 
-absl::StatusOr<int> SpawnProcess(const std::vector<std::string>& arguments, const std::string& log_path) {
-  std::vector<char*> argument_pointers;
-  for (const std::string& argument : arguments)
-    argument_pointers.push_back(const_cast<char*>(argument.c_str()));
-  argument_pointers.push_back(nullptr);
+namespace {
 
+std::vector<char*> MakePointers(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+std::vector<std::string> MakeEnvironment(const std::map<std::string, std::string>& added_variables) {
+  std::vector<std::string> entries;
+  for (const auto& [name, value] : added_variables) entries.push_back(fmt::format("{}={}", name, value));
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!added_variables.contains(std::string(*entry, std::strcspn(*entry, "="))))
+      entries.emplace_back(*entry);
+  }
+  return entries;
+}
+
+}  // namespace
+
+absl::StatusOr<int> SpawnProcess(const std::vector<std::string>& arguments, const std::string& log_path,
+                                 const std::optional<ChildOptions>& child) {
+  const std::vector<std::string> environment = MakeEnvironment(child.value_or(ChildOptions()).variables);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND,
                                    0600);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  if (child) posix_spawn_file_actions_adddup2(&actions, child->output_descriptor, STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t blocked_signals;  // The child must not inherit those of a SignalWatcher.
   sigemptyset(&blocked_signals);
   posix_spawnattr_setsigmask(&attributes, &blocked_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+  posix_spawnattr_setflags(&attributes,
+                           child ? POSIX_SPAWN_SETSIGMASK : POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
   pid_t pid = 0;
-  const int error =
-      posix_spawnp(&pid, argument_pointers[0], &actions, &attributes, argument_pointers.data(), environ);
+  const int error = posix_spawnp(&pid, arguments[0].c_str(), &actions, &attributes,
+                                 MakePointers(arguments).data(), MakePointers(environment).data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return MakeErrnoStatus(error, "start " + arguments[0]);

@@ -4,7 +4,9 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,9 +14,16 @@
 
 namespace tusker::service {
 
-// Starts arguments[0], searched in PATH, in a session of its own, so that it outlives the caller. Its output
-// is appended to `log_path`. Returns its pid.
-absl::StatusOr<int> SpawnProcess(const std::vector<std::string>& arguments, const std::string& log_path);
+// For a child that works for its caller. It stays in the caller's process group, which Ctrl-C reaches.
+struct ChildOptions {
+  int output_descriptor = -1;                    // Its standard output.
+  std::map<std::string, std::string> variables;  // Added to its environment.
+};
+
+// Starts arguments[0], searched in PATH, and returns its pid. Without `child`, it gets a session of its own,
+// so that it outlives the caller. Its output is appended to `log_path`.
+absl::StatusOr<int> SpawnProcess(const std::vector<std::string>& arguments, const std::string& log_path,
+                                 const std::optional<ChildOptions>& child = std::nullopt);
 
 class ProcessHandle {
  public:

@@ -6,9 +6,12 @@
 #include <filesystem>
 
 #include "admin/files.h"
-#include "cli/import/schema_dump.h"
+#include "cli/import/pg_dump.h"
+#include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
+#include "common/crypto.h"
 #include "io/disk.h"
+#include "io/random.h"
 
 namespace tusker::cli {
 namespace {
@@ -32,6 +35,8 @@ std::string ReadDatabaseStatements(bench::Connection& source) {
         coalesce((SELECT format('ROLE %I', rolname) FROM pg_roles WHERE oid = setrole), 'DATABASE :"DBNAME"'), name,
         CASE WHEN name = 'search_path' AND value NOT IN ('', '""') THEN value ELSE quote_literal(value) END)
       FROM setting
+      UNION SELECT 4, format('ALTER DATABASE :"DBNAME" CONNECTION LIMIT %s', datconnlimit) FROM pg_database
+      WHERE datname = current_database() AND datconnlimit <> -1
       UNION SELECT 2, format('REVOKE ALL ON %s FROM PUBLIC', name) FROM object WHERE items IS NOT NULL
       UNION SELECT 3, format('GRANT %s ON %s TO %s', privilege, name,
         CASE WHEN grantee = '' THEN 'PUBLIC' WHEN grantee LIKE '"%' THEN grantee ELSE quote_ident(grantee) END)
@@ -44,19 +49,116 @@ std::string ReadDatabaseStatements(bench::Connection& source) {
   return statements;
 }
 
+// `source` must have its initial settings. The loading session may be on a server with other defaults.
+std::string ReadEvaluationSettings(bench::Connection& source) {
+  const bench::QueryResult rows = source.Execute(R"(
+      SELECT name, format('SELECT pg_catalog.set_config(%L, %L, false);', name, current_setting(name, true))
+      FROM (SELECT name FROM pg_catalog.pg_settings WHERE name NOT LIKE '%.%'
+        UNION SELECT split_part(item, '=', 1) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) item) names
+      WHERE current_setting(name, true) IS NOT NULL ORDER BY 1)");
+  std::string statements;
+  for (int row = 0; row < rows.GetRowCount(); ++row) {
+    if (IsEvaluationSetting(rows.GetText(row, 0))) statements += fmt::format("{}\n", rows.GetText(row, 1));
+  }
+  return statements;
+}
+
+// pg_dump's text is written for an empty search path. Under another, a user's function can take the place of
+// the built-in one of its name.
+bool HasOverloadOfBuiltInFunction(bench::Connection& source) {
+  // pg_proc does not list the built-in functions.
+  const bench::QueryResult calls = source.Execute(R"(
+      SELECT format('EXPLAIN SELECT pg_catalog.%I(%s)', proname,
+        (SELECT string_agg('NULL::' || format_type(type_oid, NULL), ', ') FROM unnest(proargtypes::oid[]) type_oid))
+      FROM pg_proc WHERE pronamespace <> 'pg_catalog'::regnamespace
+        AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e'))");
+  for (int row = 0; row < calls.GetRowCount(); ++row) {
+    if (CreateObjects(source, {{.sql = calls.GetText(row)}}).empty()) return true;
+  }
+  return false;
+}
+
+// A role that reads every row, if FORCE ROW LEVEL SECURITY keeps the owner from it. It cannot log in.
+class BypassingRole {
+ public:
+  explicit BypassingRole(const std::string& url) : url_(url) {
+    const std::unique_ptr<bench::Connection> owner = OpenImportSession(url);
+    if (owner->Execute("SELECT count(*) FROM pg_class WHERE relrowsecurity AND relforcerowsecurity")
+            .GetInteger() == 0)
+      return;
+    name_ = "tusker_dump_" + EncodeHex(io::GetSystemRandom().GenerateBytes(4));
+    owner->Execute(
+        fmt::format("BEGIN READ WRITE; CREATE ROLE {} BYPASSRLS IN ROLE CURRENT_USER; COMMIT", name_));
+  }
+  BypassingRole(const BypassingRole&) = delete;
+  BypassingRole& operator=(const BypassingRole&) = delete;
+
+  ~BypassingRole() {
+    try {
+      if (!name_.empty())
+        OpenImportSession(url_)->Execute(fmt::format("BEGIN READ WRITE; DROP ROLE {}; COMMIT", name_));
+    } catch (const std::exception& error) {
+      std::fprintf(stderr, "Cannot drop role %s: %s\n", name_.c_str(), error.what());
+    }
+  }
+
+  std::vector<std::string> MakeDumpArguments() const {
+    return name_.empty() ? std::vector<std::string>() : std::vector{"--role=" + name_};
+  }
+
+ private:
+  const std::string url_;
+  std::string name_;
+};
+
+// Passes on pg_dump's output, with `settings` after its own.
+void WriteScript(const std::string& url, const std::string& settings,
+                 absl::FunctionRef<void(std::string_view)> write) {
+  constexpr std::string_view kLastHeaderLine = "\nSET row_security = off;\n";
+  std::optional<std::string> header = "";
+  RunPgDump(url, BypassingRole(url).MakeDumpArguments(), [&](std::string_view output) {
+    if (!header) return write(output);
+    const size_t offset = header->append(output).find(kLastHeaderLine);
+    if (offset == std::string::npos) return;
+    write(header->insert(offset + kLastHeaderLine.size(), settings));
+    header.reset();
+  });
+  if (header) throw std::runtime_error("the output of pg_dump lacks its usual settings");
+}
+
 }  // namespace
 
 void DumpDatabase(const std::string& url, const std::string& path) {
-  const std::string statements = ReadDatabaseStatements(*OpenImportSession(url));
   if (std::filesystem::exists(path) &&
       !std::filesystem::is_regular_file(std::filesystem::symlink_status(path)))
     throw std::runtime_error(path + " is not a regular file");
-  const std::string partial_path = path + ".partial";
+  UnsetSettingVariables();
+  std::string settings;
+  std::string statements;
+  {
+    bench::Connection unchanged_session(url);
+    unchanged_session.Execute(
+        "SET statement_timeout = 0; SET standard_conforming_strings = on; SET NAMES 'UTF8'");
+    settings = ReadEvaluationSettings(unchanged_session);
+  }
+  {
+    const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
+    if (HasOverloadOfBuiltInFunction(*source))
+      settings += "SELECT pg_catalog.set_config('search_path', '', false);\n";
+    statements = ReadDatabaseStatements(*source);
+  }
+  // No other command can have this name open.
+  const std::string partial_path =
+      fmt::format("{}.partial-{}", path, EncodeHex(io::GetSystemRandom().GenerateBytes(8)));
   const absl::Cleanup cleanup = [&] { std::remove(partial_path.c_str()); };
   io::Disk& disk = io::GetSystemDisk();
   const auto file = admin::ThrowOnError(disk.Open(partial_path, {.create = true}));
-  RunPgDump(url, {}, partial_path);
-  admin::ThrowOnError(file->Write(std::filesystem::file_size(partial_path), statements));
+  uint64_t size_bytes = 0;
+  const auto write = [&](std::string_view text) {
+    admin::ThrowOnError(file->Write(std::exchange(size_bytes, size_bytes + text.size()), text));
+  };
+  WriteScript(url, settings, write);
+  write(statements);
   admin::ThrowOnError(file->Sync());
   std::filesystem::rename(partial_path, path);
   admin::ThrowOnError(disk.SyncDirectory(std::filesystem::absolute(path).parent_path()));

@@ -3,8 +3,10 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include "cli/import/pg_dump.h"
 #include "cli/import/schema_dump.h"
 #include "cli/import/source_changes.h"
+#include "cli/import/source_checks.h"
 #include "cli/import/source_privileges.h"
 #include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
@@ -82,6 +84,16 @@ void AppendTo(std::vector<std::string>& problems, const std::vector<std::string>
   }
 }
 
+// The other objects evaluate nothing, and so keep the empty search path that their text was written for.
+SchemaDump AddEvaluationSettings(SchemaDump schema, const std::string& evaluation_settings) {
+  for (SchemaObject& object : schema.after_data) {
+    for (const char* type : {"INDEX ", "CONSTRAINT ", "CHECK CONSTRAINT ", "FK CONSTRAINT "}) {
+      if (object.description.starts_with(type)) object.sql.insert(0, evaluation_settings);
+    }
+  }
+  return schema;
+}
+
 // An object that the trial created can still fail on the real rows, as a unique index does.
 void RequireKnownFailures(std::vector<std::string> failures, const std::vector<std::string>& known_problems) {
   std::erase_if(failures,
@@ -109,14 +121,16 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   }
 
   std::vector<std::string> problems;
-  // libpq would send these as settings, which hide those of the source.
-  for (const char* variable : {"PGTZ", "PGDATESTYLE", "PGOPTIONS"}) unsetenv(variable);
+  UnsetSettingVariables();
+  RequireDedicatedSessions(options.source_url);
   const std::unique_ptr<Connection> source = OpenImportSession(options.source_url);
   const std::string snapshot = BeginSnapshot(*source);
+  RequireReadableRelations(*source);
   CheckSource(*source, problems);
   const std::vector<SchemaObject> restrictions = ReadRestrictions(*source);
   AppendTo(problems, ListEscalatingRoutines(*source));
   AppendTo(problems, ListEscalatingViews(*source));
+  AppendTo(problems, ListRestrictedViews(*source));
   std::optional<SourceChangeDetector> change_detector;
   if (!options.only_checks && !options.allows_live_source)
     change_detector.emplace(*source, options.source_url, restrictions);
@@ -153,18 +167,21 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   ExpandUserSchema(*source, schema.before_data);
   json trial_settings = settings;
   trial_settings["archive_retention_seconds"] = 0;
+  std::string evaluation_settings;
   do {
     const StagingDatabase trial(api, trial_settings);
     AppendTo(problems, ApplyDefaults(*OpenImportSession(trial.GetUrl()), defaults));
     const std::unique_ptr<Connection> target = OpenImportSession(trial.GetUrl());
     target->Execute("SET default_transaction_read_only = off");
-    AppendTo(problems, ListUnsupportedObjects(*target, schema));
+    evaluation_settings = FormatEvaluationSettings(*target, defaults);
+    AppendTo(problems, ListUnsupportedObjects(*target, AddEvaluationSettings(schema, evaluation_settings)));
     AppendTo(problems, ApplyRestrictions(*target, restrictions));
   } while (RemovePlaceholderViews(schema, problems));
   if (!problems.empty()) {
     fmt::print(stderr, "Not supported:\n  {}\n", absl::StrJoin(problems, "\n  "));
     if (std::ranges::any_of(problems, IsAboutTable))
       throw std::runtime_error("nothing was imported; change the source, since a table cannot be skipped");
+    RequireSkippablePolicies(*source, schema, problems);
     if (!options.skips_unsupported)
       throw std::runtime_error("nothing was imported; change the source, or pass --skip-unsupported");
   }
@@ -174,14 +191,18 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   {
     const std::unique_ptr<Connection> target = OpenImportSession(staging.GetUrl());
     RequireKnownFailures(CreateObjects(*target, schema.before_data), problems);
-    const CopyTotals totals =
-        CopyTables(*source, {options.source_url, snapshot, staging.GetUrl(), options.job_count});
+    const CopyTotals totals = CopyTables(
+        *source, {options.source_url, snapshot, staging.GetUrl(), options.job_count, evaluation_settings});
     CopySequences(*source, *target);
-    RequireKnownFailures(CreateObjects(*target, schema.after_data), problems);
+    RequireKnownFailures(
+        CreateObjects(*target, AddEvaluationSettings(schema, evaluation_settings).after_data), problems);
     RequireKnownFailures(ApplyRestrictions(*target, restrictions), problems);
-    target->Execute("ANALYZE");
+    target->Execute(evaluation_settings + "ANALYZE");
     RequireKnownFailures(ApplyDefaults(*target, defaults), problems);
-    if (change_detector) RequireUnchangedSource(*change_detector, source_schema);
+    if (change_detector) {
+      RequireCurrentStandby(*source, options.source_url);
+      RequireUnchangedSource(*change_detector, source_schema);
+    }
     fmt::print(stderr, "Imported {} rows of {} tables. The default isolation level is {}.\n",
                totals.row_count, totals.table_count, settings.value("isolation", "repeatable read"));
   }

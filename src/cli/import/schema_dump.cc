@@ -1,42 +1,21 @@
 #include "cli/import/schema_dump.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
-#include <sys/wait.h>
 
-#include <filesystem>
-
-#include "admin/files.h"
-#include "service/process.h"
+#include "cli/import/pg_dump.h"
 
 namespace tusker::cli {
 namespace {
 
-// pg_dump writes string literals for its session's standard_conforming_strings.
-std::string MakeDumpConnectionString(const std::string& url) {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parameters(
-      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
-  if (parameters == nullptr) throw std::runtime_error("--from is not a URL or connection string");
-  std::string text;
-  for (const PQconninfoOption* parameter = parameters.get(); parameter->keyword != nullptr; ++parameter) {
-    std::string value = parameter->val != nullptr ? parameter->val : "";
-    if (std::string_view(parameter->keyword) == "options") {
-      value += " -c standard_conforming_strings=on";
-    }
-    if (!value.empty())
-      text += fmt::format("{}='{}' ", parameter->keyword,
-                          absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}}));
-  }
-  return text;
-}
-
 std::string DumpSection(const std::string& url, const std::string& snapshot, const std::string& section) {
   // Waiting behind a schema change, which itself waits for BeginSnapshot's lock, would never end.
-  return RunPgDump(url, {"--no-privileges", "--no-tablespaces", "--lock-wait-timeout=3000",
-                         "--section=" + section, "--snapshot=" + snapshot});
+  std::string dump;
+  RunPgDump(url,
+            {"--no-privileges", "--no-tablespaces", "--lock-wait-timeout=3000", "--section=" + section,
+             "--snapshot=" + snapshot},
+            [&](std::string_view output) { dump += output; });
+  return dump;
 }
 
 // Each object follows the comment "Name: NAME; Type: TYPE; Schema: SCHEMA; Owner: -".
@@ -62,25 +41,12 @@ std::vector<SchemaObject> SplitDump(std::string dump) {
 
 }  // namespace
 
-std::string RunPgDump(const std::string& url, std::vector<std::string> arguments, const std::string& path) {
-  std::string directory = std::filesystem::temp_directory_path() / "tusker-dump-XXXXXX";
-  if (mkdtemp(directory.data()) == nullptr)
-    admin::ThrowOnError(MakeErrnoStatus(errno, "create " + directory));
-  const absl::Cleanup cleanup = [&] { std::filesystem::remove_all(directory); };
-  arguments.insert(arguments.begin(),
-                   {"pg_dump", "--no-password", "--no-owner", "--encoding=UTF8", "--dbname=" + url,
-                    "--file=" + (path.empty() ? directory + "/dump" : path)});
-  const int pid = admin::ThrowOnError(service::SpawnProcess(arguments, directory + "/log"));
-  if (int status = 0; waitpid(pid, &status, 0) != pid || status != 0)
-    throw std::runtime_error("pg_dump failed:\n" + admin::ReadTextFile(directory + "/log"));
-  return path.empty() ? admin::ReadTextFile(directory + "/dump") : "";
-}
-
 SchemaDump DumpSchema(const std::string& url, const std::string& snapshot) {
-  // Only if it is needed, since a connection pooler may refuse options.
+  // pg_dump writes string literals for its session's setting. A connection pooler may refuse options.
   const bool is_conforming =
       bench::Connection(url).Execute("SHOW standard_conforming_strings").GetText() == std::string("on");
-  const std::string dump_url = is_conforming ? url : MakeDumpConnectionString(url);
+  const std::string dump_url =
+      is_conforming ? url : AddConnectionOption(url, "-c standard_conforming_strings=on");
   SchemaDump schema{SplitDump(DumpSection(dump_url, snapshot, "pre-data"))};
   // A table is stored in the order of its primary key, so adding that after the rows would copy them again.
   for (SchemaObject& object : SplitDump(DumpSection(dump_url, snapshot, "post-data"))) {

@@ -18,10 +18,6 @@ struct SchemaDump {
   std::vector<SchemaObject> after_data;  // Indexes, constraints and triggers.
 };
 
-// Returns the dump, unless it is written to `path`.
-std::string RunPgDump(const std::string& url, std::vector<std::string> arguments,
-                      const std::string& path = "");
-
 // `snapshot` is the result of pg_export_snapshot in a transaction that is still open.
 SchemaDump DumpSchema(const std::string& url, const std::string& snapshot);
 

@@ -2,17 +2,20 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace tusker::cli {
 namespace {
 
 // The `sql` of such a restriction is only the privilege, because the database's name varies.
 constexpr char kDatabaseDescription[] = "PRIVILEGES ON DATABASE";
 
-// OIDs below 16384 belong to initdb.
+// OIDs below 16384 belong to initdb. The copy's owner manages roles, which a routine can use only if its
+// body, or that of one which it names, has such a statement or a dynamic one.
 constexpr char kUserRoutines[] = R"(
     extension_member AS (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
     dumped_routine AS (
-      SELECT oid, pronamespace, proowner, prosecdef FROM pg_proc
+      SELECT oid, pronamespace, proowner, prosecdef, proname, prosrc FROM pg_proc
       WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^pg_'
         AND (tableoid, oid) NOT IN (TABLE extension_member)),
     object_owner AS (
@@ -25,23 +28,36 @@ constexpr char kUserRoutines[] = R"(
         unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE', 'TRUNCATE']) privilege
       WHERE c.oid >= 16384 AND relkind IN ('r', 'v') AND relpersistence <> 't' AND relacl IS NOT NULL
         AND (c.tableoid, c.oid) NOT IN (TABLE extension_member) AND NOT has_table_privilege(o.oid, c.oid, privilege)),
+    role_managing_routine AS (
+      WITH RECURSIVE reached AS (
+        SELECT oid, proname FROM dumped_routine
+        WHERE prosrc ~* '\m(execute|grant|revoke)\M|\m(create|alter|drop)\M[^;]*\m(role|user|group|database)\M'
+        UNION SELECT caller.oid, caller.proname FROM dumped_routine caller
+          JOIN reached ON strpos(lower(caller.prosrc), lower(reached.proname)) > 0)
+      SELECT oid FROM reached),
     user_routine AS (
       SELECT *, prosecdef AND (EXISTS (
         SELECT FROM object_owner o WHERE NOT pg_has_role(proowner, o.oid, 'USAGE'))
-        OR proowner IN (TABLE restricted_owner)) AS is_escalating
+        OR proowner IN (TABLE restricted_owner)
+        OR oid IN (TABLE role_managing_routine)
+          AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper OR rolcreaterole)) AS is_escalating
       FROM dumped_routine))";
 
-// The views whose owner is subject to policies that the copy's owner would not be subject to.
+// The views that read a table with row-level security as their owner, and those of them whose owner is
+// subject to policies that the copy's owner would not be subject to.
 constexpr char kEscalatingViews[] = R"(
-    escalating_view AS (
-      SELECT DISTINCT v.oid, v.relowner
+    secured_view AS (
+      SELECT v.oid, v.relowner, t.relowner AS table_owner, t.relforcerowsecurity AS is_forced,
+        rolsuper OR rolbypassrls AS is_bypassing
       FROM pg_class v JOIN pg_roles o ON o.oid = v.relowner JOIN pg_rewrite r ON ev_class = v.oid
         JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
         JOIN pg_class t ON (refclassid, refobjid) = (t.tableoid, t.oid)
-      WHERE v.relkind = 'v' AND v.relpersistence <> 't' AND t.relrowsecurity AND NOT (rolsuper OR rolbypassrls)
-        AND NOT pg_has_role(o.oid, t.relowner, 'USAGE')
+      WHERE v.relkind = 'v' AND v.relpersistence <> 't' AND t.relrowsecurity
         AND NOT EXISTS (SELECT FROM pg_options_to_table(v.reloptions)
-          WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::bool END)))";
+          WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::bool END)),
+    escalating_view AS (
+      SELECT DISTINCT oid, relowner FROM secured_view
+      WHERE NOT is_bypassing AND NOT pg_has_role(relowner, table_owner, 'USAGE')))";
 
 // A schema's routines are revoked together and granted singly, so a statement that fails opens nothing.
 // The target lists the functions of extensions itself, because it lacks some of the source's.
@@ -128,6 +144,44 @@ std::vector<std::string> ListEscalatingViews(bench::Connection& source) {
                     rows.GetText(row, 1), rows.GetText(row, 0));
   }
   return lines;
+}
+
+std::vector<std::string> ListRestrictedViews(bench::Connection& source) {
+  const bench::QueryResult rows =
+      source.Execute(fmt::format("WITH {} SELECT DISTINCT oid::regclass, relowner::regrole FROM secured_view "
+                                 "WHERE is_bypassing AND is_forced "
+                                 "ORDER BY 1",
+                                 kEscalatingViews));
+  std::vector<std::string> lines(rows.GetRowCount());
+  for (int row = 0; row < rows.GetRowCount(); ++row) {
+    lines[row] = fmt::format("OWNER {} of view {}: FORCE ROW LEVEL SECURITY would apply to it, and hide rows",
+                             rows.GetText(row, 1), rows.GetText(row, 0));
+  }
+  return lines;
+}
+
+void RequireSkippablePolicies(bench::Connection& source, const SchemaDump& schema,
+                              const std::vector<std::string>& problems) {
+  // With NOT EXISTS, a policy shows more rows if that of another table shows fewer.
+  const bool may_policies_read_tables = source
+                                            .Execute(R"(
+      SELECT count(*) FROM pg_policy p JOIN pg_depend ON (classid, objid) = (p.tableoid, p.oid)
+      WHERE refclassid = 'pg_proc'::regclass OR refclassid = 'pg_class'::regclass AND refobjid <> polrelid)")
+                                            .GetInteger() > 0;
+  for (const SchemaObject& object : schema.after_data) {
+    const bool is_required =
+        object.description.starts_with("ROW SECURITY ") ||
+        (object.description.starts_with("POLICY ") &&
+         (may_policies_read_tables || object.sql.find(" AS RESTRICTIVE") != std::string::npos));
+    const auto is_about_object = [&](const std::string& problem) {
+      return problem.starts_with(object.description + ": ");
+    };
+    if (!is_required || std::ranges::none_of(problems, is_about_object)) continue;
+    throw std::runtime_error(
+        fmt::format("nothing was imported; change the source, since without {} the copy could show rows that "
+                    "the source hides",
+                    object.description));
+  }
 }
 
 std::vector<SchemaObject> ReadPolicyRoles(bench::Connection& source) {

@@ -16,6 +16,14 @@ std::vector<std::string> ListEscalatingRoutines(bench::Connection& source);
 // The same for each view that would show rows that policies hide. ReadRestrictions sets its security_invoker.
 std::vector<std::string> ListEscalatingViews(bench::Connection& source);
 
+// The same for each view that would show fewer rows, because its owner bypasses policies that FORCE applies
+// to the copy's owner.
+std::vector<std::string> ListRestrictedViews(bench::Connection& source);
+
+// Throws if leaving out the objects of `schema` that `problems` names could show a row that the source hides.
+void RequireSkippablePolicies(bench::Connection& source, const SchemaDump& schema,
+                              const std::vector<std::string>& problems);
+
 // Returns statements that create the roles that policies name. Omits a role through which a policy applies to
 // its table's owner, so that the policy fails: the copy's owner would not have that role.
 std::vector<SchemaObject> ReadPolicyRoles(bench::Connection& source);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 
 #include <set>
@@ -100,6 +101,25 @@ std::vector<SchemaObject> ReadDefaults(bench::Connection& source, const SchemaDu
   for (int row = 0; row < rows.GetRowCount(); ++row)
     defaults[row] = {fmt::format("SETTING {}", rows.GetText(row, 0)), rows.GetText(row, 1)};
   return defaults;
+}
+
+bool IsEvaluationSetting(std::string_view name) {
+  static const std::set<std::string> kNames = {"timezone",      "timezone_abbreviations", "datestyle",
+                                               "intervalstyle", "extra_float_digits",     "bytea_output",
+                                               "search_path"};
+  return name.find('.') != std::string_view::npos ||
+         kNames.contains(absl::AsciiStrToLower(std::string(name)));
+}
+
+std::string FormatEvaluationSettings(bench::Connection& target, const std::vector<SchemaObject>& defaults) {
+  std::string statements;
+  for (const SchemaObject& setting : defaults) {
+    absl::string_view name = setting.description;
+    if (!absl::ConsumePrefix(&name, "SETTING ") || !IsEvaluationSetting(std::string(name))) continue;
+    const std::string statement = "SET LOCAL" + setting.sql.substr(setting.sql.find(' '));
+    if (CreateObjects(target, {{setting.description, statement}}).empty()) statements += statement + ";\n";
+  }
+  return statements;
 }
 
 void ExpandUserSchema(bench::Connection& source, std::vector<SchemaObject>& objects) {

@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <future>
+#include <mutex>
 #include <set>
 
 #include "common/checksum.h"
@@ -113,14 +114,15 @@ std::string DescribeDifference(const bench::QueryResult& columns, const Digest& 
   return fmt::format("its {} rows differ from the {} of the source", actual.row_count, expected.row_count);
 }
 
-int64_t CopyTable(Connection& source, Connection& target, const std::string& table) {
+int64_t CopyTable(Connection& source, Connection& target, const std::string& table,
+                  const std::string& evaluation_settings) {
   // Waiting behind a schema change, which itself waits for BeginSnapshot's lock, would never end.
   source.Execute(fmt::format("LOCK TABLE {} IN ACCESS SHARE MODE NOWAIT", table));
   const bench::QueryResult columns = source.ExecuteUnnamed(R"(
       SELECT quote_ident(attname), (coalesce(to_jsonb(a) ->> 'attgenerated', '') <> '')::int FROM pg_attribute a
       WHERE attrelid = $1::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum)",
                                                            {table});
-  StartCopy(target, fmt::format("COPY {} FROM STDIN", table), PGRES_COPY_IN);
+  StartCopy(target, fmt::format("{}COPY {} FROM STDIN", evaluation_settings, table), PGRES_COPY_IN);
   std::string line;
   const Digest expected = ReadTable(source, "ONLY " + table, [&](const Fields& fields) {
     FormatStoredFields(columns, fields, line);
@@ -131,7 +133,6 @@ int64_t CopyTable(Connection& source, Connection& target, const std::string& tab
   FinishCopy(target);
   if (const Digest actual = ReadTable(target, table, [](const Fields&) {}); actual != expected)
     throw std::runtime_error(DescribeDifference(columns, expected, actual));
-  fmt::print(stderr, "{}: {} rows copied and verified\n", table, expected.row_count);
   return expected.row_count;
 }
 
@@ -170,6 +171,12 @@ CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
   const int table_count = static_cast<int>(tables.size());
   std::atomic<int> next_index = 0;
   std::atomic<int64_t> row_count = 0;
+  std::mutex source_mutex;
+  // Another session counts the rows, so that a read which misses some cannot confirm itself.
+  const auto count_source_rows = [&](const std::string& table) {
+    const std::lock_guard lock(source_mutex);
+    return source.Execute("SELECT count(*) FROM ONLY " + table).GetInteger();
+  };
   const auto copy_remaining_tables = [&] {
     const std::unique_ptr<Connection> reader = OpenImportSession(options.source_url);
     const std::unique_ptr<Connection> writer = OpenImportSession(options.target_url);
@@ -177,7 +184,12 @@ CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '{}'", options.snapshot));
     for (int index = next_index++; index < table_count; index = next_index++) {
       try {
-        row_count += CopyTable(*reader, *writer, tables[index]);
+        const int64_t copied_count = CopyTable(*reader, *writer, tables[index], options.evaluation_settings);
+        if (const int64_t expected_count = count_source_rows(tables[index]); copied_count != expected_count)
+          throw std::runtime_error(
+              fmt::format("{} rows were read, and the source has {}", copied_count, expected_count));
+        fmt::print(stderr, "{}: {} rows copied and verified\n", tables[index], copied_count);
+        row_count += copied_count;
       } catch (const std::runtime_error& error) {
         next_index = table_count;
         throw std::runtime_error(fmt::format("table {}: {}", tables[index], error.what()));

@@ -27,12 +27,14 @@ struct CopyOptions {
   std::string snapshot;  // Exported by the transaction of `source`.
   std::string target_url;
   int job_count = 1;
+  std::string evaluation_settings;  // From FormatEvaluationSettings.
 };
 
 // Begins the transaction that the whole import reads in, and returns its exported snapshot. It locks the
 // tables first, because one that is truncated or rewritten after the snapshot would look empty.
 std::string BeginSnapshot(bench::Connection& source);
 // Copies every table, and then reads it back and compares the number of its rows and a digest of them.
+// `source` counts the rows again.
 CopyTotals CopyTables(bench::Connection& source, const CopyOptions& options);
 std::vector<std::string> ListTables(bench::Connection& source);
 std::vector<std::string> ListSequences(bench::Connection& source);

@@ -1,0 +1,137 @@
+"""A `db dump` that succeeds restores to an equal database, and exposes no password."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+from control_plane_support import query_value
+
+from support.clients import run_psql
+from support.cluster import wait_until
+
+
+@pytest.fixture
+def restore_dump(cluster, database_name, tmp_path):
+    """Dumps the test's database, and returns the URL of a new one that has run the script."""
+    name = cluster.make_database_name()
+    url = cluster.create_database(name)
+
+    def dump_and_restore():
+        cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
+        run_psql(url, "", "-f", tmp_path / "dump.sql")
+        return url
+
+    yield dump_and_restore
+    cluster.drop_database(name)
+
+
+@pytest.mark.parametrize("setting, expression, value", [
+    ("TimeZone = 'America/New_York'", "at::date::text", "2027-03-01"),
+    ("IntervalStyle = 'iso_8601'", "(at - at + interval '-1 day +2 hours')::text", "P-1DT2H"),
+    ("app.region = 'it''s \\ west'", "current_setting('app.region')", "it's \\ west"),
+    ("search_path = sales", "get_label()", "sale"),
+])
+def test_constraints_and_indexes_are_restored_under_the_defaults(
+    database_name, database_url, restore_dump, reference_url, tmp_path, setting, expression, value
+):
+    run_psql(database_url, f"ALTER DATABASE {database_name} SET {setting}")
+    run_psql(database_url, f"""
+        CREATE SCHEMA sales;
+        CREATE FUNCTION sales.get_label() RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT 'sale'$$;
+        CREATE FUNCTION sales.get_key(at timestamptz) RETURNS text LANGUAGE plpgsql IMMUTABLE
+          AS $$BEGIN RETURN {expression}; END$$;
+        CREATE TABLE sales.show (at timestamptz, key text CHECK (key = sales.get_key(at)), duration interval);
+        CREATE UNIQUE INDEX ON sales.show (sales.get_key(at));
+        INSERT INTO sales.show VALUES ('2027-03-02 01:00+00', $${value}$$, '-1 day +2 hours')""")
+    restored_url = restore_dump()
+    run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    query = f"SET enable_seqscan = off; SELECT * FROM sales.show WHERE sales.get_key(at) = $${value}$$"
+    assert run_psql(database_url, query, "-At").count("\n") == 1
+    for url in restored_url, reference_url:
+        assert run_psql(url, query, "-At") == run_psql(database_url, query, "-At")
+
+
+def test_an_overload_does_not_replace_a_built_in_function(database_url, restore_dump):
+    run_psql(database_url, """
+        CREATE VIEW label AS SELECT format('%s', 1);
+        CREATE FUNCTION format(text, int) RETURNS text LANGUAGE sql AS $$SELECT 'overload'$$""")
+    assert query_value(restore_dump(), "TABLE label") == query_value(database_url, "TABLE label") == "1"
+
+
+def test_the_defaults_are_the_databases_own(database_name, database_url, restore_dump, monkeypatch):
+    run_psql(database_url, f"ALTER DATABASE {database_name} CONNECTION LIMIT 7")
+    with monkeypatch.context() as patch:
+        patch.setenv("PGOPTIONS", "-c default_transaction_isolation=read\\ committed")
+        url = restore_dump()
+    assert query_value(url, "SELECT datconnlimit FROM pg_database WHERE datname = current_database()") == 7
+    assert query_value(url, "SHOW transaction_isolation") == "repeatable read"
+
+
+def test_forced_row_security_hides_no_row_from_the_dump(database_name, database_url, restore_dump):
+    run_psql(database_url, f"""
+        CREATE TABLE ticket (id int PRIMARY KEY, previous_id int REFERENCES ticket);
+        INSERT INTO ticket VALUES (1, 2), (2, 1);
+        ALTER TABLE ticket ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY by_id ON ticket USING (id = current_setting('app.id', true)::int);
+        ALTER DATABASE {database_name} SET default_transaction_read_only = on""")
+    url = restore_dump()
+    for ticket_id in 1, 2:
+        assert run_psql(url, f"SET app.id = {ticket_id}; SELECT id FROM ticket", "-At") == f"{ticket_id}\n"
+    assert query_value(database_url, "SELECT count(*) FROM pg_roles WHERE rolbypassrls") == 0
+
+
+@contextlib.contextmanager
+def start_blocked_dump(cluster, database_name, database_url, path):
+    """Yields the command and the pid of its pg_dump, which waits for a lock."""
+    with psycopg.connect(database_url) as lock_holder:
+        lock_holder.execute("LOCK TABLE ticket")
+        with subprocess.Popen(cluster.make_command("db", "dump", database_name, path)) as command:
+            try:
+                wait_until(lambda: query_value(database_url, "SELECT bool_or(NOT granted) FROM pg_locks"))
+                yield command, int(Path(f"/proc/{command.pid}/task/{command.pid}/children").read_text())
+            finally:
+                command.kill()
+
+
+def is_running(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupted_dump_leaves_no_process_or_file(
+    cluster, database_name, database_url, tmp_path, signal_number
+):
+    run_psql(database_url, "CREATE TABLE ticket (id int)")
+    # A background job ignores SIGINT, and its children inherit that.
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with start_blocked_dump(cluster, database_name, database_url, tmp_path / "dump.sql") as (command, pid):
+        signal.signal(signal.SIGINT, previous_handler)
+        password = psycopg.conninfo.conninfo_to_dict(database_url)["password"]
+        assert password not in Path(f"/proc/{pid}/cmdline").read_text()
+        os.kill(command.pid, signal_number)
+        assert command.wait(60) != 0
+        assert not is_running(pid) and list(tmp_path.iterdir()) == []
+
+
+def test_a_killed_dump_cannot_write_to_the_next_one(
+    cluster, database_name, database_url, restore_dump, tmp_path
+):
+    run_psql(database_url, "CREATE TABLE ticket AS SELECT generate_series(1, 1000) AS id")
+    with start_blocked_dump(cluster, database_name, database_url, tmp_path / "dump.sql") as (_, pid):
+        os.kill(pid, signal.SIGSTOP)
+        open_paths = [os.readlink(path) for path in Path(f"/proc/{pid}/fd").iterdir()]
+    try:
+        url = restore_dump()
+        script = (tmp_path / "dump.sql").read_bytes()
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: not is_running(pid))
+    assert not [path for path in open_paths if path.startswith(str(tmp_path))]
+    assert (tmp_path / "dump.sql").read_bytes() == script
+    assert query_value(url, "SELECT count(*) FROM ticket") == 1000

@@ -1,0 +1,123 @@
+"""`db import` refuses a source that could hide rows, and builds its copy under the source's defaults."""
+
+import contextlib
+
+import psycopg
+import pytest
+import test_import_fidelity
+from control_plane_support import query_value
+from test_import_fidelity import SALE_SCHEMA, check_equal_copy, get_database_name
+
+from support.clients import run_psql
+from support.cluster import wait_until
+from support.pgbouncer import start_pgbouncer
+from support.postgresql import PostgreSql
+
+run_import = test_import_fidelity.run_import
+
+FORCED_TABLE = """
+    CREATE TABLE ticket AS SELECT generate_series(1, 3) AS id;
+    ALTER TABLE ticket ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+    CREATE POLICY lower_bound ON ticket USING (id > 1);"""
+UNSUPPORTED_CONDITION = "jsonb_path_exists(to_jsonb(id), '$ ? (@ < 3)')"
+
+
+def check_refusal(run_import, url, expected_message, *flags):
+    result = run_import(url, *flags)
+    assert result.returncode == 1 and expected_message in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("settings", [
+    {}, {"server_round_robin": 1, "default_pool_size": 4, "min_pool_size": 2}])
+def test_a_transaction_pooler_is_refused_and_its_sessions_are_unchanged(run_import, reference_url, settings):
+    run_psql(reference_url, SALE_SCHEMA)
+    with start_pgbouncer(reference_url, pool_mode="transaction", **settings) as url:
+        check_refusal(run_import, url, "connection pooler")
+        assert [query_value(url, "SELECT count(*) FROM sale") for _ in range(5)] == [2] * 5
+
+
+def test_a_session_pooler_gives_an_equal_copy(run_import, reference_url):
+    run_psql(reference_url, SALE_SCHEMA)
+    with start_pgbouncer(reference_url, pool_mode="session", default_pool_size=20) as url:
+        check_equal_copy(run_import, url, "SELECT sum(price) FROM sale")
+
+
+@pytest.mark.parametrize("sql", [FORCED_TABLE + "ALTER TABLE ticket OWNER TO {user}", "CREATE SEQUENCE s"],
+                         ids=["table", "sequence"])
+def test_the_check_fails_for_a_relation_that_the_user_cannot_read(run_import, reference_url, sql):
+    user = f"reader_{get_database_name(reference_url)}"
+    run_psql(reference_url, f"CREATE USER {user};" + sql.format(user=user))
+    check_refusal(run_import, reference_url.replace("//tusker", f"//{user}"), "cannot read all of", "--check")
+
+
+def test_rows_and_indexes_are_created_under_the_defaults(run_import, reference_url):
+    name = get_database_name(reference_url)
+    run_psql(reference_url, f"""
+        ALTER DATABASE {name} SET TimeZone = 'America/New_York'; ALTER DATABASE {name} SET app.shift = 1""")
+    run_psql(reference_url, """
+        CREATE FUNCTION get_shift() RETURNS int LANGUAGE sql IMMUTABLE
+          AS $$SELECT current_setting('app.shift')::int$$;
+        CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN RETURN $1::date + get_shift(); END';
+        CREATE TABLE closing (at timestamptz, day date CHECK (at::date = day),
+          next_day date GENERATED ALWAYS AS (get_day(at)) STORED);
+        CREATE UNIQUE INDEX ON closing (get_day(at));
+        INSERT INTO closing VALUES ('2027-01-01 22:00', '2027-01-01')""")
+    result = run_import(reference_url)
+    assert result.returncode == 0, result.stderr
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        query_value(result.stdout.strip(), "INSERT INTO closing VALUES ('2027-01-01 09:00') RETURNING 1")
+
+
+@pytest.mark.parametrize("sql", [
+    f"CREATE POLICY skipped ON ticket AS RESTRICTIVE USING ({UNSUPPORTED_CONDITION})",
+    """CREATE FUNCTION is_visible(point) RETURNS bool LANGUAGE sql AS 'SELECT false';
+       CREATE POLICY skipped ON ticket AS RESTRICTIVE USING (is_visible(NULL))""",
+    f"""CREATE TABLE blocked (id int); ALTER TABLE blocked ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY skipped ON blocked USING ({UNSUPPORTED_CONDITION});
+        ALTER POLICY lower_bound ON ticket USING (id NOT IN (TABLE blocked))""",
+], ids=["restrictive", "through_function", "read_by_another_policy"])
+def test_a_policy_that_hides_rows_is_not_skipped(run_import, reference_url, sql):
+    run_psql(reference_url, FORCED_TABLE + sql)
+    check_refusal(run_import, reference_url, "skipped the copy could show rows", "--skip-unsupported")
+
+
+def test_a_permissive_policy_can_be_skipped(run_import, reference_url):
+    run_psql(reference_url, FORCED_TABLE + f"CREATE POLICY skipped ON ticket USING ({UNSUPPORTED_CONDITION})")
+    url = run_import(reference_url, "--skip-unsupported").stdout.strip()
+    assert query_value(url, "SELECT count(*) FROM ticket") == 2
+
+
+def test_a_view_that_would_lose_rows_stops_the_import(run_import, reference_url):
+    run_psql(reference_url, FORCED_TABLE + "CREATE VIEW report AS TABLE ticket")
+    check_refusal(run_import, reference_url, "view public.report: FORCE ROW LEVEL SECURITY")
+
+
+def test_a_routine_that_would_gain_the_management_of_roles_stops_the_import(run_import, reference_url):
+    owner = f"owner_{get_database_name(reference_url)}"
+    run_psql(reference_url, f"""
+        CREATE ROLE {owner}; GRANT CREATE ON SCHEMA public TO {owner}; SET ROLE {owner};
+        CREATE FUNCTION run_sql(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
+        CREATE FUNCTION get_one() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT 1';
+        CREATE FUNCTION run_report(text) RETURNS void LANGUAGE sql SECURITY DEFINER
+          AS 'SELECT run_sql($1)'""")
+    result = run_import(reference_url)
+    assert result.returncode == 1 and "public.run_report" in result.stderr and "get_one" not in result.stderr
+
+
+@pytest.mark.parametrize("sql, reason", [
+    ("SELECT pg_wal_replay_pause()", "its replay is paused"),
+    ("ALTER SYSTEM SET primary_conninfo = ''; SELECT pg_reload_conf()", "it is not connected to its primary"),
+])
+def test_a_standby_that_lags_is_refused(run_import, sql, reason):
+    with contextlib.closing(PostgreSql()) as primary:
+        url = primary.create_database()
+        run_psql(url, SALE_SCHEMA)
+        with contextlib.closing(PostgreSql(primary)) as standby:
+            standby_url = url.replace(f":{primary.port}/", f":{standby.port}/")
+            receiver_query = "SELECT count(*) FROM pg_stat_wal_receiver WHERE NOT pg_is_wal_replay_paused()"
+            wait_until(lambda: query_value(standby_url, receiver_query))
+            run_psql(standby_url, sql)
+            wait_until(lambda: not query_value(standby_url, receiver_query))
+            run_psql(url, "INSERT INTO sale (price) VALUES (3)")
+            check_refusal(run_import, standby_url, reason)
