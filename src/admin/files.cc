@@ -21,7 +21,7 @@ std::string ReadTextFile(const std::string& path) {
 }
 
 void WritePrivateFile(const std::string& path, std::string_view contents) {
-  std::filesystem::create_directories(std::filesystem::path(path).parent_path());
+  ThrowOnError(io::GetSystemDisk().CreateDirectories(std::filesystem::path(path).parent_path()));
   ThrowOnError(io::ReplaceFile(io::GetSystemDisk(), path, contents));
 }
 

@@ -18,6 +18,7 @@
 #include "control/assignment.h"
 #include "control/state_file.h"
 #include "io/certificate.h"
+#include "io/disk.h"
 #include "io/fiber.h"
 #include "service/process.h"
 #include "service/program.h"
@@ -149,6 +150,7 @@ LocalCluster LocalCluster::Configure(const std::string& directory, LocalSettings
 }
 
 void LocalCluster::WriteFiles() const {
+  ThrowOnError(io::SyncAncestorDirectories(io::GetSystemDisk(), directory_));
   CreateSecretFileIfMissing(directory_ + "/cluster.key");
   CreateSecretFileIfMissing(directory_ + "/token");
   for (const std::string& stem : {directory_ + "/etcd", directory_ + "/gateway"}) {
@@ -156,7 +158,7 @@ void LocalCluster::WriteFiles() const {
       ThrowOnError(io::CreateCertificate({"localhost", {"localhost", "127.0.0.1"}}, stem));
   }
   for (const LocalNode& node : nodes_) {
-    fs::create_directories(node.directory);
+    ThrowOnError(io::GetSystemDisk().CreateDirectories(node.directory));
     if (node.role == "etcd") continue;
     WriteFileIfChanged(node.directory + "/config.toml", FormatConfigFile(node.config));
   }

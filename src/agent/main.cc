@@ -78,6 +78,7 @@ int main(int argument_count, char** arguments) {
   }
   options.cluster_key = service::ExitOnError(service::ReadSecretFile(cluster_key_path));
   service::ExitOnError(io::GetSystemDisk().CreateDirectories(options.data_directory));
+  service::ExitOnError(io::SyncAncestorDirectories(io::GetSystemDisk(), options.data_directory));
   service::ExitOnError(control::LockFile(options.data_directory + "/lock"));
 
   io::SystemLoop loop;

@@ -30,7 +30,6 @@ class DirectoryBackend final : public Backend {
     // If the archive was unmounted during the write, the directory would be created on another file system.
     TUSKER_RETURN_IF_ERROR(GetCatalogSpace().status());
     TUSKER_RETURN_IF_ERROR(disk_.CreateDirectories(GetPath(key.substr(0, key.rfind('/')))));
-    TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(directory_));
     return io::ReplaceFile(disk_, GetPath(key), bytes);
   }
 

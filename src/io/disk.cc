@@ -8,8 +8,21 @@
 
 namespace tusker::io {
 
+absl::Status SyncAncestorDirectories(Disk& disk, const std::string& path) {
+  std::error_code error;
+  std::filesystem::path directory = std::filesystem::weakly_canonical(std::filesystem::absolute(path), error);
+  if (error) return MakeErrnoStatus(error.value(), "resolve " + path);
+  while (directory.has_relative_path()) {
+    directory = directory.parent_path();
+    const absl::Status status = disk.SyncDirectory(directory);
+    // EACCES and EROFS give the first, and EINVAL the second.
+    if (!absl::IsPermissionDenied(status) && !absl::IsInvalidArgument(status)) TUSKER_RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::string> ReadFile(Disk& disk, const std::string& path) {
-  TUSKER_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, disk.Open(path, {}));
+  TUSKER_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, disk.Open(path, {.read_only = true}));
   TUSKER_ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSize());
   std::string contents(size_bytes, '\0');
   TUSKER_ASSIGN_OR_RETURN(const size_t read_bytes, file->Read(0, contents));

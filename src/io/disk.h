@@ -16,7 +16,7 @@ namespace tusker::io {
 // Alignment of the offsets, lengths and buffers of direct I/O.
 inline constexpr size_t kDirectIoAlignment = 4096;
 
-// A full disk gives kResourceExhausted, and a missing file kNotFound.
+// A full disk gives kResourceExhausted, and a missing file kNotFound. No error of a device gives either.
 class File {
  public:
   virtual ~File() = default;
@@ -35,10 +35,16 @@ class File {
   virtual absl::StatusOr<uint64_t> GetSize() = 0;
   // A divisor of kDirectIoAlignment that suffices for the offsets and lengths of direct reads. Never parks.
   virtual size_t GetReadAlignment() const { return kDirectIoAlignment; }
+  // True if the file bypasses the page cache. Never parks.
+  virtual bool IsDirect() const { return false; }
+  // True if the file has no name in any directory, so that its contents vanish when it is closed.
+  virtual bool IsUnlinked() { return false; }
 };
 
 struct OpenOptions {
   bool create = false;
+  bool exclusive = false;  // With `create`: fails with kAlreadyExists if the name is in use.
+  bool read_only = false;
   bool direct = false;  // Bypasses the page cache, where the file system can.
 };
 
@@ -55,6 +61,7 @@ class Disk {
   virtual absl::StatusOr<std::unique_ptr<File>> Open(const std::string& path, OpenOptions options) = 0;
   // An unnamed file that vanishes when it is closed or the process dies.
   virtual absl::StatusOr<std::unique_ptr<File>> OpenTemporary(const std::string& directory) = 0;
+  // Durable, unlike the other changes: it syncs the parent of `path`, and of each directory that it creates.
   virtual absl::Status CreateDirectories(const std::string& path) = 0;
   // Sorted names, without the directory.
   virtual absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
@@ -73,6 +80,10 @@ Disk& GetSystemDisk();
 // write is in flight to a file of `directory` that was opened with `direct`, and no process has one open that
 // way.
 absl::Status WaitForEarlierWrites(const std::string& directory);
+
+// Makes the names that lead to the directory `path` durable, whoever has created them. Skips the ancestors
+// that this user cannot read, or whose file system cannot sync them.
+absl::Status SyncAncestorDirectories(Disk& disk, const std::string& path);
 
 absl::StatusOr<std::string> ReadFile(Disk& disk, const std::string& path);
 // Replaces the file atomically and durably.

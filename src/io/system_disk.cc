@@ -52,8 +52,14 @@ int64_t Execute(BlockingPoolKind pool, absl::FunctionRef<void(io_uring_sqe*)> pr
 }
 
 absl::Status ConvertResult(int64_t result, const char* operation, const std::string& path) {
-  return result >= 0 ? absl::OkStatus()
-                     : MakeErrnoStatus(static_cast<int>(-result), operation + (" " + path));
+  if (result >= 0) return absl::OkStatus();
+  const auto error_number = static_cast<int>(-result);
+  absl::Status status = MakeErrnoStatus(error_number, operation + (" " + path));
+  // Abseil maps a medium error (ENODATA) to the code of a full disk, and a lost device to that of a missing
+  // file. They get the code of EIO.
+  const bool is_device_error =
+      error_number == ENODATA || (absl::IsNotFound(status) && error_number != ENOENT);
+  return is_device_error ? absl::Status(absl::ErrnoToStatusCode(EIO), status.message()) : status;
 }
 
 // Linux reports it from 6.1 on, and only for some file systems.
@@ -84,6 +90,7 @@ class SystemFile final : public File {
   }
 
   size_t GetReadAlignment() const override { return read_alignment_; }
+  bool IsDirect() const override { return is_direct_; }
 
   absl::StatusOr<size_t> Read(uint64_t offset, std::span<char> buffer) override {
     size_t read_bytes = 0;
@@ -144,6 +151,17 @@ class SystemFile final : public File {
   }
 
   absl::StatusOr<uint64_t> GetSize() override {
+    TUSKER_ASSIGN_OR_RETURN(const struct stat attributes, ReadAttributes());
+    return attributes.st_size;
+  }
+
+  bool IsUnlinked() override {
+    const absl::StatusOr<struct stat> attributes = ReadAttributes();
+    return attributes.ok() && attributes->st_nlink == 0;
+  }
+
+ private:
+  absl::StatusOr<struct stat> ReadAttributes() const {
     struct stat attributes;
     const auto read_attributes = [&] { return fstat(descriptor_, &attributes); };
     if (pool_ == BlockingPoolKind::kRemote) {
@@ -151,10 +169,9 @@ class SystemFile final : public File {
     } else if (read_attributes() != 0) {
       return ConvertResult(-errno, "stat", path_);
     }
-    return attributes.st_size;
+    return attributes;
   }
 
- private:
   absl::Status WriteAll(uint64_t offset, std::string_view bytes, int flags) {
     while (!bytes.empty()) {
       const iovec vector{const_cast<char*>(bytes.data()), std::min(bytes.size(), kMaxTransferBytes)};
@@ -181,7 +198,8 @@ class SystemDisk final : public Disk {
   explicit SystemDisk(BlockingPoolKind pool) : pool_(pool) {}
 
   absl::StatusOr<std::unique_ptr<File>> Open(const std::string& path, OpenOptions options) override {
-    const int flags = O_RDWR | O_CLOEXEC | (options.create ? O_CREAT : 0);
+    const int flags = (options.read_only ? O_RDONLY : O_RDWR) | O_CLOEXEC | (options.create ? O_CREAT : 0) |
+                      (options.exclusive ? O_EXCL : 0);
     const int64_t descriptor = CallBlocking(pool_, [&] { return open(path.c_str(), flags, kFileMode); });
     TUSKER_RETURN_IF_ERROR(ConvertResult(descriptor, "open", path));
     // Fails on file systems without direct I/O, where the file stays buffered.
@@ -203,8 +221,25 @@ class SystemDisk final : public Disk {
 
   absl::Status CreateDirectories(const std::string& path) override {
     std::error_code error;
-    RunBlocking([&] { std::filesystem::create_directories(path, error); }, pool_);
-    return ConvertResult(-error.value(), "create directory", path);
+    int created_count = 0;
+    RunBlocking(
+        [&] {
+          std::filesystem::path directory = path.ends_with('/') ? path.substr(0, path.size() - 1) : path;
+          for (; directory.has_relative_path() && !std::filesystem::exists(directory, error);
+               directory = directory.parent_path())
+            ++created_count;
+          std::filesystem::create_directories(path, error);
+        },
+        pool_);
+    TUSKER_RETURN_IF_ERROR(ConvertResult(-error.value(), "create directory", path));
+    std::string parent = path + "/..";
+    if (created_count == 0) {
+      // An earlier call may have ended before its sync.
+      const absl::Status status = SyncDirectory(parent);
+      return absl::IsPermissionDenied(status) || absl::IsInvalidArgument(status) ? absl::OkStatus() : status;
+    }
+    for (; created_count > 0; --created_count, parent += "/..") TUSKER_RETURN_IF_ERROR(SyncDirectory(parent));
+    return absl::OkStatus();
   }
 
   absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override {

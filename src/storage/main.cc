@@ -5,7 +5,6 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <filesystem>
 #include <thread>
 
 #include "archive/s3/s3_client.h"
@@ -113,9 +112,8 @@ Flags ParseFlags(int argument_count, char** arguments) {
 
 // Two processes on one journal would destroy it. The lock lasts as long as the process.
 absl::Status LockDataDirectory(const std::string& path) {
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error) return MakeErrnoStatus(error.value(), "create directory " + path);
+  TUSKER_RETURN_IF_ERROR(io::GetSystemDisk().CreateDirectories(path));
+  TUSKER_RETURN_IF_ERROR(io::SyncAncestorDirectories(io::GetSystemDisk(), path));
   const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return MakeErrnoStatus(errno, "open " + path);
   if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();

@@ -67,29 +67,40 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
   if (options.data_keys.GetCurrentId() != 0)
     TUSKER_RETURN_IF_ERROR(CheckLogFileKeys(context_.retention, check_key));
 
-  const std::string directory = GetJournalDirectory(options.data_directory);
   ReplayedVolumes volumes;
-  auto recovered = ReplayJournal(*salt, volumes);
-  if (!recovered.ok()) return recovered.status();
+  absl::StatusOr<RecoveredJournal> recovered;
+  TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
+    recovered = ReplayJournal(*salt, volumes);
+    return recovered.status();
+  }));
   TUSKER_ASSIGN_OR_RETURN(const absl::btree_set<VolumeId> incomplete_ids, ListVolumesWithoutPages(volumes));
   // This follows every check of the formats, and precedes every write in the new one.
-  TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
-    absl::Status status = RaiseFormatVersion(context_.environment, options.data_directory, options.name);
-    if (absl::IsResourceExhausted(status)) context_.reserve.Release();
-    return status;
-  }));
-  const bool is_damaged = recovered->is_damaged;
-  const bool may_lack_records = recovered->may_lack_several_batches;
+  TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull(
+      [&] { return RaiseFormatVersion(context_.environment, options.data_directory, options.name); }));
+  absl::erase_if(volumes, [](const auto& entry) { return !entry.second.record.has_value(); });
+  RemoveOrphanedPageFiles(volumes, slice_store_ids);
+  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume log_files, RemoveOrphanedLogFiles(volumes));
+  StartVolumes(*salt, *std::move(recovered), std::move(volumes), incomplete_ids, log_files);
+  return absl::OkStatus();
+}
+
+void VolumeTable::StartVolumes(uint64_t salt, RecoveredJournal recovered, ReplayedVolumes volumes,
+                               const absl::btree_set<VolumeId>& incomplete_ids,
+                               const LogFilesByVolume& log_files) {
+  const StorageNodeOptions& options = context_.options;
+  const std::string directory = GetJournalDirectory(options.data_directory);
+  const bool is_damaged = recovered.is_damaged;
+  const bool may_lack_records = recovered.may_lack_several_batches;
   if (is_damaged) LogError("the journal is damaged; this node will not vote until its peers have rebuilt it");
   bool has_old_key = false;
-  for (const auto* segments : {&recovered->live_segments, &recovered->free_segments}) {
+  for (const auto* segments : {&recovered.live_segments, &recovered.free_segments}) {
     for (const SegmentFile& segment : *segments) {
       if (segment.has_old_key) context_.old_key_paths.insert(GetSegmentPath(directory, segment.file_number));
       has_old_key = has_old_key || segment.has_old_key;
     }
   }
   context_.journal = std::make_unique<Journal>(
-      context_.environment.disk, context_.fibers, options.journal, directory, *salt, *std::move(recovered),
+      context_.environment.disk, context_.fibers, options.journal, directory, salt, std::move(recovered),
       Journal::Callbacks{.on_new_segment = context_.request_maintenance,
                          .on_failure = context_.fail,
                          .remove_file = std::bind_front(&SpaceReclaimer::RemoveFile, &context_.reclaimer)},
@@ -100,7 +111,6 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
                              [this](uint64_t) { context_.request_maintenance(); });
 
   for (auto& [volume_id, replayed] : volumes) {
-    if (!replayed.record.has_value()) continue;
     VolumeRecord& record = *replayed.record;
     // The lost batches may have held a promise or a frame of any volume.
     if (is_damaged) record.is_empty = true;
@@ -108,6 +118,8 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
     const bool has_two_records = replayed.earlier_copy_batch_number != 0;
     const auto volume_copy = std::make_shared<VolumeCopy>(context_, volume_id, std::move(replayed), false);
     if (incomplete_ids.contains(volume_id)) volume_copy->SetLacksPageFile();
+    if (const auto files = log_files.find(volume_id); files != log_files.end())
+      volume_copy->GetStored().GetRetainedLog().AdoptFiles(files->second);
     AddVolumeCopy(volume_copy);
     // Once every volume has been copied forward, the next recovery starts after the damage, and needs no old
     // key.
@@ -117,8 +129,10 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
       volume_copy->GetStored().SaveRecord();
     }
   }
-  RemoveOrphanedPageFiles(slice_store_ids);
-  return AdoptLogFiles();
+  // Holds are not stored, and the journal or a catch-up can take the log past its limit before they arrive.
+  RetentionResources& retention = context_.retention;
+  if (retention.options.waits_for_holds && retention.options.max_bytes > 0)
+    retention.startup_hold_deadline_ns = context_.fibers.GetNowNs() + retention.options.max_age_ns;
 }
 
 // Damage is recorded for good, and a fault that passes may affect every node. So it counts only if several
@@ -196,39 +210,36 @@ absl::StatusOr<absl::btree_set<VolumeId>> VolumeTable::ListVolumesWithoutPages(
 
 absl::Status VolumeTable::RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> write) {
   absl::Status status = write();
-  if (absl::IsResourceExhausted(status)) LogWarning("the start waits for disk space: {}", status.ToString());
+  if (!absl::IsResourceExhausted(status)) return status;
+  LogWarning("the start waits for disk space: {}", status.ToString());
+  context_.reserve.Release();
   while (absl::IsResourceExhausted(status) &&
          context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns))
     status = write();
   return status;
 }
 
-absl::Status VolumeTable::AdoptLogFiles() {
+absl::StatusOr<LogFilesByVolume> VolumeTable::RemoveOrphanedLogFiles(const ReplayedVolumes& volumes) {
   io::Disk& disk = context_.environment.disk;
-  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume volumes, ListLogFiles(disk, context_.retention.directory));
-  for (const auto& [volume_id, files] : volumes) {
-    if (const std::shared_ptr<VolumeCopy> volume_copy = Find(volume_id)) {
-      volume_copy->GetStored().GetRetainedLog().AdoptFiles(files);
-    } else {
-      RetainedLog orphaned_log(context_.retention, volume_id);
-      orphaned_log.AdoptFiles(files);
-      TUSKER_RETURN_IF_ERROR(orphaned_log.Delete());
-    }
+  TUSKER_ASSIGN_OR_RETURN(LogFilesByVolume log_files, ListLogFiles(disk, context_.retention.directory));
+  for (const auto& [volume_id, files] : log_files) {
+    if (volumes.contains(volume_id)) continue;
+    RetainedLog orphaned_log(context_.retention, volume_id);
+    orphaned_log.AdoptFiles(files);
+    TUSKER_RETURN_IF_ERROR(orphaned_log.Delete());
   }
-  // Holds are not stored, and the journal or a catch-up can take the log past its limit before they arrive.
-  RetentionResources& retention = context_.retention;
-  if (retention.options.waits_for_holds && retention.options.max_bytes > 0)
-    retention.startup_hold_deadline_ns = context_.fibers.GetNowNs() + retention.options.max_age_ns;
   // The previous process may have ended between a removal and its sync.
-  return disk.SyncDirectory(context_.retention.directory);
+  TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(context_.retention.directory));
+  return log_files;
 }
 
-void VolumeTable::RemoveOrphanedPageFiles(const absl::btree_set<VolumeId>& slice_store_ids) {
+void VolumeTable::RemoveOrphanedPageFiles(const ReplayedVolumes& volumes,
+                                          const absl::btree_set<VolumeId>& slice_store_ids) {
   io::Disk& disk = context_.environment.disk;
   const std::string& directory = context_.store_resources.directory;
   absl::btree_set<std::string> used_names;
-  for (const auto& [volume_id, volume_copy] : volume_copies_) {
-    for (RequiredFile& file : ListRequiredFiles(volume_id, volume_copy->GetStored().GetRecord().root))
+  for (const auto& [volume_id, replayed] : volumes) {
+    for (RequiredFile& file : ListRequiredFiles(volume_id, replayed.record->root))
       used_names.insert(std::move(file.name));
   }
   for (const std::string& name : disk.ListDirectory(directory).value_or(std::vector<std::string>())) {

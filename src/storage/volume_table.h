@@ -43,8 +43,16 @@ class VolumeTable {
   void RunSeeding(VolumeId volume_id, Seeding& seeding);
   // Returns true if the volume has a seeding, which still owns its files.
   bool CancelSeeding(VolumeId volume_id);
-  void RemoveOrphanedPageFiles(const absl::btree_set<VolumeId>& slice_store_ids);
-  absl::Status AdoptLogFiles();
+  // These two must precede StartVolumes, after which a file without an owner may be one that is being
+  // written.
+  void RemoveOrphanedPageFiles(const ReplayedVolumes& volumes,
+                               const absl::btree_set<VolumeId>& slice_store_ids);
+  // Returns the files that it has listed.
+  absl::StatusOr<LogFilesByVolume> RemoveOrphanedLogFiles(const ReplayedVolumes& volumes);
+  // The last step of the recovery. It creates the journal and the copies, which start background work, so it
+  // never parks.
+  void StartVolumes(uint64_t salt, RecoveredJournal recovered, ReplayedVolumes volumes,
+                    const absl::btree_set<VolumeId>& incomplete_ids, const LogFilesByVolume& log_files);
 
   NodeContext& context_;
   mutable std::mutex mutex_;  // The log thread holds it to change `replicas_`, and other threads to read it.

@@ -5,8 +5,12 @@
 //   port-PORT    The port to which connections to PORT go instead.
 //   free-bytes   The free space of every file system.
 //   sync-delay   The microseconds that each fsync waits.
+//   sync-error   The errno with which each fsync fails.
+//   sync-log     Each fsync appends the path of its descriptor to this file.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
 #include <netdb.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -62,7 +66,24 @@ int connect(int descriptor, const struct sockaddr* address, socklen_t length) {
   return CALL_REAL(connect, descriptor, (const struct sockaddr*)&target, length);
 }
 
+static void LogSync(int descriptor) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s/sync-log", getenv("TUSKER_SHIM_DIR"));
+  const int log_descriptor = open(path, O_WRONLY | O_APPEND | O_CLOEXEC);
+  if (log_descriptor < 0) return;
+  snprintf(path, sizeof path, "/proc/self/fd/%d", descriptor);
+  char target[4096] = {0};
+  if (readlink(path, target, sizeof target - 1) > 0) dprintf(log_descriptor, "%s\n", target);
+  close(log_descriptor);
+}
+
 int fsync(int descriptor) {
+  LogSync(descriptor);
+  int error_number = 0;
+  if (ScanFault("sync-error", "", "%d", &error_number) == 1) {
+    errno = error_number;
+    return -1;
+  }
   unsigned delay_us = 0;
   if (ScanFault("sync-delay", "", "%u", &delay_us) == 1) usleep(delay_us);
   return CALL_REAL(fsync, descriptor);

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "storage_protocol/copy_comparison.h"
+#include "tests/simulation/removal_checker.h"
 #include "tests/simulation/report.h"
 
 namespace tusker::simulation {
@@ -89,6 +90,7 @@ void Cluster::StartNode(Node& node) {
     options.cluster_key = kClusterKey;
     if (const auto& keys = options_.data_keys_by_boot; !keys.empty())
       options.data_keys = keys[node.boot_count == 1 ? 0 : 1 + node.boot_count % (keys.size() - 1)];
+    node.disk.SetRemovalCheck(RemovalChecker(node.disk, options.data_directory, options.data_keys));
     options.on_failure = [&node](const absl::Status&) { node.has_failed = true; };
     auto server =
         storage::StorageNode::Start({*node.process, network_, node.disk, GetGenerator()}, std::move(options));
@@ -109,6 +111,7 @@ void Cluster::CrashNode(Node& node, CrashKind kind) {
     scheduler_.Crash(*node.process);
     network_.RemoveProcess(*node.process, kind == CrashKind::kPowerLoss);
   }
+  node.disk.ForgetOpenFiles();
   node.failed_sync_count_at_crash = node.disk.GetFailedSyncCount();
   node.writer_count_at_crash = writers_.size();
   node.process = nullptr;

@@ -55,10 +55,26 @@ bool IsInDirectory(std::string_view path, std::string_view directory) {
 
 }  // namespace
 
+std::string SimulatedDisk::Content::ReadBytes(uint64_t offset, uint64_t byte_count) const {
+  std::string bytes;
+  const uint64_t end_offset = std::min(size_bytes, offset + byte_count);
+  for (uint64_t position = offset; position < end_offset; position = offset + bytes.size()) {
+    bytes.append(GetBytes(blocks[position / kBlockBytes]).data() + position % kBlockBytes,
+                 std::min(end_offset - position, kBlockBytes - position % kBlockBytes));
+  }
+  return bytes;
+}
+
 class SimulatedDisk::SimulatedFile final : public io::File {
  public:
-  SimulatedFile(SimulatedDisk& disk, std::shared_ptr<Inode> inode, bool is_direct)
-      : disk_(disk), inode_(std::move(inode)), is_direct_(is_direct) {}
+  SimulatedFile(SimulatedDisk& disk, std::shared_ptr<Inode> inode, std::string path, io::OpenOptions options)
+      : disk_(disk), inode_(std::move(inode)), path_(std::move(path)), is_direct_(options.direct) {
+    if (options.create) RegisterWriter();
+  }
+  ~SimulatedFile() override { inode_->writers.erase(this); }
+
+  bool IsDirect() const override { return is_direct_; }
+  bool IsUnlinked() override { return inode_->link_count == 0; }
 
   absl::StatusOr<size_t> Read(uint64_t offset, std::span<char> buffer) override {
     CheckAlignment(offset, {buffer.data(), buffer.size()});
@@ -108,6 +124,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
   absl::Status Allocate(uint64_t offset, uint64_t byte_count) override {
     disk_.WaitForChange();
     if (disk_.IsFull()) return disk_.RefuseWrite();
+    RegisterWriter();
     Content& content = inode_->written;
     SetSize(content, std::max(content.size_bytes, offset + byte_count));
     for (size_t index = offset / kBlockBytes; index < CountBlocks(offset + byte_count); ++index) {
@@ -144,6 +161,12 @@ class SimulatedDisk::SimulatedFile final : public io::File {
   absl::StatusOr<uint64_t> GetSize() override { return inode_->written.size_bytes; }
 
  private:
+  void RegisterWriter() {
+    if (IsUnlinked() && !inode_->allows_unlinked_writes)
+      ReportViolation("{} is written after its removal", path_);
+    inode_->writers.insert(this);
+  }
+
   void CheckAlignment(uint64_t offset, std::string_view buffer) const {
     const uint64_t bits = offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data());
     TUSKER_CHECK(!is_direct_ || bits % io::kDirectIoAlignment == 0);
@@ -162,6 +185,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
 
   // On a full disk, the blocks before the first new one are written.
   absl::Status StoreBytes(uint64_t offset, std::string_view bytes) {
+    RegisterWriter();
     Content& content = inode_->written;
     while (!bytes.empty()) {
       const size_t index = offset / kBlockBytes;
@@ -207,6 +231,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
 
   SimulatedDisk& disk_;
   const std::shared_ptr<Inode> inode_;
+  const std::string path_;
   const bool is_direct_;
 };
 
@@ -229,19 +254,23 @@ absl::StatusOr<std::unique_ptr<io::File>> SimulatedDisk::Open(const std::string&
   if (!names_.contains(path)) {
     if (!options.create) return absl::NotFoundError(path);
     if (IsFull()) return RefuseWrite();
-    names_[path] = std::make_shared<Inode>();
+    names_[path] = std::make_shared<Inode>(Inode{.link_count = 1});
+  } else if (options.exclusive) {
+    return absl::AlreadyExistsError(path);
   }
-  return std::make_unique<SimulatedFile>(*this, names_[path], options.direct);
+  return std::make_unique<SimulatedFile>(*this, names_[path], path, options);
 }
 
-absl::StatusOr<std::unique_ptr<io::File>> SimulatedDisk::OpenTemporary(const std::string& /*directory*/) {
-  return std::make_unique<SimulatedFile>(*this, std::make_shared<Inode>(), false);
+absl::StatusOr<std::unique_ptr<io::File>> SimulatedDisk::OpenTemporary(const std::string& directory) {
+  return std::make_unique<SimulatedFile>(
+      *this, std::make_shared<Inode>(Inode{.allows_unlinked_writes = true}), directory, io::OpenOptions());
 }
 
 // Every directory exists.
 absl::Status SimulatedDisk::CreateDirectories(const std::string& /*path*/) { return absl::OkStatus(); }
 
 absl::StatusOr<std::vector<std::string>> SimulatedDisk::ListDirectory(const std::string& path) {
+  if (listing_delay_ns_ > 0) io::SleepFor(listing_delay_ns_);
   WaitForDevice();
   const std::string prefix = path.ends_with('/') ? path : path + "/";
   std::set<std::string> names;
@@ -256,13 +285,46 @@ absl::Status SimulatedDisk::Rename(const std::string& old_path, const std::strin
   WaitForChange();
   const auto entry = names_.extract(old_path);
   if (!entry) return absl::NotFoundError(old_path);
+  RemoveName(new_path);
   names_[new_path] = entry.mapped();
   return absl::OkStatus();
 }
 
 absl::Status SimulatedDisk::Remove(const std::string& path) {
+  if (removal_delay_ns_ > 0) io::SleepFor(removal_delay_ns_);
   WaitForChange();
-  return names_.erase(path) != 0 ? absl::OkStatus() : absl::NotFoundError(path);
+  return RemoveName(path) ? absl::OkStatus() : absl::NotFoundError(path);
+}
+
+bool SimulatedDisk::RemoveName(const std::string& path) {
+  const auto position = names_.find(path);
+  if (position == names_.end()) return false;
+  Inode& inode = *position->second;
+  if (--inode.link_count == 0 && !inode.writers.empty())
+    ReportViolation("{} is removed while it is open for writing", path);
+  if (removal_check_) removal_check_(path);
+  names_.erase(position);
+  return true;
+}
+
+void SimulatedDisk::RemoveExternally(const std::string& directory) {
+  for (const auto& [path, inode] : FindPathsBelow(names_, directory)) {
+    inode->allows_unlinked_writes = true;
+    --inode->link_count;
+  }
+  for (Names* names : {&names_, &durable_names_}) {
+    const auto entries = FindPathsBelow(*names, directory);
+    names->erase(entries.begin(), entries.end());
+  }
+}
+
+void SimulatedDisk::ForgetOpenFiles() {
+  for (const auto& [path, inode] : names_) inode->writers.clear();
+}
+
+void SimulatedDisk::CountLinks() {
+  for (const auto& [path, inode] : names_) inode->link_count = 0;
+  for (const auto& [path, inode] : names_) ++inode->link_count;
 }
 
 absl::Status SimulatedDisk::SyncDirectory(const std::string& path) {
@@ -302,6 +364,7 @@ void SimulatedDisk::LosePower() {
     if (generator_.DrawOneIn(2)) durable_names_[path] = inode;
   }
   names_ = durable_names_;
+  CountLinks();
   for (const auto& [path, inode] : names_) {
     if (generator_.DrawOneIn(2)) SetSize(inode->durable, inode->written.size_bytes);
     std::vector<Block>& blocks = inode->durable.blocks;
@@ -318,11 +381,20 @@ SimulatedDisk::Snapshot SimulatedDisk::TakeSnapshot() const {
   return snapshot;
 }
 
+std::map<std::string_view, const Content*> SimulatedDisk::ListDurableFiles(const std::string& prefix) const {
+  std::map<std::string_view, const Content*> files;
+  for (auto entry = durable_names_.lower_bound(prefix);
+       entry != durable_names_.end() && entry->first.starts_with(prefix); ++entry)
+    files[entry->first] = &entry->second->durable;
+  return files;
+}
+
 void SimulatedDisk::Restore(const Snapshot& snapshot) {
   names_.clear();
   for (const auto& [path, content] : snapshot)
     names_[path] = std::make_shared<Inode>(Inode{content, content});
   durable_names_ = names_;
+  CountLinks();
 }
 
 int64_t SimulatedDisk::MeasureUsedBytes(std::string_view path_part) const {
@@ -366,6 +438,7 @@ bool SimulatedDisk::FlipRandomBit(std::string_view path_part) {
 
 void SimulatedDisk::FlipBit(const std::string& path, uint64_t byte_offset) {
   Trace("flipping a bit of {} at offset {}", path, byte_offset);
+  has_flipped_bit_ = true;
   Inode& inode = *names_.at(path);
   const size_t index = byte_offset / kBlockBytes;
   Block& block = inode.written.blocks.at(index);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -25,6 +26,9 @@ class SimulatedDisk final : public io::Disk {
   struct Content {
     std::vector<Block> blocks;
     uint64_t size_bytes = 0;
+
+    // Returns fewer bytes at the end of the file.
+    std::string ReadBytes(uint64_t offset, uint64_t byte_count) const;
   };
   using Snapshot = std::map<std::string, Content>;
 
@@ -39,6 +43,16 @@ class SimulatedDisk final : public io::Disk {
   absl::Status SyncDirectory(const std::string& path) override;
   absl::StatusOr<io::DiskSpace> GetSpace(const std::string& path) override;
 
+  // A run fails if a file is removed or replaced while a handle that has written to it is open, or if a file
+  // without a name is written. `check` also runs just before each such removal.
+  void SetRemovalCheck(std::function<void(const std::string& path)> check) {
+    removal_check_ = std::move(check);
+  }
+  // Empties `directory` as another program would. Its files may then be written without failing the run.
+  void RemoveExternally(const std::string& directory);
+  // A crashed process never closes its handles.
+  void ForgetOpenFiles();
+
   // These three require that no process uses the disk.
   // Each unsynced block is kept, dropped or torn at 512-byte sectors. Each unsynced name is kept or dropped.
   void LosePower();
@@ -46,6 +60,10 @@ class SimulatedDisk final : public io::Disk {
   void Restore(const Snapshot& snapshot);
   // What is durable now.
   Snapshot TakeSnapshot() const;
+  // The same for the paths that start with `prefix`, without a copy. Valid until the next change.
+  std::map<std::string_view, const Content*> ListDurableFiles(const std::string& prefix) const;
+  // True once a bit has been flipped, or a sync has failed.
+  bool MayHaveDamage() const { return has_flipped_bit_ || failed_sync_count_ > 0; }
 
   // Of the files whose paths contain `path_part`, without their holes.
   int64_t MeasureUsedBytes(std::string_view path_part = "") const;
@@ -68,6 +86,9 @@ class SimulatedDisk final : public io::Disk {
   void SetSyncFailure(bool fails_next_sync) { fails_next_sync_ = fails_next_sync; }
   int64_t GetFailedSyncCount() const { return failed_sync_count_; }
   void SetMaxLatency(int64_t max_latency_ns) { max_latency_ns_ = max_latency_ns; }
+  // Each listing or removal takes this much longer, so that later calls overtake it.
+  void SetListingDelay(int64_t delay_ns) { listing_delay_ns_ = delay_ns; }
+  void SetRemovalDelay(int64_t delay_ns) { removal_delay_ns_ = delay_ns; }
 
   // Rises when a change starts and again when it ends: the crash points of a scenario.
   int64_t GetStepCount() const { return step_count_; }
@@ -82,11 +103,17 @@ class SimulatedDisk final : public io::Disk {
     int read_error_percent = 0;
     int misread_percent = 0;
     MisreadKind misread_kind = MisreadKind::kFlippedBits;
+    int link_count = 0;
+    bool allows_unlinked_writes = false;
+    std::set<const SimulatedFile*> writers;  // The open handles that have created or written the file.
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 
   void WaitForDevice();
   void WaitForChange();
+  // Returns false if there is no such name.
+  bool RemoveName(const std::string& path);
+  void CountLinks();
   bool IsFull() const {
     return is_full_ || (capacity_bytes_.has_value() && MeasureUsedBytes() >= *capacity_bytes_);
   }
@@ -97,6 +124,10 @@ class SimulatedDisk final : public io::Disk {
   Names names_;
   Names durable_names_;
   int64_t max_latency_ns_ = 500 * kMicrosecond;
+  int64_t listing_delay_ns_ = 0;
+  int64_t removal_delay_ns_ = 0;
+  std::function<void(const std::string&)> removal_check_;
+  bool has_flipped_bit_ = false;
   int64_t step_count_ = 0;
   int64_t failed_sync_count_ = 0;
   bool is_full_ = false;

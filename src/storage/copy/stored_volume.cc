@@ -398,7 +398,10 @@ void StoredVolume::Delete() {
   is_deleted_ = true;
   pages_->Cancel();
   // On a full disk, the journal may need this space to record the deletion.
-  if (context_.journal->IsDiskFull()) pages_->GetStore().DeleteFiles();
+  if (context_.journal->IsDiskFull()) {
+    CountRarePath("files_deleted_before_record");
+    pages_->GetStore().DeleteFiles();
+  }
   JournalMetadata(RecordType::kDelete, {});
   if (!WaitForMetadata()) return;
   std::lock_guard lock(store_mutex_);

@@ -17,13 +17,6 @@ constexpr size_t kCopyCount = 3;
 constexpr size_t kMaxNameBytes = 255;
 constexpr size_t kConcurrentCheckCount = 16;
 
-struct NodeIdentity {
-  uint32_t format_version = 0;
-  std::string node_name;
-  uint64_t salt = 0;
-  TUSKER_FIELDS(format_version, node_name, salt)
-};
-
 std::string EncodeIdentityFile(const NodeIdentity& identity) {
   std::string copy(sizeof(uint32_t), '\0');
   AppendLengthPrefixed(copy, Encode(identity));
@@ -32,16 +25,6 @@ std::string EncodeIdentityFile(const NodeIdentity& identity) {
   std::string contents;
   for (size_t index = 0; index < kCopyCount; ++index) contents += copy;
   return contents;
-}
-
-std::optional<NodeIdentity> DecodeIdentityFile(std::string_view contents) {
-  for (; contents.size() >= kCopyBytes; contents.remove_prefix(kCopyBytes)) {
-    ByteReader reader(contents.substr(0, kCopyBytes));
-    const auto checksum = reader.Read<uint32_t>();
-    if (checksum == ComputeChecksum(reader.GetRemaining()))
-      return Decode<NodeIdentity>(reader.ReadLengthPrefixed());
-  }
-  return std::nullopt;
 }
 
 absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, const std::string& path,
@@ -86,6 +69,16 @@ absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory, KeyChe
 
 }  // namespace
 
+std::optional<NodeIdentity> DecodeIdentityFile(std::string_view contents) {
+  for (; contents.size() >= kCopyBytes; contents.remove_prefix(kCopyBytes)) {
+    ByteReader reader(contents.substr(0, kCopyBytes));
+    const auto checksum = reader.Read<uint32_t>();
+    if (checksum == ComputeChecksum(reader.GetRemaining()))
+      return Decode<NodeIdentity>(reader.ReadLengthPrefixed());
+  }
+  return std::nullopt;
+}
+
 std::string GetRunFileName(VolumeId volume_id, uint64_t file_number) {
   return fmt::format("{}-{:016x}.run", volume_id, file_number);
 }
@@ -125,9 +118,15 @@ absl::StatusOr<uint64_t> OpenDataDirectory(const io::Environment& environment, c
       status = absl::OkStatus();  // The next start repairs it.
   }
   if (status.ok()) status = disk.SyncDirectory(path);
-  if (status.ok()) status = disk.SyncDirectory(path + "/..");
   if (!status.ok()) return status;
   return identity->salt;
+}
+
+absl::Status SyncNamedFile(io::File& file, const std::string& path) {
+  TUSKER_RETURN_IF_ERROR(file.Sync());
+  if (!file.IsUnlinked()) return absl::OkStatus();
+  LogError("another program has removed {} while it was being written", path);
+  return absl::DataLossError(fmt::format("{} has been removed", path));
 }
 
 bool CanReadIdentity(io::Disk& disk, const std::string& path) {

@@ -27,6 +27,15 @@ std::string GetRunFileName(VolumeId volume_id, uint64_t file_number);
 // Returns nothing unless `name` is that of a run file.
 std::optional<VolumeId> ParseRunFileVolume(std::string_view name);
 
+struct NodeIdentity {
+  uint32_t format_version = 0;
+  std::string node_name;
+  uint64_t salt = 0;
+  TUSKER_FIELDS(format_version, node_name, salt)
+};
+// Returns nothing if every copy in `contents` is damaged.
+std::optional<NodeIdentity> DecodeIdentityFile(std::string_view contents);
+
 using KeyCheck = absl::FunctionRef<absl::Status(const std::string& path, uint32_t key_id)>;
 
 // Initializes an unused directory, and returns the journal's salt. Refuses, without changing it, a directory
@@ -35,6 +44,9 @@ using KeyCheck = absl::FunctionRef<absl::Status(const std::string& path, uint32_
 absl::StatusOr<uint64_t> OpenDataDirectory(
     const io::Environment& environment, const std::string& path, const std::string& node_name,
     KeyCheck check_key = [](const std::string&, uint32_t) { return absl::OkStatus(); });
+
+// Syncs a file that has been written as `path`. Fails with kDataLoss if it has been removed meanwhile. Parks.
+absl::Status SyncNamedFile(io::File& file, const std::string& path);
 
 // True if a read of an opened directory's identity file, past the page cache, is valid now. Parks.
 bool CanReadIdentity(io::Disk& disk, const std::string& path);

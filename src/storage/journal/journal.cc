@@ -7,15 +7,29 @@
 
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "common/status.h"
 #include "storage/scheduling/rate_limiter.h"
 
 namespace tusker::storage {
 namespace {
 
 constexpr int64_t kPrewriteChunkBytes = 64 * kKiB;
+constexpr size_t kRestoreChunkBytes = kMiB;
 constexpr int64_t kMaxSpareCount = 3;
 constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
 constexpr int64_t kStalledWriteNs = 2 * kSecond;
+
+// Both files are open for direct I/O. Parks.
+absl::Status CopyContents(io::File& source, io::File& destination) {
+  const io::AlignedBuffer buffer(kRestoreChunkBytes);
+  for (uint64_t offset = 0;; offset += buffer.size()) {
+    std::memset(buffer.data(), 0, buffer.size());
+    TUSKER_ASSIGN_OR_RETURN(const size_t read_bytes, source.Read(offset, {buffer.data(), buffer.size()}));
+    if (read_bytes == 0) return destination.Sync();
+    const size_t block_count = (read_bytes + kBatchAlignment - 1) / kBatchAlignment;
+    TUSKER_RETURN_IF_ERROR(destination.Write(offset, {buffer.data(), block_count * kBatchAlignment}));
+  }
+}
 
 }  // namespace
 
@@ -32,12 +46,12 @@ Journal::Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& optio
       offset_(recovered.needs_new_segment ? options.segment_bytes : recovered.end_offset),
       last_header_(recovered.last_header),
       first_live_number_(std::max<uint64_t>(1, recovered.last_header.first_live_number)) {
-  for (const SegmentFile& segment : recovered.free_segments) AddFreeSegment(segment);
-  for (const auto* segments : {&live_segments_, &free_segments_}) {
+  for (const auto* segments : {&recovered.live_segments, &recovered.free_segments}) {
     for (const SegmentFile& segment : *segments) {
       next_file_number_ = std::max(next_file_number_, segment.file_number + 1);
     }
   }
+  for (const SegmentFile& segment : recovered.free_segments) AddFreeSegment(segment);
 }
 
 void Journal::Append(RecordType type, VolumeId volume_id, std::string head, SharedBytes tail,
@@ -196,7 +210,27 @@ absl::Status Journal::TryWriteBatch(std::string_view batch) {
   if (live_segments_.empty() || is_full || has_faster_spare) {
     if (absl::Status status = OpenNextSegment(); !status.ok()) return status;
   }
-  return live_segments_.back().file->WriteDurably(offset_, batch);
+  io::File& file = *live_segments_.back().file;
+  TUSKER_RETURN_IF_ERROR(file.WriteDurably(offset_, batch));
+  // The older segments are checked only once for each new one.
+  return offset_ == 0 || file.IsUnlinked() ? RestoreUnlinkedSegments() : absl::OkStatus();
+}
+
+absl::Status Journal::RestoreUnlinkedSegments() {
+  for (SegmentFile& segment : live_segments_) {
+    if (!segment.file->IsUnlinked()) continue;
+    CountRarePath("journal_segment_restored");
+    LogError("another program has removed {}; restoring it from its open descriptor",
+             GetSegmentPath(directory_, segment.file_number));
+    SegmentFile restored{.file_number = segment.file_number};
+    TUSKER_RETURN_IF_ERROR(CreateFile(restored));
+    if (absl::Status status = CopyContents(*segment.file, *restored.file); !status.ok()) {
+      RemoveSegment(restored);
+      return status;
+    }
+    segment.file = std::move(restored.file);
+  }
+  return absl::OkStatus();
 }
 
 SegmentFile Journal::TakeSegment(bool prefers_prewritten) {
@@ -209,21 +243,17 @@ SegmentFile Journal::TakeSegment(bool prefers_prewritten) {
   return segment;
 }
 
-absl::Status Journal::CreateFileIfMissing(SegmentFile& segment) {
-  if (segment.file != nullptr) return absl::OkStatus();
-  auto file = disk_.Open(GetSegmentPath(directory_, segment.file_number), {.create = true, .direct = true});
-  if (!file.ok()) return file.status();
-  if (absl::Status status = disk_.SyncDirectory(directory_); !status.ok()) return status;
-  segment.file = *std::move(file);
-  return absl::OkStatus();
+absl::Status Journal::CreateFile(SegmentFile& segment) {
+  TUSKER_ASSIGN_OR_RETURN(segment.file, disk_.Open(GetSegmentPath(directory_, segment.file_number),
+                                                   {.create = true, .exclusive = true, .direct = true}));
+  absl::Status status = disk_.SyncDirectory(directory_);
+  if (!status.ok()) RemoveSegment(segment);
+  return status;
 }
 
 absl::Status Journal::OpenNextSegment() {
   SegmentFile segment = TakeSegment(true);
-  if (absl::Status status = CreateFileIfMissing(segment); !status.ok()) {
-    AddFreeSegment(segment);
-    return status;
-  }
+  if (segment.file == nullptr) TUSKER_RETURN_IF_ERROR(CreateFile(segment));
   if (segment.last_batch_number != 0) CountRarePath("journal_segment_recycled");
   segment.last_batch_number = last_header_.number;
   live_segments_.push_back(std::move(segment));
@@ -267,7 +297,7 @@ void Journal::RemoveExcessSegments() {
 // The file is closed first, so that its blocks are freed by Remove, which parks, and not by the close, which
 // blocks. A file that survives is found to be free by the next recovery.
 void Journal::RemoveSegment(SegmentFile& segment) {
-  segment.file = nullptr;
+  if (std::exchange(segment.file, nullptr) == nullptr) return;
   const std::string path = GetSegmentPath(directory_, segment.file_number);
   (callbacks_.remove_file ? callbacks_.remove_file(path, segment.size_bytes) : disk_.Remove(path))
       .IgnoreError();
@@ -309,7 +339,7 @@ void Journal::StartPrewriteIfNeeded() {
 
 // Fills what the file lacks of a whole segment. Its old batches are harmless, as in any recycled segment.
 absl::Status Journal::PrewriteSegment(SegmentFile& segment) {
-  if (absl::Status status = CreateFileIfMissing(segment); !status.ok()) return status;
+  if (segment.file == nullptr) TUSKER_RETURN_IF_ERROR(CreateFile(segment));
   const io::AlignedBuffer zeros(std::min(kPrewriteChunkBytes, options_.segment_bytes));
   std::memset(zeros.data(), 0, zeros.size());
   RateLimiter rate(fibers_, options_.prewrite_bytes_per_second);

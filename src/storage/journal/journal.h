@@ -78,7 +78,10 @@ class Journal {
   // Returns a free segment, or a new one that has no file yet. Only `prefers_prewritten` takes a prewritten
   // one.
   SegmentFile TakeSegment(bool prefers_prewritten);
-  absl::Status CreateFileIfMissing(SegmentFile& segment);
+  // Leaves no file after a failure.
+  absl::Status CreateFile(SegmentFile& segment);
+  // Copies each live segment that has lost its name to a new file of that name.
+  absl::Status RestoreUnlinkedSegments();
   absl::Status OpenNextSegment();
   void RemoveSegment(SegmentFile& segment);
   void RecycleSegments();
@@ -111,6 +114,7 @@ class Journal {
   std::deque<SegmentFile> free_segments_;  // Prewritten ones are at the back.
 
   uint64_t offset_;
+  // Above that of every file since the start, so that no pending removal has the name of a new file.
   uint64_t next_file_number_ = 1;
   BatchHeader last_header_;
   uint64_t first_live_number_;

@@ -248,6 +248,19 @@ absl::Status VisitDecryptedBatch(const std::string& path, const Batch& batch, co
   return absl::OkStatus();
 }
 
+// After a crash of the process, the last batch can be readable and yet not durable. If its sync had failed,
+// another sync alone would succeed without writing it.
+absl::Status MakeLastBatchDurable(io::File& file, BatchHeader header, std::string_view payload,
+                                  uint64_t end_offset, uint64_t salt) {
+  const io::AlignedBuffer batch(GetBatchBytes(payload.size()));
+  std::ranges::copy(payload, batch.data() + sizeof(BatchHeader));
+  SealBatch(batch.data(), header, salt);
+  const absl::Status status = file.Write(end_offset - batch.size(), {batch.data(), batch.size()});
+  // A copy-on-write file system may have no room. A direct read has not come from the page cache.
+  if (!absl::IsResourceExhausted(status) || !file.IsDirect()) TUSKER_RETURN_IF_ERROR(status);
+  return file.Sync();
+}
+
 }  // namespace
 
 std::string GetSegmentPath(const std::string& directory, uint64_t file_number) {
@@ -265,12 +278,14 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
 
   RecoveredJournal journal;
   io::File* last_file = nullptr;
+  std::string last_payload;
   absl::Status key_status;
   for (size_t index = 0; index < candidates->size(); ++index) {
     Candidate& candidate = (*candidates)[index];
     for (const Batch& batch :
          index < start_index ? std::vector<Batch>() : reader.ReadCurrentBatches(candidate)) {
       if (batch.header.number < expected_number) continue;
+      last_payload = batch.payload;
       const bool is_first = journal.last_header.number == 0;
       if (batch.header.number != expected_number ||
           (!is_first && batch.header.previous_checksum != journal.last_header.header_checksum)) {
@@ -289,6 +304,7 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
     const bool is_live = candidate.segment.last_batch_number != 0;
     (is_live ? journal.live_segments : journal.free_segments).push_back(candidate.segment);
   }
+  const BatchHeader last_header = journal.last_header;
   CheckForHiddenBatches(*candidates, reader, journal);
 
   if (!reader.GetFormatStatus().ok()) return reader.GetFormatStatus();
@@ -298,10 +314,10 @@ absl::StatusOr<RecoveredJournal> RecoverJournal(io::Disk& disk, const std::strin
     journal.needs_new_segment = true;
   journal.unreadable_blocks = reader.GetUnreadableBlocks();
 
-  // After a process crash, the last batch and the newest file's name can be readable and yet not durable.
-  if (last_file != nullptr) {
-    if (absl::Status status = last_file->Sync(); !status.ok()) return status;
-  }
+  if (last_file != nullptr)
+    TUSKER_RETURN_IF_ERROR(
+        MakeLastBatchDurable(*last_file, last_header, last_payload, journal.end_offset, salt));
+  // The newest file's name may not be durable either.
   if (absl::Status status = disk.SyncDirectory(directory); !status.ok()) return status;
   return journal;
 }

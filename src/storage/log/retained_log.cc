@@ -201,49 +201,51 @@ absl::Status RetainedLog::Append(Lsn start_lsn, std::vector<SharedBytes> frames)
   const Range range = LoadRange();
   // The stop may have cut the range short.
   if (resources_.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
-  if (required_lsn_.has_value()) return AppendRequiredLog(start_lsn, std::move(frames), range);
-  if (range.Contains(start_lsn)) {
-    start_lsn = TrimFrames(frames, start_lsn, range.end_lsn);
-  } else if (start_lsn != range.end_lsn) {
-    RemoveFiles(files_.size());
-  }
-  if (frames.empty() || frames.back().view.empty()) return absl::OkStatus();
-
-  absl::Status status = WriteChunk(start_lsn, frames);
-  // The journal and the pages need the space more.
-  if (absl::IsResourceExhausted(status)) RemoveFiles(files_.size());
-  return status;
-}
-
-// What an earlier boot or a failed attempt wrote may be readable without being durable, so it is written
-// again.
-absl::Status RetainedLog::AppendRequiredLog(Lsn start_lsn, std::vector<SharedBytes> frames,
-                                            const Range& range) {
   if (std::max(written_start_lsn_, range.first_lsn) <= start_lsn && start_lsn <= range.end_lsn) {
     start_lsn = TrimFrames(frames, start_lsn, range.end_lsn);
   } else {
-    TUSKER_RETURN_IF_ERROR(CloseOutput());
-    output_offset_.reset();
-    for (; !files_.empty() && files_.back().start_lsn >= start_lsn; files_.pop_back())
-      RemoveFile(files_.back());
-    written_start_lsn_ = start_lsn;
+    TUSKER_RETURN_IF_ERROR(RestartAt(start_lsn));
   }
   if (frames.empty() || frames.back().view.empty()) return absl::OkStatus();
+
   absl::Status status = WriteChunk(start_lsn, frames);
   if (!status.ok()) written_start_lsn_ = UINT64_MAX;
-  while (absl::IsResourceExhausted(status) && !files_.empty() && !MayOldestFileExceed(*required_lsn_))
+  // The journal and the pages need the space more.
+  while (absl::IsResourceExhausted(status) && !files_.empty() &&
+         (!required_lsn_.has_value() || !MayOldestFileExceed(*required_lsn_)))
     RemoveFiles(1);
   return status;
+}
+
+// What an earlier boot or a failed attempt wrote may be readable without being durable or whole, so it is
+// written again. That also frees the name of the next file.
+absl::Status RetainedLog::RestartAt(Lsn start_lsn) {
+  TUSKER_RETURN_IF_ERROR(CloseOutput());
+  output_offset_.reset();
+  for (; !files_.empty() && files_.back().start_lsn >= start_lsn; files_.pop_back())
+    RemoveFile(files_.back());
+  if (!required_lsn_.has_value()) {
+    const Range range = LoadRange();
+    if (resources_.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
+    if (range.end_lsn < start_lsn) RemoveFiles(files_.size());
+  }
+  written_start_lsn_ = start_lsn;
+  return absl::OkStatus();
 }
 
 absl::Status RetainedLog::WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames) {
   if (!output_offset_.has_value() || std::cmp_greater_equal(*output_offset_, resources_.options.file_bytes))
     TUSKER_RETURN_IF_ERROR(StartFile(start_lsn));
-  File& file = files_.back();
   if (output_ == nullptr) {
-    TUSKER_ASSIGN_OR_RETURN(output_,
-                            resources_.disk.Open(GetPath(file.start_lsn), {.create = true, .direct = true}));
+    auto output = resources_.disk.Open(GetPath(files_.back().start_lsn), {.direct = true});
+    if (absl::IsNotFound(output.status())) {
+      // Another program has removed it. A reader finds the gap.
+      TUSKER_RETURN_IF_ERROR(StartFile(start_lsn));
+    } else {
+      TUSKER_ASSIGN_OR_RETURN(output_, std::move(output));
+    }
   }
+  File& file = files_.back();
   Chunk chunk{.offset = *output_offset_};
   TUSKER_RETURN_IF_ERROR(resources_.workers.Call([&] {
     const io::AlignedBuffer bytes = EncodeLogChunk(volume_id_, start_lsn, frames, resources_.keys);
@@ -269,23 +271,31 @@ absl::Status RetainedLog::StartFile(Lsn start_lsn) {
   // A file ends with the chunk that takes it past `file_bytes`.
   const bool has_room = resources_.file_bytes + 2 * options.file_bytes <= options.max_bytes;
   File file{{start_lsn}, io::GetMonotonicNs(), std::vector<Chunk>()};
+  bool is_recycled = false;
   if (files_.size() > 1 && !resources_.old_key_paths.contains(GetPath(files_.front().start_lsn)) &&
       CanRemoveOldestFile(has_room ? options.max_age_ns : 0)) {
     CountRarePath("retained_log_file_recycled");
     const absl::Status status = resources_.disk.Rename(GetPath(files_.front().start_lsn), GetPath(start_lsn));
     if (!absl::IsNotFound(status)) TUSKER_RETURN_IF_ERROR(status);
-    file.size_bytes = files_.front().size_bytes;
+    is_recycled = status.ok();
+    if (is_recycled) file.size_bytes = files_.front().size_bytes;
+    AddFileBytes(static_cast<int64_t>(file.size_bytes - files_.front().size_bytes));
     files_.pop_front();
   }
+  auto output = resources_.disk.Open(GetPath(start_lsn),
+                                     {.create = !is_recycled, .exclusive = !is_recycled, .direct = true});
+  if (!output.ok() && !is_recycled) return output.status();
   files_.push_back(std::move(file));
   output_offset_ = 0;
   is_directory_sync_needed_ = true;
+  TUSKER_ASSIGN_OR_RETURN(output_, std::move(output));
   return absl::OkStatus();
 }
 
 absl::Status RetainedLog::CloseOutput() {
   const std::unique_ptr<io::File> output = std::move(output_);
-  absl::Status status = output != nullptr ? output->Sync() : absl::OkStatus();
+  absl::Status status =
+      output != nullptr ? SyncNamedFile(*output, GetPath(files_.back().start_lsn)) : absl::OkStatus();
   if (!status.ok()) written_start_lsn_ = UINT64_MAX;
   return status;
 }

@@ -77,7 +77,7 @@ class RetainedLog {
   // chunks within `max_bytes`. Fails with kOutOfRange if that LSN is not retained, or no longer.
   absl::StatusOr<std::string> Read(Lsn start_lsn, size_t max_bytes = 0);
 
-  // Writes consecutive committed frames as one chunk, except for the part that is already retained. If they
+  // Writes consecutive committed frames as one chunk, except for the part that this boot has written. If they
   // do not touch the retained range, they replace it. Fails with kResourceExhausted on a full disk.
   absl::Status Append(Lsn start_lsn, std::vector<SharedBytes> frames);
   // Makes the appended log durable, and closes its file.
@@ -124,7 +124,8 @@ class RetainedLog {
   absl::Status WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames);
   absl::Status StartFile(Lsn start_lsn);
   absl::Status CloseOutput();
-  absl::Status AppendRequiredLog(Lsn start_lsn, std::vector<SharedBytes> frames, const Range& range);
+  // Makes the next chunk start a file at `start_lsn`, and removes the files that are in its way.
+  absl::Status RestartAt(Lsn start_lsn);
   void RemoveFile(const File& file);
   void RemoveFiles(size_t count);
 

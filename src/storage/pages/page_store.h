@@ -46,8 +46,9 @@ class PageStore {
   virtual absl::Status VerifyMap() = 0;
   // Ends the store's own changes for good, and waits for its background work.
   virtual void StopMerging() {}
-  // Waits for the calls in progress, and makes later ones fail. A file that survives a crash is removed at
-  // the next start.
+  // Waits for the calls in progress, and makes later ones fail. Nothing reads the files afterwards.
+  virtual void Close() = 0;
+  // Closes the store first. A file that survives a crash is removed at the next start.
   virtual void DeleteFiles() = 0;
 
   // These never park.

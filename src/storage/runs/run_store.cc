@@ -251,10 +251,10 @@ void RunStore::StopMerging() {
   if (const std::shared_ptr<State> state = FindState()) state->compactor->StopMerging();
 }
 
-void RunStore::DeleteFiles() {
+std::vector<RunFileRecord> RunStore::CloseFiles() {
   StoreResources& resources = volume_.resources.store;
   std::unique_lock lock(mutex_);
-  if (std::exchange(is_deleted_, true)) return;
+  if (std::exchange(is_deleted_, true)) return {};
   std::shared_ptr<State> state = std::move(state_);
   std::vector<RunFileRecord> records;
   if (root_.runs != nullptr) records = root_.runs->ListFiles();
@@ -262,13 +262,18 @@ void RunStore::DeleteFiles() {
   if (state != nullptr) {
     state->compactor->StopMerging();
     while (state.use_count() > 1) {
-      if (!resources.fibers.Sleep(kDeletionPauseNs)) return;
+      if (!resources.fibers.Sleep(kDeletionPauseNs)) return {};
     }
     state->compactor->StopMerging();  // Those calls may have started further removals.
     records = state->GetFiles().ListAllRecords();
     state = nullptr;
   }
-  for (const RunFileRecord& record : records) RemoveFileInSteps(resources, volume_.GetFilePath(record));
+  return records;
+}
+
+void RunStore::DeleteFiles() {
+  for (const RunFileRecord& record : CloseFiles())
+    RemoveFileInSteps(volume_.resources.store, volume_.GetFilePath(record));
 }
 
 bool RunStore::HasUnflushedChanges() const {

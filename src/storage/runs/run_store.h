@@ -38,6 +38,7 @@ class RunStore : public PageStore {
   void FreeSupersededSpace() override;
   absl::Status VerifyMap() override;
   void StopMerging() override;
+  void Close() override { CloseFiles(); }
   void DeleteFiles() override;
 
   bool HasUnflushedChanges() const override;
@@ -63,6 +64,8 @@ class RunStore : public PageStore {
   using FileFilter = absl::FunctionRef<bool(const RunFilePointer&)>;
   using PageFilter = absl::FunctionRef<bool(std::span<RunCursor* const>)>;  // See PageVisitor.
 
+  // Returns the files that the store had, or none if it was already closed or the node is stopping.
+  std::vector<RunFileRecord> CloseFiles();
   std::shared_ptr<State> FindState() const;
   absl::StatusOr<std::shared_ptr<State>> LoadState();
   // Up to `max_count` pages in `range` whose entries pass `is_listed`. It skips the partitions

@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
+#include "storage/format/data_directory.h"
 #include "storage/pages/page_update.h"
 
 namespace tusker::storage {
@@ -77,7 +78,8 @@ absl::StatusOr<RunFilePointer> RunWriter::FinishFile(uint64_t sequence, Compress
     TUSKER_RETURN_IF_ERROR(AppendBytes(std::string(AlignForDirectIo(GetOffset()) - GetOffset(), '\0')));
   }
   if (buffered_bytes_ > 0) TUSKER_RETURN_IF_ERROR(WriteBuffer());
-  if (!IsMutationEnabled("publish_unsynced_run")) TUSKER_RETURN_IF_ERROR(file_->Sync());
+  if (!IsMutationEnabled("publish_unsynced_run"))
+    TUSKER_RETURN_IF_ERROR(SyncNamedFile(*file_, volume_.GetFilePath(record_)));
   file_ = nullptr;
   directory_.index_blocks.shrink_to_fit();
   directory_.partitions.shrink_to_fit();
@@ -122,8 +124,8 @@ absl::Status RunWriter::AppendBytes(std::string_view bytes) {
 
 absl::Status RunWriter::WriteBuffer() {
   if (file_ == nullptr) {
-    TUSKER_ASSIGN_OR_RETURN(
-        file_, resources_.disk.Open(volume_.GetFilePath(record_), {.create = true, .direct = true}));
+    TUSKER_ASSIGN_OR_RETURN(file_, resources_.disk.Open(volume_.GetFilePath(record_),
+                                                        {.create = true, .exclusive = true, .direct = true}));
   }
   const int64_t start_ns = resources_.fibers.GetNowNs();
   TUSKER_RETURN_IF_ERROR(file_->Write(written_bytes_, {buffer_.data(), buffered_bytes_}));

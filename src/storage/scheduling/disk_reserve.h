@@ -2,11 +2,13 @@
 // disk is full gives this up for that purpose. Log thread only.
 #pragma once
 
+#include <mutex>
 #include <string>
 #include <utility>
 
 #include "io/disk.h"
 #include "storage/options.h"
+#include "storage/scheduling/semaphore.h"
 
 namespace tusker::storage {
 
@@ -23,12 +25,14 @@ class DiskReserve {
 
   // Does nothing while the disk has little room.
   void Allocate() {
+    const std::lock_guard lock(mutex_);
     if (is_allocated_ || !HasFreeSpace(2)) return;
     const auto file = disk_.Open(GetPath(), {.create = true});
     is_allocated_ = file.ok() && (*file)->Allocate(0, options_.reserve_bytes).ok();
   }
 
   void Release() {
+    const std::lock_guard lock(mutex_);
     disk_.Remove(GetPath()).IgnoreError();
     is_allocated_ = false;
   }
@@ -38,6 +42,7 @@ class DiskReserve {
 
   io::Disk& disk_;
   const StorageNodeOptions& options_;
+  Semaphore mutex_{1};  // Keeps the removal from overtaking an allocation.
   bool is_allocated_ = false;
 };
 

@@ -20,7 +20,8 @@ absl::Status SpaceReclaimer::RemoveFile(const std::string& path, uint64_t size_b
   std::unique_ptr<io::File> file;
   if (std::cmp_greater(size_bytes, step_bytes_) && !IsUrgent()) file = disk_.Open(path, {}).value_or(nullptr);
   TUSKER_RETURN_IF_ERROR(disk_.Remove(path));
-  if (file == nullptr) return absl::OkStatus();
+  // A truncation would also destroy the contents under any other name of the file.
+  if (file == nullptr || !file->IsUnlinked()) return absl::OkStatus();
   CountRarePath("file_freed_in_steps");
   removed_files_.push_back({std::move(file), size_bytes});
   if (removed_files_.size() == 1) fibers_.StartDeferred([this] { TruncateRemovedFiles(); });

@@ -220,6 +220,10 @@ absl::StatusOr<SliceRecord> SliceCopy::ReadRecord() const {
 
 absl::Status SliceCopy::OpenPages() {
   ClosePages();
+  // The files that a record has superseded may go only once its name is durable.
+  if (is_record_uncertain_)
+    TUSKER_RETURN_IF_ERROR(
+        node_.environment.disk.SyncDirectory(GetSlicesDirectory(node_.options.data_directory)));
   absl::StatusOr<SliceRecord> record = ReadRecord();
   if (!record.ok() && !absl::IsNotFound(record.status())) {
     // A fault that passes may affect every node, so the files stay unless enough other copies exist.
@@ -253,7 +257,8 @@ void SliceCopy::ClosePages() {
   context_.services.SetService(id_, slice_count_, nullptr);
   pages->Cancel();
   const std::lock_guard store_lock(store_mutex_);
-  pages->GetStore().StopMerging();
+  // A scrub or a read may still hold `pages`, and would take the removal of their files for damage.
+  pages->GetStore().Close();
   node_.background_workers.Run([&] { pages->DropRedo(); });
   frame_charge_.Add(-frame_charge_.GetBytes());
   frozen_frame_bytes_.reset();
@@ -263,10 +268,10 @@ absl::Status SliceCopy::RemoveFiles() {
   ClosePages();
   io::Disk& disk = node_.environment.disk;
   const absl::Status status = disk.Remove(GetRecordPath());
-  if (!absl::IsNotFound(status)) {
-    TUSKER_RETURN_IF_ERROR(status);
-    TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(GetSlicesDirectory(node_.options.data_directory)));
-  }
+  if (!absl::IsNotFound(status)) TUSKER_RETURN_IF_ERROR(status);
+  // Also if the record was absent: this step may have failed in an earlier call.
+  const absl::Status sync_status = disk.SyncDirectory(GetSlicesDirectory(node_.options.data_directory));
+  if (!absl::IsNotFound(sync_status)) TUSKER_RETURN_IF_ERROR(sync_status);
   RemovePageFiles(nullptr);
   return absl::OkStatus();
 }
@@ -301,7 +306,6 @@ absl::Status SliceCopy::WriteFirstJournalBatches() {
   if (context_.has_journal_batches) return absl::OkStatus();
   io::Disk& disk = node_.environment.disk;
   TUSKER_RETURN_IF_ERROR(disk.CreateDirectories(GetSlicesDirectory(node_.options.data_directory)));
-  TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(node_.options.data_directory));
   node_.journal->Append(
       RecordType::kNothing, id_.volume_id, {}, {}, [&context = context_, id = id_](uint64_t) {
         context.node.journal->Append(RecordType::kNothing, id.volume_id, {}, {},

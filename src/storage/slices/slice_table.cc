@@ -28,8 +28,8 @@ absl::StatusOr<absl::btree_set<VolumeId>> SliceTable::ReadRecords() {
       slices.volume = SlicedVolume{id->volume_id, record->lineage_id, std::move(record->known_log)};
     }
   }
-  // The previous process may have ended between the renaming of a record and its sync.
-  if (!store_ids.empty()) TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(directory));
+  // The previous process may have ended between the renaming or removal of a record and its sync.
+  TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(directory));
   return store_ids;
 }
 

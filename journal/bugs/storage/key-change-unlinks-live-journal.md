@@ -1,0 +1,27 @@
+# A change of the data key unlinked the live journal segment
+
+**Found by** the independent test of storage, with the manual's procedure and no fault. All six nodes acknowledged commits from an unlinked file. After a restart the cluster did not start, or
+served without 219 to 270 of about 2,350 commits. The simulator had shown it as "damage without a disk fault" and as nodes that stayed down, in 10 of 4,000 seeds that CI does not run.
+
+**Cause.** The journal took its next file number from its live and free segments, after it had left out the free ones with an old key and queued their removal. The first batch needs a new segment,
+which got such a number, and was opened without `O_EXCL`. The removal then unlinked it, and the space reclaimer truncated it. If the removal came first, the new file kept the path that
+`tusker_storage_files_with_old_key` watches, which was the rotation that did not finish.
+
+**Fix.**
+
+- The next number is above that of every file that the start has found. Segments, run files and retained log are created with `O_EXCL`.
+- After each batch the journal checks the link count of its segment, and of all live ones after each switch. It copies an unlinked segment back before it acknowledges.
+  Run files and retained log are checked after their sync, and written again.
+- The reclaimer truncates only a file that has no name left.
+- The simulated disk fails a run that removes a file that is open for writing, or writes to a removed one. `RemovalChecker` replays the durable journal and slice records, and fails a run that
+  removes a listed run file or a live segment. On the old code, all ten seeds then failed at the removal itself.
+
+The audit of the other creations and removals found two more. The reserve file could be removed during its allocation, and then counted as present. A slice copy removed run files
+without syncing the directory of a record whose rename or removal had failed halfway.
+
+**Rejected.** Exiting when the segment is unlinked. The open descriptor is then the only copy of the earlier batches, and the exit destroys it.
+
+**Cost.** One `fstat` for each batch.
+
+**Tests.** `FileLifetimeTest.AKeyChangeGivesNoSegmentTheNameOfOneThatIsBeingRemoved` and `AJournalThatAnotherProgramHasRemovedIsRestoredBeforeTheNextAcknowledgement`, and
+`test_commits_survive_the_removal_of_every_journal_segment`.
