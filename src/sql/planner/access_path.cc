@@ -121,6 +121,11 @@ bool IsSingleValue(const AccessPath::Condition& condition) {
   return condition.match == Match::kEqual || condition.match == Match::kIsNull;
 }
 
+// Like ChooseAccessPath, for conjuncts that already include the implicit ones.
+std::optional<AccessPath> ChooseForConjuncts(PlanningContext& context, const TableSource& table,
+                                             const ExpressionList& conjuncts,
+                                             std::span<const BoundSortKey> order, double fraction);
+
 class AccessPlanner {
  public:
   AccessPlanner(PlanningContext& context, const TableSource& table, const ExpressionList& conjuncts)
@@ -199,7 +204,7 @@ class AccessPlanner {
       other_conjuncts = GetConjunctsWithout(index);
     }
     if (!chosen) return;
-    chosen->branches.push_back(*ChooseAccessPath(context_, table_, other_conjuncts));
+    chosen->branches.push_back(*ChooseForConjuncts(context_, table_, other_conjuncts, {}, 1));
     chosen->estimate.row_count = row_count_;
     chosen->estimate.total_cost += kUnrestrictedProbability * chosen->branches[1].estimate.total_cost;
     best = std::move(*chosen);
@@ -493,18 +498,10 @@ class AccessPlanner {
   double row_count_ = 0;
 };
 
-}  // namespace
-
-std::optional<AccessPath> ChooseAccessPath(PlanningContext& context, const TableSource& table,
-                                           const ExpressionList& conjuncts,
-                                           std::span<const BoundSortKey> order, double fraction) {
-  ExpressionList all_conjuncts = conjuncts;
-  for (BoundExpression* conjunct : table.policy_conjuncts) {
-    if (!IsVolatile(*conjunct) && std::ranges::count(conjuncts, conjunct) == 0)
-      all_conjuncts.push_back(conjunct);
-  }
-  for (BoundExpression* conjunct : conjuncts) AppendDatetimeBounds(context, table, conjunct, all_conjuncts);
-  AccessPlanner planner(context, table, all_conjuncts);
+std::optional<AccessPath> ChooseForConjuncts(PlanningContext& context, const TableSource& table,
+                                             const ExpressionList& conjuncts,
+                                             std::span<const BoundSortKey> order, double fraction) {
+  AccessPlanner planner(context, table, conjuncts);
   std::optional<AccessPath> best = planner.ChooseIndex(order, fraction);
   if (order.empty()) {
     planner.ConsiderUnions(*best);
@@ -516,6 +513,20 @@ std::optional<AccessPath> ChooseAccessPath(PlanningContext& context, const Table
                            best->scanned_row_count >= kMinSortedFetchCount && best->fetches_rows;
   if (best->sorts_table_keys) best->estimate.startup_cost += best->scanned_row_count * cost::kScanRow;
   return best;
+}
+
+}  // namespace
+
+std::optional<AccessPath> ChooseAccessPath(PlanningContext& context, const TableSource& table,
+                                           const ExpressionList& conjuncts,
+                                           std::span<const BoundSortKey> order, double fraction) {
+  ExpressionList all_conjuncts = conjuncts;
+  for (BoundExpression* conjunct : table.policy_conjuncts) {
+    if (!IsVolatile(*conjunct) && std::ranges::count(conjuncts, conjunct) == 0)
+      all_conjuncts.push_back(conjunct);
+  }
+  for (BoundExpression* conjunct : conjuncts) AppendDatetimeBounds(context, table, conjunct, all_conjuncts);
+  return ChooseForConjuncts(context, table, all_conjuncts, order, fraction);
 }
 
 PlanNode* BuildAccessPath(PlanningContext& context, const AccessPath& path) {
