@@ -1,9 +1,23 @@
 #include "sql/planner/increment_analysis.h"
 
+#include "sql/binder/stored_definition.h"
 #include "sql/functions/function.h"
 
 namespace tusker::sql {
 namespace {
+
+// A routine may read any table, and so any counter, whatever its declared volatility. The exception is an SQL
+// function whose body is one expression that calls no further routine.
+bool MayReadTables(const BindContext& context, const BoundExpression& expression) {
+  const auto is_routine_call = [](const BoundExpression& node) {
+    return node.function != nullptr && node.function->routine != nullptr;
+  };
+  return ContainsExpression(expression, [&](const BoundExpression& node) {
+    if (!is_routine_call(node)) return node.subquery != nullptr;
+    const std::unique_ptr<BoundStatement> body = BindInlinableBody(node, context);
+    return body == nullptr || !body->routine_calls.empty() || IsVolatile(*body->query);
+  });
+}
 
 // Classifies expressions by how they depend on the counters of one table.
 class CounterAnalyzer {
@@ -107,7 +121,8 @@ class CounterAnalyzer {
   bool DoesCheckAllowIncrements(const Constraint& check) const {
     const BoundExpression* condition =
         context_.BindIndexExpression(target_, check.check_expression, ExpressionUsage::kCheck);
-    return IsConvex(condition) && !IsVolatile(*condition);
+    return IsConvex(condition) && !IsVolatile(*condition) &&
+           !MayReadTables(context_.bind_context, *condition);
   }
 
   bool DoesTextUseCounter(std::string_view text, ExpressionUsage usage) const {
@@ -131,6 +146,11 @@ transaction::ColumnMask FindIncrementCounters(PlanningContext& context, ModifyNo
       return 0;
     }
   }
+  bool may_read_tables = false;
+  VisitQueryExpressions(*context.statement.query, [&](BoundExpression*& root) {
+    may_read_tables = may_read_tables || MayReadTables(context.bind_context, *root);
+  });
+  if (may_read_tables) return 0;
   const BoundExpression* condition = node.locks.recheck.bound;
   if ((condition != nullptr && !analyzer.IsConvex(condition)) || !analyzer.DoesTableAllowIncrements()) {
     return 0;
