@@ -36,6 +36,11 @@ struct BindState {
   memory::Arena syntax_arena = MakeSyntaxArena(context);  // For views, defaults and index expressions.
   Scope* scope = nullptr;
   std::vector<const Table*> views;  // Being bound, outermost first.
+  // How many of `views` enclose the policy that is being bound. They decide its role, but not what it means.
+  size_t policy_view_count = 0;
+
+  // The view whose own text is being bound, or null.
+  const Table* GetBoundView() const { return views.size() > policy_view_count ? views.back() : nullptr; }
   std::vector<ColumnOrigin> origins = std::vector<ColumnOrigin>(statement.columns.size());  // By ColumnId.
   std::vector<std::pair<const BoundQuery*, const ast::Query*>> subquery_syntax;
 };

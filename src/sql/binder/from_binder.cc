@@ -104,9 +104,9 @@ BoundFrom* FromBinder::MakeJoin(BoundFrom* left, BoundFrom* right) {
 VisibleRelation FromBinder::MakeVisible(BoundFrom& item, ast::NameList column_aliases) {
   size_t column_count = item.column_count;
   const Table* table = item.kind == FromKind::kTable ? item.table : nullptr;
-  if (item.table != nullptr &&
-      !state_.views.empty()) {  // A view does not see columns that were added after it.
-    for (const ViewDependency& dependency : state_.views.back()->view->dependencies) {
+  // A view does not see columns that were added after it.
+  if (const Table* view = state_.GetBoundView(); view != nullptr && item.table != nullptr) {
+    for (const ViewDependency& dependency : view->view->dependencies) {
       if (dependency.table_oid == item.table->oid)
         column_count = std::min<size_t>(column_count, dependency.column_count);
     }

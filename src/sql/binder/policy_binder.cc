@@ -40,14 +40,12 @@ BoundExpression* PolicyBinder::BindCondition(BoundFrom& item, std::string_view q
   const ScopeGuard guard(*this, /*sees_outer_names=*/false);
   // A locking clause reaches tables of deeper scopes.
   if (item.column_count > 0) scope_->depth = origins_[item.first_column].depth;
-  {
-    const ScopedAssignment shows_all_columns(state_.views, {});
-    const ast::FromItem& source = *query.from[0];
-    VisibleRelation& relation =
-        scope_->relations.emplace_back(binder_.from_items.MakeVisible(item, source.column_aliases));
-    relation.has_alias = !source.alias.empty();
-    relation.name = relation.has_alias ? source.alias : source.table.name;
-  }
+  const ScopedAssignment view_count(state_.policy_view_count, state_.views.size());
+  const ast::FromItem& source = *query.from[0];
+  VisibleRelation& relation =
+      scope_->relations.emplace_back(binder_.from_items.MakeVisible(item, source.column_aliases));
+  relation.has_alias = !source.alias.empty();
+  relation.name = relation.has_alias ? source.alias : source.table.name;
   return binder_.BindStoredCondition(*query.where);
 }
 

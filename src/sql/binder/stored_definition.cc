@@ -71,6 +71,37 @@ std::vector<ViewDependency> GetRecordedDependencies(const StoredDefinition& defi
   return dependencies;
 }
 
+// Appends those that binding shows. Returns false if the text cannot be bound.
+bool AppendBoundDependencies(const StoredDefinition& definition, const BindContext& context,
+                             std::vector<ViewDependency>& dependencies) {
+  if (definition.kind == DefinitionKind::kBody) return true;
+  const std::optional<CanonicalText> bound = TryRewrite(definition, context, *context.catalog);
+  if (bound) dependencies.insert(dependencies.end(), bound->dependencies.begin(), bound->dependencies.end());
+  return bound.has_value();
+}
+
+std::string DescribeDefinition(const StoredDefinition& definition) {
+  if (definition.routine != nullptr) return fmt::format("routine \"{}\"", definition.routine->name);
+  const Table& table = *definition.table;
+  const auto describe_member = [&](std::string_view kind, const auto& members) {
+    return fmt::format("{} \"{}\" of table \"{}\"", kind, members[definition.index].name, table.name);
+  };
+  switch (definition.kind) {
+    case DefinitionKind::kView:
+      return fmt::format("view \"{}\"", table.name);
+    case DefinitionKind::kConstraint:
+      return describe_member("constraint", table.constraints);
+    case DefinitionKind::kIndex:
+      return describe_member("index", table.indexes);
+    case DefinitionKind::kTrigger:
+      return describe_member("trigger", table.triggers);
+    case DefinitionKind::kPolicy:
+      return describe_member("policy", table.policies);
+    default:
+      return describe_member("column", table.columns);
+  }
+}
+
 bool IsLoneExpression(const ast::Query& query) {
   return query.kind == ast::QueryKind::kSelect && query.targets.size() == 1 && query.from.empty() &&
          query.ctes.empty() && query.where == nullptr && query.group_by.empty() &&
@@ -238,9 +269,7 @@ std::vector<Oid> ListLockOids(const CatalogSnapshot& catalog, std::span<const Vi
 
 std::vector<ViewDependency> FindDependencies(const StoredDefinition& definition, const BindContext& context) {
   std::vector<ViewDependency> dependencies = GetRecordedDependencies(definition);
-  if (definition.kind == DefinitionKind::kBody) return dependencies;
-  if (const std::optional<CanonicalText> bound = TryRewrite(definition, context, *context.catalog))
-    dependencies.insert(dependencies.end(), bound->dependencies.begin(), bound->dependencies.end());
+  AppendBoundDependencies(definition, context, dependencies);
   return dependencies;
 }
 
@@ -266,14 +295,30 @@ std::vector<StoredDefinition> FindCandidateDefinitions(const CatalogSnapshot& ca
 
 std::vector<StoredDefinition> FindDependentDefinitions(
     const BindContext& context, Oid object_oid, std::string_view name,
-    absl::FunctionRef<bool(const ViewDependency&)> is_affected) {
-  std::vector<StoredDefinition> definitions = FindCandidateDefinitions(*context.catalog, object_oid, name);
-  std::erase_if(definitions, [&](const StoredDefinition& definition) {
-    return std::ranges::none_of(FindDependencies(definition, context), [&](const ViewDependency& dependency) {
-      return dependency.table_oid == object_oid && is_affected(dependency);
-    });
-  });
+    absl::FunctionRef<bool(const ViewDependency&)> is_affected,
+    std::vector<StoredDefinition>& unbound_definitions) {
+  std::vector<StoredDefinition> definitions;
+  unbound_definitions.clear();
+  for (const StoredDefinition& definition : FindCandidateDefinitions(*context.catalog, object_oid, name)) {
+    std::vector<ViewDependency> dependencies = GetRecordedDependencies(definition);
+    const bool is_bound = AppendBoundDependencies(definition, context, dependencies);
+    if (std::ranges::any_of(dependencies, [&](const ViewDependency& dependency) {
+          return dependency.table_oid == object_oid && is_affected(dependency);
+        })) {
+      definitions.push_back(definition);
+    } else if (!is_bound) {
+      unbound_definitions.push_back(definition);
+    }
+  }
   return definitions;
+}
+
+Error MakeUnboundDefinitionError(const StoredDefinition& definition) {
+  return Error(sqlstate::kInvalidObjectDefinition,
+               fmt::format("the stored definition of {} is no longer valid", DescribeDefinition(definition)))
+      .WithDetail(
+          "An earlier release did not update it for a schema change, so what it refers to is unknown.")
+      .WithHint("Drop it, and create it again from its original statement.");
 }
 
 }  // namespace tusker::sql

@@ -15,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "common/error.h"
 #include "sql/binder/definition_rewriter.h"
 #include "sql/catalog/routine.h"
 
@@ -83,8 +84,13 @@ std::vector<StoredDefinition> FindCandidateDefinitions(const CatalogSnapshot& ca
                                                        std::string_view name);
 
 // The definitions of context.catalog that have a dependency on the object for which `is_affected` holds.
+// `unbound_definitions` receives the other candidates that cannot be bound, and so may have one.
 std::vector<StoredDefinition> FindDependentDefinitions(
     const BindContext& context, Oid object_oid, std::string_view name,
-    absl::FunctionRef<bool(const ViewDependency&)> is_affected);
+    absl::FunctionRef<bool(const ViewDependency&)> is_affected,
+    std::vector<StoredDefinition>& unbound_definitions);
+
+// For a definition that TryRewrite cannot bind. Its SQLSTATE is 42P17.
+Error MakeUnboundDefinitionError(const StoredDefinition& definition);
 
 }  // namespace tusker::sql

@@ -63,7 +63,8 @@ class CatalogFunctionContext : public FunctionContext {
 
   // The referential actions that are running. PostgreSQL runs each in a trigger, so pg_trigger_depth counts
   // them.
-  uint32_t referential_action_depth = 0;
+  uint16_t referential_action_depth = 0;
+  Oid referential_action_caller_oid = 0;  // While one runs: the role that was current before the outermost.
 
  protected:
   // Throws 42501 unless the current role has one of the privileges.

@@ -95,15 +95,23 @@ std::optional<std::string> FindRoleName(const CatalogSnapshot& catalog, Oid oid,
   return role != nullptr ? std::optional(role->name) : std::nullopt;
 }
 
+std::span<const Oid> GetParentRoles(const CatalogSnapshot& catalog, Oid role_oid) {
+  if (const Role* role = catalog.FindRole(role_oid)) return role->parent_oids;
+  const ObjectPrivileges* database =
+      role_oid == kOwnerRoleOid ? catalog.FindPrivileges(kDatabaseOid) : nullptr;
+  return database != nullptr ? database->owner_parent_oids : std::span<const Oid>();
+}
+
 std::vector<Oid> ListMemberships(const CatalogSnapshot& catalog, Oid role_oid, bool needs_inheritance) {
   std::vector<Oid> oids = {role_oid};
   for (size_t index = 0; index < oids.size(); ++index) {
     const Role* role = catalog.FindRole(oids[index]);
-    if (role == nullptr || (needs_inheritance && !role->inherits)) continue;
-    for (const Oid parent_oid : role->parent_oids) {
+    if (role != nullptr && needs_inheritance && !role->inherits) continue;
+    for (const Oid parent_oid : GetParentRoles(catalog, oids[index])) {
       if (std::ranges::count(oids, parent_oid) == 0) oids.push_back(parent_oid);
     }
   }
+  if (std::ranges::count(oids, kOwnerRoleOid) > 0) oids.push_back(kDatabaseOwnerRoleOid);
   return oids;
 }
 

@@ -12,10 +12,13 @@
 namespace tusker::sql {
 
 inline constexpr Oid kPublicRoleOid = 0;
+inline constexpr Oid kDatabaseOwnerRoleOid = 6171;  // Its only direct member is the owner.
 inline constexpr Oid kReadAllDataRoleOid = 6181;
 inline constexpr Oid kWriteAllDataRoleOid = 6182;
 inline constexpr std::pair<Oid, std::string_view> kPredefinedRoles[] = {
-    {kReadAllDataRoleOid, "pg_read_all_data"}, {kWriteAllDataRoleOid, "pg_write_all_data"}};
+    {kDatabaseOwnerRoleOid, "pg_database_owner"},
+    {kReadAllDataRoleOid, "pg_read_all_data"},
+    {kWriteAllDataRoleOid, "pg_write_all_data"}};
 
 struct Role {
   Oid oid = 0;
@@ -81,8 +84,9 @@ struct ObjectPrivileges {
   std::optional<GrantList> grants;  // Nothing: GetInitialGrants.
   // Of a schema, what is added for its new objects. Of the database, what replaces GetInitialGrants for them.
   std::vector<std::pair<SecuredKind, GrantList>> default_grants;
-  int32_t connection_limit = -1;  // Only of the database. Negative: none.
-  TUSKER_FIELDS(object_oid, grants, default_grants, connection_limit)
+  int32_t connection_limit = -1;       // Only of the database. Negative: none.
+  std::vector<Oid> owner_parent_oids;  // Only of the database: Role::parent_oids of its owner.
+  TUSKER_FIELDS(object_oid, grants, default_grants, connection_limit, owner_parent_oids)
 };
 
 inline int32_t GetDatabaseConnectionLimit(const CatalogSnapshot& catalog) {
@@ -106,6 +110,8 @@ inline Oid GetCurrentRoleOid(FunctionContext& session) {
   return session.FindCurrentRoleOid().value_or(kOwnerRoleOid);
 }
 
+// The roles of which it is a direct member. Valid as long as `catalog`.
+std::span<const Oid> GetParentRoles(const CatalogSnapshot& catalog, Oid role_oid);
 // The role itself, and those of which it is a member, directly or not.
 std::vector<Oid> ListMemberships(const CatalogSnapshot& catalog, Oid role_oid, bool needs_inheritance);
 

@@ -34,8 +34,9 @@ void RequireTypeChangeable(const SchemaChange& change, const Table& table, int c
   const auto uses_column = [&](const ViewDependency& dependency) {
     return Contains(dependency.used_columns, column_index);
   };
+  std::vector<StoredDefinition> unbound_definitions;
   for (const StoredDefinition& definition :
-       FindDependentDefinitions(context, table.oid, table.name, uses_column)) {
+       FindDependentDefinitions(context, table.oid, table.name, uses_column, unbound_definitions)) {
     using Kind = StoredDefinition::Kind;
     if (definition.kind == Kind::kPolicy)
       ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of a column used in a policy definition");
@@ -47,6 +48,7 @@ void RequireTypeChangeable(const SchemaChange& change, const Table& table, int c
                : definition.routine != nullptr ? "a function or procedure"
                                                : "an expression of table " + definition.table->name);
   }
+  ReportUnboundDefinitions(change, unbound_definitions);
   for (const Column& column : table.columns) {
     if (Contains(FindReferences(*catalog, column.generation_expression).column_names,
                  table.columns[column_index].name)) {

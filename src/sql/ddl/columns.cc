@@ -122,18 +122,20 @@ bool AddColumn(const SchemaChange& change, const Table& table, const ast::AlterT
         fmt::format("column \"{}\" of relation \"{}\" already exists", added.name, table.name));
     return false;
   }
-  Table definition = table;
+  Table pending = table;
   const int column_index = static_cast<int>(table.columns.size());
-  AppendColumn(change, definition, added);
+  AppendColumn(change, pending, added);
   if (added.generated != nullptr) {
-    SetGenerationExpression(change, definition, column_index, *added.generated);
-    RejectNestedGeneration(change, definition);
+    SetGenerationExpression(change, pending, column_index, *added.generated);
+    RejectNestedGeneration(change, pending);
   }
-  Column& column = definition.columns.back();
+  UpdateDefinitions(change, pending);
+  // That may have rewritten the table's own definitions, such as its policies.
+  Table definition = *change.FindTable(table.oid);
+  Column& column = definition.columns.emplace_back(std::move(pending.columns.back()));
   const BindContext context = change.MakeBindContext();
   const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(nullptr, context);
   const BoundExpression& initial_value = *BindColumnDefault(column, context, *statement);
-  UpdateDefinitions(change, definition);
   if (added.generated != nullptr || IsVolatile(initial_value)) {
     RewriteTable(change, table, std::move(definition), {{column_index, &initial_value}});
   } else {

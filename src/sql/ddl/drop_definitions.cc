@@ -53,16 +53,21 @@ void ObjectDropper::DropDependentDefinitions(Oid object_oid, std::string_view na
                                              absl::FunctionRef<bool(const ViewDependency&)> is_affected) {
   std::shared_ptr<const CatalogSnapshot> catalog;
   std::vector<StoredDefinition> definitions;
+  std::vector<StoredDefinition> unbound_definitions;
   // With CASCADE they are locked, so that they still are dependent when they are dropped.
   change_.RepeatUntilStable([&] {
     const BindContext context = change_.MakeBindContext();
     catalog = context.catalog;
-    definitions = FindDependentDefinitions(context, object_oid, name, is_affected);
-    std::erase_if(definitions,
-                  [&](const StoredDefinition& each) { return targets_.contains(each.GetOwnerOid()); });
+    definitions = FindDependentDefinitions(context, object_oid, name, is_affected, unbound_definitions);
+    const auto is_dropped = [&](const StoredDefinition& each) {
+      return targets_.contains(each.GetOwnerOid());
+    };
+    std::erase_if(definitions, is_dropped);
+    std::erase_if(unbound_definitions, is_dropped);
     for (const StoredDefinition& definition : is_cascade_ ? definitions : std::span<StoredDefinition>())
       change_.Lock(definition.GetOwnerOid(), TableLockMode::kAccessExclusive);
   });
+  ReportUnboundDefinitions(change_, unbound_definitions);
   for (const StoredDefinition& definition : definitions) DropDefinition(definition, dropped);
 }
 

@@ -50,14 +50,31 @@ std::string MakePasswordVerifier(std::string_view password, const std::string& o
   return Encode(pgwire::MakeScramVerifier(password, io::GetSystemRandom().GenerateBytes(kSaltBytes)));
 }
 
+ObjectPrivileges CopyDatabasePrivileges(const CatalogSnapshot& catalog) {
+  const ObjectPrivileges* stored = catalog.FindPrivileges(kDatabaseOid);
+  return stored != nullptr ? *stored : ObjectPrivileges{kDatabaseOid};
+}
+
+// The owner has every privilege anyway, but its memberships decide which policies apply to it.
 void SetMembership(const SchemaChange& change, Oid parent_oid, Oid member_oid, bool is_member) {
-  if (member_oid == kOwnerRoleOid) return;  // It has every privilege, and can switch to every role.
+  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
+  if (is_member && Contains(ListMemberships(*catalog, parent_oid, /*needs_inheritance=*/false), member_oid)) {
+    ThrowError(sqlstate::kInvalidGrantOperation, "role \"{}\" would become a member of itself",
+               FindRoleName(*catalog, member_oid, change.GetContext().functions).value_or(""));
+  }
+  if (is_member && parent_oid == kDatabaseOwnerRoleOid)
+    ThrowError(sqlstate::kFeatureNotSupported, "role \"pg_database_owner\" cannot have explicit members");
+  const auto edit = [&](std::vector<Oid>& parent_oids) {
+    std::erase(parent_oids, parent_oid);
+    if (is_member) parent_oids.push_back(parent_oid);
+  };
+  if (member_oid == kOwnerRoleOid) {
+    ObjectPrivileges privileges = CopyDatabasePrivileges(*catalog);
+    edit(privileges.owner_parent_oids);
+    return change.GetContext().catalog.PutPrivileges(std::move(privileges));
+  }
   Role member = GetStoredRole(change, member_oid);
-  if (is_member &&
-      Contains(ListMemberships(*change.GetCatalog(), parent_oid, /*needs_inheritance=*/false), member_oid))
-    ThrowError(sqlstate::kInvalidGrantOperation, "role \"{}\" would become a member of itself", member.name);
-  std::erase(member.parent_oids, parent_oid);
-  if (is_member) member.parent_oids.push_back(parent_oid);
+  edit(member.parent_oids);
   change.GetContext().catalog.PutRole(std::move(member));
 }
 
@@ -135,6 +152,8 @@ void DropRole(const SchemaChange& change, const Role& role) {
   for (const auto& [oid, member] : catalog->GetRoles()) {
     if (Contains(member->parent_oids, role.oid)) SetMembership(change, role.oid, oid, /*is_member=*/false);
   }
+  if (Contains(GetParentRoles(*catalog, kOwnerRoleOid), role.oid))
+    SetMembership(change, role.oid, kOwnerRoleOid, /*is_member=*/false);
   change.GetContext().catalog.Remove(CatalogChange::Kind::kRole, role.oid);
 }
 
@@ -176,9 +195,7 @@ void ChangeRole(SchemaChange& change, const ast::RoleStatement& statement) {
 
 void SetDatabaseOptions(SchemaChange& change, const ast::AlterDatabaseSetStatement& statement) {
   LockRoles(change, statement);
-  const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
-  const ObjectPrivileges* stored = catalog->FindPrivileges(kDatabaseOid);
-  ObjectPrivileges privileges = stored != nullptr ? *stored : ObjectPrivileges{kDatabaseOid};
+  ObjectPrivileges privileges = CopyDatabasePrivileges(*change.GetCatalog());
   for (const ast::Option& option : statement.options) {
     if (option.name != "connection_limit")
       ThrowNotSupported(fmt::format("the database option {}", option.name));

@@ -87,10 +87,12 @@ void UpdateDefinitions(const SchemaChange& change, const CatalogChange& pending,
     std::map<Oid, std::set<const std::string*>> candidates;  // By owner.
     for (const StoredDefinition& definition : FindCandidateDefinitions(*context.catalog, pending.oid, name))
       candidates[definition.GetOwnerOid()].insert(definition.text);
-    const auto rewrite = [&](const StoredDefinition& definition) {
-      return candidates[definition.GetOwnerOid()].contains(definition.text)
-                 ? TryRewrite(definition, context, *target)
-                 : std::nullopt;
+    std::vector<StoredDefinition> unbound_definitions;
+    const auto rewrite = [&](const StoredDefinition& definition) -> std::optional<CanonicalText> {
+      if (!candidates[definition.GetOwnerOid()].contains(definition.text)) return std::nullopt;
+      std::optional<CanonicalText> result = TryRewrite(definition, context, *target);
+      if (!result.has_value()) unbound_definitions.push_back(definition);
+      return result;
     };
     std::vector<Table> tables;
     std::vector<Routine> routines;
@@ -113,6 +115,7 @@ void UpdateDefinitions(const SchemaChange& change, const CatalogChange& pending,
       if (locked_oids.insert(routine.oid).second) LockOwner(change, routine.oid, /*is_routine=*/true);
     }
     if (locked_oids.size() > locked_count) continue;  // Others may have changed them before they were locked.
+    ReportUnboundDefinitions(change, unbound_definitions);
     for (Table& table : tables) change.GetContext().catalog.PutTable(std::move(table));
     for (Routine& routine : routines) change.GetContext().catalog.PutRoutine(std::move(routine));
     return;
@@ -195,6 +198,15 @@ void UpdateDefinitions(const SchemaChange& change, const EnumType& pending) {
 void UpdateDefinitions(const SchemaChange& change, const Schema& pending) {
   UpdateDefinitions(change, MakeChange(CatalogChange::Kind::kSchema, pending),
                     std::string(change.GetCatalog()->FindSchema(pending.oid)->name));
+}
+
+void ReportUnboundDefinitions(const SchemaChange& change, std::span<const StoredDefinition> definitions) {
+  for (const StoredDefinition& definition : definitions) {
+    Error error = MakeUnboundDefinitionError(definition);
+    if (definition.kind == StoredDefinition::Kind::kPolicy) throw Error(std::move(error));
+    error.sqlstate = sqlstate::kWarning;
+    change.GetSession().SendNotice(std::move(error));
+  }
 }
 
 void EditTableAndDefinitions(const SchemaChange& change, Oid table_oid,

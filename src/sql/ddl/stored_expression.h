@@ -35,6 +35,10 @@ void UpdateDefinitions(const SchemaChange& change, const Table& pending);
 void UpdateDefinitions(const SchemaChange& change, const Routine& pending);
 void UpdateDefinitions(const SchemaChange& change, const EnumType& pending);
 void UpdateDefinitions(const SchemaChange& change, const Schema& pending);
+// For definitions that a change may affect, but that cannot be bound, so that the change can neither rewrite
+// nor protect them. It could give a policy another meaning, so one of those is an error. Others get a
+// warning.
+void ReportUnboundDefinitions(const SchemaChange& change, std::span<const StoredDefinition> definitions);
 // EditTable, for such an edit. `edit` runs twice.
 void EditTableAndDefinitions(const SchemaChange& change, Oid table_oid, absl::FunctionRef<void(Table&)> edit);
 

@@ -289,17 +289,20 @@ void DefinitionFormatter::ShortenNames(ast::Query& query) const {
   walker.Walk(query);
 }
 
-std::string DefinitionFormatter::FormatPolicyCondition(const Table& table,
+std::string DefinitionFormatter::FormatPolicyCondition(const Table& table, const Policy& policy,
                                                        const std::string& query_text) const {
   if (query_text.empty()) return "";
   memory::Arena arena;
   ast::Query& query = *ParseQuery(query_text, arena);
   if (!query.from[0]->alias.empty()) {
     const BindContext context{context_.GetCatalogTransaction().GetListedSnapshot(), {}, context_};
-    if (const std::optional<CanonicalText> rewritten =
-            TryRewrite({StoredDefinition::Kind::kPolicy, &query_text, &table}, context, *context.catalog,
-                       {.removes_table_aliases = true}))
-      query = *ParseQuery(arena.Copy(rewritten->text), arena);
+    const StoredDefinition definition{StoredDefinition::Kind::kPolicy, &query_text, &table, nullptr,
+                                      static_cast<size_t>(&policy - table.policies.data())};
+    const std::optional<CanonicalText> rewritten =
+        TryRewrite(definition, context, *context.catalog, {.removes_table_aliases = true});
+    // Without its aliases, the text would name other columns.
+    if (!rewritten.has_value()) throw MakeUnboundDefinitionError(definition);
+    query = *ParseQuery(arena.Copy(rewritten->text), arena);
   }
   ShortenNames(query);
   // Outside subqueries, every column is one of the table.

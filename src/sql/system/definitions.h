@@ -34,7 +34,8 @@ class DefinitionFormatter {
   std::string FormatIndex(const Table& table, const Index& index, bool is_pretty) const;
   std::string FormatConstraint(const Table& table, const Constraint& constraint, bool is_pretty) const;
   // The condition in a query of a policy, or an empty string for an empty one.
-  std::string FormatPolicyCondition(const Table& table, const std::string& query_text) const;
+  std::string FormatPolicyCondition(const Table& table, const Policy& policy,
+                                    const std::string& query_text) const;
   std::string FormatView(const Table& view) const;
   // RETURN ... or BEGIN ATOMIC ... END. Nothing if the body is a string.
   std::optional<std::string> FormatStandardBody(const Routine& routine) const;

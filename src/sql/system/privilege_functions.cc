@@ -42,18 +42,35 @@ Oid GetObjectArgument(const FunctionCall& call, const Value* arguments, size_t i
       .GetInteger();
 }
 
-PrivilegeMask ParsePrivilegeList(std::string_view text, SecuredKind kind, bool has_grant_option) {
-  constexpr std::string_view kGrantOption = " with grant option";
-  PrivilegeMask privileges = 0;
+constexpr std::string_view kGrantOption = " with grant option";
+
+std::vector<std::string> SplitPrivilegeList(std::string_view text) {
+  std::vector<std::string> names;
   for (size_t start = 0; start <= text.size();) {
     const size_t end = std::min(text.find(',', start), text.size());
-    std::string name = ToLowerCase(TrimSpace(text.substr(start, end - start)));
-    const bool needs_grant_option = name.ends_with(kGrantOption);
-    if (needs_grant_option) name.resize(name.size() - kGrantOption.size());
-    const PrivilegeMask named = FindPrivilege(name) & GetAllPrivileges(kind);
-    if (named == 0) ThrowError(sqlstate::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", name);
-    if (has_grant_option || !needs_grant_option) privileges |= named;
+    names.push_back(ToLowerCase(TrimSpace(text.substr(start, end - start))));
     start = end + 1;
+  }
+  return names;
+}
+
+bool RemoveSuffix(std::string& text, std::string_view suffix) {
+  if (!text.ends_with(suffix)) return false;
+  text.resize(text.size() - suffix.size());
+  return true;
+}
+
+[[noreturn]] void ThrowUnknownPrivilege(std::string_view name) {
+  ThrowError(sqlstate::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", name);
+}
+
+PrivilegeMask ParsePrivilegeList(std::string_view text, SecuredKind kind, bool has_grant_option) {
+  PrivilegeMask privileges = 0;
+  for (std::string name : SplitPrivilegeList(text)) {
+    const bool needs_grant_option = RemoveSuffix(name, kGrantOption);
+    const PrivilegeMask named = FindPrivilege(name) & GetAllPrivileges(kind);
+    if (named == 0) ThrowUnknownPrivilege(name);
+    if (has_grant_option || !needs_grant_option) privileges |= named;
   }
   return privileges;
 }
@@ -75,13 +92,18 @@ Value HasPrivilege(const FunctionCall& call, const Value* arguments) {
 
 Value HasRole(const FunctionCall& call, const Value* arguments) {
   const size_t role_index = call.argument_types.size() - 2;
-  const bool needs_inheritance =
-      ToLowerCase(arguments[role_index + 1].GetBytes()).find("member") == std::string::npos;
   const Oid member_oid = GetCheckedRole(call, arguments, role_index > 0);
   const Oid role_oid = GetRoleArgument(call, arguments, role_index);
-  return Value::FromBool(
-      member_oid == kOwnerRoleOid ||
-      std::ranges::count(ListMemberships(GetCatalog(call), member_oid, needs_inheritance), role_oid) > 0);
+  bool has_role = false;
+  for (std::string name : SplitPrivilegeList(arguments[role_index + 1].GetBytes())) {
+    // No membership has that option.
+    const bool needs_option = RemoveSuffix(name, kGrantOption) || RemoveSuffix(name, " with admin option");
+    if (name != "member" && name != "usage") ThrowUnknownPrivilege(name);
+    const std::vector<Oid> oids =
+        ListMemberships(GetCatalog(call), member_oid, /*needs_inheritance=*/name == "usage");
+    has_role |= !needs_option && std::ranges::count(oids, role_oid) > 0;
+  }
+  return Value::FromBool(has_role);
 }
 
 Value HasActiveRowSecurity(const FunctionCall& call, const Value* arguments) {

@@ -48,9 +48,9 @@ void ProduceUsers(SystemScan& scan) {
 }
 
 void ProduceMemberships(SystemScan& scan) {
-  for (const auto& [oid, role] : scan.catalog.GetRoles()) {
-    for (const Oid parent_oid : role->parent_oids)
-      scan.AddRow({{"roleid", parent_oid}, {"member", oid}, {"grantor", kOwnerRoleOid}});
+  for (const Role& role : ListRoles(scan)) {
+    for (const Oid parent_oid : GetParentRoles(scan.catalog, role.oid))
+      scan.AddRow({{"roleid", parent_oid}, {"member", role.oid}, {"grantor", kOwnerRoleOid}});
   }
 }
 
@@ -92,9 +92,10 @@ void ProducePolicies(SystemScan& scan) {
            {"polcmd", static_cast<char>(policy.command)},
            {"polpermissive", policy.is_permissive},
            {"polroles", MakeArray(oid::kOid, roles, arena)},
-           {"polqual", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy.using_query))},
+           {"polqual",
+            scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy, policy.using_query))},
            {"polwithcheck",
-            scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy.check_query))}});
+            scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy, policy.check_query))}});
     }
   });
 }
@@ -115,9 +116,10 @@ void ProducePolicyList(SystemScan& scan) {
            {"permissive", policy.is_permissive ? "PERMISSIVE" : "RESTRICTIVE"},
            {"roles", scan.MakeTextArray(roles, oid::kName)},
            {"cmd", command->second},
-           {"qual", scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy.using_query))},
+           {"qual",
+            scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy, policy.using_query))},
            {"with_check",
-            scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy.check_query))}});
+            scan.MakeTextOrNull(scan.formatter.FormatPolicyCondition(table, policy, policy.check_query))}});
     }
   });
 }

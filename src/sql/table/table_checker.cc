@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/stored_definition.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/exclusion.h"
@@ -52,10 +53,20 @@ class TableChecker {
     for (const Constraint* constraint : program_.foreign_keys) {
       if (constraint->is_validated) CheckForeignKey(*constraint);
     }
+    CheckPolicies();
     return std::move(problems_);
   }
 
  private:
+  void CheckPolicies() {
+    const BindContext context = MakeStoredExpressionContext(context_);
+    for (const StoredDefinition& definition : ListDefinitions(table_)) {
+      if (definition.kind == StoredDefinition::Kind::kPolicy &&
+          !TryRewrite(definition, context, *context.catalog))
+        ReportProblem(table_.policies[definition.index].name, "policy is no longer valid", /*table_key=*/{});
+    }
+  }
+
   void RequireIndexReadable(const Index& index) {
     if (!index.is_valid) return;
     context_.transaction.RequireVisible(index.builder_transaction_id);

@@ -70,10 +70,13 @@ std::string FormatIndexKeys(ExecutionContext& context, const Table& table, const
 Error MakeConstraintError(ExecutionContext& context, SqlState state, const Table& table,
                           std::string_view constraint_name, std::string message, std::string detail) {
   Error error(state, std::move(message));
-  // The detail shows values of a row.
-  if (PrivilegeChecker(*context.catalog.GetSnapshot(), context.functions).CanRead(table) &&
-      !IsRowSecurityActive(*context.catalog.GetSnapshot(), table, GetCurrentRoleOid(context.functions),
-                           context.functions))
+  // The detail shows values of a row. A referential action runs as the owner, but its error goes to its
+  // caller.
+  const Oid role_oid = context.functions.referential_action_depth > 0
+                           ? context.functions.referential_action_caller_oid
+                           : GetCurrentRoleOid(context.functions);
+  if (PrivilegeChecker(*context.catalog.GetSnapshot(), context.functions, role_oid).CanRead(table) &&
+      !IsRowSecurityActive(*context.catalog.GetSnapshot(), table, role_oid, context.functions))
     error.detail = std::move(detail);
   if (const Schema* schema = context.catalog.GetSnapshot()->FindSchema(table.schema_oid)) {
     error.schema_name = schema->name;

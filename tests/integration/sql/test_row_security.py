@@ -73,3 +73,43 @@ def test_policy_with_sql_functions_uses_an_index(connection):
     plan = str(connection.execute("EXPLAIN SELECT id FROM sale").fetchall())
     assert "sale_by_shop" in plan and "is_own" not in plan
     assert connection.execute("SELECT id FROM sale ORDER BY id").fetchall() == [(14,), (15,)]
+
+
+def test_policies_follow_the_owners_memberships(connection, database_url):
+    connection.execute("""
+        CREATE ROLE staff; CREATE ROLE reader;
+        CREATE TABLE document (id int, reader name);
+        INSERT INTO document VALUES (1, current_user), (2, 'staff'), (3, 'pg_database_owner'), (4, 'reader');
+        ALTER TABLE document ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY by_membership ON document USING (pg_has_role(reader, 'member'));
+        CREATE POLICY without_first ON document AS RESTRICTIVE TO staff USING (id > 1)""")
+
+    def list_ids():
+        return [row[0] for row in connection.execute("SELECT id FROM document ORDER BY id")]
+
+    assert list_ids() == [1, 3]
+    connection.execute("GRANT staff TO CURRENT_USER")
+    assert list_ids() == [2, 3]
+    assert connection.execute("SELECT roleid::regrole::text FROM pg_auth_members").fetchall() == [("staff",)]
+    connection.execute("REVOKE staff FROM CURRENT_USER")
+    assert list_ids() == [1, 3]
+    connection.execute("GRANT staff TO CURRENT_USER; DROP OWNED BY staff; DROP ROLE staff")
+    assert connection.execute("TABLE pg_auth_members").fetchall() == []
+
+
+@pytest.mark.parametrize("protection", ["ALTER TABLE ticket ENABLE ROW LEVEL SECURITY",
+                                        "REVOKE ALL ON ticket FROM clerk"])
+def test_error_of_referential_action_shows_no_hidden_row(connection, protection):
+    connection.execute(f"""
+        CREATE ROLE clerk;
+        CREATE TABLE category (id int PRIMARY KEY);
+        CREATE TABLE ticket (code text CHECK (code > ''), category_id int NOT NULL REFERENCES category
+                             ON DELETE SET NULL);
+        INSERT INTO category VALUES (1);
+        INSERT INTO ticket VALUES ('hidden', 1);
+        GRANT ALL ON category, ticket TO clerk;
+        {protection}""")
+    for role_name, expected_detail in [("NONE", "Failing row contains (hidden, null)."), ("clerk", None)]:
+        with pytest.raises(psycopg.errors.NotNullViolation) as violation:
+            connection.execute(f"SET ROLE {role_name}; DELETE FROM category")
+        assert violation.value.diag.message_detail == expected_detail
