@@ -11,3 +11,17 @@ Migrations delete duplicates by `ctid`, and jobs delete in batches by it. Postgr
 
 The value is unique, and survives a round trip as text. Its costs are that the block number can exceed 32 bits, where the binary format fails with 0A000, and that an `UPDATE` keeps it, so it cannot serve as a version number.
 With a primary key, `ctid` is a function of the key's columns, so the planner needed no change for outer joins or `RETURNING`. A condition on it is a filter, not a lookup.
+
+## A version instead of a row
+
+That an `UPDATE` kept the value turned optimistic checks and batch deletes into lost updates. A version's header has its writer (48 bits), and a link (48 bits) that differs among one writer's versions.
+
+| Option | Result |
+| --- | --- |
+| Refuse a `ctid` from another snapshot | The value would have to name its snapshot, and the recheck within one statement would stay wrong. |
+| A counter in each row | A format change. |
+| An integer key as the block, and a 16-bit hash of the header as the offset | Keeps the binary format, but one stale value in 65,536 still matches. |
+| The full value as text, and that short one in binary | Hash joins and `IN` compare bytes, so the two forms would silently differ there. |
+| The header and the key in full | Chosen. It is exact, and has no binary format. |
+
+The long number used to be the block, so `ctid BETWEEN '(0,0)' AND '(4294967295,0)'` missed rows. It is now the offset in block 0, and sorts just after `(0,1)`. Stored values of the earlier form keep their text and order.

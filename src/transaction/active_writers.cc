@@ -1,5 +1,6 @@
 // Finds and awaits the unfinished writers of a key range.
 #include "btree/cursor.h"
+#include "btree/entry_editor.h"
 #include "io/fiber.h"
 #include "transaction/engine_core.h"
 #include "transaction/transaction.h"
@@ -18,18 +19,23 @@ TransactionId Transaction::FindActiveWriter(
     CheckInterruption();
     io::YieldIfNeeded();
     const VersionHeader header = VersionHeader::Decode(entry.value.data());
-
-    if (header.writer < core_.transactions.GetSettledLimit() || header.writer == id_ ||
-        !entry.overflow.IsEmpty())
-      continue;
-    const bool is_live = !header.Has(VersionHeader::kDeleted);
-    const RowView row = is_live ? RowView(entry.value.substr(VersionHeader::kBytes)) : RowView();
-    if (!is_relevant(entry.key, is_live ? &row : nullptr)) continue;
+    if (header.writer < core_.transactions.GetSettledLimit() || header.writer == id_) continue;
     std::string value(entry.value);
     buffer::OverflowReference overflow = entry.overflow;
     VersionTrail trail;
     core_.reader.Resolve(visibility, value, overflow, trail);
-    if (trail.active_writer != 0) return trail.active_writer;
+    if (trail.active_writer == 0) continue;
+    value.assign(entry.value);
+    if (!entry.overflow.IsEmpty()) {
+      // A rollback frees an uncommitted overflow value at any time, unless the leaf is latched.
+      btree::EntryEditor editor(btree::Tree(core_.pool, tree), entry.key);
+      if (!editor.Exists()) continue;
+      value.assign(editor.GetEntry().value);
+      core_.reader.AppendOverflow(value, editor.GetEntry().overflow, kAllColumns);
+    }
+    const bool is_live = !VersionHeader::Decode(value.data()).Has(VersionHeader::kDeleted);
+    const RowView row = is_live ? RowView(std::string_view(value).substr(VersionHeader::kBytes)) : RowView();
+    if (is_relevant(entry.key, is_live ? &row : nullptr)) return trail.active_writer;
   }
   return 0;
 }

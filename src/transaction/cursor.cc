@@ -61,12 +61,13 @@ void Cursor::RecordRead() {
   if (statement_->snapshot_ != &transaction_->snapshot_) return;
   if (options_.is_skip_locked && transaction_->level_ != IsolationLevel::kSerializable) return;
   if (options_.view == ReadView::kLatest) {
-    if (!transaction_->has_savepoint_) return;
+    if (!transaction_->PrepareLatestRead(options_.protection)) return;
     // The scan of an index build would use up the read set, although its table lock nearly always stays.
     constexpr uint64_t kMaxRecordedEntryCount = 4096;
+    const bool is_serializable = transaction_->level_ == IsolationLevel::kSerializable;
     // At kSerializable, a record would miss a value that held only during the scan.
-    if (entry_count_ > kMaxRecordedEntryCount ||
-        (options_.is_bulk && transaction_->level_ == IsolationLevel::kSerializable)) {
+    if ((options_.protection != ReadProtection::kNone || !is_serializable) &&
+        (entry_count_ > kMaxRecordedEntryCount || (options_.is_bulk && is_serializable))) {
       transaction_->has_unrecorded_read_ = true;
       return;
     }
@@ -86,7 +87,7 @@ void Cursor::RecordRead() {
     successor.push_back('\0');
     range.upper = {successor.data(), successor.size()};
   }
-  read_set.AddRange(tree_, range, options_.columns, entry_count_);
+  read_set.AddRange(tree_, range, options_.columns, entry_count_, options_.scope);
   if (!is_suspended) return;
   // The record joins those of earlier statements, as do those of the current one, which a rerun would keep.
   transaction_->ForbidRerun();
@@ -148,7 +149,8 @@ void Cursor::AddPendingIncrements() {
   RowBuffer row;
   VersionTrail trail;
   transaction_->FindVersion(tree_, key_, visibility_, kAllColumns, row, trail);
-  row_ = value_.assign(row.GetRow().GetBytes());
+  value_.assign(row.GetVersion()).append(row.GetRow().GetBytes());
+  row_ = std::string_view(value_).substr(VersionHeader::kBytes);
 }
 
 // Returns false at the end of the tree.

@@ -38,6 +38,8 @@ class Cursor {
   // Valid until the next call of Next, Open or Close.
   std::string_view GetKey() const { return key_; }
   RowView GetRow() const { return RowView(row_); }
+  // For AppendVersionNumber.
+  std::string_view GetVersion() const { return {row_.data() - VersionHeader::kBytes, VersionHeader::kBytes}; }
   // Visits up to `max_count` of the stored entries that follow in the current leaf and in the range, whether
   // or not they are visible: for read-ahead. Never parks, and does not count as a read. Set
   // `is_settled_only` to decode table rows: an unsettled one may have columns of a definition that was rolled
@@ -78,7 +80,7 @@ class Cursor {
   std::string value_;  // An older version, or a row with its overflow.
   std::optional<btree::Cursor> tree_cursor_;
   std::string_view key_;
-  std::string_view row_;
+  std::string_view row_;  // Directly follows its VersionHeader.
 };
 
 // The smallest key above every key that starts with `prefix`, as KeyRange::upper. Empty if there is none.

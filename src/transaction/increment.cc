@@ -120,7 +120,7 @@ RowIncrement::Result RowIncrement::ReserveUnderLock() {
     return Result::kRefused;
   }
   if (trail.is_truncated) transaction_.GetSession().RaiseDependencyLsn(core_.GetNewestCommitLsn());
-  transaction_.RecordProtectedRead(tree_, key_, ~counter_columns_);
+  transaction_.RecordLatestRead(tree_, key_, ~counter_columns_, ReadProtection::kRowLock);
   const CommandId command = transaction_.GetWriteOrigin().command;
   transaction_.increments_->Add(std::move(pin), changes, command);
   std::move(cancel_reservation).Cancel();
@@ -152,7 +152,7 @@ void RowIncrement::WritePendingIncrements(Transaction& transaction) {
     const LockName lock_name{~GetRowLockName(tree, key).key, LockKind::kRow};
     transaction.locks_.ClaimInternalLock(
         *transaction.locks_.Acquire(lock_name, RowLockMode::kNoKeyUpdate).request);
-    TUSKER_CHECK(transaction.Get(tree, key, row, {.view = ReadView::kLatest}));
+    TUSKER_CHECK(transaction.Get(tree, key, row, MakeLatestRead(ReadProtection::kUnobserved)));
     transaction.Write(
         {WriteRequest::Kind::kPut, tree, key, row.GetRow().GetBytes(), /*flags=*/0, /*is_locked=*/true});
   }

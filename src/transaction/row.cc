@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/error.h"
+#include "transaction/version/version.h"
 
 namespace tusker::transaction {
 
@@ -52,6 +53,19 @@ bool AreColumnsEqual(RowView left, RowView right, ColumnMask columns) {
     }
   }
   return true;
+}
+
+// A transaction's first version of an entry links to its command, and each further one to a new undo record.
+void AppendVersionNumber(std::string_view version, std::string& output) {
+  constexpr size_t kFieldBytes = 6;
+  const VersionHeader header = VersionHeader::Decode(version.data());
+  const auto append_field = [&](uint64_t value) {
+    AppendBigEndian<uint64_t>(output, value);
+    output.erase(output.size() - sizeof value, sizeof value - kFieldBytes);
+  };
+  append_field(header.writer);
+  output += static_cast<char>(header.Has(VersionHeader::kHasPrevious));
+  append_field(header.link);
 }
 
 }  // namespace tusker::transaction

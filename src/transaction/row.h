@@ -93,10 +93,16 @@ class RowBuilder {
   std::string row_;
 };
 
+// Appends 13 bytes that differ among the versions of one key. They sort by writer, and are the same on every
+// node and for as long as the version exists. `version` is from RowBuffer or Cursor.
+void AppendVersionNumber(std::string_view version, std::string& output);
+
 // Owns the row that a point read returns. Reuse one buffer: it keeps its capacity.
 class RowBuffer {
  public:
   RowView GetRow() const { return RowView(std::string_view(bytes_).substr(row_offset_)); }
+  // For AppendVersionNumber. Requires a row.
+  std::string_view GetVersion() const { return {bytes_.data(), row_offset_}; }
 
  private:
   friend class Transaction;

@@ -183,7 +183,7 @@ class Transaction {
                            absl::FunctionRef<bool(std::string_view key, const RowView* row)> visit);
   // Returns another unfinished transaction that has written an entry in `range` which `is_relevant` accepts,
   // or 0.
-  // `row` is the uncommitted version, or null for a deletion. Entries with an overflow value are skipped.
+  // `row` is the uncommitted version, or null for a deletion.
   TransactionId FindActiveWriter(
       TreeId tree, KeyRange range,
       absl::FunctionRef<bool(std::string_view key, const RowView* row)> is_relevant);
@@ -202,9 +202,10 @@ class Transaction {
   // accepts.
   void AdvancePastChangedEntries(TreeId tree, KeyRange range,
                                  absl::FunctionRef<bool(std::string_view key, RowView row)> is_relevant);
-  // Call it before throwing an error that reports the entry's latest version. If a savepoint lets the
-  // transaction outlive the error, its snapshot then agrees with the error.
-  void PrepareToReport(TreeId tree, std::string_view key);
+  // Call it before throwing an error that reports the entry's latest version. With a savepoint or at
+  // kSerializable, the snapshot then agrees with the error, or this throws 40001. Returns false if the entry
+  // has been deleted meanwhile: the caller repeats its check.
+  [[nodiscard]] bool PrepareToReport(TreeId tree, std::string_view key);
 
   // Early replies. The holder of a hot row would otherwise keep its lock through the flush of the previous
   // holder's commit.
@@ -350,8 +351,14 @@ class Transaction {
   Visibility GetVisibility(ReadView view, RegisteredSnapshot& latest_snapshot);
   bool FindVersion(TreeId tree, std::string_view key, const Visibility& visibility, ColumnMask columns,
                    RowBuffer& row, VersionTrail& trail, bool reserves_buffer = false);
-  void RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns);
-  void RecordProtectedRead(TreeId tree, std::string_view key, ColumnMask columns);
+  void RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns,
+                     ReadScope scope = ReadScope::kColumns);
+  bool PrepareLatestRead(ReadProtection protection);
+  void RecordLatestRead(TreeId tree, std::string_view key, ColumnMask columns, ReadProtection protection,
+                        ReadScope scope = ReadScope::kColumns);
+  // A savepoint lets the transaction outlive an error. At kSerializable, no serial order has an error that
+  // contradicts an earlier read.
+  bool MustErrorsMatchSnapshot() const { return has_savepoint_ || level_ == IsolationLevel::kSerializable; }
   WriteOrigin GetWriteOrigin();
   const std::string& CoverRange(TreeId tree);
   WriteResult Write(const WriteRequest& request);
@@ -388,14 +395,16 @@ class Transaction {
 
   LockOwner locks_;
 
+  uint32_t first_write_command_ = UINT32_MAX;  // Of the writes that are not undone, without spilled locks.
   IsolationLevel level_;
-  bool has_taken_snapshot_ = false;
-  bool has_savepoint_ = false;
-  bool has_unrecorded_read_ = false;  // Only locks protect it, so a rollback to a savepoint bars an advance.
-  bool has_write_lock_ = false;
-  bool has_undone_reported_write_ = false;  // Only at kSerializable.
-  bool has_validated_reads_ = false;
-  bool is_finished_ = false;
+  bool has_taken_snapshot_ : 1 = false;
+  bool has_savepoint_ : 1 = false;
+  bool has_unrecorded_read_ : 1 =
+      false;  // Only locks protect it, so a rollback to a savepoint bars an advance.
+  bool has_write_lock_ : 1 = false;
+  bool has_undone_reported_write_ : 1 = false;  // Only at kSerializable.
+  bool has_validated_reads_ : 1 = false;
+  bool is_finished_ : 1 = false;
 };
 
 }  // namespace tusker::transaction

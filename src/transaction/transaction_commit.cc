@@ -29,7 +29,7 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   while (last_undo_record_ != 0) {
     const UndoRecord record = core_.undo_logs.Read(last_undo_record_, record_buffer);
     if (record.command < first_command) break;
-    if (were_reported && level_ == IsolationLevel::kSerializable) {
+    if (were_reported && level_ == IsolationLevel::kSerializable && first_write_command_ != UINT32_MAX) {
       // The write's constraints held at some moment after the snapshot, and nothing protects that any longer.
       has_undone_reported_write_ = true;
       read_set_.RequireStableKeys();
@@ -50,6 +50,7 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
     io::YieldIfNeeded();
   }
   failed_undo_command_ = UINT32_MAX;
+  if (first_write_command_ >= first_command) first_write_command_ = UINT32_MAX;
   // Not earlier, because other increments may then write on top of the row's newest version.
   if (increments_ != nullptr) increments_->UndoOverwrites(first_command);
   if (has_undone) locks_.MarkUndoneWrites();

@@ -58,24 +58,36 @@ bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibilit
     }
     if (const CounterAmounts changes = increments_->GetChanges(tree, key, visibility.command_limit);
         !changes.empty()) {
-      row.bytes_ = AddToCounters(row.GetRow(), changes);
-      row.row_offset_ = 0;
+      row.bytes_.replace(row.row_offset_, std::string::npos, AddToCounters(row.GetRow(), changes));
+      // The sum is a version of its own. No stored one has this header, because those of an update have a
+      // link to an undo record.
+      VersionHeader{0, id_, increments_->GetLastCommand(tree, key, visibility.command_limit)}.Encode(
+          row.bytes_.data());
     }
   }
   return is_found;
 }
 
-void Transaction::RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns) {
+void Transaction::RecordKeyRead(TreeId tree, std::string_view key, ColumnMask columns, ReadScope scope) {
   Statement& statement = GetStatement();
   statement.attempt_.has_read = true;
   AddSaturating(statement.attempt_.read_count, 1);
-  if (statement.snapshot_ == &snapshot_) read_set_.AddKey(tree, key, columns);
+  if (statement.snapshot_ == &snapshot_) read_set_.AddKey(tree, key, columns, scope);
 }
 
-// For a read that a lock keeps true, or that only an error reports. Without a savepoint, the lock stays and
-// the error ends the transaction.
-void Transaction::RecordProtectedRead(TreeId tree, std::string_view key, ColumnMask columns) {
-  if (has_savepoint_ && GetStatement().snapshot_ == &snapshot_) read_set_.AddKey(tree, key, columns);
+// Returns whether a read of the latest committed state has to enter the read set.
+bool Transaction::PrepareLatestRead(ReadProtection protection) {
+  if (protection == ReadProtection::kUnobserved) return false;
+  if (protection != ReadProtection::kNone || level_ != IsolationLevel::kSerializable) return has_savepoint_;
+  // The read saw a state between the snapshot and the commit, which comparing those two could miss.
+  read_set_.RequireStableKeys();
+  return true;
+}
+
+void Transaction::RecordLatestRead(TreeId tree, std::string_view key, ColumnMask columns,
+                                   ReadProtection protection, ReadScope scope) {
+  if (GetStatement().snapshot_ == &snapshot_ && PrepareLatestRead(protection))
+    read_set_.AddKey(tree, key, columns, scope);
 }
 
 bool Transaction::Get(TreeId tree, std::string_view key, RowBuffer& row, const ReadOptions& options) {
@@ -85,12 +97,12 @@ bool Transaction::Get(TreeId tree, std::string_view key, RowBuffer& row, const R
   const bool is_found = FindVersion(tree, key, GetVisibility(options.view, latest_snapshot), options.columns,
                                     row, trail, options.reserves_buffer);
   if (options.view == ReadView::kLatest) {
-    RecordProtectedRead(tree, key, options.columns);
+    RecordLatestRead(tree, key, options.columns, options.protection, options.scope);
   } else if (options.is_skip_locked) {
     statement_->attempt_.has_read = statement_->attempt_.has_scanned = true;
-    if (level_ == IsolationLevel::kSerializable) RecordKeyRead(tree, key, options.columns);
+    if (level_ == IsolationLevel::kSerializable) RecordKeyRead(tree, key, options.columns, options.scope);
   } else {
-    RecordKeyRead(tree, key, options.columns);
+    RecordKeyRead(tree, key, options.columns, options.scope);
   }
   return is_found;
 }
@@ -104,12 +116,14 @@ bool Transaction::AdvanceToLatestVersion(TreeId tree, std::string_view key) {
   return trail.has_newer_commit;
 }
 
-void Transaction::PrepareToReport(TreeId tree, std::string_view key) {
-  if (!has_savepoint_ || !AdvanceToLatestVersion(tree, key)) return;
+bool Transaction::PrepareToReport(TreeId tree, std::string_view key) {
+  if (!MustErrorsMatchSnapshot() || GetStatement().snapshot_ != &snapshot_) return true;
+  const bool has_advanced = AdvanceToLatestVersion(tree, key);
   RowBuffer row;
   VersionTrail trail;
-  if (!FindVersion(tree, key, {&snapshot_, id_}, /*columns=*/0, row, trail))
-    ThrowSerializationFailure("The row that violated a constraint has been deleted since.");
+  if (has_advanced && !FindVersion(tree, key, {&snapshot_, id_}, /*columns=*/0, row, trail)) return false;
+  read_set_.AddKey(tree, key, /*columns=*/0);
+  return true;
 }
 
 void Transaction::VisitChangedEntries(
@@ -185,6 +199,7 @@ RowStatus Transaction::LockRow(TreeId tree, std::string_view key, const RowLockO
 WriteOrigin Transaction::GetWriteOrigin() {
   AddSaturating(GetStatement().attempt_.write_count, 1);
   UseId();
+  first_write_command_ = std::min(first_write_command_, command_);
   return {id_, command_, last_undo_record_};
 }
 
@@ -236,8 +251,7 @@ bool Transaction::WriteInsert(TreeId tree, std::string_view key, RowView row, Ro
                         .snapshot = snapshot},
                        needs_record)
              .kind != WriteResult::Kind::kWritten) {
-    if (has_savepoint_ && snapshot != nullptr && !IsMutationEnabled("duplicate_is_no_read")) {
-      // The transaction may outlive the caller's error, so the entry must be in its snapshot, and stay there.
+    if (MustErrorsMatchSnapshot() && snapshot != nullptr && !IsMutationEnabled("duplicate_is_no_read")) {
       if (FindDuplicate(tree, key, duplicate)) return false;
     } else if (duplicate == nullptr || Get(tree, key, *duplicate, {.view = ReadView::kLatest})) {
       return false;

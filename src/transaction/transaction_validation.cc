@@ -1,7 +1,6 @@
 // The commit of a serializable writer: what it has read must be unchanged at its commit.
 #include "common/error.h"
 #include "common/fault_injection.h"
-#include "transaction/counter/pending_increments.h"
 #include "transaction/engine_core.h"
 #include "transaction/transaction.h"
 
@@ -26,8 +25,7 @@ constexpr uint32_t kEntriesPerCommit = 16;
 
 bool Transaction::NeedsValidation() const {
   return level_ == IsolationLevel::kSerializable &&
-         (last_undo_record_ != 0 || has_undone_reported_write_ ||
-          (increments_ != nullptr && increments_->GetCount() != 0)) &&
+         (first_write_command_ != UINT32_MAX || has_undone_reported_write_) &&
          !IsMutationEnabled("commit_without_validation");
 }
 

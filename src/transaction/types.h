@@ -33,9 +33,28 @@ enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kExp
 enum class ReadView : uint8_t {
   kStatement,  // The snapshot, and this transaction's writes before the current statement.
   kCurrent,    // The snapshot, and all writes of this transaction.
-  // Every appended commit, and all writes of this transaction. The caller's locks keep the result true, or
-  // its error ends the transaction, so it is recorded as a read only once there is a savepoint.
-  kLatest,
+  kLatest,     // Every appended commit, and all writes of this transaction. See ReadProtection.
+};
+
+// What keeps the result of a read at ReadView::kLatest true until the commit. kSerializable records the read
+// unless the caller names a protection. A rollback to a savepoint can end any protection, so once there is a
+// savepoint, only kUnobserved is not recorded.
+enum class ReadProtection : uint8_t {
+  kNone,
+  kRowLock,    // The transaction has locked or written the row, or the parent of the rows.
+  kTableLock,  // Its table lock excludes writers.
+  // It has an index entry whose constraint is checked again at the commit. Erasing the entry records the
+  // read.
+  kOwnEntry,
+  kConstraint,  // Every concurrent writer enforces the constraint that the read verifies.
+  kUnobserved,  // No result or error depends on the read, except for statistics.
+};
+
+// Which changes of an entry make a read of it outdated. Each includes those before it.
+enum class ReadScope : uint8_t {
+  kColumns,  // An insert, a delete, or another value in a column that was read.
+  kVersion,  // Any new version.
+  kRowLock,  // The release of its row lock with a stamp.
 };
 
 struct ReadOptions {
@@ -43,6 +62,8 @@ struct ReadOptions {
   // advance. The caller must not access any other: the end of a large row may be left out.
   ColumnMask columns = kAllColumns;
   ReadView view = ReadView::kStatement;
+  ReadProtection protection = ReadProtection::kNone;
+  ReadScope scope = ReadScope::kColumns;  // kVersion if the caller uses GetVersion.
   // Set on every access path of a table whose rows the statement locks with SKIP LOCKED. Such a read is not
   // recorded below kSerializable: the rows that it returns are locked, and the others count as skipped.
   bool is_skip_locked = false;
@@ -51,6 +72,10 @@ struct ReadOptions {
   // The buffer for a long row is reserved for the statement, so the read may wait for memory or be rerun.
   bool reserves_buffer = false;
 };
+
+constexpr ReadOptions MakeLatestRead(ReadProtection protection, ColumnMask columns = kAllColumns) {
+  return {.columns = columns, .view = ReadView::kLatest, .protection = protection};
+}
 
 // The keys in [lower, upper). An empty `upper` means no upper bound.
 struct KeyRange {
@@ -100,6 +125,7 @@ struct RowLockOptions {
   RowLockMode mode = RowLockMode::kNoKeyUpdate;
   WaitPolicy wait_policy = WaitPolicy::kWait;
   ReadView view = ReadView::kStatement;
+  ReadScope scope = ReadScope::kColumns;  // As in ReadOptions.
   // The caller has read this row with one Get, has kept nothing from it, and handles kChanged under snapshot
   // isolation too.
   bool can_recheck = false;

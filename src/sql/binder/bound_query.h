@@ -69,7 +69,8 @@ struct BoundFrom {
   const Table* table = nullptr;  // Also set for the kSubquery of a view, to the view.
   RowLockStrength lock_strength = RowLockStrength::kNone;
   RowLockWait lock_wait = RowLockWait::kWait;
-  std::optional<ColumnId> key_column;  // The key of the row in its tree, if an expression reads it.
+  std::optional<ColumnId> key_column;      // The key of the row in its tree, if an expression reads it.
+  std::optional<ColumnId> version_column;  // Likewise, RowBuffer::GetVersion.
 
   BoundQuery* query = nullptr;  // kSubquery.
   BoundCte* cte = nullptr;      // kCte, kWorkTable.

@@ -418,7 +418,8 @@ BoundOnConflict* ModificationBinder::BindOnConflict(const ast::OnConflict& synta
   conflict->assignments = BindAssignments(syntax.assignments, target, modification);
   conflict->condition = binder_.expressions.BindCondition(Clause::kWhere, syntax.condition, "WHERE");
   scope_->relations.pop_back();
-  RequireNoRowId(*excluded);
+  if (excluded->version_column.has_value())
+    ThrowError(sqlstate::kUndefinedColumn, "column excluded.ctid does not exist");
   return conflict;
 }
 

@@ -9,6 +9,7 @@
 #include "sql/types/key.h"
 #include "sql/types/record.h"
 #include "sql/types/tid.h"
+#include "transaction/row.h"
 
 namespace tusker::sql {
 namespace {
@@ -19,26 +20,26 @@ Value SelectField(const FunctionCall& /*call*/, const Value* arguments) {
 constexpr Function kSelectField =
     DefineScalar("record_field", {oid::kRecord, oid::kInt4}, oid::kAny, SelectField);
 
+Value MakeCtid(Value version, std::string_view key, memory::Arena& arena) {
+  std::string number;
+  transaction::AppendVersionNumber(version.GetBytes(), number);
+  return MakeRowVersionTid(number, key, arena);
+}
+
+// The first argument of both is BoundFrom::version_column.
 Value ConvertPrimaryKeyToTid(const FunctionCall& call, const Value* arguments) {
   std::string key;
-  for (size_t index = 0; index < call.argument_types.size(); ++index)
+  for (size_t index = 1; index < call.argument_types.size(); ++index)
     AppendKey(GetRepresentation(call.argument_types[index].oid), arguments[index], {}, key);
-  return MakeTid(key, call.arena);
+  return MakeCtid(arguments[0], key, call.arena);
 }
 constexpr Function kPrimaryKeyTid =
-    DefineScalar("ctid", {oid::kAny}, oid::kTid, ConvertPrimaryKeyToTid).Variadic();
+    DefineScalar("ctid", {oid::kBytea, oid::kAny}, oid::kTid, ConvertPrimaryKeyToTid).Variadic();
 
-// A row id is a statement's prefix and a row number. A fixed width for the latter keeps the order of
-// insertion.
 Value ConvertRowIdToTid(const FunctionCall& call, const Value* arguments) {
-  constexpr size_t kRowNumberBytes = 5;
-  std::string_view key = arguments[0].GetBytes();
-  std::string number;
-  while (!key.empty())
-    AppendBigEndian<int64_t>(number, DecodeKey(Representation::kInteger, {}, key, call.arena).GetInteger());
-  return MakeTid(number.erase(sizeof(int64_t), sizeof(int64_t) - kRowNumberBytes), call.arena);
+  return MakeCtid(arguments[0], arguments[1].GetBytes(), call.arena);
 }
-constexpr Function kRowIdTid = DefineScalar("ctid", {oid::kBytea}, oid::kTid, ConvertRowIdToTid);
+constexpr Function kRowIdTid = DefineScalar("ctid", {oid::kBytea, oid::kBytea}, oid::kTid, ConvertRowIdToTid);
 
 bool IsVisible(const Scope& scope, const VisibleRelation& relation) {
   return !relation.is_lateral_only || scope.is_lateral_active;
@@ -94,25 +95,26 @@ BoundExpression* NameResolver::UseColumn(const VisibleColumn& column, int locati
   return merged;
 }
 
-BoundExpression* NameResolver::UseKeyColumn(BoundFrom& item) {
-  if (!item.key_column.has_value()) {
+// `column` is the key_column or version_column of `item`.
+BoundExpression* NameResolver::UseHiddenColumn(BoundFrom& item, std::optional<ColumnId>& column) {
+  if (!column.has_value()) {
     if (item.column_count == 0) ThrowNotSupported("the identity of a row without columns");
-    item.key_column = AddColumn("ctid", oid::kBytea, ColumnRole::kInput, &item);
+    column = AddColumn("ctid", oid::kBytea, ColumnRole::kInput, &item);
     origins_.back().depth = origins_[item.first_column].depth;
   }
-  return MakeReference(*item.key_column);
+  return MakeReference(*column);
 }
 
 BoundExpression* NameResolver::BindCtid(BoundFrom& item) {
   if (scope_->clause >= Clause::kDefault)
     ThrowNotSupported(fmt::format("ctid in {}", GetRules(*scope_).name));
   const Index* primary_index = item.table->GetPrimaryIndex();
-  Expressions arguments;
+  Expressions arguments = {UseHiddenColumn(item, item.version_column)};
   if (primary_index != nullptr) {
     for (const IndexKey& key : primary_index->keys)
       arguments.push_back(MakeReference(item.first_column + key.column_index));
   } else {
-    arguments.push_back(UseKeyColumn(item));
+    arguments.push_back(UseHiddenColumn(item, item.key_column));
   }
   BoundExpression* ctid = MakeExpression(arena_, Kind::kFunction, oid::kTid, arguments);
   ctid->function = primary_index != nullptr ? &kPrimaryKeyTid : &kRowIdTid;
@@ -184,7 +186,7 @@ const VisibleRelation* NameResolver::FindRelation(ast::NameList names, int locat
 }
 
 const VisibleRelation& NameResolver::GetRelation(ast::NameList names, int location) {
-  if (names.size() == 2 && names[0] == kUnknownSchemaName && !state_.views.empty()) {
+  if (names.size() == 2 && names[0] == kUnknownSchemaName && state_.GetBoundView() != nullptr) {
     // DDL must still rewrite the definitions that read such a view.
     if (!binder_.IsRewriting() || context_.bindings != nullptr) {
       throw Error(sqlstate::kInvalidObjectDefinition,
@@ -247,8 +249,9 @@ BoundExpression* NameResolver::PropagateOuterJoinNull(const VisibleRelation& rel
       if (is_witness && !column.is_dropped) witness = MakeReference(from->first_column + index);
     }
     // AddWitness would separate the table from the expressions that read its key or apply its policies.
-    if (witness == nullptr && (from->key_column.has_value() || from->condition != nullptr))
-      witness = UseKeyColumn(*from);
+    if (witness == nullptr && table->kind == TableKind::kTable &&
+        (from->column_count != 0 || from->condition != nullptr))
+      witness = UseHiddenColumn(*from, from->key_column);
   }
   if (witness == nullptr) {
     if (from == nullptr || from->kind == FromKind::kFunctions) {
@@ -297,8 +300,7 @@ BoundExpression* NameResolver::MakeWholeRow(const VisibleRelation& relation, con
       for (size_t index = 0; index < shape.size(); ++index)
         fields.push_back({shape[index].name, UseColumn(relation.columns[index], location)});
       BoundExpression* row = MakeRow(fields);
-      whole_rows_.push_back(
-          {state_.views.empty() ? nullptr : state_.views.back(), row->field_names, relation.columns, false});
+      whole_rows_.push_back({state_.GetBoundView(), row->field_names, relation.columns, false});
       SetRowTable(*row, context_.catalog->FindTable(shape[0].table_oid));
       return PropagateOuterJoinNull(relation, row);
     }
@@ -318,7 +320,7 @@ BoundExpression* NameResolver::MakeWholeRow(const VisibleRelation& relation, con
     fields.push_back({column.name, MakeReference(id, location)});
   }
   BoundExpression* row = MakeRow(fields);
-  const Table* view = state_.views.empty() ? nullptr : state_.views.back();
+  const Table* view = state_.GetBoundView();
   const ViewDependency* dependency =
       view != nullptr ? view->view->FindDependency(relation.row_type->oid) : nullptr;
   whole_rows_.push_back({view, row->field_names, relation.columns,
@@ -331,8 +333,8 @@ std::vector<std::string_view> NameResolver::GetSelectableFieldNames(const BoundE
                                                                     const BoundExpression& shape) const {
   const bool is_copy = record.kind == Kind::kColumn || record.kind == Kind::kScalarSubquery;
   for (const WholeRowFields& row : whole_rows_) {
-    if (row.view != (state_.views.empty() ? nullptr : state_.views.back()) ||
-        row.field_names != shape.field_names || (is_copy && !row.has_fixed_names))
+    if (row.view != state_.GetBoundView() || row.field_names != shape.field_names ||
+        (is_copy && !row.has_fixed_names))
       continue;
     std::vector<std::string_view> names;
     for (const VisibleColumn& column : row.columns) names.push_back(column.name);

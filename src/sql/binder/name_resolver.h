@@ -33,7 +33,7 @@ class NameResolver : BinderPart {
   void RecordField(const ast::Expression& syntax, const BoundExpression& shape, size_t index);
 
  private:
-  BoundExpression* UseKeyColumn(BoundFrom& item);
+  BoundExpression* UseHiddenColumn(BoundFrom& item, std::optional<ColumnId>& column);
   BoundExpression* BindCtid(BoundFrom& item);
   const VisibleRelation& GetRelation(ast::NameList names, int location);
   BoundExpression* MakeWholeRow(const VisibleRelation& relation, const ast::Expression& syntax);

@@ -60,7 +60,8 @@ class TableSampler {
     std::vector<Value> row(samplers_.size());
     transaction::Cursor cursor;
     for (const std::string& key : transaction.GetEngine().SampleKeys(table_.tree_id, leaf_count, random_())) {
-      cursor.Open(transaction, table_.tree_id, {.lower = key}, {.view = transaction::ReadView::kLatest});
+      cursor.Open(transaction, table_.tree_id, {.lower = key},
+                  transaction::MakeLatestRead(transaction::ReadProtection::kUnobserved));
       const int sampled_position = static_cast<int>(random_() % kRunRowCount);
       for (int position = 0; position < kRunRowCount && cursor.Next(); ++position) {
         program_.DecodeRow(cursor.GetRow(), row);

@@ -20,7 +20,8 @@ class SilentSession final : public DdlSession {
 
 void EraseAllEntries(transaction::Transaction& transaction, transaction::TreeId tree) {
   transaction::Cursor cursor;
-  cursor.Open(transaction, tree, {}, {.columns = 0, .view = transaction::ReadView::kLatest});
+  cursor.Open(transaction, tree, {},
+              transaction::MakeLatestRead(transaction::ReadProtection::kTableLock, /*columns=*/0));
   while (cursor.Next()) transaction.Erase(tree, cursor.GetKey());
 }
 

@@ -75,10 +75,12 @@ class LockRowsOperator final : public Operator {
       const auto wait_policy =
           target.wait == RowLockWait::kWait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip;
       new_keys_[index].clear();
-      const RowStatus status = transaction.LockRow(
-          target.from->table->tree_id, GetInputKey(index),
-          {.mode = target.mode, .wait_policy = wait_policy, .can_recheck = has_single_read_}, &rows_[index],
-          &new_keys_[index]);
+      const RowStatus status = transaction.LockRow(target.from->table->tree_id, GetInputKey(index),
+                                                   {.mode = target.mode,
+                                                    .wait_policy = wait_policy,
+                                                    .scope = GetReadScope(target.version_column),
+                                                    .can_recheck = has_single_read_},
+                                                   &rows_[index], &new_keys_[index]);
       if (status == RowStatus::kBusy && target.wait == RowLockWait::kNoWait) {
         ThrowError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                    target.from->table->name);
@@ -94,6 +96,8 @@ class LockRowsOperator final : public Operator {
           HaveJoinColumnsChanged(index))
         transaction.RerunAtNewSnapshot();
       LoadFields(target.loads, GetRow(index), slots_);
+      if (target.version_column != kNoColumn)
+        slots_[target.version_column] = Value::FromBytes(rows_[index].GetVersion());
     }
     if (!has_changed) return true;
     OperatorArena& arena = changed_row_arena_.emplace(state_);
@@ -108,6 +112,7 @@ class LockRowsOperator final : public Operator {
 
   bool HaveJoinColumnsChanged(size_t target_index) {
     const LockTarget& target = locks_.targets[target_index];
+    if (target.is_joined_by_version) return true;
     if (target.join_columns == 0) return false;
     transaction::RowBuffer joined;
     return !state_.GetTransaction().Get(target.from->table->tree_id, GetInputKey(target_index), joined,
@@ -155,6 +160,22 @@ class ModifyOperator : public Operator {
     return GetWriter().Update(key, old_row, row_, assignments.column_indexes);
   }
 
+  // Makes the target's ctid that of the newest version of a locked row.
+  void LoadVersion(std::string_view key) {
+    const BoundFrom& target = *node_.modification->target;
+    if (!target.version_column.has_value()) return;
+    if (version_ == nullptr) version_ = std::make_unique<transaction::RowBuffer>();
+    const bool is_found =
+        state_.GetTransaction().Get(target.table->tree_id, key, *version_,
+                                    MakeLatestRead(transaction::ReadProtection::kRowLock, /*columns=*/0));
+    slots_[*target.version_column] = is_found ? Value::FromBytes(version_->GetVersion()) : Value();
+  }
+
+  // For RETURNING.
+  void LoadWrittenVersion() {
+    if (node_.modification->has_returning) LoadVersion(GetWriter().GetWrittenKey());
+  }
+
   // Statement triggers fire even if no row changes.
   void BeginStatement(uint8_t event, std::span<const int> assigned_columns = {}) {
     if (!node_.modification->target->table->triggers.empty())
@@ -200,6 +221,7 @@ class ModifyOperator : public Operator {
  private:
   TableWriter* writer_ = nullptr;
   Value* new_values_ = nullptr;
+  std::unique_ptr<transaction::RowBuffer> version_;
 };
 
 class InsertOperator final : public ModifyOperator {
@@ -227,6 +249,7 @@ class InsertOperator final : public ModifyOperator {
       for (size_t index = 0; index < assignments.values.size(); ++index) {
         row_[assignments.column_indexes[index]] = state_.Evaluate(assignments.values[index], arena_);
       }
+      if (const auto& column = node_.modification->target->version_column) slots_[*column] = Value();
       if (!GetWriter().FireBeforeInsert(row_)) continue;
       if (is_batched_) {
         GetWriter().InsertBatched(row_, ++row_number_);
@@ -235,6 +258,7 @@ class InsertOperator final : public ModifyOperator {
       } else if (!InsertOrResolveConflict()) {
         continue;
       }
+      LoadWrittenVersion();
       CountRow();
       return true;
     }
@@ -264,6 +288,7 @@ class InsertOperator final : public ModifyOperator {
       }
       FillExcludedRow();
       LoadFields(node_.conflict_loads, existing->row, slots_);
+      LoadVersion(existing->key);
       if (!state_.Test(node_.conflict_condition, arena_)) return false;
       return Update(existing->key, existing->row, node_.conflict_assignments);
     }
@@ -333,6 +358,7 @@ class UpdateOrDeleteOperator final : public ModifyOperator {
     const bool replies_early = node_.can_reply_early && !state_.GetTree().calls_routines &&
                                !GetWriter().CallsRoutines() && CanUpdateDurableVersion();
     if (!Update(input_.GetKey(0), input_.GetRow(0), node_.assignments)) return false;
+    LoadWrittenVersion();
     if (replies_early) state_.GetTransaction().ReplyEarly(state_.GetContext().catalog.GetLatestVersionLsn());
     return true;
   }

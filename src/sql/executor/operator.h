@@ -103,6 +103,10 @@ inline void AdvanceVersions(ColumnList version_columns, Value* slots) {
   }
 }
 
+inline transaction::ReadScope GetReadScope(ColumnId version_column) {
+  return version_column != kNoColumn ? transaction::ReadScope::kVersion : transaction::ReadScope::kColumns;
+}
+
 inline void SetToNull(ColumnList columns, Value* slots) {
   for (const ColumnId column : columns) slots[column] = Value::Null();
 }

@@ -30,7 +30,8 @@ class ScanOperator : public Operator {
         is_secondary_(node.IsSecondary()),
         is_counting_(node.table_columns == 0 && node.index_key_loads.empty() &&
                      node.table_key_loads.empty() && node.included_loads.empty() &&
-                     node.filter.compiled == nullptr && node.key_column == kNoColumn) {}
+                     node.filter.compiled == nullptr && node.key_column == kNoColumn &&
+                     node.version_column == kNoColumn) {}
   ~ScanOperator() = default;
 
   transaction::TreeId GetTree() const {
@@ -39,18 +40,21 @@ class ScanOperator : public Operator {
 
   transaction::ReadOptions GetReadOptions(bool is_for_index) const {
     return {.columns = is_for_index ? transaction::kAllColumns : node_.table_columns,
+            .scope = is_for_index ? transaction::ReadScope::kColumns : GetReadScope(node_.version_column),
             .is_skip_locked = node_.from->lock_wait == RowLockWait::kSkipLocked,
             .is_bulk = node_.is_bulk,
             .reserves_buffer = true};
   }
 
   // Loads the slots from an entry of GetTree(). Returns false if the filter rejects it.
-  [[gnu::always_inline]] bool Accept(std::string_view key, std::string_view row_bytes) {
+  [[gnu::always_inline]] bool Accept(std::string_view key, std::string_view row_bytes,
+                                     std::string_view version) {
     state_.AddReadCost(cost::kScanRow);
     if (is_counting_) return true;
     if (is_secondary_) return AcceptIndexEntry(key, row_bytes);
     const transaction::RowView row(row_bytes);
     SetTableKey(key);
+    SetVersion(version);
     if (node_.filter.compiled != nullptr) {
       arena_.Reset();
       LoadFields(node_.filter_loads, row, slots_);
@@ -77,6 +81,10 @@ class ScanOperator : public Operator {
     if (node_.key_column != kNoColumn) slots_[node_.key_column] = Value::FromBytes(key);
   }
 
+  void SetVersion(std::string_view version) {
+    if (node_.version_column != kNoColumn) slots_[node_.version_column] = Value::FromBytes(version);
+  }
+
   int TakeReadAheadCount() {
     return std::exchange(read_ahead_count_, std::min(2 * read_ahead_count_, kMaxReadAheadCount));
   }
@@ -93,7 +101,7 @@ class ScanOperator : public Operator {
   }
 
   bool FetchesRows() const {
-    return is_secondary_ && !(node_.filter_loads.empty() && node_.output_loads.empty());
+    return is_secondary_ && (IsFetchedBeforeFilter() || !node_.output_loads.empty());
   }
 
   const ScanNode& node_;
@@ -101,6 +109,10 @@ class ScanOperator : public Operator {
   int read_ahead_count_ = kFirstReadAheadCount;
 
  private:
+  bool IsFetchedBeforeFilter() const {
+    return !node_.filter_loads.empty() || node_.version_column != kNoColumn;
+  }
+
   bool AcceptIndexEntry(std::string_view key, std::string_view entry_bytes) {
     arena_.Reset();
     const transaction::RowView entry(entry_bytes);
@@ -109,7 +121,7 @@ class ScanOperator : public Operator {
     LoadKey(node_.index_key_loads, key);
     LoadKey(node_.table_key_loads, table_key);
     LoadFields(node_.included_loads, entry, slots_);
-    const bool is_fetched_first = !node_.filter_loads.empty();
+    const bool is_fetched_first = IsFetchedBeforeFilter();
     if (is_fetched_first && !Fetch(table_key, node_.filter_loads)) return false;
     if (!state_.Test(node_.filter, arena_)) return false;
     if (is_fetched_first) {
@@ -126,6 +138,7 @@ class ScanOperator : public Operator {
                                      GetReadOptions(false))) {
       return false;
     }
+    SetVersion(table_row_.GetVersion());
     LoadFields(loads, table_row_.GetRow(), slots_);
     return true;
   }
@@ -165,7 +178,7 @@ class PointScanOperator final : public ScanOperator {
         return true;
       }
       if (state_.GetTransaction().Get(GetTree(), key, entry_, GetReadOptions(node_.IsSecondary()))) {
-        if (Accept(key, entry_.GetRow().GetBytes())) return true;
+        if (Accept(key, entry_.GetRow().GetBytes(), entry_.GetVersion())) return true;
       } else if (ranges_.ShouldSkip()) {
         SkipEmptyRanges();
       }
@@ -192,7 +205,8 @@ class RangeScanOperator : public ScanOperator {
     while (is_in_range_ || OpenNextRange()) {
       while (is_range_empty_ ? MoveToFirstEntry() : cursor_.Next()) {
         is_range_empty_ = false;
-        if (FetchesRows() ? FetchAndAccept() : Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes())) {
+        if (FetchesRows() ? FetchAndAccept()
+                          : Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes(), cursor_.GetVersion())) {
           acceptance_score_ = std::min(acceptance_score_ + kAcceptedRowScore, kMaxAcceptanceScore);
           return true;
         }
@@ -224,7 +238,7 @@ class RangeScanOperator : public ScanOperator {
       });
     };
     const buffer::MissScope miss_scope(prefetch);
-    return Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes());
+    return Accept(cursor_.GetKey(), cursor_.GetRow().GetBytes(), cursor_.GetVersion());
   }
 
   bool OpenNextRange() {
@@ -277,7 +291,7 @@ class SortedFetchOperator final : public RangeScanOperator {
     while (!unread_batch_.empty() || ReadBatch()) {
       state_.CheckInterruption();
       const auto [key, entry] = TakeEntry(unread_batch_);
-      if (Accept(key, entry)) return true;
+      if (Accept(key, entry, /*version=*/{})) return true;
     }
     return false;
   }

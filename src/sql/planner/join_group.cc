@@ -533,6 +533,7 @@ RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
     for (const BoundExpression* condition : item.conditions) join_columns.AddColumnsOf(*condition);
   }
   for (LockTarget& target : targets) {
+    target.is_joined_by_version = join_columns.Contains(target.from->version_column.value_or(kNoColumn));
     for (size_t index = 0; index < target.from->column_count; ++index) {
       if (join_columns.Contains(target.from->first_column + index))
         target.join_columns |= transaction::GetColumnBit(index);

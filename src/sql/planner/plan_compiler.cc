@@ -464,7 +464,12 @@ class PlanCompiler {
       target.loads = MakeFieldLoads(context_, *target.from, loaded);
       target_columns.AddRange(target.from->first_column, target.from->column_count);
       input_columns.Add(target.key_column);
+      if (loaded.Contains(target.from->version_column.value_or(kNoColumn))) {
+        target.version_column = *target.from->version_column;
+        target_columns.Add(target.version_column);
+      }
       if (target.mode == transaction::RowLockMode::kKeyShare) continue;
+      if (target.version_column != kNoColumn) input_columns.Remove(target.version_column);
       for (const FieldLoad& load : target.loads) input_columns.Remove(load.column);
     }
     Footprint footprint = Visit(node.inputs[0], input_columns);
@@ -474,6 +479,7 @@ class PlanCompiler {
         scan->is_point && !scan->IsSecondary()) {
       // With several lists, the scan must notice missing keys to skip their combinations.
       scan->skips_read = scan->filter.bound == nullptr && scan->output_loads.empty() &&
+                         scan->version_column == kNoColumn &&
                          std::count_if(scan->conditions.begin(), scan->conditions.end(),
                                        std::mem_fn(&KeyCondition::IsList)) < 2;
       locks.is_single_lookup = scan == node.inputs[0] && context_.subplans.empty();
@@ -484,7 +490,8 @@ class PlanCompiler {
 
   bool CanReplyEarly(const ModifyNode& node) const {
     if (!node.is_outermost || !node.locks.is_single_lookup || node.modification->has_returning ||
-        node.modification->kind != ModificationKind::kUpdate) {
+        node.modification->kind != ModificationKind::kUpdate ||
+        node.modification->target->version_column.has_value()) {
       return false;
     }
     const std::span<KeyCondition> conditions = node.inputs[0]->As<ScanNode>().conditions;
@@ -515,6 +522,7 @@ class PlanCompiler {
     CompileExpression(node.conflict_condition, used, is_repeated);
     Footprint footprint = VisitInput(node, needed, used);
     footprint.written.AddRange(target.first_column, target.column_count);
+    if (target.version_column.has_value()) footprint.written.Add(*target.version_column);
     if (modification.on_conflict != nullptr && modification.on_conflict->is_update) {
       footprint.written.AddRange(modification.on_conflict->first_excluded_column, target.column_count);
       node.conflict_loads = MakeFieldLoads(context_, target, Unite(needed, used));

@@ -171,6 +171,7 @@ struct ScanNode : PlanNodeOf<PlanKind::kScan>, KeyAccess {
   transaction::ColumnMask table_columns = 0;
   // The key is produced without reading the row, because the node above locks it and so finds out.
   bool skips_read = false;
+  ColumnId version_column = kNoColumn;  // BoundFrom::version_column, if it is needed.
 
   bool IsSecondary() const { return index != nullptr && !index->is_primary; }
 };
@@ -380,7 +381,9 @@ struct LockTarget {
   // Those that decide which rows an outer, anti or lateral join pairs it with. A recheck finds no new
   // partners, so a change of one reruns the statement if that is possible.
   transaction::ColumnMask join_columns = 0;
-  std::span<FieldLoad> loads;  // Compiled.
+  bool is_joined_by_version = false;    // Likewise, for its ctid.
+  std::span<FieldLoad> loads;           // Compiled.
+  ColumnId version_column = kNoColumn;  // Compiled, as in ScanNode.
 };
 
 // If a changed row no longer satisfies `condition`, the `columns` of its partner become NULL.

@@ -85,6 +85,7 @@ const TableSource& PlanningContext::GetTableSource(const BoundFrom& from) {
   source->key_column =
       from.key_column.has_value() ? *from.key_column : statement.AddColumn("key", oid::kBytea);
   if (from.key_column.has_value()) source->columns.Add(*from.key_column);
+  if (from.version_column.has_value()) source->columns.Add(*from.version_column);
   SplitConjuncts(Simplify(*this, from.condition), source->policy_conjuncts);
   source->columns.AddRange(from.first_column, from.column_count);
   if (table.GetPrimaryIndex() == nullptr) source->indexes.emplace_back();
@@ -103,8 +104,7 @@ const TableSource* PlanningContext::FindOrigin(ColumnId column, size_t& column_i
     column = origin->second;
   }
   const auto source = table_sources.find(statement.columns[column].from);
-  if (source == table_sources.end() || !source->second->columns.Contains(column) ||
-      column == source->second->key_column)
+  if (source == table_sources.end() || column - source->first->first_column >= source->first->column_count)
     return nullptr;
   column_index = column - source->first->first_column;
   return source->second.get();

@@ -74,10 +74,14 @@ ColumnSet CompileScanLoads(PlanningContext& context, ScanNode& scan, const Colum
   all.Intersect(table_columns);
   all.Add(early);
 
-  const bool is_index_only = scan.IsSecondary() && TryLoadFromEntry(context, scan, all);
+  const ColumnId version_column = scan.from->version_column.value_or(kNoColumn);
+  if (output_columns.Contains(version_column) || filter_columns.Contains(version_column))
+    scan.version_column = version_column;
+  const bool can_use_entry = scan.IsSecondary() && scan.version_column == kNoColumn;
+  const bool is_index_only = can_use_entry && TryLoadFromEntry(context, scan, all);
   if (is_index_only || !scan.IsSecondary()) scan.sorts_table_keys = false;
   if (!is_index_only) {
-    if (!scan.IsSecondary() || !TryLoadFromEntry(context, scan, early)) {
+    if (!can_use_entry || !TryLoadFromEntry(context, scan, early)) {
       scan.filter_loads = MakeFieldLoads(context, *scan.from, early);
     }
     ColumnSet late = all;
@@ -92,6 +96,7 @@ ColumnSet CompileScanLoads(PlanningContext& context, ScanNode& scan, const Colum
   } else {
     scan.key_column = kNoColumn;
   }
+  if (scan.version_column != kNoColumn) all.Add(scan.version_column);
   return all;
 }
 

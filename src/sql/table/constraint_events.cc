@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/table_access.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/expression/execution_context.h"
@@ -188,7 +189,7 @@ class EventHandler {
   void RequireNoChildren() {
     LockChildRows(context_, *program_, *constraint_, key_, RowLockMode::kKeyShare,
                   [&](std::string_view child_key, auto) -> bool {
-                    context_.transaction.PrepareToReport(child_->tree_id, child_key);
+                    if (!context_.transaction.PrepareToReport(child_->tree_id, child_key)) return true;
                     if (HasNullKey()) throw MakePartialKeyError(context_, *child_, *constraint_);
                     if (event_.kind == Kind::kChildWritten) {
                       throw MakeMissingParentError(context_, *child_, *constraint_, GetParent(), key_);
@@ -200,7 +201,8 @@ class EventHandler {
   // The action runs as the child's owner, with its BEFORE triggers, defaults and checks. A temporary table
   // that another role has created must not give that role's code the rights of the database's owner.
   void ChangeChildren(ReferentialAction action, ConstraintEventQueue& queue) {
-    ++context_.functions.referential_action_depth;
+    if (context_.functions.referential_action_depth++ == 0)
+      context_.functions.referential_action_caller_oid = GetCurrentRoleOid(context_.functions);
     const absl::Cleanup end_action = [this] { --context_.functions.referential_action_depth; };
     const bool is_owned =
         !IsTemporarySchema(*snapshot_, child_->schema_oid) || child_->creator_role_oid == kOwnerRoleOid;

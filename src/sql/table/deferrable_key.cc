@@ -6,6 +6,49 @@
 #include "transaction/cursor.h"
 
 namespace tusker::sql {
+namespace {
+
+using transaction::ReadProtection;
+
+// Without the table's key, which follows it in the entry's.
+std::string_view GetIndexKey(std::string_view entry_key, transaction::RowView entry) {
+  return entry_key.substr(0,
+                          entry_key.size() - GetTableKey(entry_key, entry.GetColumn(kLocatorField)).size());
+}
+
+// Returns false if a duplicate has been deleted during the check.
+bool TryCheckUniqueKey(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
+                       std::string_view key) {
+  constexpr transaction::ReadOptions kLatest = MakeLatestRead(ReadProtection::kOwnEntry);
+  transaction::Transaction& transaction = context.transaction;
+  const transaction::TreeId tree = index.index->tree_id;
+  std::string previous_key;
+  std::string previous_entry_key;
+  transaction::Cursor cursor;
+  cursor.Open(transaction, tree, {key, transaction::GetPrefixUpperBound(key)}, kLatest);
+  while (cursor.Next()) {
+    const std::string_view index_key = GetIndexKey(cursor.GetKey(), cursor.GetRow());
+    if (index_key != previous_key) {
+      previous_key = index_key;
+      previous_entry_key = cursor.GetKey();
+      continue;
+    }
+    transaction::RowBuffer stored_row;
+    if (!transaction.Get(program.table.tree_id, cursor.GetKey().substr(index_key.size()), stored_row,
+                         kLatest))
+      return false;
+    std::vector<Value> row(program.table.columns.size());
+    program.DecodeRow(stored_row.GetRow(), row);
+    if (!index.IsKeyConstrained(row)) continue;
+    if (!transaction.PrepareToReport(tree, previous_entry_key) ||
+        !transaction.PrepareToReport(tree, cursor.GetKey()))
+      return false;
+    ThrowUniqueViolation(context, program.table, index, row);
+  }
+  return true;
+}
+
+}  // namespace
 
 void LockDeferrableKey(ExecutionContext& context, Oid constraint_oid) {
   context.transaction.LockTable(constraint_oid, transaction::TableLockMode::kExclusive);
@@ -20,34 +63,29 @@ void AdvancePastRemovedDuplicates(ExecutionContext& context, const Table& table,
 
 void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Constraint& constraint,
                         std::string_view key) {
-  constexpr transaction::ReadOptions kLatest{.view = transaction::ReadView::kLatest};
   const WriteProgram& program = WriteProgram::Get(context, table);
   const IndexProgram& index = program.GetIndexProgram(constraint.index_oid);
   if (constraint.kind == ConstraintKind::kExclusion)
     return ExclusionChecker(context, program, index).CheckStoredEntries(key);
-  std::string previous_key;
-  std::string previous_table_key;
+  while (!TryCheckUniqueKey(context, program, index, key)) context.transaction.CheckInterruption();
+}
+
+void RecordKeyCheck(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
+                    std::string_view entry_key) {
+  transaction::Transaction& transaction = context.transaction;
+  if (transaction.GetIsolationLevel() != transaction::IsolationLevel::kSerializable) return;
+  const transaction::TreeId tree = index.index->tree_id;
+  transaction::RowBuffer entry;
+  if (!transaction.IsWrittenAfterCommand(tree, entry_key, /*command=*/0) ||
+      !transaction.Get(tree, entry_key, entry, MakeLatestRead(ReadProtection::kRowLock)))
+    return;
+  if (index.HasExclusionCheck())
+    return ExclusionChecker(context, program, index).RecordPossibleConflicts(entry_key, entry.GetRow());
+  const std::string_view key = GetIndexKey(entry_key, entry.GetRow());
   transaction::Cursor cursor;
-  cursor.Open(context.transaction, index.index->tree_id, {key, transaction::GetPrefixUpperBound(key)},
-              kLatest);
+  cursor.Open(transaction, tree, {key, transaction::GetPrefixUpperBound(key)},
+              MakeLatestRead(ReadProtection::kNone));
   while (cursor.Next()) {
-    const std::string_view table_key = GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField));
-    const std::string_view index_key = cursor.GetKey().substr(0, cursor.GetKey().size() - table_key.size());
-    if (index_key != previous_key) {
-      previous_key = index_key;
-      previous_table_key = table_key;
-      continue;
-    }
-    transaction::RowBuffer stored_row;
-    if (!context.transaction.Get(table.tree_id, table_key, stored_row, kLatest)) {
-      ThrowError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update");
-    }
-    std::vector<Value> row(table.columns.size());
-    program.DecodeRow(stored_row.GetRow(), row);
-    if (!index.IsKeyConstrained(row)) continue;
-    context.transaction.PrepareToReport(table.tree_id, previous_table_key);
-    context.transaction.PrepareToReport(table.tree_id, table_key);
-    ThrowUniqueViolation(context, table, index, row);
   }
 }
 

@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "sql/catalog/descriptors.h"
+#include "sql/table/write_program.h"
 
 namespace tusker::sql {
 
@@ -16,6 +16,11 @@ void LockDeferrableKey(ExecutionContext& context, Oid constraint_oid);
 // keys if that is empty.
 void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Constraint& constraint,
                         std::string_view key);
+
+// Call it before erasing an entry of the constraint's index. If a serializable transaction has written that
+// entry, the check at its commit no longer keeps the key free, so this records the key as read.
+void RecordKeyCheck(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
+                    std::string_view entry_key);
 
 // After that check has passed for `key`: if the snapshot still shows another row with it, advances the
 // snapshot past that row's removal, or throws 40001.

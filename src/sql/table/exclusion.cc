@@ -19,7 +19,10 @@ bool ApplyOperator(ExclusionOperator kind, Representation representation, Value 
 
 ExclusionChecker::ExclusionChecker(ExecutionContext& context, const WriteProgram& program,
                                    const IndexProgram& index, transaction::ReadView view)
-    : context_(context), program_(program), index_(index), read_options_{.view = view} {}
+    : context_(context),
+      program_(program),
+      index_(index),
+      read_options_{.view = view, .protection = transaction::ReadProtection::kOwnEntry} {}
 
 bool ExclusionChecker::DecodeKeys(transaction::RowView entry, std::vector<Value>& keys) const {
   keys.clear();
@@ -44,9 +47,27 @@ bool ExclusionChecker::DoKeysConflict() const {
 
 std::optional<Error> ExclusionChecker::FindConflict(std::string_view key, transaction::RowView entry) {
   conflict_key_.clear();
+  std::optional<Error> violation;
+  VisitConflicts(key, entry, read_options_, [&](std::string_view other_key) {
+    lower_key_ = conflict_key_ = other_key;
+    upper_key_ = conflict_key_ + '\0';
+    violation = MakeExclusionViolation(context_, program_.table, *index_.index, keys_, other_keys_);
+    return true;
+  });
+  return violation;
+}
+
+void ExclusionChecker::RecordPossibleConflicts(std::string_view key, transaction::RowView entry) {
+  VisitConflicts(key, entry, MakeLatestRead(transaction::ReadProtection::kNone),
+                 [](std::string_view) { return false; });
+}
+
+void ExclusionChecker::VisitConflicts(std::string_view key, transaction::RowView entry,
+                                      const transaction::ReadOptions& options,
+                                      absl::FunctionRef<bool(std::string_view other_key)> should_stop) {
   lower_key_ = upper_key_ = key;
   prefix_bytes_ = key.size();
-  if (!DecodeKeys(entry, keys_)) return std::nullopt;
+  if (!DecodeKeys(entry, keys_)) return;
   const std::vector<IndexKey>& parts = index_.index->keys;
   lower_key_.clear();
   size_t equal_count = 0;
@@ -62,21 +83,18 @@ std::optional<Error> ExclusionChecker::FindConflict(std::string_view key, transa
   for (const bool is_forward : {true, false}) {
     cursor.Open(context_.transaction, index_.index->tree_id,
                 is_forward ? transaction::KeyRange{key, upper_key_} : transaction::KeyRange{lower_key_, key},
-                read_options_,
+                options,
                 is_forward ? transaction::ScanDirection::kForward : transaction::ScanDirection::kBackward);
     while (cursor.Next()) {
       if (cursor.GetKey() == key) continue;
       if (DecodeKeys(cursor.GetRow(), other_keys_) && DoKeysConflict()) {
-        lower_key_ = conflict_key_ = cursor.GetKey();
-        upper_key_ = conflict_key_ + '\0';
-        return MakeExclusionViolation(context_, program_.table, *index_.index, keys_, other_keys_);
+        if (should_stop(cursor.GetKey())) return;
+      } else if (needs_only_neighbors) {
+        (is_forward ? upper_key_ : lower_key_) = cursor.GetKey();
+        break;
       }
-      if (!needs_only_neighbors) continue;
-      (is_forward ? upper_key_ : lower_key_) = cursor.GetKey();
-      break;
     }
   }
-  return std::nullopt;
 }
 
 // A transaction that removes the lower neighbor may add a range that starts before it and extends past it.
@@ -125,7 +143,9 @@ std::optional<Error> ExclusionChecker::InsertEntry(const IndexEntry& entry) {
     if (!FindConflict(entry.key, entry.row) && FindActiveWriter() == 0 && !FindConflict(entry.key, entry.row))
       return std::nullopt;
     context_.transaction.Erase(index_.index->tree_id, entry.key);
-    if (std::optional<Error> violation = WaitAndFindConflict(entry)) return violation;
+    std::optional<Error> violation = WaitAndFindConflict(entry);
+    if (violation && context_.transaction.PrepareToReport(index_.index->tree_id, conflict_key_))
+      return violation;
   }
 }
 
@@ -134,9 +154,9 @@ void ExclusionChecker::CheckStoredEntries(std::string_view index_key) {
   cursor.Open(context_.transaction, index_.index->tree_id,
               {index_key, transaction::GetPrefixUpperBound(index_key)}, read_options_);
   while (cursor.Next()) {
-    if (std::optional<Error> violation = FindConflict(cursor.GetKey(), cursor.GetRow())) {
-      context_.transaction.PrepareToReport(index_.index->tree_id, conflict_key_);
-      throw std::move(*violation);
+    while (std::optional<Error> violation = FindConflict(cursor.GetKey(), cursor.GetRow())) {
+      if (context_.transaction.PrepareToReport(index_.index->tree_id, conflict_key_))
+        throw std::move(*violation);
     }
   }
 }

@@ -26,6 +26,8 @@ class ExclusionChecker {
   std::optional<Error> InsertEntry(const IndexEntry& entry);
   // Of the conflicting entry, after one of those has returned an error.
   std::string_view GetConflictKey() const { return conflict_key_; }
+  // Reads every entry that could conflict with this one, without a ReadProtection.
+  void RecordPossibleConflicts(std::string_view key, transaction::RowView entry);
   // Throws for a conflict of an entry that starts with `index_key`.
   void CheckStoredEntries(std::string_view index_key);
 
@@ -33,6 +35,10 @@ class ExclusionChecker {
   // Returns false if the entry cannot conflict with any other.
   bool DecodeKeys(transaction::RowView entry, std::vector<Value>& keys) const;
   bool DoKeysConflict() const;
+  // Calls `should_stop` for the other entries that conflict with this one, until it returns true.
+  void VisitConflicts(std::string_view key, transaction::RowView entry,
+                      const transaction::ReadOptions& options,
+                      absl::FunctionRef<bool(std::string_view other_key)> should_stop);
   void ExtendPastChangedNeighbors();
   // After FindConflict: an unfinished transaction that adds a conflict, or removes the one that was found. Or
   // 0.

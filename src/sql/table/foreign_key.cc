@@ -16,6 +16,7 @@
 namespace tusker::sql {
 namespace {
 
+using transaction::ReadProtection;
 using transaction::ReadView;
 using transaction::RowLockMode;
 using transaction::RowStatus;
@@ -192,7 +193,7 @@ class SortedKeyProbe {
       is_positioned_ = step < kMaxStepCount && cursor_.Next();
     }
     if (!is_positioned_) {
-      cursor_.Open(transaction_, tree_, {.lower = key}, {.view = ReadView::kLatest});
+      cursor_.Open(transaction_, tree_, {.lower = key}, MakeLatestRead(ReadProtection::kConstraint));
       is_positioned_ = cursor_.Next();
     }
     return is_positioned_ && cursor_.GetKey() == key;
@@ -286,7 +287,9 @@ bool ParentLookup::LockKey(const transaction::RowLockOptions& options) {
 bool ParentLookup::LockThroughIndex(const transaction::RowLockOptions& options) {
   const ReadView view = CanReadIndex(*transaction_, *index_) ? options.view : ReadView::kLatest;
   // The row's key may change while the lock is awaited, so the entry must still name the row afterwards.
-  for (bool is_locked = false; transaction_->Get(index_->tree_id, key_, entry_, {.view = view});) {
+  // The caller looks a missing key up again, in a snapshot that sees the index.
+  const transaction::ReadOptions read_options{.view = view, .protection = ReadProtection::kRowLock};
+  for (bool is_locked = false; transaction_->Get(index_->tree_id, key_, entry_, read_options);) {
     const std::string_view table_key = GetTableKey(key_, entry_.GetRow().GetColumn(kLocatorField));
     if (table_key == table_key_) return is_locked;
     table_key_ = table_key;
@@ -317,14 +320,15 @@ void LockChildRows(ExecutionContext& context, const WriteProgram& child, const C
     bool is_complete = true;
     transaction::Cursor cursor;
     cursor.Open(transaction, is_secondary ? index->tree_id : table_tree, {keys.lower, keys.upper},
-                {.columns = columns, .view = ReadView::kLatest});
+                MakeLatestRead(ReadProtection::kRowLock, columns));
     while (cursor.Next()) {
       if (!is_secondary && !HasKeyValues(child, constraint, parent, cursor.GetRow(), values)) continue;
       const std::string_view key =
           is_secondary ? GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField))
                        : cursor.GetKey();
       // The children of other parents must not be locked. A row that is gone takes the path below.
-      if (finds_other_rows && transaction.Get(table_tree, key, row, {.view = ReadView::kLatest}) &&
+      if (finds_other_rows &&
+          transaction.Get(table_tree, key, row, MakeLatestRead(ReadProtection::kRowLock)) &&
           !HasKeyValues(child, constraint, parent, row.GetRow(), values))
         continue;
       // FOR SHARE, unlike FOR KEY SHARE, waits for an update that may point the row at another parent.
@@ -432,7 +436,8 @@ void ValidateForeignKey(ExecutionContext& context, const Table& child, const Con
   RecentKeys recent_keys(context.accountant);
   transaction::RowBuilder payload;
   transaction::Cursor cursor;
-  cursor.Open(transaction, child.tree_id, {}, {.view = ReadView::kLatest, .is_bulk = true});
+  cursor.Open(transaction, child.tree_id, {},
+              {.view = ReadView::kLatest, .protection = ReadProtection::kConstraint, .is_bulk = true});
   while (cursor.Next()) {
     for (const int column : constraint.columns) row[column] = program.DecodeColumn(cursor.GetRow(), column);
     const ChildKey child_key = GetChildKey(constraint, row, values);
@@ -461,7 +466,8 @@ void ValidateForeignKey(ExecutionContext& context, const Table& child, const Con
     LockChildRows(context, program, constraint, values, RowLockMode::kKeyShare, [&](auto, auto) {
       transaction::RowBuffer entry;
       if (sorter.GetKey().size() <= kMaxKeyBytes &&
-          transaction.Get(index.tree_id, sorter.GetKey(), entry, {.view = ReadView::kLatest})) {
+          transaction.Get(index.tree_id, sorter.GetKey(), entry,
+                          MakeLatestRead(ReadProtection::kConstraint))) {
         return false;
       }
       throw MakeMissingParentError(context, child, constraint, parent, values);

@@ -25,6 +25,9 @@ struct EntryDigest {
   uint64_t hash_sum = 0;
 };
 
+// A comparison of the latest rows excludes their writers.
+constexpr transaction::ReadProtection kProtection = transaction::ReadProtection::kTableLock;
+
 class IndexComparer {
  public:
   IndexComparer(ExecutionContext& context, const Table& table, const Index& index, ReadView view)
@@ -51,7 +54,8 @@ class IndexComparer {
     EntryEncoder encoder(context_, definition, index_);
     EntryDigest digest;
     transaction::Cursor cursor;
-    for (cursor.Open(context_.transaction, table_.tree_id, {}, {.view = view_, .is_bulk = true});
+    for (cursor.Open(context_.transaction, table_.tree_id, {},
+                     {.view = view_, .protection = kProtection, .is_bulk = true});
          cursor.Next();) {
       context_.functions.CheckInterrupts();
       if (!encoder.Encode(cursor.GetKey(), cursor.GetRow())) continue;
@@ -62,20 +66,22 @@ class IndexComparer {
   }
 
   bool IsStored(const IndexEntry& entry) {
-    return context_.transaction.Get(index_.tree_id, entry.key, found_row_, {.view = view_}) &&
+    return context_.transaction.Get(index_.tree_id, entry.key, found_row_,
+                                    {.view = view_, .protection = kProtection}) &&
            found_row_.GetRow().GetBytes() == entry.row.GetBytes();
   }
 
   EntryDigest DigestStoredEntries(bool requires_row) {
     EntryDigest digest;
     transaction::Cursor cursor;
-    for (cursor.Open(context_.transaction, index_.tree_id, {}, {.view = view_, .is_bulk = true});
+    for (cursor.Open(context_.transaction, index_.tree_id, {},
+                     {.view = view_, .protection = kProtection, .is_bulk = true});
          cursor.Next();) {
       context_.functions.CheckInterrupts();
       const std::string_view table_key =
           GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField));
-      if (!requires_row ||
-          context_.transaction.Get(table_.tree_id, table_key, found_row_, {.columns = 0, .view = view_}))
+      if (!requires_row || context_.transaction.Get(table_.tree_id, table_key, found_row_,
+                                                    {.columns = 0, .view = view_, .protection = kProtection}))
         digest.AddEntry(cursor.GetKey(), cursor.GetRow());
     }
     return digest;

@@ -6,6 +6,7 @@
 #include "common/check.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
+#include "sql/table/deferrable_key.h"
 #include "sql/table/exclusion.h"
 #include "sql/table/row_prefetch.h"
 #include "sql/table/unique_index_upgrade.h"
@@ -14,6 +15,7 @@
 namespace tusker::sql {
 namespace {
 
+using transaction::ReadProtection;
 using transaction::ReadView;
 using transaction::RowLockMode;
 using transaction::RowStatus;
@@ -172,12 +174,8 @@ bool RowWriter::InsertEntry(const IndexProgram& index, const IndexEntry& entry) 
   if (!index.index->is_ready) return true;
   transaction::Transaction& transaction = context_->transaction;
   if (index.HasExclusionCheck() && !index.deferrable_key->is_deferrable) {
-    ExclusionChecker checker(*context_, *program_, index);
-    exclusion_violation_ = checker.InsertEntry(entry);
-    if (exclusion_violation_) {
-      transaction.PrepareToReport(index.index->tree_id, checker.GetConflictKey());
-      return false;
-    }
+    exclusion_violation_ = ExclusionChecker(*context_, *program_, index).InsertEntry(entry);
+    if (exclusion_violation_) return false;
   } else if (!entry.must_be_unique) {
     transaction.Put(index.index->tree_id, entry.key, entry.row);
   } else if (!transaction.Insert(index.index->tree_id, entry.key, entry.row)) {
@@ -189,12 +187,17 @@ bool RowWriter::InsertEntry(const IndexProgram& index, const IndexEntry& entry) 
 }
 
 // For an index with a reverse tree. Erases the entry of a locked row, if it has one.
-void RowWriter::EraseRecordedEntry(const Index& index, std::string_view key) {
-  transaction::Transaction& transaction = context_->transaction;
-  const std::optional<std::string> entry_key = ReadReverseEntry(transaction, index.reverse_tree_id, key);
+void RowWriter::EraseRecordedEntry(const IndexProgram& index, std::string_view key) {
+  const transaction::TreeId reverse_tree = index.index->reverse_tree_id;
+  const std::optional<std::string> entry_key = ReadReverseEntry(context_->transaction, reverse_tree, key);
   if (!entry_key) return;
-  transaction.Erase(index.tree_id, *entry_key);
-  transaction.Erase(index.reverse_tree_id, key);
+  EraseEntryKey(index, *entry_key);
+  context_->transaction.Erase(reverse_tree, key);
+}
+
+void RowWriter::EraseEntryKey(const IndexProgram& index, std::string_view entry_key) {
+  if (index.deferrable_key != nullptr) RecordKeyCheck(*context_, *program_, index, entry_key);
+  context_->transaction.Erase(index.index->tree_id, entry_key);
 }
 
 void RowWriter::EraseEntry(const IndexProgram& index, const IndexEntry& entry) {
@@ -202,12 +205,13 @@ void RowWriter::EraseEntry(const IndexProgram& index, const IndexEntry& entry) {
   if (entry.must_be_unique && !index.index->is_valid) {
     // A concurrent build may not have reached this row, and the key may belong to a duplicate of it.
     transaction::RowBuffer existing;
-    if (!transaction.Get(index.index->tree_id, entry.key, existing, {.view = ReadView::kLatest}) ||
+    if (!transaction.Get(index.index->tree_id, entry.key, existing,
+                         MakeLatestRead(ReadProtection::kRowLock)) ||
         existing.GetRow().GetColumn(kLocatorField) != entry.row.GetColumn(kLocatorField)) {
       return;
     }
   }
-  transaction.Erase(index.index->tree_id, entry.key);
+  EraseEntryKey(index, entry.key);
 }
 
 // Sets old_entry_ to the entry of a locked row. Returns false if it has none.
@@ -242,7 +246,7 @@ void RowWriter::EraseEntries(std::span<const IndexProgram> indexes, std::string_
                              std::span<const Value> row) {
   for (const IndexProgram& index : indexes) {
     if (index.index->reverse_tree_id != 0) {
-      EraseRecordedEntry(*index.index, key);
+      EraseRecordedEntry(index, key);
     } else if (EncodeStoredEntry(index, key, row)) {
       EraseEntry(index, old_entry_);
     }
@@ -290,7 +294,7 @@ void RowWriter::ReportDuplicate(const TreeLoader::Duplicate& duplicate) {
     index = &program_->secondary_indexes[duplicate.tree_index - 1];
     const std::string_view table_key = GetTableKey(duplicate.entry.key, row.GetColumn(kLocatorField));
     TUSKER_CHECK(context_->transaction.Get(program_->table.tree_id, table_key, found_row_,
-                                           {.view = ReadView::kLatest}));
+                                           MakeLatestRead(ReadProtection::kRowLock)));
     row = found_row_.GetRow();
   }
   program_->DecodeRow(row, old_values_);
@@ -463,7 +467,8 @@ bool RowWriter::FireBeforeUpdate(const TriggerEvent& event, RowView old_row, std
 void RowWriter::RequireCurrentVersion(std::string_view key, RowView old_row, uint32_t start_command) {
   if (!context_->transaction.HasNestedWrites()) return;
   transaction::RowBuffer current;
-  if (!context_->transaction.Get(program_->table.tree_id, key, current, {.view = ReadView::kLatest}) ||
+  if (!context_->transaction.Get(program_->table.tree_id, key, current,
+                                 MakeLatestRead(ReadProtection::kRowLock)) ||
       current.GetRow().GetBytes() != old_row.GetBytes() ||
       context_->transaction.IsWrittenAfterCommand(program_->table.tree_id, key, start_command)) {
     ThrowTriggeredDataChange();
@@ -529,7 +534,7 @@ void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
                             std::span<const Value> new_row) {
   EvaluationState new_state = MakeState(new_row);
   const bool has_reverse_tree = index.index->reverse_tree_id != 0;
-  if (has_reverse_tree) EraseRecordedEntry(*index.index, old_key);
+  if (has_reverse_tree) EraseRecordedEntry(index, old_key);
   const bool had_entry = !has_reverse_tree && EncodeStoredEntry(index, old_key, old_values_);
   const bool has_entry = program_->EncodeEntry(index, new_state, key_, entry_);
   if (had_entry && has_entry && old_entry_.key == entry_.key &&

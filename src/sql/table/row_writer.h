@@ -47,6 +47,7 @@ class RowWriter {
   bool TakeIndexMiss() { return std::exchange(missed_indexes_.is_new, false); }
   void PrefetchMissedIndexes(std::string_view key, transaction::RowView row);
   void Finish();
+  std::string_view GetWrittenKey() const { return key_; }
 
  private:
   EvaluationState MakeState(std::span<const Value> row);
@@ -64,7 +65,8 @@ class RowWriter {
   enum class EntryChange : uint8_t { kAdd, kReplaceIfChanged, kErase };
   void PrepareOutdatedIndexes(EntryChange change);
   bool InsertEntry(const IndexProgram& index, const IndexEntry& entry);
-  void EraseRecordedEntry(const Index& index, std::string_view key);
+  void EraseRecordedEntry(const IndexProgram& index, std::string_view key);
+  void EraseEntryKey(const IndexProgram& index, std::string_view entry_key);
   void EraseEntry(const IndexProgram& index, const IndexEntry& entry);
   bool EncodeStoredEntry(const IndexProgram& index, std::string_view key, std::span<const Value> row);
   bool ResolveStaleConflict(bool is_row_found);

@@ -9,9 +9,9 @@
 namespace tusker::sql {
 namespace {
 
-// The row's lock keeps its entry as it is, so the read need not be recorded.
-constexpr transaction::ReadOptions kUnrecordedRead{.view = transaction::ReadView::kLatest,
-                                                   .is_skip_locked = true};
+// These reads only find the entry of a locked row.
+constexpr transaction::ReadOptions kUnrecordedRead =
+    transaction::MakeLatestRead(transaction::ReadProtection::kUnobserved);
 constexpr int64_t kMinCacheBytes = 16 * kKiB;
 constexpr int64_t kMaxCacheBytes = 8 * kMiB;
 
@@ -25,7 +25,8 @@ int64_t MeasureEntry(const std::pair<const std::string, std::string>& entry) {
 bool HasIndexEntry(transaction::Transaction& transaction, transaction::TreeId index_tree,
                    std::string_view entry_key, std::string_view table_key) {
   transaction::RowBuffer entry;
-  return transaction.Get(index_tree, entry_key, entry, {.view = transaction::ReadView::kLatest}) &&
+  return transaction.Get(index_tree, entry_key, entry,
+                         transaction::MakeLatestRead(transaction::ReadProtection::kRowLock)) &&
          GetTableKey(entry_key, entry.GetRow().GetColumn(kLocatorField)) == table_key;
 }
 

@@ -12,10 +12,12 @@
 namespace tusker::sql {
 namespace {
 
+using transaction::ReadProtection;
 using transaction::ReadView;
 using transaction::RowView;
 
-constexpr transaction::ReadOptions kBulkRead{.view = ReadView::kLatest, .is_bulk = true};
+constexpr transaction::ReadOptions kBulkRead{
+    .view = ReadView::kLatest, .protection = ReadProtection::kTableLock, .is_bulk = true};
 
 [[noreturn]] void ThrowDuplicateKey(ExecutionContext& context, const WriteProgram& program,
                                     const IndexProgram& index, RowView stored_row) {
@@ -90,7 +92,7 @@ void BuildIndex(ExecutionContext& context, const Table& table, const Index& inde
         transaction::RowBuffer row;
         context.transaction.Get(
             table.tree_id, GetTableKey(duplicate.entry.key, duplicate.entry.row.GetColumn(kLocatorField)),
-            row, {.view = ReadView::kLatest});
+            row, MakeLatestRead(ReadProtection::kTableLock));
         ThrowDuplicateKey(context, encoder.program, encoder.index_program, row.GetRow());
       });
   transaction::Cursor cursor;
@@ -149,7 +151,8 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
   transaction::RowBuffer duplicate;
   transaction::RowBuilder builder;
   transaction::Cursor cursor;
-  cursor.Open(transaction, table.tree_id, {.lower = next_key}, kBulkRead);
+  cursor.Open(transaction, table.tree_id, {.lower = next_key},
+              {.view = ReadView::kLatest, .protection = ReadProtection::kConstraint, .is_bulk = true});
   for (int row_count = 0; cursor.Next(); ++row_count) {
     next_key = cursor.GetKey();
     if (row_count == kStepRowCount) return true;
@@ -167,7 +170,7 @@ bool BackfillIndex(ExecutionContext& context, const Table& table, const Index& i
     const bool has_entry = encoder.Encode(next_key, row.GetRow());
     // A routine's write to any other row maintains the index, like that of another session.
     if (transaction.HasNestedWrites() &&
-        (!transaction.Get(table.tree_id, next_key, current_row, {.view = ReadView::kLatest}) ||
+        (!transaction.Get(table.tree_id, next_key, current_row, MakeLatestRead(ReadProtection::kRowLock)) ||
          current_row.GetRow().GetBytes() != row.GetRow().GetBytes())) {
       ThrowError(sqlstate::kObjectInUse,
                  "a routine of index \"{}\" has changed the row that is being indexed", index.name);

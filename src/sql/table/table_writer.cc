@@ -86,6 +86,8 @@ bool TableWriter::Delete(std::string_view key, transaction::RowView old_row) {
   return writer_->Delete(key, old_row);
 }
 
+std::string_view TableWriter::GetWrittenKey() const { return writer_->GetWrittenKey(); }
+
 bool TableWriter::TakeIndexMiss() { return writer_->TakeIndexMiss(); }
 
 void TableWriter::PrefetchMissedIndexes(std::string_view key, transaction::RowView row) {

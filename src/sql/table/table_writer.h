@@ -79,6 +79,8 @@ class TableWriter {
   // `old_row` is what Transaction::LockRow returned, with kUpdate. Returns false if a trigger cancels the
   // delete.
   bool Delete(std::string_view key, transaction::RowView old_row);
+  // After a successful Insert, InsertUnlessConflicting or Update: the row's key, until the next change.
+  std::string_view GetWrittenKey() const;
   // Whether an Update or Delete has waited for storage since the last call.
   bool TakeIndexMiss();
   // Starts reading a stored row's entries in the indexes that those writes have changed.

@@ -167,7 +167,7 @@ Value ParseFixedSizeBinary(Oid type, std::string_view bytes, memory::Arena& aren
     case oid::kUuid:
       return Value::FromBytes(bytes);
     case oid::kTid:
-      return MakeTid(bytes, arena);
+      return ParseTidBinary(bytes, arena);
     case oid::kDate: {
       const int64_t date = LoadBigEndian<int32_t>(data);
       return Value::FromInteger(IsFiniteDate(date) ? CheckDate(date) : date);

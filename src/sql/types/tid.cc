@@ -12,7 +12,10 @@ namespace {
 
 constexpr size_t kOffsetBytes = 2;
 constexpr size_t kBinaryBytes = 6;
-constexpr size_t kMaxTextBytes = 10'000;  // Enough for the longest key.
+constexpr std::string_view kRowVersionPrefix{"\0\1\1", 3};  // The address (0,1).
+constexpr char kRowVersionMarker = 1;                       // Keeps leading zeros in the text.
+constexpr size_t kMinRowVersionBytes = 14;                  // The marker and a version's number.
+constexpr size_t kMaxTextBytes = 10'000;                    // Enough for the longest key.
 
 // Both have one digit per byte, the most significant first. The result has no leading zero.
 std::string ConvertBase(std::string_view digits, int source_base, int target_base) {
@@ -44,13 +47,24 @@ std::string FormatDecimal(std::string_view number) {
   return text;
 }
 
-}  // namespace
+bool IsRowVersion(Value value) {
+  return value.GetBytes().size() > kRowVersionPrefix.size() &&
+         value.GetBytes().starts_with(kRowVersionPrefix);
+}
 
-Value MakeTid(std::string_view number, memory::Arena& arena) {
+// `number` is big-endian.
+Value MakeAddress(std::string_view number, memory::Arena& arena) {
   while (number.starts_with('\0')) number.remove_prefix(1);
   std::string bytes;
   AppendBigEndian<uint16_t>(bytes, number.size());
   return CopyBytes(arena, bytes.append(number));
+}
+
+}  // namespace
+
+Value MakeRowVersionTid(std::string_view version_number, std::string_view key, memory::Arena& arena) {
+  return CopyBytes(arena,
+                   (std::string(kRowVersionPrefix) + kRowVersionMarker).append(version_number).append(key));
 }
 
 Value ParseTid(std::string_view text, memory::Arena& arena) {
@@ -66,11 +80,20 @@ Value ParseTid(std::string_view text, memory::Arena& arena) {
     return ConvertBase(digits, 10, 256);
   };
   const std::string offset = parse_decimal(pair.substr(comma + 1, pair.size() - comma - 2));
+  const std::string block = parse_decimal(pair.substr(1, comma - 1));
+  if (block.empty() && offset.size() >= kMinRowVersionBytes && offset[0] == kRowVersionMarker)
+    return CopyBytes(arena, std::string(kRowVersionPrefix) + offset);
   if (offset.size() > kOffsetBytes) ThrowInvalidSyntax("tid", text);
-  return MakeTid(parse_decimal(pair.substr(1, comma - 1)) + PadWithZeros(offset, kOffsetBytes), arena);
+  return MakeAddress(block + PadWithZeros(offset, kOffsetBytes), arena);
 }
 
+Value ParseTidBinary(std::string_view bytes, memory::Arena& arena) { return MakeAddress(bytes, arena); }
+
 void FormatTid(Value value, std::string& output) {
+  if (IsRowVersion(value)) {
+    output += fmt::format("(0,{})", FormatDecimal(value.GetBytes().substr(kRowVersionPrefix.size())));
+    return;
+  }
   const std::string number = GetPaddedNumber(value);
   const size_t block_bytes = number.size() - kOffsetBytes;
   output += fmt::format("({},{})", FormatDecimal(number.substr(0, block_bytes)),

@@ -1,6 +1,10 @@
-// The type tid. A value is a row's key, read as an unsigned number of any size: its last 16 bits are the
-// offset, and the rest is the block. It is held as a 16-bit byte count and then the bytes, so that it sorts
-// as a number. That is a disk format.
+// The type tid. A value has one of two forms, which sort by their bytes and are a disk format:
+//
+// - An address is an unsigned number of any size: its last 16 bits are the offset, and the rest is the block.
+//   It is held as a 16-bit byte count and then the bytes.
+// - A row version, which is what ctid gives, is the address (0,1) followed by a byte 1, the version's number
+//   and the row's key. So a range of PostgreSQL's addresses has either all rows or none. Its text has block
+//   0, and as its offset the bytes after the address.
 #pragma once
 
 #include <string>
@@ -10,13 +14,14 @@
 
 namespace tusker::sql {
 
-// `number` is big-endian.
-Value MakeTid(std::string_view number, memory::Arena& arena);
+// `version_number` is from transaction::AppendVersionNumber.
+Value MakeRowVersionTid(std::string_view version_number, std::string_view key, memory::Arena& arena);
 
 // For format.cc.
 Value ParseTid(std::string_view text, memory::Arena& arena);
+Value ParseTidBinary(std::string_view bytes, memory::Arena& arena);
 void FormatTid(Value value, std::string& output);
-// Throws 0A000 for a block above 32 bits.
+// Throws 0A000 for a value above 48 bits.
 void FormatTidBinary(Value value, std::string& output);
 
 }  // namespace tusker::sql

@@ -20,6 +20,14 @@ CounterAmounts PendingIncrements::GetChanges(TreeId tree, std::string_view key,
   return changes;
 }
 
+CommandId PendingIncrements::GetLastCommand(TreeId tree, std::string_view key,
+                                            CommandId command_limit) const {
+  const auto is_visible = [&](const Increment& increment) {
+    return increment.command < command_limit && increment.IsOfRow(tree, key);
+  };
+  return std::find_if(increments_.rbegin(), increments_.rend(), is_visible)->command;
+}
+
 std::optional<CommandId> PendingIncrements::FindFirstHiddenCommand(TreeId tree, std::string_view key,
                                                                    CommandId command_limit) const {
   for (const Increment& increment : increments_) {

@@ -23,6 +23,8 @@ class PendingIncrements {
   // What a read with Visibility::command_limit has to add to the version that it sees.
   CounterAmounts GetChanges(TreeId tree, std::string_view key,
                             CommandId command_limit = Visibility::kAllCommands) const;
+  // The command of the last of those changes. Requires one.
+  CommandId GetLastCommand(TreeId tree, std::string_view key, CommandId command_limit) const;
   // The command of the row's first increment that `command_limit` hides, if there is one.
   std::optional<CommandId> FindFirstHiddenCommand(TreeId tree, std::string_view key,
                                                   CommandId command_limit) const;

@@ -143,9 +143,15 @@ void LockOwner::ClaimRowLock(LockRequest& request, TreeId tree, std::string_view
     SpillRowLock(spill_key, request);
 }
 
+// Not through GetWriteOrigin, which would make the transaction or the next attempt a writer.
+void LockOwner::CreateLockTree() {
+  if (transaction_.id_ == 0) transaction_.UseId();
+  spill_->lock_tree = GetCore().garbage.CreateTree(
+      {transaction_.id_, transaction_.command_, transaction_.last_undo_record_}, /*is_temporary=*/true);
+}
+
 void LockOwner::SpillRowLock(std::string_view spill_key, const LockRequest& request) {
-  if (!HasLockTree())
-    spill_->lock_tree = GetCore().garbage.CreateTree(transaction_.GetWriteOrigin(), /*is_temporary=*/true);
+  if (!HasLockTree()) CreateLockTree();
   GetCore().spilled_locks.Add(transaction_.id_, spill_->lock_tree, spill_key,
                               static_cast<RowLockMode>(request.mode), request.sequence,
                               spill_->undone_sequences);
@@ -177,11 +183,7 @@ void LockOwner::SpillRowLocksIfNeeded() {
 bool LockOwner::PrepareToSpillImplicitLocks(uint32_t first_sequence) {
   const auto is_undone = [&](const auto& entry) { return entry.second >= first_sequence; };
   if (spill_ == nullptr || std::ranges::none_of(spill_->last_implicit_sequences, is_undone)) return false;
-  if (!HasLockTree()) {
-    // Not GetWriteOrigin, which would count this as a write of the next attempt.
-    spill_->lock_tree = GetCore().garbage.CreateTree(
-        {transaction_.id_, transaction_.command_, transaction_.last_undo_record_}, /*is_temporary=*/true);
-  }
+  if (!HasLockTree()) CreateLockTree();
   return true;
 }
 

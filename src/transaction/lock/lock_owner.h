@@ -104,6 +104,7 @@ class LockOwner {
   void AdvanceSequence();
   void AppendRequest(LockRequest* request);
   void ClaimRequest(LockRequest& request);
+  void CreateLockTree();
   void SpillRowLock(std::string_view spill_key, const LockRequest& request);
   void ReleaseUnclaimedSpilledLocksFrom(uint32_t first_sequence);
   void VisitRecentRowLocks(TreeId tree, std::string_view key, absl::FunctionRef<void(LockRequest&)> visit);

@@ -158,6 +158,11 @@ Lsn LockTable::GetStamp(const Bucket& bucket, LockName name, uint8_t mode) const
   return lsn;
 }
 
+Lsn LockTable::FindStamp(LockName name, uint8_t mode) {
+  const BucketGuard guard(buckets_[HashLockName(name) % kBucketCount]);
+  return GetStamp(guard.bucket, name, mode);
+}
+
 void LockTable::SetStamp(Bucket& bucket, LockName name, uint8_t mode, Lsn lsn) {
   const uint64_t name_hash = HashLockName(name);
   Stamp* oldest = bucket.stamps.data();

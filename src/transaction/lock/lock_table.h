@@ -64,6 +64,8 @@ class LockTable final : private memory::Reclaimer {
   // Frees `request`. A `stamp` of zero leaves none.
   void Release(LockRequest* request, Lsn stamp);
 
+  // LockGrant::stamp, without taking the lock.
+  Lsn FindStamp(LockName name, uint8_t mode);
   // No snapshot is below `lsn`, so older stamps can be dropped.
   void SetHorizon(Lsn lsn);
   // These are for SpilledStamps. `copies` are sorted by GetStampIdentity. A stamp that has risen since stays.

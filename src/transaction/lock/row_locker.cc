@@ -73,7 +73,7 @@ RowStatus RowLocker::LockRow(RowBuffer* row, std::string* new_key) {
     if (is_being_written || spilled.holder != 0) {
       CountRarePath("transaction.row_lock_outside_memory");
       locks_.ReleaseUnclaimedRequest(std::exchange(grant.request, nullptr));  // The holder may need it again.
-      if (options_.wait_policy == WaitPolicy::kSkip) return RowStatus::kBusy;
+      if (options_.wait_policy == WaitPolicy::kSkip) return ReportBusyRow();
       locks_.WaitForHolders(
           {is_being_written ? trail.active_writer : spilled.holder, LockKind::kTransaction});
       continue;
@@ -123,11 +123,18 @@ bool RowLocker::IsRowVisible() {
 
 RowStatus RowLocker::ReportMissingRow() {
   if (options_.view == ReadView::kLatest) {
-    transaction_.RecordProtectedRead(tree_, key_, /*columns=*/0);
+    transaction_.RecordLatestRead(tree_, key_, /*columns=*/0, ReadProtection::kNone);
   } else {
     transaction_.RecordKeyRead(tree_, key_, /*columns=*/0);
   }
   return RowStatus::kNotFound;
+}
+
+// No serial order skips a row whose holder has committed, whether or not that changed the row.
+RowStatus RowLocker::ReportBusyRow() {
+  if (transaction_.level_ == IsolationLevel::kSerializable)
+    transaction_.RecordKeyRead(tree_, key_, /*columns=*/0, ReadScope::kRowLock);
+  return RowStatus::kBusy;
 }
 
 // Takes the lock in the lock table. Returns no request if LockRow is to end with `status` instead.
@@ -147,7 +154,7 @@ LockGrant RowLocker::AcquireRowLock(RowStatus& status) {
     if (fate == RowFate::Kind::kMoved) continue;
     if (fate == RowFate::Kind::kKeptKey && options_.wait_policy == WaitPolicy::kWait)
       return locks_.Acquire(name, options_.mode);
-    status = fate == RowFate::Kind::kDeleted ? RowStatus::kNotFound : RowStatus::kBusy;
+    status = fate == RowFate::Kind::kDeleted ? RowStatus::kNotFound : ReportBusyRow();
     return {};
   }
 }
@@ -158,6 +165,7 @@ bool RowLocker::ShouldSkipEarlyRelease(const VersionTrail& trail) {
   constexpr uint8_t kMaxSkippedCount = 24;
   uint8_t& skipped_count = statement_.attempt_.skipped_early_release_count;
   if (options_.mode == RowLockMode::kKeyShare || skipped_count == kMaxSkippedCount ||
+      transaction_.level_ == IsolationLevel::kSerializable ||
       trail.newer_commit_lsn <= transaction_.GetSession().GetDependencyLsn() ||
       trail.newer_commit_lsn <= core_.volume.GetCommitPoint()) {
     return false;
@@ -213,9 +221,9 @@ RowFate::Kind RowLocker::FollowRow() {
 // A lock keeps the row as it was read, unless it is kKeyShare or a rollback to a savepoint releases it.
 void RowLocker::RecordLockedRead(ColumnMask columns) {
   if (columns != 0 && options_.mode == RowLockMode::kKeyShare && options_.view != ReadView::kLatest) {
-    transaction_.RecordKeyRead(tree_, key_, columns);
+    transaction_.RecordKeyRead(tree_, key_, columns, options_.scope);
   } else {
-    transaction_.RecordProtectedRead(tree_, key_, columns);
+    transaction_.RecordLatestRead(tree_, key_, columns, ReadProtection::kRowLock, options_.scope);
   }
 }
 

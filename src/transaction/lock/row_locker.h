@@ -17,6 +17,7 @@ class RowLocker {
   Visibility GetLockVisibility(RegisteredSnapshot& latest_snapshot);
   bool IsRowVisible();
   RowStatus ReportMissingRow();
+  RowStatus ReportBusyRow();
   LockGrant AcquireRowLock(RowStatus& status);
   bool ShouldSkipEarlyRelease(const VersionTrail& trail);
   bool AdvanceForRowLock(const VersionTrail& trail, Lsn stamp, RowStatus& status);

@@ -25,9 +25,12 @@ RecordedRead MergeReads(const RecordedRead& first, const RecordedRead& second) {
   const std::string second_upper = GetUpperBound(second);
   std::string upper = first_upper.empty() || second_upper.empty() ? "" : std::max(first_upper, second_upper);
   if (upper.size() > kMaxMergedBoundBytes) upper = GetPrefixUpperBound(upper.substr(0, kMaxMergedBoundBytes));
-  return {first.tree, first.lower.substr(0, kMaxMergedBoundBytes), std::move(upper),
+  return {first.tree,
+          first.lower.substr(0, kMaxMergedBoundBytes),
+          std::move(upper),
           first.columns | second.columns,
-          /*is_single_key=*/false};
+          /*is_single_key=*/false,
+          std::max(first.scope, second.scope)};
 }
 
 void MergeRepeatedReads(std::vector<RecordedRead>& reads) {
@@ -35,6 +38,7 @@ void MergeRepeatedReads(std::vector<RecordedRead>& reads) {
   for (RecordedRead& read : reads) {
     if (!distinct_reads.empty() && GetExtent(distinct_reads.back()) == GetExtent(read)) {
       distinct_reads.back().columns |= read.columns;
+      distinct_reads.back().scope = std::max(distinct_reads.back().scope, read.scope);
     } else {
       distinct_reads.push_back(std::move(read));
     }

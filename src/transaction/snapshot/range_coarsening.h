@@ -14,6 +14,7 @@ struct RecordedRead {
   std::string upper;  // As in KeyRange. Empty if `is_single_key`.
   ColumnMask columns;
   bool is_single_key;
+  ReadScope scope = ReadScope::kColumns;
 };
 
 // Replaces `reads` by fewer that cover all their keys and columns. Stops once they take at most

@@ -9,10 +9,9 @@
 #include "transaction/snapshot/range_coarsening.h"
 
 namespace tusker::transaction {
-namespace {
 
 // Compares what two snapshots see in entries.
-class ChangeDetector {
+class ReadSet::ChangeDetector {
  public:
   ChangeDetector(const ReadSet::Comparison& comparison, bool has_entry_limit, bool requires_stable_keys)
       : core_(comparison.core),
@@ -39,14 +38,29 @@ class ChangeDetector {
     io::YieldIfNeeded();
   }
 
-  bool HasKeyChanged(TreeId tree, std::string_view key, ColumnMask columns) {
-    buffer::OverflowReference overflow;
-    return btree::Tree(core_.pool, tree).Get(key, new_value_, &overflow) &&
-           HasEntryChanged(overflow, columns);
+  // Whether a row lock that `read` found busy has been released since the old snapshot. A merged range does
+  // not tell which locks those were.
+  bool HasLockBeenReleased(const Record& read) {
+    if (read.header.GetScope() != ReadScope::kRowLock) return false;
+    const Snapshot& snapshot = *old_visibility_.snapshot;
+    if (!read.header.is_single_key) return new_visibility_.snapshot->lsn != snapshot.lsn;
+    constexpr RowLockMode kMode = RowLockMode::kUpdate;
+    const TreeId tree = read.header.tree;
+    const LockName name = GetRowLockName(tree, read.range.lower);
+    return core_.locks.FindStamp(name, static_cast<uint8_t>(kMode)) > snapshot.lsn ||
+           core_.spilled_stamps.FindStamp(name, kMode, snapshot) > snapshot.lsn ||
+           core_.spilled_locks.FindConflict(/*requester=*/0, snapshot, tree, read.range.lower, kMode).stamp >
+               snapshot.lsn;
   }
 
-  bool HasRangeChanged(TreeId tree, KeyRange range, ColumnMask columns) {
-    btree::Cursor cursor(btree::Tree(core_.pool, tree));
+  bool HasKeyChanged(const RecordHeader& read, std::string_view key) {
+    buffer::OverflowReference overflow;
+    return btree::Tree(core_.pool, read.tree).Get(key, new_value_, &overflow) &&
+           HasEntryChanged(overflow, read);
+  }
+
+  bool HasRangeChanged(const RecordHeader& read, KeyRange range) {
+    btree::Cursor cursor(btree::Tree(core_.pool, read.tree));
     for (bool has_entry = cursor.SeekAtOrAfter(range.lower); has_entry; has_entry = cursor.Next()) {
       const btree::Entry entry = cursor.GetEntry();
       if (!range.upper.empty() && entry.key >= range.upper) break;
@@ -55,14 +69,15 @@ class ChangeDetector {
       CountStep();
       if (VersionHeader::Decode(entry.value.data()).writer < core_.transactions.GetSettledLimit()) continue;
       new_value_.assign(entry.value);
-      if (HasEntryChanged(entry.overflow, columns)) return true;
+      if (HasEntryChanged(entry.overflow, read)) return true;
     }
     return false;
   }
 
  private:
   // The entry's value is in new_value_.
-  bool HasEntryChanged(buffer::OverflowReference new_overflow, ColumnMask columns) {
+  bool HasEntryChanged(buffer::OverflowReference new_overflow, const RecordHeader& read) {
+    const ColumnMask columns = read.columns;
     old_value_ = new_value_;
     buffer::OverflowReference old_overflow = new_overflow;
     VersionTrail trail;
@@ -71,6 +86,8 @@ class ChangeDetector {
     if (requires_stable_keys_ && (trail.newer_flags & VersionHeader::kChangesKey) != 0) return true;
     const bool is_live = core_.reader.Resolve(new_visibility_, new_value_, new_overflow, trail);
     if (!was_live || !is_live) return was_live != is_live;
+    if (read.GetScope() != ReadScope::kColumns)
+      return old_value_.compare(0, VersionHeader::kBytes, new_value_, 0, VersionHeader::kBytes) != 0;
     core_.reader.AppendOverflow(old_value_, old_overflow, columns);
     core_.reader.AppendOverflow(new_value_, new_overflow, columns);
     return !AreColumnsEqual(RowView(std::string_view(old_value_).substr(VersionHeader::kBytes)),
@@ -88,33 +105,35 @@ class ChangeDetector {
   std::string new_value_;
 };
 
-}  // namespace
-
-void ReadSet::AddKey(TreeId tree, std::string_view key, ColumnMask columns) {
-  Add(tree, {key, {}}, columns, /*is_single_key=*/true, 1);
+void ReadSet::AddKey(TreeId tree, std::string_view key, ColumnMask columns, ReadScope scope) {
+  Add(tree, {key, {}}, columns, scope, /*is_single_key=*/true, 1);
 }
 
-void ReadSet::AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count) {
-  Add(tree, range, columns, /*is_single_key=*/false, entry_count);
+void ReadSet::AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count,
+                       ReadScope scope) {
+  Add(tree, range, columns, scope, /*is_single_key=*/false, entry_count);
 }
 
-void ReadSet::Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key, uint64_t entry_count) {
+void ReadSet::Add(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope, bool is_single_key,
+                  uint64_t entry_count) {
   const size_t record_bytes = sizeof(RecordHeader) + range.lower.size() + range.upper.size();
   current_.is_exceeded |= has_entry_limit_ && current_.entry_count + entry_count > kMaxEntryCount;
   if (!current_.is_exceeded && bytes_.size() + record_bytes > kMaxBytes) CoarsenStatementRecords();
   current_.is_exceeded |= bytes_.size() + record_bytes > kMaxBytes;
   if (current_.is_exceeded) return;
-  AppendRecord(tree, range, columns, is_single_key);
+  AppendRecord(tree, range, columns, scope, is_single_key);
   current_.entry_count = std::min<uint64_t>(current_.entry_count + entry_count, UINT32_MAX);
 }
 
-void ReadSet::AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key) {
+void ReadSet::AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope,
+                           bool is_single_key) {
   const size_t offset = bytes_.size();
   const size_t end_offset = offset + sizeof(RecordHeader) + range.lower.size() + range.upper.size();
   bytes_.resize(end_offset);
   char* position = bytes_.data() + offset;
-  Store<RecordHeader>(position, {columns, tree, static_cast<uint16_t>(range.lower.size()),
-                                 static_cast<uint16_t>(range.upper.size()), is_single_key});
+  Store<RecordHeader>(position,
+                      {columns, tree, static_cast<uint16_t>(range.lower.size()), static_cast<uint16_t>(scope),
+                       static_cast<uint16_t>(range.upper.size()), is_single_key});
   position = std::copy(range.lower.begin(), range.lower.end(), position + sizeof(RecordHeader));
   std::copy(range.upper.begin(), range.upper.end(), position);
   current_.byte_count = end_offset;
@@ -127,12 +146,12 @@ void ReadSet::CoarsenStatementRecords() {
   for (size_t offset = earlier_.byte_count; offset < current_.byte_count;) {
     const auto [header, range] = ReadRecord(offset);
     reads.push_back({header.tree, std::string(range.lower), std::string(range.upper), header.columns,
-                     header.is_single_key != 0});
+                     header.is_single_key != 0, header.GetScope()});
   }
   CoarsenReads(reads, sizeof(RecordHeader), (current_.byte_count - earlier_.byte_count) / 2);
   bytes_.resize(current_.byte_count = earlier_.byte_count);
   for (const RecordedRead& read : reads)
-    AppendRecord(read.tree, {read.lower, read.upper}, read.columns, read.is_single_key);
+    AppendRecord(read.tree, {read.lower, read.upper}, read.columns, read.scope, read.is_single_key);
 }
 
 // Records can be merged only up to a boundary that a rerun may return to, so each leaves room for later ones.
@@ -171,10 +190,10 @@ bool ReadSet::AreReadsUnchanged(const Comparison& comparison, size_t offset, con
   if (end.is_exceeded) return comparison.new_snapshot.lsn == comparison.old_snapshot.lsn;
   ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
   while (offset < end.byte_count) {
-    const auto [header, range] = ReadRecord(offset);
-    if (detector.IsRetired(header.tree) ||
-        (header.is_single_key ? detector.HasKeyChanged(header.tree, range.lower, header.columns)
-                              : detector.HasRangeChanged(header.tree, range, header.columns))) {
+    const Record read = ReadRecord(offset);
+    if (detector.IsRetired(read.header.tree) || detector.HasLockBeenReleased(read) ||
+        (read.header.is_single_key ? detector.HasKeyChanged(read.header, read.range.lower)
+                                   : detector.HasRangeChanged(read.header, read.range))) {
       return false;
     }
   }
@@ -188,20 +207,20 @@ std::optional<bool> ReadSet::AreReadsUnchangedByWrites(const Comparison& compari
   std::vector<Record> reads;
   for (size_t offset = 0; offset < earlier_.byte_count;) {
     reads.push_back(ReadRecord(offset));
-    if (detector.IsRetired(reads.back().header.tree)) return false;
+    if (detector.IsRetired(reads.back().header.tree) || detector.HasLockBeenReleased(reads.back()))
+      return false;
   }
   const auto has_changed = [&](const Record& read, const UndoRecord& write) {
     const auto& [header, range] = read;
     const bool is_range_write = write.Has(UndoRecord::kCoversRange);  // Of any keys from write.key on.
     if (header.is_single_key) {
       return (is_range_write ? range.lower >= write.key : range.lower == write.key) &&
-             detector.HasKeyChanged(header.tree, range.lower, header.columns);
+             detector.HasKeyChanged(header, range.lower);
     }
     if (!range.upper.empty() && write.key >= range.upper) return false;
     if (is_range_write)
-      return detector.HasRangeChanged(header.tree, {std::max(range.lower, write.key), range.upper},
-                                      header.columns);
-    return write.key >= range.lower && detector.HasKeyChanged(header.tree, write.key, header.columns);
+      return detector.HasRangeChanged(header, {std::max(range.lower, write.key), range.upper});
+    return write.key >= range.lower && detector.HasKeyChanged(header, write.key);
   };
   std::string record_buffer;
   for (UndoPointer pointer : undo_chains) {

@@ -42,9 +42,10 @@ class ReadSet {
   // From now on, a key that was deleted and inserted again, or the reverse, counts as changed.
   void RequireStableKeys() { requires_stable_keys_ = true; }
 
-  void AddKey(TreeId tree, std::string_view key, ColumnMask columns);
+  void AddKey(TreeId tree, std::string_view key, ColumnMask columns, ReadScope scope = ReadScope::kColumns);
   // `entry_count` is how many entries the range had, visible or not.
-  void AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count);
+  void AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count,
+                ReadScope scope = ReadScope::kColumns);
   // For a read that cannot be recorded.
   void Invalidate() { earlier_.is_exceeded = current_.is_exceeded = true; }
 
@@ -83,19 +84,26 @@ class ReadSet {
   struct RecordHeader {
     ColumnMask columns;
     TreeId tree;
-    uint16_t lower_bytes;
+    uint16_t lower_bytes : 14;
+    uint16_t scope : 2;
     uint16_t upper_bytes : 15;
     uint16_t is_single_key : 1;
+
+    ReadScope GetScope() const { return static_cast<ReadScope>(scope); }
   };
+  static_assert(kMaxBytes <= 1 << 14);
   struct Record {
     RecordHeader header;
     KeyRange range;
   };
 
-  void Add(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key, uint64_t entry_count);
+  class ChangeDetector;
+
+  void Add(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope, bool is_single_key,
+           uint64_t entry_count);
   // Reduces the current statement's records to half their size, or to one for each tree.
   void CoarsenStatementRecords();
-  void AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, bool is_single_key);
+  void AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope, bool is_single_key);
   bool AreReadsUnchanged(const Comparison& comparison, size_t offset, const Extent& end) const;
   // Moves `offset` past the record.
   Record ReadRecord(size_t& offset) const;

@@ -7,6 +7,8 @@ import random
 import psycopg
 import pytest
 
+from support.cluster import wait_until
+
 INSERT = "INSERT INTO booking VALUES (int4range(%s, %s))"
 
 
@@ -78,3 +80,34 @@ def test_concurrent_writers_commit_no_overlap(connection, database_url, isolatio
     # Each row overlaps only itself.
     query = "SELECT count(*) FROM booking a JOIN booking b ON a.seats && b.seats"
     assert connection.execute(query).fetchone() == (row_count,)
+
+
+def test_writer_waits_for_a_conflict_with_a_long_key(connection, database_url):
+    connection.execute("""CREATE EXTENSION btree_gist;
+        CREATE TABLE booking (hall text, seats int4range, EXCLUDE USING gist (hall WITH =, seats WITH &&))""")
+    insert = "INSERT INTO booking VALUES (repeat('h', 2500), %s::int4range) ON CONFLICT DO NOTHING"
+    with (psycopg.connect(database_url, autocommit=True) as other,
+          concurrent.futures.ThreadPoolExecutor() as pool):
+        connection.execute("BEGIN")
+        connection.execute(insert, ("[1,5)",))
+        assert other.execute(insert, ("[5,9)",)).rowcount == 1
+        insertion = pool.submit(other.execute, insert, ("[0,2)",))
+        query = f"SELECT cardinality(pg_blocking_pids({other.info.backend_pid})) > 0"
+        wait_until(lambda: insertion.done() or connection.execute(query).fetchone()[0])
+        connection.execute("COMMIT")
+        assert insertion.result().rowcount == 0
+
+
+def test_lone_function_outlives_the_deletion_of_its_conflict(connection, database_url):
+    create_table(connection)
+    connection.execute("""CREATE FUNCTION try_booking() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO booking VALUES ('[0,2)'); RETURN true;
+        EXCEPTION WHEN exclusion_violation THEN RETURN false; END $$""")
+
+    def repeat_statement(statement):
+        with psycopg.connect(database_url, autocommit=True) as session:
+            return {session.execute(statement).fetchone()[0] for _ in range(700)}
+
+    statements = ["SELECT try_booking()"] * 2 + ["WITH d AS (DELETE FROM booking) SELECT true"]
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        assert set().union(*pool.map(repeat_statement, statements * 4)) == {False, True}
