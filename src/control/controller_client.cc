@@ -66,9 +66,12 @@ void ControllerClient::SendHeartbeats(const std::shared_ptr<rpc::Channel>& chann
   search_start_ns_.reset();
   if (handlers_.update_registration) handlers_.update_registration(registration_);
   channel->Send(registration_);
+  std::pair<int64_t, int64_t> clock_offsets_us;
   for (bool is_first = true; !channel->IsClosed(); is_first = false) {
     is_heartbeat_due_ = false;
-    const Heartbeat heartbeat = handlers_.make_heartbeat ? handlers_.make_heartbeat(is_first) : Heartbeat();
+    Heartbeat heartbeat = handlers_.make_heartbeat ? handlers_.make_heartbeat(is_first) : Heartbeat();
+    std::tie(heartbeat.min_clock_offset_us, heartbeat.max_clock_offset_us) = clock_offsets_us;
+    const int64_t send_wall_time_us = environment_.GetClock().GetWallTimeUs();
     const io::TimerId timer = environment_.loop.RunAfter(kLateHeartbeatNs, [this] { StartSearch(); });
     const int64_t send_time_ns = io::GetMonotonicNs();
     const auto reply = channel->Call(heartbeat, is_first ? kRegistrationTimeoutNs : kHeartbeatTimeoutNs);
@@ -76,6 +79,10 @@ void ControllerClient::SendHeartbeats(const std::shared_ptr<rpc::Channel>& chann
     if (!reply.ok() || channel_ != channel) break;
     search_start_ns_.reset();
     confirmed_time_ns_ = send_time_ns;
+    if (reply->wall_time_us != 0) {
+      clock_offsets_us = std::minmax({send_wall_time_us - reply->wall_time_us,
+                                      environment_.GetClock().GetWallTimeUs() - reply->wall_time_us});
+    }
     const int64_t next_time_ns = io::GetMonotonicNs() + kHeartbeatIntervalNs;
     io::SleepFor(kMinHeartbeatIntervalNs);
     if (!is_heartbeat_due_) heartbeat_due_.WaitUntil(next_time_ns);

@@ -85,10 +85,16 @@ struct WarmReplica {
   TUSKER_FIELDS(database_id, id, is_writer_silent)
 };
 
+struct HeartbeatReply {
+  int64_t wall_time_us = 0;  // The controller's. Zero from 0.2.0 or earlier.
+  uint32_t unused = 0;       // First on the wire, because those releases reply with an Acknowledgement.
+  TUSKER_FIELDS(unused, wall_time_us)
+};
+
 // Agent or gateway to controller.
 struct Heartbeat {
   static constexpr uint16_t kType = 171;
-  using Reply = Acknowledgement;
+  using Reply = HeartbeatReply;
 
   std::vector<ComputeSummary> changed_computes;  // Since the last heartbeat on this connection.
   // What the host cannot grant although neighbors were asked to shrink. It is short if either is positive.
@@ -108,8 +114,12 @@ struct Heartbeat {
   // them in the first. Their agents may be down.
   std::vector<ComputeSummary> linked_computes;
   std::vector<WarmReplica> warm_replicas;  // Always all of them.
+  // The previous heartbeat showed that this node's wall clock minus the controller's is between these.
+  int64_t min_clock_offset_us = 0;
+  int64_t max_clock_offset_us = 0;
   TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids, budget_bytes,
-                faults, has_unreported_usage, movable_bytes, silent_hosts, linked_computes, warm_replicas)
+                faults, has_unreported_usage, movable_bytes, silent_hosts, linked_computes, warm_replicas,
+                min_clock_offset_us, max_clock_offset_us)
 };
 
 // What one database has used in one hour, as one meter has counted it so far.

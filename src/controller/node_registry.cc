@@ -224,7 +224,7 @@ void NodeRegistry::HandleMessage(rpc::Channel& channel, const rpc::Message& mess
   }
   rpc::AnswerCall<control::Heartbeat>(channel, message, [&](const control::Heartbeat& heartbeat) {
     RecordHeartbeat(channel, heartbeat);
-    return control::Acknowledgement();
+    return control::HeartbeatReply{environment_.GetClock().GetWallTimeUs()};
   });
   handlers_.on_message(channel, message);
 }

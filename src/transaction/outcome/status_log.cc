@@ -111,8 +111,9 @@ void StatusLog::FreeExpiredPage() {
 // archive::ParseCommitTimeUs recognizes a commit by the shape of this redo.
 void StatusLog::WriteCommitRecord(buffer::MiniTransaction& mini_transaction, page::PageId page_id,
                                   size_t byte_offset, uint8_t bits) {
-  const int64_t time_us = clock_.GetWallTimeUs();
   const buffer::LatchedPage page = mini_transaction.Latch(page_id);
+  // Under the latch, so that the times are in log order. A restore takes any other order for a clock step.
+  const int64_t time_us = clock_.GetWallTimeUs();
   mini_transaction.WriteValue<int64_t>(page, kCommitTimeOffset, time_us);
   mini_transaction.WriteValue<uint8_t>(page, byte_offset, page.data[byte_offset] | bits);
 }
