@@ -44,6 +44,13 @@ bool IsUnavailable(const absl::StatusOr<service::HttpResponse>& response) {
   return response.ok() ? response->status == 503 : absl::IsUnavailable(response.status());
 }
 
+// Present if the controller is working on the request, and its repetition continues that work.
+std::optional<std::string> FindProgressReason(const absl::StatusOr<service::HttpResponse>& response) {
+  const json reply =
+      response.ok() ? json::parse(response->body, nullptr, /*allow_exceptions=*/false) : json();
+  return reply.contains("is_in_progress") ? std::optional(reply.value("error", "")) : std::nullopt;
+}
+
 // The controller has answered that it does not make the change. After a 5xx it may have made it.
 bool IsRefusal(const service::HttpResponse& response) { return response.status / 100 == 4; }
 
@@ -95,7 +102,7 @@ service::HttpResponse ApiClient::Send(const std::string& method, const std::stri
   // Every attempt has the same key, so the controllers make the change once even if a reply is lost.
   const service::HttpRequest request{method, path, body.is_null() ? "" : body.dump(), endpoint_.token,
                                      idempotency_key};
-  const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
+  int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
   absl::StatusOr<service::HttpResponse> response;
   io::RunOnFiber(thread_.GetLoop(), [&] {
     for (size_t attempt_count = 1;; ++attempt_count) {
@@ -109,6 +116,12 @@ service::HttpResponse ApiClient::Send(const std::string& method, const std::stri
             request, method == "GET" ? std::max(timeout_ns, kProbeTimeoutNs) : kRequestTimeoutNs);
       }
       if (!IsUnavailable(response)) return;
+      if (const auto reason = FindProgressReason(response)) {
+        if (method != "GET") fmt::print(stderr, "waiting: {}\n", *reason);
+        deadline_ns = io::GetMonotonicNs() + timeout_ns;
+        attempt_count = 0;
+        continue;
+      }
       controller_index_ = (index + 1) % controllers_.size();
       if (attempt_count >= controllers_.size() && io::GetMonotonicNs() >= deadline_ns) return;
       io::SleepFor(kPollIntervalNs);
@@ -170,7 +183,8 @@ json ApiClient::RequestCreation(const std::string& path, const json& settings) {
       std::filesystem::exists(pending_path) ? json::parse(ReadTextFile(pending_path)) : json::array();
   requests.push_back({{"path", path}, {"settings", settings}, {"key", key}});
   WritePrivateFile(pending_path, requests.dump());
-  const service::HttpResponse response = Send("POST", path, settings, key);
+  const service::HttpResponse response =
+      path == "/v1/databases" ? Send("POST", path, settings, key) : StartSeeding(path, settings, key);
   if (IsRefusal(response) && requests.size() == 1) std::filesystem::remove(pending_path);
   json reply = ParseReply(response);
   SaveUrl(name, reply);
@@ -240,7 +254,8 @@ std::string ApiClient::RestoreInPlace(const std::string& reference, const std::s
   std::string name = GetUnqualifiedName(reference);
   RecoverUrl(name);
   const json progress = WaitForSeeding(
-      Call("POST", GetDatabasePath(reference) + "/restore", {{"time", time}, {"in_place", true}}));
+      ParseReply(StartSeeding(GetDatabasePath(reference) + "/restore", {{"time", time}, {"in_place", true}},
+                              GenerateIdempotencyKey())));
   const std::string replaced_id = progress.at("replaced_id");
   if (std::filesystem::exists(GetUrlPath(name)))
     WritePrivateFile(GetDroppedUrlPath(name, {{"id", replaced_id}}), ReadTextFile(GetUrlPath(name)));
@@ -250,15 +265,44 @@ std::string ApiClient::RestoreInPlace(const std::string& reference, const std::s
   return name;
 }
 
+service::HttpResponse ApiClient::StartSeeding(const std::string& path, const json& body,
+                                              const std::string& key) {
+  Call("GET", "/v1/leader");  // Until the request is sent, a failure is certain to change nothing.
+  return SendUntilAnswered("POST", path, body, key);
+}
+
+service::HttpResponse ApiClient::SendUntilAnswered(const std::string& method, const std::string& path,
+                                                   const json& body, const std::string& key) {
+  for (bool had_leader = true;; io::SleepFor(kSecond)) {
+    std::string reason;
+    try {
+      service::HttpResponse response = Send(method, path, body, key);
+      if (!IsUnavailable(response)) return response;
+      // Otherwise the reply may be that of a standby, while a leader that is out of reach does the work.
+      const bool led_before = std::exchange(had_leader, false);
+      Call("GET", "/v1/leader", nullptr, kProbeTimeoutNs);
+      had_leader = true;
+      if (led_before && method != "GET") return Send(method, path, body, key, /*timeout_ns=*/0);
+      continue;
+    } catch (const std::runtime_error& error) {
+      had_leader = false;
+      reason = error.what();
+    }
+    fmt::print(stderr, "waiting: {}; the operation may go on, also if you interrupt this command\n", reason);
+  }
+}
+
 json ApiClient::WaitForSeeding(const json& reply) {
   if (reply.contains("restored_time")) {
     fmt::print(stderr, "restoring the database as of {}\n", reply.value("restored_time", ""));
     if (reply.value("lacks_later_commits", false))
       fmt::print(stderr,
-                 "warning: the source may have later commits, because its archive lags or has a gap\n");
+                 "warning: the source may have later commits, which its storage nodes cannot show, or "
+                 "a gap may follow this time\n");
   }
   for (int64_t print_time_ns = 0;; io::SleepFor(kPollIntervalNs)) {
-    json progress = Call("GET", "/v1/creations/" + reply.value("id", ""));
+    json progress =
+        ParseReply(SendUntilAnswered("GET", "/v1/creations/" + reply.value("id", ""), nullptr, ""));
     if (progress.at("stage") == "complete") return progress;
     if (io::GetMonotonicNs() < print_time_ns) continue;
     print_time_ns = io::GetMonotonicNs() + kSecond;

@@ -63,6 +63,12 @@ class ApiClient {
                                        const StatusObserver& on_status);
 
  private:
+  // A clone or restore goes on without its command. So only the controller's answer ends these two, since any
+  // other failure could be followed by a success.
+  service::HttpResponse StartSeeding(const std::string& path, const nlohmann::json& body,
+                                     const std::string& key);
+  service::HttpResponse SendUntilAnswered(const std::string& method, const std::string& path,
+                                          const nlohmann::json& body, const std::string& key);
   // Prints the progress of the clone or restore that `reply` has started, and returns the last one.
   nlohmann::json WaitForSeeding(const nlohmann::json& reply);
   service::HttpResponse Send(const std::string& method, const std::string& path, const nlohmann::json& body,

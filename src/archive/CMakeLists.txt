@@ -1,1 +1,1 @@
-tusker_library(archive DEPENDS storage_protocol service expat lz4)
+tusker_library(archive DEPENDS storage_protocol service curl expat lz4)

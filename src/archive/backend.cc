@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "archive/s3/s3_backend.h"
 #include "common/units.h"
 #include "io/remote_disk.h"
@@ -22,7 +24,9 @@ class DirectoryBackend final : public Backend {
 
   absl::Status WriteBytes(const std::string& key, std::string_view bytes) override {
     TUSKER_ASSIGN_OR_RETURN(const io::DiskSpace space, GetCatalogSpace());
-    if (space.free_bytes < std::min(kReservedDiskBytes, space.total_bytes / kReservedDiskDivisor))
+    // The catalog is small, and the entry of a purged database is what lets its objects be deleted.
+    if (!key.starts_with(kCatalogPrefix) &&
+        space.free_bytes < std::min(kReservedDiskBytes, space.total_bytes / kReservedDiskDivisor))
       return absl::ResourceExhaustedError(
           fmt::format("the archive's disk has only {} MiB free", space.free_bytes / kMiB));
     if (absl::Status status = io::ReplaceFile(disk_, GetPath(key), bytes); !absl::IsNotFound(status))
@@ -33,16 +37,21 @@ class DirectoryBackend final : public Backend {
     return io::ReplaceFile(disk_, GetPath(key), bytes);
   }
 
-  absl::StatusOr<std::string> ReadBytes(const std::string& key) override {
-    return io::ReadFile(disk_, GetPath(key));
+  absl::StatusOr<std::optional<std::string>> FindBytes(const std::string& key) override {
+    return ConvertAbsence(io::ReadFile(disk_, GetPath(key)));
   }
 
-  bool HasKey(const std::string& key) override { return disk_.Open(GetPath(key), {}).ok(); }
+  absl::StatusOr<bool> HasKey(const std::string& key) override {
+    TUSKER_ASSIGN_OR_RETURN(const auto file, ConvertAbsence(disk_.Open(GetPath(key), {})));
+    return file.has_value();
+  }
 
-  absl::StatusOr<std::vector<std::string>> ListNames(const std::string& prefix) override {
-    if (auto names = disk_.ListDirectory(GetPath(prefix)); !absl::IsNotFound(names.status())) return names;
-    TUSKER_RETURN_IF_ERROR(GetCatalogSpace().status());
-    return std::vector<std::string>();
+  absl::StatusOr<ListingPage> ListPage(const ListingRequest& request) override {
+    TUSKER_ASSIGN_OR_RETURN(auto names, ConvertAbsence(disk_.ListDirectory(GetPath(request.prefix))));
+    ListingPage page{std::move(names).value_or(std::vector<std::string>())};
+    std::erase_if(page.names,
+                  [&](const std::string& name) { return !name.starts_with(request.name_prefix); });
+    return page;
   }
 
   absl::Status RemoveKey(const std::string& key) override {
@@ -60,12 +69,34 @@ class DirectoryBackend final : public Backend {
   std::string GetPath(const std::string& key) const { return directory_ + "/" + key; }
   // Fails if the archive is not mounted.
   absl::StatusOr<io::DiskSpace> GetCatalogSpace() { return disk_.GetSpace(GetPath(kCatalogPrefix)); }
+  // A file is absent only if the archive is mounted.
+  template <typename Value>
+  absl::StatusOr<std::optional<Value>> ConvertAbsence(absl::StatusOr<Value> result) {
+    if (result.ok()) return std::optional(*std::move(result));
+    if (!absl::IsNotFound(result.status())) return result.status();
+    if (const absl::Status status = GetCatalogSpace().status(); !status.ok())
+      return absl::FailedPreconditionError(status.message());
+    return std::optional<Value>();
+  }
 
   io::Disk& disk_;
   const std::string directory_;
 };
 
 }  // namespace
+
+absl::StatusOr<std::vector<std::string>> Backend::ListNames(const std::string& prefix,
+                                                            const std::string& name_prefix) {
+  ListingRequest request{prefix, name_prefix};
+  std::vector<std::string> names;
+  for (std::set<std::string> tokens; tokens.insert(request.continuation_token).second;) {
+    TUSKER_ASSIGN_OR_RETURN(ListingPage page, ListPage(request));
+    std::ranges::move(page.names, std::back_inserter(names));
+    if (page.continuation_token.empty()) return names;
+    request.continuation_token = std::move(page.continuation_token);
+  }
+  return absl::UnavailableError(fmt::format("the listing of \"{}\" repeats a continuation token", prefix));
+}
 
 std::shared_ptr<Backend> OpenBackend(io::Disk& disk, const storage::ArchiveLocation& location) {
   if (location.path.starts_with(kS3Scheme)) return OpenS3Backend(location);

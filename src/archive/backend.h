@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "common/status.h"
 #include "io/disk.h"
@@ -12,6 +13,19 @@ namespace tusker::archive {
 // In a directory, the controller creates it. A node that does not see it has not mounted the same archive.
 inline constexpr char kCatalogPrefix[] = "databases";
 
+struct ListingRequest {
+  std::string prefix;       // Empty, or ends with a slash.
+  std::string name_prefix;  // Other names are left out.
+  std::string continuation_token;
+};
+
+struct ListingPage {
+  std::vector<std::string> names;  // The next path component of each key under the prefix.
+  std::string continuation_token;  // Empty on the last page.
+};
+
+// Absence is always a value and never a status, so that no error can be taken for it.
+//
 // Keys are paths relative to the archive's root. Thread-safe. Every call parks.
 class Backend {
  public:
@@ -21,12 +35,13 @@ class Backend {
   virtual absl::Status CreateCatalog() = 0;
   // Atomic and durable.
   virtual absl::Status WriteBytes(const std::string& key, std::string_view bytes) = 0;
-  // Fails with kNotFound if the key does not exist.
-  virtual absl::StatusOr<std::string> ReadBytes(const std::string& key) = 0;
-  // False after an error too.
-  virtual bool HasKey(const std::string& key) = 0;
-  // The next path component of each key under `prefix`, which is empty or ends with a slash.
-  virtual absl::StatusOr<std::vector<std::string>> ListNames(const std::string& prefix) = 0;
+  // No value if the key does not exist.
+  virtual absl::StatusOr<std::optional<std::string>> FindBytes(const std::string& key) = 0;
+  virtual absl::StatusOr<bool> HasKey(const std::string& key) = 0;
+  virtual absl::StatusOr<ListingPage> ListPage(const ListingRequest& request) = 0;
+  // All pages. It is no snapshot: of the keys that are written or removed meanwhile, it may have any subset.
+  absl::StatusOr<std::vector<std::string>> ListNames(const std::string& prefix,
+                                                     const std::string& name_prefix = "");
   // Both succeed if there is nothing to remove. `prefix` ends with a slash, and has no nested prefixes.
   virtual absl::Status RemoveKey(const std::string& key) = 0;
   virtual absl::Status RemovePrefix(const std::string& prefix) = 0;

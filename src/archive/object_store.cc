@@ -24,6 +24,11 @@ uint32_t ComputeObjectChecksum(std::string_view key, std::string_view bytes) {
   return ComputeChecksum(bytes.substr(sizeof(uint32_t)), HashBytes(key));
 }
 
+bool HasValidChecksum(std::string_view key, std::string_view bytes) {
+  return bytes.size() >= sizeof(uint32_t) &&
+         Load<uint32_t>(bytes.data()) == ComputeObjectChecksum(key, bytes);
+}
+
 }  // namespace
 
 std::string EncodeObject(std::string_view key, std::string_view contents, const DataKeys& data_keys) {
@@ -49,11 +54,10 @@ std::string EncodeObject(std::string_view key, std::string_view contents, const 
 absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view bytes,
                                          const DataKeys& data_keys) {
   ByteReader reader(bytes);
-  const auto checksum = reader.Read<uint32_t>();
+  reader.Read<uint32_t>();
   const auto version = reader.Read<uint32_t>();
   const auto content_bytes = reader.Read<uint32_t>();
-  if (!reader.IsValid() || checksum != ComputeObjectChecksum(key, bytes))
-    return MakeObjectError(key, "damaged");
+  if (!reader.IsValid() || !HasValidChecksum(key, bytes)) return MakeObjectError(key, "damaged");
   if (version != kFormatVersion && version != kEncryptedFormatVersion)
     return MakeObjectError(key, fmt::format("of format {}, but this release reads formats {} and {}", version,
                                             kFormatVersion, kEncryptedFormatVersion));
@@ -77,6 +81,10 @@ absl::Status ObjectStore::MakeDamageError(const std::string& name) const {
   return MakeObjectError(GetKey(name), "damaged");
 }
 
+absl::Status ObjectStore::MakeAbsenceError(const std::string& name) const {
+  return MakeObjectError(GetKey(name), "missing");
+}
+
 absl::Status ObjectStore::WriteObject(const std::string& name, std::string_view contents) const {
   // A manifest has only object names and sizes. Expiry depends on it, and must not depend on a key.
   const bool is_manifest = ImageObject::ParseName(name).has_value();
@@ -86,11 +94,19 @@ absl::Status ObjectStore::WriteObject(const std::string& name, std::string_view 
 
 absl::StatusOr<std::string> ObjectStore::ReadObject(const std::string& name) const {
   for (int attempt_count = 1;; ++attempt_count) {
-    const absl::StatusOr<std::string> bytes = backend_->ReadBytes(GetKey(name));
-    if (absl::IsNotFound(bytes.status())) return MakeObjectError(GetKey(name), "missing");
-    absl::StatusOr<std::string> contents =
-        bytes.ok() ? DecodeObject(GetKey(name), *bytes, data_keys_) : bytes.status();
-    if (contents.ok() || attempt_count == kMaxReadAttemptCount) return contents;
+    TUSKER_ASSIGN_OR_RETURN(const std::optional<std::string> bytes, backend_->FindBytes(GetKey(name)));
+    if (!bytes.has_value()) return MakeAbsenceError(name);
+    absl::StatusOr<std::string> contents = DecodeObject(GetKey(name), *bytes, data_keys_);
+    if (!absl::IsDataLoss(contents.status()) || attempt_count == kMaxReadAttemptCount) return contents;
+  }
+}
+
+absl::StatusOr<ObjectStore::Verification> ObjectStore::VerifyObject(const std::string& name) const {
+  for (int attempt_count = 1;; ++attempt_count) {
+    TUSKER_ASSIGN_OR_RETURN(const std::optional<std::string> bytes, backend_->FindBytes(GetKey(name)));
+    if (!bytes.has_value()) return Verification();
+    const bool is_damaged = !HasValidChecksum(GetKey(name), *bytes);
+    if (!is_damaged || attempt_count == kMaxReadAttemptCount) return Verification{is_damaged, bytes->size()};
   }
 }
 

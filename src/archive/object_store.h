@@ -16,11 +16,17 @@ absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view 
 // Thread-safe. Every call parks.
 class ObjectStore {
  public:
+  struct Verification {
+    bool is_damaged = false;  // False for a missing object.
+    size_t byte_count = 0;
+  };
+
   ObjectStore(std::shared_ptr<Backend> backend, std::string prefix, DataKeys data_keys = {})
       : backend_(std::move(backend)), prefix_(std::move(prefix)), data_keys_(std::move(data_keys)) {}
 
   // Atomic and durable. Fails with kResourceExhausted if the archive is full.
   absl::Status WriteObject(const std::string& name, std::string_view contents) const;
+  // Both fail with kDataLoss if, and only if, the object is missing or damaged.
   absl::StatusOr<std::string> ReadObject(const std::string& name) const;
   template <typename Struct>
   absl::StatusOr<Struct> ReadStruct(const std::string& name) const {
@@ -28,13 +34,26 @@ class ObjectStore {
     if (std::optional<Struct> value = Decode<Struct>(contents)) return *std::move(value);
     return MakeDamageError(name);
   }
-  bool HasObject(const std::string& name) const { return backend_->HasKey(GetKey(name)); }
-  absl::StatusOr<std::vector<std::string>> ListObjects() const { return backend_->ListNames(GetKey("")); }
+  // Checks the checksum, which needs no key.
+  absl::StatusOr<Verification> VerifyObject(const std::string& name) const;
+  // No value if the object is missing or damaged.
+  template <typename Struct>
+  absl::StatusOr<std::optional<Struct>> FindStruct(const std::string& name) const {
+    absl::StatusOr<Struct> value = ReadStruct<Struct>(name);
+    if (absl::IsDataLoss(value.status())) return std::optional<Struct>();
+    TUSKER_RETURN_IF_ERROR(value.status());
+    return std::optional(*std::move(value));
+  }
+  absl::StatusOr<bool> HasObject(const std::string& name) const { return backend_->HasKey(GetKey(name)); }
+  absl::StatusOr<std::vector<std::string>> ListObjects(const std::string& name_prefix = "") const {
+    return backend_->ListNames(GetKey(""), name_prefix);
+  }
   // Both succeed if there is nothing to remove.
   absl::Status RemoveObject(const std::string& name) const { return backend_->RemoveKey(GetKey(name)); }
   absl::Status RemoveAllObjects() const { return backend_->RemovePrefix(GetKey("")); }
 
   absl::Status MakeDamageError(const std::string& name) const;
+  absl::Status MakeAbsenceError(const std::string& name) const;
 
  private:
   std::string GetKey(const std::string& name) const { return prefix_ + "/" + name; }

@@ -43,7 +43,7 @@ TEST(ObjectStoreTest, AHungArchiveDoesNotDelayLocalFiles) {
     int finished_count = 0;
     io::FiberGroup calls;
     for (int index = 0; index < kCallCount; ++index)
-      calls.Spawn(thread.GetLoop(), [&] { finished_count += store.HasObject("object") ? 1 : 0; });
+      calls.Spawn(thread.GetLoop(), [&] { finished_count += store.HasObject("object").value() ? 1 : 0; });
     io::SleepFor(50 * kMillisecond);
     EXPECT_TRUE(io::GetSystemDisk().ListDirectory(directory).ok());
     EXPECT_EQ(finished_count, 0);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 
 #include <array>
@@ -11,6 +12,10 @@
 
 namespace tusker::archive {
 namespace {
+
+// The upper half of a log object's nonce, if that has marker flags.
+constexpr uint32_t kNonceSignature = 0x7C10C000;
+constexpr uint32_t kMarkerFlagMask = LogObject::kHasClockMarker | LogObject::kHasTimingMarker;
 
 using Numbers = std::array<uint64_t, 8>;
 
@@ -47,6 +52,16 @@ bool IsAbandoned(const Position& position, storage::History history) {
       forced.epoch.writer_id = forced.previous_epoch.writer_id = 0;
   }
   return storage::HasDiverged({{{position.generation, position.counter}}}, position.lsn, history);
+}
+
+uint64_t LogObject::MakeNonce(uint32_t marker_flags, uint32_t random_bits) {
+  return uint64_t{kNonceSignature | marker_flags} << 32 | random_bits;
+}
+
+std::optional<uint32_t> LogObject::GetMarkerFlags() const {
+  const auto upper_bits = static_cast<uint32_t>(nonce >> 32);
+  if ((upper_bits & ~kMarkerFlagMask) != kNonceSignature) return std::nullopt;
+  return upper_bits & kMarkerFlagMask;
 }
 
 std::string LogObject::FormatName() const {
@@ -129,6 +144,35 @@ std::string ClockMarker::FormatName() const {
 std::optional<ClockMarker> ClockMarker::ParseName(const std::string& name) {
   const Numbers numbers = ParseNumbers(name);
   return CheckName(name, ClockMarker{{numbers[0], numbers[1], numbers[2]}, static_cast<int64_t>(numbers[3])});
+}
+
+std::string TimingMarker::FormatName() const {
+  return fmt::format("clock-{}-{}-{}-{}-timing", FormatPosition(end), min_commit_time_us, skew.ahead_us,
+                     skew.behind_us);
+}
+
+std::optional<TimingMarker> TimingMarker::ParseName(const std::string& name) {
+  const Numbers numbers = ParseNumbers(name);
+  // Sums of these times must not overflow.
+  if (std::max({numbers[3], numbers[4], numbers[5]}) > INT64_MAX / 4) return std::nullopt;
+  return CheckName(name, TimingMarker{{numbers[0], numbers[1], numbers[2]},
+                                      static_cast<int64_t>(numbers[3]),
+                                      {static_cast<int64_t>(numbers[4]), static_cast<int64_t>(numbers[5])}});
+}
+
+std::string RecoveryMarker::FormatName() const { return fmt::format("{}{}-marker", kPrefix, nonce); }
+
+std::optional<RecoveryMarker> RecoveryMarker::ParseName(const std::string& name) {
+  return CheckName(name, RecoveryMarker{ParseNumbers(name)[0]});
+}
+
+std::string DamageMarker::FormatName() const { return fmt::format("damaged-{}-marker", object_name); }
+
+std::optional<DamageMarker> DamageMarker::ParseName(const std::string& name) {
+  absl::string_view object_name = name;
+  if (!absl::ConsumePrefix(&object_name, "damaged-") || !absl::ConsumeSuffix(&object_name, "-marker"))
+    return std::nullopt;
+  return DamageMarker{std::string(object_name)};
 }
 
 // The redo of transaction::StatusLog::WriteCommitRecord, which is part of the stored format: on one page, a

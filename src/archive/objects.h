@@ -4,13 +4,14 @@
 #include <optional>
 
 #include "common/units.h"
+#include "storage_protocol/archiving.h"
 #include "storage_protocol/log_format.h"
 
 namespace tusker::archive {
 
 using storage::Lsn;
 
-// Concurrent commits read the clock in another order than they reach the log, and the hosts' clocks differ.
+// A writer's clock that is further ahead causes a ClockMarker.
 inline constexpr int64_t kMaxClockSkewUs = 5 * kSecond / kMicrosecond;
 
 // The end of a log entry, with the epoch of its writer. Later entries compare higher.
@@ -26,14 +27,37 @@ Position GetPosition(const storage::History& history, Lsn lsn);
 // True if the log of `history` does not continue the committed log that ends at `position`.
 bool IsAbandoned(const Position& position, storage::History history);
 
+// Of the names of ClockMarker and TimingMarker.
+inline constexpr char kClockMarkerPrefix[] = "clock-";
+
+// Is empty, and precedes the log object that ends at `end`. It shows that the writer's clock differed from
+// the controller's, or that one of the object's commits has a lower time than the commit before it.
+struct TimingMarker {
+  Position end;
+  int64_t min_commit_time_us = 0;
+  storage::ClockSkew skew;
+
+  std::string FormatName() const;
+  static std::optional<TimingMarker> ParseName(const std::string& name);
+};
+
 // Contains whole, committed log entries.
 struct LogObject {
+  static constexpr uint32_t kHasClockMarker = 1;
+  static constexpr uint32_t kHasTimingMarker = 2;
+
   Position start;
   Position end;
   int64_t max_commit_time_us = 0;  // Zero if no transaction commits in it.
   uint64_t nonce = 0;
-  std::optional<int64_t> marker_time_us;  // Of its ClockMarker. Not part of the name.
+  std::optional<int64_t> marker_time_us;  // Of its ClockMarker. Not part of the name, nor are the next two.
+  std::optional<TimingMarker> timing;
+  bool lacks_marker = false;  // Its flags name a marker that the listing did not have.
 
+  // The nonce tells which markers precede the object, because a listing can miss one.
+  static uint64_t MakeNonce(uint32_t marker_flags, uint32_t random_bits);
+  // Absent for an object of 0.2.0 or earlier.
+  std::optional<uint32_t> GetMarkerFlags() const;
   // A time by which all of its transactions had committed, or zero without any.
   int64_t GetEndTimeUs() const { return marker_time_us.value_or(max_commit_time_us); }
   std::string FormatName() const;
@@ -108,6 +132,24 @@ struct ClockMarker {
 
   std::string FormatName() const;
   static std::optional<ClockMarker> ParseName(const std::string& name);
+};
+
+// Is empty. It exists from the request of a forced recovery until the archive shows what that has abandoned.
+struct RecoveryMarker {
+  static constexpr char kPrefix[] = "recovery-";
+
+  uint64_t nonce = 0;
+
+  std::string FormatName() const;
+  static std::optional<RecoveryMarker> ParseName(const std::string& name);
+};
+
+// Is empty. It shows that an object had a wrong checksum when it was read back.
+struct DamageMarker {
+  std::string object_name;
+
+  std::string FormatName() const;
+  static std::optional<DamageMarker> ParseName(const std::string& name);
 };
 
 struct Manifest {

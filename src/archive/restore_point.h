@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/commit_times.h"
 #include "archive/volume_index.h"
 
 namespace tusker::archive {
@@ -27,7 +28,9 @@ struct RestorePoint {
 absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, int64_t time_us,
                                               std::optional<Position> volume_end);
 
-// RFC 3339, in UTC.
-std::string FormatTime(int64_t time_us);
+// The same in two steps. The index has every marker that precedes one of its log objects.
+absl::StatusOr<VolumeIndex> LoadIndexForRestore(const ObjectStore& store, int64_t time_us);
+absl::StatusOr<RestorePoint> FindRestorePoint(const ObjectStore& store, const VolumeIndex& index,
+                                              int64_t time_us, std::optional<Position> volume_end);
 
 }  // namespace tusker::archive

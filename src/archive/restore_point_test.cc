@@ -41,12 +41,25 @@ class RestorePointTest : public testing::Test {
     io::RunOnFiber(thread_.GetLoop(),
                    [&] { ASSERT_EQ(store_.WriteObject(name, contents), absl::OkStatus()); });
   }
-  void WriteLog(Position start, const std::vector<int64_t>& minutes) {
-    LogObject log{start, start, std::ranges::max(minutes) * kMinuteUs};
+  std::string WriteLog(Position start, const std::vector<int64_t>& times, int64_t unit_us = kMinuteUs,
+                       uint64_t nonce = 0) {
+    LogObject log{start, start, std::ranges::max(times) * unit_us, nonce};
     std::string frame;
-    for (const int64_t minute : minutes) frame += MakeCommitEntry(minute * kMinuteUs);
+    for (const int64_t time : times) frame += MakeCommitEntry(time * unit_us);
     log.end.lsn += frame.size();
     WriteObject(log.FormatName(), frame);
+    return log.FormatName();
+  }
+  // The start and the end of each, in minutes.
+  std::string DescribeRanges() {
+    std::string text;
+    io::RunOnFiber(thread_.GetLoop(), [&] {
+      const auto ranges = VolumeIndex::Load(store_).value().ListRestorableRanges(store_);
+      for (const VolumeIndex::TimeRange& range : ranges.value())
+        text += std::to_string(range.start_time_us / kMinuteUs) + "-" +
+                std::to_string(range.end_time_us / kMinuteUs) + " ";
+    });
+    return text;
   }
   void WriteImage(Position start, uint64_t min_commit_count, int64_t minute) {
     WriteObject(ImageObject{start, min_commit_count * entry_bytes_, minute * kMinuteUs}.FormatName(),
@@ -159,6 +172,85 @@ TEST_F(RestorePointTest, AClockMarkerBoundsTheTimeOfItsCommits) {
   WriteLog(MakePosition(2), {30, 50});
   EXPECT_EQ(DescribePoint(25 * kMinuteUs), "0-2");
   EXPECT_EQ(DescribePoint(40 * kMinuteUs), "0-3");
+}
+
+TEST_F(RestorePointTest, RefusesATimeThatASmallStepRepeats) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {100, 110, 120}, /*unit_us=*/1);
+  WriteLog(MakePosition(3), {115, 130}, /*unit_us=*/1);
+  EXPECT_EQ(DescribePoint(112), "0-2");
+  EXPECT_EQ(DescribePoint(117), "FAILED_PRECONDITION");
+  EXPECT_EQ(DescribePoint(125), "0-4");
+}
+
+TEST_F(RestorePointTest, ATimingMarkerShowsAStepThatTheNamesHide) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 20, 30});
+  WriteLog(MakePosition(3), {40});
+  WriteObject(TimingMarker{MakePosition(6), 22 * kMinuteUs}.FormatName(), "");
+  WriteLog(MakePosition(4), {22, 50}, kMinuteUs, LogObject::MakeNonce(LogObject::kHasTimingMarker, 1));
+  EXPECT_EQ(DescribePoint(15 * kMinuteUs), "0-1");
+  EXPECT_EQ(DescribePoint(25 * kMinuteUs), "FAILED_PRECONDITION");
+}
+
+TEST_F(RestorePointTest, RefusesOnlyTheTimesThatASkewAffects) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteObject(TimingMarker{MakePosition(2), 10 * kMinuteUs, {.ahead_us = 2 * kMinuteUs}}.FormatName(), "");
+  WriteLog(MakePosition(0), {10, 20});
+  WriteObject(TimingMarker{MakePosition(4), 30 * kMinuteUs, {.behind_us = 2 * kMinuteUs}}.FormatName(), "");
+  WriteLog(MakePosition(2), {30, 40});
+  EXPECT_EQ(DescribePoint(17 * kMinuteUs), "0-1");
+  EXPECT_EQ(DescribePoint(19 * kMinuteUs), "FAILED_PRECONDITION");
+  EXPECT_EQ(DescribePoint(20 * kMinuteUs), "0-2");
+  EXPECT_EQ(DescribePoint(30 * kMinuteUs), "0-3");
+  EXPECT_EQ(DescribePoint(31 * kMinuteUs), "FAILED_PRECONDITION");
+  EXPECT_EQ(DescribePoint(33 * kMinuteUs), "0-3");
+}
+
+TEST_F(RestorePointTest, RefusesATimeThatAClockWhichWasAheadHasShownToo) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteObject(ClockMarker{MakePosition(2), 11 * kMinuteUs}.FormatName(), "");
+  WriteLog(MakePosition(0), {70, 80});
+  EXPECT_EQ(DescribePoint(75 * kMinuteUs, MakePosition(2)), "FAILED_PRECONDITION");
+  EXPECT_EQ(DescribePoint(85 * kMinuteUs, MakePosition(2)), "0-2");
+}
+
+TEST_F(RestorePointTest, AMissingClockMarkerIsNotTakenForACorrectClock) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10});
+  WriteLog(MakePosition(1), {500}, kMinuteUs, LogObject::MakeNonce(LogObject::kHasClockMarker, 1));
+  EXPECT_EQ(DescribePoint(30 * kMinuteUs), "DATA_LOSS");
+  EXPECT_EQ(DescribeRanges(), "0-10 ");
+  WriteObject(EndMarker{MakePosition(2)}.FormatName(), "");
+  EXPECT_EQ(DescribePoint(kLatestTimeUs), "0-2");
+}
+
+TEST_F(RestorePointTest, AnIncompleteImageIsNeitherChosenNorListed) {
+  const auto write_incomplete_image = [&](uint64_t commit_count, int64_t minute) {
+    const Position start = MakePosition(commit_count);
+    WriteObject(ImageObject{start, start.lsn, minute * kMinuteUs}.FormatName(),
+                Encode(Manifest{.object_names = {PagesObject{start}.FormatName()}}));
+  };
+  write_incomplete_image(1, 11);
+  WriteLog(MakePosition(1), {20});
+  WriteImage(MakePosition(2), 2, 21);
+  WriteLog(MakePosition(2), {30});
+  write_incomplete_image(3, 31);
+  const std::string last_name = WriteLog(MakePosition(3), {40});
+  EXPECT_EQ(DescribeRanges(), "21-40 ");
+  EXPECT_EQ(DescribePoint(15 * kMinuteUs), "OUT_OF_RANGE");
+  EXPECT_EQ(DescribePoint(35 * kMinuteUs), "2-3");
+  WriteObject(DamageMarker{last_name}.FormatName(), "");
+  EXPECT_EQ(DescribeRanges(), "21-30 ");
+}
+
+TEST_F(RestorePointTest, AnUnmountedArchiveIsNotAnEmptyOne) {
+  std::filesystem::remove_all(directory_);
+  io::RunOnFiber(thread_.GetLoop(), [&] {
+    EXPECT_FALSE(store_.HasObject("name").ok());
+    EXPECT_FALSE(store_.FindStruct<Manifest>("name").ok());
+    EXPECT_FALSE(store_.ListObjects().ok());
+  });
 }
 
 TEST(ObjectFormatTest, DetectsEveryDamagedByteAndAWrongName) {

@@ -1,20 +1,42 @@
 #include "archive/volume_index.h"
 
 #include <algorithm>
-#include <set>
 
 #include "io/blocking.h"
 
 namespace tusker::archive {
+namespace {
 
-VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(names)) {
+constexpr uint64_t kEstimatedPagesObjectBytes = kMiB;
+
+// A week of a busy volume has over 100,000 objects, which must not hold up the caller's loop.
+VolumeIndex BuildIndex(std::vector<std::string> names, bool includes_suspect_objects) {
+  std::optional<VolumeIndex> index;
+  io::RunBlocking([&] { index.emplace(std::move(names), includes_suspect_objects); });
+  return *std::move(index);
+}
+
+}  // namespace
+
+VolumeIndex::VolumeIndex(std::vector<std::string> names, bool includes_suspect_objects)
+    : names_(std::move(names)) {
   std::ranges::sort(names_);
+  names_.erase(std::unique(names_.begin(), names_.end()), names_.end());
+  for (const std::string& name : names_) {
+    if (auto marker = DamageMarker::ParseName(name); marker.has_value() && !includes_suspect_objects)
+      damaged_names_.insert(std::move(marker->object_name));
+  }
   std::vector<LogObject> logs;
   std::map<Position, int64_t> marker_times_us;
+  std::map<Position, TimingMarker> timing_markers;
   for (const std::string& name : names_) {
+    if (damaged_names_.contains(name)) continue;
     if (const auto log = LogObject::ParseName(name)) {
       logs.push_back(*log);
-      end_ = std::max(end_, log->end);
+      estimated_bytes_ += log->end.lsn - log->start.lsn;
+    } else if (PagesObject::ParseName(name).has_value()) {
+      ++pages_object_count_;
+      estimated_bytes_ += kEstimatedPagesObjectBytes;
     } else if (const auto image = ImageObject::ParseName(name)) {
       images_.push_back(*image);
       end_ = std::max(end_, image->start);
@@ -26,6 +48,12 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
       abandoned_end_ = std::max(abandoned_end_, abandonment->end);
     } else if (const auto clock = ClockMarker::ParseName(name)) {
       marker_times_us.emplace(clock->end, clock->time_us);
+    } else if (const auto timing = TimingMarker::ParseName(name)) {
+      TimingMarker& merged = timing_markers.emplace(timing->end, *timing).first->second;
+      merged.min_commit_time_us = std::min(merged.min_commit_time_us, timing->min_commit_time_us);
+      merged.skew.Merge(timing->skew);
+    } else if (RecoveryMarker::ParseName(name).has_value()) {
+      has_recovery_marker_ = true;
     } else if (const auto purge = PurgeMarker::ParseName(name)) {
       if (!last_purge_marker_.has_value() || last_purge_marker_->time_us < purge->time_us)
         last_purge_marker_ = purge;
@@ -35,6 +63,15 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
                     [](const ImageObject& image) { return std::pair(image.start, image.time_us); });
   std::ranges::sort(logs, std::greater(), &LogObject::start);
   for (LogObject& log : logs) {
+    if (const auto marker = timing_markers.find(log.end); marker != timing_markers.end())
+      log.timing = marker->second;
+    const uint32_t flags = log.GetMarkerFlags().value_or(0);
+    log.lacks_marker = ((flags & LogObject::kHasClockMarker) != 0 && !marker_times_us.contains(log.end)) ||
+                       ((flags & LogObject::kHasTimingMarker) != 0 && !log.timing.has_value());
+    lacks_markers_ |= log.lacks_marker;
+    has_log_without_flags_ |= !log.GetMarkerFlags().has_value();
+    if (log.lacks_marker && !includes_suspect_objects) continue;
+    end_ = std::max(end_, log.end);
     if (const auto marker = marker_times_us.find(log.end);
         marker != marker_times_us.end() && marker->second < log.max_commit_time_us)
       log.marker_time_us = marker->second;
@@ -48,10 +85,17 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names) : names_(std::move(name
 
 absl::StatusOr<VolumeIndex> VolumeIndex::Load(const ObjectStore& store) {
   TUSKER_ASSIGN_OR_RETURN(std::vector<std::string> names, store.ListObjects());
-  absl::StatusOr<VolumeIndex> index;
-  // A week of a busy volume has over 100,000 objects, which must not hold up the caller's loop.
-  io::RunBlocking([&] { index = VolumeIndex(std::move(names)); });
-  return index;
+  return BuildIndex(std::move(names), /*includes_suspect_objects=*/false);
+}
+
+VolumeIndex VolumeIndex::AddNames(const std::vector<std::string>& names) const {
+  std::vector<std::string> all_names = names_;
+  all_names.insert(all_names.end(), names.begin(), names.end());
+  return BuildIndex(std::move(all_names), /*includes_suspect_objects=*/false);
+}
+
+VolumeIndex VolumeIndex::IncludeSuspectObjects() const {
+  return BuildIndex(names_, /*includes_suspect_objects=*/true);
 }
 
 Position VolumeIndex::GetKnownEnd() const {
@@ -78,13 +122,21 @@ std::optional<ImageObject> VolumeIndex::FindBaseImage() const {
   return image != images_.rend() ? std::optional(*image) : std::nullopt;
 }
 
+absl::Status VolumeIndex::CheckImage(const ObjectStore& store, const ImageObject& image) const {
+  const auto check_name = [&](const std::string& name) {
+    if (IsMarkedAsDamaged(name)) return store.MakeDamageError(name);
+    return std::ranges::binary_search(names_, name) ? absl::OkStatus() : store.MakeAbsenceError(name);
+  };
+  TUSKER_RETURN_IF_ERROR(check_name(image.FormatName()));
+  TUSKER_ASSIGN_OR_RETURN(const Manifest manifest, store.ReadStruct<Manifest>(image.FormatName()));
+  for (const std::string& name : manifest.object_names) TUSKER_RETURN_IF_ERROR(check_name(name));
+  return absl::OkStatus();
+}
+
 absl::StatusOr<bool> VolumeIndex::HasWholeImage(const ObjectStore& store, const ImageObject& image) const {
-  const auto has_object = [&](const std::string& name) { return std::ranges::binary_search(names_, name); };
-  if (!has_object(image.FormatName())) return false;
-  const auto manifest = store.ReadStruct<Manifest>(image.FormatName());
-  if (absl::IsDataLoss(manifest.status())) return false;
-  TUSKER_RETURN_IF_ERROR(manifest.status());
-  return std::ranges::all_of(manifest->object_names, has_object);
+  const absl::Status status = CheckImage(store, image);
+  if (!absl::IsDataLoss(status)) TUSKER_RETURN_IF_ERROR(status);
+  return status.ok();
 }
 
 std::vector<LogObject> VolumeIndex::ListLogFrom(Position start) const {
@@ -110,15 +162,20 @@ bool VolumeIndex::HasCommitBetween(int64_t start_time_us, int64_t end_time_us) c
   });
 }
 
-std::vector<VolumeIndex::TimeRange> VolumeIndex::ListTimeRanges() const {
+absl::StatusOr<std::vector<VolumeIndex::TimeRange>> VolumeIndex::ListRestorableRanges(
+    const ObjectStore& store) const {
   std::vector<TimeRange> ranges;
   std::optional<Position> previous_end;
   for (const ImageObject& image : images_) {
+    // The first whole image of a run of log restores all of it, so no other manifest is read.
     const Position end = FindLogEnd(image.start);
-    if (end.lsn < image.min_end_lsn) continue;
-    if (std::exchange(previous_end, end) != end) ranges.push_back({image.time_us});
+    if (end.lsn < image.min_end_lsn || previous_end == end) continue;
+    TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(store, image));
+    if (!is_whole) continue;
+    previous_end = end;
+    // The time of a later image proves nothing, because its node's clock may have been ahead.
     const int64_t commit_time_us = end == image.start ? 0 : runs_.at(image.start).max_commit_time_us;
-    ranges.back().end_time_us = std::max({ranges.back().end_time_us, image.time_us, commit_time_us});
+    ranges.push_back({GetImageTimeUs(image), std::max(GetImageTimeUs(image), commit_time_us)});
   }
   return ranges;
 }
@@ -126,8 +183,10 @@ std::vector<VolumeIndex::TimeRange> VolumeIndex::ListTimeRanges() const {
 absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t time_us) const {
   Position first_needed;
   for (const ImageObject& image : images_) {
-    if (std::max(image.time_us, FindCommitTimeUsBefore(image.start)) > time_us) break;
-    if (FindLogEnd(image.start) >= FindLogEnd(first_needed)) first_needed = image.start;
+    if (GetImageTimeUs(image) > time_us) break;
+    if (FindLogEnd(image.start) < FindLogEnd(first_needed)) continue;
+    TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(store, image));
+    if (is_whole) first_needed = image.start;
   }
   std::set<std::string> used_names;
   for (const ImageObject& image : images_) {
@@ -145,7 +204,13 @@ absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t 
     const auto gap = GapMarker::ParseName(stem);
     const auto abandonment = AbandonmentMarker::ParseName(stem);
     const auto clock = ClockMarker::ParseName(stem);
+    const auto timing = TimingMarker::ParseName(stem);
+    const auto damaged_image = IsMarkedAsDamaged(name) ? ImageObject::ParseName(name) : std::nullopt;
+    const auto damage = DamageMarker::ParseName(name);
     if ((clock.has_value() && clock->end <= first_needed) ||
+        (timing.has_value() && timing->end <= first_needed) ||
+        (damaged_image.has_value() && damaged_image->start < first_needed) ||
+        (damage.has_value() && !std::ranges::binary_search(names_, damage->object_name)) ||
         (abandonment.has_value() && abandonment->end < first_needed) ||
         (log.has_value() && log->end <= first_needed) || (gap.has_value() && HasImageAfter(gap->start)) ||
         (pages.has_value() && pages->start < first_needed && !used_names.contains(name))) {

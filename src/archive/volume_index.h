@@ -1,24 +1,41 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "archive/object_store.h"
 #include "archive/objects.h"
 
 namespace tusker::archive {
 
-// What follows from the names of a volume's objects.
+// What follows from the names of a volume's objects. Suspect objects count as missing: those that are marked
+// as damaged, and log objects that lack one of their markers.
 class VolumeIndex {
  public:
   struct TimeRange {
     int64_t start_time_us = 0;
-    int64_t end_time_us = 0;  // Of the last commit, or of a later image.
+    int64_t end_time_us = 0;  // Of the last commit, or the start time without a later one.
   };
 
-  explicit VolumeIndex(std::vector<std::string> names);
+  explicit VolumeIndex(std::vector<std::string> names, bool includes_suspect_objects = false);
   // Parks.
   static absl::StatusOr<VolumeIndex> Load(const ObjectStore& store);
 
+  // Both park.
+  VolumeIndex AddNames(const std::vector<std::string>& names) const;
+  VolumeIndex IncludeSuspectObjects() const;
+
+  bool HasSuspectObjects() const { return lacks_markers_ || !damaged_names_.empty(); }
+  // Whether a second listing might find a marker of one of the log objects.
+  bool MayLackClockMarkers() const { return lacks_markers_ || has_log_without_flags_; }
+  // In ascending order, with the suspect ones.
+  const std::vector<std::string>& GetNames() const { return names_; }
+  bool IsMarkedAsDamaged(const std::string& name) const { return damaged_names_.contains(name); }
+  bool HasRecoveryMarker() const { return has_recovery_marker_; }
+  // An image has the time of a storage node, whose clock may be behind the writer's. This is the later one.
+  int64_t GetImageTimeUs(const ImageObject& image) const {
+    return std::max(image.time_us, FindCommitTimeUsBefore(image.start));
+  }
   // In log order.
   const std::vector<ImageObject>& GetImages() const { return images_; }
   // The highest position of any log object or image.
@@ -37,7 +54,10 @@ class VolumeIndex {
   bool HasWriterLog() const { return GetKnownEnd().generation != 0; }
   const std::vector<EndMarker>& GetEndMarkers() const { return end_markers_; }
   size_t GetObjectCount() const { return names_.size(); }
-  // True if the image and all of its pages objects exist. Parks.
+  size_t GetPagesObjectCount() const { return pages_object_count_; }
+  uint64_t EstimateBytes() const { return estimated_bytes_; }
+  // Fails with kDataLoss if the image or one of its pages objects is missing or damaged. Both park.
+  absl::Status CheckImage(const ObjectStore& store, const ImageObject& image) const;
   absl::StatusOr<bool> HasWholeImage(const ObjectStore& store, const ImageObject& image) const;
   // The consecutive objects from `start` on that reach furthest.
   std::vector<LogObject> ListLogFrom(Position start) const;
@@ -46,8 +66,8 @@ class VolumeIndex {
   int64_t FindCommitTimeUsBefore(Position position) const;
   // True if the last commit of a log object is strictly between the two times.
   bool HasCommitBetween(int64_t start_time_us, int64_t end_time_us) const;
-  // The times that can be restored. There are gaps between them.
-  std::vector<TimeRange> ListTimeRanges() const;
+  // The times that can be restored. There are gaps between them. Parks.
+  absl::StatusOr<std::vector<TimeRange>> ListRestorableRanges(const ObjectStore& store) const;
   // Removes the objects that no restore to `time_us` or later needs. Parks.
   absl::Status RemoveObjectsBefore(const ObjectStore& store, int64_t time_us) const;
 
@@ -61,6 +81,12 @@ class VolumeIndex {
   bool HasImageAfter(Position position) const { return !images_.empty() && images_.back().start > position; }
 
   std::vector<std::string> names_;
+  std::set<std::string> damaged_names_;
+  size_t pages_object_count_ = 0;
+  uint64_t estimated_bytes_ = 0;
+  bool lacks_markers_ = false;
+  bool has_log_without_flags_ = false;
+  bool has_recovery_marker_ = false;
   std::vector<ImageObject> images_;
   std::vector<EndMarker> end_markers_;
   std::optional<Position> last_gap_start_;

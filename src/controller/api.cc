@@ -94,7 +94,8 @@ service::HttpResponse Api::HandleRequest(const service::HttpRequest& request) {
   // With a key, a request whose outcome is unknown can be repeated.
   if (absl::IsUnknown(result.status()) && !request.idempotency_key.empty())
     result = absl::UnavailableError(GetStatusMessage(result.status()));
-  const json body = result.ok() ? *result : json{{"error", GetStatusMessage(result.status())}};
+  json body = result.ok() ? *result : json{{"error", GetStatusMessage(result.status())}};
+  if (IsProgressError(result.status())) body["is_in_progress"] = true;
   const int http_status = result.ok() ? 200 : GetHttpStatus(result.status());
   FinishAudit(call, http_status);
   return {http_status, body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
@@ -162,6 +163,10 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   call.query = ParseQuery(target.second);
   call.body = ParseBody(request.body);
+  if (!request.idempotency_key.empty()) {
+    call.request_key = ComputeSha256(fmt::format("{}\n{}\n{}\n{}", request.bearer_token,
+                                                 request.idempotency_key, request.target, request.body));
+  }
   for (const Route& route : kRoutes) {
     if (request.method != route.method || !MatchPath(route.pattern, target.first, call.arguments)) continue;
     TUSKER_RETURN_IF_ERROR(CheckKeys(call.body, route.body_fields, "field"));

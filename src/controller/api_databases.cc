@@ -95,8 +95,10 @@ Api::Result Api::RenameDatabase(const Call& call) {
 }
 
 Api::Result Api::RecoverDatabase(const Call& call) {
-  return MakeEmptyReply(fleet_.StartRecovery(
+  TUSKER_RETURN_IF_ERROR(fleet_.StartRecovery(
       call.arguments[0], GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1), call.receipt));
+  archives_.MarkRecoveries(/*timeout_ns=*/5 * kSecond);  // An archive that hangs must not prevent a recovery.
+  return json::object();
 }
 
 Api::Result Api::RebuildDatabase(const Call& call) {

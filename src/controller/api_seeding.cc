@@ -21,20 +21,12 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
                            ParseSettings(call.body), call.password};
   Receipt receipt = call.receipt;
   if (!call.is_applied) {
-    if (is_in_place) {
-      // With NAME.ID, the source is an earlier database of the name.
-      creation.name = DatabaseReference::Parse(creation.name).name;
-      const DatabaseRecord* const replaced = store_.FindLiveDatabase(creation.name);
-      if (replaced == nullptr) {
-        return absl::NotFoundError(fmt::format(
-            "no database \"{0}\" serves, so none can be replaced; restore it with --to {0}", creation.name));
-      }
-      creation.replaced_id = replaced->assignment.database_id;
-    }
+    // With NAME.ID, the source is an earlier database of the name.
+    if (is_in_place) creation.name = DatabaseReference::Parse(creation.name).name;
     TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan, make_plan());
-    if (std::optional<int>& retention_seconds = creation.settings.archive_retention_seconds;
-        !retention_seconds)
-      retention_seconds = archives_.FindRetentionSeconds(plan.settings.database_id);
+    creation.replaced_id = plan.replaced_id;
+    if (!creation.settings.archive_retention_seconds)
+      creation.settings.archive_retention_seconds = plan.retention_seconds;
     receipt.restored_moment = plan.moment;
     TUSKER_RETURN_IF_ERROR(seeder_.StartSeeding(creation, plan, receipt));
   }
@@ -53,18 +45,32 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
 Api::Result Api::CloneDatabase(const Call& call) {
   return StartSeeding(call, [&]() -> absl::StatusOr<SeedPlan> {
     TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord source, fleet_.GetReadyDatabase(call.arguments[0]));
-    return PlanClone(nodes_, source);
+    TUSKER_ASSIGN_OR_RETURN(SeedPlan plan, PlanClone(nodes_, source));
+    if (archives_.IsEnabled()) plan.retention_seconds = source.archive_retention_seconds;
+    return plan;
   });
 }
 
 Api::Result Api::RestoreDatabase(const Call& call) {
   const int64_t time_us =
       call.body.at("time") == "latest" ? archive::kLatestTimeUs : ParseTimeUs(call.body, "time");
-  return StartSeeding(call, [&] { return archives_.PlanRestore(call.arguments[0], call.token, time_us); });
+  return StartSeeding(call, [&]() -> absl::StatusOr<SeedPlan> {
+    ArchiveManager::RestoreRequest request{call.arguments[0], call.token, time_us};
+    if (call.body.value("in_place", false)) {
+      const std::string name = DatabaseReference::Parse(request.name).name;
+      const DatabaseRecord* const replaced = store_.FindLiveDatabase(name);
+      if (replaced == nullptr) {
+        return absl::NotFoundError(fmt::format(
+            "no database \"{0}\" serves, so none can be replaced; restore it with --to {0}", name));
+      }
+      request.replaced_id = replaced->assignment.database_id;
+    }
+    return archives_.PlanRestore(request, call.request_key);
+  });
 }
 
 Api::Result Api::GetArchive(const Call& call) {
-  return archives_.DescribeArchive(call.arguments[0], call.token);
+  return archives_.DescribeArchive(call.arguments[0], call.token, call.request_key);
 }
 
 Api::Result Api::GetCreation(const Call& call) {

@@ -1,9 +1,12 @@
 #include "controller/archive_manager.h"
 
+#include <absl/strings/cord.h>
+
 #include "archive/s3/s3_client.h"
 #include "common/checksum.h"
 #include "common/log.h"
 #include "controller/copy_health.h"
+#include "controller/restore_planner.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 
@@ -12,16 +15,32 @@ namespace {
 
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
 constexpr int64_t kMaxLagNs = 10 * kSecond;
-constexpr int64_t kArchiveWaitTimeoutNs = 12 * kSecond;
+// Both are below the command line's timeouts for such requests.
+constexpr int64_t kDescriptionPollTimeoutNs = 8 * kSecond;
+constexpr int64_t kRestorePollTimeoutNs = 15 * kSecond;
+// Nothing expires with it.
+constexpr int64_t kUnlimitedRetentionSeconds = INT32_MAX;
+constexpr char kProgressPayload[] = "tusker/progress";
 constexpr int64_t kMaxEntryDelayUs = 3 * kSecond / kMicrosecond;
-constexpr int64_t kPollIntervalNs = 250 * kMillisecond;
 
 bool NeedsArchiver(const DatabaseRecord& record) {
   const bool has_volume = record.state == DatabaseState::kReady || record.state == DatabaseState::kDropped;
   return has_volume && record.archive_retention_seconds != 0;
 }
 
+absl::Status MakeNoArchiveError() {
+  return absl::FailedPreconditionError("the cluster has no archive; see --archive-dir and --archive-url");
+}
+
 }  // namespace
+
+absl::Status MakeProgressError(const std::string& reason) {
+  absl::Status status = absl::UnavailableError(reason);
+  status.SetPayload(kProgressPayload, absl::Cord());
+  return status;
+}
+
+bool IsProgressError(const absl::Status& status) { return status.GetPayload(kProgressPayload).has_value(); }
 
 ArchiveManager::Archiver ArchiveManager::ChooseArchiver(const control::Assignment& assignment) {
   const int64_t now_ns = io::GetMonotonicNs();
@@ -57,6 +76,22 @@ std::map<std::string, std::vector<storage::LogHold>> ArchiveManager::GroupHoldsB
   return holds_by_node;
 }
 
+storage::ClockSkew ArchiveManager::GetWriterSkew(const DatabaseRecord& record,
+                                                 uint64_t previous_generation) const {
+  storage::ClockSkew skew;
+  const auto add_host = [&](const std::string& host) {
+    // A slow round trip widens the range around zero, which shows no skew.
+    const control::Heartbeat& heartbeat = nodes_.GetLastHeartbeat(host);
+    if (heartbeat.min_clock_offset_us > storage::kClockToleranceUs)
+      skew.Merge({.ahead_us = heartbeat.max_clock_offset_us});
+    if (heartbeat.max_clock_offset_us < -storage::kClockToleranceUs)
+      skew.Merge({.behind_us = -heartbeat.min_clock_offset_us});
+  };
+  add_host(record.host);
+  if (record.assignment.generation != previous_generation) add_host(record.move_source_host);
+  return skew;
+}
+
 void ArchiveManager::AssignTasks() {
   auto holds_by_node = GroupHoldsByNode();
   holds_.clear();
@@ -68,8 +103,16 @@ void ArchiveManager::AssignTasks() {
   std::map<std::string, std::vector<storage::ArchiveTask>> tasks;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state == DatabaseState::kCreating) entry_wait_times_ns[id] = std::nullopt;
-    if (!IsEnabled() || !NeedsArchiver(record)) continue;
+    if (!IsEnabled()) continue;
+    // The record may be from an etcd snapshot, with a shorter retention than the database has.
+    const bool is_audited = store_.IsAudited(id);
+    if (!NeedsArchiver(record)) {
+      if (!is_audited && record.state == DatabaseState::kReady) holds_.push_back({id});
+      continue;
+    }
+    const storage::ClockSkew writer_skew = GetWriterSkew(record, archivers_[id].generation);
     archivers[id] = ChooseArchiver(record.assignment);
+    archivers[id].generation = record.assignment.generation;
     // After the loss of the cluster, objects without an entry would make every name ambiguous.
     if (WaitsForEntry(record)) {
       const int64_t start_time_ns = entry_wait_times_ns_[id].value_or(now_ns);
@@ -79,7 +122,9 @@ void ArchiveManager::AssignTasks() {
       continue;
     }
     tasks[archivers[id].node_name].push_back(
-        {id, record.create_time_us, record.archive_retention_seconds, listing_versions_[id]});
+        {id, record.create_time_us,
+         is_audited ? record.archive_retention_seconds : kUnlimitedRetentionSeconds, listing_versions_[id],
+         writer_skew});
   }
   archivers_ = std::move(archivers);
   entry_wait_times_ns_ = std::move(entry_wait_times_ns);
@@ -146,51 +191,177 @@ void ArchiveManager::AddSamples(std::vector<service::Sample>& samples) const {
   archive::AddS3Samples(samples);
 }
 
-absl::StatusOr<ArchiveCatalog::Source> ArchiveManager::FindDatabase(const std::string& name,
-                                                                    const TokenRecord& token,
-                                                                    int64_t time_us) const {
-  if (!IsEnabled())
-    return absl::FailedPreconditionError("the cluster has no archive; see --archive-dir and --archive-url");
-  return catalog_.FindDatabase(DatabaseReference::Parse(name), token, time_us);
+std::string ArchiveManager::MakeJobKey(const std::string& request_key) const {
+  // A job that began in another term may have seen no records.
+  return fmt::format(
+      "{} {}", store_.GetTerm(),
+      request_key.empty() ? std::to_string(environment_.random.GenerateUint64()) : request_key);
 }
 
 absl::StatusOr<nlohmann::json> ArchiveManager::DescribeArchive(const std::string& name,
-                                                               const TokenRecord& token) {
-  const DatabaseRecord* const live_record = store_.FindLiveDatabase(name);
-  const std::string reference =
-      live_record != nullptr ? FormatQualifiedName(name, live_record->assignment.database_id) : name;
-  TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source source,
-                          FindDatabase(reference, token, archive::kLatestTimeUs));
+                                                               const TokenRecord& token,
+                                                               const std::string& request_key) {
+  if (!IsEnabled()) return MakeNoArchiveError();
+  for (const std::string key = MakeJobKey(request_key);;) {
+    auto poll = description_jobs_.PollJob(
+        key, kDescriptionPollTimeoutNs,
+        [this, name, token](const auto& backend) { return ReadDescription(backend, name, token); });
+    if (poll.result.has_value()) return *std::move(poll.result);
+    if (!poll.has_progressed) return absl::UnavailableError("the archive does not answer");
+    if (!request_key.empty()) return MakeProgressError("the archive is being listed");
+  }
+}
+
+absl::StatusOr<nlohmann::json> ArchiveManager::ReadDescription(
+    const std::shared_ptr<archive::Backend>& backend, const std::string& name, const TokenRecord& token) {
+  DatabaseReference reference = DatabaseReference::Parse(name);
+  if (const DatabaseRecord* const record = store_.FindLiveDatabase(name))
+    reference.id = record->assignment.database_id;
+  catalog_.CreateIfNew().IgnoreError();  // The reads below fail too.
+  const CatalogReader reader(environment_.GetClock(), store_, backend);
+  TUSKER_ASSIGN_OR_RETURN(const CatalogReader::Source source,
+                          reader.FindDatabase(reference, token, archive::kLatestTimeUs));
   const control::DatabaseId id = source.assignment.database_id;
-  const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, id));
-  storage::ArchiveLag lag = lags_.contains(id) ? lags_.at(id) : storage::ArchiveLag();
-  if (lag.error.empty()) lag.error = GetStatusMessage(index.ok() ? catalog_status_ : index.status());
-  nlohmann::json description = {{"restorable", nlohmann::json::array()}};
   if (const DatabaseRecord* record = store_.FindDatabase(id);
       record != nullptr && NeedsArchiver(*record) && !archivers_.contains(id))
     archivers_[id] = ChooseArchiver(record->assignment);
+  const auto ranges = ListRestorableRanges(backend, id);
+  absl::Status status = ranges.status();
+  if (status.ok() && store_.FindDatabase(id) != nullptr) status = catalog_.CheckEntry(id);
+  status.Update(catalog_status_);
+  storage::ArchiveLag lag = lags_.contains(id) ? lags_.at(id) : storage::ArchiveLag();
+  if (lag.error.empty()) lag.error = GetStatusMessage(status);
+  nlohmann::json description = {{"restorable", nlohmann::json::array()}};
   if (archivers_.contains(id))
     description.update(
         {{"archive_node", archivers_.at(id).node_name}, {"archive_lag_seconds", lag.lag_ns / kSecond}});
   if (!lag.error.empty()) description["archive_error"] = lag.error;
-  if (!index.ok()) return description;
-  if (archivers_.contains(id)) CheckObjects(id, *index);
-  for (const auto& range : index->ListTimeRanges()) {
+  if (!ranges.ok()) return description;
+  for (const auto& range : *ranges) {
     description["restorable"].push_back({{"start_time", archive::FormatTime(range.start_time_us)},
                                          {"end_time", archive::FormatTime(range.end_time_us)}});
   }
   return description;
 }
 
+absl::StatusOr<std::vector<archive::VolumeIndex::TimeRange>> ArchiveManager::ListRestorableRanges(
+    const std::shared_ptr<archive::Backend>& backend, control::DatabaseId id) {
+  const archive::ObjectStore objects = archive::OpenVolumeStore(backend, id);
+  TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(objects));
+  if (archivers_.contains(id)) TUSKER_RETURN_IF_ERROR(CheckObjects(id, objects, index).status());
+  TUSKER_ASSIGN_OR_RETURN(auto ranges, index.ListRestorableRanges(objects));
+  const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id);
+  const DatabaseRecord* const replaced =
+      record != nullptr ? store_.FindDatabaseOrTombstone(record->replaced_id) : nullptr;
+  if (replaced == nullptr || record->name_history.empty()) return ranges;
+  const NameInterval first_interval = record->name_history.front();
+  const auto found =
+      std::ranges::find(replaced->name_history, first_interval.start_time_us, &NameInterval::end_time_us);
+  if (found == replaced->name_history.end() || first_interval.name != record->assignment.database_name)
+    return ranges;
+  const int64_t start_time_us = found == replaced->name_history.begin() ? 0 : found->start_time_us;
+  TUSKER_ASSIGN_OR_RETURN(auto earlier_ranges, ListRestorableRanges(backend, record->replaced_id));
+  for (archive::VolumeIndex::TimeRange& range : earlier_ranges)
+    range = {std::max(range.start_time_us, start_time_us),
+             std::min(range.end_time_us, first_interval.start_time_us - 1)};
+  // The copy's first image is older than the swap, until which the name meant the replaced database.
+  for (archive::VolumeIndex::TimeRange& range : ranges)
+    range.start_time_us = std::max(range.start_time_us, first_interval.start_time_us);
+  ranges.insert(ranges.begin(), earlier_ranges.begin(), earlier_ranges.end());
+  std::erase_if(ranges, [](const auto& range) { return range.start_time_us > range.end_time_us; });
+  return ranges;
+}
+
+absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const RestoreRequest& request,
+                                                     const std::string& request_key) {
+  if (!IsEnabled()) return MakeNoArchiveError();
+  const auto make_plan = [this, request](const auto& backend) -> absl::StatusOr<SeedPlan> {
+    const auto get_archiver_state = [this](control::DatabaseId id) {
+      const auto hold = std::ranges::find(holds_, id, &storage::LogHold::volume_id);
+      return RestorePlanner::ArchiverState{hold != holds_.end() ? hold->archived_lsn : 0,
+                                           lags_.contains(id) ? lags_.at(id).error : ""};
+    };
+    catalog_.CreateIfNew().IgnoreError();  // The reads below fail too.
+    TUSKER_ASSIGN_OR_RETURN(SeedPlan plan, RestorePlanner(environment_.GetClock(), store_, nodes_, location_,
+                                                          data_keys_, backend, get_archiver_state)
+                                               .PlanRestore(request.name, request.token, request.time_us));
+    plan.replaced_id = request.replaced_id;
+    return plan;
+  };
+  const int64_t term = store_.GetTerm();
+  for (const std::string key = MakeJobKey(request_key);;) {
+    auto result = restore_jobs_.PollJob(key, kRestorePollTimeoutNs, make_plan).result;
+    if (term != store_.GetTerm()) return MakeNotLeaderError();
+    if (!result.has_value() && request_key.empty()) continue;
+    if (!result.has_value()) return MakeProgressError("the archive is being read, or is catching up");
+    const absl::Status& status = result->status();
+    // These are the request's fault. Any other is final too, because the job has waited for an outage.
+    if (status.ok() || absl::IsInvalidArgument(status) || absl::IsNotFound(status) ||
+        absl::IsPermissionDenied(status))
+      return *std::move(result);
+    return absl::FailedPreconditionError(status.message());
+  }
+}
+
+void ArchiveManager::MarkRecoveries(int64_t timeout_ns) {
+  if (!IsEnabled()) return;
+  const auto finished = std::make_shared<io::Event>();
+  environment_.loop.SpawnFiber([this, finished] {
+    const std::lock_guard lock(recovery_mutex_);
+    std::erase_if(marked_recoveries_, [&](const auto& item) { return !store_.FindDatabase(item.first); });
+    std::vector<control::DatabaseId> ids;
+    for (const auto& [id, record] : store_.GetDatabases()) {
+      if (record.recovery_history.has_value() && NeedsArchiver(record)) ids.push_back(id);
+    }
+    // The next call tries again, and the archivers report an archive that fails.
+    for (const control::DatabaseId id : ids) MarkRecovery(id).IgnoreError();
+    finished->Set();
+  });
+  finished->WaitUntil(timeout_ns == io::kNoDeadline ? timeout_ns : io::GetMonotonicNs() + timeout_ns);
+}
+
+absl::Status ArchiveManager::MarkRecovery(control::DatabaseId id) {
+  const DatabaseRecord* const record = store_.FindDatabase(id);
+  // A record from an etcd snapshot may have the outcome of an earlier recovery.
+  if (record == nullptr || !record->recovery_history.has_value() ||
+      (!record->IsRecoveryOutcomeUnknown() && !store_.IsAudited(id)))
+    return absl::OkStatus();
+  const storage::History history = *record->recovery_history;
+  const bool is_outcome_known = !history.empty();
+  if (marked_recoveries_.contains(id) && marked_recoveries_.at(id) == is_outcome_known)
+    return absl::OkStatus();
+  marked_recoveries_.erase(id);
+  const archive::ObjectStore objects = archive::OpenVolumeStore(backend_, id);
+  const uint64_t nonce = environment_.random.GenerateUint64();
+  if (!is_outcome_known) {
+    TUSKER_RETURN_IF_ERROR(objects.WriteObject(archive::RecoveryMarker{nonce}.FormatName(), ""));
+  } else {
+    TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(objects));
+    const archive::Position end = index.GetEnd();
+    const storage::Epoch& epoch = history.back().epoch;
+    // `history` says nothing about later epochs.
+    if (std::pair(end.generation, end.counter) < std::pair(epoch.generation, epoch.counter) &&
+        archive::IsAbandoned(end, history) && index.GetAbandonedEnd() < end)
+      TUSKER_RETURN_IF_ERROR(objects.WriteObject(archive::AbandonmentMarker{end, nonce}.FormatName(), ""));
+    for (const std::string& name : index.GetNames()) {
+      if (archive::RecoveryMarker::ParseName(name)) TUSKER_RETURN_IF_ERROR(objects.RemoveObject(name));
+    }
+  }
+  marked_recoveries_[id] = is_outcome_known;
+  return absl::OkStatus();
+}
+
 void ArchiveManager::RequestListing(control::DatabaseId id) {
   listing_versions_[id] = environment_.random.GenerateUint64();
 }
 
-bool ArchiveManager::CheckObjects(control::DatabaseId id, const archive::VolumeIndex& index) {
-  const std::optional<archive::ImageObject> image = index.FindBaseImage();
-  const bool is_whole = image.has_value() &&
-                        index.HasWholeImage(archive::OpenVolumeStore(backend_, id), *image).value_or(false);
-  // An idle archiver does not notice a loss by itself.
+absl::StatusOr<bool> ArchiveManager::CheckObjects(control::DatabaseId id, const archive::ObjectStore& objects,
+                                                  const archive::VolumeIndex& index) {
+  bool is_whole = false;
+  if (const std::optional<archive::ImageObject> image = index.FindBaseImage()) {
+    TUSKER_ASSIGN_OR_RETURN(is_whole, index.HasWholeImage(objects, *image));
+  }
+  // An idle archiver takes long to notice a loss by itself.
   if (!is_whole || index.GetEnd() < index.GetKnownEnd()) RequestListing(id);
   return is_whole;
 }
@@ -204,12 +375,16 @@ absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   if (catalog_.IsPurged(id)) return absl::OkStatus();
   // Missing copies alone may be unmounted disks, and an empty archive may never have been reachable. Enough
   // copies may have later commits, if their nodes missed the earlier purge.
-  const bool was_purged = index->FindPurgeEnd(0).has_value() || catalog_.HasExpired(id);
+  const absl::StatusOr<bool> has_expired = catalog_.HasExpired(id);
+  if (!has_expired.ok()) return absl::UnavailableError(has_expired.status().message());
+  const bool was_purged = index->FindPurgeEnd(0).has_value() || *has_expired;
   if (was_purged && CountPossibleCopies(store_, nodes_, record) < storage::kReadQuorum)
     return absl::OkStatus();
   if (record.needs_fencing) return absl::UnavailableError("too few of its storage nodes can open the volume");
   TUSKER_ASSIGN_OR_RETURN(const archive::Position volume_end, ReadVolumeEnd(nodes_, record));
-  if (!CheckObjects(id, *index) || index->GetEnd() < volume_end) {
+  const absl::StatusOr<bool> is_whole = CheckObjects(id, objects, *index);
+  if (!is_whole.ok()) return absl::UnavailableError(is_whole.status().message());
+  if (!*is_whole || index->GetEnd() < volume_end) {
     if (lags_.contains(id) && !lags_.at(id).error.empty()) return absl::UnavailableError(lags_.at(id).error);
     return absl::FailedPreconditionError("the archive is behind");
   }
@@ -219,125 +394,6 @@ absl::Status ArchiveManager::PreparePurge(const DatabaseRecord& record) {
   objects.WriteObject(archive::PurgeMarker{volume_end, archive::kLatestTimeUs}.FormatName(), "")
       .IgnoreError();
   return absl::OkStatus();
-}
-
-Abandonment ArchiveManager::FindAbandonment(control::DatabaseId id,
-                                            const archive::RestorePoint& latest_point) const {
-  const DatabaseRecord* const record = store_.FindDatabase(id);
-  if (latest_point.is_abandoned) return Abandonment::kCertain;
-  if (record == nullptr) return Abandonment::kNone;
-  return controller::FindAbandonment(nodes_, DatabaseRecord(*record), latest_point.end);
-}
-
-std::optional<archive::Position> ArchiveManager::WaitForArchive(control::DatabaseId id) const {
-  const int64_t deadline_ns = io::GetMonotonicNs() + kArchiveWaitTimeoutNs;
-  const DatabaseRecord* record = store_.FindDatabase(id);
-  // A purge itself waits for the archive.
-  for (; record != nullptr && record->state == DatabaseState::kDropped &&
-         (record->needs_fencing || record->purge_request_time_us != 0) && io::GetMonotonicNs() < deadline_ns;
-       record = store_.FindDatabase(id)) {
-    io::SleepFor(kPollIntervalNs);
-  }
-  if (record == nullptr || record->state == DatabaseState::kPurging) return std::nullopt;
-  const bool is_archived = record->archive_retention_seconds != 0;
-  const auto volume_end = FindVolumeEnd(nodes_, DatabaseRecord(*record));
-  if (!volume_end.ok()) return std::nullopt;
-  for (const int64_t log_deadline_ns =
-           std::min(io::GetMonotonicNs() + kArchiveWaitTimeoutNs, deadline_ns + kArchiveWaitTimeoutNs);
-       is_archived && io::GetMonotonicNs() < log_deadline_ns; io::SleepFor(kPollIntervalNs)) {
-    const auto index = archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, id));
-    if (!index.ok() ||
-        (index->GetEnd() >= *volume_end && !index->GetImages().empty() && !index->FindOpenGap()))
-      break;
-  }
-  return *volume_end;
-}
-
-absl::StatusOr<std::optional<control::DatabaseId>> ArchiveManager::FindServingPredecessor(
-    const ArchiveCatalog::Source& source, const std::string& name, int64_t time_us) const {
-  if (source.name_history.empty()) return std::nullopt;
-  const auto& [first_name, swap_time_us, end_time_us] = source.name_history.front();
-  if (first_name != name || time_us < swap_time_us || time_us >= end_time_us) return std::nullopt;
-  // The caller authorizes the result. A refusal here would select the wrong database.
-  const auto predecessor = FindDatabase(name, TokenRecord(), swap_time_us - 1);
-  if (absl::IsUnavailable(predecessor.status())) return predecessor.status();
-  if (!predecessor.ok()) return std::nullopt;
-  const std::vector<NameInterval>& history = predecessor->name_history;
-  const auto interval = std::ranges::find(history, swap_time_us, &NameInterval::end_time_us);
-  if (interval == history.end()) return std::nullopt;
-  const int64_t undrop_time_us = interval + 1 != history.end() ? (interval + 1)->start_time_us : INT64_MAX;
-  const control::DatabaseId id = predecessor->assignment.database_id;
-  WaitForArchive(id);
-  TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
-                          archive::VolumeIndex::Load(archive::OpenVolumeStore(backend_, id)));
-  return index.HasCommitBetween(time_us, undrop_time_us) ? std::optional(id) : std::nullopt;
-}
-
-absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const std::string& name, const TokenRecord& token,
-                                                     int64_t time_us) const {
-  const bool is_latest = time_us == archive::kLatestTimeUs;
-  if (!is_latest && time_us > environment_.GetClock().GetWallTimeUs())
-    return absl::InvalidArgumentError(archive::FormatTime(time_us) + " is in the future");
-  TUSKER_ASSIGN_OR_RETURN(const ArchiveCatalog::Source found, FindDatabase(name, token, time_us));
-  const control::Assignment& source = found.assignment;
-  const archive::ObjectStore objects = archive::OpenVolumeStore(backend_, source.database_id, data_keys_);
-  const DatabaseRecord* const record = store_.FindDatabase(source.database_id);
-  const bool has_record = record != nullptr;
-  const bool is_dropped = has_record && record->state == DatabaseState::kDropped;
-  auto point = archive::FindRestorePoint(objects, time_us, std::nullopt);
-  const auto find_abandonment = [&] {
-    return is_latest && point.ok() ? FindAbandonment(source.database_id, *point) : Abandonment::kNone;
-  };
-  Abandonment abandonment = find_abandonment();
-  std::optional<archive::Position> volume_end;
-  // If no archived commit follows the time, the volume must show that the archive lacks none.
-  if ((has_record && (abandonment != Abandonment::kNone || absl::IsOutOfRange(point.status()))) ||
-      (is_latest && is_dropped)) {
-    const std::optional<archive::Position> abandoned_end =
-        abandonment == Abandonment::kCertain ? std::optional(point->end) : std::nullopt;
-    volume_end = WaitForArchive(source.database_id);
-    point = archive::FindRestorePoint(objects, time_us, is_latest ? std::nullopt : volume_end);
-    abandonment = point.ok() && point->end == abandoned_end ? Abandonment::kCertain : find_abandonment();
-  }
-  if (!point.ok()) return absl::FailedPreconditionError(point.status().message());
-  if (point->precedes_first_commit) {
-    TUSKER_ASSIGN_OR_RETURN(const auto predecessor_id, FindServingPredecessor(found, name, time_us));
-    if (predecessor_id) return PlanRestore(FormatQualifiedName(name, *predecessor_id), token, time_us);
-  }
-  if (abandonment == Abandonment::kUnknown) {
-    return absl::FailedPreconditionError(fmt::format(
-        "\"db recover\" may have abandoned the commits that the archive ends in, and too few of the "
-        "database's "
-        "storage nodes answer to show that; start them, or restore the end of the archive with --at {}",
-        archive::FormatTime(point->time_us)));
-  }
-  if (abandonment == Abandonment::kCertain) {
-    return absl::FailedPreconditionError(
-        fmt::format("the archive ends in commits that \"db recover\" abandoned, and has no image of the "
-                    "recovered database yet; "
-                    "retry later, or restore the abandoned commits with --at {}",
-                    archive::FormatTime(point->time_us)));
-  }
-  // A restore of a dropped database is expected to have its last commit, so that needs a proof.
-  const bool may_lack_commits = volume_end.has_value()
-                                    ? point->end < *volume_end
-                                    : (is_dropped || found.is_purged) && !point->reaches_purge_end;
-  const std::string image_name = point->image.FormatName();
-  const auto manifest = objects.ReadStruct<archive::Manifest>(image_name);
-  if (!manifest.ok()) return absl::FailedPreconditionError(manifest.status().message());
-  return SeedPlan{source,
-                  {source.database_id,
-                   manifest->lineage_id,
-                   manifest->redo_version,
-                   point->image.start.lsn,
-                   {},
-                   location_.path,
-                   image_name,
-                   point->end_lsn,
-                   {},
-                   location_.s3},
-                  manifest->stored_bytes,
-                  RestoredMoment{point->time_us, point->precedes_gap || (is_latest && may_lack_commits)}};
 }
 
 }  // namespace tusker::controller

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 
 #include "archive/restore_point.h"
 #include "controller/archive_catalog.h"
+#include "controller/archive_jobs.h"
 #include "controller/clone_plan.h"
 #include "controller/seeder.h"
 #include "service/metrics.h"
@@ -11,9 +12,20 @@
 
 namespace tusker::controller {
 
-// Chooses the storage node that archives each database, watches its lag, and plans restores.
+// A request is neither done nor refused, and its client should repeat it. `reason` is for the user.
+absl::Status MakeProgressError(const std::string& reason);
+bool IsProgressError(const absl::Status& status);
+
+// Chooses the storage node that archives each database, watches its lag, and reads the archive for the API.
 class ArchiveManager {
  public:
+  struct RestoreRequest {
+    std::string name;  // It may be NAME.ID.
+    TokenRecord token;
+    int64_t time_us = 0;                  // It may be archive::kLatestTimeUs.
+    control::DatabaseId replaced_id = 0;  // For a restore in place.
+  };
+
   // With an empty `location`, nothing is archived.
   ArchiveManager(const io::Environment& environment, StateStore& store, NodeRegistry& nodes,
                  const storage::ArchiveLocation& location, DataKeys data_keys)
@@ -23,7 +35,9 @@ class ArchiveManager {
         location_(location),
         data_keys_(std::move(data_keys)),
         backend_(archive::OpenBackend(environment.disk, location)),
-        catalog_(environment, store, backend_) {}
+        catalog_(environment.GetClock(), store, backend_),
+        description_jobs_(backend_, /*outage_timeout_ns=*/0),
+        restore_jobs_(backend_, archive::kRestoreOutageTimeoutNs) {}
 
   bool IsEnabled() const { return !location_.path.empty(); }
   // `archive`, which is null without one, and `archive_error` if this controller cannot use it.
@@ -33,43 +47,44 @@ class ArchiveManager {
   // These park.
   void AssignTasks();
   void SaveCatalog();
-  absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name, const TokenRecord& token);
   // For a dropped volume; see Fleet::ArchiveCheck. Marks the archive if that can restore the last commit.
   absl::Status PreparePurge(const DatabaseRecord& record);
-  // `time_us` may be archive::kLatestTimeUs.
-  absl::StatusOr<SeedPlan> PlanRestore(const std::string& name, const TokenRecord& token,
-                                       int64_t time_us) const;
-  // Parks. No value if it is unknown, or the cluster has no archive.
-  std::optional<int> FindRetentionSeconds(control::DatabaseId id) const {
-    return IsEnabled() ? catalog_.FindRetentionSeconds(id) : std::nullopt;
-  }
+  // Records in the archive which forced recoveries are under way, and what the others have abandoned. Returns
+  // after `timeout_ns` at the latest.
+  void MarkRecoveries(int64_t timeout_ns);
+  // A `request_key` identifies the repetitions of one request. With one, both return MakeProgressError if
+  // they take long, and a later call continues the work.
+  absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name, const TokenRecord& token,
+                                                 const std::string& request_key);
+  absl::StatusOr<SeedPlan> PlanRestore(const RestoreRequest& request, const std::string& request_key);
 
  private:
   struct Archiver {
     std::string node_name;
     int64_t current_time_ns = 0;  // When its copy last was current.
+    uint64_t generation = 0;      // Of the writer, at the last round.
   };
 
   // Returns false, and has the archiver check its objects, unless an image and the log lead to the last of
   // them.
-  bool CheckObjects(control::DatabaseId id, const archive::VolumeIndex& index);
+  absl::StatusOr<bool> CheckObjects(control::DatabaseId id, const archive::ObjectStore& objects,
+                                    const archive::VolumeIndex& index);
   void RequestListing(control::DatabaseId id);
-  // Waits, for a limited time, until the archive has what the volume has committed. Returns the end of that,
-  // if the volume's nodes can tell.
-  std::optional<archive::Position> WaitForArchive(control::DatabaseId id) const;
-  // A restore in place records its time before the replaced compute stops. Returns the database that `source`
-  // replaced, if that still committed after `time_us`. Parks.
-  absl::StatusOr<std::optional<control::DatabaseId>> FindServingPredecessor(
-      const ArchiveCatalog::Source& source, const std::string& name, int64_t time_us) const;
-  Abandonment FindAbandonment(control::DatabaseId id, const archive::RestorePoint& latest_point) const;
+  absl::Status MarkRecovery(control::DatabaseId id);
+  absl::StatusOr<nlohmann::json> ReadDescription(const std::shared_ptr<archive::Backend>& backend,
+                                                 const std::string& name, const TokenRecord& token);
+  // Those of the database, after those of the databases that it was restored in place of.
+  absl::StatusOr<std::vector<archive::VolumeIndex::TimeRange>> ListRestorableRanges(
+      const std::shared_ptr<archive::Backend>& backend, control::DatabaseId id);
+  // Since the previous round, in which the writer had `previous_generation`.
+  storage::ClockSkew GetWriterSkew(const DatabaseRecord& record, uint64_t previous_generation) const;
+  std::string MakeJobKey(const std::string& request_key) const;
   // The lower of this controller's wall-clock time and the median of the storage nodes', or zero without any.
   int64_t GetConfirmedTimeUs() const;
   // A new database is not archived before it has an entry, for as long as the catalog makes progress.
   bool WaitsForEntry(const DatabaseRecord& record) const;
   std::map<std::string, std::vector<storage::LogHold>> GroupHoldsByNode() const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
-  absl::StatusOr<ArchiveCatalog::Source> FindDatabase(const std::string& name, const TokenRecord& token,
-                                                      int64_t time_us) const;
 
   const io::Environment environment_;
   StateStore& store_;
@@ -87,6 +102,11 @@ class ArchiveManager {
   std::vector<storage::LogHold> holds_;
   int64_t holds_term_ = 0;  // In which `holds_` were reported.
   uint64_t gap_count_ = 0;
+  ArchiveJobs<nlohmann::json> description_jobs_;
+  ArchiveJobs<SeedPlan> restore_jobs_;
+  // Of databases that have had a forced recovery: whether its outcome was known when the archive was marked.
+  std::map<control::DatabaseId, bool> marked_recoveries_;
+  io::FiberMutex recovery_mutex_;
 };
 
 }  // namespace tusker::controller

@@ -100,6 +100,13 @@ absl::StatusOr<archive::Position> ReadVolumeEnd(NodeRegistry& nodes, const Datab
   return archive::GetPosition(state->log.history, state->commit_point);
 }
 
+archive::Position ReadHighestCommitPoint(NodeRegistry& nodes, const DatabaseRecord& source) {
+  archive::Position position;
+  for (const CopyState& state : InspectCopies(nodes, source.ListAllMembers(), source.assignment.database_id))
+    position = std::max(position, archive::GetPosition(state.log.history, state.commit_point));
+  return position;
+}
+
 std::optional<storage::EpochStart> ReadLastOpening(NodeRegistry& nodes, const DatabaseRecord& source) {
   const std::vector<storage::Member> members = source.ListAllMembers();
   const std::vector<CopyState> states = InspectCopies(nodes, members, source.assignment.database_id);

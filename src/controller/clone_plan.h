@@ -13,6 +13,9 @@ absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& so
 // log, and with kUnavailable if too few nodes answer.
 absl::StatusOr<archive::Position> ReadVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source);
 
+// The highest that any copy reports, or zero. Parks.
+archive::Position ReadHighestCommitPoint(NodeRegistry& nodes, const DatabaseRecord& source);
+
 // These park too. Returns nothing if too few copies answer to include the last opening that has committed.
 std::optional<storage::EpochStart> ReadLastOpening(NodeRegistry& nodes, const DatabaseRecord& source);
 // Whether a forced recovery cut the log before `position`. It is kUnknown if one was requested, and neither

@@ -76,7 +76,7 @@ absl::StatusOr<control::Assignment> Fleet::BeginSeededDatabase(const Creation& c
                                                                const control::Assignment& source,
                                                                const Receipt& receipt) {
   control::Assignment defaults = options_.defaults;
-  defaults.owner_name = source.owner_name;
+  if (!source.owner_name.empty()) defaults.owner_name = source.owner_name;
   defaults.min_units = source.min_units;
   defaults.max_units = source.max_units;
   defaults.storage_quota_bytes = source.storage_quota_bytes;

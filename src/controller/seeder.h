@@ -11,6 +11,8 @@ struct SeedPlan {
   storage::SeedOrigin origin;
   uint64_t estimated_bytes = 0;
   std::optional<RestoredMoment> moment;
+  std::optional<int> retention_seconds;  // Of the source, if it is known.
+  control::DatabaseId replaced_id = 0;   // For a restore in place: the database that served at its request.
 };
 
 // Creates databases whose storage nodes build their volumes from the contents of another. Such a database

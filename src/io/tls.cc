@@ -60,6 +60,9 @@ class TlsStream final : public BufferedStream, private StreamHandler {
       SSL_set_accept_state(ssl_);
     } else {
       if (!peer_host.empty()) TUSKER_CHECK(SSL_set1_host(ssl_, peer_host.c_str()) == 1);
+      // RFC 6066 allows no address as the server name. OpenSSL has taken `peer_host` for a name, or not.
+      if (const char* const name = X509_VERIFY_PARAM_get0_host(SSL_get0_param(ssl_), 0))
+        SSL_set_tlsext_host_name(ssl_, name);
       SSL_set_connect_state(ssl_);
       CheckResult(SSL_do_handshake(ssl_));
     }

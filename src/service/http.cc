@@ -29,6 +29,11 @@ constexpr int kMaxConnectionCount = 1000;
 constexpr int64_t kIdleTimeoutNs = 60 * kSecond;
 constexpr std::string_view kBearerPrefix = "Bearer ";
 
+std::string AddDefaultPort(const std::string& host, bool uses_tls) {
+  const bool has_port = !host.ends_with(']') && host.find(':') != std::string::npos;
+  return has_port ? host : host + (uses_tls ? ":443" : ":80");
+}
+
 }  // namespace
 
 // A stream that a fiber reads and writes whole messages on.
@@ -39,6 +44,8 @@ class HttpConnection final : private io::StreamHandler {
   }
 
   bool IsOpen() const { return close_reason_.ok(); }
+  // Input that no request has asked for would be taken for the reply to the next one.
+  bool IsReusable() const { return IsOpen() && input_.empty(); }
 
   template <typename Message>
   void Write(Message& message) {
@@ -174,8 +181,9 @@ absl::Status ValidateServerUrl(const std::string& url) {
   constexpr std::string_view kPlaintextScheme = "http://";
   if (url.starts_with("https://")) return absl::OkStatus();
   if (url.starts_with(kPlaintextScheme)) {
-    const std::string address = url.substr(kPlaintextScheme.size());
-    if (io::IsLoopbackAddress(address.substr(0, address.find_last_not_of('/') + 1))) return absl::OkStatus();
+    std::string host = url.substr(kPlaintextScheme.size());
+    host.erase(host.find_last_not_of('/') + 1);
+    if (io::IsLoopbackAddress(AddDefaultPort(host, /*uses_tls=*/false))) return absl::OkStatus();
   }
   return absl::InvalidArgumentError(url + " must start with https://, or with http:// if it is on loopback");
 }
@@ -197,15 +205,15 @@ absl::StatusOr<HttpResponse> HttpClient::Send(const HttpRequest& request, int64_
   if (!uses_tls && !url_.starts_with("http://")) {
     return absl::InvalidArgumentError("URL \"" + url_ + "\" does not start with http:// or https://");
   }
-  std::string address = GetHost();
-  if (address.ends_with(']') || address.find(':') == std::string::npos) address += uses_tls ? ":443" : ":80";
+  const std::string address = AddDefaultPort(GetHost(), uses_tls);
 
-  std::erase_if(idle_connections_, [](const auto& connection) { return !connection->IsOpen(); });
+  std::erase_if(idle_connections_, [](const auto& connection) { return !connection->IsReusable(); });
   std::unique_ptr<HttpConnection> connection;
   if (idle_connections_.empty()) {
     std::unique_ptr<io::Stream> stream = environment_.network.Connect(environment_.loop, address);
-    if (uses_tls)
-      stream = tls_.Connect(environment_.loop, std::move(stream), address.substr(0, address.rfind(':')));
+    std::string host = address.substr(0, address.rfind(':'));
+    if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
+    if (uses_tls) stream = tls_.Connect(environment_.loop, std::move(stream), host);
     connection = std::make_unique<HttpConnection>(std::move(stream));
   } else {
     connection = std::move(idle_connections_.back());
@@ -220,19 +228,23 @@ absl::StatusOr<HttpResponse> HttpClient::Send(const HttpRequest& request, int64_
     message.set(http::field::authorization, std::string(kBearerPrefix) + request.bearer_token);
   }
   if (!request.idempotency_key.empty()) message.set(kIdempotencyKeyField, request.idempotency_key);
-  for (const auto& [name, value] : request.headers) message.set(name, value);
   connection->Write(message);
 
-  http::response_parser<http::string_body> parser;
-  parser.body_limit(kMaxResponseBodyBytes);
-  parser.skip(request.method == "HEAD");
-  if (const absl::Status status = connection->Read(parser, io::GetMonotonicNs() + timeout_ns); !status.ok()) {
-    return absl::UnavailableError(url_ + ": " + GetStatusMessage(status));
+  for (const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;;) {
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(kMaxResponseBodyBytes);
+    parser.skip(request.method == "HEAD");
+    if (const absl::Status status = connection->Read(parser, deadline_ns); !status.ok())
+      return absl::UnavailableError(url_ + ": " + GetStatusMessage(status));
+    const int http_status = static_cast<int>(parser.get().result_int());
+    if (http_status / 100 == 1) {  // Any number of interim replies may precede the final one.
+      if (io::GetMonotonicNs() > deadline_ns) return absl::UnavailableError(url_ + ": timed out");
+      continue;
+    }
+    if (parser.keep_alive()) idle_connections_.push_back(std::move(connection));
+    return HttpResponse{http_status, std::move(parser.get().body()),
+                        std::string(parser.get()[http::field::content_type])};
   }
-  if (parser.get().keep_alive()) idle_connections_.push_back(std::move(connection));
-  return HttpResponse{static_cast<int>(parser.get().result_int()), std::move(parser.get().body()),
-                      std::string(parser.get()[http::field::content_type]),
-                      std::string(parser.get()[http::field::etag])};
 }
 
 }  // namespace tusker::service

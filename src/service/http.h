@@ -19,14 +19,12 @@ struct HttpRequest {
   std::string body;
   std::string bearer_token;
   std::string idempotency_key;
-  std::map<std::string, std::string> headers;  // Only for HttpClient. They replace its default ones.
 };
 
 struct HttpResponse {
   int status = 200;
   std::string body;
   std::string content_type = "application/json";
-  std::string entity_tag;  // Only from HttpClient.
 };
 
 // Runs on a fiber of its own for each connection.

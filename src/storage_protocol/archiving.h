@@ -1,6 +1,8 @@
 // How the controller has storage nodes archive volumes.
 #pragma once
 
+#include <algorithm>
+
 #include "storage_protocol/types.h"
 
 namespace tusker::storage {
@@ -30,12 +32,29 @@ struct LogHold {
   TUSKER_FIELDS(volume_id, archived_lsn)
 };
 
+// A smaller difference between two machines' clocks is not recorded.
+inline constexpr int64_t kClockToleranceUs = 100'000;
+
+// By how much the clock of a volume's writer may have differed from the controller's.
+struct ClockSkew {
+  int64_t ahead_us = 0;
+  int64_t behind_us = 0;
+  TUSKER_FIELDS(ahead_us, behind_us)
+
+  bool IsZero() const { return ahead_us == 0 && behind_us == 0; }
+  void Merge(const ClockSkew& other) {
+    ahead_us = std::max(ahead_us, other.ahead_us);
+    behind_us = std::max(behind_us, other.behind_us);
+  }
+};
+
 struct ArchiveTask {
   VolumeId volume_id = 0;
   int64_t create_time_us = 0;
   int64_t retention_seconds = 0;
   uint64_t listing_version = 0;  // A change says that objects may be lost, and has the node list them again.
-  TUSKER_FIELDS(volume_id, create_time_us, retention_seconds, listing_version)
+  ClockSkew writer_skew;         // Since the previous request.
+  TUSKER_FIELDS(volume_id, create_time_us, retention_seconds, listing_version, writer_skew)
 };
 
 struct ArchiveLag {

@@ -26,7 +26,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   const std::vector<std::string> names = absl::StrSplit(input, '\n');
   const archive::VolumeIndex index(names);
-  TUSKER_CHECK(index.ListTimeRanges().size() <= index.GetImages().size());
+  TUSKER_CHECK(index.IncludeSuspectObjects().GetEnd() >= index.GetEnd());
   TUSKER_CHECK(index.ListLogFrom({}).size() <= names.size());
 
   archive::XmlReply::Parse(input);

@@ -5,11 +5,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include <set>
-
 #include "archive/s3/s3_client.h"
 #include "common/units.h"
 #include "io/parallel.h"
+#include "service/http.h"
 
 namespace tusker::archive {
 namespace {
@@ -46,6 +45,11 @@ absl::StatusOr<BucketPrefix> ParseLocation(const storage::ArchiveLocation& locat
   return result;
 }
 
+// To the API's callers, kPermissionDenied would mean that their token is at fault.
+absl::Status ConvertDenial(const absl::Status& status) {
+  return absl::IsPermissionDenied(status) ? absl::FailedPreconditionError(status.message()) : status;
+}
+
 // Addresses the bucket in the path, which every store accepts and which needs no DNS record for the bucket.
 class S3Backend final : public Backend {
  public:
@@ -66,38 +70,40 @@ class S3Backend final : public Backend {
     return status;
   }
 
-  absl::StatusOr<std::string> ReadBytes(const std::string& key) override {
-    TUSKER_ASSIGN_OR_RETURN(S3Reply reply, SendRequest({"GET", GetPath(key)}));
-    return std::move(reply.response.body);
+  absl::StatusOr<std::optional<std::string>> FindBytes(const std::string& key) override {
+    return FindKey("GET", key);
   }
 
-  bool HasKey(const std::string& key) override { return SendRequest({"HEAD", GetPath(key)}).ok(); }
+  absl::StatusOr<bool> HasKey(const std::string& key) override {
+    TUSKER_ASSIGN_OR_RETURN(const std::optional<std::string> body, FindKey("HEAD", key));
+    return body.has_value();
+  }
 
-  absl::StatusOr<std::vector<std::string>> ListNames(const std::string& prefix) override {
-    const std::string full_prefix = root_.key_prefix + prefix;
+  absl::StatusOr<ListingPage> ListPage(const ListingRequest& listing) override {
+    const std::string full_prefix = root_.key_prefix + listing.prefix;
     S3Request request{"GET",
                       "/" + root_.bucket,
-                      {{"list-type", "2"}, {"delimiter", "/"}, {"prefix", full_prefix}},
+                      {{"list-type", "2"}, {"delimiter", "/"}, {"prefix", full_prefix + listing.name_prefix}},
                       "",
                       "ListBucketResult"};
-    std::vector<std::string> names;
-    for (std::set<std::string> tokens;;) {
-      TUSKER_ASSIGN_OR_RETURN(S3Reply page, SendRequest(request));
-      for (const char* element : {"Contents/Key", "CommonPrefixes/Prefix"}) {
-        for (const std::string& key : page.xml.texts[element]) {
-          if (!key.starts_with(full_prefix)) return MakeListingError(prefix, "has a key with another prefix");
-          std::string name = key.substr(full_prefix.size());
-          if (name.ends_with('/')) name.pop_back();
-          // Some tools create an empty object for each directory.
-          if (!name.empty()) names.push_back(std::move(name));
-        }
+    if (!listing.continuation_token.empty()) request.query["continuation-token"] = listing.continuation_token;
+    TUSKER_ASSIGN_OR_RETURN(S3Reply reply, SendRequest(request));
+    ListingPage page;
+    for (const char* element : {"Contents/Key", "CommonPrefixes/Prefix"}) {
+      for (const std::string& key : reply.xml.texts[element]) {
+        if (!key.starts_with(full_prefix))
+          return MakeListingError(listing.prefix, "has a key with another prefix");
+        std::string name = key.substr(full_prefix.size());
+        if (name.ends_with('/')) name.pop_back();
+        // Some tools create an empty object for each directory.
+        if (!name.empty()) page.names.push_back(std::move(name));
       }
-      if (page.xml.GetText("IsTruncated") == "false") return names;
-      const std::string token = page.xml.GetText("NextContinuationToken");
-      if (token.empty() || !tokens.insert(token).second)
-        return MakeListingError(prefix, "is incomplete and has no new continuation token");
-      request.query["continuation-token"] = token;
     }
+    if (reply.xml.GetText("IsTruncated") == "false") return page;
+    page.continuation_token = reply.xml.GetText("NextContinuationToken");
+    if (page.continuation_token.empty())
+      return MakeListingError(listing.prefix, "is incomplete and has no continuation token");
+    return page;
   }
 
   absl::Status RemoveKey(const std::string& key) override {
@@ -125,7 +131,22 @@ class S3Backend final : public Backend {
 
   absl::StatusOr<S3Reply> SendRequest(const S3Request& request) {
     TUSKER_RETURN_IF_ERROR(location_status_);
-    return client_.SendRequest(request);
+    absl::StatusOr<S3Reply> reply = client_.SendRequest(request);
+    return reply.ok() ? std::move(reply) : ConvertDenial(reply.status());
+  }
+
+  absl::StatusOr<std::optional<std::string>> FindKey(const std::string& method, const std::string& key) {
+    TUSKER_RETURN_IF_ERROR(location_status_);
+    absl::StatusOr<S3Reply> reply = client_.SendRequest({method, GetPath(key)});
+    if (reply.ok()) return std::optional(std::move(reply->response.body));
+    if (absl::IsNotFound(reply.status())) return std::optional<std::string>();
+    if (!absl::IsPermissionDenied(reply.status())) return reply.status();
+    // A missing key gives 403 if a condition on the prefix limits s3:ListBucket.
+    const size_t name_index = key.rfind('/') + 1;
+    const std::string name = key.substr(name_index);
+    const auto names = ListNames(key.substr(0, name_index), name);
+    if (names.ok() && std::ranges::count(*names, name) == 0) return std::optional<std::string>();
+    return absl::IsUnavailable(names.status()) ? names.status() : ConvertDenial(reply.status());
   }
 
   absl::Status UploadParts(const std::string& key, const std::string& upload_id, std::string_view bytes) {
@@ -151,7 +172,9 @@ class S3Backend final : public Backend {
                  {"POST", GetPath(key), {{"uploadId", upload_id}}, document, "CompleteMultipartUploadResult"})
                  .status();
     // If the reply to a completion is lost, the retry finds no upload. No other writer uses this key.
-    return absl::IsNotFound(status) && HasKey(key) ? absl::OkStatus() : status;
+    if (!absl::IsNotFound(status)) return status;
+    TUSKER_ASSIGN_OR_RETURN(const bool is_stored, HasKey(key));
+    return is_stored ? absl::OkStatus() : absl::UnavailableError(status.message());
   }
 
   const absl::Status location_status_;
@@ -186,7 +209,8 @@ absl::Status CheckS3Access(const storage::ArchiveLocation& location) {
   const std::shared_ptr<Backend> backend = OpenS3Backend(location);
   const std::string key = fmt::format("probes/{:016x}", io::GetSystemRandom().GenerateUint64());
   TUSKER_RETURN_IF_ERROR(backend->WriteBytes(key, ""));
-  absl::Status status = backend->ReadBytes(key).status();
+  absl::Status status = backend->FindBytes(key).status();
+  status.Update(backend->FindBytes(key + "-absent").status());
   status.Update(backend->ListNames("probes/").status());
   status.Update(backend->RemoveKey(key));
   return status;

@@ -10,19 +10,19 @@
 namespace tusker::archive {
 
 struct S3Reply {
-  service::HttpResponse response;
+  CurlClient::Response response;
   XmlReply xml;  // Of an error, or if the request has a `reply_element`.
 };
 
-// Signs, sends and retries requests. That runs on a thread of its own, so that hashing and TLS delay none of
+// Signs, sends and retries requests. That runs on a thread of its own, so that hashing delays none of
 // the callers' loops. Thread-safe.
 class S3Client {
  public:
   explicit S3Client(storage::S3Options options);
-  ~S3Client();
 
   // `request` must be safe to repeat. Fails with kNotFound only if the store reports that the key or the
-  // upload does not exist, and with kUnavailable if transient errors persist. Parks.
+  // upload does not exist, with kPermissionDenied if it denies the access, and with kUnavailable if transient
+  // errors persist. Parks.
   absl::StatusOr<S3Reply> SendRequest(const S3Request& request);
 
  private:
@@ -31,8 +31,9 @@ class S3Client {
   absl::StatusOr<S3Credentials> GetCredentials(int64_t max_age_ns);
 
   const storage::S3Options options_;
+  CurlClient http_client_{options_.endpoint, options_.authority_path};
   // Only `thread_` uses these.
-  std::unique_ptr<service::HttpClient> http_client_;
+  int64_t clock_correction_us_ = 0;  // For signatures, if the store has refused this machine's time.
   io::FiberMutex credentials_mutex_;
   std::optional<S3Credentials> credentials_;
   int64_t credentials_time_ns_ = 0;

@@ -5,6 +5,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
+#include <openssl/evp.h>
 
 #include "common/crypto.h"
 
@@ -25,10 +26,18 @@ std::string EncodePercentEscapes(std::string_view text, std::string_view unescap
 
 std::string ComputeHexSha256(std::string_view bytes) { return absl::BytesToHexString(ComputeSha256(bytes)); }
 
+// Empty if OpenSSL's configuration forbids MD5.
+std::string ComputeBase64Md5(std::string_view bytes) {
+  unsigned char digest[EVP_MAX_MD_SIZE];
+  unsigned int digest_bytes = 0;
+  if (EVP_Digest(bytes.data(), bytes.size(), digest, &digest_bytes, EVP_md5(), nullptr) != 1) return "";
+  return EncodeBase64({reinterpret_cast<const char*>(digest), digest_bytes});
+}
+
 }  // namespace
 
-service::HttpRequest SignRequest(const S3Request& request, const std::string& host, const std::string& region,
-                                 const S3Credentials& credentials, int64_t wall_time_us) {
+CurlClient::Request SignRequest(const S3Request& request, const std::string& host, const std::string& region,
+                                const S3Credentials& credentials, int64_t wall_time_us) {
   const std::string timestamp =
       absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixMicros(wall_time_us), absl::UTCTimeZone());
   const std::string body_hash = ComputeHexSha256(request.body);
@@ -37,6 +46,9 @@ service::HttpRequest SignRequest(const S3Request& request, const std::string& ho
                                                 {"x-amz-content-sha256", body_hash},
                                                 {"x-amz-date", timestamp}};
   if (!credentials.session_token.empty()) headers["x-amz-security-token"] = credentials.session_token;
+  // A bucket with Object Lock requires it.
+  if (const std::string md5 = request.method == "PUT" ? ComputeBase64Md5(request.body) : ""; !md5.empty())
+    headers["content-md5"] = md5;
   std::string header_lines;
   std::string header_names;
   for (const auto& [name, value] : headers) {
@@ -61,8 +73,8 @@ service::HttpRequest SignRequest(const S3Request& request, const std::string& ho
                   credentials.access_key_id, scope, header_names, absl::BytesToHexString(signature));
   return {.method = request.method,
           .target = query.empty() ? path : path + "?" + query,
-          .body = std::string(request.body),
-          .headers = std::move(headers)};
+          .headers = std::move(headers),
+          .body = request.body};
 }
 
 }  // namespace tusker::archive

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "archive/s3/credentials.h"
-#include "service/http.h"
+#include "archive/s3/curl_client.h"
 
 namespace tusker::archive {
 
@@ -18,7 +18,7 @@ struct S3Request {
 };
 
 // `host` is the value of the Host header. The signature covers the body, so the store detects its corruption.
-service::HttpRequest SignRequest(const S3Request& request, const std::string& host, const std::string& region,
-                                 const S3Credentials& credentials, int64_t wall_time_us);
+CurlClient::Request SignRequest(const S3Request& request, const std::string& host, const std::string& region,
+                                const S3Credentials& credentials, int64_t wall_time_us);
 
 }  // namespace tusker::archive

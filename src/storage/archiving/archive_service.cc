@@ -4,6 +4,7 @@ namespace tusker::storage {
 namespace {
 
 constexpr int64_t kFirstImagePollTimeoutNs = 15 * kSecond;
+constexpr int64_t kCheckIntervalNs = 10 * kSecond;
 
 }  // namespace
 
@@ -80,6 +81,16 @@ void ArchiveService::StartPolling() {
   if (!std::exchange(is_polling_, true)) resources_.context.fibers.Start([this] { PollVolumes(); });
 }
 
+void ArchiveService::StartNextCheck() {
+  const int64_t now_ns = resources_.context.fibers.GetNowNs();
+  if (archivers_.empty() || now_ns < next_check_ns_) return;
+  next_check_ns_ = now_ns + kCheckIntervalNs;
+  auto next = archivers_.upper_bound(checked_volume_id_);
+  if (next == archivers_.end()) next = archivers_.begin();
+  checked_volume_id_ = next->first;
+  next->second->StartCheck();
+}
+
 // Polling keeps the archive out of the path of an append.
 void ArchiveService::PollVolumes() {
   while ((!archivers_.empty() || !first_images_.empty()) && resources_.context.fibers.Sleep(kSecond)) {
@@ -91,6 +102,7 @@ void ArchiveService::PollVolumes() {
     });
     for (const auto& [volume_id, archiver] : archivers_) archiver->Advance(volumes_.Find(volume_id));
     UpdateOwnHolds();
+    StartNextCheck();
   }
   is_polling_ = false;
 }

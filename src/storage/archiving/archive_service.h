@@ -30,6 +30,8 @@ class ArchiveService {
   void UpdateOwnHolds();
   void StartPolling();
   void PollVolumes();
+  // The volumes take turns, so that the requests of a node do not grow with the number of idle ones.
+  void StartNextCheck();
 
   ArchiveResources resources_;
   VolumeTable& volumes_;
@@ -38,6 +40,8 @@ class ArchiveService {
   std::shared_ptr<archive::Backend> backend_;
   absl::btree_map<VolumeId, std::shared_ptr<VolumeArchiver>> archivers_;
   absl::btree_map<VolumeId, FirstImage> first_images_;
+  VolumeId checked_volume_id_ = 0;
+  int64_t next_check_ns_ = 0;
   bool is_polling_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "io/fiber.h"
+#include "storage/archiving/archive_scrub.h"
 #include "storage/copy/peer_service.h"
 
 namespace tusker::storage {
@@ -19,6 +20,12 @@ constexpr int64_t kMicrosecondsPerSecond = kSecond / kMicrosecond;
 // While a volume commits, its objects are listed at this interval, to find those that have been lost.
 constexpr int64_t kMinListingIntervalNs = 10 * kSecond;
 constexpr int64_t kListingIntervalNsPerObject = 5 * kMillisecond;
+// A restart must not postpone the scrub of a large archive by its whole interval.
+constexpr int64_t kMaxFirstScrubDelayNs = 3600 * kSecond;
+// A copy hears of a commit after the controller has reported the skew at its time, by less than this.
+constexpr int64_t kSkewRetentionNs = 3 * kSecond;
+// Less than this may be the delay of the request that had the controller's time.
+constexpr int64_t kMinControllerOffsetUs = kSecond / kMicrosecond;
 
 Position GetCommittedEnd(const StoredVolume& stored) {
   return archive::GetPosition(stored.GetLog().GetHistory(), stored.GetPages().GetEndLsn());
@@ -35,6 +42,22 @@ VolumeArchiver::VolumeArchiver(ArchiveResources& resources, std::shared_ptr<arch
       task_(task),
       log_reader_(context_),
       needs_image_with_key_(GetKeyId() != 0) {}
+
+void VolumeArchiver::SetTask(const ArchiveTask& task) {
+  if (std::exchange(task_, task).listing_version != task.listing_version) needs_listing_ = true;
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  if (unarchived_since_ns_.value_or(now_ns) - skew_report_time_ns_ > kSkewRetentionNs) writer_skew_ = {};
+  ClockSkew skew = task.writer_skew;
+  // If this node's clock agrees with the writer's, it is the controller's that is wrong.
+  const int64_t controller_offset_us = now_ns / kMicrosecond +
+                                       resources_.controller_clock_offset_us.value_or(0) -
+                                       context_.environment.GetClock().GetWallTimeUs();
+  if (controller_offset_us < -kMinControllerOffsetUs) skew.ahead_us += controller_offset_us;
+  if (controller_offset_us > kMinControllerOffsetUs) skew.behind_us -= controller_offset_us;
+  if (std::max(skew.ahead_us, skew.behind_us) <= kClockToleranceUs) return;
+  writer_skew_.Merge(skew);
+  skew_report_time_ns_ = now_ns;
+}
 
 ArchiveLag VolumeArchiver::GetLag() const {
   const int64_t now_ns = context_.fibers.GetNowNs();
@@ -88,9 +111,51 @@ void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
   });
 }
 
+void VolumeArchiver::StartCheck() {
+  if (!last_image_.has_value() || std::exchange(is_checking_, true)) return;
+  resources_.check_tasks.Start([this, self = shared_from_this()] {
+    // The listing of the next Advance reports an error, or replaces what is lost.
+    if (!is_cancelled_ && !CheckArchive().ok()) needs_listing_ = true;
+    is_checking_ = false;
+  });
+}
+
+absl::Status VolumeArchiver::CheckArchive() {
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  const bool is_scrub_due = !resources_.is_scrubbing && now_ns >= next_scrub_ns_.value_or(INT64_MAX);
+  if (!last_image_.has_value() || (now_ns < next_listing_ns_ && !is_scrub_due)) return absl::OkStatus();
+  const archive::ImageObject image = *last_image_;
+  const Position end = *end_;
+  TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
+                          CallWorker([&] { return archive::VolumeIndex::Load(store_); }));
+  ScheduleListing(index);
+  TUSKER_RETURN_IF_ERROR(CallWorker([&] { return index.CheckImage(store_, image); }));
+  if (index.FindLogEnd(image.start) < end) return absl::DataLossError("a log object is missing");
+  if (!is_scrub_due || std::exchange(resources_.is_scrubbing, true)) return absl::OkStatus();
+  const absl::Status status =
+      ScrubArchive(context_, store_, index, is_cancelled_, [&](const std::string& object_name) {
+        ReportGap(fmt::format("object {} is damaged", object_name));
+        needs_listing_ = true;
+      });
+  resources_.is_scrubbing = false;
+  next_scrub_ns_ = context_.fibers.GetNowNs() + GetScrubIntervalNs(index);
+  return status;
+}
+
+void VolumeArchiver::ScheduleListing(const archive::VolumeIndex& index) {
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  next_listing_ns_ = now_ns + kMinListingIntervalNs +
+                     static_cast<int64_t>(index.GetObjectCount()) * kListingIntervalNsPerObject;
+  if (!next_scrub_ns_.has_value())
+    next_scrub_ns_ = now_ns + std::min(kMaxFirstScrubDelayNs, GetScrubIntervalNs(index));
+}
+
 bool VolumeArchiver::IsListingDue() {
   if (needs_listing_ || context_.fibers.GetNowNs() >= next_listing_ns_) return true;
-  return !last_object_name_.empty() && !CallWorker([&] { return store_.HasObject(last_object_name_); });
+  if (last_object_name_.empty()) return false;
+  // After an error, the listing either reports it or finds the object.
+  const absl::StatusOr<bool> exists = CallWorker([&] { return store_.HasObject(last_object_name_); });
+  return !exists.ok() || !*exists;
 }
 
 absl::StatusOr<bool> VolumeArchiver::HasWholeImage(const archive::VolumeIndex& index,
@@ -105,8 +170,7 @@ absl::StatusOr<archive::Manifest> VolumeArchiver::ReadManifest(const archive::Im
 absl::Status VolumeArchiver::ListArchive() {
   TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
                           CallWorker([&] { return archive::VolumeIndex::Load(store_); }));
-  next_listing_ns_ = context_.fibers.GetNowNs() + kMinListingIntervalNs +
-                     static_cast<int64_t>(index.GetObjectCount()) * kListingIntervalNsPerObject;
+  ScheduleListing(index);
   end_markers_ = index.GetEndMarkers();
   if (last_image_.has_value()) {
     TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(index, *last_image_));
@@ -126,6 +190,7 @@ absl::Status VolumeArchiver::ListArchive() {
   }
   if (last_image_.has_value() && !base.has_value()) ReportGap("objects have been lost");
   end_ = index.GetEnd();
+  last_commit_time_us_ = index.FindCommitTimeUsBefore(*end_);
   last_image_ = base;
   image_ = nullptr;
   last_object_name_.clear();
@@ -198,22 +263,44 @@ absl::Status VolumeArchiver::WriteLogObject(VolumeCopy& volume_copy, Lsn max_end
     io::Yield();
   }
   object.end = archive::GetPosition(volume_copy.GetStored().GetLog().GetHistory(), lsn);
-  const archive::ClockMarker marker{object.end, GetMaxWallTimeUs()};
+  const int64_t max_wall_time_us = GetMaxWallTimeUs();
+  const ClockSkew skew = writer_skew_;
+  int64_t commit_time_us = last_commit_time_us_;
   TUSKER_RETURN_IF_ERROR(CallWorker([&]() -> absl::Status {
     std::string contents;
     contents.reserve(lsn - object.start.lsn);
     for (const SharedBytes& frame : std::exchange(frames, {})) contents += frame.view;
-    FrameReader reader(object.start.lsn, contents);
-    for (LogEntry entry; reader.ReadEntry(entry);)
-      object.max_commit_time_us =
-          std::max(object.max_commit_time_us, archive::ParseCommitTimeUs(entry).value_or(0));
-    if (object.max_commit_time_us - archive::kMaxClockSkewUs > marker.time_us)
-      TUSKER_RETURN_IF_ERROR(store_.WriteObject(marker.FormatName(), ""));
+    TUSKER_RETURN_IF_ERROR(WriteClockMarkers(object, contents, max_wall_time_us, skew, commit_time_us));
     return store_.WriteObject(object.FormatName(), contents);
   }));
   end_ = object.end;
+  last_commit_time_us_ = commit_time_us;
   last_object_name_ = object.FormatName();
   volume_copy.RecordArchiveProgress(lsn);
+  return absl::OkStatus();
+}
+
+absl::Status VolumeArchiver::WriteClockMarkers(archive::LogObject& object, std::string_view contents,
+                                               int64_t max_wall_time_us, const ClockSkew& skew,
+                                               int64_t& commit_time_us) const {
+  archive::TimingMarker timing{object.end, INT64_MAX, skew};
+  uint32_t flags = 0;
+  FrameReader reader(object.start.lsn, contents);
+  for (LogEntry entry; reader.ReadEntry(entry);) {
+    const int64_t time_us = archive::ParseCommitTimeUs(entry).value_or(0);
+    if (time_us <= 0) continue;
+    object.max_commit_time_us = std::max(object.max_commit_time_us, time_us);
+    timing.min_commit_time_us = std::min(timing.min_commit_time_us, time_us);
+    if (std::exchange(commit_time_us, time_us) > time_us || !skew.IsZero())
+      flags |= archive::LogObject::kHasTimingMarker;
+  }
+  if (flags != 0) TUSKER_RETURN_IF_ERROR(store_.WriteObject(timing.FormatName(), ""));
+  if (object.max_commit_time_us - archive::kMaxClockSkewUs > max_wall_time_us) {
+    flags |= archive::LogObject::kHasClockMarker;
+    TUSKER_RETURN_IF_ERROR(
+        store_.WriteObject(archive::ClockMarker{object.end, max_wall_time_us}.FormatName(), ""));
+  }
+  object.nonce = archive::LogObject::MakeNonce(flags, static_cast<uint32_t>(object.nonce));
   return absl::OkStatus();
 }
 

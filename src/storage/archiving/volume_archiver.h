@@ -15,6 +15,8 @@ struct ArchiveResources {
   TaskQueue log_tasks{context.fibers, 16};
   TaskQueue image_tasks{context.fibers, 2};
   TaskQueue first_image_tasks{context.fibers, context.options.max_concurrent_tasks};
+  TaskQueue check_tasks{context.fibers, 2};  // One of them may be a scrub, which can take hours.
+  bool is_scrubbing = false;
   uint64_t new_gap_count = 0;
   // The controller's wall-clock time minus this node's monotonic time.
   std::optional<int64_t> controller_clock_offset_us;
@@ -25,11 +27,12 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   VolumeArchiver(ArchiveResources& resources, std::shared_ptr<archive::Backend> backend,
                  const ArchiveTask& task);
 
-  void SetTask(const ArchiveTask& task) {
-    if (std::exchange(task_, task).listing_version != task.listing_version) needs_listing_ = true;
-  }
+  void SetTask(const ArchiveTask& task);
   // Starts the work that is due. `volume_copy` is null if the node has no copy. Never parks.
   void Advance(const std::shared_ptr<VolumeCopy>& volume_copy);
+  // Looks for lost objects, even if the volume is idle, and reads all of them back if that is due. Never
+  // parks.
+  void StartCheck();
   void Cancel() {
     is_cancelled_ = true;
     image_ = nullptr;
@@ -62,6 +65,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   absl::StatusOr<archive::Manifest> ReadManifest(const archive::ImageObject& image);
   absl::Status ArchiveLog(const std::shared_ptr<VolumeCopy>& volume_copy);
   bool IsListingDue();
+  absl::Status CheckArchive();
+  void ScheduleListing(const archive::VolumeIndex& index);
   // Finds the archive's end and the image before it, unless the archive still has all that led to `end_`.
   absl::Status ListArchive();
   absl::StatusOr<bool> HasWholeImage(const archive::VolumeIndex& index, const archive::ImageObject& image);
@@ -69,6 +74,10 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   // The later of this node's and the controller's wall-clock times, or INT64_MAX if the second is unknown.
   int64_t GetMaxWallTimeUs() const;
   absl::Status WriteLogObject(VolumeCopy& volume_copy, Lsn max_end_lsn);
+  // Sets the time and the nonce of `object`, and writes the markers that must precede it. Runs on a worker.
+  absl::Status WriteClockMarkers(archive::LogObject& object, std::string_view contents,
+                                 int64_t max_wall_time_us, const ClockSkew& skew,
+                                 int64_t& commit_time_us) const;
   absl::Status WriteAbandonmentMarker();
   absl::Status WriteGapMarker();
   absl::Status WriteEndMarker();
@@ -98,6 +107,11 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   std::weak_ptr<VolumeCopy> volume_copy_;  // The copy that `image_` was read from.
   bool needs_listing_ = true;
   int64_t next_listing_ns_ = 0;
+  std::optional<int64_t> next_scrub_ns_;
+  bool is_checking_ = false;
+  int64_t last_commit_time_us_ = 0;  // Of the log before `end_`.
+  ClockSkew writer_skew_;            // Covers the log after `end_`.
+  int64_t skew_report_time_ns_ = 0;
   std::optional<int64_t> unarchived_since_ns_;
   std::optional<int64_t> unrestorable_since_ns_;  // Set while the archived log has no image before it.
   bool is_cancelled_ = false;

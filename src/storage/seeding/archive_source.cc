@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/monitored_backend.h"
 #include "archive/volume_index.h"
 #include "io/parallel.h"
 #include "storage/copy/catch_up.h"
@@ -14,7 +15,6 @@ constexpr size_t kConcurrentLeafCount = 4;  // Each takes up to 16 MiB.
 // high.
 constexpr size_t kMaxBatchObjectCount = 32;
 constexpr uint64_t kMaxBatchBytes = 40 * kMiB;
-constexpr int64_t kOutageTimeoutNs = 60 * kSecond;
 
 class ArchiveSource final : public SeedSource {
  public:
@@ -22,15 +22,17 @@ class ArchiveSource final : public SeedSource {
       : context_(context),
         origin_(std::move(origin)),
         store_(archive::OpenVolumeStore(
-            archive::OpenBackend(context.environment.disk, {origin_.archive_path, origin_.s3}),
+            std::make_shared<archive::MonitoredBackend>(
+                archive::OpenBackend(context.environment.disk, {origin_.archive_path, origin_.s3}),
+                archive::kRestoreOutageTimeoutNs),
             origin_.volume_id, context.options.data_keys)) {}
 
   absl::Status ReadPages(ImageSink sink) override {
-    TUSKER_ASSIGN_OR_RETURN(const std::vector<Names> leaves, CallWithRetries([&] { return ListLeaves(); }));
+    TUSKER_ASSIGN_OR_RETURN(const std::vector<Names> leaves, CallWorker([&] { return ListLeaves(); }));
     absl::Status status;
     io::ForEachConcurrently(leaves.size(), kConcurrentLeafCount, [&](size_t index) {
       if (!status.ok()) return;
-      const auto images = CallWithRetries([&] { return ReadLeaf(leaves[index]); });
+      const auto images = CallWorker([&] { return ReadLeaf(leaves[index]); });
       status.Update(images.ok() ? sink(*images) : images.status());
     });
     return status;
@@ -38,22 +40,15 @@ class ArchiveSource final : public SeedSource {
 
   absl::StatusOr<std::string> ReadLog(Lsn start_lsn) override {
     if (start_lsn >= origin_.archive_end_lsn) return "";
-    return CallWithRetries([&] { return ReadLogObject(start_lsn); });
+    return CallWorker([&] { return ReadLogObject(start_lsn); });
   }
 
  private:
   using Names = std::vector<std::string>;
 
-  // Calls `read` on a worker. A short outage of the archive must not fail a long restore.
   template <typename Read>
-  std::invoke_result_t<Read> CallWithRetries(Read read) {
-    const int64_t deadline_ns = context_.fibers.GetNowNs() + kOutageTimeoutNs;
-    while (true) {
-      auto result = context_.background_workers.Call(read);
-      if (!absl::IsUnavailable(result.status()) || context_.fibers.GetNowNs() > deadline_ns ||
-          !context_.fibers.Sleep(kSecond))
-        return result;
-    }
+  std::invoke_result_t<Read> CallWorker(Read read) {
+    return context_.background_workers.Call(read);
   }
 
   absl::StatusOr<std::vector<Names>> ListLeaves() const {
@@ -98,7 +93,9 @@ class ArchiveSource final : public SeedSource {
     if (const auto image = archive::ImageObject::ParseName(origin_.image_name);
         image.has_value() && logs_.empty()) {
       TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(store_));
-      logs_ = index.ListLogFrom(image->start);
+      const bool is_sufficient = index.FindLogEnd(image->start).lsn >= origin_.archive_end_lsn;
+      logs_ = is_sufficient ? index.ListLogFrom(image->start)
+                            : index.IncludeSuspectObjects().ListLogFrom(image->start);
     }
     const auto matches = std::ranges::equal_range(
         logs_, start_lsn, {}, [](const archive::LogObject& log) { return log.start.lsn; });

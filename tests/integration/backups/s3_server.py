@@ -14,6 +14,7 @@ import struct
 import subprocess
 import threading
 import time
+import urllib.parse
 
 from support.cluster import REPOSITORY, wait_until
 from support.ports import PortBlock
@@ -88,12 +89,25 @@ class FaultHandler(http.server.BaseHTTPRequestHandler):
     def forward_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = self.server.choose_fault(self.command, self.path)
-        if fault in ("503", "200 with an error"):
+        if fault == "100 Continue":
+            self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        if fault == "delayed":
+            self.server.delayed_requests.append((self.command, self.path, body, self.headers))
+        if self.command == "PUT" and self.server.requires_checksum and "Content-MD5" not in self.headers:
+            status, headers, body = 400, [("Content-Length", 0)], b""
+        elif fault in ("delayed", "507"):
+            status, headers, body = 504 if fault == "delayed" else 507, [("Content-Length", 0)], b""
+        elif fault in ("503", "200 with an error"):
             status, body = int(fault[:3]), b"<Error><Code>SlowDown</Code><Message>Injected.</Message></Error>"
             headers = [("Content-Length", len(body))]
         else:
             status, headers, body = self.server.s3.send_request(self.command, self.path, body, self.headers)
-        self.close_connection = fault in ("reset", "truncation")
+        if status == 404 and self.server.hides_missing_keys:
+            status, body = 403, b"<Error><Code>AccessDenied</Code><Message>Injected.</Message></Error>"
+            headers = [("Content-Length", len(body))]
+        if fault == "no length":
+            headers = [pair for pair in headers if pair[0] not in ("Content-Length", "Transfer-Encoding")]
+        self.close_connection = fault in ("reset", "truncation", "no length")
         if fault == "reset":
             self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             return
@@ -108,24 +122,37 @@ class FaultHandler(http.server.BaseHTTPRequestHandler):
 
 
 class FaultProxy(http.server.ThreadingHTTPServer):
-    """The Nth attempt of each request gets `faults[N]`, or the last one. None is a normal reply."""
+    """The Nth attempt of each request gets `faults[N]`, or the last one. None is a normal reply.
+
+    `faults` may also be a function of the method, the target and N, which may sleep.
+    """
 
     request_queue_size = 128
+    requires_checksum = False  # As a bucket with Object Lock.
+    hides_missing_keys = False  # As a policy that allows s3:ListBucket only for a prefix.
 
     def __init__(self, s3, faults):
         super().__init__(("127.0.0.1", 0), FaultHandler)
         self.s3, self.faults = s3, faults
         self.endpoint = f"http://127.0.0.1:{self.server_port}"
         self.attempt_counts = collections.Counter()
+        self.delayed_requests = []  # Their clients have got the status 504.
         self._lock = threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def choose_fault(self, method, target):
         with self._lock:
-            fault = self.faults[min(self.attempt_counts[method, target], len(self.faults) - 1)]
+            attempt_index, faults = self.attempt_counts[method, target], self.faults
             self.attempt_counts[method, target] += 1
+        if callable(faults):
+            return faults(method, urllib.parse.unquote(target), attempt_index)
+        fault = faults[min(attempt_index, len(faults) - 1)]
         # S3 reports an error with the status 200 only for a multipart upload.
         return "200 with an error" if fault == "503" and method == "POST" else fault
+
+    def deliver_delayed_requests(self):
+        while self.delayed_requests:
+            self.s3.send_request(*self.delayed_requests.pop(0))
 
     def shutdown_request(self, request):
         request.close()  # The default sends FIN first, which would replace the reset.

@@ -1,0 +1,98 @@
+"""Lost or damaged objects are found and replaced without a command, and `restorable` never includes them."""
+
+import concurrent.futures
+import datetime
+import os
+import signal
+import time
+
+import psycopg
+import pytest
+from control_plane_support import create_with_row, query_value
+from test_archive import IDS_SQL, get_restore_error, insert_and_archive, list_ranges, read_restored
+from test_fleet_restore import replace_etcd, save_snapshot
+
+from support.clients import run_psql
+from support.cluster import wait_until
+
+
+def damage_file(path):
+    contents = path.read_bytes()
+    path.write_bytes(contents[:-1] + bytes([contents[-1] ^ 1]))
+
+
+def test_every_object_of_the_catalog_is_written_again(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    for name in ("first", "second", "third"):
+        create_with_row(cluster, name)
+    wait_until(lambda: len(list(tmp_path.glob("databases/*.*[0-9]"))) == 3)
+    entry_paths = sorted(tmp_path.glob("databases/*.*[0-9]"), key=lambda path: path.name.split(".")[1])
+    history_path = tmp_path / "databases/names" / entry_paths[0].name.split(".")[1]
+    contents = {path: path.read_bytes() for path in (history_path, *entry_paths)}
+    history_path.unlink()
+    damage_file(entry_paths[1])
+    entry_paths[2].unlink()
+    assert "is damaged" in cluster.get_database_status(entry_paths[1].name.split(".")[0])["archive_error"]
+    wait_until(lambda: all(path.exists() and path.read_bytes() == contents[path] for path in contents), 60)
+
+
+def test_a_database_without_an_entry_is_restored_by_its_id(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    create_with_row(cluster, "other")
+    insert_and_archive(cluster, create_with_row(cluster, "source"), 2)
+    wait_until(lambda: list_ranges(cluster, "other"))
+    database_id = cluster.get_database_status("source")["id"]
+    cluster.run("db", "restore", "other", "--at", "latest", "--to", "rehearsal", "--archive-retention", "0")
+    cluster.run("down")
+    next(tmp_path.glob("databases/source.*")).unlink()
+
+    empty_cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    assert f"source.{database_id}" in get_restore_error(empty_cluster, "latest")
+    for reference, name, ids in ((f"source.{database_id}", "source", [1, 2]), ("other", "other", [1])):
+        result = empty_cluster.run("db", "restore", reference, "--at", "latest", "--to", name)
+        assert query_value(result.stdout.strip(), IDS_SQL) == ids and "may have later" in result.stderr
+
+
+@pytest.mark.parametrize("fault", ["missing", "damaged"])
+def test_an_idle_database_replaces_an_unusable_image(start_cluster, tmp_path, fault):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    create_with_row(cluster, "template")
+    url = cluster.run("db", "clone", "template", "source").stdout.strip()
+    cluster.drop_database("template")
+    lost_moment = insert_and_archive(cluster, url, 2)
+    directory = tmp_path / cluster.get_database_status("source")["id"]
+    path = next(directory.glob("pages-*"))
+    if fault == "missing":
+        path.unlink()
+    else:
+        damage_file(path)
+    wait_until(lambda: len(list(directory.glob("image-*[0-9]"))) == 2, 120)
+    [time_range] = list_ranges(cluster)
+    parse_time = datetime.datetime.fromisoformat
+    assert parse_time(time_range["start_time"]) > parse_time(lost_moment)
+    cluster.run("down")
+    empty_cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    assert read_restored(empty_cluster, time_range["start_time"]) == [1, 2]
+    assert read_restored(empty_cluster, "latest") == [1, 2]
+
+
+def test_the_retention_of_an_etcd_snapshot_is_not_applied(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    url = cluster.run("db", "create", "source", "--archive-retention", "2s").stdout.strip()
+    save_snapshot(cluster)
+    cluster.run("db", "resize", "source", "--archive-retention", "7d")
+    run_psql(url, "CREATE TABLE t (id int)")
+    for row_id in (1, 2):
+        insert_and_archive(cluster, url, row_id)
+    paused_pid = cluster.get_node(cluster.get_database_status("source")["archive_node"])["pid"]
+    image_paths = set(tmp_path.glob("*/image-*"))
+    # Its timeout delays the adoption of the newer record. With the old retention, an image would be due.
+    os.kill(paused_pid, signal.SIGSTOP)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor, psycopg.connect(url, autocommit=True) as session:
+        restore = executor.submit(lambda: (replace_etcd(cluster, restores_snapshot=True), time.sleep(6)))
+        while not restore.done():
+            session.execute("INSERT INTO t VALUES (3)")
+            time.sleep(0.1)
+        restore.result()
+    os.kill(paused_pid, signal.SIGCONT)
+    assert set(tmp_path.glob("*/image-*")) == image_paths

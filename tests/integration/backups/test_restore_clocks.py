@@ -1,0 +1,51 @@
+"""A small difference between the hosts' clocks never makes a restore omit or add a commit."""
+
+import datetime
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from control_plane_support import create_with_row
+from test_archive import get_restore_error, get_time, read_restored
+
+from support.clients import run_psql
+from support.cluster import wait_until
+
+
+def set_clock_offset(cluster, node_name, offset_seconds, directory):
+    """Restarts the node. An agent's later computes inherit the offset."""
+    shim_path, source_path = directory / f"{node_name}.so", Path(__file__).with_name("clock_shim.c")
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-o", shim_path, source_path],
+                   check=True)
+    asan_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    cluster.run("node", "stop", node_name)
+    subprocess.run(cluster.make_command("node", "start", node_name), check=True,
+                   env=os.environ | {"LD_PRELOAD": str(shim_path), "ASAN_OPTIONS": asan_options})
+    wait_until(lambda: cluster.get_node(node_name)["state"] == "up")
+
+
+@pytest.mark.parametrize("offset_seconds", [4, -4])
+def test_a_time_within_the_skew_of_a_commit_is_refused(start_cluster, tmp_path, offset_seconds):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    cluster.run("node", "stop", "agent-2")
+    url = create_with_row(cluster, "source")
+    first_moment, start_time = get_time(), time.monotonic()
+    cluster.run("node", "start", "agent-2")
+    set_clock_offset(cluster, "agent-2", offset_seconds, tmp_path)
+    assert read_restored(cluster, "latest") == [1]
+    time.sleep(max(0, start_time + 7 - time.monotonic()))  # The skew then does not reach back to row 1.
+    cluster.run("db", "move", "source", "--host", "agent-2")
+    before_insert = get_time()
+    run_psql(url, "INSERT INTO t VALUES (2)")
+    after_insert = get_time()
+    cluster.run("db", "move", "source", "--host", "agent-1")
+
+    error = get_restore_error(cluster, after_insert if offset_seconds > 0 else before_insert)
+    earlier_time, later_time = re.search(r"ambiguous.* restored are (\S+) and (\S+)", error).groups()
+    assert read_restored(cluster, earlier_time) == [1]
+    wait_until(lambda: datetime.datetime.fromisoformat(later_time).timestamp() < time.time())
+    assert read_restored(cluster, later_time) == [1, 2]
+    assert read_restored(cluster, first_moment) == [1]
