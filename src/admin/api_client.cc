@@ -98,7 +98,8 @@ json ApiClient::Call(const std::string& method, const std::string& path, const j
 }
 
 service::HttpResponse ApiClient::Send(const std::string& method, const std::string& path, const json& body,
-                                      const std::string& idempotency_key, int64_t timeout_ns) {
+                                      const std::string& idempotency_key, int64_t timeout_ns,
+                                      bool* may_have_arrived) {
   // Every attempt has the same key, so the controllers make the change once even if a reply is lost.
   const service::HttpRequest request{method, path, body.is_null() ? "" : body.dump(), endpoint_.token,
                                      idempotency_key};
@@ -114,6 +115,8 @@ service::HttpResponse ApiClient::Send(const std::string& method, const std::stri
       if (!needs_probe || !IsUnavailable(response)) {
         response = controllers_[index].Send(
             request, method == "GET" ? std::max(timeout_ns, kProbeTimeoutNs) : kRequestTimeoutNs);
+        if (may_have_arrived != nullptr && !service::IsUnsentRequestError(response.status()))
+          *may_have_arrived = true;
       }
       if (!IsUnavailable(response)) return;
       if (const auto reason = FindProgressReason(response)) {
@@ -183,8 +186,9 @@ json ApiClient::RequestCreation(const std::string& path, const json& settings) {
       std::filesystem::exists(pending_path) ? json::parse(ReadTextFile(pending_path)) : json::array();
   requests.push_back({{"path", path}, {"settings", settings}, {"key", key}});
   WritePrivateFile(pending_path, requests.dump());
-  const service::HttpResponse response =
-      path == "/v1/databases" ? Send("POST", path, settings, key) : StartSeeding(path, settings, key);
+  const service::HttpResponse response = path == "/v1/databases"
+                                             ? Send("POST", path, settings, key)
+                                             : SendUntilAnswered("POST", path, settings, key);
   if (IsRefusal(response) && requests.size() == 1) std::filesystem::remove(pending_path);
   json reply = ParseReply(response);
   SaveUrl(name, reply);
@@ -254,8 +258,8 @@ std::string ApiClient::RestoreInPlace(const std::string& reference, const std::s
   std::string name = GetUnqualifiedName(reference);
   RecoverUrl(name);
   const json progress = WaitForSeeding(
-      ParseReply(StartSeeding(GetDatabasePath(reference) + "/restore", {{"time", time}, {"in_place", true}},
-                              GenerateIdempotencyKey())));
+      ParseReply(SendUntilAnswered("POST", GetDatabasePath(reference) + "/restore",
+                                   {{"time", time}, {"in_place", true}}, GenerateIdempotencyKey())));
   const std::string replaced_id = progress.at("replaced_id");
   if (std::filesystem::exists(GetUrlPath(name)))
     WritePrivateFile(GetDroppedUrlPath(name, {{"id", replaced_id}}), ReadTextFile(GetUrlPath(name)));
@@ -265,30 +269,24 @@ std::string ApiClient::RestoreInPlace(const std::string& reference, const std::s
   return name;
 }
 
-service::HttpResponse ApiClient::StartSeeding(const std::string& path, const json& body,
-                                              const std::string& key) {
-  Call("GET", "/v1/leader");  // Until the request is sent, a failure is certain to change nothing.
-  return SendUntilAnswered("POST", path, body, key);
-}
-
 service::HttpResponse ApiClient::SendUntilAnswered(const std::string& method, const std::string& path,
                                                    const json& body, const std::string& key) {
-  for (bool had_leader = true;; io::SleepFor(kSecond)) {
-    std::string reason;
+  bool may_have_started = method == "GET";
+  for (bool has_leader = false;;) {
     try {
-      service::HttpResponse response = Send(method, path, body, key);
-      if (!IsUnavailable(response)) return response;
-      // Otherwise the reply may be that of a standby, while a leader that is out of reach does the work.
-      const bool led_before = std::exchange(had_leader, false);
+      service::HttpResponse response =
+          Send(method, path, body, key, has_leader ? 0 : kDefaultTimeoutNs, &may_have_started);
+      // A 503 may be that of a standby, while a leader that is out of reach does the work.
+      if (!IsUnavailable(response) || !may_have_started || (has_leader && method != "GET")) return response;
       Call("GET", "/v1/leader", nullptr, kProbeTimeoutNs);
-      had_leader = true;
-      if (led_before && method != "GET") return Send(method, path, body, key, /*timeout_ns=*/0);
-      continue;
+      has_leader = true;
     } catch (const std::runtime_error& error) {
-      had_leader = false;
-      reason = error.what();
+      if (!may_have_started) throw;
+      has_leader = false;
+      fmt::print(stderr, "waiting: {}; the operation may go on, also if you interrupt this command\n",
+                 error.what());
     }
-    fmt::print(stderr, "waiting: {}; the operation may go on, also if you interrupt this command\n", reason);
+    io::SleepFor(kSecond);
   }
 }
 

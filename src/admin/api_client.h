@@ -63,16 +63,15 @@ class ApiClient {
                                        const StatusObserver& on_status);
 
  private:
-  // A clone or restore goes on without its command. So only the controller's answer ends these two, since any
-  // other failure could be followed by a success.
-  service::HttpResponse StartSeeding(const std::string& path, const nlohmann::json& body,
-                                     const std::string& key);
+  // For a clone or restore, which goes on without its command. Once the request may have arrived, only the
+  // leader's answer ends this, since any other failure could be followed by a success.
   service::HttpResponse SendUntilAnswered(const std::string& method, const std::string& path,
                                           const nlohmann::json& body, const std::string& key);
   // Prints the progress of the clone or restore that `reply` has started, and returns the last one.
   nlohmann::json WaitForSeeding(const nlohmann::json& reply);
   service::HttpResponse Send(const std::string& method, const std::string& path, const nlohmann::json& body,
-                             const std::string& idempotency_key, int64_t timeout_ns = kDefaultTimeoutNs);
+                             const std::string& idempotency_key, int64_t timeout_ns = kDefaultTimeoutNs,
+                             bool* may_have_arrived = nullptr);
   // Only the reply has the password, and the creation goes on if this process ends. So the request is kept in
   // a file until the URL is saved, and RecoverUrl repeats a request that was left there.
   nlohmann::json RequestCreation(const std::string& path, const nlohmann::json& settings);

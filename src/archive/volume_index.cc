@@ -177,6 +177,12 @@ absl::StatusOr<std::vector<VolumeIndex::TimeRange>> VolumeIndex::ListRestorableR
     const int64_t commit_time_us = end == image.start ? 0 : runs_.at(image.start).max_commit_time_us;
     ranges.push_back({GetImageTimeUs(image), std::max(GetImageTimeUs(image), commit_time_us)});
   }
+  // Those of two archivers overlap.
+  std::ranges::sort(ranges, {}, &TimeRange::start_time_us);
+  for (const TimeRange& range : std::exchange(ranges, {})) {
+    if (ranges.empty() || ranges.back().end_time_us < range.start_time_us) ranges.push_back(range);
+    ranges.back().end_time_us = std::max(ranges.back().end_time_us, range.end_time_us);
+  }
   return ranges;
 }
 

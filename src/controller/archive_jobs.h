@@ -48,7 +48,7 @@ class ArchiveJobs {
   };
 
   std::shared_ptr<Job> StartJob(const std::string& key, Work work) {
-    const auto job = jobs_[key] = std::make_shared<Job>();
+    auto job = jobs_[key] = std::make_shared<Job>();
     job->backend = std::make_shared<archive::MonitoredBackend>(backend_, outage_timeout_ns_);
     io::EventLoop::GetCurrent()->SpawnFiber([job, work = std::move(work)] {
       job->result = work(job->backend);

@@ -1,9 +1,11 @@
 #include "service/http.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/cord.h>
 #include <absl/strings/escaping.h>
 
 #include <boost/beast/http.hpp>
+#include <cstring>
 #include <sstream>
 
 #include "common/status.h"
@@ -25,6 +27,7 @@ constexpr size_t kMaxUnparsedBytes = 1 * kMiB;
 constexpr size_t kMaxIncompleteElementBytes = 16 * kKiB;
 constexpr int64_t kLingerTimeoutNs = 1 * kSecond;
 constexpr char kIdempotencyKeyField[] = "Idempotency-Key";
+constexpr char kUnsentPayload[] = "tusker/unsent";
 constexpr int kMaxConnectionCount = 1000;
 constexpr int64_t kIdleTimeoutNs = 60 * kSecond;
 constexpr std::string_view kBearerPrefix = "Bearer ";
@@ -44,6 +47,11 @@ class HttpConnection final : private io::StreamHandler {
   }
 
   bool IsOpen() const { return close_reason_.ok(); }
+  // An open connection may still send its output. A socket that is refused discards it.
+  bool HasClosedBeforeSending() const {
+    return !IsOpen() &&
+           (stream_->GetUnsentBytes() > 0 || close_reason_.message() == std::strerror(ECONNREFUSED));
+  }
   // Input that no request has asked for would be taken for the reply to the next one.
   bool IsReusable() const { return IsOpen() && input_.empty(); }
 
@@ -188,6 +196,10 @@ absl::Status ValidateServerUrl(const std::string& url) {
   return absl::InvalidArgumentError(url + " must start with https://, or with http:// if it is on loopback");
 }
 
+bool IsUnsentRequestError(const absl::Status& status) {
+  return status.GetPayload(kUnsentPayload).has_value();
+}
+
 HttpClient::HttpClient(const io::Environment& environment, std::string url, io::TlsClient tls)
     : environment_(environment), url_(std::move(url)), tls_(std::move(tls)) {
   while (url_.ends_with('/')) url_.pop_back();
@@ -234,8 +246,11 @@ absl::StatusOr<HttpResponse> HttpClient::Send(const HttpRequest& request, int64_
     http::response_parser<http::string_body> parser;
     parser.body_limit(kMaxResponseBodyBytes);
     parser.skip(request.method == "HEAD");
-    if (const absl::Status status = connection->Read(parser, deadline_ns); !status.ok())
-      return absl::UnavailableError(url_ + ": " + GetStatusMessage(status));
+    if (const absl::Status status = connection->Read(parser, deadline_ns); !status.ok()) {
+      absl::Status error = absl::UnavailableError(url_ + ": " + GetStatusMessage(status));
+      if (connection->HasClosedBeforeSending()) error.SetPayload(kUnsentPayload, absl::Cord());
+      return error;
+    }
     const int http_status = static_cast<int>(parser.get().result_int());
     if (http_status / 100 == 1) {  // Any number of interim replies may precede the final one.
       if (io::GetMonotonicNs() > deadline_ns) return absl::UnavailableError(url_ + ": timed out");

@@ -43,6 +43,9 @@ std::string DecodePercentEscapes(std::string_view text);
 // Refuses a URL whose requests, with their secrets, would leave this machine unencrypted.
 absl::Status ValidateServerUrl(const std::string& url);
 
+// For an error of HttpClient::Send: true if the request has certainly not been sent whole.
+bool IsUnsentRequestError(const absl::Status& status);
+
 class HttpConnection;
 
 // Keeps connections to one server. Several fibers of the loop may use it at once.

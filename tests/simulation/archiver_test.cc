@@ -45,6 +45,10 @@ class ArchiverScript {
     CommitTransaction();
     cluster_.GetScheduler().RunFor(8 * kSecond);
     SyncArchive();
+    if (!HasFirstLog()) FailRun("the log expired without a current task");
+    AssignTask();
+    cluster_.GetScheduler().RunFor(kSecond);
+    SyncArchive();
     if (HasFirstLog()) FailRun("the log did not expire by both clocks");
   }
 
@@ -204,7 +208,9 @@ class ArchiverScript {
     CommitTransaction();
     cluster_.RequireProgress("an image is published",
                              [&] { return ListObjects<archive::ImageObject>().size() >= image_count; });
-    cluster_.GetScheduler().RunFor(200 * kMillisecond);  // Expired objects are removed after it.
+    cluster_.GetScheduler().RunFor(200 * kMillisecond);
+    AssignTask();  // Expired objects are removed after it.
+    cluster_.GetScheduler().RunFor(200 * kMillisecond);
   }
 
   Cluster& cluster_;

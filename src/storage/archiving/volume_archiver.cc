@@ -45,6 +45,7 @@ VolumeArchiver::VolumeArchiver(ArchiveResources& resources, std::shared_ptr<arch
 
 void VolumeArchiver::SetTask(const ArchiveTask& task) {
   if (std::exchange(task_, task).listing_version != task.listing_version) needs_listing_ = true;
+  if (const auto image_time_us = std::exchange(new_image_time_us_, std::nullopt)) StartExpiry(*image_time_us);
   const int64_t now_ns = context_.fibers.GetNowNs();
   if (unarchived_since_ns_.value_or(now_ns) - skew_report_time_ns_ > kSkewRetentionNs) writer_skew_ = {};
   ClockSkew skew = task.writer_skew;
@@ -132,7 +133,7 @@ absl::Status VolumeArchiver::CheckArchive() {
   TUSKER_RETURN_IF_ERROR(CallWorker([&] { return index.CheckImage(store_, image); }));
   if (index.FindLogEnd(image.start) < end) return absl::DataLossError("a log object is missing");
   if (!is_scrub_due || std::exchange(resources_.is_scrubbing, true)) return absl::OkStatus();
-  const absl::Status status =
+  absl::Status status =
       ScrubArchive(context_, store_, index, is_cancelled_, [&](const std::string& object_name) {
         ReportGap(fmt::format("object {} is damaged", object_name));
         needs_listing_ = true;
@@ -441,7 +442,12 @@ absl::Status VolumeArchiver::PublishImage() {
   unrestorable_since_ns_.reset();
   if (image->object.start.lsn == 0) return absl::OkStatus();
   needs_listing_ = true;  // Its first pages may have been lost while the others were written.
-  resources_.image_tasks.Start([this, self = shared_from_this(), image_time_us = image->object.time_us,
+  new_image_time_us_ = image->object.time_us;
+  return absl::OkStatus();
+}
+
+void VolumeArchiver::StartExpiry(int64_t image_time_us) {
+  resources_.image_tasks.Start([this, self = shared_from_this(), image_time_us,
                                 retention_us = task_.retention_seconds * kMicrosecondsPerSecond] {
     image_status_ = CallWorker([&]() -> absl::Status {
       TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(store_));
@@ -450,7 +456,6 @@ absl::Status VolumeArchiver::PublishImage() {
       return index.RemoveObjectsBefore(store_, now_us - retention_us);
     });
   });
-  return absl::OkStatus();
 }
 
 }  // namespace tusker::storage

@@ -89,6 +89,7 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
                                 const FetchPagesReply& leaf);
   void RemovePages(const PendingImage& image);
   absl::Status PublishImage();
+  void StartExpiry(int64_t image_time_us);
 
   ArchiveResources& resources_;
   NodeContext& context_;
@@ -108,6 +109,9 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   bool needs_listing_ = true;
   int64_t next_listing_ns_ = 0;
   std::optional<int64_t> next_scrub_ns_;
+  // Of an image that was published since the last task. Objects expire only with the next one, because a node
+  // that is cut off from the controllers may have an old retention.
+  std::optional<int64_t> new_image_time_us_;
   bool is_checking_ = false;
   int64_t last_commit_time_us_ = 0;  // Of the log before `end_`.
   ClockSkew writer_skew_;            // Covers the log after `end_`.

@@ -1,10 +1,10 @@
 """Lost or damaged objects are found and replaced without a command, and `restorable` never includes them."""
 
-import concurrent.futures
 import datetime
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -88,7 +88,7 @@ def test_the_retention_of_an_etcd_snapshot_is_not_applied(start_cluster, tmp_pat
     image_paths = set(tmp_path.glob("*/image-*"))
     # Its timeout delays the adoption of the newer record. With the old retention, an image would be due.
     os.kill(paused_pid, signal.SIGSTOP)
-    with concurrent.futures.ThreadPoolExecutor(1) as executor, psycopg.connect(url, autocommit=True) as session:
+    with ThreadPoolExecutor(1) as executor, psycopg.connect(url, autocommit=True) as session:
         restore = executor.submit(lambda: (replace_etcd(cluster, restores_snapshot=True), time.sleep(6)))
         while not restore.done():
             session.execute("INSERT INTO t VALUES (3)")

@@ -18,8 +18,8 @@ from support.cluster import wait_until
 def set_clock_offset(cluster, node_name, offset_seconds, directory):
     """Restarts the node. An agent's later computes inherit the offset."""
     shim_path, source_path = directory / f"{node_name}.so", Path(__file__).with_name("clock_shim.c")
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-o", shim_path, source_path],
-                   check=True)
+    compiler_flags = ["-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}"]
+    subprocess.run(["cc", *compiler_flags, "-o", shim_path, source_path], check=True)
     asan_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
     cluster.run("node", "stop", node_name)
     subprocess.run(cluster.make_command("node", "start", node_name), check=True,

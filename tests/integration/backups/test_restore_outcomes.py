@@ -47,6 +47,8 @@ def test_a_restore_reports_no_failure_while_its_outcome_is_unknown(start_cluster
     assert line.startswith("waiting: ")
     wait_until(lambda: not list_databases(cluster, "creating"))
     assert query_value(url, IDS_SQL) == ([1] if process.returncode == 0 else [1, 2])
+    cluster.run("node", "stop", "controller-1")
+    assert "cannot reach" in cluster.run(*make_arguments(moment), check=False).stderr
 
 
 def test_latest_knows_of_a_recovery_after_the_loss_of_the_cluster(start_cluster, tmp_path):
