@@ -73,6 +73,8 @@ The tokens of a request did not show a `SET` in a routine that it calls. The suc
 tables that a foreign key's action can reach. Dynamic SQL counts as a change. Treating every request as a change once the database has one such routine would be simpler, but a single maintenance routine
 with `EXECUTE` would then close every session that was in a statement. Recording the change in the commit's log would be exact, but needs a new stored record. A routine that the lost transaction itself has dropped or replaced is not seen.
 
+[Session marks](session-marks.md) have since replaced all of this.
+
 ## Results
 
 One 32-core machine, with load averages of 60 to 280 from other work, so no tail latency is usable.

@@ -120,7 +120,8 @@ void Connection::SettleUncreditedInputLocked() {
   has_uncredited_input_ = false;
 }
 
-void Connection::ReceiveCloseLocked() {
+void Connection::ReceiveCloseLocked(bool has_client_left) {
+  if (has_client_left) state_.MarkClientLeft();
   state_.Disconnect();
   DropReturnedInputLocked();
   ScheduleLocked();
@@ -271,6 +272,7 @@ void Connection::Run() {
   switch (work) {
     case Work::kHandOver:
     case Work::kDelete:
+      if (buffers.has_client_left) GetSession().ReleaseMark();
       GetSession().Close();
       buffers.undo = nullptr;
       buffers.account.Clear();  // The accountant may be destroyed once the link has no connection.
@@ -292,14 +294,18 @@ void Connection::Run() {
         result = Terminate(std::exchange(buffers.gate, {}).MakeTimeoutError(), buffers.output);
         break;
       }
-      result = FailRequest({.error = std::exchange(buffers.gate, {}).MakeTimeoutError(),
-                            .commit_point = link_->GetServer().GetVolume().GetCommitPoint()},
+      result = FailRequest({.error = buffers.gate.MakeTimeoutError(),
+                            .commit_point = link_->GetServer().GetVolume().GetCommitPoint(),
+                            .has_commit = buffers.gate.HasCommit(),
+                            .has_read_data = buffers.gate.NeedsReadLease()},
                            buffers.output);
+      buffers.gate = {};
       // Makes the next turn look at input that is already buffered.
       if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;
       break;
     case Work::kProcess:
       if (buffers.should_spill) account_scope->RecordSpill();
+      if (buffers.are_replies_confirmed) GetSession().ConfirmReplies();
       result = ProcessInput();
       EndCompletedReplies();
       if (buffers.should_spill) account_scope->RecordSpill();
@@ -361,12 +367,17 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   if (state_.IsStartingTransaction()) link_->GetTransactionQueueLocked().RecordStart();
   const State::Turn turn = state_.BeginTurn(GetConditionsLocked());
   buffers.lane = turn.lane;
+  buffers.has_client_left = state_.HasClientLeft();
   buffers.wait_event.store(io::WaitEvent::kNone, std::memory_order_relaxed);
   if (turn.failure != State::Failure::kNone) buffers.failure = turn.failure;
   if (turn.work == Work::kReplaceOutput) buffers.should_end_admission_wait = false;
   if (turn.work != Work::kProcess) return turn;
   buffers.should_send_state = is_state_requested_;
   is_state_requested_ = false;
+  // A gateway returns credit only for output that it has received.
+  buffers.are_replies_confirmed =
+      std::cmp_greater_equal(output_credit_bytes_, pgwire::kInitialOutputCreditBytes) &&
+      buffers.output.empty() && buffers.undo == nullptr;
   if (buffers.input.empty() && !buffers.large_input) {
     buffers.input.swap(buffers.arrived);
   } else {

@@ -66,11 +66,13 @@ struct ConnectionBuffers {
   // Ends the wait for admission, so that expired output is replaced. The request then waits again.
   std::atomic<bool> should_end_admission_wait{false};
   bool is_awaiting_admission = false;
-  Lane lane = Lane::kNormal;       // Of the turn.
-  bool can_use_reserve = false;    // The request may run in Lane::kReserved.
-  bool should_send_state = false;  // The gateway has asked for all of it before this turn.
-  bool should_spill = false;       // The next turn only moves the result of a paused statement to a file.
-  int64_t queue_time_ns = 0;       // Of the first request in `input`. Counted only under a statement_timeout.
+  Lane lane = Lane::kNormal;           // Of the turn.
+  bool can_use_reserve = false;        // The request may run in Lane::kReserved.
+  bool should_send_state = false;      // The gateway has asked for all of it before this turn.
+  bool are_replies_confirmed = false;  // The gateway had every reply when this turn began.
+  bool has_client_left = false;        // See ReceiveCloseLocked.
+  bool should_spill = false;           // The next turn only moves the result of a paused statement to a file.
+  int64_t queue_time_ns = 0;  // Of the first request in `input`. Counted only under a statement_timeout.
   int64_t admission_deadline_ns = 0;
   int64_t large_pause_start_ns = 0;  // Zero unless a statement has paused that may hold much memory.
   int64_t paused_bytes = 0;          // About how much.
@@ -110,8 +112,9 @@ class Connection final : public ProtocolSession, public Job {
   bool ExtendCreditLocked(size_t input_bytes);
   // The gateway has no copy of the session.
   void ReceiveStateRequestLocked();
-  // The client has gone. Input that has arrived still runs, but its output is dropped.
-  void ReceiveCloseLocked();
+  // The client has gone, or else only the link, so that the gateway may resume the session elsewhere. Input
+  // that has arrived still runs, but its output is dropped.
+  void ReceiveCloseLocked(bool has_client_left);
   // Returns false while the output stays held.
   bool RetryHeldOutputLocked();
   // Returns false, and adds their requirements to `held_replies`, while they stay held.

@@ -102,14 +102,14 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
   ConnectionBuffers& buffers = *buffers_;
   bool has_progress = IsStatementPaused();
   Result result = Process({}, buffers.output);
-  // A BEGIN always opens its block, or later requests would autocommit. The next statement then fails that
-  // block, or the BEGIN itself if no other request has arrived.
-  const bool fails_begin = IsBetweenTransactions() && IsSingleRequest(buffers.input) &&
-                           !buffers.input.starts_with(pgwire::kAnsweredBeginType);
+  // A BEGIN always opens its block, or later requests would autocommit. The next statement then fails.
+  bool has_only_begun = false;
   bool is_control = false;
   bool is_classified = false;
+  bool ends_answered_request = false;  // See ProtocolSession::Process.
   // The next transaction has to pass the gate.
-  for (; result.status == Status::kNeedsInput && !(has_progress && IsBetweenTransactions());
+  for (; result.status == Status::kNeedsInput && !ends_answered_request &&
+         !(has_progress && IsBetweenTransactions());
        has_progress = true) {
     const size_t size_bytes = PeekMessageSize(buffers.input);
     const bool is_complete = size_bytes <= buffers.input.size();
@@ -120,21 +120,18 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
     const bool continues_request = !is_classified && IsOneOf(type, "DE");
     if (continues_request || IsOneOf(type, "QPB")) {
       const std::string_view message = std::string_view(buffers.input).substr(0, size_bytes);
-      const ControlKind kind = continues_request ? GetTargetControlKind(GetSession(), message)
+      const ControlKind kind = continues_request ? ClassifyControlText(GetTargetText(GetSession(), message))
                                                  : GetControlKind(GetSession(), message);
       is_classified = true;
-      is_control =
-          kind == ControlKind::kEnd || (kind == ControlKind::kBegin && !(fails_begin && type == 'Q'));
+      is_control = kind != ControlKind::kNone;
+      if (is_control) has_only_begun = kind == ControlKind::kBegin && !GetSession().IsInBlock();
       if (kind == ControlKind::kEnd) error.reset();
     }
     const bool should_flush = result.should_flush;
     if (is_complete && (IsSkippingToSync() || type == pgwire::kAnsweredBeginType || IsOneOf(type, "CHSX") ||
                         (is_control && IsOneOf(type, "QPBDE")))) {
+      ends_answered_request = type == 'S' && buffers.output.empty() && !has_only_begun;
       result = ProcessMessages(size_bytes);
-      if (type == 'E' && fails_begin && error && result.status == Status::kNeedsInput) {
-        result = FailRequest({std::move(*error)}, buffers.output);
-        error.reset();
-      }
     } else if (error && IsOneOf(type, "QPBDEFd")) {
       result = RefuseFirstMessage(*error);
       error.reset();
@@ -143,6 +140,8 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
     }
     result.should_flush |= should_flush;
   }
+  if (error && has_only_begun && result.status == Status::kNeedsInput && GetSession().IsInBlock())
+    DeferBeginFailure(*std::move(error));
   if (result.status == Status::kNeedsInput && !has_progress && !result.should_flush) return std::nullopt;
   return RequeueInput(result);
 }

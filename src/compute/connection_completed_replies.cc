@@ -29,7 +29,8 @@ void Connection::MarkRepliesComplete() {
     const io::InterruptionScope uninterruptible;
     sql::SessionUndo::Merge(early.undo, std::move(buffers.undo));
     unsent_bytes.append(replies);
-    if (const auto changes = std::move(buffers.state_changes)) early.state_changes.append(*changes);
+    const std::unique_ptr<std::string> changes = std::move(buffers.state_changes);
+    pgwire::MergeStateChanges(early.state_changes, changes != nullptr ? *changes : std::string_view());
   }
   early.copied_bytes = buffers.output.size();
   lock.lock();

@@ -37,6 +37,8 @@ void Connection::ApplyDeadlineLocked(int64_t now_ns) {
   ClearDeadlineLocked();
   if (!IsBeforeStatement()) return;
   buffers_->queue_time_ns = remaining_ns > 0 ? GetSession().GetStatementTimeoutNs() - remaining_ns : 0;
+  // Such as the SELECT of pg_advisory_unlock, which the session cannot tell from another query.
+  if (GetControlKind(GetSession(), PeekInputLocked()) >= ControlKind::kCleanup) buffers_->queue_time_ns = 0;
   if (remaining_ns <= 0 && !CanUseReserveLocked()) state_.SetFailure(State::Failure::kTimeout);
 }
 
@@ -93,8 +95,9 @@ bool Connection::CanFailWithoutWaiting(std::string_view input) {
   // Drivers close statements before their next request.
   while (input.starts_with('C')) ConsumeMessage(input);
   const char type = input.empty() ? 'C' : input[0];
-  return type == pgwire::kAnsweredBeginType || ((type == 'Q' || type == 'P' || type == 'B') &&
-                                                GetControlKind(GetSession(), input) != ControlKind::kEnd);
+  if (type != 'Q' && type != 'P' && type != 'B') return type == pgwire::kAnsweredBeginType;
+  const ControlKind kind = GetControlKind(GetSession(), input);
+  return kind == ControlKind::kNone || kind == ControlKind::kBegin;
 }
 
 Lane Connection::ChooseLane(int64_t now_ns, bool lacks_memory) {

@@ -16,7 +16,7 @@ void Connection::CaptureStateChanges() {
   if (IsClosed()) {
     pgwire::AppendStateChange(changes, pgwire::StateKind::kDiscard);
   } else {
-    buffers_->gate.AddRequirements(GetSession().AppendStateChanges(link_->GetStateHolder(), changes),
+    buffers_->gate.AddRequirements(AppendStateChanges(link_->GetStateHolder(), changes),
                                    /*needs_read_lease=*/false, /*has_commit=*/false);
   }
   if (!new_changes.empty()) stored_changes = std::make_unique<std::string>(std::move(new_changes));

@@ -84,6 +84,8 @@ class ConnectionState {
   void Notify() { has_notification_ = true; }
   void Terminate() { is_terminating_ = true; }
   void Disconnect() { is_peer_closed_ = true; }
+  // The gateway has closed the session, and not only lost its link.
+  void MarkClientLeft() { has_client_left_ = true; }
 
   void HoldOutput() { output_ = Output::kHeld; }
   void ReleaseOutput() { output_ = Output::kEmpty; }
@@ -129,6 +131,7 @@ class ConnectionState {
   bool IsInterrupted() const { return is_interrupted_; }
   bool IsTerminating() const { return is_terminating_; }
   bool IsPeerClosed() const { return is_peer_closed_; }
+  bool HasClientLeft() const { return has_client_left_; }
   bool HasOnlyBegin() const { return has_only_begin_; }
   bool HasSchedulingPriority() const { return has_scheduling_priority_; }
   bool IsBetweenTransactions() const { return is_between_transactions_; }
@@ -157,6 +160,7 @@ class ConnectionState {
 
   bool is_terminating_ : 1 = false;
   bool is_peer_closed_ : 1 = false;
+  bool has_client_left_ : 1 = false;
   bool has_scheduling_priority_ : 1 = false;
   bool is_between_transactions_ : 1;
   bool is_transaction_marked_ : 1 = false;

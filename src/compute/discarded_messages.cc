@@ -10,11 +10,14 @@ constexpr size_t kScanStepBytes = 256;
 
 }  // namespace
 
-DiscardedMessages::DiscardedMessages(sql::Session& session) : session_(session) {
+DiscardedMessages::DiscardedMessages(sql::Session& session, bool follows_crash)
+    : session_(session), follows_crash_(follows_crash) {
   session.VisitPortalTexts([this](std::string_view name, std::string_view text) {
     BindPortal(!name.empty(), ClassifyStatement(text));
   });
   field_ = Field::kNone;
+  has_earlier_begin_portal_ =
+      unnamed_portal_.effect == BlockEffect::kOpens || named_portals_.effect == BlockEffect::kOpens;
 }
 
 void DiscardedMessages::AddMessage(std::string_view message) {
@@ -43,8 +46,25 @@ void DiscardedMessages::AddStatements(std::string_view text) {
   BeginField(EndField());
 }
 
-std::optional<sql::ast::TransactionModes> DiscardedMessages::GetOpenBlock() const {
-  return executed_.effect == BlockEffect::kOpens ? std::optional(executed_.modes) : std::nullopt;
+void DiscardedMessages::OpenFailedBlock() const {
+  if (executed_.effect != BlockEffect::kOpens) return;
+  session_.OpenFailedBlock(executed_.modes);
+  if (follows_crash_) session_.MarkBlockLost(sql::LostBlock::kReported);
+}
+
+sql::FailedRequestImage DiscardedMessages::Capture() const {
+  return {.is_server_failure = true,
+          .opens_block = executed_.effect == BlockEffect::kOpens,
+          .isolation = executed_.modes.isolation,
+          .read_only = executed_.modes.read_only,
+          .deferrable = executed_.modes.deferrable};
+}
+
+void DiscardedMessages::Restore(const sql::FailedRequestImage& image) {
+  if (image.opens_block) executed_.effect = BlockEffect::kOpens;
+  executed_.modes.isolation = image.isolation;
+  executed_.modes.read_only = image.read_only;
+  executed_.modes.deferrable = image.deferrable;
 }
 
 void DiscardedMessages::BeginField(Field field) {

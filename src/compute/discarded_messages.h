@@ -16,7 +16,8 @@ namespace tusker::compute {
 class DiscardedMessages {
  public:
   // Call it before Session::HandleError, which closes the portals.
-  explicit DiscardedMessages(sql::Session& session);
+  // `follows_crash`: a block that they leave stands for a transaction that a crash has lost.
+  DiscardedMessages(sql::Session& session, bool follows_crash);
 
   // `message` has at least its header. Pass the rest to ContinueMessage as it arrives.
   void AddMessage(std::string_view message);
@@ -24,8 +25,14 @@ class DiscardedMessages {
   // The statements of a query string that have not completed.
   void AddStatements(std::string_view text);
 
-  // The modes of the block that would be open now, if any.
-  std::optional<sql::ast::TransactionModes> GetOpenBlock() const;
+  // At the request's end: fails a block if one would be open now.
+  void OpenFailedBlock() const;
+
+  // With the messages from the failed one on, these two continue the request on another compute.
+  sql::FailedRequestImage Capture() const;
+  void Restore(const sql::FailedRequestImage& image);
+  // False if that is not enough, because a BEGIN had been bound before the failure.
+  bool CanBeCaptured() const { return !has_earlier_begin_portal_; }
 
  private:
   // The string of the current message that is being read.
@@ -57,6 +64,8 @@ class DiscardedMessages {
   BlockScanner scanner_;
   Field field_ = Field::kNone;
   bool is_portal_named_ = false;
+  bool has_earlier_begin_portal_ = false;
+  const bool follows_crash_;
   std::optional<Control> unnamed_statement_;  // Set if its Parse was discarded.
   Control unnamed_portal_;
   Control named_portals_;  // Once one of them is a BEGIN, all count as that.

@@ -41,9 +41,10 @@ class FailedRequestTest : public testing::Test {
   static std::string DiscardReplies(DirectSession& session, const std::string& earlier_input,
                                     std::string_view later_input) {
     std::string output;
-    session.Process(earlier_input, output);
+    const size_t consumed_bytes = session.Process(earlier_input, output).consumed_bytes;
     session.FailRequest({.error = {sqlstate::kSystemError, "timeout"}, .commit_point = UINT64_MAX}, output);
-    return SummarizeMessages(output + session.Exchange(later_input));
+    return SummarizeMessages(output +
+                             session.Exchange(earlier_input.substr(consumed_bytes).append(later_input)));
   }
 
   std::string Exchange(const std::string& input) { return SummarizeMessages(session_.Exchange(input)); }

@@ -129,7 +129,7 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
     return connection.ReceiveLocked(record.credit_bytes, record.payload);
   (connection.IsWaitingForLockLocked() ? sessions_to_terminate_ : abandoned_sessions_)
       .push_back(record.session_id);
-  connection.ReceiveCloseLocked();
+  connection.ReceiveCloseLocked(/*has_client_left=*/!is_refused);
   return true;
 }
 
@@ -172,7 +172,7 @@ void Link::Close() {
   loop_ = nullptr;
   for (const auto& [id, connection] : connections_) {
     sessions_to_terminate_.push_back(id);
-    connection->ReceiveCloseLocked();
+    connection->ReceiveCloseLocked(/*has_client_left=*/false);
   }
   RetryHeldOutputsLocked();
   AdmitWaitingTransactionsLocked();

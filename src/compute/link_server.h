@@ -23,6 +23,8 @@
 #include "io/sync.h"
 #include "rpc/server.h"
 #include "sql/session/database.h"
+#include "transaction/engine.h"
+#include "transaction/outcome/session_marks.h"
 #include "volume/volume.h"
 
 namespace tusker::compute {
@@ -118,7 +120,8 @@ class LinkServer final : private volume::VolumeListener {
   buffer::BufferPool& pool_;
   volume::Volume& volume_;
   const LinkServerOptions options_;
-  const uint64_t compute_id_ = io::GetSystemRandom().GenerateUint64() | 1;
+  const uint64_t compute_id_ =
+      database_.GetEngine().GetSessionMarks().BeginCompute(io::GetSystemRandom().GenerateUint64());
   LinkGrants grants_{options_.database_id, options_.cluster_key,
                      std::bind_front(&LinkServer::CloseLinkOfUser, this)};
   TransactionGate transaction_gate_{database_.GetAccountant()};

@@ -72,6 +72,7 @@ class OutputGate {
 
   page::Lsn GetDependencyLsn() const { return dependency_lsn_; }
   bool HasCommit() const { return has_commit_; }
+  bool NeedsReadLease() const { return needs_read_lease_; }
 
   bool IsLogin() const { return is_login_; }
 

@@ -123,27 +123,34 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   }
   size_t consumed_bytes = IsDiscardingMessage() ? DiscardRestOfMessage(input) : 0;
   bool has_pending_reply = false;
-  while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() &&
+  // Output is discarded as a whole, so a reply that must not fail shares it with no other request.
+  bool ends_batch = false;
+  while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() && !ends_batch &&
          consumed_bytes < input.size()) {
     size_t size_bytes = 0;
     if (auto error = CatchError([&] { size_bytes = FindMessage(input.substr(consumed_bytes)); })) {
       return Terminate(*error, output);
     }
     if (size_bytes == 0) break;
+    ends_batch = should_flush_ && !output.empty() && IsBetweenTransactions() &&
+                 IsLoneBegin(session_, input.substr(consumed_bytes));
+    if (ends_batch) break;
     const std::string_view message = input.substr(consumed_bytes, size_bytes);
     consumed_bytes += size_bytes;
     if (std::exchange(should_flush_, false)) {
       has_pending_reply = true;
       memory::AccountScope::MarkPendingReply();
-      if (mode_ == Mode::kReady && !is_begin_answered_) MarkRepliesComplete();
+      if (mode_ == Mode::kReady && !is_begin_answered_ && message[0] != 'S') MarkRepliesComplete();
     }
+    const bool ends_answered_request = message[0] == 'S' && output.empty();
     RunMessage(message);
+    ends_batch = ends_answered_request && !output.empty() && consumed_bytes < input.size();
     // A Parse that waits for a lock stays in the input, and runs again after the wait.
     if (message[0] == 'P' && mode_ == Mode::kPaused) consumed_bytes -= size_bytes;
     io::YieldIfNeeded();
   }
   should_flush_ |= has_pending_reply;
-  return MakeResult(consumed_bytes);
+  return MakeResult(consumed_bytes, ends_batch);
 }
 
 bool ProtocolSession::RunMessage(std::string_view message) {
@@ -153,7 +160,7 @@ bool ProtocolSession::RunMessage(std::string_view message) {
       [&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); });
   if (!error) return true;
   FailRequest(
-      {.error = std::move(*error), .message = message, .follows_crash = has_lost_implicit_transaction_});
+      {.error = std::move(*error), .message = message, .follows_crash = HasLostImplicitTransaction()});
   return false;
 }
 
@@ -198,8 +205,9 @@ void ProtocolSession::UpdateUrgency(std::string_view message) {
   // A named statement or portal stays.
   const bool is_named = type != 'Q' && !message.substr(pgwire::kMessageHeaderBytes).starts_with('\0');
   if (type == 'E' && !is_named) return;
-  memory::AccountScope::SetUrgent(is_begin_answered_ || UsesReserve() ||
-                                  (!is_named && GetControlKind(session_, message) != ControlKind::kNone));
+  const bool is_urgent = is_begin_answered_ || UsesReserve();
+  const ControlKind kind = is_urgent || is_named ? ControlKind::kNone : GetControlKind(session_, message);
+  memory::AccountScope::SetUrgent(is_urgent || kind == ControlKind::kBegin || kind == ControlKind::kEnd);
 }
 
 bool ProtocolSession::BeginMessage(char type) {
@@ -216,10 +224,13 @@ bool ProtocolSession::BeginMessage(char type) {
 }
 
 void ProtocolSession::HandleMessage(char type, MessageReader body) {
-  if (type == 'X') return Close();
+  if (type == 'X') {
+    session_.ReleaseMark();
+    return Close();
+  }
   if (mode_ == Mode::kCopyIn) return HandleCopyMessage(type, body);
   if (!BeginMessage(type)) return;
-  if (has_lost_implicit_transaction_ && type != 'H') throw sql::MakeLostTransactionError();
+  if (HasLostImplicitTransaction() && type != 'H') throw sql::MakeLostBlockError(lost_implicit_transaction_);
   switch (type) {
     case 'Q':
       return HandleProgress(session_.RunQuery(ReadLastString(body)));
@@ -372,7 +383,7 @@ void ProtocolSession::SendReadyForQuery() {
   if (is_classifying_) FinishClassifying();
   const char message[] = {'Z', 0, 0, 0, 5, session_.BecomeReady()};
   output_->append(message, sizeof message);
-  has_server_failed_block_ &= message[pgwire::kMessageHeaderBytes] == 'E';
+  has_server_failed_block_ &= session_.IsInFailedBlock();
   is_cycle_open_ = false;
   should_flush_ = true;
 }
@@ -382,13 +393,13 @@ void ProtocolSession::Close() {
   mode_ = Mode::kClosed;
 }
 
-ProtocolSession::Result ProtocolSession::MakeResult(size_t consumed_bytes) {
+ProtocolSession::Result ProtocolSession::MakeResult(size_t consumed_bytes, bool ends_batch) {
   Status status = Status::kNeedsInput;
   if (mode_ == Mode::kClosed) {
     status = Status::kClosed;
   } else if (is_waiting_for_lock_) {
     status = Status::kWaitingForLock;
-  } else if (mode_ == Mode::kPaused || IsOutputFull()) {
+  } else if (mode_ == Mode::kPaused || IsOutputFull() || ends_batch) {
     status = Status::kOutputFull;
   }
   const bool should_flush = std::exchange(should_flush_, false) || status == Status::kClosed ||

@@ -42,6 +42,8 @@ class ProtocolSession : public ResultEncoder {
     // If set, the output so far must not reach the client, and each request that it answers fails too. This
     // is what the session may depend on from now on.
     std::optional<uint64_t> commit_point;
+    bool has_commit = false;     // With `commit_point`: that output reports a commit.
+    bool has_read_data = false;  // Likewise: it answers a statement that can fail in PostgreSQL too.
     bool follows_crash = false;  // The server has caused it, whatever its SQLSTATE.
   };
 
@@ -65,6 +67,10 @@ class ProtocolSession : public ResultEncoder {
   Result Process(std::string_view input, std::string& output);
   // Fails the open request, or the one that failure.message begins. Process discards the rest of it.
   Result FailRequest(Failure failure, std::string& output);
+  // After a BEGIN that has just run: fails its block, and leaves `error` to the block's first statement.
+  void DeferBeginFailure(Error error);
+  // See Session::AppendStateChanges.
+  uint64_t AppendStateChanges(const sql::StateHolder& holder, std::string& changes);
   // Sends a FATAL error and closes the session.
   Result Terminate(const Error& error, std::string& output);
 
@@ -109,13 +115,19 @@ class ProtocolSession : public ResultEncoder {
   void UpdateUrgency(std::string_view message);
   // Returns false if it has failed its request.
   bool RunMessage(std::string_view message);
-  // These three throw if the session cannot continue.
+  // These four throw if the session cannot continue.
   void AnswerLostRequests(const pgwire::ResumeSession& resumption, sql::TransactionImage transaction);
+  void ContinueFailedRequest(const pgwire::ResumeSession& resumption,
+                             const sql::TransactionImage& transaction);
   void RunControlRequest(const UnansweredRequest& request, bool must_succeed);
-  void FailLostRequest(const UnansweredRequest& request, const Error& error);
+  void FailLostRequest(const UnansweredRequest& request, sql::LostBlock loss);
   // The only way in which a request fails: restores the session, sets the block's status, and sends the
   // replies that are due.
   void FailRequest(Failure failure);
+  // In its place for a BEGIN that the gateway has answered.
+  void FailAnsweredBegin(Failure failure);
+  // Of the statement that the failed message runs or prepares, if all of it is known.
+  std::string_view GetFailedText(const Failure& failure) const;
   // Clears the output, and returns the number of requests that it answered. Sets `is_unanswered` if the
   // client also misses replies to the open request.
   size_t DiscardReplies(bool& is_unanswered);
@@ -140,7 +152,9 @@ class ProtocolSession : public ResultEncoder {
   void SendReadyForQuery();
   void FinishAnsweredBegin();
   void Close();
-  Result MakeResult(size_t consumed_bytes);
+  bool HasLostImplicitTransaction() const { return lost_implicit_transaction_ != sql::LostBlock::kNone; }
+  // `ends_batch`: the output has to leave before the next message runs.
+  Result MakeResult(size_t consumed_bytes, bool ends_batch = false);
 
   sql::Session session_;
   uint32_t refused_bytes_ = 0;  // What has yet to arrive of a refused message.
@@ -153,9 +167,9 @@ class ProtocolSession : public ResultEncoder {
   bool is_classifying_ : 1 = false;     // The failed request has stored DiscardedMessages.
   bool has_server_failed_block_ : 1 = false;
   bool is_waiting_for_lock_ : 1 = false;
-  bool has_lost_implicit_transaction_ : 1 = false;  // In a crash. The next message reports that.
-  bool is_login_ : 1 = false;                       // Opened here, not moved from another compute.
-  bool is_begin_answered_ : 1 = false;              // See pgwire::kAnsweredBeginType.
+  sql::LostBlock lost_implicit_transaction_ : 3 = sql::LostBlock::kNone;  // The next message reports it.
+  bool is_login_ : 1 = false;           // Opened here, not moved from another compute.
+  bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
 };
 
 }  // namespace tusker::compute

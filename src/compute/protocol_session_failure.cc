@@ -9,10 +9,22 @@
 #include "memory/account.h"
 
 namespace tusker::compute {
+namespace {
+
+Error MakeUnknownStateError(const Error& cause) {
+  return Error(sqlstate::kCrashShutdown,
+               "terminating connection because a change or reset of the session could not be confirmed")
+      .WithDetail(
+          fmt::format("The request failed with SQLSTATE {}: {}.", cause.sqlstate.GetCode(), cause.message));
+}
+
+}  // namespace
 
 bool ProtocolSession::IsServerFailure(const Error& error) const {
   if (error.sqlstate == sqlstate::kInvalidSqlStatementName) return session_.HasLostStatement();
-  if (error.sqlstate == sqlstate::kInFailedSqlTransaction) return has_server_failed_block_;
+  if (error.sqlstate == sqlstate::kInFailedSqlTransaction ||
+      error.sqlstate == sqlstate::kSerializationFailure)
+    return has_server_failed_block_;
   const std::string_view error_class = error.sqlstate.GetCode().substr(0, 2);
   return error_class == "53" || error_class == "54" || error_class == "57" || error_class == "58" ||
          error.sqlstate == sqlstate::kTransactionResolutionUnknown;
@@ -44,7 +56,21 @@ void ProtocolSession::FailRequest(Failure failure) {
   }
   const bool is_request_open = is_unanswered || was_skipping;
   const bool is_server_failure = failure.follows_crash || IsServerFailure(error);
-  has_lost_implicit_transaction_ = false;
+  if (is_begin_answered_ && is_server_failure && !failure.commit_point && !failure.follows_crash &&
+      !session_.GetTerminationError())
+    return FailAnsweredBegin(std::move(failure));
+  const ControlKind kind =
+      is_server_failure ? ClassifyControlText(GetFailedText(failure)) : ControlKind::kNone;
+  const bool is_rollback_to = StartsWithRollbackTo(GetFailedText(failure));
+  // A driver may not raise the error of such a statement, and a savepoint lets it go on after any error.
+  const bool loses_block = failure.commit_point ? session_.HasBlockWork() &&
+                                                      (!failure.has_read_data || session_.HasUsedSavepoint())
+                                                : kind != ControlKind::kNone && kind != ControlKind::kBegin &&
+                                                      error.sqlstate != sqlstate::kInFailedSqlTransaction;
+  // After a crash, the whole request is known. See FailLostRequest.
+  const bool is_reset = kind == ControlKind::kReset && !failure.follows_crash && !session_.HasRunStatement();
+  const bool is_state_known = !failure.commit_point || session_.CanAbandonOutput(failure.has_commit);
+  lost_implicit_transaction_ = sql::LostBlock::kNone;
   has_server_failed_block_ |= is_server_failure && (is_request_open || session_.IsInBlock());
   if (is_server_failure && is_request_open && !is_classifying_ && !is_begin_answered_)
     StartClassifying(failure);
@@ -57,8 +83,17 @@ void ProtocolSession::FailRequest(Failure failure) {
     error = *output_error;
     session_.AbandonOutput(*failure.commit_point);
   }
-  const std::optional<Error> fatal_error =
-      failure.commit_point ? std::nullopt : session_.GetTerminationError();
+  if (failure.follows_crash || loses_block)
+    session_.MarkBlockLost(failure.follows_crash ? sql::LostBlock::kReported
+                                                 : sql::LostBlock::kFailedByServer);
+  std::optional<Error> fatal_error = failure.commit_point ? std::nullopt : session_.GetTerminationError();
+  if (!fatal_error && (!is_state_known || (is_reset && !session_.IsInBlock())))
+    fatal_error = MakeUnknownStateError(error);
+  // A driver that ignores the error of ROLLBACK TO may keep its savepoint depth, and never send ROLLBACK.
+  if (!fatal_error && is_rollback_to && session_.RecordRefusedRollback())
+    fatal_error =
+        Error(sqlstate::kCrashShutdown,
+              "terminating connection after a second ROLLBACK TO in a transaction that the server has lost");
   CountClientError((fatal_error ? *fatal_error : error).sqlstate.GetCode());
   // A client that was told of a transaction must not have its next statements commit one by one.
   if (fatal_error || is_begin_answered_ || error.sqlstate == sqlstate::kCrashShutdown) {
@@ -81,6 +116,38 @@ void ProtocolSession::FailRequest(Failure failure) {
   if (is_request_open && has_ended) SendReadyForQuery();
 }
 
+void ProtocolSession::FailAnsweredBegin(Failure failure) {
+  BlockScanner scanner;
+  scanner.Scan(GetFailedText(failure));
+  scanner.Scan({"\0", 1});
+  session_.DeferBeginFailure(std::move(failure.error), scanner.GetModes());
+  has_server_failed_block_ = true;
+  mode_ = ends_with_ready_ && !IsDiscardingMessage() ? Mode::kReady : Mode::kSkippingToSync;
+  if (mode_ == Mode::kReady) FinishAnsweredBegin();
+}
+
+void ProtocolSession::DeferBeginFailure(Error error) {
+  session_.DeferBeginFailure(std::move(error), {});
+  has_server_failed_block_ = true;
+  if (!is_cycle_open_) session_.BecomeReady();
+}
+
+std::string_view ProtocolSession::GetFailedText(const Failure& failure) const {
+  // The rest of the open request will be skipped.
+  if (failure.commit_point && is_cycle_open_) {
+    const std::string_view portal_text = session_.FindPortalText("");
+    return portal_text.empty() ? session_.FindStatementText("") : portal_text;
+  }
+  const std::string_view message = failure.message;
+  if (message.empty() || mode_ == Mode::kCopyIn || IsDiscardingMessage()) return {};
+  // A ROLLBACK TO closes its own portal before it can fail.
+  if (const std::string_view text = session_.GetRunningText(); message[0] == 'E' && !text.empty())
+    return text;
+  if (message[0] == 'D' || message[0] == 'E') return GetTargetText(session_, message);
+  return message[0] == 'Q' || message[0] == 'P' || message[0] == 'B' ? GetStatementText(session_, message)
+                                                                     : "";
+}
+
 size_t ProtocolSession::DiscardReplies(bool& is_unanswered) {
   size_t answered_count = 0;
   bool ends_inside_request = false;
@@ -98,7 +165,7 @@ size_t ProtocolSession::DiscardReplies(bool& is_unanswered) {
 }
 
 void ProtocolSession::StartClassifying(Failure& failure) {
-  auto messages = std::make_unique<DiscardedMessages>(session_);
+  auto messages = std::make_unique<DiscardedMessages>(session_, failure.follows_crash);
   const std::string_view script = session_.GetUnfinishedScript();
   const std::string_view message = failure.message;
   const bool is_query = message.starts_with('Q') && mode_ != Mode::kCopyIn;
@@ -116,7 +183,7 @@ void ProtocolSession::StartClassifying(Failure& failure) {
 }
 
 void ProtocolSession::FinishClassifying() {
-  if (const auto modes = FindDiscardedMessages().GetOpenBlock()) session_.OpenFailedBlock(*modes);
+  FindDiscardedMessages().OpenFailedBlock();
   StoreDiscardedMessages(nullptr);
   is_classifying_ = false;
 }

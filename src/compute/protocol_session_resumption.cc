@@ -1,14 +1,17 @@
 // How a ProtocolSession continues a session whose compute has crashed, from its gateway's copy. Of the
-// unanswered requests, only those run that begin or end an empty transaction. The others fail.
+// unanswered requests, only those run that begin or end an empty transaction, or reset the session. The
+// others fail.
 #include <algorithm>
 #include <span>
 
 #include "common/fault_injection.h"
 #include "compute/catch_error.h"
 #include "compute/protocol_session.h"
+#include "compute/request_text.h"
 #include "compute/unanswered_requests.h"
 #include "sql/session/database.h"
 #include "transaction/engine.h"
+#include "transaction/outcome/session_marks.h"
 
 namespace tusker::compute {
 namespace {
@@ -18,41 +21,32 @@ using Stage = sql::TransactionImage::Stage;
 
 enum class CommitOutcome : uint8_t { kUnknown, kCommitted, kAborted };
 
-Error MakeUnknownOutcomeError() {
-  return Error(sqlstate::kTransactionResolutionUnknown,
-               "the outcome of the request is unknown because the database's compute process ended")
-      .WithHint("The session is still open. Check whether a write was saved before repeating it.");
+// Whether the lost compute has saved work together with a change of the session that the gateway's copy
+// lacks. Nothing if that is not known.
+std::optional<bool> HasUnreportedChange(const sql::Session& session, uint64_t lost_compute_id,
+                                        const sql::TransactionImage& transaction) {
+  const std::optional<uint64_t> number = session.GetDatabase().GetEngine().GetSessionMarks().FindLastNumber(
+      lost_compute_id, session.GetProcessId());
+  if (!number) return std::nullopt;
+  const sql::ReportedMarks reported = transaction.reported_marks.value_or(sql::ReportedMarks());
+  return *number > (reported.compute_id == lost_compute_id ? reported.newest_number : 0);
 }
 
-bool ChangesSession(const sql::TransactionImage& transaction) {
-  return (transaction.flags & sql::TransactionImage::kChangesSession) != 0 &&
-         !IsMutationEnabled("ignore_commit_effects");
-}
-
-bool MayNotify(const sql::TransactionImage& transaction) {
-  return (transaction.flags & sql::TransactionImage::kMayNotify) != 0;
-}
-
-// Of the COMMIT that followed the last reply in a block.
-CommitOutcome FindCommitOutcome(transaction::Engine& engine, const sql::TransactionImage& transaction) {
+// Of the COMMIT that followed the last reply in a block. `is_unmarked`: it has certainly saved nothing
+// together with a change of the session.
+CommitOutcome FindCommitOutcome(transaction::Engine& engine, const sql::TransactionImage& transaction,
+                                bool is_unmarked) {
   using enum transaction::TransactionStatus;
   if (transaction.stage == Stage::kBegun) return CommitOutcome::kCommitted;
-  if (transaction.id == 0) return MayNotify(transaction) ? CommitOutcome::kUnknown : CommitOutcome::kAborted;
+  const bool changes_session = transaction.HasFlag(sql::TransactionImage::kChangesSession);
+  if (transaction.id == 0) {
+    return transaction.HasFlag(sql::TransactionImage::kMayNotify) && !(changes_session && is_unmarked)
+               ? CommitOutcome::kUnknown
+               : CommitOutcome::kAborted;
+  }
   const transaction::TransactionStatus status = engine.GetTransactionStatus(transaction.id);
   if (status == kAborted || IsMutationEnabled("presume_abort")) return CommitOutcome::kAborted;
-  return status == kCommitted && !ChangesSession(transaction) ? CommitOutcome::kCommitted
-                                                              : CommitOutcome::kUnknown;
-}
-
-// Whether a client that finds the work of `transaction` or `requests` saved would rely on a change of its
-// session that the gateway's copy lacks.
-bool MayHaveLostSessionChange(const sql::TransactionImage& transaction,
-                              std::span<const UnansweredRequest> requests) {
-  const bool changes_session =
-      ChangesSession(transaction) || (std::ranges::any_of(requests, &UnansweredRequest::changes_session) &&
-                                      !IsMutationEnabled("ignore_unanswered_set"));
-  return changes_session && (transaction.id != 0 || MayNotify(transaction) ||
-                             std::ranges::any_of(requests, &UnansweredRequest::may_write));
+  return status == kCommitted && !changes_session ? CommitOutcome::kCommitted : CommitOutcome::kUnknown;
 }
 
 }  // namespace
@@ -72,17 +66,37 @@ ProtocolSession::Result ProtocolSession::Resume(const pgwire::ResumeSession& req
     if (admit) admit();
     const sql::TransactionImage transaction = session_.RestoreFromCopy(holder, request.state);
     output.clear();
+    session_.ReportRevertedSettings(transaction);
     AnswerLostRequests(request, transaction);
+    // Errors about the quorum could not take the place of these replies.
+    if (!output.empty()) session_.ForbidAbandoningOutput();
   });
   if (!error) return MakeResult(0);
   output.clear();
   return Terminate(MakeResumptionError(error->message), output);
 }
 
+uint64_t ProtocolSession::AppendStateChanges(const sql::StateHolder& holder, std::string& changes) {
+  sql::RequestState request{.lost_implicit_transaction = lost_implicit_transaction_};
+  if (is_classifying_) {
+    const DiscardedMessages& messages = FindDiscardedMessages();
+    request.failed_request = messages.Capture();
+    request.is_resumable =
+        request.failed_request->opens_block || session_.IsInBlock() || messages.CanBeCaptured();
+  } else if (mode_ == Mode::kSkippingToSync) {
+    request.failed_request = sql::FailedRequestImage();
+  }
+  return session_.AppendStateChanges(holder, request, changes);
+}
+
 void ProtocolSession::AnswerLostRequests(const pgwire::ResumeSession& resumption,
                                          sql::TransactionImage transaction) {
   const std::vector<UnansweredRequest> all_requests =
-      ClassifyUnansweredRequests(session_, transaction.stage, resumption.unanswered_input);
+      ClassifyUnansweredRequests(session_, transaction, resumption.unanswered_input);
+  const std::optional<bool> has_unreported_change =
+      all_requests.empty() ? false : HasUnreportedChange(session_, resumption.lost_compute_id, transaction);
+  if (has_unreported_change.value_or(false))
+    ThrowError(sqlstate::kCrashShutdown, "a transaction that changes the session may have been committed");
   std::span<const UnansweredRequest> requests = all_requests;
   const auto take_request = [&]() -> auto& { return std::exchange(requests, requests.subspan(1)).front(); };
   if (resumption.unanswered_input.starts_with(pgwire::kAnsweredBeginType) &&
@@ -94,7 +108,8 @@ void ProtocolSession::AnswerLostRequests(const pgwire::ResumeSession& resumption
       !requests.empty() && (requests[0].kind == Kind::kCommit || requests[0].kind == Kind::kCommitAndChain);
   const CommitOutcome outcome =
       starts_with_commit && transaction.IsInBlock() && !resumption.has_request_failed
-          ? FindCommitOutcome(session_.GetDatabase().GetEngine(), transaction)
+          ? FindCommitOutcome(session_.GetDatabase().GetEngine(), transaction,
+                              has_unreported_change.has_value())
           : CommitOutcome::kUnknown;
   // The COMMIT of an empty block has the same replies.
   if (outcome == CommitOutcome::kCommitted) transaction.stage = Stage::kBegun;
@@ -107,30 +122,61 @@ void ProtocolSession::AnswerLostRequests(const pgwire::ResumeSession& resumption
   if (resumption.has_request_failed) {
     if (!requests.empty() && requests[0].messages[0][0] != 'S')
       ThrowError(sqlstate::kCrashShutdown, "its last reply is incomplete");
-    mode_ = Mode::kSkippingToSync;
+    ContinueFailedRequest(resumption, transaction);
   } else if (transaction.stage == Stage::kImplicit && !IsMutationEnabled("forget_implicit_transaction")) {
-    has_lost_implicit_transaction_ = is_cycle_open_ = true;
+    lost_implicit_transaction_ = transaction.HasFlag(sql::TransactionImage::kMayHaveCommitted)
+                                     ? sql::LostBlock::kOutcomeUnknown
+                                     : sql::LostBlock::kUnreported;
+    is_cycle_open_ = true;
   }
   // 40001 would tell the client that a later COMMIT of its pipeline has saved nothing.
   const bool may_have_committed = std::ranges::any_of(requests, &UnansweredRequest::may_commit) &&
                                   !IsMutationEnabled("deny_unknown_commit");
-  if (may_have_committed &&
-      MayHaveLostSessionChange(outcome == CommitOutcome::kUnknown ? transaction : sql::TransactionImage(),
-                               requests))
-    ThrowError(sqlstate::kCrashShutdown, "a transaction that changes the session may have been committed");
-  const Error error = may_have_committed ? MakeUnknownOutcomeError() : sql::MakeLostTransactionError();
+  if (may_have_committed && !has_unreported_change) {
+    ThrowError(sqlstate::kCrashShutdown,
+               "a request may have been committed, and there is no record of whether it changed the session");
+  }
+  const bool is_outcome_unknown =
+      may_have_committed || transaction.HasFlag(sql::TransactionImage::kMayHaveCommitted);
   for (const UnansweredRequest& request : requests) {
-    const bool is_repeatable = request.kind == Kind::kBegin || request.kind == Kind::kRollback ||
-                               IsMutationEnabled("repeat_unanswered_request");
-    if (is_repeatable && !has_lost_implicit_transaction_) {
+    // In a lost block, they would get 40001.
+    const bool can_start = !is_outcome_unknown || !session_.IsInBlock();
+    const bool is_repeatable =
+        request.kind == Kind::kRollback ||
+        (can_start && (request.kind == Kind::kBegin || request.kind == Kind::kReset)) ||
+        IsMutationEnabled("repeat_unanswered_request");
+    if (is_repeatable && !HasLostImplicitTransaction()) {
       RunControlRequest(request, /*must_succeed=*/false);
     } else {
-      FailLostRequest(request, error);
+      FailLostRequest(request,
+                      is_outcome_unknown ? sql::LostBlock::kOutcomeUnknown : sql::LostBlock::kReported);
     }
+    if (IsClosed()) return;
     if (IsOutputFull() || (mode_ != Mode::kReady && mode_ != Mode::kSkippingToSync))
       ThrowError(sqlstate::kCrashShutdown, "it has too many unanswered requests");
   }
   should_flush_ = true;
+}
+
+void ProtocolSession::ContinueFailedRequest(const pgwire::ResumeSession& resumption,
+                                            const sql::TransactionImage& transaction) {
+  mode_ = Mode::kSkippingToSync;
+  // A compute of release 0.2.0 does not say who has caused the error.
+  const sql::FailedRequestImage image =
+      transaction.failed_request.value_or(sql::FailedRequestImage{.is_server_failure = true});
+  if (!image.is_server_failure || IsMutationEnabled("forget_skipped_begin")) return;
+  if (!resumption.skipped_input && !image.opens_block && !session_.IsInBlock())
+    ThrowError(sqlstate::kCrashShutdown, "its failed request may have had a BEGIN");
+  auto messages = std::make_unique<DiscardedMessages>(session_, /*follows_crash=*/true);
+  messages->Restore(image);
+  for (std::string_view input = resumption.skipped_input.value_or(""); !input.empty();) {
+    const std::string_view message = ConsumeMessage(input);
+    if (message.size() < pgwire::kMessageHeaderBytes)
+      ThrowError(sqlstate::kProtocolViolation, "its skipped input ends inside a message");
+    messages->AddMessage(message);
+  }
+  StoreDiscardedMessages(std::move(messages));
+  is_classifying_ = has_server_failed_block_ = true;
 }
 
 void ProtocolSession::RunControlRequest(const UnansweredRequest& request, bool must_succeed) {
@@ -141,15 +187,20 @@ void ProtocolSession::RunControlRequest(const UnansweredRequest& request, bool m
   }
 }
 
-void ProtocolSession::FailLostRequest(const UnansweredRequest& request, const Error& error) {
+void ProtocolSession::FailLostRequest(const UnansweredRequest& request, sql::LostBlock loss) {
+  if (request.is_only_reset && !session_.IsInBlock() && !HasLostImplicitTransaction())
+    ThrowError(sqlstate::kCrashShutdown, "a request that sets or resets it has only partly arrived");
   if (request.kind == Kind::kCommit) session_.AbortBlock();
+  // Its COMMIT is skipped, so the block stays open, although it may be saved.
+  if (request.may_commit && request.may_end_block && loss == sql::LostBlock::kOutcomeUnknown)
+    session_.MarkBlockLost(loss);
   for (const std::string_view message : request.messages) {
     if (mode_ == Mode::kClosed) return;
-    const bool is_harmless = (message[0] == 'S' || message[0] == 'C') && !has_lost_implicit_transaction_;
+    const bool is_harmless = (message[0] == 'S' || message[0] == 'C') && !HasLostImplicitTransaction();
     if (mode_ == Mode::kSkippingToSync || is_harmless) {
       RunMessage(message);
     } else if (BeginMessage(message[0])) {
-      FailRequest({.error = error, .message = message, .follows_crash = true});
+      FailRequest({.error = sql::MakeLostBlockError(loss), .message = message, .follows_crash = true});
     }
   }
 }

@@ -97,7 +97,7 @@ TEST_F(ProtocolSessionTest, ResumptionRefusesStateWithAWrongSignature) {
   constexpr sql::StateHolder kHolder{"signing key", "tusker"};
   Exchange(MakeQuery("SET app.tenant = 'tenant_a'; PREPARE kept AS SELECT 'text_a'"));
   std::string changes;
-  session_.GetSession().AppendStateChanges(kHolder, changes);
+  session_.AppendStateChanges(kHolder, changes);
   std::string reset;
   pgwire::AppendStateChange(reset, pgwire::StateKind::kReset);
   ASSERT_TRUE(changes.starts_with(reset));

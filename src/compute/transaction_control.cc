@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "compute/request_text.h"
 #include "pgwire/message.h"
 
 namespace tusker::compute {
@@ -16,35 +17,63 @@ bool IsWord(sql::Token token, std::string_view word) {
 
 namespace {
 
+// A longer script is ordinary work, which takes its turn.
+constexpr int kMaxControlStatementCount = 16;
+
 sql::Token SkipEmptyStatements(sql::Lexer& lexer) {
   sql::Token token = lexer.ReadToken();
   while (token.text == ";") token = lexer.ReadToken();
   return token;
 }
 
-// Unless the result is kNone, `lexer` ends up behind the statement's semicolon.
-ControlKind ReadControlStatement(sql::Lexer& lexer) {
-  sql::Token token = SkipEmptyStatements(lexer);
-  const bool is_begin = IsWord(token, "begin") || IsWord(token, "start");
-  if (!is_begin && !IsWord(token, "commit") && !IsWord(token, "rollback") && !IsWord(token, "end") &&
-      !IsWord(token, "abort")) {
-    return ControlKind::kNone;
-  }
-  while (token.kind != sql::TokenKind::kEnd && token.text != ";") {
-    const bool follows_and = IsWord(token, "and");
-    token = lexer.ReadToken();
-    if (token.kind == sql::TokenKind::kInvalid || (follows_and && IsWord(token, "chain")))
-      return ControlKind::kNone;
-  }
-  return is_begin ? ControlKind::kBegin : ControlKind::kEnd;
+bool IsAnyWord(sql::Token token, std::initializer_list<std::string_view> words) {
+  return std::ranges::any_of(words, [&](std::string_view word) { return IsWord(token, word); });
 }
 
-ControlKind ClassifyControlText(std::string_view text) {
-  sql::Lexer lexer(text);
-  const ControlKind kind = ReadControlStatement(lexer);
-  return kind != ControlKind::kNone && SkipEmptyStatements(lexer).kind == sql::TokenKind::kEnd
-             ? kind
-             : ControlKind::kNone;
+bool EndsStatement(sql::Token token) { return token.kind == sql::TokenKind::kEnd || token.text == ";"; }
+
+// After SELECT: whether the statement only releases advisory locks whose keys are constants or parameters.
+bool ReadUnlockCall(sql::Lexer& lexer) {
+  sql::Token token = lexer.ReadToken();
+  if (IsWord(token, "pg_catalog") && lexer.ReadToken().text == ".") token = lexer.ReadToken();
+  if (!IsAnyWord(token, {"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all"}) ||
+      lexer.ReadToken().text != "(")
+    return false;
+  while ((token = lexer.ReadToken()).text != ")") {
+    if (EndsStatement(token) || token.kind == sql::TokenKind::kInvalid || token.text == "(" ||
+        token.kind == sql::TokenKind::kQuotedIdentifier ||
+        (token.kind == sql::TokenKind::kWord &&
+         !IsAnyWord(token, {"int", "integer", "bigint", "int4", "int8"})))
+      return false;
+  }
+  return EndsStatement(lexer.ReadToken());
+}
+
+// After SET: whether the statement lasts only until the end of its transaction.
+bool IsTransactionSet(sql::Lexer lexer) {
+  return IsAnyWord(lexer.ReadToken(), {"local", "transaction"}) && lexer.ReadToken().text != ".";
+}
+
+// Of the statement that starts with `token`. Unless the result is kNone, `lexer` ends up behind its
+// semicolon.
+ControlKind ReadControlStatement(sql::Lexer& lexer, sql::Token token) {
+  using enum ControlKind;
+  if (IsWord(token, "select")) return ReadUnlockCall(lexer) ? kCleanup : kNone;
+  const bool is_set = IsWord(token, "set");
+  if (is_set && IsWord(sql::Lexer(lexer).ReadToken(), "constraints")) return kNone;  // It runs checks.
+  const ControlKind kind = IsAnyWord(token, {"begin", "start"})                       ? kBegin
+                           : IsAnyWord(token, {"commit", "rollback", "end", "abort"}) ? kEnd
+                           : IsAnyWord(token, {"savepoint", "release", "deallocate", "close", "unlisten"})
+                               ? kCleanup
+                           : is_set && IsTransactionSet(lexer)                ? kCleanup
+                           : is_set || IsAnyWord(token, {"reset", "discard"}) ? kReset
+                                                                              : kNone;
+  while (kind != kNone && !EndsStatement(token)) {
+    const bool follows_and = IsWord(token, "and");
+    token = lexer.ReadToken();
+    if (token.kind == sql::TokenKind::kInvalid || (follows_and && IsWord(token, "chain"))) return kNone;
+  }
+  return kind;
 }
 
 std::string_view ConsumeString(std::string_view& body) {
@@ -54,6 +83,22 @@ std::string_view ConsumeString(std::string_view& body) {
 }
 
 }  // namespace
+
+ControlKind ClassifyControlText(std::string_view text) {
+  using enum ControlKind;
+  sql::Lexer lexer(text);
+  ControlKind kind = kNone;
+  int statement_count = 0;
+  bool has_reset = false;
+  bool has_begin_or_commit = false;
+  for (sql::Token token; (token = SkipEmptyStatements(lexer)).kind != sql::TokenKind::kEnd;) {
+    kind = ReadControlStatement(lexer, token);
+    if (kind == kNone || ++statement_count > kMaxControlStatementCount) return kNone;
+    has_reset |= kind == kReset;
+    has_begin_or_commit |= kind == kBegin || IsAnyWord(token, {"commit", "end"});
+  }
+  return statement_count <= 1 ? kind : has_reset && !has_begin_or_commit ? kReset : kCleanup;
+}
 
 std::string_view GetStatementText(const sql::Session& session, std::string_view message) {
   std::string_view body = message.substr(std::min(message.size(), pgwire::kMessageHeaderBytes));
@@ -74,13 +119,30 @@ ControlKind GetControlKind(const sql::Session& session, std::string_view input) 
   return ClassifyControlText(GetStatementText(session, input.substr(0, size_bytes)));
 }
 
-ControlKind GetTargetControlKind(const sql::Session& session, std::string_view message) {
+std::string_view GetTargetText(const sql::Session& session, std::string_view message) {
   const size_t name_offset = pgwire::kMessageHeaderBytes + (message[0] == 'D' ? 1 : 0);
-  if (message.size() <= name_offset) return ControlKind::kNone;
+  if (message.size() <= name_offset) return {};
   const bool is_statement = message[0] == 'D' && message[name_offset - 1] == 'S';
   message.remove_prefix(name_offset);
   const std::string_view name = ConsumeString(message);
-  return ClassifyControlText(is_statement ? session.FindStatementText(name) : session.FindPortalText(name));
+  return is_statement ? session.FindStatementText(name) : session.FindPortalText(name);
+}
+
+bool StartsWithRollbackTo(std::string_view text) {
+  sql::Lexer lexer(text);
+  if (!IsWord(SkipEmptyStatements(lexer), "rollback")) return false;
+  const sql::Token token = lexer.ReadToken();
+  return IsWord(IsAnyWord(token, {"work", "transaction"}) ? lexer.ReadToken() : token, "to");
+}
+
+bool IsLoneBegin(const sql::Session& session, std::string_view input) {
+  constexpr size_t kMaxRequestBytes = 256;
+  if (input.size() > kMaxRequestBytes || GetControlKind(session, input) != ControlKind::kBegin) return false;
+  std::string types;
+  while (!input.empty()) {
+    if (const char type = ConsumeMessage(input)[0]; type != 'D' && type != 'H') types += type;
+  }
+  return types == "Q" || types == "PBES" || types == "BES";
 }
 
 std::string_view FindLeadingBegin(std::string_view input) {
@@ -88,7 +150,7 @@ std::string_view FindLeadingBegin(std::string_view input) {
   input.remove_prefix(pgwire::kMessageHeaderBytes);
   const std::string_view text = ConsumeString(input);
   sql::Lexer lexer(text);
-  if (ReadControlStatement(lexer) != ControlKind::kBegin) return {};
+  if (ReadControlStatement(lexer, SkipEmptyStatements(lexer)) != ControlKind::kBegin) return {};
   return text.substr(0, text.size() - lexer.GetRemainingText().size());
 }
 

@@ -1,4 +1,5 @@
-// Recognizes the requests that begin or end a transaction, without parsing or allocating.
+// Recognizes the requests that begin or end a transaction, and the others that cannot fail in PostgreSQL,
+// without parsing or allocating.
 #pragma once
 
 #include <cstdint>
@@ -13,6 +14,13 @@ enum class ControlKind : uint8_t {
   kNone,
   kBegin,
   kEnd,  // COMMIT or ROLLBACK without AND CHAIN, or ROLLBACK TO.
+  // SAVEPOINT, RELEASE, DEALLOCATE, CLOSE, UNLISTEN, SET LOCAL, SET TRANSACTION, a call of
+  // pg_advisory_unlock, or several statements of any kind in this list. Drivers ignore their errors, or do
+  // not recover from them.
+  kCleanup,
+  // Likewise, with a SET, RESET or DISCARD, and without BEGIN or COMMIT. Pools prepare a connection for its
+  // next user with it, and keep the connection after an error.
+  kReset,
 };
 
 // Ignores the letter case.
@@ -22,12 +30,19 @@ bool IsWord(sql::Token token, std::string_view word);
 // running on another thread.
 std::string_view GetStatementText(const sql::Session& session, std::string_view message);
 
-// Of the Query, Parse or Bind message at the start of `input`, if it is complete and has one statement.
+ControlKind ClassifyControlText(std::string_view text);
+
+// Of the Query, Parse or Bind message at the start of `input`, if it is complete.
 // `session` must not be running on another thread.
 ControlKind GetControlKind(const sql::Session& session, std::string_view input);
 
 // Of the statement or portal that the Describe or Execute `message` names.
-ControlKind GetTargetControlKind(const sql::Session& session, std::string_view message);
+std::string_view GetTargetText(const sql::Session& session, std::string_view message);
+
+bool StartsWithRollbackTo(std::string_view text);
+
+// Whether all of `input` is one complete request that only runs a BEGIN.
+bool IsLoneBegin(const sql::Session& session, std::string_view input);
 
 // The first statement of the Query message at the start of `input`, if that is a BEGIN. The
 // message may be incomplete.

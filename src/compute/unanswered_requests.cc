@@ -1,16 +1,13 @@
 #include "compute/unanswered_requests.h"
 
-#include <algorithm>
 #include <map>
 #include <optional>
 #include <utility>
 
-#include "compute/session_changes.h"
 #include "compute/transaction_control.h"
 #include "io/fiber.h"
 #include "pgwire/link.h"
 #include "pgwire/message.h"
-#include "sql/session/database.h"
 
 namespace tusker::compute {
 namespace {
@@ -18,13 +15,11 @@ namespace {
 using Kind = UnansweredRequest::Kind;
 using Stage = sql::TransactionImage::Stage;
 
-// What running a text does to a transaction block and its session. The default stands for an unknown text.
+// What running a text does to a transaction block. The default stands for an unknown text.
 struct TextEffect {
   Kind kind = Kind::kOther;
   bool starts_with_begin = false;
   bool may_end_block = true;
-  bool may_write = true;
-  bool changes_session = false;
 };
 
 // Consumes the statement that starts with `token`.
@@ -33,12 +28,10 @@ TextEffect ClassifyStatement(sql::Lexer& lexer, sql::Token token) {
   const bool is_commit = IsWord(token, "commit") || IsWord(token, "end");
   bool is_rollback = IsWord(token, "rollback") || IsWord(token, "abort");
   bool is_chained = false;
-  SessionChangeDetector detector(token);
   while (token.kind != sql::TokenKind::kEnd && token.text != ";") {
     if (token.kind == sql::TokenKind::kInvalid) return {};
     const bool follows_and = IsWord(token, "and");
     token = lexer.ReadToken();
-    detector.AddToken(token);
     is_chained |= follows_and && IsWord(token, "chain");
     is_rollback &= !IsWord(token, "to");
   }
@@ -47,8 +40,7 @@ TextEffect ClassifyStatement(sql::Lexer& lexer, sql::Token token) {
           : is_commit   ? commit_kind
           : is_rollback ? Kind::kRollback
                         : Kind::kOther,
-          is_begin, is_commit || is_rollback,
-          !is_begin && !is_commit && !is_rollback && !detector.IsSessionStatement(), detector.HasChange()};
+          is_begin, is_commit || is_rollback};
 }
 
 TextEffect ClassifyText(std::string_view text) {
@@ -58,22 +50,23 @@ TextEffect ClassifyText(std::string_view text) {
     if (token.text == ";") continue;
     const bool is_invalid = token.kind == sql::TokenKind::kInvalid;
     const TextEffect effect = ClassifyStatement(lexer, token);
-    total =
-        total ? TextEffect{Kind::kOther, total->starts_with_begin,
-                           total->may_end_block || effect.may_end_block, total->may_write || effect.may_write,
-                           total->changes_session || effect.changes_session}
-              : effect;
+    total = total ? TextEffect{Kind::kOther, total->starts_with_begin,
+                               total->may_end_block || effect.may_end_block}
+                  : effect;
     if (is_invalid) break;
   }
+  if (ClassifyControlText(text) == ControlKind::kReset) total->kind = Kind::kReset;
   return total.value_or(TextEffect());
 }
 
 // Any message may have failed on the lost compute, which then skipped the rest of its request.
 class RequestClassifier {
  public:
-  RequestClassifier(const sql::Session& session, Stage stage)
-      : session_(session), is_in_block_(stage >= Stage::kBegun) {
-    request_.may_commit = stage == Stage::kImplicit;
+  RequestClassifier(const sql::Session& session, const sql::TransactionImage& transaction)
+      : session_(session),
+        is_in_block_(transaction.IsInBlock()),
+        may_have_control_portal_(!transaction.HasFlag(sql::TransactionImage::kHasNoControlPortal)) {
+    request_.may_commit = transaction.stage == Stage::kImplicit;
   }
 
   void AddMessage(std::string_view message) {
@@ -82,22 +75,18 @@ class RequestClassifier {
     const char type = message[0];
     if (type == 'P') {
       const std::string_view name = ReadName(body);
-      const TextEffect effect = ClassifyWithObjects(body.ReadString());
-      const bool may_change_session = effect.changes_session || FindStatement(name).changes_session;
-      statements_[name] = {effect, requests_.size(), may_change_session};
-      has_other_statement_ |= effect.kind == Kind::kOther;
+      const TextEffect effect = ClassifyText(body.ReadString());
+      statements_[name] = {effect, requests_.size()};
+      AddStatement(effect.kind);
     } else if (type == 'B') {
       TextEffect& portal = portals_[ReadName(body)];
       portal = FindStatement(ReadName(body));
-      has_other_statement_ |= portal.kind == Kind::kOther;
+      AddStatement(portal.kind);
+      may_have_control_portal_ |= portal.may_end_block;
     } else if (type == 'E' || type == 'Q') {
-      Execute(type == 'E' ? FindPortal(ReadName(body)) : ClassifyWithObjects(body.ReadString()));
-    } else if (type == 'c') {
-      // The end of a COPY whose text may have been answered.
-      request_.may_write = true;
-      request_.changes_session |= GetFinder().MayAnyObjectChangeSession();
+      Execute(type == 'E' ? FindPortal(ReadName(body)) : ClassifyText(body.ReadString()));
     } else if (type == pgwire::kAnsweredBeginType) {
-      is_in_block_ = true;  // Its failure would have ended the session.
+      is_in_block_ = true;  // Its failure would have left a failed block.
     }
     if (type == 'Q' || type == 'S' || type == 'F') EndRequest(/*is_complete=*/true);
   }
@@ -111,54 +100,46 @@ class RequestClassifier {
   struct ParsedStatement {
     TextEffect effect;
     size_t request_index = 0;
-    bool may_change_session = false;  // This statement, or an earlier one of its name.
   };
 
   static std::string_view ReadName(pgwire::MessageReader& body) {
     return body.ReadString().substr(0, sql::StatementTable::kMaxNameBytes);
   }
 
-  IndirectChangeFinder& GetFinder() {
-    if (!finder_) finder_.emplace(session_.GetDatabase().GetCatalog().GetSnapshot());
-    return *finder_;
-  }
-
-  TextEffect ClassifyWithObjects(std::string_view text) {
-    TextEffect effect = ClassifyText(text);
-    if (effect.may_write && !effect.changes_session)
-      effect.changes_session = GetFinder().MayChangeSession(text);
-    return effect;
-  }
-
-  // The text of a portal whose Bind was answered is not known. It is usually that of the unnamed statement.
-  TextEffect FindPortal(std::string_view name) {
+  // Of a portal that an earlier request or an answered Bind has made, only that is known.
+  TextEffect FindPortal(std::string_view name) const {
     const auto entry = portals_.find(name);
-    if (entry != portals_.end()) return entry->second;
-    return {.changes_session = FindStatement("").changes_session || GetFinder().MayAnyObjectChangeSession()};
+    return entry != portals_.end() ? entry->second : TextEffect{.may_end_block = may_have_control_portal_};
   }
 
-  TextEffect FindStatement(std::string_view name) {
+  TextEffect FindStatement(std::string_view name) const {
     const auto entry = statements_.find(name);
-    if (entry == statements_.end()) return ClassifyWithObjects(session_.FindStatementText(name));
-    if (entry->second.request_index == requests_.size()) return entry->second.effect;
-    // The Parse may have failed, and left an earlier statement of that name.
-    return {.changes_session = entry->second.may_change_session};
+    if (entry == statements_.end()) return ClassifyText(session_.FindStatementText(name));
+    // The Parse of an earlier request may have failed, and left another statement of that name.
+    return entry->second.request_index == requests_.size() ? entry->second.effect : TextEffect();
+  }
+
+  void AddStatement(Kind kind) {
+    has_other_statement_ |= kind == Kind::kOther;
+    request_.is_only_reset = kind == Kind::kReset && (request_.is_only_reset || !has_statement_);
+    has_statement_ = true;
   }
 
   void Execute(TextEffect effect) {
-    has_other_statement_ |= effect.kind == Kind::kOther || request_.kind != Kind::kOther;
+    AddStatement(effect.kind);
+    has_other_statement_ |= request_.kind != Kind::kOther && !request_.is_only_reset;
     request_.kind = effect.kind;
-    request_.may_write |= effect.may_write;
-    request_.changes_session |= effect.changes_session;
+    request_.may_end_block |= effect.may_end_block;
     has_begun_block_ |= effect.starts_with_begin;
     if (effect.may_end_block) is_in_block_ = has_begun_block_ = false;
-    request_.may_commit |= !is_in_block_ && !has_begun_block_ && effect.kind != Kind::kRollback;
+    request_.may_commit |=
+        !is_in_block_ && !has_begun_block_ && effect.kind != Kind::kRollback && effect.kind != Kind::kReset;
   }
 
   void EndRequest(bool is_complete) {
     if (has_other_statement_ || !is_complete) request_.kind = Kind::kOther;
     requests_.push_back(std::exchange(request_, {}));
-    has_other_statement_ = has_begun_block_ = false;
+    has_statement_ = has_other_statement_ = has_begun_block_ = false;
     portals_.clear();
   }
 
@@ -166,20 +147,22 @@ class RequestClassifier {
   std::vector<UnansweredRequest> requests_;
   std::map<std::string_view, ParsedStatement> statements_;
   bool is_in_block_;  // For certain.
-  std::optional<IndirectChangeFinder> finder_;
+  bool may_have_control_portal_;
 
   // Of the current request.
   UnansweredRequest request_;
   std::map<std::string_view, TextEffect> portals_;
   bool has_begun_block_ = false;
+  bool has_statement_ = false;
   bool has_other_statement_ = false;
 };
 
 }  // namespace
 
-std::vector<UnansweredRequest> ClassifyUnansweredRequests(const sql::Session& session, Stage stage,
+std::vector<UnansweredRequest> ClassifyUnansweredRequests(const sql::Session& session,
+                                                          const sql::TransactionImage& transaction,
                                                           std::string_view input) {
-  RequestClassifier classifier(session, stage);
+  RequestClassifier classifier(session, transaction);
   while (!input.empty()) {
     const size_t size_bytes = pgwire::GetMessageSize(input, SIZE_MAX);
     if (size_bytes == 0 || size_bytes > input.size())

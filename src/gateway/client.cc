@@ -251,7 +251,8 @@ size_t Client::SendResumption() {
       .session_image = std::string(pgwire::kSessionTokenPrefix),
       .pending_input = Encode(pgwire::ResumeSession{
           compute_id_, state, tracker_.GetUnansweredInput().value_or(""), tracker_.HasRequestFailed(),
-          database_name_ ? gateway_.GetStatePool().GetBytes(*database_name_) : ""})});
+          database_name_ ? gateway_.GetStatePool().GetBytes(*database_name_) : "",
+          tracker_.GetSkippedInput()})});
   link_->Send({pgwire::RecordKind::kOpen, id_, 0, request});
   return request.size();
 }
@@ -321,7 +322,8 @@ void Client::HandleLinkLoss(const Error& error) {
 bool Client::CanResumeFromCopy() const {
   const std::optional<std::string_view> input = tracker_.GetUnansweredInput();
   return copy_.IsResumable() && !is_inside_message_ && input &&
-         copy_.GetSizeBytes() + input->size() <= GetMaxOpenBytes();
+         copy_.GetSizeBytes() + input->size() + tracker_.GetSkippedInput().value_or("").size() <=
+             GetMaxOpenBytes();
 }
 
 size_t Client::GetMaxOpenBytes() const {
@@ -347,7 +349,7 @@ bool Client::AnswerBegin(std::string_view input) {
   pgwire::MessageWriter(request, pgwire::kAnsweredBeginType).AddBytes({});
   request.append(input);
   input_credit_bytes_ -= request.size();
-  link_->SendLazily({pgwire::RecordKind::kData, id_, 0, request});
+  link_->SendLazily({pgwire::RecordKind::kData, id_, TakeDueCredit(), request});
   tracker_.TrackAnsweredBegin(input, reply);
   stream_->Write(reply);
   ++gateway_.GetCounters().answered_begin_count;
@@ -366,7 +368,7 @@ bool Client::ForwardWithoutCredit(std::string_view input) {
   tracker_ = std::move(tracker);
   has_uncredited_input_ = true;
   ++link_->GetUncreditedCount();
-  link_->Send({pgwire::RecordKind::kUncreditedData, id_, 0, input});
+  link_->Send({pgwire::RecordKind::kUncreditedData, id_, TakeDueCredit(), input});
   return true;
 }
 
@@ -377,11 +379,14 @@ size_t Client::ForwardInput(std::string_view input) {
     tracker_.TrackInput(payload);
     input_credit_bytes_ -= payload.size();
     stream_->SetLowPriority(payload.size() >= kMinBulkInputBytes);
-    const size_t credit_bytes = buffered_bytes_ == 0 ? std::exchange(due_output_credit_bytes_, 0) : 0;
-    link_->Send({pgwire::RecordKind::kData, id_, static_cast<uint32_t>(credit_bytes), payload});
+    link_->Send({pgwire::RecordKind::kData, id_, TakeDueCredit(), payload});
   }
   UpdateReading();
   return payload.size();
+}
+
+uint32_t Client::TakeDueCredit() {
+  return buffered_bytes_ == 0 ? static_cast<uint32_t>(std::exchange(due_output_credit_bytes_, 0)) : 0;
 }
 
 void Client::PauseInput() {

@@ -94,6 +94,8 @@ class Client final : private io::StreamHandler {
   bool AnswerBegin(std::string_view input);
   // Returns false unless `input` exceeds the credit, and may be sent without it.
   bool ForwardWithoutCredit(std::string_view input);
+  // For a record with input. The credit also tells the compute which replies have arrived.
+  uint32_t TakeDueCredit();
   void QueueOutput(std::string_view output);
   void PollSharedVerifiers();
   void OfferMechanisms();

@@ -42,6 +42,7 @@ class SessionTracker {
   // See UnansweredInput. Also nothing while a message is incomplete in either direction.
   std::optional<std::string_view> GetUnansweredInput() const;
   bool HasRequestFailed() const { return unanswered_input_.HasRequestFailed(); }
+  std::optional<std::string_view> GetSkippedInput() const { return unanswered_input_.GetSkippedMessages(); }
 
   // Every request so far has been answered completely.
   bool IsIdle() const;

@@ -18,10 +18,34 @@ constexpr size_t kMaxBindBytes = 160;
 bool EndsRequest(char type) { return type == 'Q' || type == 'S' || type == 'F'; }
 bool EndsCopy(char type) { return type == 'c' || type == 'f'; }
 
+size_t GetStoredBytes(char type, size_t body_bytes) {
+  return type == 'B' ? std::min(body_bytes, kMaxBindBytes) : body_bytes;
+}
+
+void AppendHeader(std::string& messages, char type, size_t body_bytes) {
+  char header[kMessageHeaderBytes] = {type};
+  StoreBigEndian<uint32_t>(header + 1, body_bytes + sizeof(uint32_t));
+  messages.append(header, sizeof header);
+}
+
+// False if one of them lacks a string that the next compute needs.
+bool AreStoredWhole(std::string_view messages) {
+  while (!messages.empty()) {
+    const char type = messages[0];
+    const std::string_view message = messages.substr(0, 1 + LoadBigEndian<uint32_t>(&messages[1]));
+    const bool needs_body = type != 'S' && type != pgwire::kAnsweredBeginType && !EndsCopy(type);
+    const int required_string_count = type == 'B' ? 2 : needs_body ? 1 : 0;
+    if (std::ranges::count(message.substr(kMessageHeaderBytes), '\0') < required_string_count) return false;
+    messages.remove_prefix(message.size());
+  }
+  return true;
+}
+
 }  // namespace
 
 void UnansweredInput::AddMessage(char type, size_t body_bytes, std::string_view body) {
   missing_bytes_ = 0;
+  is_last_skipped_ = false;
   if (type == 'd' || type == 'Q' || type == 'E') has_copy_data_ = type == 'd';
   if (type == 'd' || type == 'H' || is_desynchronized_) return;
   if (is_copying_ && (type == 'S' || EndsCopy(type))) {
@@ -30,22 +54,36 @@ void UnansweredInput::AddMessage(char type, size_t body_bytes, std::string_view 
     return;
   }
   // The compute ignores these.
-  if (messages_.empty() && (EndsCopy(type) || (has_request_failed_ && type != 'S'))) return;
-  size_t stored_bytes = type == 'B' ? std::min(body_bytes, kMaxBindBytes) : body_bytes;
+  if (messages_.empty() && EndsCopy(type)) return;
+  if (messages_.empty() && has_request_failed_ && type != 'S')
+    return AddSkippedMessage(type, body_bytes, body);
+  size_t stored_bytes = GetStoredBytes(type, body_bytes);
   if (messages_.size() - start_offset_ + stored_bytes > pgwire::kMaxUnansweredBytes) stored_bytes = 0;
   // Saves the reallocations for the Describe, Execute and Sync that usually follow.
   if (messages_.empty() && !EndsRequest(type)) messages_.reserve(stored_bytes + kMaxBindBytes);
-  char header[kMessageHeaderBytes] = {type};
-  StoreBigEndian<uint32_t>(header + 1, stored_bytes + sizeof(uint32_t));
-  messages_.append(header, sizeof header);
+  AppendHeader(messages_, type, stored_bytes);
   missing_bytes_ = stored_bytes;
   ContinueMessage(body);
+}
+
+void UnansweredInput::AddSkippedMessage(char type, size_t body_bytes, std::string_view body) {
+  const size_t stored_bytes = GetStoredBytes(type, body_bytes);
+  has_lost_skipped_ |= skipped_messages_.size() + stored_bytes > pgwire::kMaxUnansweredBytes;
+  if (has_lost_skipped_) return;
+  AppendHeader(skipped_messages_, type, stored_bytes);
+  if (body.size() >= stored_bytes) {
+    skipped_messages_.append(body.substr(0, stored_bytes));
+    return;
+  }
+  skipped_messages_.append(body);
+  missing_bytes_ = stored_bytes - body.size();
+  is_last_skipped_ = true;
 }
 
 void UnansweredInput::ContinueMessage(std::string_view bytes) {
   bytes = bytes.substr(0, missing_bytes_);
   if (bytes.empty()) return;
-  messages_.append(bytes);
+  (is_last_skipped_ ? skipped_messages_ : messages_).append(bytes);
   missing_bytes_ -= bytes.size();
 }
 
@@ -81,7 +119,8 @@ void UnansweredInput::AddReply(char type) {
     case 'E':
       return FailRequest();
     case 'Z':
-      has_request_failed_ = false;
+      if (has_request_failed_) std::string().swap(skipped_messages_);
+      has_request_failed_ = has_lost_skipped_ = false;
       if (EndsRequest(first_type)) return RemoveFirstMessage();
       is_desynchronized_ = true;
       return;
@@ -96,7 +135,13 @@ void UnansweredInput::FailRequest() {
   has_request_failed_ = true;
   is_copying_ = false;
   if (EndsRequest(GetFirstType())) return;
-  while (!messages_.empty() && GetFirstType() != 'S') RemoveFirstMessage();
+  while (!messages_.empty() && GetFirstType() != 'S') {
+    // The last one may not have arrived completely.
+    const std::string message = messages_.substr(start_offset_, GetMessageBytes(start_offset_));
+    const size_t body_bytes = GetMessageBytes(start_offset_) - kMessageHeaderBytes;
+    RemoveFirstMessage();
+    AddSkippedMessage(message[0], body_bytes, std::string_view(message).substr(kMessageHeaderBytes));
+  }
 }
 
 // The compute ignores each Sync until the end of the data.
@@ -131,17 +176,13 @@ void UnansweredInput::RemovePrefix(size_t byte_count) {
 }
 
 std::optional<std::string_view> UnansweredInput::GetMessages() const {
-  const std::string_view messages = messages_;
-  if (is_desynchronized_) return std::nullopt;
-  for (size_t offset = start_offset_; offset < messages.size(); offset += GetMessageBytes(offset)) {
-    const char type = messages[offset];
-    const std::string_view body =
-        messages.substr(offset, GetMessageBytes(offset)).substr(kMessageHeaderBytes);
-    const bool needs_body = type != 'S' && type != pgwire::kAnsweredBeginType && !EndsCopy(type);
-    const int required_string_count = type == 'B' ? 2 : needs_body ? 1 : 0;
-    if (std::ranges::count(body, '\0') < required_string_count) return std::nullopt;
-  }
-  return messages.substr(start_offset_);
+  const std::string_view messages = std::string_view(messages_).substr(start_offset_);
+  return !is_desynchronized_ && AreStoredWhole(messages) ? std::optional(messages) : std::nullopt;
+}
+
+std::optional<std::string_view> UnansweredInput::GetSkippedMessages() const {
+  if (has_lost_skipped_ || !AreStoredWhole(skipped_messages_)) return std::nullopt;
+  return skipped_messages_;
 }
 
 }  // namespace tusker::gateway

@@ -26,7 +26,8 @@ enum class StateKind : char {
   kSettings = 'S',
   kStatement = 'N',  // The rest of the key is the statement's name.
   kSequenceValues = 'V',
-  // These two last only until the next kData record, so the compute repeats them while they apply.
+  // These two last only until the next kData record, so the compute repeats them while they apply. A
+  // kTransaction also ends the earlier ones of its record.
   kTransaction = 'T',
   kUnresumable = 'U',
 };
@@ -46,6 +47,12 @@ inline void AppendStateChange(std::string& changes, StateKind kind, std::string_
   AppendLengthPrefixed(changes, value);
 }
 
+// Makes `changes` also stand for a later reply, which would have been sent with `later_changes`.
+inline void MergeStateChanges(std::string& changes, std::string_view later_changes) {
+  if (!changes.empty()) AppendStateChange(changes, StateKind::kTransaction);
+  changes.append(later_changes);
+}
+
 // Returns nothing at the end of `changes`, or if they are malformed, which also invalidates the reader.
 inline std::optional<StateChange> ReadStateChange(ByteReader& changes) {
   if (changes.IsAtEnd()) return std::nullopt;
@@ -63,7 +70,10 @@ struct ResumeSession {
   std::string_view unanswered_input;
   bool has_request_failed = false;  // The client has the error of the first request, and no ReadyForQuery.
   std::string_view database_name;   // At the login.
-  TUSKER_FIELDS(lost_compute_id, state, unanswered_input, has_request_failed, database_name)
+  // With `has_request_failed`: the messages from the failed one on that precede `unanswered_input`. Nothing
+  // if they were too long, and from a gateway of release 0.2.0.
+  std::optional<std::string_view> skipped_input;
+  TUSKER_FIELDS(lost_compute_id, state, unanswered_input, has_request_failed, database_name, skipped_input)
 };
 
 }  // namespace tusker::pgwire

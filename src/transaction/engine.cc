@@ -91,6 +91,10 @@ std::optional<int64_t> Engine::FindSnapshotTimeUs(const SessionState& session) c
   return core_->FindImportedSnapshot(session)->wall_time_us;
 }
 
+SessionMarks& Engine::GetSessionMarks() const { return core_->session_marks; }
+
+void Engine::RequestFlush(Lsn lsn) const { core_->volume.RequestFlush(lsn); }
+
 TreeId Engine::GetCatalogTree() const { return kCatalogTree; }
 
 void Engine::RequireSpace() const { buffer::GetSpaceLimit(core_->pool).RequireSpace(core_->pool); }

@@ -31,6 +31,7 @@ class Volume;
 
 namespace tusker::transaction {
 
+class SessionMarks;
 struct EngineCore;
 struct ExportedSnapshot;
 
@@ -174,6 +175,9 @@ class Engine {
   TransactionStatus GetTransactionStatus(TransactionId id);
   // Once this is durable, no later engine reuses an id that has been assigned so far.
   Lsn GetIdReservationLsn() const;
+  SessionMarks& GetSessionMarks() const;
+  // Starts to make the log durable up to `lsn`.
+  void RequestFlush(Lsn lsn) const;
 
   // Row locks are listed only while they are in memory.
   std::deque<LockDescription> ListLocks();

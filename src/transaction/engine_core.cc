@@ -18,6 +18,7 @@ EngineCore::EngineCore(Engine& owner, buffer::BufferPool& buffer_pool, volume::V
       transactions(options.recent_transaction_count, transaction_memory),
       snapshots(volume, transactions, purge_signal),
       status_log(pool, transactions, clock),
+      session_marks(pool, clock, transaction_memory),
       undo_logs(pool),
       reader(pool, transactions, undo_logs),
       writer(pool, transactions, undo_logs),

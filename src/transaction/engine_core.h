@@ -14,6 +14,7 @@
 #include "transaction/lock/spilled_stamps.h"
 #include "transaction/lock/table_locks.h"
 #include "transaction/outcome/commit_sequencer.h"
+#include "transaction/outcome/session_marks.h"
 #include "transaction/outcome/status_log.h"
 #include "transaction/purge/dead_ranges.h"
 #include "transaction/purge/garbage.h"
@@ -59,6 +60,7 @@ struct EngineCore {
   TransactionTable transactions;
   SnapshotRegistry snapshots;
   StatusLog status_log;
+  SessionMarks session_marks;
   CommitSequencer sequencer;
   UndoLogs undo_logs;
   VersionReader reader;

@@ -39,10 +39,13 @@ struct RootPage {
   uint64_t format_version;
   TransactionId finished_limit;  // No transaction below it needs a rollback.
   std::array<UndoLog, kShardCount> undo_logs;
+  TreeId session_mark_tree;  // session_marks.h. Zero until the first mark.
 };
 
 inline constexpr size_t kFormatVersionOffset = page::kPageHeaderBytes + offsetof(RootPage, format_version);
 inline constexpr size_t kFinishedLimitOffset = page::kPageHeaderBytes + offsetof(RootPage, finished_limit);
+inline constexpr size_t kSessionMarkTreeOffset =
+    page::kPageHeaderBytes + offsetof(RootPage, session_mark_tree);
 constexpr size_t GetUndoLogOffset(size_t log_index) {
   return page::kPageHeaderBytes + offsetof(RootPage, undo_logs) + log_index * sizeof(RootPage::UndoLog);
 }

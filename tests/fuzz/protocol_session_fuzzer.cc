@@ -55,7 +55,7 @@ void RunInput(std::string_view input) {
   // An application gateway chooses the unsigned entries and the unanswered input of a resumption.
   const sql::StateHolder holder{"signing key", "tusker"};
   std::string changes;
-  session->GetSession().AppendStateChanges(holder, changes);
+  session->AppendStateChanges(holder, changes);
   std::string reset;
   pgwire::AppendStateChange(reset, pgwire::StateKind::kReset);
   const std::string state = changes.substr(reset.size());

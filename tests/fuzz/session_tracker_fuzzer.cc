@@ -21,6 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const char& byte : output) split.TrackOutput({&byte, 1});
   TUSKER_CHECK(whole.IsIdle() == split.IsIdle());
   TUSKER_CHECK(whole.GetUnansweredInput() == split.GetUnansweredInput());
+  TUSKER_CHECK(whole.GetSkippedInput() == split.GetSkippedInput());
   tusker::gateway::StatePool pool(/*max_bytes=*/0);
   tusker::gateway::SessionCopy(pool).ApplyChanges(bytes);
   // No request is routed without the session's settings.

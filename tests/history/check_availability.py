@@ -41,8 +41,10 @@ def _is_error_allowed(transaction: Transaction, fault: Fault, commit_timeout_sec
     if transaction.end < fault.start or (transaction.previous_reply_time or transaction.start) > fault.end:
         return False
     if fault.impact == "quorum-loss":
-        return (transaction.sqlstate in QUORUM_SQLSTATES and not transaction.is_disconnected
-                and not transaction.is_lost_in_crash()
+        is_refused = (transaction.sqlstate in QUORUM_SQLSTATES and not transaction.is_disconnected
+                      and not transaction.is_lost_in_crash())
+        # The session cannot continue without a change that its commit may save.
+        return ((is_refused or (transaction.sqlstate == "57P02" and transaction.changes_session))
                 and transaction.end >= fault.start + commit_timeout_seconds - 0.5)
     if fault.impact == "compute-crash":
         return transaction.is_lost_in_crash() or (

@@ -85,6 +85,7 @@ class Proxy:
         self.is_open.set()
         self.on_lost_reply = None  # If set, the next reply is dropped with its connection, and it is called.
         self.on_reply = None  # If set, it is called with each chunk of replies before that is forwarded.
+        self.dropped_replies = None  # If set to a bytearray, replies are appended to it, and not forwarded.
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.port = self._listener.getsockname()[1]
         threading.Thread(target=self._accept_connections, daemon=True).start()
@@ -115,6 +116,9 @@ class Proxy:
             while data := source.recv(1 << 16):
                 if is_reply and (observer := self.on_reply):
                     observer(data)
+                if is_reply and self.dropped_replies is not None:
+                    self.dropped_replies += data
+                    continue
                 self.is_open.wait()
                 if is_reply and (callback := self.on_lost_reply):
                     self.on_lost_reply = None

@@ -1,10 +1,10 @@
 // Random transactions in both protocols, with crashes between any two messages.
 #include <gtest/gtest.h>
 
-#include "common/fault_injection.h"
 #include "compute/testing/client_messages.h"
 #include "sql/session/testing/test_database.h"
 #include "tests/session_simulation/crashing_session.h"
+#include "tests/session_simulation/mutation.h"
 
 namespace tusker::simulation {
 namespace {
@@ -143,18 +143,6 @@ class CheckedClient {
   int setting_ = 0;
 };
 
-class Mutation final : public SimulationHooks {
- public:
-  explicit Mutation(std::string_view name) : name_(name) { simulation_hooks = this; }
-  ~Mutation() override { simulation_hooks = nullptr; }
-
-  bool IsMutationEnabled(std::string_view name) override { return name == name_; }
-  void CountRarePath(std::string_view /*name*/) override {}
-
- private:
-  const std::string_view name_;
-};
-
 TEST(ResumptionTest, RandomCrashesKeepEveryRule) {
   for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_EQ(CheckedClient(seed).RunTransactions(), "") << seed;
 }
@@ -163,8 +151,7 @@ TEST(ResumptionTest, EveryMutationIsCaught) {
   for (const auto& [name, rule] :
        std::initializer_list<std::pair<const char*, const char*>>{{"resume_lock_holder", "lost lock"},
                                                                   {"resume_listener", "lost channel"},
-                                                                  {"ignore_commit_effects", "setting"},
-                                                                  {"ignore_unanswered_set", "setting"},
+                                                                  {"skip_session_mark", "setting"},
                                                                   {"presume_abort", "rows"},
                                                                   {"forget_lost_block", "rows"},
                                                                   {"forget_implicit_transaction", "rows"},

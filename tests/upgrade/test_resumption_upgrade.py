@@ -1,7 +1,13 @@
-"""A crash ends a session with 57P02 if its gateway or either compute runs c96bea4, without resumption."""
+"""A crash of the compute during an upgrade. c96bea4 resumes no session, and 0.2.0 writes no session marks."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from pathlib import Path
 
 import psycopg
 import pytest
+from control_plane_support import query_value
 
 from support.cluster import BIN_DIRECTORY, wait_until
 from upgrade.installation import install_programs, replace_compute
@@ -14,6 +20,11 @@ def crash_compute(cluster):
     pid = cluster.signal_compute(DATABASE_NAME)
     wait_until(lambda: (status := cluster.get_database_status(DATABASE_NAME))["state"] == "ready"
                and status["pid"] not in (None, pid))
+
+
+def has_session(url, connection, state):
+    return query_value(url, "SELECT count(*) FROM pg_stat_activity "
+                            f"WHERE pid = {connection.pgconn.backend_pid} AND state = '{state}'")
 
 
 @pytest.mark.parametrize("gateway, computes",
@@ -43,3 +54,33 @@ def test_crash_with_mixed_releases(tmp_path, gateway, computes):
                     assert idle.execute("SHOW app.tenant").fetchone() == ("7",)
                     with pytest.raises(psycopg.errors.SerializationFailure):
                         writer.execute("COMMIT")
+
+
+@pytest.mark.skipif("TUSKER_FORMAT_3_BIN_DIR" not in os.environ, reason="needs the programs of release 0.2.0")
+@pytest.mark.parametrize("gateway", ["0.2.0", "new"])
+def test_crash_beside_the_release_without_marks(tmp_path, gateway):
+    directories = {"0.2.0": Path(os.environ["TUSKER_FORMAT_3_BIN_DIR"]).resolve(), "new": BIN_DIRECTORY}
+    install_programs(BIN_DIRECTORY, tmp_path)
+    replace_compute(directories["0.2.0"], tmp_path)
+    (tmp_path / "tusker-gateway").unlink()
+    (tmp_path / "tusker-gateway").symlink_to(directories[gateway] / "tusker-gateway")
+    with (MixedCluster("--gateways", "1", bin_directory=tmp_path) as cluster,
+          psycopg.connect(cluster.url, autocommit=True) as idle, ThreadPoolExecutor(1) as executor):
+        idle.execute("CREATE TABLE items (id int)")
+        for index, (crashed, following) in enumerate(pairwise(["0.2.0", "new", "new", "0.2.0"])):
+            with (psycopg.connect(cluster.url, autocommit=True) as writer,
+                  psycopg.connect(cluster.url, autocommit=True) as sleeper):
+                idle.execute(f"SET app.tenant = {index}; INSERT INTO items VALUES (1)")
+                writer.execute("BEGIN; INSERT INTO items VALUES (2); SET LOCAL TimeZone = 'Asia/Tokyo'")
+                sleep = executor.submit(sleeper.execute, "SELECT pg_sleep(100)")
+                wait_until(lambda: has_session(cluster.url, sleeper, "active"))
+                replace_compute(directories[following], tmp_path)
+                crash_compute(cluster)
+                # Whether that statement has changed its session is not recorded by 0.2.0.
+                assert "compute process ended" in str(sleep.exception())
+                assert sleeper.closed == (crashed == "0.2.0")
+                wait_until(lambda: has_session(cluster.url, idle, "idle"))
+                assert idle.execute("SHOW app.tenant").fetchone() == (str(index),)
+                with pytest.raises(psycopg.errors.SerializationFailure):
+                    writer.execute("COMMIT")
+                assert following == "0.2.0" or writer.info.parameter_status("TimeZone") == "UTC"

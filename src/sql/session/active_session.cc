@@ -105,7 +105,13 @@ void RequireUsableTransaction(const ActiveSession& session, const ast::Statement
     const Action action = statement->As<ast::TransactionStatement>().action;
     if (action == Action::kCommit || action == Action::kRollback || action == Action::kRollbackTo) return;
   }
-  if (session.data.lost_block == LostBlock::kUnreported) throw MakeLostTransactionError();
+  // For some drivers, that is part of beginning the transaction.
+  if (IsFailedBegin(session.data.lost_block) && statement != nullptr &&
+      statement->kind == ast::StatementKind::kSetTransaction &&
+      !statement->As<ast::SetTransactionStatement>().is_session_default)
+    return;
+  if (const LostBlock loss = session.data.lost_block; loss == LostBlock::kUnreported || IsFailedBegin(loss))
+    throw MakeLostBlockError(loss);
   ThrowError(sqlstate::kInFailedSqlTransaction,
              "current transaction is aborted, commands ignored until end of transaction block");
 }

@@ -12,6 +12,7 @@
 #include "sql/session/startup_options.h"
 #include "sql/session/temporary_schema_reaper.h"
 #include "transaction/engine.h"
+#include "transaction/outcome/session_marks.h"
 
 namespace tusker::sql {
 namespace {
@@ -58,6 +59,7 @@ void Session::Open(std::string_view user_name,
   data_.settings = std::move(settings);
   database.AddSession(data_);
   data_.is_registered = true;
+  data_.has_stored_mark = database.GetEngine().GetSessionMarks().Adopt(GetProcessId());
   MarkCopyOutdated();
   ReportSettings(nullptr);
 }
@@ -178,8 +180,10 @@ char Session::BecomeReady() {
                portal && portal->state == Portal::State::kDone && portal->syntax == nullptr) {
       portal->ReleaseParameters(data_.database.GetAccountant());
     }
-    if (const SettingsPointer reported = std::move(session->reported_settings))
-      ReportSettings(reported.get());
+    if (SettingsPointer reported = std::move(session->reported_settings);
+        reported != nullptr && ReportSettings(reported.get())) {
+      SessionUndo::AppendToReplySegment(data_, SettingsReport{.reported_settings = std::move(reported)});
+    }
     session->RemoveClosedPortals();
     if (session->block.IsExplicit()) {
       const bool is_failed = session->block.GetState() == BlockState::kFailed;
@@ -213,7 +217,8 @@ char Session::BecomeReady() {
   data_.activity.state_change_us = now_us;
   data_.SetDeadline(state == ActivityState::kIdle ? data_.settings->idle_session_timeout_ns
                                                   : data_.settings->idle_in_transaction_timeout_ns);
-  return state == ActivityState::kIdle ? 'I' : state == ActivityState::kIdleInTransaction ? 'T' : 'E';
+  if (state == ActivityState::kIdle) return 'I';
+  return state == ActivityState::kIdleInTransaction || IsFailedBegin(data_.lost_block) ? 'T' : 'E';
 }
 
 OutputRequirements Session::TakeOutputRequirements() {
@@ -231,15 +236,18 @@ bool Session::IsLockHolder() const {
                                  : data_.engine_state.HasSessionLocks();
 }
 
-void Session::ReportSettings(const Settings* reported) {
-  if (reported == data_.settings.get()) return;
+bool Session::ReportSettings(const Settings* reported) {
+  if (reported == data_.settings.get()) return false;
+  bool has_difference = false;
   for (const SettingDefinition& definition : GetSettingDefinitions()) {
     if (!definition.is_reported) continue;
     const std::string_view value = *data_.settings->Find(definition.name);
     if (reported == nullptr || reported->Find(definition.name) != value) {
       data_.client.SendParameterStatus(definition.name, value);
+      has_difference = true;
     }
   }
+  return has_difference;
 }
 
 void Session::UpdateCharge() {

@@ -59,13 +59,19 @@ class Session {
   void Load(const SessionImage& image, SessionReader& reader);
   // Likewise, from the entries of a gateway's copy. The session is then outside the returned transaction.
   TransactionImage RestoreFromCopy(const StateHolder& holder, std::string_view entries);
+  // After RestoreFromCopy: sends a ParameterStatus for each setting that the loss of `transaction` reverts.
+  void ReportRevertedSettings(const TransactionImage& transaction);
   // After RestoreFromCopy. Unless only BEGIN has run in it, the block is failed, and reports 40001.
   void ReopenBlock(const TransactionImage& transaction);
   // Between two requests: ends the block without a reply.
   void AbortBlock();
   // Appends the pgwire::StateChanges that the unsent replies report. Returns the LSN that must be durable
   // before they leave. May park.
-  uint64_t AppendStateChanges(const StateHolder& holder, std::string& changes);
+  uint64_t AppendStateChanges(const StateHolder& holder, const RequestState& request, std::string& changes);
+  // The gateway has every reply so far, so saved work needs no mark for the changes that they report.
+  void ConfirmReplies() { data_.has_unmarked_change = data_.has_unconfirmed_commit = false; }
+  // The client has gone, so no compute will resume the session.
+  void ReleaseMark();
   // Makes the next AppendStateChanges append the whole state.
   void MarkCopyOutdated() { data_.is_copy_outdated = true; }
   // Outside a statement and a transaction, and without a cursor. Save requires it.
@@ -112,6 +118,11 @@ class Session {
   bool DeliverNotifications();
 
   OutputRequirements TakeOutputRequirements();
+  // False if AbandonOutput would leave the session in a state that its client cannot know: without a change
+  // that belongs to saved work, which `has_commit` says that the output reports, or without a reset.
+  bool CanAbandonOutput(bool has_commit) const;
+  // Makes that false for the unsent output.
+  void ForbidAbandoningOutput();
   // The output that the client has not sent yet has been discarded. Undoes its effects on the session and
   // aborts the transaction, so that nothing depends on the log above `commit_point`. Call HandleError first.
   void AbandonOutput(uint64_t commit_point);
@@ -120,8 +131,25 @@ class Session {
   std::string_view GetUnfinishedScript() const;
   // Between BEGIN and the end of its block.
   bool IsInBlock() const;
+  // As of the last BecomeReady.
+  bool IsInFailedBlock() const { return data_.activity.state == ActivityState::kIdleInFailedTransaction; }
   // After HandleError, for a BEGIN that the server has discarded. Needs no memory. Does nothing in a block.
   void OpenFailedBlock(const ast::TransactionModes& modes);
+  // After HandleError or OpenFailedBlock. Does nothing outside a block.
+  void MarkBlockLost(LostBlock loss);
+  // After those, if a ROLLBACK TO has failed. Returns true if that was the second in a lost block.
+  bool RecordRefusedRollback();
+  // In place of HandleError, for a BEGIN that is answered as a success: leaves a failed block, whose first
+  // statement reports `error`. `modes` apply if the BEGIN has not run.
+  void DeferBeginFailure(Error error, const ast::TransactionModes& modes);
+  // Before HandleError. Empty unless a statement has started and not ended.
+  std::string_view GetRunningText() const;
+  // Whether a statement of the open transaction has used the database.
+  bool HasRunStatement() const;
+  // Whether the block has used the database or has a savepoint.
+  bool HasBlockWork() const;
+  // Requires that.
+  bool HasUsedSavepoint() const;
   // The server has discarded the Parse message of `name`. See LostStatements.
   void RecordLostStatement(std::string_view name, bool is_begin);
   bool HasLostStatement() const { return !data_.lost_statements.IsEmpty(); }
@@ -164,7 +192,8 @@ class Session {
   const PreparedStatement* FindStatement(std::string_view name) const;
   const std::shared_ptr<PreparedStatement>& GetStatement(std::string_view name) const;
   Portal& GetPortal(std::string_view name);
-  void ReportSettings(const Settings* reported);
+  // Returns whether any differs from `reported`.
+  bool ReportSettings(const Settings* reported);
   void UpdateCharge();
 
   SessionData data_;

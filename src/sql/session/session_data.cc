@@ -52,7 +52,13 @@ void SessionData::RemoveStatement(std::string_view name) {
   statements.Remove(database.GetPlanCache(), name);
 }
 
+void SessionData::RecordLastingChange() {
+  has_unmarked_change = true;
+  SessionUndo::AppendToReplySegment(*this, LastingChange{});
+}
+
 void SessionData::RemoveAllStatements() {
+  if (!statements.GetAll().empty()) RecordLastingChange();
   // The gateway may have discarded its copy because of their size.
   is_copy_outdated |= !statements.GetAll().empty();
   for (const NamedStatement* named : statements.GetAll())

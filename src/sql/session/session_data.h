@@ -37,9 +37,21 @@ struct FailedBlock {
   bool is_deferrable : 1 = false;
 };
 
-// Whether the failed block stands for a transaction of a compute that has crashed, and whether the client has
-// had an error in it.
-enum class LostBlock : uint8_t { kNone, kUnreported, kReported };
+// Why the failed block lacks work that its client has no reason to think lost. Drivers ignore the errors of
+// ROLLBACK TO and RELEASE, so the COMMIT of such a block is an error, and not the tag ROLLBACK.
+enum class LostBlock : uint8_t {
+  kNone,
+  kUnreported,      // Its compute has crashed, and the client has had no error since.
+  kReported,        // Likewise, after an error.
+  kOutcomeUnknown,  // Likewise, and a request that got 08007 may have committed it.
+  kFailedByServer,  // Its replies were discarded, or a statement failed that cannot fail in PostgreSQL.
+  // Its BEGIN has failed, and was answered as a success. The next statement reports the failure.
+  kBeginCanceled,
+  kBeginTimedOut,
+  kBeginRefused,
+};
+
+inline bool IsFailedBegin(LostBlock loss) { return loss >= LostBlock::kBeginCanceled; }
 
 // Whether the gateway's copy of the session has the unnamed statement. A client that binds it without waiting
 // for the reply to its Parse nearly always parses it again for each use, and a copy would double that
@@ -84,6 +96,9 @@ struct SessionData {
   void AddStatement(std::string_view name, std::shared_ptr<PreparedStatement> statement, bool is_from_sql);
   void RemoveStatement(std::string_view name);
   void RemoveAllStatements();
+  // Call it for each change of state that outlasts its transaction, and whose loss the client would not
+  // notice.
+  void RecordLastingChange();
 
   Database& database;
   SessionClient& client;
@@ -96,15 +111,20 @@ struct SessionData {
   Activity activity;
   uint32_t charged_bytes = 0;  // This session's part of the database's reservation for sessions.
   LostStatements lost_statements;
-  bool is_listening = false;       // The NotificationHub has its channels.
+  bool is_listening : 1 = false;   // The NotificationHub has its channels.
   bool is_registered : 1 = false;  // In the database.
   // Since the last Session::TakeOutputRequirements.
   bool has_committed : 1 = false;
   bool has_read_data : 1 = false;
-  LostBlock lost_block : 2 = LostBlock::kNone;
+  LostBlock lost_block : 3 = LostBlock::kNone;
+  bool has_refused_rollback : 1 = false;  // A ROLLBACK TO has failed since the block was lost.
   // For Session::AppendStateChanges.
   bool is_copy_outdated : 1 = false;  // By a change that the undo log of the unsent replies does not show.
   UnnamedCopy unnamed_copy : 2 = UnnamedCopy::kRestored;
+  // For transaction::SessionMarks. A reply is confirmed once its gateway is known to have it.
+  bool has_unmarked_change : 1 = false;  // A LastingChange that neither a mark nor a confirmed reply shows.
+  bool has_unconfirmed_commit : 1 = false;
+  bool has_stored_mark : 1 = false;
 };
 
 }  // namespace tusker::sql

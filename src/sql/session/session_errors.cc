@@ -12,6 +12,9 @@ namespace tusker::sql {
 std::string_view Session::HandleError(Error& error) {
   data_.has_read_data = true;
   if (data_.lost_block == LostBlock::kUnreported) data_.lost_block = LostBlock::kReported;
+  if (IsFailedBegin(data_.lost_block)) data_.lost_block = LostBlock::kNone;
+  // If this reply is discarded, 58000 must not replace it.
+  data_.has_committed |= error.sqlstate == sqlstate::kTransactionResolutionUnknown;
   ActiveSession* session = data_.active;
   if (session == nullptr) return {};
   if (error.sqlstate == sqlstate::kSerializationFailure && error.hint.empty() &&
@@ -41,17 +44,73 @@ std::string_view Session::HandleError(Error& error) {
   return text;
 }
 
+std::string_view Session::GetRunningText() const {
+  return data_.active != nullptr ? data_.active->statement_text : std::string_view();
+}
+
+bool Session::HasRunStatement() const {
+  return data_.active != nullptr && data_.active->block.HasRunStatement();
+}
+
+bool Session::HasBlockWork() const {
+  return data_.active != nullptr && data_.active->block.IsExplicit() &&
+         data_.active->block.FindScope() != nullptr;
+}
+
+bool Session::HasUsedSavepoint() const {
+  return data_.active->block.FindScope()->transaction.HasCreatedSavepoint();
+}
+
+void Session::MarkBlockLost(LostBlock loss) {
+  // A crash is the better explanation, and an unknown outcome must stay unknown.
+  if (data_.lost_block == LostBlock::kNone) data_.has_refused_rollback = false;
+  if (IsInBlock() && (data_.lost_block == LostBlock::kNone || loss == LostBlock::kOutcomeUnknown))
+    data_.lost_block = loss;
+}
+
+bool Session::RecordRefusedRollback() {
+  const bool is_repeated = data_.has_refused_rollback;
+  data_.has_refused_rollback = data_.lost_block != LostBlock::kNone;
+  return is_repeated && data_.has_refused_rollback;
+}
+
+void Session::DeferBeginFailure(Error error, const ast::TransactionModes& modes) {
+  const bool has_read_data = data_.has_read_data;
+  HandleError(error);
+  data_.has_read_data = has_read_data;
+  OpenFailedBlock(modes);
+  if (error.sqlstate != sqlstate::kQueryCanceled) {
+    data_.lost_block = LostBlock::kBeginRefused;
+  } else {
+    const bool has_timed_out = error.message == MakeLostBlockError(LostBlock::kBeginTimedOut).message;
+    data_.lost_block = has_timed_out ? LostBlock::kBeginTimedOut : LostBlock::kBeginCanceled;
+  }
+}
+
+void Session::ForbidAbandoningOutput() {
+  SessionUndo::AppendToReplySegment(data_, LastingChange{});
+  SessionUndo::AppendToReplySegment(data_, SessionReset{});
+}
+
+bool Session::CanAbandonOutput(bool has_commit) const {
+  return SessionUndo::FindInReplySegment(data_, LastingChange{}) == nullptr ||
+         (!has_commit && SessionUndo::FindInReplySegment(data_, SessionReset{}) == nullptr);
+}
+
 void Session::AbandonOutput(uint64_t commit_point) {
+  SettingsPointer reported_settings = data_.settings;
   if (ActiveSession* session = data_.active) {
     // The snapshot may be above `commit_point`, and the client does not know which savepoints exist.
     session->block.FailWithSavepoints();
     // A held cursor may have stored rows that are not durable.
     CloseCursor(*session, "");
+    if (session->reported_settings != nullptr) reported_settings = std::move(session->reported_settings);
   }
-  const SettingsPointer discarded_settings = data_.settings;
+  if (const UndoEntry* report = SessionUndo::FindInReplySegment(data_, SettingsReport{}))
+    reported_settings = std::get<SettingsReport>(*report).reported_settings;
   UndoUnreportedEffects();
   MarkCopyOutdated();
-  ReportSettings(discarded_settings.get());
+  ReportSettings(reported_settings.get());
   data_.engine_state.ResetDependencyLsn(commit_point);
   data_.has_read_data = data_.has_committed = false;
 }

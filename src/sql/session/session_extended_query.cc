@@ -249,8 +249,13 @@ void Session::ClosePortal(std::string_view name) {
 }
 
 void Session::Sync() {
-  if (data_.active != nullptr && data_.active->block.GetState() == BlockState::kImplicit)
-    data_.active->block.Commit();
+  if (data_.active == nullptr || data_.active->block.GetState() != BlockState::kImplicit) return;
+  // As in PostgreSQL, statement_timeout does not cover the deferred checks.
+  if (data_.activity.deadline_ns != 0) {
+    const std::lock_guard lock(data_.activity.lock);
+    data_.activity.deadline_ns = 0;
+  }
+  data_.active->block.Commit();
 }
 
 std::string_view Session::FindPortalText(std::string_view portal_name) const {

@@ -19,6 +19,9 @@ inline bool IsBegin(const ast::Statement* syntax) {
          syntax->As<ast::TransactionStatement>().action == ast::TransactionStatement::Action::kBegin;
 }
 
+// RESET or DISCARD, in any spelling.
+bool IsReset(const ast::Statement* syntax);
+
 // Parsing a long text may wait for memory, so statement_timeout covers it too.
 void StartParseTimeout(SessionData& data, std::string_view text);
 

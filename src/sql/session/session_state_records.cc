@@ -12,8 +12,10 @@
 #include "sql/session/session_message.h"
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
+#include "sql/session/setting_definition.h"
 #include "sql/types/format.h"
 #include "transaction/engine.h"
+#include "transaction/outcome/session_marks.h"
 
 namespace tusker::sql {
 namespace {
@@ -93,9 +95,10 @@ class ChangeWriter {
 
  private:
   void WriteSettings() {
-    const Settings& settings =
-        session_.active != nullptr ? session_.active->block.GetSettingsAtStart() : *session_.settings;
-    WriteSigned(StateKind::kSettings, Encode(SessionImage{settings.GetResetValues(), settings.GetValues()}));
+    const SettingsPointer settings =
+        session_.active != nullptr ? session_.active->block.GetSettingsAfterRollback() : session_.settings;
+    WriteSigned(StateKind::kSettings,
+                Encode(SessionImage{settings->GetResetValues(), settings->GetValues()}));
   }
 
   void WriteSequenceValues() {
@@ -114,19 +117,44 @@ class ChangeWriter {
   bool is_discarded_ = false;
 };
 
+bool HasOpenPortal(const ActiveSession& session, absl::FunctionRef<bool(const Portal&)> predicate) {
+  const auto matches = [&](const Portal& portal) {
+    return portal.state != Portal::State::kClosed && predicate(portal);
+  };
+  return (session.unnamed_portal && matches(*session.unnamed_portal)) ||
+         std::ranges::any_of(session.named_portals, [&](const auto& portal) { return matches(*portal); });
+}
+
 // Whether another compute could continue the session without a loss that its client would not notice.
 bool IsResumable(const SessionData& session) {
   if (session.engine_state.HasSessionLocks() && !IsMutationEnabled("resume_lock_holder")) return false;
   if (session.is_listening && !IsMutationEnabled("resume_listener")) return false;
-  if (session.active == nullptr) return true;
-  // The next compute could not tell that the Execute of such a BEGIN has to leave a failed block.
-  const auto is_needed = [](const Portal& portal) {
-    return portal.state != Portal::State::kClosed &&
-           (portal.is_holdable || (portal.state != Portal::State::kDone && IsBegin(portal.syntax)));
-  };
-  return !(session.active->unnamed_portal && is_needed(*session.active->unnamed_portal)) &&
-         std::ranges::none_of(session.active->named_portals,
-                              [&](const auto& portal) { return is_needed(*portal); });
+  // The next compute could not tell that the Execute of such a BEGIN has to leave a failed block, or that the
+  // request is a reset, which must not fail.
+  return session.active == nullptr || !HasOpenPortal(*session.active, [&](const Portal& portal) {
+           return portal.is_holdable || (portal.state != Portal::State::kDone && IsBegin(portal.syntax)) ||
+                  (IsReset(portal.syntax) && !session.active->block.IsExplicit());
+         });
+}
+
+// The Execute of such a portal may end the block.
+bool IsPendingControlPortal(const Portal& portal) {
+  return portal.state != Portal::State::kDone && portal.syntax != nullptr &&
+         portal.syntax->kind == ast::StatementKind::kTransaction;
+}
+
+// A resumption has to report these again.
+std::vector<std::string> ListReportedSettingNames(const ActiveSession& session) {
+  const Settings& reported =
+      *(session.reported_settings != nullptr ? session.reported_settings : session.data.settings);
+  const Settings& copied = session.block.GetSettingsAtStart();
+  std::vector<std::string> names;
+  if (&reported == &copied || IsMutationEnabled("omit_reverted_settings")) return names;
+  for (const SettingDefinition& definition : GetSettingDefinitions()) {
+    if (definition.is_reported && reported.Find(definition.name) != copied.Find(definition.name))
+      names.emplace_back(definition.name);
+  }
+  return names;
 }
 
 bool HasCopiedUnnamedStatement(const SessionData& session) {
@@ -135,7 +163,8 @@ bool HasCopiedUnnamedStatement(const SessionData& session) {
 }
 
 void CaptureCommitEffects(TransactionBlock& block, TransactionImage& image) {
-  if (block.CommitChangesSession()) image.flags |= TransactionImage::kChangesSession;
+  if (block.CommitChangesSession() || block.CommitChangesTemporarySchema())
+    image.flags |= TransactionImage::kChangesSession;
   if (block.HasNotificationActions()) image.flags |= TransactionImage::kMayNotify;
   if (block.FindScope() != nullptr) image.id = block.FindScope()->transaction.GetIdIfAssigned();
 }
@@ -149,6 +178,7 @@ TransactionImage CaptureTransaction(const SessionData& session) {
   } else if (session.active == nullptr || !session.active->block.IsExplicit()) {
     if (session.active != nullptr && session.active->block.GetState() == BlockState::kImplicit) {
       image.stage = Stage::kImplicit;
+      if (session.active->block.HasUnreportedCommit()) image.flags |= TransactionImage::kMayHaveCommitted;
       CaptureCommitEffects(session.active->block, image);
     }
     return image;
@@ -165,10 +195,29 @@ TransactionImage CaptureTransaction(const SessionData& session) {
                                                           : Stage::kBegun;
     CaptureCommitEffects(block, image);
   }
-  if (session.lost_block == LostBlock::kUnreported) image.stage = Stage::kRunning;
+  if (session.lost_block == LostBlock::kUnreported || IsFailedBegin(session.lost_block))
+    image.stage = Stage::kRunning;
+  if (session.lost_block == LostBlock::kOutcomeUnknown) image.flags |= TransactionImage::kMayHaveCommitted;
+  if (session.active == nullptr || !HasOpenPortal(*session.active, IsPendingControlPortal))
+    image.flags |= TransactionImage::kHasNoControlPortal;
   image.isolation_level = modes.isolation_level;
   image.flags |= (modes.is_read_only ? TransactionImage::kReadOnly : 0) |
                  (modes.is_deferrable ? TransactionImage::kDeferrable : 0);
+  return image;
+}
+
+TransactionImage CaptureRequest(const SessionData& session, const RequestState& request) {
+  TransactionImage image = CaptureTransaction(session);
+  if (request.lost_implicit_transaction != LostBlock::kNone) image.stage = Stage::kImplicit;
+  if (request.lost_implicit_transaction == LostBlock::kOutcomeUnknown)
+    image.flags |= TransactionImage::kMayHaveCommitted;
+  image.failed_request = request.failed_request;
+  if (session.active != nullptr) image.reported_setting_names = ListReportedSettingNames(*session.active);
+  if (image.stage != Stage::kNone) image.flags |= TransactionImage::kListsReportedSettings;
+  if (session.has_stored_mark) {
+    const transaction::SessionMarks& marks = session.database.GetEngine().GetSessionMarks();
+    image.reported_marks = {marks.GetComputeId(), marks.GetNewestNumber()};
+  }
   return image;
 }
 
@@ -186,13 +235,32 @@ void CheckRoles(const CatalogSnapshot& catalog, const Settings& settings, const 
 
 }  // namespace
 
-Error MakeLostTransactionError() {
-  return Error(sqlstate::kSerializationFailure,
-               "the transaction was rolled back because the database's compute process ended")
-      .WithHint("The session is still open. Run the transaction again.");
+Error MakeLostBlockError(LostBlock loss) {
+  switch (loss) {
+    case LostBlock::kOutcomeUnknown:
+      return Error(sqlstate::kTransactionResolutionUnknown,
+                   "the outcome of the request is unknown because the database's compute process ended")
+          .WithHint("The session is still open. Check whether a write was saved before repeating it.");
+    case LostBlock::kFailedByServer:
+      return Error(sqlstate::kSystemError,
+                   "the transaction was rolled back and nothing was saved: the server failed one of its "
+                   "requests")
+          .WithHint("Run the transaction again.");
+    case LostBlock::kBeginCanceled:
+      return transaction::MakeInterruptionError(transaction::Interruption::kCancel);
+    case LostBlock::kBeginTimedOut:
+      return transaction::MakeInterruptionError(transaction::Interruption::kStatementTimeout);
+    case LostBlock::kBeginRefused:
+      return {sqlstate::kOutOfMemory, "out of memory: the transaction could not begin"};
+    default:
+      return Error(sqlstate::kSerializationFailure,
+                   "the transaction was rolled back because the database's compute process ended")
+          .WithHint("The session is still open. Run the transaction again.");
+  }
 }
 
-uint64_t Session::AppendStateChanges(const StateHolder& holder, std::string& changes) {
+uint64_t Session::AppendStateChanges(const StateHolder& holder, const RequestState& request,
+                                     std::string& changes) {
   const io::InterruptionScope no_interruption;
   ChangeWriter writer(data_, holder, changes);
   if (data_.is_copy_outdated) {
@@ -207,11 +275,12 @@ uint64_t Session::AppendStateChanges(const StateHolder& holder, std::string& cha
   }
   data_.is_copy_outdated = false;
 
-  const TransactionImage transaction = CaptureTransaction(data_);
+  const TransactionImage transaction = CaptureRequest(data_, request);
   const bool is_default = transaction == TransactionImage();
   if (!is_default || !changes.empty())
     pgwire::AppendStateChange(changes, StateKind::kTransaction, is_default ? "" : Encode(transaction));
-  if (!IsResumable(data_)) pgwire::AppendStateChange(changes, StateKind::kUnresumable);
+  if (!request.is_resumable || !IsResumable(data_))
+    pgwire::AppendStateChange(changes, StateKind::kUnresumable);
   // Without a durable reservation, the next compute could give the id to another transaction.
   return transaction.id != 0 ? data_.database.GetEngine().GetIdReservationLsn() : 0;
 }
@@ -242,13 +311,15 @@ TransactionImage Session::RestoreFromCopy(const StateHolder& holder, std::string
       ThrowInvalidState();
     }
   }
+  const FailedRequestImage failed_request = transaction.failed_request.value_or(FailedRequestImage());
   if (!reader.IsValid() || !image || transaction.stage > Stage::kFailed ||
+      failed_request.isolation > ast::IsolationLevel::kSerializable ||
       transaction.isolation_level > static_cast<uint8_t>(ast::IsolationLevel::kSerializable))
     ThrowInvalidState();
   const SettingsPointer settings =
       data_.database.GetSettingsInterner().Intern(image->reset_settings, image->settings);
   CheckRoles(*data_.database.GetCatalog().GetDurableSnapshot(), *settings, holder);
-  if ((transaction.flags & TransactionImage::kHasUnnamedStatement) == 0)
+  if (!transaction.HasFlag(TransactionImage::kHasUnnamedStatement))
     std::erase_if(statements,
                   [](const SessionImage::Statement& statement) { return statement.name.empty(); });
   image->statements = std::move(statements);
@@ -259,9 +330,24 @@ TransactionImage Session::RestoreFromCopy(const StateHolder& holder, std::string
   return transaction;
 }
 
+void Session::ReportRevertedSettings(const TransactionImage& transaction) {
+  const bool reports_all = transaction.stage != Stage::kNone && transaction.stage != Stage::kBegun &&
+                           !transaction.HasFlag(TransactionImage::kListsReportedSettings);
+  for (const SettingDefinition& definition : GetSettingDefinitions()) {
+    if (definition.is_reported &&
+        (reports_all || std::ranges::count(transaction.reported_setting_names, definition.name) > 0))
+      data_.client.SendParameterStatus(definition.name, *data_.settings->Find(definition.name));
+  }
+}
+
+void Session::ReleaseMark() {
+  if (data_.has_stored_mark) data_.database.GetEngine().GetSessionMarks().Release(GetProcessId());
+  data_.has_stored_mark = false;
+}
+
 void Session::ReopenBlock(const TransactionImage& transaction) {
   const auto get_choice = [&](TransactionImage::Flag flag) {
-    return (transaction.flags & flag) != 0 ? ast::Choice::kYes : ast::Choice::kNo;
+    return transaction.HasFlag(flag) ? ast::Choice::kYes : ast::Choice::kNo;
   };
   ast::TransactionStatement begin;
   begin.modes.isolation = static_cast<ast::IsolationLevel>(transaction.isolation_level);
@@ -272,6 +358,8 @@ void Session::ReopenBlock(const TransactionImage& transaction) {
   } else {
     OpenFailedBlock(begin.modes);
     data_.lost_block = transaction.stage == Stage::kFailed ? LostBlock::kReported : LostBlock::kUnreported;
+    if (transaction.HasFlag(TransactionImage::kMayHaveCommitted))
+      data_.lost_block = LostBlock::kOutcomeUnknown;
   }
   BecomeReady();
 }

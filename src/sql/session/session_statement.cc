@@ -11,6 +11,7 @@
 #include "sql/session/session.h"
 #include "sql/session/session_message.h"
 #include "sql/session/session_roles.h"
+#include "sql/session/session_undo.h"
 #include "sql/types/scratch_memory.h"
 
 namespace tusker::sql {
@@ -18,7 +19,35 @@ namespace {
 
 constexpr size_t kMaxLoggedTextBytes = 1024;
 
+// Such a statement does not time out in PostgreSQL, so drivers and poolers do not expect that. Its reply
+// shows no data.
+bool IsCleanup(const ast::Statement* syntax) {
+  if (syntax == nullptr) return false;
+  switch (syntax->kind) {
+    case ast::StatementKind::kListen:
+      return syntax->As<ast::ListenStatement>().action == ast::ListenStatement::Action::kUnlisten;
+    case ast::StatementKind::kTransaction:
+    case ast::StatementKind::kSet:
+    case ast::StatementKind::kSetTransaction:
+    case ast::StatementKind::kDiscard:
+    case ast::StatementKind::kDeallocate:
+    case ast::StatementKind::kCloseCursor:
+      return true;
+    default:
+      return false;
+  }
+}
+
 }  // namespace
+
+bool IsReset(const ast::Statement* syntax) {
+  if (syntax == nullptr || syntax->kind != ast::StatementKind::kSet)
+    return syntax != nullptr && syntax->kind == ast::StatementKind::kDiscard;
+  const auto& statement = syntax->As<ast::SetStatement>();
+  return !statement.is_local && (statement.action == ast::SetStatement::Action::kReset ||
+                                 statement.action == ast::SetStatement::Action::kResetAll ||
+                                 (statement.name == "role" && statement.value == "none"));
+}
 
 void StartParseTimeout(SessionData& data, std::string_view text) {
   if (text.size() <= kMaxUnchargedBytes) return;
@@ -73,19 +102,17 @@ void Session::StartStatement(Portal& portal, uint64_t row_limit) {
   session.row_limit = row_limit;
   session.sent_row_count = 0;
   session.last_statement_id = portal.prepared != nullptr ? portal.prepared->id : 0;
-  const bool is_control = portal.syntax != nullptr && portal.syntax->kind == ast::StatementKind::kTransaction;
-  data_.has_read_data |= !is_control;
+  const bool is_cleanup = IsCleanup(portal.syntax);
+  data_.has_read_data |= !is_cleanup;
+  if (IsReset(portal.syntax) && !session.block.IsExplicit())
+    SessionUndo::AppendToReplySegment(data_, SessionReset{});
   const std::lock_guard lock(data_.activity.lock);
   if (session.is_statement_time_used) session.statement_start_us = io::GetSystemClock().GetWallTimeUs();
   session.is_statement_time_used = true;
   session.statement_text = portal.text;
-  int64_t timeout_ns = data_.settings->statement_timeout_ns;
-  // A BEGIN arrives with the statement that has waited.
-  if (timeout_ns > 0 && !IsBegin(portal.syntax)) {
-    const int64_t queue_time_ns = data_.client.TakeQueueTimeNs();
-    if (!is_control) timeout_ns = std::max<int64_t>(timeout_ns - queue_time_ns, 1);
-  }
-  data_.SetDeadline(timeout_ns);
+  // A BEGIN or SAVEPOINT arrives with the statement that has waited.
+  const int64_t timeout_ns = is_cleanup ? 0 : data_.settings->statement_timeout_ns;
+  data_.SetDeadline(timeout_ns > 0 ? std::max<int64_t>(timeout_ns - data_.client.TakeQueueTimeNs(), 1) : 0);
 }
 
 void Session::EndStatement() {

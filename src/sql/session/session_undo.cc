@@ -124,6 +124,11 @@ void SessionUndo::AppendToReplySegment(const SessionData& session, UndoEntry&& e
   if (SessionUndo* undo = GetReplySegment(session)) undo->Append(std::move(entry));
 }
 
+const UndoEntry* SessionUndo::FindInReplySegment(const SessionData& session, const UndoEntry& entry) {
+  const SessionUndoPointer* slot = session.client.GetUndoSlot();
+  return slot != nullptr && *slot != nullptr ? (*slot)->FindOldestEntry(entry) : nullptr;
+}
+
 void SessionUndo::Merge(SessionUndoPointer& earlier, SessionUndoPointer later) {
   if (earlier == nullptr) earlier.swap(later);
   if (later == nullptr) return;

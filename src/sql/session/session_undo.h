@@ -48,6 +48,8 @@ class SessionUndo {
   // Returns null if the session's client never discards output.
   static SessionUndo* GetReplySegment(const SessionData& session);
   static void AppendToReplySegment(const SessionData& session, UndoEntry&& entry);
+  // Its entry for the object of `entry`, or null.
+  static const UndoEntry* FindInReplySegment(const SessionData& session, const UndoEntry& entry);
   // Makes `earlier` also undo `later`, which began where `earlier` ended. Either may be null.
   static void Merge(SessionUndoPointer& earlier, SessionUndoPointer later);
   // Undoes it. The session has no open transaction.

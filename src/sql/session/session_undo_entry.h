@@ -129,9 +129,26 @@ struct NotificationDelivery {
   std::vector<NotificationHub::QueuedBatch> batches;
 };
 
+// The next three restore nothing. They say what discarding the unsent replies means for the client.
+struct ReplyFact {
+  static bool IsUndoneBy(UndoCause cause) { return cause == UndoCause::kDiscardedReply; }
+  void Undo(SessionData& /*session*/, UndoCause /*cause*/) const {}
+};
+
+// See SessionData::RecordLastingChange.
+struct LastingChange : ReplyFact {};
+
+// A RESET or DISCARD has run outside a block.
+struct SessionReset : ReplyFact {};
+
+// The replies have a ParameterStatus.
+struct SettingsReport : ReplyFact {
+  SettingsPointer reported_settings;  // What the client was told before.
+};
+
 // The entries of a frame are undone in this order.
-using UndoEntry =
-    std::variant<SettingsChange, SessionSettingsChange, SequenceValuesChange, SequenceUse, SessionLockChange,
-                 PreparedStatementsChange, ChannelsChange, NotificationDelivery>;
+using UndoEntry = std::variant<SettingsChange, SessionSettingsChange, SequenceValuesChange, SequenceUse,
+                               SessionLockChange, PreparedStatementsChange, ChannelsChange,
+                               NotificationDelivery, LastingChange, SessionReset, SettingsReport>;
 
 }  // namespace tusker::sql

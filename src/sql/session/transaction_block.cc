@@ -1,6 +1,7 @@
 #include "sql/session/transaction_block.h"
 
 #include "common/check.h"
+#include "common/fault_injection.h"
 #include "common/process_metrics.h"
 #include "io/fiber.h"
 #include "memory/account.h"
@@ -12,6 +13,7 @@
 #include "sql/session/session_state_records.h"
 #include "sql/session/statement_rerun.h"
 #include "sql/table/table_writer.h"
+#include "transaction/outcome/session_marks.h"
 
 namespace tusker::sql {
 namespace {
@@ -25,6 +27,17 @@ transaction::IsolationLevel ToEngineLevel(ast::IsolationLevel level) {
   if (level == ast::IsolationLevel::kSerializable) return transaction::IsolationLevel::kSerializable;
   return level == ast::IsolationLevel::kRepeatableRead ? transaction::IsolationLevel::kSnapshot
                                                        : transaction::IsolationLevel::kReadCommitted;
+}
+
+// The role is among the reset values.
+bool DiffersBesideTemporarySchema(const Settings& left, const Settings& right) {
+  const auto get_reset_values = [](const Settings& settings) {
+    SettingValues values = settings.GetResetValues();
+    std::erase_if(values, [](const auto& value) { return value.first == "temporary_schema"; });
+    return values;
+  };
+  return left.GetValues() != right.GetValues() || (left.GetResetValues() != right.GetResetValues() &&
+                                                   get_reset_values(left) != get_reset_values(right));
 }
 
 [[noreturn]] void ThrowOutsideBlock(std::string_view command) {
@@ -64,9 +77,24 @@ const Settings& TransactionBlock::GetSettingsAtStart() const {
                                                                        : *session_.data.settings;
 }
 
+SettingsPointer TransactionBlock::GetSettingsAfterRollback() const {
+  if (changes_ == nullptr || changes_->settings_at_start == nullptr) return session_.data.settings;
+  return KeepCustomNames(changes_->settings_at_start, *session_.data.settings);
+}
+
 bool TransactionBlock::CommitChangesSession() const {
-  return (changes_ != nullptr && changes_->settings_after_commit != changes_->settings_at_start) ||
-         (HasNotificationActions() && scope_->notifications->HasChannelChanges());
+  const auto is_new_held_cursor = [](const std::unique_ptr<Portal>& portal) {
+    return portal->is_holdable && portal->state != Portal::State::kClosed && portal->savepoint_serial >= 0;
+  };
+  return (changes_ != nullptr && changes_->settings_after_commit != changes_->settings_at_start &&
+          DiffersBesideTemporarySchema(*changes_->settings_after_commit, *changes_->settings_at_start)) ||
+         (HasNotificationActions() && scope_->notifications->HasChannelChanges()) ||
+         std::ranges::any_of(session_.named_portals, is_new_held_cursor);
+}
+
+bool TransactionBlock::CommitChangesTemporarySchema() const {
+  return changes_ != nullptr && changes_->settings_at_start != nullptr &&
+         changes_->settings_after_commit->temporary_schema != changes_->settings_at_start->temporary_schema;
 }
 
 bool TransactionBlock::HasNotificationActions() const { return scope_ && scope_->notifications != nullptr; }
@@ -127,6 +155,9 @@ void TransactionBlock::ChangeSettings(absl::FunctionRef<SettingsPointer(const Se
   SettingsPointer& after_commit = changes.settings_after_commit;
   if (changes.settings_at_start == nullptr) changes.settings_at_start = after_commit = current;
   if (!is_local) after_commit = after_commit == current ? changed : change(*after_commit);
+  // A new custom name outlasts the transaction, so the gateway's copy needs it before the COMMIT is answered.
+  if (KeepCustomNames(current, *changed) != current)
+    SessionUndo::AppendToReplySegment(session_.data, SessionSettingsChange{changes.settings_at_start});
   ReplaceSettings(std::move(changed));
 }
 
@@ -248,10 +279,13 @@ std::string_view TransactionBlock::Execute(const ast::TransactionStatement& stat
       break;
     case Action::kRollbackTo:
       if (!IsExplicit()) ThrowOutsideBlock("ROLLBACK TO SAVEPOINT");
-      if (session_.data.lost_block != LostBlock::kNone) throw MakeLostTransactionError();
+      if (const LostBlock loss = session_.data.lost_block;
+          loss != LostBlock::kNone && loss != LostBlock::kFailedByServer)
+        throw MakeLostBlockError(loss);
       savepoints_.resize(FindSavepoint(statement.savepoint_name) + 1);
       RestoreSavepoint(savepoints_.back());
       state_ = State::kExplicit;
+      session_.data.lost_block = LostBlock::kNone;
       break;
   }
   return statement.command_tag;
@@ -262,12 +296,17 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
     if (statement.is_chained) ThrowOutsideBlock(fmt::format("{} AND CHAIN", statement.command_tag));
     session_.SendWarning(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress");
   }
-  const bool is_loss_unreported = session_.data.lost_block == LostBlock::kUnreported;
-  session_.data.lost_block = LostBlock::kNone;
-  if (is_loss_unreported && statement.action == Action::kCommit) {
-    if (!statement.is_chained) state_ = State::kImplicit;  // The error then ends the block.
-    throw MakeLostTransactionError();
+  const LostBlock loss = session_.data.lost_block;
+  if (loss != LostBlock::kNone && statement.action == Action::kCommit &&
+      (loss == LostBlock::kUnreported || !IsMutationEnabled("commit_lost_block_silently"))) {
+    if (!statement.is_chained) {
+      state_ = State::kImplicit;  // The error then ends the block.
+      savepoints_.clear();
+      session_.data.lost_block = LostBlock::kNone;
+    }
+    throw MakeLostBlockError(loss);
   }
+  session_.data.lost_block = LostBlock::kNone;
   const ast::IsolationLevel isolation_level = isolation_level_;
   const bool is_commit = statement.action == Action::kCommit && state_ != State::kFailed;
   const bool is_read_only =
@@ -314,6 +353,9 @@ void TransactionBlock::Commit() {
     if (scope_->catalog.attachment != nullptr) RunAsStatement(CheckDeferredConstraints);
     if (!session_.data.settings->temporary_schema.empty() && scope_->transaction.GetIdIfAssigned() != 0)
       RunAsStatement(ApplyOnCommitActions);
+  }
+  MarkSessionChange();
+  if (scope_) {
     scope_->transaction.PrepareCommit();
     uint64_t commit_lsn = 0;
     const auto commit = [&] {
@@ -327,6 +369,32 @@ void TransactionBlock::Commit() {
     }
   }
   End(/*is_committed=*/true);
+}
+
+// If the replies to a change of the session and to saved work are both lost, the next compute must know.
+void TransactionBlock::MarkSessionChange() {
+  SessionData& data = session_.data;
+  if (CommitChangesSession()) data.RecordLastingChange();
+  // Discarding the replies keeps the schema's name, so only a crash can lose it.
+  data.has_unmarked_change |= CommitChangesTemporarySchema();
+  const bool saves_work = scope_ && (scope_->transaction.GetIdIfAssigned() != 0 ||
+                                     (HasNotificationActions() && scope_->notifications->HasNotifications()));
+  data.has_unconfirmed_commit |= saves_work;
+  if (!data.has_unmarked_change || !data.has_unconfirmed_commit || IsMutationEnabled("skip_session_mark"))
+    return;
+  transaction::Engine& engine = data.database.GetEngine();
+  if (data.client.GetUndoSlot() == nullptr || engine.GetSessionMarks().GetComputeId() == 0) return;
+  try {
+    const transaction::Lsn lsn = engine.GetSessionMarks().Write(data.engine_state.GetSessionId());
+    data.has_unmarked_change = false;
+    data.has_stored_mark = true;
+    if (saves_work && scope_->transaction.GetIdIfAssigned() != 0) return;  // Its commit record follows.
+    if (saves_work) data.engine_state.RaiseDependencyLsn(lsn);             // The notifications wait for that.
+    engine.RequestFlush(lsn);
+  } catch (const Error&) {
+    // A change that follows the saved work is no part of it, and must not fail for lack of storage.
+    if (saves_work) throw;
+  }
 }
 
 void TransactionBlock::RunAsStatement(void (*action)(ExecutionContext&)) {

@@ -66,8 +66,11 @@ class TransactionBlock {
   const TransactionScope* FindScope() const { return scope_ ? &*scope_ : nullptr; }
   // Those that a rollback restores.
   const Settings& GetSettingsAtStart() const;
-  // Whether a commit would change the session's settings or channels.
+  // Likewise, with the custom names that stay defined.
+  SettingsPointer GetSettingsAfterRollback() const;
+  // Whether a commit would change the session's settings or channels, or leave it a cursor.
   bool CommitChangesSession() const;
+  bool CommitChangesTemporarySchema() const;
   bool HasNotificationActions() const;  // NOTIFY, LISTEN or UNLISTEN.
   int64_t GetSavepointSerial() const { return savepoint_serial_; }
 
@@ -166,6 +169,7 @@ class TransactionBlock {
 
   void BeginImplicit();
   void RunAsStatement(void (*action)(ExecutionContext&));
+  void MarkSessionChange();
   void End(bool is_committed);
   std::string_view ExecuteEnd(const ast::TransactionStatement& statement);
   void CreateSavepoint(std::string_view name);

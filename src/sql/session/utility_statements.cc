@@ -178,6 +178,7 @@ void ExecuteDiscard(ActiveSession& session, Portal& portal, ast::DiscardStatemen
     DropTemporarySchema(session.block.GetScope().context);
   }
   if (scope == Scope::kAll || scope == Scope::kSequences) {
+    if (!session.data.sequence_values.empty()) session.data.RecordLastingChange();
     session.block.EditSequenceValues() = std::vector<SequenceValue>();
   }
   // No later statement of a pipeline may roll it back.
@@ -210,6 +211,7 @@ void ExecuteDeallocate(ActiveSession& session, std::string_view name) {
     session.data.RemoveAllStatements();
   } else {
     session.data.statements.Get(name);
+    session.data.RecordLastingChange();
     session.data.RemoveStatement(name);
   }
 }

@@ -59,20 +59,24 @@ BEGINNINGS = [
     make_pipeline("BEGIN") + make_pipeline(INSERT),
     make_pipeline("BEGIN", *[INSERT] * 30) + make_pipeline(*[INSERT] * 300),
     make_pipeline("BEGIN", f"{INSERT} -- {'x' * 20_000}"),
-    make_query("/* not answered by the gateway */ BEGIN"),
-    make_pipeline("/* not answered by the gateway */ BEGIN"),
 ]
+# Each succeeds, and its block's first statement fails.
+LONE_BEGINS = [make_query("/* not answered by the gateway */ BEGIN"),
+               make_pipeline("/* not answered by the gateway */ BEGIN")]
 
 
 def test_interrupted_begin_does_not_let_its_pipeline_autocommit(start_cluster):
     url = start_cluster("--gateways", "1").create_database("shop", 1, 1)
     with connect(url) as connection, contextlib.ExitStack() as stack:
         connection.execute("CREATE TABLE item (id int)")
-        clients = [(open_client(stack, url, 200), beginning) for beginning in BEGINNINGS]
+        clients = [(open_client(stack, url, 200), beginning) for beginning in BEGINNINGS + LONE_BEGINS]
         with fill_memory(url):
             for client, beginning in clients:
                 client.send(beginning)
-            for client, _ in clients:
+            for client, beginning in clients:
+                if beginning in LONE_BEGINS:
+                    assert client.receive().endswith("C(BEGIN) Z(T)")
+                    client.send(make_query(INSERT))
                 assert client.receive("E").endswith("E(57014)")
                 assert client.receive() == "Z(E)"
         for client, _ in clients:

@@ -36,12 +36,14 @@ def test_an_early_reply_waits_for_its_commit_and_keeps_its_effects(start_cluster
     with contextlib.closing(WireClient(create_with_row(cluster, "a"))) as client:
         client.exchange(make_query("SELECT * FROM t"))
         stop_nodes(cluster, *stopped_names)
-        requests = ["SET app.sent = 'yes'", "SELECT pg_sleep(0.5)",
-                    "SET app.sent = 'no'; INSERT INTO t VALUES (2)", "SELECT pg_sleep(0.1)"]
+        requests = ["SET app.sent = 'yes'; PREPARE sent AS SELECT", "SELECT pg_sleep(0.5)",
+                    "PREPARE discarded AS SELECT; INSERT INTO t VALUES (2)", "SELECT pg_sleep(0.1)"]
         replies = client.exchange(b"".join(map(make_query, requests)), count=len(requests))
-        assert replies.startswith("C(SET) Z(I)") and "INSERT" not in replies
+        assert replies.startswith("C(SET) C(PREPARE) Z(I)") and "INSERT" not in replies
         start_nodes(cluster, *stopped_names)
         wait_until(lambda: "D(yes)" in client.exchange(make_query("SHOW app.sent")))
+        names = make_query("SELECT string_agg(name, ',') FROM pg_prepared_statements")
+        wait_until(lambda: "D(sent)" in client.exchange(names))
 
 
 @pytest.mark.parametrize("request_count", [20, 100, 2000])

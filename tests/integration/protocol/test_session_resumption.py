@@ -117,7 +117,7 @@ def test_open_transactions_get_40001(cluster, database, url, connect):
         wait_for_sessions(database_url, committer, continuer, aborter, implicit, copier, *beginners)
     assert committer.exchange(COMMIT) == "E(40001) Z(I)"
     assert continuer.exchange(INSERT + INSERT + make_query("ROLLBACK TO inner_work") + COMMIT, count=4) == (
-        "E(40001) Z(E) E(25P02) Z(E) E(40001) Z(E) C(ROLLBACK) Z(I)")
+        "E(40001) Z(E) E(25P02) Z(E) E(40001) Z(E) E(40001) Z(I)")
     assert aborter.exchange(make_query("ROLLBACK")) == "C(ROLLBACK) Z(I)"
     assert "D(1)" in aborter.exchange(make_query("SHOW app.tenant"))
     assert [client.exchange(INSERT) for client in beginners] == ["E(25006) Z(E)"] * 2
@@ -147,36 +147,184 @@ def test_unanswered_requests_do_not_run_again(cluster, database, url, connect, c
     assert query_value(url, "SELECT count(*) FROM items") == 0
 
 
-def test_unanswered_request_that_may_reach_a_set_ends_its_session(cluster, database, connect, connection):
-    name, url = database
-    connection.execute("""
-        CREATE FUNCTION "Log In"() RETURNS int LANGUAGE plpgsql
-          AS $$ BEGIN IF true THEN SET app.tenant = 1; END IF; RETURN 1; END $$;
-        CREATE FUNCTION enter() RETURNS int RETURN "Log In"();
-        CREATE FUNCTION configure() RETURNS text LANGUAGE sql AS $$ SELECT set_config('a.b', '1', false) $$;
-        CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; END $$;
-        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RESET ROLE; RETURN NULL; END $$;
-        CREATE TABLE plain (id int);
-        CREATE FUNCTION harmless() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET LOCAL app.tenant = 1;
-          PERFORM set_config('a.b', '1', true); UPDATE plain SET id = 1; END $$;
-        CREATE VIEW configured AS SELECT configure();
-        CREATE TABLE stamped (id int DEFAULT enter());
-        CREATE TABLE parent (id int PRIMARY KEY);
-        CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);
-        CREATE TRIGGER audit AFTER DELETE ON child FOR EACH ROW EXECUTE FUNCTION audit();
-        SELECT pg_advisory_lock(1)""")
-    ending_texts = ["SELECT ENTER()", "TABLE configured", "SELECT run('SELECT 1')", "DO $$ BEGIN END $$",
-                    "INSERT INTO stamped DEFAULT VALUES", "DELETE FROM parent",
-                    "SELECT set_config('a.b', '1', NOT true)", """SELECT "set_config"('a.b', '1', false)""",
-                    r'SELECT U&"\0065nter"()', "CREATE TABLE pg_temp.scratch ()"]
-    resuming_texts = ["SELECT harmless()", "INSERT INTO plain VALUES (1)", "SELECT 'enter()'"]
-    clients = {text: connect(url) for text in ending_texts + resuming_texts}
-    for text, client in clients.items():
-        client.send(make_query(f"SELECT pg_advisory_xact_lock(1); {text}"))
-    wait_until(lambda: query_value(url, "SELECT count(*) FROM pg_locks WHERE NOT granted") == len(clients))
+ROUTINES = """
+    CREATE FUNCTION "Log In"() RETURNS int LANGUAGE plpgsql
+      AS $$ BEGIN IF true THEN SET app.tenant = 1; END IF; RETURN 1; END $$;
+    CREATE FUNCTION enter() RETURNS int RETURN "Log In"();
+    CREATE FUNCTION enter_once() RETURNS int RETURN "Log In"();
+    CREATE FUNCTION configure() RETURNS text LANGUAGE sql AS $$ SELECT set_config('a.b', '1', false) $$;
+    CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; END $$;
+    CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET a.b = 2; RETURN NULL; END $$;
+    CREATE TABLE plain (id int);
+    CREATE FUNCTION harmless() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET LOCAL app.tenant = 1;
+      PERFORM set_config('a.b', '1', true); INSERT INTO plain VALUES (1); END $$;
+    CREATE VIEW configured AS SELECT configure();
+    CREATE TABLE stamped (id int DEFAULT enter());
+    CREATE TABLE parent AS SELECT 1 AS id; ALTER TABLE parent ADD PRIMARY KEY (id);
+    CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1);
+    CREATE TRIGGER audit AFTER DELETE ON child FOR EACH ROW EXECUTE FUNCTION audit();
+    CREATE TABLE items (id int); CREATE ROLE clerk"""
+
+
+@contextlib.contextmanager
+def lose_replies_in_crash(cluster, name, proxy, reply_count):
+    """The compute answers that many requests of the context, and crashes. No reply reaches the gateway."""
+    proxy.dropped_replies = bytearray()
+    yield
+    wait_until(lambda: proxy.dropped_replies.count(b"Z\0\0\0\5") >= reply_count)
     crash_compute(cluster, name)
-    assert {text: client.receive() for text, client in clients.items()} == (
-        dict.fromkeys(ending_texts, "E(57P02) EOF") | dict.fromkeys(resuming_texts, "E(08007) Z(I)"))
+
+
+def test_session_ends_if_saved_work_without_a_reply_has_changed_it(cluster, database, connect, shim):
+    name, url = database
+    changing_texts = [
+        "SELECT ENTER()", "TABLE configured", "SELECT run('SET a.b = 1')", "DO $$ BEGIN SET a.b = 1; END $$",
+        "INSERT INTO stamped DEFAULT VALUES", "DELETE FROM parent", "SELECT set_config('a.b', '1', NOT true)",
+        """SELECT "set_config"('a.b', '1', false)""", r'SELECT U&"\0065nter"()', "SET local.tenant = 1",
+        "SET transaction.tenant = 1", "SET ROLE clerk", "SELECT enter_once(); DROP FUNCTION enter_once",
+        "CREATE TABLE pg_temp.scratch ()", "CREATE TABLE IF NOT EXISTS pg_temp.scratch ()",
+        "SELECT 1 INTO pg_temp.scratch", "CREATE VIEW pg_temp.scratch AS SELECT 1",
+        "SET LOCAL search_path = pg_temp; CREATE TABLE scratch ()", "SELECT pg_try_advisory_lock_shared(1)",
+        "LISTEN jobs", "DECLARE held CURSOR WITH HOLD FOR SELECT 1",
+        "DEALLOCATE kept; PREPARE kept AS SELECT 2", "RESET app.earlier", "COMMIT; SET a.b = 1"]
+    other_texts = ["SELECT harmless()", "SELECT 'enter()'", "SELECT run('SELECT 1')", "DO $$ BEGIN END $$",
+                   "EXECUTE kept", "SET app.earlier = 1", "SELECT enter() WHERE false",
+                   "BEGIN; SAVEPOINT s; SET a.b = 1; ROLLBACK TO s; COMMIT"]
+    requests = {text: make_query(f"INSERT INTO items VALUES (1); {text}")
+                for text in changing_texts + other_texts}
+    with proxy_compute_links(cluster, name, shim) as proxy:
+        connect(url, ROUTINES)
+        clients = {text: connect(url, "SET app.earlier = 1; PREPARE kept AS SELECT 1") for text in requests}
+        binder, pipeliner = connect(url), connect(url)
+        binder.exchange(make_parse("", "INSERT INTO items VALUES (enter())") + make_bind("", "") + FLUSH, "2")
+        with lose_replies_in_crash(cluster, name, proxy, len(requests) + 3):
+            for text, client in clients.items():
+                client.send(requests[text])
+            binder.send(make_execute("") + SYNC)
+            pipeliner.send(make_query("SET a.b = 1"))
+            wait_until(lambda: b"C\0\0\0\x08SET\0Z" in proxy.dropped_replies)
+            pipeliner.send(INSERT)
+    assert {text: client.receive().replace("Z(E)", "Z(I)") for text, client in clients.items()} == (
+        dict.fromkeys(changing_texts, "E(57P02) EOF") | dict.fromkeys(other_texts, "E(08007) Z(I)"))
+    assert [binder.receive(), pipeliner.receive()] == ["E(57P02) EOF"] * 2
+    assert query_value(url, "SELECT count(*) FROM items") == len(requests) + 2
+
+
+def test_answered_change_does_not_end_its_session(cluster, database, connect, shim):
+    name, url = database
+    with proxy_compute_links(cluster, name, shim) as proxy:
+        client = connect(url, "CREATE TABLE items (id int)",
+                         "SET app.tenant = 1; INSERT INTO items VALUES (1)")
+        committer = connect(url, "BEGIN", "SET LOCAL app.tenant = 7", "INSERT INTO items VALUES (1)")
+        with lose_replies_in_crash(cluster, name, proxy, 2):
+            client.send(INSERT)
+            committer.send(COMMIT)
+    assert [client.receive(), committer.receive()] == ["E(08007) Z(I)", "C(COMMIT) Z(I)"]
+    assert "D(1)" in client.exchange(make_query("SHOW app.tenant"))
+    assert "D()" in committer.exchange(make_query("SELECT current_setting('app.tenant')"))
+
+
+def test_write_behind_an_answered_commit_does_not_get_40001(cluster, database, connect, shim):
+    name, url = database
+    with proxy_compute_links(cluster, name, shim) as proxy:
+        connect(url, "CREATE TABLE items (id int)")
+        client = connect(url)
+
+        def drop_later_replies(data):
+            if b"COMMIT" in received:
+                proxy.dropped_replies = dropped
+            received.extend(data)
+
+        received, dropped = bytearray(), bytearray()
+        proxy.on_reply = drop_later_replies
+        slow_insert = make_query("INSERT INTO items SELECT 2 FROM pg_sleep(2)")
+        pipeline = make_query("BEGIN") + INSERT + COMMIT + slow_insert
+        assert client.exchange(pipeline, count=3).endswith("C(COMMIT) Z(I)")
+        wait_until(lambda: b"INSERT 0 1" in dropped)
+        crash_compute(cluster, name)
+    assert client.receive() == "E(08007) Z(I)"
+    assert query_value(url, "SELECT count(*) FROM items") == 2
+
+
+def test_request_that_has_committed_does_not_get_40001_at_its_sync(cluster, database, connect):
+    name, url = database
+    client = connect(url, "CREATE TABLE items (id int)", """CREATE PROCEDURE save() LANGUAGE plpgsql
+        AS $$ BEGIN INSERT INTO items VALUES (1); COMMIT; INSERT INTO items VALUES (2); END $$""")
+    client.exchange(make_extended_query("CALL save()") + FLUSH, "C")
+    crash_compute(cluster, name)
+    wait_for_sessions(url, client)
+    assert client.exchange(SYNC) == "E(08007) Z(I)"
+
+
+def test_skipped_begin_leaves_a_failed_block_through_crashes(cluster, database, url, connect):
+    name, database_url = database
+    begin, insert = (make_extended_query(text) for text in ("BEGIN", "INSERT INTO items VALUES (1)"))
+    sleep = make_extended_query("SELECT pg_sleep(60)")
+    committer = connect(url, "BEGIN; INSERT INTO items VALUES (1)")
+    timed_out, late, mistaken = (connect(url, "SET statement_timeout = 500") for _ in range(3))
+    assert timed_out.exchange(sleep + begin + FLUSH, "E").endswith("E(57014)")
+    assert late.exchange(sleep + FLUSH, "E").endswith("E(57014)")
+    late.send(begin)
+    assert mistaken.exchange(make_extended_query("SELEC") + begin + FLUSH, "E").startswith("E(42601")
+    for _ in range(2):
+        crash_compute(cluster, name)
+        wait_for_sessions(database_url, committer, timed_out, late, mistaken)
+    assert committer.exchange(make_extended_query("COMMIT") + begin + insert + SYNC).endswith("E(40001) Z(E)")
+    assert [client.exchange(SYNC) for client in (timed_out, late, mistaken)] == ["Z(E)", "Z(E)", "Z(I)"]
+    for client in committer, timed_out, late:
+        assert client.exchange(INSERT) == "E(25P02) Z(E)"
+    assert query_value(url, "SELECT count(*) FROM items") == 0
+
+
+def test_lock_waiter_whose_bind_was_answered_gets_40001(cluster, database, connect, connection):
+    name, url = database
+    connection.execute("SELECT pg_advisory_lock(1)")
+    client = connect(url, "BEGIN")
+    pipeline = b"".join(make_extended_query(f"SELECT pg_advisory_xact_lock({key})") + SYNC for key in (2, 1))
+    client.send(pipeline[:-len(make_execute("") + SYNC)] + FLUSH)
+    client.receive("2", count=2)
+    client.send(make_execute("") + SYNC)
+    wait_until(lambda: query_value(url, "SELECT count(*) FROM pg_locks WHERE NOT granted") == 1)
+    crash_compute(cluster, name)
+    assert client.receive() == "E(40001) Z(E)"
+
+
+def test_unanswered_reset_takes_effect(cluster, database, connect):
+    name, url = database
+    texts = ["DISCARD ALL", "RESET ALL", "SET app.tenant TO DEFAULT", "ROLLBACK; RESET app.tenant",
+             "SET app.tenant = ''",
+             "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL"]
+    clients = [connect(url, "SET app.tenant = 1; CREATE TEMP TABLE scratch ()") for _ in texts]
+    pid = cluster.signal_compute(name, signal.SIGSTOP)
+    wait_until(lambda: is_stopped(pid))
+    for client, text in zip(clients, texts):
+        client.send(make_query(text))
+    time.sleep(0.3)
+    signal_all([pid])
+    for client in clients:
+        assert "E(" not in client.receive()
+        assert "D(1)" not in client.exchange(make_query("SHOW app.tenant"))
+
+
+def test_second_rollback_to_in_a_lost_block_ends_the_session(cluster, database, connect):
+    """TypeORM keeps its savepoint depth after the first, and would return the connection to its pool."""
+    name, url = database
+    client = connect(url, "BEGIN; SAVEPOINT nested")
+    crash_compute(cluster, name)
+    wait_for_sessions(url, client)
+    assert client.exchange(make_query("ROLLBACK TO nested") * 2, count=2) == "E(40001) Z(E) E(57P02) EOF"
+
+
+def test_reverted_settings_are_reported(cluster, database, connect):
+    name, url = database
+    local = connect(url, "BEGIN; SET LOCAL TimeZone = 'Asia/Tokyo'")
+    flushed = connect(url)
+    change = make_extended_query("SET TimeZone = 'Asia/Tokyo'") + make_extended_query("COMMIT")
+    flushed.exchange(change + FLUSH, "C", count=2)
+    crash_compute(cluster, name)
+    wait_for_sessions(url, local, flushed)
+    assert local.exchange(make_query("ROLLBACK")) == "S(TimeZone=UTC) C(ROLLBACK) Z(I)"
+    assert flushed.exchange(SYNC) == "S(TimeZone=Asia/Tokyo) Z(I)"
 
 
 @pytest.mark.parametrize("statement, expected", [("SET LOCAL app.tenant = 1", "C(COMMIT) Z(I)"),

@@ -23,6 +23,7 @@ class PendingNotifications {
   void Add(Action action, std::string_view channel, std::string_view payload);
 
   bool HasChannelChanges() const { return commands_.size() > notified_.size(); }
+  bool HasNotifications() const { return !notified_.empty(); }
   uint32_t GetMark() const { return static_cast<uint32_t>(commands_.size()); }
   void RollbackTo(uint32_t mark);
 

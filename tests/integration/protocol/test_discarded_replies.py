@@ -1,0 +1,116 @@
+"""What a client is told, and the state of its session, after a lost quorum has discarded its replies."""
+
+import contextlib
+
+import pytest
+from control_plane_support import query_value
+from test_notifications import pause_quorum
+from test_server_waits import pause_storage_nodes
+from wire_client import FLUSH, SYNC, WireClient, make_extended_query, make_query
+
+from support.cluster import Cluster, wait_until
+
+INSERT = "INSERT INTO item VALUES (1)"
+COMMIT = make_query("COMMIT")
+SELECT = make_query("SELECT count(*) FROM item")
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster("--gateways", "1", "--node-flag", "controller:--commit-timeout-ms=2000") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def connect(database_url, connection):
+    """connect(*query_strings) returns a WireClient that has run them."""
+    connection.execute("CREATE TABLE item (id int)")
+    with contextlib.ExitStack() as stack:
+        def open_client(*texts):
+            client = stack.enter_context(contextlib.closing(WireClient(database_url)))
+            for text in texts:
+                assert "E(" not in client.exchange(make_query(text))
+            return client
+
+        yield open_client
+    wait_for_quorum(database_url)
+
+
+def wait_for_quorum(url):
+    with contextlib.closing(WireClient(url)) as client:
+        wait_until(lambda: "C(SELECT 1)" in client.exchange(make_query("SELECT pg_current_xact_id()")))
+
+
+@contextlib.contextmanager
+def lose_read_lease(cluster, client):
+    with pause_storage_nodes(cluster, 6):
+        wait_until(lambda: client.exchange(SELECT).startswith("E(58000)"))
+        yield
+
+
+def test_sync_of_an_answered_request_does_not_fail(cluster, connect):
+    saved, unknown, reader = connect("BEGIN", INSERT), connect("BEGIN", INSERT), connect()
+    commit = make_extended_query("COMMIT") + FLUSH
+    assert saved.exchange(commit, "C") == "1 2 C(COMMIT)"
+    with pause_quorum(cluster):
+        assert unknown.exchange(commit, "E") == "E(08007)"
+        with lose_read_lease(cluster, reader):
+            for client in saved, unknown:
+                client.send(SYNC + SELECT)
+            assert [client.receive(count=2) for client in (saved, unknown)] == ["Z(I) E(58000) Z(I)"] * 2
+
+
+def test_commit_of_a_block_whose_cleanup_was_discarded_is_an_error(cluster, database_url, connect):
+    client = connect("BEGIN", INSERT, "SAVEPOINT nested")
+    with lose_read_lease(cluster, connect()):
+        assert client.exchange(SELECT) == "E(58000) Z(E)"
+    wait_for_quorum(database_url)
+    assert client.exchange(make_query("ROLLBACK TO nested")).startswith("E(")
+    assert client.exchange(COMMIT) == "E(58000) Z(I)"
+    assert query_value(database_url, "SELECT count(*) FROM item") == 0
+
+
+def test_commit_after_a_refused_rollback_to_is_an_error(cluster, connect):
+    rollbacks = [make_query("ROLLBACK TO nested"), make_extended_query("ROLLBACK TO nested") + SYNC]
+    clients = [connect("BEGIN", INSERT, "SAVEPOINT nested", INSERT) for _ in rollbacks]
+    writer = connect("BEGIN", INSERT)
+    with pause_quorum(cluster):
+        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
+        wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
+        for client, rollback in zip(clients, rollbacks):
+            assert client.exchange(rollback).endswith("E(58000) Z(E)")
+            assert client.exchange(COMMIT) == "E(58000) Z(I)"
+
+
+def test_session_ends_if_its_unconfirmed_commit_has_changed_it(cluster, connect):
+    texts = ["SET app.tenant = 2", "SELECT pg_advisory_lock(1)", "LISTEN jobs"]
+    changers = [connect("BEGIN", INSERT) for _ in texts]
+    local = connect("BEGIN", INSERT, "SET LOCAL TimeZone = 'Asia/Tokyo'")
+    with pause_quorum(cluster):
+        for client, text in zip(changers, texts):
+            client.send(make_query(f"{text}; COMMIT"))
+        assert local.exchange(COMMIT) == "S(TimeZone=UTC) E(08007) Z(I)"
+        assert [client.receive() for client in changers] == ["E(57P02) EOF"] * len(texts)
+
+
+def test_reset_takes_effect_or_ends_its_session(cluster, connect):
+    plain, temporary, pipelined = (connect("SET app.tenant = 1", text)
+                                   for text in ("SELECT", "CREATE TEMP TABLE scratch ()", "SELECT"))
+    with lose_read_lease(cluster, connect()):
+        for client in plain, temporary:
+            client.send(make_query("DISCARD ALL"))
+        pipelined.send(make_query("RESET ALL") + SELECT)
+        assert plain.receive() == "C(DISCARD ALL) Z(I)"
+        assert temporary.receive().endswith("EOF")
+        assert pipelined.receive() in ("E(57P02) EOF", "C(RESET) Z(I)")
+
+
+def test_begin_behind_a_discarded_reply_succeeds(cluster, connect):
+    """postgres.js sends no ROLLBACK after a failed BEGIN, and never frees that connection."""
+    begins = [make_query("BEGIN"), make_extended_query("BEGIN") + SYNC]
+    clients = [connect("BEGIN", INSERT) for _ in begins]
+    with pause_quorum(cluster):
+        for client, begin in zip(clients, begins):
+            client.send(COMMIT + begin)
+        assert [client.receive(count=2) for client in clients] == [
+            "E(08007) Z(I) C(BEGIN) Z(T)", "E(08007) Z(I) 1 2 C(BEGIN) Z(T)"]
