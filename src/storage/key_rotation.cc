@@ -38,10 +38,22 @@ absl::btree_set<VolumeId> ListStoresWithOldKeys(const NodeContext& context) {
 
 }  // namespace
 
-absl::Status CheckAndRecordKey(NodeContext& context, const std::string& path, uint32_t key_id) {
+absl::Status CheckAndRecordKey(NodeContext& context, const std::string& path,
+                               std::optional<uint32_t> key_id) {
   const DataKeys& keys = context.options.data_keys;
-  if (key_id != keys.GetCurrentId()) context.old_key_paths.insert(path);
-  return keys.CheckKeyId(path, key_id);
+  if (key_id.value_or(0) != keys.GetCurrentId()) context.old_key_paths.insert(path);
+  return keys.CheckKeyId(path, key_id.value_or(0));
+}
+
+absl::Status CheckAndRecordKeys(NodeContext& context, const StoreRoot& root) {
+  if (root.runs == nullptr) return absl::OkStatus();
+  for (const RunFileRecord& file : root.runs->ListFiles()) {
+    const std::string path =
+        context.store_resources.directory + "/" + GetRunFileName(file.owner_id, file.number);
+    context.old_key_paths.erase(path);
+    TUSKER_RETURN_IF_ERROR(CheckAndRecordKey(context, path, file.key_id));
+  }
+  return absl::OkStatus();
 }
 
 void ReplaceFilesWithOldKeys(NodeContext& context, Maintenance& maintenance, SliceTable& slices) {
@@ -50,6 +62,7 @@ void ReplaceFilesWithOldKeys(NodeContext& context, Maintenance& maintenance, Sli
   LogInfo("replacing {} files that are not encrypted with key {}", context.old_key_paths.size(), key_id);
   for (int64_t scrub_time_ns = 0; !context.old_key_paths.empty();) {
     if (fibers.GetNowNs() >= scrub_time_ns) {
+      if (scrub_time_ns != 0) LogInfo("{} is not yet replaced", *context.old_key_paths.begin());
       const absl::btree_set<VolumeId> store_ids = ListStoresWithOldKeys(context);
       const auto has_old_key = [&](VolumeId store_id) { return store_ids.contains(store_id); };
       maintenance.ScrubVolumes(has_old_key);

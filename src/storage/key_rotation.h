@@ -8,8 +8,10 @@
 namespace tusker::storage {
 
 // A KeyCheck. It fails if the node lacks the key, and adds the file to `context.old_key_paths` unless that
-// key is current.
-absl::Status CheckAndRecordKey(NodeContext& context, const std::string& path, uint32_t key_id);
+// key is known to be current.
+absl::Status CheckAndRecordKey(NodeContext& context, const std::string& path, std::optional<uint32_t> key_id);
+// The same for the run files of `root`, whatever their headers have shown.
+absl::Status CheckAndRecordKeys(NodeContext& context, const StoreRoot& root);
 
 // Returns once `context.old_key_paths` is empty. Scrubs rewrite the run files. The journal's recovery has
 // already started to replace its segments, and retained log expires by itself. Parks.

@@ -54,8 +54,8 @@ class RunningNode final : public StorageNode {
   }
 
   absl::Status Initialize() {
-    TUSKER_ASSIGN_OR_RETURN(const absl::btree_set<VolumeId> slice_store_ids, slices_.ReadRecords());
-    TUSKER_RETURN_IF_ERROR(volumes_.Recover(slice_store_ids));
+    TUSKER_ASSIGN_OR_RETURN(const RootsByStore slice_roots, slices_.ReadRecords());
+    TUSKER_RETURN_IF_ERROR(volumes_.Recover(slice_roots));
     if (context_.fibers.IsStopping()) return absl::InternalError("the node failed during recovery");
     auto listener = context_.environment.network.Listen(
         context_.environment.loop, context_.options.listen_address, {.adds_local_socket = true},

@@ -55,7 +55,7 @@ std::vector<RequiredFile> ListRequiredFiles(VolumeId volume_id, const StoreRoot&
 
 }  // namespace
 
-absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_ids) {
+absl::Status VolumeTable::Recover(const RootsByStore& slice_roots) {
   const StorageNodeOptions& options = context_.options;
   const auto check_key = std::bind_front(CheckAndRecordKey, std::ref(context_));
   absl::StatusOr<uint64_t> salt;
@@ -73,12 +73,15 @@ absl::Status VolumeTable::Recover(const absl::btree_set<VolumeId>& slice_store_i
     recovered = ReplayJournal(*salt, volumes);
     return recovered.status();
   }));
+  absl::erase_if(volumes, [](const auto& entry) { return !entry.second.record.has_value(); });
+  for (const auto& [volume_id, replayed] : volumes)
+    TUSKER_RETURN_IF_ERROR(CheckAndRecordKeys(context_, replayed.record->root));
+  for (const auto& [store_id, root] : slice_roots) TUSKER_RETURN_IF_ERROR(CheckAndRecordKeys(context_, root));
   TUSKER_ASSIGN_OR_RETURN(const absl::btree_set<VolumeId> incomplete_ids, ListVolumesWithoutPages(volumes));
   // This follows every check of the formats, and precedes every write in the new one.
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull(
       [&] { return RaiseFormatVersion(context_.environment, options.data_directory, options.name); }));
-  absl::erase_if(volumes, [](const auto& entry) { return !entry.second.record.has_value(); });
-  RemoveOrphanedPageFiles(volumes, slice_store_ids);
+  RemoveOrphanedPageFiles(volumes, slice_roots);
   TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume log_files, RemoveOrphanedLogFiles(volumes));
   StartVolumes(*salt, *std::move(recovered), std::move(volumes), incomplete_ids, log_files);
   return absl::OkStatus();
@@ -189,8 +192,7 @@ absl::StatusOr<absl::btree_set<VolumeId>> VolumeTable::ListVolumesWithoutPages(
     const ReplayedVolumes& volumes) const {
   std::vector<RequiredFile> files;
   for (const auto& [volume_id, replayed] : volumes) {
-    if (replayed.record.has_value())
-      std::ranges::move(ListRequiredFiles(volume_id, replayed.record->root), std::back_inserter(files));
+    std::ranges::move(ListRequiredFiles(volume_id, replayed.record->root), std::back_inserter(files));
   }
   absl::btree_set<VolumeId> volume_ids;
   absl::Status status;
@@ -233,8 +235,7 @@ absl::StatusOr<LogFilesByVolume> VolumeTable::RemoveOrphanedLogFiles(const Repla
   return log_files;
 }
 
-void VolumeTable::RemoveOrphanedPageFiles(const ReplayedVolumes& volumes,
-                                          const absl::btree_set<VolumeId>& slice_store_ids) {
+void VolumeTable::RemoveOrphanedPageFiles(const ReplayedVolumes& volumes, const RootsByStore& slice_roots) {
   io::Disk& disk = context_.environment.disk;
   const std::string& directory = context_.store_resources.directory;
   absl::btree_set<std::string> used_names;
@@ -245,7 +246,7 @@ void VolumeTable::RemoveOrphanedPageFiles(const ReplayedVolumes& volumes,
   for (const std::string& name : disk.ListDirectory(directory).value_or(std::vector<std::string>())) {
     if (used_names.contains(name) || !(name.ends_with(".pages") || ParseRunFileVolume(name).has_value()))
       continue;
-    if (slice_store_ids.contains(ParseRunFileVolume(name).value_or(0))) continue;
+    if (slice_roots.contains(ParseRunFileVolume(name).value_or(0))) continue;
     CountRarePath("orphaned_page_file_removed");
     disk.Remove(directory + "/" + name).IgnoreError();
   }

@@ -15,8 +15,8 @@ class VolumeTable {
   explicit VolumeTable(NodeContext& context) : context_(context) {}
 
   // Opens the data directory and the journal, and restores every volume as suspect or empty. Parks.
-  // The page files of `slice_store_ids` stay.
-  absl::Status Recover(const absl::btree_set<VolumeId>& slice_store_ids);
+  // All page files of the stores in `slice_roots` stay.
+  absl::Status Recover(const RootsByStore& slice_roots);
 
   const VolumeCopies& GetVolumeCopies() const { return volume_copies_; }
   // Returns null for a volume that is unknown or being deleted.
@@ -45,8 +45,7 @@ class VolumeTable {
   bool CancelSeeding(VolumeId volume_id);
   // These two must precede StartVolumes, after which a file without an owner may be one that is being
   // written.
-  void RemoveOrphanedPageFiles(const ReplayedVolumes& volumes,
-                               const absl::btree_set<VolumeId>& slice_store_ids);
+  void RemoveOrphanedPageFiles(const ReplayedVolumes& volumes, const RootsByStore& slice_roots);
   // Returns the files that it has listed.
   absl::StatusOr<LogFilesByVolume> RemoveOrphanedLogFiles(const ReplayedVolumes& volumes);
   // The last step of the recovery. It creates the journal and the copies, which start background work, so it

@@ -56,5 +56,30 @@ TEST(KeyRotationTest, NoPlaintextRemainsOnceNoFileHasAnOldKey) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
+TEST(KeyRotationTest, AFileWhoseHeaderIsUnreadableAtTheStartCountsAsHavingAnOldKey) {
+  const auto body = [](uint64_t seed) {
+    const std::string old_key(64, 'a');
+    const std::string new_key(64, 'b');
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_age_ns = 5 * kSecond;
+    // The second boot has both keys, and the third only the new one.
+    options.data_keys_by_boot = {DataKeys::Parse(old_key).value(), DataKeys::Parse(new_key + "\n" + old_key).value(),
+                                 DataKeys::Parse(new_key).value()};
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 1, 3, 'a');
+    cluster.GetScheduler().RunFor(kSecond);
+    CrashNodes(cluster, "A");
+    node.disk.SetUnreadablePaths(seed % 2 == 0 ? ".run" : ".log");
+    StartNodes(cluster, "A");
+    node.disk.SetUnreadablePaths("");
+    cluster.RequireProgress("no file has an old key", [&] { return GetNodeCounter(node, "files_with_old_key") == 0; });
+    CrashNodes(cluster, "A");
+    StartNodes(cluster, "A");
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
 }  // namespace
 }  // namespace tusker::simulation

@@ -44,21 +44,23 @@ absl::StatusOr<NodeIdentity> ReadIdentity(const io::Environment& environment, co
   return NodeIdentity{kFormatVersion, node_name, environment.random.GenerateUint64()};
 }
 
-// A header that is unreadable or damaged says nothing. The next scrub rewrites it.
+// A header that is unreadable or damaged says nothing about the format. The next scrub rewrites it.
 absl::Status CheckPageFile(io::Disk& disk, const std::string& path, KeyCheck check_key) {
   const auto file = disk.Open(path, {.direct = true});
   const io::AlignedBuffer buffer(io::kDirectIoAlignment);
   if (!file.ok() || (*file)->Read(0, {buffer.data(), buffer.size()}).value_or(0) < sizeof(PageFileHeader)) {
-    return absl::OkStatus();
+    return check_key(path, std::nullopt);
   }
   const auto header = Load<PageFileHeader>(buffer.data());
-  if (header.checksum != header.ComputeChecksum()) return absl::OkStatus();
+  if (header.checksum != header.ComputeChecksum()) return check_key(path, std::nullopt);
   TUSKER_RETURN_IF_ERROR(CheckFileFormat(path, {header.format_version}));
   return check_key(path, header.key_id);
 }
 
 absl::Status CheckPageFiles(io::Disk& disk, const std::string& directory, KeyCheck check_key) {
-  const std::vector<std::string> names = disk.ListDirectory(directory).value_or(std::vector<std::string>());
+  const absl::StatusOr<std::vector<std::string>> listing = disk.ListDirectory(directory);
+  if (!listing.ok()) return absl::IsNotFound(listing.status()) ? absl::OkStatus() : listing.status();
+  const std::vector<std::string>& names = *listing;
   absl::Status status;
   io::ForEachConcurrently(names.size(), kConcurrentCheckCount, [&](size_t index) {
     if (names[index].ends_with(".pages") || names[index].ends_with(".run"))

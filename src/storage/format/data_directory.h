@@ -36,14 +36,15 @@ struct NodeIdentity {
 // Returns nothing if every copy in `contents` is damaged.
 std::optional<NodeIdentity> DecodeIdentityFile(std::string_view contents);
 
-using KeyCheck = absl::FunctionRef<absl::Status(const std::string& path, uint32_t key_id)>;
+// `key_id` is absent if the file's header is unreadable or damaged.
+using KeyCheck = absl::FunctionRef<absl::Status(const std::string& path, std::optional<uint32_t> key_id)>;
 
 // Initializes an unused directory, and returns the journal's salt. Refuses, without changing it, a directory
 // of another node or of a format that this release cannot read, or with a run file or page file that fails
 // `check_key`. Parks.
 absl::StatusOr<uint64_t> OpenDataDirectory(
     const io::Environment& environment, const std::string& path, const std::string& node_name,
-    KeyCheck check_key = [](const std::string&, uint32_t) { return absl::OkStatus(); });
+    KeyCheck check_key = [](const std::string&, std::optional<uint32_t>) { return absl::OkStatus(); });
 
 // Syncs a file that has been written as `path`. Fails with kDataLoss if it has been removed meanwhile. Parks.
 absl::Status SyncNamedFile(io::File& file, const std::string& path);

@@ -133,6 +133,7 @@ class SegmentReader {
     const size_t read_bytes = result.value_or(0);
     std::memset(chunk.data() + read_bytes, 0, chunk.size() - read_bytes);
     if (result.ok() || !candidate.unreadable_offsets.insert(offset).second) return;
+    if (current_key_id_ != 0) candidate.segment.has_old_key = true;  // The block may have any key.
     LogError("offset {}: {}", offset, result.status().ToString());
     unreadable_blocks_.emplace_back(candidate.segment.file_number, offset);
     if (unreadable_blocks_.size() > kMaxUnreadableBlockCount)

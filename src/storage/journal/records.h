@@ -59,6 +59,8 @@ struct StoreRoot {
   std::shared_ptr<const RunRoot> runs;  // Only in format 3. See EncodeVolumeRecord.
 };
 
+using RootsByStore = absl::btree_map<VolumeId, StoreRoot>;
+
 // The part of a sliced volume's retained log on which its durability depends.
 struct RequiredLog {
   LogSummary start;                // An earlier checkpoint.

@@ -73,8 +73,8 @@ absl::Status CheckLogFileKeys(const RetentionResources& resources, KeyCheck chec
     const auto file = resources.disk.Open(path, {.direct = true});
     const io::AlignedBuffer buffer(io::kDirectIoAlignment);
     const size_t read_bytes = file.ok() ? (*file)->Read(0, {buffer.data(), buffer.size()}).value_or(0) : 0;
-    if (const auto header = ParseLogChunkHeader({buffer.data(), read_bytes}, volume_id, start_lsn))
-      status.Update(check_key(path, header->key_id));
+    const auto header = ParseLogChunkHeader({buffer.data(), read_bytes}, volume_id, start_lsn);
+    status.Update(check_key(path, header.has_value() ? std::optional(header->key_id) : std::nullopt));
   });
   return status;
 }

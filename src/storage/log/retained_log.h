@@ -52,7 +52,7 @@ using LogFilesByVolume = absl::btree_map<VolumeId, std::vector<LogFileInfo>>;
 // The files of each volume, oldest first. Parks.
 absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory);
 
-// Calls `check_key` for each file whose first header is intact. A file has the chunks of one boot, and so of
+// Calls `check_key` for each file, with its first header. A file has the chunks of one boot, and so of
 // one key. Parks.
 absl::Status CheckLogFileKeys(const RetentionResources& resources, KeyCheck check_key);
 

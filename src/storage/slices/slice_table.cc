@@ -6,22 +6,22 @@
 
 namespace tusker::storage {
 
-absl::StatusOr<absl::btree_set<VolumeId>> SliceTable::ReadRecords() {
+absl::StatusOr<RootsByStore> SliceTable::ReadRecords() {
   io::Disk& disk = context_.node.environment.disk;
   const std::string directory = GetSlicesDirectory(context_.node.options.data_directory);
   const absl::StatusOr<std::vector<std::string>> names = disk.ListDirectory(directory);
-  absl::btree_set<VolumeId> store_ids;
-  if (absl::IsNotFound(names.status())) return store_ids;
+  RootsByStore roots;
+  if (absl::IsNotFound(names.status())) return roots;
   TUSKER_RETURN_IF_ERROR(names.status());
   for (const std::string& name : *names) {
     const std::optional<SliceId> id = SliceId::ParseFileName(name);
     if (!id.has_value()) continue;
-    store_ids.insert(id->GetStoreId());
     StoredSlices& slices = unstarted_slices_[id->volume_id];
     slices.indexes.push_back(id->slice_index);
     auto record =
         DecodeSliceRecord(*id, io::ReadFile(disk, fmt::format("{}/{}", directory, name)).value_or(""));
     if (absl::IsFailedPrecondition(record.status())) return record.status();
+    roots[id->GetStoreId()] = record.ok() ? record->root : StoreRoot();
     if (!record.ok()) {
       LogError("{}/{} is unreadable", directory, name);
     } else if (!slices.volume.has_value() || record->known_log.IsNewerThan(slices.volume->known_log)) {
@@ -30,7 +30,7 @@ absl::StatusOr<absl::btree_set<VolumeId>> SliceTable::ReadRecords() {
   }
   // The previous process may have ended between the renaming or removal of a record and its sync.
   TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(directory));
-  return store_ids;
+  return roots;
 }
 
 void SliceTable::Start() {

@@ -10,8 +10,8 @@ class SliceTable {
  public:
   explicit SliceTable(NodeContext& context) : context_{context} {}
 
-  // Reads the stored copies' records and changes nothing. Returns the store ids of their page files. Parks.
-  absl::StatusOr<absl::btree_set<VolumeId>> ReadRecords();
+  // Reads the stored copies' records and changes nothing. Returns their roots, empty if unreadable. Parks.
+  absl::StatusOr<RootsByStore> ReadRecords();
   // Follows the recovery of the journal.
   void Start();
   // Wakes the waiters of a node that is stopping.
