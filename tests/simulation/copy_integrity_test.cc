@@ -57,6 +57,39 @@ TEST(CopyIntegrityTest, ACopyOfAnAbandonedHistoryIsRebuilt) {
   EXPECT_EQ(FindFailure(12, ReturnAfterRecovery), "");
 }
 
+TEST(CopyIntegrityTest, AnEmptyCopyWithPagesOfAnAbandonedHistoryIsRebuilt) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Writer& first = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, first, 1, 8, 'a');
+    cluster.GetScheduler().RunFor(kSettleNs);
+    const SimulatedDisk::Snapshot snapshot = cluster.GetNode('C').disk.TakeSnapshot();
+    CrashNodes(cluster, "EF");
+    CommitPages(cluster, first, 1000, 400, 'b');
+    cluster.GetScheduler().RunFor(kSecond);
+    Node& wiped_node = cluster.GetNode('D');
+    CrashNodes(cluster, "D");
+    wiped_node.disk.Wipe();
+    StartNodes(cluster, "D");
+    AppendPages(first, 1000, 1, 'b');
+    cluster.RequireProgress("node D copies pages",
+                            [&] { return GetNodeCounter(wiped_node, "fetched_pages_total") > 40; });
+    cluster.CrashWriter(first);
+    CrashNodes(cluster, "ABC");
+    cluster.GetNode('C').disk.Restore(snapshot);
+    StartNodes(cluster, "CEF");
+
+    volume::QuorumVolumeOptions options = cluster.MakeWriterOptions(2);
+    options.opening_max_rollback_nodes = 0;
+    Writer& second = OpenPlainWriter(cluster, options);
+    StartNodes(cluster, "AB");
+    CommitPages(cluster, second, 1, 2, 'c');
+    cluster.RequireCatchUp(second, wiped_node);
+    cluster.VerifyCopies(second, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
 TEST(CopyIntegrityTest, ARecoveryThatLosesNothingRebuildsNoCopy) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);

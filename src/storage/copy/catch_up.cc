@@ -15,6 +15,16 @@ constexpr int kMaxFailureCount = 8;
 constexpr int kMaxBackoffShift = 4;
 constexpr int kMaxRoomBackoffShift = 7;
 constexpr int64_t kMaxFramesPerRead = 8;
+constexpr uint64_t kStripeBytes = kMapFanout * page::kPageBytes;
+// A page copy publishes after this many bytes, or this fraction of the free space.
+constexpr uint64_t kMaxStepBytes = kGiB;
+constexpr uint64_t kStepSpaceDivisor = 8;
+// Space is low below this fraction of the disk, or the size of this many partitions.
+constexpr uint64_t kLowSpaceDivisor = 8;
+constexpr uint64_t kLowSpacePartitionCount = 8;
+constexpr int kMaxFullDiskCount = 3;  // Of consecutive steps.
+// A volume's repair waits while its repaired pages take this fraction of the redo memory.
+constexpr int64_t kRepairMemoryDivisor = 4;
 // Of peer_timeout_ns, between two calls of FetchCommitPoint.
 constexpr int64_t kCommitPointIntervalFactor = 5;
 
@@ -188,7 +198,8 @@ std::optional<std::vector<PageImage>> FetchPages(VolumeCopy& volume_copy, const 
 
 // Copies the pages that changed after the copy's checkpoint, each as of `target_lsn` or later. Redo after
 // that LSN which an image already includes is skipped when it arrives. Several fibers each take the next
-// stripe of page ids, and ask the sources in turn.
+// stripe of page ids, and ask the sources in turn. The copy proceeds in steps, each of which is published, so
+// that the replaced pages return their space and a later attempt does not fetch the same ones again.
 class PageCopy {
  public:
   PageCopy(VolumeCopy& volume_copy, std::vector<Source> sources, Lsn target_lsn)
@@ -198,15 +209,57 @@ class PageCopy {
         target_lsn_(target_lsn) {}
 
   absl::Status Run() {
-    context_.fetch_helpers.Repeat(context_.options.page_fetches_per_volume, [this] {
-      if (!status_.ok() || next_stripe_start_ >= kPageIdLimit) return false;
+    StoredVolume& stored = volume_copy_.GetStored();
+    for (int full_disk_count = 0;;) {
+      const uint64_t first_page_id = next_stripe_start_;
+      const absl::Status status = CopyNextStep(/*was_disk_full=*/full_disk_count > 0);
+      if (absl::IsResourceExhausted(status) && ++full_disk_count <= kMaxFullDiskCount) {
+        next_stripe_start_ = first_page_id;
+        status_ = absl::OkStatus();
+        continue;
+      }
+      if (status.ok() && next_stripe_start_ >= kPageIdLimit) return status;
+      // The stripes before the first unfinished one are complete, unless the store has dropped its buffer.
+      if (has_store_failed_) return status;
+      const uint64_t end_page_id = std::min(next_stripe_start_, first_missing_page_id_);
+      if (end_page_id > first_page_id && !volume_copy_.IsShuttingDown()) {
+        TUSKER_RETURN_IF_ERROR(stored.PublishPages());
+        stored.GetPageCopyProgress().Record(end_page_id, target_lsn_);
+      }
+      TUSKER_RETURN_IF_ERROR(status);
+      full_disk_count = 0;
+    }
+  }
+
+ private:
+  io::DiskSpace GetSpace() const {
+    return context_.environment.disk.GetSpace(context_.options.data_directory)
+        .value_or(io::DiskSpace{UINT64_MAX, UINT64_MAX});
+  }
+
+  absl::Status CopyNextStep(bool was_disk_full) {
+    io::DiskSpace space = GetSpace();
+    const uint64_t partition_bytes = uint64_t{context_.options.runs.pages_per_partition} * page::kPageBytes;
+    if (was_disk_full || space.free_bytes < std::max(space.total_bytes / kLowSpaceDivisor,
+                                                     kLowSpacePartitionCount * partition_bytes)) {
+      TUSKER_RETURN_IF_ERROR(volume_copy_.GetStored().ReclaimSpace());
+      space = GetSpace();
+    }
+    // The stripes that are in progress at the step's end take as much again.
+    const uint64_t step_bytes = std::min(kMaxStepBytes, space.free_bytes / kStepSpaceDivisor);
+    const auto fiber_count = static_cast<int>(
+        std::clamp<uint64_t>(step_bytes / kStripeBytes, 1, context_.options.page_fetches_per_volume));
+    step_byte_count_ = 0;
+    has_store_failed_ = false;
+    first_missing_page_id_ = kPageIdLimit;
+    context_.fetch_helpers.Repeat(fiber_count, [&] {
+      if (!status_.ok() || next_stripe_start_ >= kPageIdLimit || step_byte_count_ > step_bytes) return false;
       CopyNextStripe();
       return true;
     });
     return status_;
   }
 
- private:
   void CopyNextStripe() {
     StoredVolume& stored = volume_copy_.GetStored();
     uint64_t page_id = next_stripe_start_;
@@ -217,12 +270,18 @@ class PageCopy {
       const std::optional<Member> peer = ChoosePeer();
       if (!peer.has_value() || failure_count > kMaxFailureCount * static_cast<int>(kMemberCount)) {
         CountRarePath("page_copy_abandoned");
+        first_missing_page_id_ = std::min(first_missing_page_id_, page_id);
         return status_.Update(absl::CancelledError("no peer supplies the pages"));
       }
+      const auto [copied_end_page_id, copied_lsn] = stored.GetPageCopyProgress().Find(page_id);
       const FetchPagesRequest request{volume_copy_.MakePeerCredentials(), target_lsn_,
                                       static_cast<page::PageId>(page_id),
-                                      stored.GetRecord().checkpoint.end_lsn, end_page_id};
+                                      std::max(copied_lsn, stored.GetRecord().checkpoint.end_lsn),
+                                      std::min(end_page_id, copied_end_page_id)};
       const auto images = FetchPages(volume_copy_, *peer, request, page_id);
+      // The reply skips the pages that have not changed since the request's LSN, which may not apply further
+      // on.
+      page_id = std::min(page_id, copied_end_page_id);
       if (!images.has_value()) {
         ++failure_count;
         std::erase_if(sources_, [&](const Source& source) { return source.peer.name == peer->name; });
@@ -247,12 +306,14 @@ class PageCopy {
   }
 
   void StoreImages(const std::vector<PageImage>& images) {
-    if (!status_.ok()) return;
+    if (has_store_failed_) return;
+    step_byte_count_ += images.size() * page::kPageBytes;
     PageService& pages = volume_copy_.GetStored().GetPages();
     std::unique_lock lock(context_.image_store_slots);
     const absl::Status status =
         context_.background_workers.Call([&] { return pages.StorePeerImages(images, target_lsn_); });
     lock.unlock();
+    has_store_failed_ = has_store_failed_ || !status.ok();
     if (!status.ok() && (status_.ok() || IsRecoverableStoreError(status_))) status_ = status;
     context_.counters.fetched_page_count += images.size();
     context_.repair_rate.Pace(images.size() * page::kPageBytes);
@@ -265,6 +326,10 @@ class PageCopy {
   size_t turn_ = 0;
   uint64_t next_stripe_start_ = 0;
   absl::Status status_;
+  // Of the current step.
+  uint64_t step_byte_count_ = 0;
+  uint64_t first_missing_page_id_ = kPageIdLimit;  // Of the stripes that have been given up.
+  bool has_store_failed_ = false;
   Semaphore survey_mutex_{1};
 };
 
@@ -368,6 +433,7 @@ absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
   const int64_t leaves_per_publication =
       std::max<int64_t>(1, context.options.reserve_bytes / (8 * page::kPageBytes));
   int64_t leaf_count = 0;
+  stored.GetPageCopyProgress() = {};  // This source may be behind that of an earlier page copy.
   for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
     std::vector<PageImage> freed_pages;
     for (request.end_page_id = (page_id | (kMapFanout - 1)) + 1; page_id < request.end_page_id;) {
@@ -532,6 +598,15 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
   // Going round keeps one page that no peer has from blocking the others.
   uint64_t next_damaged_page_id = 0;
   for (int failure_count = 0; !volume_copy.IsShuttingDown();) {
+    // Repaired images stay in memory until a checkpoint has stored them, which a full disk can delay for
+    // long.
+    if (pages.GetDamagedPages().GetMemoryBytes() >=
+        context.options.redo_memory_bytes / kRepairMemoryDivisor) {
+      CountRarePath("repair_waits_for_checkpoint");
+      volume_copy.StartCheckpoint();
+      context.fibers.Sleep(context.options.retry_delay_ns);
+      continue;
+    }
     const std::vector<DamagedPages::Range> ranges = ListDamagedRanges(
         pages.GetDamagedPages(), next_damaged_page_id, context.options.page_fetches_per_volume);
     if (ranges.empty()) {

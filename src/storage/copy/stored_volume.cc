@@ -1,5 +1,7 @@
 #include "storage/copy/stored_volume.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
@@ -241,6 +243,8 @@ void StoredVolume::ReleaseIdleResources() { pages_->GetStore().Unload(); }
 absl::Status StoredVolume::Checkpoint() {
   if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
   WorkerPool& workers = context_.background_workers;
+  // An image that is built from this redo would hide a newer one from a peer.
+  if (pages_->GetEndLsn() > record_.checkpoint.end_lsn) page_copy_progress_ = {};
   const Lsn frozen_lsn =
       HasWholePages() ? workers.Call([&] { return pages_->FreezeRedo(); }) : pages_->GetEndLsn();
   const Lsn lsn = std::max(record_.checkpoint.end_lsn, log_.FindFrameBoundary(frozen_lsn));
@@ -298,6 +302,7 @@ absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
   // Only the whole pages cover the skipped log, so they must stay until the slices have passed it.
   if (record_.required_log.has_value() && HasWholePages()) record_.required_log = RequiredLog{summary};
   if (absl::Status status = Publish(summary); !status.ok()) return status;
+  page_copy_progress_ = {};
   pages_->SkipTo(summary.end_lsn);
   log_.Reset(record_.checkpoint);
   RaiseCommitPoint(summary.end_lsn);
@@ -385,6 +390,19 @@ absl::Status StoredVolume::Publish(LogSummary checkpoint) {
   SaveRecord();
   if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
   pages_->GetStore().FreeSupersededSpace();
+  return absl::OkStatus();
+}
+
+absl::Status StoredVolume::ReclaimSpace() {
+  CountRarePath("space_reclaimed");
+  PageStore& store = pages_->GetStore();
+  store.SetSpaceLow(true);
+  const absl::Cleanup end_reclaiming = [&] { store.SetSpaceLow(false); };
+  while (store.IsMerging() || store.HasSupersededFiles()) {
+    TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
+    if (store.HasSupersededFiles()) TUSKER_RETURN_IF_ERROR(PublishPages());
+    context_.fibers.Sleep(context_.options.retry_delay_ns / 4);
+  }
   return absl::OkStatus();
 }
 

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "storage/copy/page_copy_progress.h"
 #include "storage/log/frame_log.h"
 #include "storage/pages/page_service.h"
 
@@ -89,6 +90,8 @@ class StoredVolume {
   // Writes the record and the pending frames to the journal again, which releases their old copies.
   void CopyForward();
 
+  PageCopyProgress& GetPageCopyProgress() { return page_copy_progress_; }
+
   bool HoldsIdleResources() const { return pages_->GetStore().IsLoaded(); }
   void ReleaseIdleResources();
 
@@ -99,6 +102,8 @@ class StoredVolume {
   // Publishes the pages as they are, ahead of the checkpoint, which frees the files that they have
   // superseded.
   absl::Status PublishPages() { return Publish(record_.checkpoint); }
+  // Merges until that frees no more space, and publishes each result.
+  absl::Status ReclaimSpace();
   // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
   absl::Status SkipTo(const LogSummary& summary);
   // Deletes the whole pages, and continues the log from `released`, through which the slices are durable.
@@ -137,6 +142,7 @@ class StoredVolume {
   FrameLog log_;
   RetainedLog retained_log_;
   const std::shared_ptr<PageService> pages_;  // Shared with the reads in progress.
+  PageCopyProgress page_copy_progress_;
   Lsn known_commit_point_;
   bool is_deleted_ = false;
   bool are_page_files_deleted_ = false;

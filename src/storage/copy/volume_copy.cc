@@ -117,9 +117,11 @@ bool VolumeCopy::HoldsAbandonedCommits(const AttachRequest& request) {
   const FrameLog& log = stored_.GetLog();
   const std::vector<ForcedOpening> forced_openings = ListForcedOpenings(history);
   const Lsn highest_lsn = forced_openings.empty() ? 0 : stored_.FindHighestCommittedLsn();
-  if (request.fence.epoch < GetPromisedEpoch() || log.GetHistory().empty()) return false;
+  if (request.fence.epoch < GetPromisedEpoch()) return false;
   if (!stored_.HasDivergedFrom(history)) {
-    const Epoch checked_epoch = std::max(stored_.GetRecord().checked_epoch, log.GetHistory().back().epoch);
+    // A copy without any log can have the pages of an unfinished page copy.
+    const Epoch last_epoch = log.GetHistory().empty() ? Epoch() : log.GetHistory().back().epoch;
+    const Epoch checked_epoch = std::max(stored_.GetRecord().checked_epoch, last_epoch);
     return std::ranges::any_of(forced_openings, [&](const ForcedOpening& forced) {
       return forced.epoch > checked_epoch && highest_lsn > forced.start_lsn;
     });
@@ -515,6 +517,12 @@ void VolumeCopy::RunCheckpoint() {
     slots.Acquire([&] { return IsCheckpointUrgent(); });
     status = stored_.Checkpoint();
     slots.Release();
+    // Repaired pages take the space of a second copy until their partitions are folded.
+    if (absl::IsResourceExhausted(status) && stored_.GetPages().GetDamagedPages().GetMemoryBytes() > 0) {
+      context_.reserve.Release();
+      const absl::Status reclaim_status = stored_.ReclaimSpace();
+      if (!reclaim_status.ok() && !IsRecoverableStoreError(reclaim_status)) status = reclaim_status;
+    }
   }
   if (IsShuttingDown()) return;
   if (absl::IsResourceExhausted(status)) HandleFullDisk();

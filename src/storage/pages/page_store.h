@@ -52,6 +52,9 @@ class PageStore {
   virtual void DeleteFiles() = 0;
 
   // These never park.
+  // While it is set, merges favor free space over the cost of their writes. Setting it starts them.
+  virtual void SetSpaceLow(bool is_space_low) = 0;
+  virtual bool IsMerging() const = 0;
   virtual bool HasUnflushedChanges() const = 0;
   // Whether a publication would return whole files to the file system.
   virtual bool HasSupersededFiles() const { return false; }

@@ -94,6 +94,7 @@ void Compactor::ReviewUntilIdle() {
 
 bool Compactor::StartMerges() {
   const int max_count = resources_.store.options.runs.max_concurrent_merges;
+  constraints_.is_space_low = is_space_low_;
   while (!IsCancelled()) {
     std::optional<MergePlan> next_plan = PlanMerge(files_.GetVolume(), files_.CopyLayout(), constraints_);
     if (!next_plan.has_value()) {

@@ -33,6 +33,9 @@ class Compactor : public std::enable_shared_from_this<Compactor> {
   // Starts a dense pass (see MergeConstraints) and returns true, unless that is not worthwhile. With
   // `requires_idle`, the pass ends at the next checkpoint, and is not repeated before it. Never parks.
   bool RequestDensePass(bool requires_idle);
+  // See MergeConstraints. It applies from the next review on.
+  void SetSpaceLow(bool is_space_low) { is_space_low_ = is_space_low; }
+  bool IsIdle() const { return request_count_ == 0; }
   // These park.
   // Returns when the volume has fewer than `run_count` runs, or no work is left that could succeed.
   void WaitForRunCountBelow(size_t run_count);
@@ -57,6 +60,7 @@ class Compactor : public std::enable_shared_from_this<Compactor> {
   const std::weak_ptr<CompactionListener> listener_;
   RunSet files_;
   std::atomic<bool> is_stopped_{false};
+  std::atomic<bool> is_space_low_{false};
   std::atomic<uint64_t> page_read_count_{0};
   // Unless zero, a dense pass is to start, and to last while this is at least the last sequence.
   std::atomic<uint64_t> requested_pass_sequence_{0};

@@ -20,6 +20,8 @@ constexpr uint32_t kMinFreedPageDivisor = 32;
 constexpr uint64_t kDensePassDivisor = 8;
 // and a run if more than this fraction of it is garbage.
 constexpr uint64_t kDensePassGarbageDivisor = 4;
+// While space is low, a partition is folded at this fraction of its usual amount of redo.
+constexpr int64_t kLowSpaceFoldDivisor = 8;
 // The rate of merges doubles with each such fraction of max_run_count beyond a quarter of it.
 constexpr double kSpeedupDoublingFraction = 1.0 / 32;
 
@@ -57,6 +59,9 @@ class MergePlanner {
     for (size_t index = 0; index < layout_.runs.size(); ++index) {
       if (IsAvailable(index) && NeedsRewrite(index)) return MakeRunPlan(index, index + 1);
     }
+    // The merge of a tier frees little, and needs room for a copy of its runs.
+    if (constraints_.is_space_low && layout_.runs.size() < options_.runs.max_run_count / 2)
+      return std::nullopt;
     for (size_t end = layout_.runs.size(); end > 1; --end) {
       if (const size_t first = FindFirstInput(end); first != end) return MakeRunPlan(first, end);
     }
@@ -138,6 +143,8 @@ class MergePlanner {
   bool NeedsRewrite(size_t index) const {
     const RunFile& run = *layout_.runs[index];
     const uint64_t file_bytes = run.GetRecord().directory_offset;
+    if (constraints_.is_space_low && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor)
+      return true;
     return run.needs_rewrite || live_bytes_[index] == 0 ||
            file_bytes > kMinLiveDivisor * live_bytes_[index] + options_.runs.write_bytes;
   }
@@ -215,7 +222,9 @@ class MergePlanner {
     // Under uniform writes, all partitions would otherwise be due at once.
     const double jitter =
         0.5 + static_cast<double>(HashInteger(partition.folded_sequence << 32 | index) % 1024) / 1024;
-    const double max_bytes = jitter * static_cast<double>(options_.max_delta_bytes) *
+    const double max_bytes = jitter *
+                             static_cast<double>(options_.max_delta_bytes /
+                                                 (constraints_.is_space_low ? kLowSpaceFoldDivisor : 1)) *
                              std::max(partition.page_count, page_capacity / kMinFoldedPageDivisor);
     const double max_freed_count = std::max(partition.page_count, page_capacity / kMinFreedPageDivisor);
     return std::max({urgency, static_cast<double>(usage->second.byte_count) / std::max(max_bytes, 1.0),
@@ -239,6 +248,7 @@ class MergePlanner {
 
 std::optional<MergePlan> PlanMerge(const RunVolume& volume, const RunLayout& layout,
                                    const MergeConstraints& constraints) {
+  if (constraints.is_space_low && !constraints.running_plans.empty()) return std::nullopt;
   const MergePlanner planner(volume, layout, constraints);
   std::optional<MergePlan> plan = planner.PlanRunMerge();
   if (!plan.has_value()) plan = planner.PlanFold();

@@ -17,6 +17,8 @@ struct MergeConstraints {
   // Set during a dense pass, which folds the partitions from this one on with Compression::kDense, one at a
   // time, and then drops the garbage from the runs.
   std::optional<uint64_t> dense_partition_index;
+  // Merges then run one at a time, and as soon as they free a little space.
+  bool is_space_low = false;
 };
 
 // The factor, from 1 on, by which a volume's merges may exceed RunOptions::merge_bytes_per_second.

@@ -276,6 +276,18 @@ void RunStore::DeleteFiles() {
     RemoveFileInSteps(volume_.resources.store, volume_.GetFilePath(record));
 }
 
+void RunStore::SetSpaceLow(bool is_space_low) {
+  const std::shared_ptr<State> state = is_space_low ? LoadState().value_or(nullptr) : FindState();
+  if (state == nullptr) return;
+  state->compactor->SetSpaceLow(is_space_low);
+  if (is_space_low) state->compactor->RequestReview();
+}
+
+bool RunStore::IsMerging() const {
+  const std::shared_ptr<State> state = FindState();
+  return state != nullptr && !state->compactor->IsIdle();
+}
+
 bool RunStore::HasUnflushedChanges() const {
   const std::shared_ptr<State> state = FindState();
   return state != nullptr && (state->buffer_charge.GetBytes() > 0 || state->GetFiles().HasUnflushedChanges());

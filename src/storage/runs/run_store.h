@@ -41,6 +41,8 @@ class RunStore : public PageStore {
   void Close() override { CloseFiles(); }
   void DeleteFiles() override;
 
+  void SetSpaceLow(bool is_space_low) override;
+  bool IsMerging() const override;
   bool HasUnflushedChanges() const override;
   bool HasSupersededFiles() const override;
   int64_t GetMaxLogBytesPerSecond() const override;

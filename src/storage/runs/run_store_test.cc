@@ -121,6 +121,7 @@ TEST_F(RunStoreTest, PagesAreCorrectDuringMergesAndRandomUpdatesTakeFewWrites) {
     EXPECT_EQ(PublishAndUnload().block_count, kPageCount);
     ExpectModelPages();
     EXPECT_LT(resources_.written_bytes, 6 * model_.GetLogBytes());
+    EXPECT_LT(MeasureFileBytes(), kPageCount * page::kPageBytes);
   });
 }
 
