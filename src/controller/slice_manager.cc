@@ -104,7 +104,7 @@ absl::Status SliceManager::AdvanceVolume(control::DatabaseId id, bool may_start,
   storage::ChangeSliceMapRequest request{id, status.slice_map_lsn};
   if (status.map.has_value()) {
     UpdateProgress(id, status);
-    request.map = storage::PlanNextSliceMap(id, status, candidates);
+    request.map = storage::PlanNextSliceMap(id, status, candidates, zones);
     membership_.SetSlicesChanging(id, request.map != *status.map);
     if (request.map == *status.map) return absl::OkStatus();
   } else {
@@ -131,16 +131,28 @@ std::optional<storage::SliceSurvey> SliceManager::SurveyVolume(const DatabaseRec
 
 std::set<std::string> SliceManager::ListHolderNames(control::DatabaseId id) const {
   const auto entry = progress_.find(id);
-  return entry != progress_.end() ? entry->second.node_names : std::set<std::string>();
+  if (entry != progress_.end()) return entry->second.node_names;
+  // No log member has answered this leader yet. A node that has not answered either may hold slices.
+  std::set<std::string> names;
+  bool is_sliced = false;
+  bool has_any_status = false;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role != control::NodeRole::kStorage) continue;
+    const storage::NodeStatus* const status = nodes_.FindStorageStatus(name);
+    const bool has_slices = status != nullptr && std::ranges::binary_search(status->sliced_volume_ids, id);
+    if (has_slices || status == nullptr) names.insert(name);
+    is_sliced = is_sliced || has_slices;
+    has_any_status = has_any_status || status != nullptr;
+  }
+  return is_sliced || (!has_any_status && options_.min_volume_bytes > 0) ? names : std::set<std::string>();
 }
 
 absl::Status SliceManager::CheckRemoval(const std::string& node_name) const {
-  for (const auto& [id, progress] : progress_) {
-    const DatabaseRecord* const record = store_.FindDatabase(id);
-    if (record == nullptr || !progress.node_names.contains(node_name)) continue;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (!ListHolderNames(id).contains(node_name)) continue;
     return absl::FailedPreconditionError(
         fmt::format("node \"{}\" holds slices of database \"{}\"; drain it first", node_name,
-                    record->assignment.database_name));
+                    record.assignment.database_name));
   }
   return absl::OkStatus();
 }

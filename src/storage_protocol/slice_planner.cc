@@ -56,13 +56,13 @@ class Planner {
   }
 
   // With `evens_out`, also from nodes that have at least two copies more than another of their zone.
-  void StartMoves(bool evens_out) {
+  void StartMoves(const std::vector<std::string>& zones, bool evens_out) {
     for (uint32_t index = 0; index < map_.slices.size(); ++index) {
       SlicePlacement& slice = map_.slices[index];
       for (const std::string& name : slice.member_names) {
         if (std::ranges::count(slice.moves, name, &SliceMove::source_name) > 0) continue;
         const SliceCandidate& source = nodes_.at(name);
-        const std::optional<std::string> destination = ChooseNode(index, source.node.zone);
+        const std::optional<std::string> destination = ChooseNode(index, ChooseZone(slice, source, zones));
         if (destination.has_value() &&
             (source.must_leave || (evens_out && copy_counts_[name] >= copy_counts_[*destination] + 2)))
           CountMove(slice.moves.emplace_back(SliceMove{name, *destination}));
@@ -83,6 +83,20 @@ class Planner {
   void CountMove(const SliceMove& move) {
     --copy_counts_[move.source_name];
     ++copy_counts_[move.destination_name];
+  }
+
+  // A copy stays in its zone, unless it must leave its node and the volume's log has left that zone.
+  std::string ChooseZone(const SlicePlacement& slice, const SliceCandidate& source,
+                         std::vector<std::string> free_zones) const {
+    if (!source.must_leave || std::ranges::count(free_zones, source.node.zone) > 0) return source.node.zone;
+    for (const std::string& name : slice.member_names) {
+      const auto move = std::ranges::find(slice.moves, name, &SliceMove::source_name);
+      const std::string& zone =
+          nodes_.at(move != slice.moves.end() ? move->destination_name : name).node.zone;
+      if (const auto position = std::ranges::find(free_zones, zone); position != free_zones.end())
+        free_zones.erase(position);
+    }
+    return free_zones.empty() ? source.node.zone : free_zones.front();
   }
 
   // Ties are broken differently for each slice, so that a lost node's slices have many different peers.
@@ -121,15 +135,16 @@ absl::StatusOr<SliceMap> PlanFirstSliceMap(VolumeId volume_id, size_t slice_coun
 }
 
 SliceMap PlanNextSliceMap(VolumeId volume_id, const SliceStatus& status,
-                          const std::vector<SliceCandidate>& candidates) {
+                          const std::vector<SliceCandidate>& candidates,
+                          const std::vector<std::string>& zones) {
   const auto is_settled = [](const SlicePlacement& slice) {
     return slice.moves.empty() && slice.leaving_names.empty();
   };
   Planner planner(volume_id, *status.map, candidates);
   planner.CompleteMoves(status);
-  planner.StartMoves(/*evens_out=*/false);
+  planner.StartMoves(zones, /*evens_out=*/false);
   if (status.map->is_serving && std::ranges::all_of(status.map->slices, is_settled))
-    planner.StartMoves(/*evens_out=*/true);
+    planner.StartMoves(zones, /*evens_out=*/true);
   return planner.FinishMap();
 }
 

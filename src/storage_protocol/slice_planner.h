@@ -20,8 +20,10 @@ absl::StatusOr<SliceMap> PlanFirstSliceMap(VolumeId volume_id, size_t slice_coun
                                            const std::vector<SliceCandidate>& candidates);
 
 // The next step from `status.map`, which it equals if there is none: it completes moves, starts those off
-// nodes that must leave or are not candidates, and otherwise evens out the nodes of each zone.
+// nodes that must leave or are not candidates, and otherwise evens out the nodes of each zone. Given the
+// `zones` of the log's members, a copy that must leave a node of another zone moves to one of them.
 SliceMap PlanNextSliceMap(VolumeId volume_id, const SliceStatus& status,
-                          const std::vector<SliceCandidate>& candidates);
+                          const std::vector<SliceCandidate>& candidates,
+                          const std::vector<std::string>& zones = {});
 
 }  // namespace tusker::storage

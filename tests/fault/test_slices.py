@@ -126,3 +126,18 @@ def test_a_sliced_database_is_cloned_restored_moved_and_purged(sliced_cluster):
     for name in ("large", "cloned", "restored"):
         cluster.drop_database(name)
     wait_until(lambda: not list_files(cluster, "slices/*.slice"), timeout_seconds=120)
+
+
+def test_a_new_leader_counts_slices_before_a_log_member_answers(sliced_cluster):
+    cluster = sliced_cluster
+    create_sliced_database(cluster, "large")
+    log_members = cluster.get_database_status("large")["storage_nodes"]
+    for name in [*log_members, "controller-1"]:
+        cluster.run("node", "stop", name)
+    cluster.run("node", "start", "controller-1")
+
+    def list_slice_holders():
+        return [node for node in cluster.get_nodes("storage") if node["name"] not in log_members]
+
+    wait_until(lambda: all(node["state"] == "up" for node in list_slice_holders()))
+    assert [node["database_count"] for node in list_slice_holders()] == [1] * 6

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/random_run.h"
+#include "tests/simulation/report.h"
+#include "tests/simulation/slice_controller.h"
 #include "tests/simulation/volume_script.h"
 
 namespace tusker::simulation {
@@ -22,6 +24,31 @@ TEST(SlicesTest, LogMembersCatchUpInSmallFrames) {
   GTEST_SKIP() << "the seed is too slow under this sanitizer";
 #endif
   EXPECT_EQ(FindFailure(1, [](uint64_t) { RunRandomFaultsOnSlices(99); }), "");
+}
+
+TEST(SlicesTest, ACopyWhoseDiskHangsDuringItsFetchDoesNotHoldTheLog) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    for (const int zone : {0, 0, 1, 1, 2, 2}) cluster.AddNode(fmt::format("zone-{}", zone));
+    SliceController& controller = *new SliceController(cluster, 2, "GHIJKL");
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, 40, 'a');
+    controller.AllowChanges();
+    cluster.RequireProgress("the volume is sliced", [&] { return controller.IsSettled(); });
+    Node& node = cluster.GetNode('G');
+    CrashNodes(cluster, "G");
+    node.disk.Wipe();
+    const int64_t build_count = GetRarePathCount("slice_copy_built");
+    cluster.StartNode(node);
+    if (!cluster.GetScheduler().RunUntil([&] { return GetRarePathCount("slice_copy_built") > build_count; },
+                                         5 * kSecond))
+      FailRun("node G fetches no slice");
+    node.disk.SetMaxLatency(1'000'000 * kSecond);
+    const page::Lsn lsn = CommitPages(cluster, writer, 1, 40, 'b');
+    cluster.RequireProgress("the log is released",
+                            [&] { return controller.GetStatus().required_lsn >= lsn; });
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
 }
 
 }  // namespace

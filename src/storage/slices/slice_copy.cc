@@ -25,6 +25,7 @@ constexpr int64_t kCheckpointAgeFactor = 2;
 // Of peer_timeout_ns.
 constexpr int64_t kReviewIntervalDivisor = 4;
 constexpr int64_t kLsnWaitDivisor = 8;
+constexpr int64_t kHoldTimeoutFactor = 15;
 constexpr int64_t kMinLsnPollIntervalNs = 250 * kMicrosecond;
 
 bool HoldsAbandonedCommits(const Epoch& epoch, Lsn lsn, Lsn max_fetched_lsn, const History& history) {
@@ -80,8 +81,12 @@ absl::StatusOr<std::shared_ptr<PageService>> SliceCopy::GetUsablePages() const {
 }
 
 SliceCopyReport SliceCopy::MakeReport() const {
-  SliceCopyReport report{
-      .slice_index = id_.slice_index, .held_lsn = held_lsn_, .fetched_bytes = fetched_bytes_};
+  // A copy whose disk hangs must not make the log members keep their log for ever.
+  const bool is_progressing =
+      node_.fibers.GetNowNs() - progress_time_ns_ < kHoldTimeoutFactor * node_.options.peer_timeout_ns;
+  SliceCopyReport report{.slice_index = id_.slice_index,
+                         .held_lsn = is_progressing ? held_lsn_ : 0,
+                         .fetched_bytes = fetched_bytes_};
   if (!GetUsablePages().ok()) return report;
   report.checkpoint_lsn = record_.checkpoint_lsn;
   report.applied_lsn = pages_->GetEndLsn();
@@ -136,6 +141,7 @@ void SliceCopy::ApplyFrame(Lsn start_lsn, std::string frame, const FetchSliceLog
   frame_charge_.Add(applied.GetMemoryBytes());
   pages_->AddCommittedLog({applied.bytes}, reply.end_lsn);
   if (reply.end_lsn >= reply.committed.end_lsn) held_lsn_ = 0;
+  progress_time_ns_ = node_.fibers.GetNowNs();
   if (HasLargeShareOf(node_.options.checkpoint_bytes)) RequestReview();
 }
 
@@ -338,9 +344,11 @@ absl::Status SliceCopy::FetchPages() {
     return absl::OkStatus();
   CountRarePath(IsComplete() ? "slice_pages_refreshed" : "slice_copy_built");
   held_lsn_ = target_lsn;
+  progress_time_ns_ = node_.fibers.GetNowNs();
   pages_->SetReaderEpoch(std::nullopt);
   const auto store_images = [&](const std::vector<PageImage>& images) -> absl::Status {
     TUSKER_RETURN_IF_ERROR(check_running());
+    progress_time_ns_ = node_.fibers.GetNowNs();
     if (images.empty()) return absl::OkStatus();
     RaiseMaxFetchedLsn(images);
     fetched_bytes_ += images.size() * page::kPageBytes;

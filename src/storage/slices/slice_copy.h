@@ -88,6 +88,7 @@ class SliceCopy {
   bool is_record_uncertain_ = false;  // The file may have a later checkpoint than `record_`.
   bool is_fetching_pages_ = false;
   Lsn held_lsn_ = 0;
+  int64_t progress_time_ns_ = 0;  // When it last fetched pages or log.
   uint64_t fetched_bytes_ = 0;
   int64_t oldest_redo_time_ns_ = 0;
   io::ConditionVariable review_requested_;
