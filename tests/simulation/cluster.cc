@@ -71,6 +71,8 @@ Node& Cluster::AddNode(std::string zone) {
   const std::string name(1, static_cast<char>('A' + nodes_.size()));
   Node& node = nodes_.emplace_back(
       Node{{name, SimulatedNetwork::GetAddress(host), std::move(zone)}, host, SimulatedDisk(GetGenerator())});
+  node.has_joined_after_restart =
+      std::ranges::any_of(nodes_, [](const Node& other) { return other.boot_count > 1; });
   node.disk.SetMaxLatency(options_.max_disk_latency_ns);
   node.disk.SetReadErrors(options_.has_read_errors);
   StartNode(node);
@@ -89,7 +91,7 @@ void Cluster::StartNode(Node& node) {
     options.data_directory = "/data";
     options.cluster_key = kClusterKey;
     if (const auto& keys = options_.data_keys_by_boot; !keys.empty())
-      options.data_keys = keys[node.boot_count == 1 ? 0 : 1 + node.boot_count % (keys.size() - 1)];
+      options.data_keys = keys[node.HasFirstKeys() ? 0 : 1 + node.boot_count % (keys.size() - 1)];
     node.disk.SetRemovalCheck(RemovalChecker(node.disk, options.data_directory, options.data_keys));
     options.on_failure = [&node](const absl::Status&) { node.has_failed = true; };
     auto server =

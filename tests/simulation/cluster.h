@@ -28,7 +28,7 @@ struct ClusterOptions {
   int64_t max_clock_drift_ppm = 0;
   bool has_read_errors = false;         // See SimulatedDisk.
   size_t slow_clock_read_interval = 0;  // Of writers. See ProcessOptions.
-  // A node starts with the first, and then cycles through the others.
+  // A node starts with the first, unless another has already left it, and then cycles through the others.
   std::vector<DataKeys> data_keys_by_boot;
 };
 
@@ -43,6 +43,9 @@ storage::RunOptions DrawRunOptions(Generator& generator);
 enum class CrashKind : uint8_t { kProcess, kPowerLoss };
 
 struct Node {
+  // See ClusterOptions::data_keys_by_boot.
+  bool HasFirstKeys() const { return boot_count == 1 && !has_joined_after_restart; }
+
   storage::Member member;
   HostId host;
   SimulatedDisk disk;
@@ -50,6 +53,7 @@ struct Node {
   storage::StorageNode* server = nullptr;  // Null until it has recovered. A crash leaks it.
   bool has_failed = false;                 // It stopped after a disk error, and waits for CrashNode.
   int boot_count = 0;
+  bool has_joined_after_restart = false;
   int64_t failed_sync_count_at_crash = 0;
   size_t writer_count_at_crash = 0;  // How many writers had been started when it last crashed.
 };

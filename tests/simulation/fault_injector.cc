@@ -13,6 +13,12 @@ constexpr int kMaxRollbackCount = 2;
 constexpr size_t kMaxNodeCount = 14;
 constexpr int64_t kReconcileIntervalNs = 10 * kMillisecond;
 
+bool HoldsData(const Node& node) {
+  if (node.server == nullptr) return false;
+  const storage::NodeStatus status = node.server->GetStatus({});
+  return status.trusted_volume_count > 0 || !status.sliced_volume_ids.empty();
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster, std::vector<ControlPlane*> control_planes,
@@ -95,6 +101,11 @@ void FaultInjector::EndAllFaults() {
     node.disk.SetSyncFailure(false);
     // A process that has seen a disk error may not have stopped yet.
     if (node.has_failed || node.disk.GetFailedSyncCount() > node.failed_sync_count_at_crash)
+      CrashAndRestart(node, CrashKind::kProcess, 0);
+  }
+  for (Node& node : cluster_.GetNodes()) {
+    // A node without data takes none until it has the keys of its peers.
+    if (!cluster_.GetOptions().data_keys_by_boot.empty() && node.HasFirstKeys() && !HoldsData(node))
       CrashAndRestart(node, CrashKind::kProcess, 0);
   }
   while (!fault_ends_.empty()) fault_ends_.extract(fault_ends_.begin()).mapped()();

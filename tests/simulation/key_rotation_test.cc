@@ -63,7 +63,8 @@ TEST(KeyRotationTest, AFileWhoseHeaderIsUnreadableAtTheStartCountsAsHavingAnOldK
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.retention.max_age_ns = 5 * kSecond;
     // The second boot has both keys, and the third only the new one.
-    options.data_keys_by_boot = {DataKeys::Parse(old_key).value(), DataKeys::Parse(new_key + "\n" + old_key).value(),
+    options.data_keys_by_boot = {DataKeys::Parse(old_key).value(),
+                                 DataKeys::Parse(new_key + "\n" + old_key).value(),
                                  DataKeys::Parse(new_key).value()};
     Cluster& cluster = Cluster::Start(seed, options);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
@@ -74,9 +75,34 @@ TEST(KeyRotationTest, AFileWhoseHeaderIsUnreadableAtTheStartCountsAsHavingAnOldK
     node.disk.SetUnreadablePaths(seed % 2 == 0 ? ".run" : ".log");
     StartNodes(cluster, "A");
     node.disk.SetUnreadablePaths("");
-    cluster.RequireProgress("no file has an old key", [&] { return GetNodeCounter(node, "files_with_old_key") == 0; });
+    cluster.RequireProgress("no file has an old key",
+                            [&] { return GetNodeCounter(node, "files_with_old_key") == 0; });
     CrashNodes(cluster, "A");
     StartNodes(cluster, "A");
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
+TEST(KeyRotationTest, AnEmptyNodeGetsNoDataUntilItHasTheKeyOfItsPeers) {
+  const auto body = [](uint64_t seed) {
+    const DataKeys keys = DataKeys::Parse(std::string(64, 'a')).value();
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.data_keys_by_boot = {
+        keys, seed % 2 == 0 ? DataKeys() : DataKeys::Parse(std::string(64, 'b')).value(), keys};
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    for (const bool has_key : {false, true}) {
+      CrashNodes(cluster, "A");
+      node.disk.Wipe();
+      StartNodes(cluster, "A");
+      CommitPages(cluster, writer, 1, 3, 'a');
+      cluster.GetScheduler().RunFor(2 * kSecond);
+      const uint64_t received_count =
+          GetNodeCounter(node, "appended_log_bytes_total") + GetNodeCounter(node, "fetched_pages_total");
+      if (!has_key && received_count > 0) ReportViolation("a node without the key has received data");
+    }
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
   };
   EXPECT_EQ(FindFailure(4, body), "");
 }

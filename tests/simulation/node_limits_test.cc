@@ -388,6 +388,23 @@ TEST(NodeLimitsTest, ADropFreesAFullNodeOnlyIfNoOtherVolumeTakesTheReserve) {
   EXPECT_NE(FindFailure(64, std::bind_front(body, 4)).find("node A catches up"), std::string::npos);
 }
 
+TEST(NodeLimitsTest, ANodeCountsAsDownWhileItsDiskHangsButNotWhileItIsFull) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    const bool is_hung = seed % 2 == 0;
+    is_hung ? node.disk.SetMaxLatency(1'000'000 * kSecond) : node.disk.SetFull(true);
+    CommitPages(cluster, writer, 1, 100, 'a');
+    cluster.GetScheduler().RunFor(35 * kSecond);
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      const auto status = channels.Call(node.member.address, storage::NodeStatusRequest(), kSecond);
+      if (status.ok() == is_hung) FailRun("the poll gives {}", status.status().ToString());
+    });
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 TEST(NodeLimitsTest, ANodeThatStartsOnAFullDiskWaitsForSpace) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);

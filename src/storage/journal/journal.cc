@@ -18,6 +18,7 @@ constexpr size_t kRestoreChunkBytes = kMiB;
 constexpr int64_t kMaxSpareCount = 3;
 constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
 constexpr int64_t kStalledWriteNs = 2 * kSecond;
+constexpr int64_t kHungWriteNs = 30 * kSecond;
 
 // Both files are open for direct I/O. Parks.
 absl::Status CopyContents(io::File& source, io::File& destination) {
@@ -112,6 +113,10 @@ bool Journal::IsStalled() const {
   return batch_start_time_ns_ && fibers_.GetNowNs() - *batch_start_time_ns_ > kStalledWriteNs;
 }
 
+bool Journal::IsHung() const {
+  return write_start_time_ns_ && fibers_.GetNowNs() - *write_start_time_ns_ > kHungWriteNs;
+}
+
 // Under a backlog each volume gets an equal share of the batch, so a bulk load delays others by one batch.
 void Journal::TakeFairBatch(std::vector<QueuedRecord>& records) {
   const int64_t max_share_bytes =
@@ -167,7 +172,9 @@ bool Journal::WriteBatch(const BatchHeader& header) {
   const std::string_view batch(buffer_.data(), GetBatchBytes(header.payload_bytes));
   while (!fibers_.IsStopping()) {
     const int64_t start_ns = fibers_.GetNowNs();
+    write_start_time_ns_ = start_ns;
     const absl::Status status = TryWriteBatch(batch);
+    write_start_time_ns_.reset();
     const int64_t elapsed_ns = fibers_.GetNowNs() - start_ns;
     previous_write_ns_ = start_ns - last_write_end_ns_ < kMillisecond ? last_write_ns_ : 0;
     last_write_ns_ = elapsed_ns;

@@ -57,6 +57,8 @@ class Journal {
   bool IsDiskFull() const { return is_disk_full_; }
   // The disk has left the current batch unfinished for longer than a working one takes.
   bool IsStalled() const;
+  // One write has been in progress for so long that the disk counts as failed. A full disk does not.
+  bool IsHung() const;
 
  private:
   struct QueuedRecord {
@@ -108,6 +110,7 @@ class Journal {
   SharingDetector sharing_{10 * kSecond};
   bool is_writing_ = false;
   std::optional<int64_t> batch_start_time_ns_;  // Set while a batch is being written.
+  std::optional<int64_t> write_start_time_ns_;  // The same for each attempt.
   io::AlignedBuffer buffer_;
 
   std::deque<SegmentFile> live_segments_;  // The last one is being written.

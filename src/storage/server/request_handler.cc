@@ -213,6 +213,7 @@ absl::StatusOr<CopyState> RequestHandler::Serve(const FenceRequest& request, rpc
 }
 
 absl::StatusOr<CopyState> RequestHandler::Serve(const AttachRequest& request, rpc::Channel& channel) {
+  TUSKER_RETURN_IF_ERROR(key_guard_.CheckKey(request.peers));
   const auto volume_copy = FindVolumeCopyToFence(request.fence);
   if (!volume_copy.ok()) return volume_copy.status();
   if ((*volume_copy)->LacksPageFile() && request.fence.epoch >= (*volume_copy)->GetPromisedEpoch() &&
@@ -255,13 +256,13 @@ absl::StatusOr<ArchiveReport> RequestHandler::Serve(const AssignArchiveTasksRequ
   return archive_service_.AssignTasks(request);
 }
 
-absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& request) const {
+absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& request) {
   if (absl::Status status = ValidateMembers(request.members); !status.ok()) return status;
   if (FindMember(request.members, context_.options.name) == nullptr) {
     return absl::InvalidArgumentError(
         fmt::format("node {} is not a member of volume {}", context_.options.name, request.volume_id));
   }
-  return absl::OkStatus();
+  return key_guard_.CheckKey(request.members);
 }
 
 absl::StatusOr<SeedProgress> RequestHandler::Serve(const SeedVolumeRequest& request,
@@ -350,6 +351,9 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,
                                                  rpc::Channel& /*channel*/) {
+  // The controller then counts the node as down, and replaces it unless the disk returns.
+  if (context_.journal->IsHung())
+    return absl::UnavailableError("the node's disk does not complete its writes");
   const io::DiskSpace space =
       context_.environment.disk.GetSpace(context_.options.data_directory).value_or(io::DiskSpace());
   NodeStatus status = GetStatus(request);
@@ -405,6 +409,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"fetched_pages_total", counters.fetched_page_count},
                      {"repaired_pages_total", counters.repaired_page_count},
                      {"scrubbed_pages_total", counters.scrubbed_page_count},
+                     {kDataKeyCounterName, context_.options.data_keys.GetCurrentId()},
                      {"files_with_old_key", context_.old_key_paths.size()},
                      {"archives_with_old_key", archive_service_.CountArchivesWithOldKey()},
                      {"unconverted_volumes", unconverted_count},

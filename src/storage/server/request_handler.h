@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "storage/archiving/archive_service.h"
+#include "storage/server/key_guard.h"
 #include "storage/slices/slice_table.h"
 
 namespace tusker::storage {
@@ -57,7 +58,7 @@ class RequestHandler {
   bool IsLogThread() const { return io::EventLoop::GetCurrent() == &context_.environment.loop; }
   bool HandleAppend(rpc::Channel& channel, std::string_view payload);
 
-  absl::Status ValidateNewVolume(const CreateVolumeRequest& request) const;
+  absl::Status ValidateNewVolume(const CreateVolumeRequest& request);  // Parks.
   absl::StatusOr<std::shared_ptr<VolumeCopy>> FindVolumeCopy(VolumeId volume_id) const;
   absl::StatusOr<std::shared_ptr<VolumeCopy>> FindVolumeCopyToFence(const FenceRequest& request);
   // Waits until what it reports is durable. `volume_copy` may be null.
@@ -66,6 +67,7 @@ class RequestHandler {
   NodeContext& context_;
   VolumeTable& volumes_;
   SliceTable& slices_;
+  KeyGuard key_guard_{context_, volumes_};
   ArchiveService archive_service_{context_, volumes_};
 };
 

@@ -11,6 +11,7 @@ namespace tusker::storage {
 
 absl::StatusOr<SliceNodeReport> RequestHandler::Serve(const PollSlicesRequest& request,
                                                       rpc::Channel& /*channel*/) {
+  TUSKER_RETURN_IF_ERROR(key_guard_.CheckKey(request.committed.configuration.GetAllMembers()));
   return slices_.HandlePoll(request);
 }
 
