@@ -19,9 +19,6 @@ constexpr uint64_t kStripeBytes = kMapFanout * page::kPageBytes;
 // A page copy publishes after this many bytes, or this fraction of the free space.
 constexpr uint64_t kMaxStepBytes = kGiB;
 constexpr uint64_t kStepSpaceDivisor = 8;
-// Space is low below this fraction of the disk, or the size of this many partitions.
-constexpr uint64_t kLowSpaceDivisor = 8;
-constexpr uint64_t kLowSpacePartitionCount = 8;
 constexpr int kMaxFullDiskCount = 3;  // Of consecutive steps.
 // A volume's repair waits while its repaired pages take this fraction of the redo memory.
 constexpr int64_t kRepairMemoryDivisor = 4;
@@ -212,7 +209,7 @@ class PageCopy {
     StoredVolume& stored = volume_copy_.GetStored();
     for (int full_disk_count = 0;;) {
       const uint64_t first_page_id = next_stripe_start_;
-      const absl::Status status = CopyNextStep(/*was_disk_full=*/full_disk_count > 0);
+      absl::Status status = CopyNextStep(/*was_disk_full=*/full_disk_count > 0);
       if (absl::IsResourceExhausted(status) && ++full_disk_count <= kMaxFullDiskCount) {
         next_stripe_start_ = first_page_id;
         status_ = absl::OkStatus();
@@ -232,21 +229,11 @@ class PageCopy {
   }
 
  private:
-  io::DiskSpace GetSpace() const {
-    return context_.environment.disk.GetSpace(context_.options.data_directory)
-        .value_or(io::DiskSpace{UINT64_MAX, UINT64_MAX});
-  }
-
   absl::Status CopyNextStep(bool was_disk_full) {
-    io::DiskSpace space = GetSpace();
-    const uint64_t partition_bytes = uint64_t{context_.options.runs.pages_per_partition} * page::kPageBytes;
-    if (was_disk_full || space.free_bytes < std::max(space.total_bytes / kLowSpaceDivisor,
-                                                     kLowSpacePartitionCount * partition_bytes)) {
-      TUSKER_RETURN_IF_ERROR(volume_copy_.GetStored().ReclaimSpace());
-      space = GetSpace();
-    }
+    StoredVolume& stored = volume_copy_.GetStored();
+    if (was_disk_full || stored.IsSpaceLow()) TUSKER_RETURN_IF_ERROR(stored.ReclaimSpace());
     // The stripes that are in progress at the step's end take as much again.
-    const uint64_t step_bytes = std::min(kMaxStepBytes, space.free_bytes / kStepSpaceDivisor);
+    const uint64_t step_bytes = std::min(kMaxStepBytes, context_.reserve.GetFreeBytes() / kStepSpaceDivisor);
     const auto fiber_count = static_cast<int>(
         std::clamp<uint64_t>(step_bytes / kStripeBytes, 1, context_.options.page_fetches_per_volume));
     step_byte_count_ = 0;

@@ -13,6 +13,7 @@ namespace {
 
 // Frames that the log thread frees between two iterations of its loop.
 constexpr size_t kReleasesPerStep = 64;
+constexpr uint64_t kLowSpacePartitionCount = 8;
 constexpr size_t kMaxUnreleasedCheckpointCount = 64;
 
 }  // namespace
@@ -393,6 +394,13 @@ absl::Status StoredVolume::Publish(LogSummary checkpoint) {
   return absl::OkStatus();
 }
 
+bool StoredVolume::IsSpaceLow() const {
+  const RunOptions& runs = context_.options.runs;
+  const uint64_t partition_bytes = std::max(uint64_t{runs.pages_per_partition} * page::kPageBytes,
+                                            GetStoredBytes() / runs.partitions_per_doubling);
+  return context_.reserve.GetFreeBytes() < kLowSpacePartitionCount * partition_bytes;
+}
+
 absl::Status StoredVolume::ReclaimSpace() {
   CountRarePath("space_reclaimed");
   PageStore& store = pages_->GetStore();
@@ -401,6 +409,7 @@ absl::Status StoredVolume::ReclaimSpace() {
   while (store.IsMerging() || store.HasSupersededFiles()) {
     TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
     if (store.HasSupersededFiles()) TUSKER_RETURN_IF_ERROR(PublishPages());
+    if (!IsSpaceLow()) break;
     context_.fibers.Sleep(context_.options.retry_delay_ns / 4);
   }
   return absl::OkStatus();

@@ -95,6 +95,9 @@ class StoredVolume {
   bool HoldsIdleResources() const { return pages_->GetStore().IsLoaded(); }
   void ReleaseIdleResources();
 
+  // True if the disk has room for the folds of only a few partitions. Parks.
+  bool IsSpaceLow() const;
+
   // Grants the page store's writer role, which the calls below need. They park.
   Semaphore& GetStoreMutex() { return store_mutex_; }
   // Writes the committed log to the retained log and the page store, and publishes the new root.
@@ -102,7 +105,7 @@ class StoredVolume {
   // Publishes the pages as they are, ahead of the checkpoint, which frees the files that they have
   // superseded.
   absl::Status PublishPages() { return Publish(record_.checkpoint); }
-  // Merges until that frees no more space, and publishes each result.
+  // Merges while IsSpaceLow and that frees more, and publishes each result.
   absl::Status ReclaimSpace();
   // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
   absl::Status SkipTo(const LogSummary& summary);

@@ -515,13 +515,15 @@ void VolumeCopy::RunCheckpoint() {
     CheckpointQueue& slots =
         IsCheckpointSmall() ? context_.small_checkpoint_slots : context_.checkpoint_slots;
     slots.Acquire([&] { return IsCheckpointUrgent(); });
+    const bool has_repairs = stored_.GetPages().GetDamagedPages().GetMemoryBytes() > 0;
     status = stored_.Checkpoint();
     slots.Release();
     // Repaired pages take the space of a second copy until their partitions are folded.
-    if (absl::IsResourceExhausted(status) && stored_.GetPages().GetDamagedPages().GetMemoryBytes() > 0) {
+    if (has_repairs && (status.ok() || IsRecoverableStoreError(status)) &&
+        (absl::IsResourceExhausted(status) || (HasDamagedPages() && stored_.IsSpaceLow()))) {
       context_.reserve.Release();
       const absl::Status reclaim_status = stored_.ReclaimSpace();
-      if (!reclaim_status.ok() && !IsRecoverableStoreError(reclaim_status)) status = reclaim_status;
+      if (!reclaim_status.ok() && !IsRecoverableStoreError(reclaim_status)) context_.fail(reclaim_status);
     }
   }
   if (IsShuttingDown()) return;

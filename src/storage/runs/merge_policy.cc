@@ -21,7 +21,7 @@ constexpr uint64_t kDensePassDivisor = 8;
 // and a run if more than this fraction of it is garbage.
 constexpr uint64_t kDensePassGarbageDivisor = 4;
 // While space is low, a partition is folded at this fraction of its usual amount of redo.
-constexpr int64_t kLowSpaceFoldDivisor = 8;
+constexpr double kLowSpaceFoldDivisor = 8;
 // The rate of merges doubles with each such fraction of max_run_count beyond a quarter of it.
 constexpr double kSpeedupDoublingFraction = 1.0 / 32;
 
@@ -222,9 +222,8 @@ class MergePlanner {
     // Under uniform writes, all partitions would otherwise be due at once.
     const double jitter =
         0.5 + static_cast<double>(HashInteger(partition.folded_sequence << 32 | index) % 1024) / 1024;
-    const double max_bytes = jitter *
-                             static_cast<double>(options_.max_delta_bytes /
-                                                 (constraints_.is_space_low ? kLowSpaceFoldDivisor : 1)) *
+    const double max_bytes = jitter * static_cast<double>(options_.max_delta_bytes) /
+                             (constraints_.is_space_low ? kLowSpaceFoldDivisor : 1) *
                              std::max(partition.page_count, page_capacity / kMinFoldedPageDivisor);
     const double max_freed_count = std::max(partition.page_count, page_capacity / kMinFreedPageDivisor);
     return std::max({urgency, static_cast<double>(usage->second.byte_count) / std::max(max_bytes, 1.0),

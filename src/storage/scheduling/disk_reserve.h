@@ -17,10 +17,14 @@ class DiskReserve {
  public:
   DiskReserve(io::Disk& disk, const StorageNodeOptions& options) : disk_(disk), options_(options) {}
 
+  // Of the whole disk. UINT64_MAX if that is unknown.
+  uint64_t GetFreeBytes() const {
+    const absl::StatusOr<io::DiskSpace> space = disk_.GetSpace(options_.data_directory);
+    return space.ok() ? space->free_bytes : UINT64_MAX;
+  }
   // True if the disk has this multiple of the reserve's size free.
   bool HasFreeSpace(int64_t multiple) const {
-    const absl::StatusOr<io::DiskSpace> space = disk_.GetSpace(options_.data_directory);
-    return !space.ok() || std::cmp_greater_equal(space->free_bytes, multiple * options_.reserve_bytes);
+    return std::cmp_greater_equal(GetFreeBytes(), multiple * options_.reserve_bytes);
   }
 
   // Does nothing while the disk has little room.
