@@ -14,6 +14,7 @@ namespace tusker::archive {
 namespace {
 
 // The upper half of a log object's nonce, if that has marker flags.
+constexpr uint32_t kKeyTagMask = 0xffff0000;
 constexpr uint32_t kNonceSignature = 0x7C10C000;
 constexpr uint32_t kMarkerFlagMask = LogObject::kHasClockMarker | LogObject::kHasTimingMarker;
 
@@ -54,8 +55,14 @@ bool IsAbandoned(const Position& position, storage::History history) {
   return storage::HasDiverged({{{position.generation, position.counter}}}, position.lsn, history);
 }
 
-uint64_t LogObject::MakeNonce(uint32_t marker_flags, uint32_t random_bits) {
-  return uint64_t{kNonceSignature | marker_flags} << 32 | random_bits;
+uint64_t LogObject::MakeNonce(uint32_t marker_flags, uint32_t random_bits, uint32_t key_id) {
+  const uint32_t lower_bits =
+      key_id == 0 ? random_bits : (key_id & kKeyTagMask) | (random_bits & ~kKeyTagMask);
+  return uint64_t{kNonceSignature | marker_flags} << 32 | lower_bits;
+}
+
+bool LogObject::IsTaggedWithKey(uint32_t key_id) const {
+  return GetMarkerFlags().has_value() && (nonce & kKeyTagMask) == (key_id & kKeyTagMask);
 }
 
 std::optional<uint32_t> LogObject::GetMarkerFlags() const {

@@ -54,8 +54,11 @@ struct LogObject {
   std::optional<TimingMarker> timing;
   bool lacks_marker = false;  // Its flags name a marker that the listing did not have.
 
-  // The nonce tells which markers precede the object, because a listing can miss one.
-  static uint64_t MakeNonce(uint32_t marker_flags, uint32_t random_bits);
+  // The nonce tells which markers precede the object, because a listing can miss one. It also has 16 bits
+  // of the id of the object's key, so that a listing shows a change of keys.
+  static uint64_t MakeNonce(uint32_t marker_flags, uint32_t random_bits, uint32_t key_id = 0);
+  // False for an object of 0.2.0 or earlier.
+  bool IsTaggedWithKey(uint32_t key_id) const;
   // Absent for an object of 0.2.0 or earlier.
   std::optional<uint32_t> GetMarkerFlags() const;
   // A time by which all of its transactions had committed, or zero without any.

@@ -139,5 +139,5 @@ def test_a_new_leader_counts_slices_before_a_log_member_answers(sliced_cluster):
     def list_slice_holders():
         return [node for node in cluster.get_nodes("storage") if node["name"] not in log_members]
 
-    wait_until(lambda: all(node["state"] == "up" for node in list_slice_holders()))
+    wait_until(lambda: all("database_count" in node for node in list_slice_holders()))
     assert [node["database_count"] for node in list_slice_holders()] == [1] * 6

@@ -4,6 +4,7 @@
 
 #include "archive/objects.h"
 #include "archive/restore_point.h"
+#include "archive/volume_index.h"
 #include "common/check.h"
 #include "page/operation.h"
 #include "page/redo.h"
@@ -71,8 +72,9 @@ class ArchiverScript {
   void LoadInBulk(bool is_archived) {
     if (is_archived) StartArchiving();
     CommitPages(cluster_, writer_, 100, 3500, 'a', 8000);
-    if (const int64_t count = GetRarePathCount("log_throttled"); (count > 0) != is_archived)
-      FailRun("the log was throttled {} times", count);
+    if (const int64_t count = GetRarePathCount("archive_fell_behind"); (count > 0) != is_archived)
+      FailRun("the archive fell behind {} times", count);
+    if (is_archived && GetRarePathCount("log_throttled") == 0) FailRun("the log was not throttled");
   }
 
   // Without a task, the archive makes no progress, as during its outage or that of the archiving node.
@@ -147,7 +149,50 @@ class ArchiverScript {
     });
   }
 
+  // The node's boots have the new key, the old one and the new one again, like three archivers in a rotation.
+  void WriteLogUnderOldKeyAfterNewImage(const DataKeys& new_key) {
+    StartArchiving();
+    SyncArchive();
+    CrashNodes(cluster_, "A");
+    StartNodes(cluster_, "A");
+    if (GetNodeCounter(node_, "archives_with_old_key") == 0)
+      FailRun("a node without tasks reports no old key");
+    const page::Lsn lsn = CommitPages(cluster_, writer_, 1, 1, 'd');
+    cluster_.RequireCatchUp(writer_, node_);
+    AssignTask();
+    cluster_.RequireProgress("an image is started",
+                             [&] { return !ListObjects<archive::PagesObject>().empty(); });
+    SyncArchive();
+    CrashNodes(cluster_, "A");
+    // The old key's image is not published.
+    cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool&) {
+      for (const auto& image : ListObjects<archive::ImageObject>()) {
+        if (image.start.lsn != 0) TUSKER_CHECK(OpenStore({}).RemoveObject(image.FormatName()).ok());
+      }
+    });
+    StartNodes(cluster_, "A");
+    AssignTask();
+    cluster_.RequireProgress("the archive needs no old key",
+                             [&] { return GetNodeCounter(node_, "archives_with_old_key") == 0; });
+    cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool&) {
+      const archive::ObjectStore store = OpenStore(new_key);
+      const archive::VolumeIndex index = archive::VolumeIndex::Load(store).value();
+      const archive::ImageObject image = index.FindBaseImage().value();
+      if (index.GetEnd().lsn < lsn) FailRun("the archive lacks LSN {}", lsn);
+      auto names = store.ReadStruct<archive::Manifest>(image.FormatName()).value().object_names;
+      for (const archive::LogObject& log : index.ListLogFrom(image.start)) names.push_back(log.FormatName());
+      for (const std::string& name : names) {
+        if (const auto contents = store.ReadObject(name); !contents.ok())
+          ReportViolation("a restore needs the old key: {}", contents.status().ToString());
+      }
+    });
+  }
+
  private:
+  archive::ObjectStore OpenStore(const DataKeys& keys) {
+    return archive::OpenVolumeStore(archive::OpenBackend(node_.disk, {"/archive"}), kVolumeId, keys);
+  }
+
   template <typename Request>
   void CallNode(const Request& request) {
     cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
@@ -251,6 +296,18 @@ TEST(ArchiverTest, AnIdleVolumeGetsOneFullImageUnderANewKey) {
   EXPECT_EQ(FindFailure(2, body), "");
 }
 
+TEST(ArchiverTest, LogUnderAnOldKeyAfterTheNewestImageCausesAnotherImage) {
+  const auto body = [](uint64_t seed) {
+    const std::string old_key(64, 'a');
+    const std::string new_key(64, 'b');
+    const DataKeys new_keys = DataKeys::Parse(new_key + "\n" + old_key).value();
+    ClusterOptions options = ArchiverScript::MakeOptions();
+    options.data_keys_by_boot = {new_keys, DataKeys::Parse(old_key + "\n" + new_key).value(), new_keys};
+    ArchiverScript(seed, options).WriteLogUnderOldKeyAfterNewImage(DataKeys::Parse(new_key).value());
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 TEST(ArchiverTest, ABulkLoadIsSlowedOnlyIfItOutrunsTheArchive) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = ArchiverScript::MakeOptions();
@@ -261,8 +318,6 @@ TEST(ArchiverTest, ABulkLoadIsSlowedOnlyIfItOutrunsTheArchive) {
     options.writer.log_buffer_limit_bytes = 32 * kMiB;
     options.writer.log_chunk_bytes = options.writer.max_unsent_bytes = 64 * kKiB;
     options.network.window_bytes = kMiB;
-    // With random latencies a member can fall a send window behind, which throttles the log too.
-    options.network.max_latency_ns = options.max_disk_latency_ns = 20 * kMicrosecond;
     ArchiverScript(seed, options).LoadInBulk(/*is_archived=*/seed % 2 == 0);
   };
   EXPECT_EQ(FindFailure(2, body), "");

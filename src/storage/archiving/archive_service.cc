@@ -4,6 +4,8 @@ namespace tusker::storage {
 namespace {
 
 constexpr int64_t kFirstImagePollTimeoutNs = 15 * kSecond;
+// By then, the node that takes over an archive counts it, or its database has an error.
+constexpr int64_t kHandoverNs = 5 * kSecond;
 constexpr int64_t kCheckIntervalNs = 10 * kSecond;
 
 }  // namespace
@@ -27,8 +29,12 @@ ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& reque
     if (const std::optional<LogHold> hold = archiver->GetHold()) report.holds.push_back(*hold);
   }
   for (const auto& [volume_id, archiver] : old_archivers) {
-    if (archiver != nullptr) archiver->Cancel();
+    if (archiver == nullptr) continue;
+    if (archiver->NeedsImageWithKey())
+      handover_deadline_ns_ = resources_.context.fibers.GetNowNs() + kHandoverNs;
+    archiver->Cancel();
   }
+  has_tasks_ = true;
   RetentionResources& retention = resources_.context.retention;
   if (!request.keeps_holds) {
     retention.archived_lsns.clear();
@@ -74,7 +80,12 @@ std::optional<FirstImageProgress> ArchiveService::PollFirstImage(const FirstImag
 }
 
 uint64_t ArchiveService::CountArchivesWithOldKey() const {
-  return std::ranges::count_if(archivers_, [](const auto& item) { return item.second->NeedsImageWithKey(); });
+  const NodeContext& context = resources_.context;
+  if (context.options.data_keys.GetCurrentId() == 0) return 0;
+  const auto count =
+      std::ranges::count_if(archivers_, [](const auto& item) { return item.second->NeedsImageWithKey(); });
+  const bool is_unknown = !has_tasks_ || context.fibers.GetNowNs() < handover_deadline_ns_;
+  return std::max<uint64_t>(count, is_unknown ? 1 : 0);
 }
 
 void ArchiveService::StartPolling() {

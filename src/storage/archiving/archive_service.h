@@ -16,6 +16,7 @@ class ArchiveService {
   // Archives a seeded volume for as long as the calls repeat. Returns nothing once that is complete. Never
   // parks.
   std::optional<FirstImageProgress> PollFirstImage(const FirstImageTask& task);
+  // With a key, it is at least 1 until a controller has called, and just after an unfinished task has left.
   uint64_t CountArchivesWithOldKey() const;
 
  private:
@@ -43,6 +44,8 @@ class ArchiveService {
   VolumeId checked_volume_id_ = 0;
   int64_t next_check_ns_ = 0;
   bool is_polling_ = false;
+  bool has_tasks_ = false;  // Even an empty list counts.
+  int64_t handover_deadline_ns_ = 0;
 };
 
 }  // namespace tusker::storage

@@ -20,6 +20,8 @@ constexpr int64_t kMicrosecondsPerSecond = kSecond / kMicrosecond;
 // While a volume commits, its objects are listed at this interval, to find those that have been lost.
 constexpr int64_t kMinListingIntervalNs = 10 * kSecond;
 constexpr int64_t kListingIntervalNsPerObject = 5 * kMillisecond;
+// A controller repeats the task each second. After this long without, another node may have had it.
+constexpr int64_t kTaskSilenceNs = 3 * kSecond;
 // A restart must not postpone the scrub of a large archive by its whole interval.
 constexpr int64_t kMaxFirstScrubDelayNs = 3600 * kSecond;
 // A copy hears of a commit after the controller has reported the skew at its time, by less than this.
@@ -47,6 +49,8 @@ void VolumeArchiver::SetTask(const ArchiveTask& task) {
   if (std::exchange(task_, task).listing_version != task.listing_version) needs_listing_ = true;
   if (const auto image_time_us = std::exchange(new_image_time_us_, std::nullopt)) StartExpiry(*image_time_us);
   const int64_t now_ns = context_.fibers.GetNowNs();
+  if (now_ns - std::exchange(task_time_ns_, now_ns) > kTaskSilenceNs && GetKeyId() != 0 && end_.has_value())
+    is_key_unverified_ = needs_listing_ = true;
   if (unarchived_since_ns_.value_or(now_ns) - skew_report_time_ns_ > kSkewRetentionNs) writer_skew_ = {};
   ClockSkew skew = task.writer_skew;
   // If this node's clock agrees with the writer's, it is the controller's that is wrong.
@@ -168,12 +172,26 @@ absl::StatusOr<archive::Manifest> VolumeArchiver::ReadManifest(const archive::Im
   return CallWorker([&] { return store_.ReadStruct<archive::Manifest>(image.FormatName()); });
 }
 
+absl::StatusOr<bool> VolumeArchiver::NeedsOtherKey(const archive::VolumeIndex& index) {
+  const std::optional<archive::ImageObject> base = index.FindBaseImage();
+  if (GetKeyId() == 0 || !base.has_value()) return false;
+  const absl::StatusOr<archive::Manifest> manifest = ReadManifest(*base);
+  if (absl::IsDataLoss(manifest.status())) return true;
+  TUSKER_RETURN_IF_ERROR(manifest.status());
+  const auto has_key = [&](const archive::LogObject& log) { return log.IsTaggedWithKey(GetKeyId()); };
+  return manifest->key_id != GetKeyId() || !std::ranges::all_of(index.ListLogFrom(base->start), has_key);
+}
+
 absl::Status VolumeArchiver::ListArchive() {
   TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
                           CallWorker([&] { return archive::VolumeIndex::Load(store_); }));
   ScheduleListing(index);
   end_markers_ = index.GetEndMarkers();
-  if (last_image_.has_value()) {
+  TUSKER_ASSIGN_OR_RETURN(const bool needs_other_key, NeedsOtherKey(index));
+  is_key_unverified_ = false;
+  if (needs_other_key && !std::exchange(needs_image_with_key_, true)) {
+    // Another archiver has written since the last listing. The new image must follow its objects.
+  } else if (last_image_.has_value()) {
     TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(index, *last_image_));
     if (is_whole && index.FindLogEnd(last_image_->start) >= *end_) return absl::OkStatus();
   } else if (end_.has_value() && (image_ == nullptr || index.FindLogEnd(image_->object.start) >= *end_)) {
@@ -185,10 +203,7 @@ absl::Status VolumeArchiver::ListArchive() {
     TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(index, *base));
     if (!is_whole) base.reset();
   }
-  if (base.has_value() && GetKeyId() != 0) {
-    TUSKER_ASSIGN_OR_RETURN(const archive::Manifest manifest, ReadManifest(*base));
-    needs_image_with_key_ = manifest.key_id != GetKeyId();
-  }
+  if (base.has_value()) needs_image_with_key_ = needs_other_key;
   if (last_image_.has_value() && !base.has_value()) ReportGap("objects have been lost");
   end_ = index.GetEnd();
   last_commit_time_us_ = index.FindCommitTimeUsBefore(*end_);
@@ -301,7 +316,7 @@ absl::Status VolumeArchiver::WriteClockMarkers(archive::LogObject& object, std::
     TUSKER_RETURN_IF_ERROR(
         store_.WriteObject(archive::ClockMarker{object.end, max_wall_time_us}.FormatName(), ""));
   }
-  object.nonce = archive::LogObject::MakeNonce(flags, static_cast<uint32_t>(object.nonce));
+  object.nonce = archive::LogObject::MakeNonce(flags, static_cast<uint32_t>(object.nonce), GetKeyId());
   return absl::OkStatus();
 }
 
@@ -438,7 +453,7 @@ absl::Status VolumeArchiver::PublishImage() {
       CallWorker([&] { return store_.WriteObject(image->object.FormatName(), Encode(image->manifest)); }));
   last_image_ = image->object;
   image_ = nullptr;
-  needs_image_with_key_ = false;
+  is_key_unverified_ = std::exchange(needs_image_with_key_, false) && image->object.start.lsn != 0;
   unrestorable_since_ns_.reset();
   if (image->object.start.lsn == 0) return absl::OkStatus();
   needs_listing_ = true;  // Its first pages may have been lost while the others were written.

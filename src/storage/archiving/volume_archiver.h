@@ -41,8 +41,9 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   // Absent if the archive has all committed log.
   std::optional<LogHold> GetHold() const;
   bool HasImage() const { return last_image_.has_value(); }
-  // True until the newest image is known to be under this node's current key. Always false without a key.
-  bool NeedsImageWithKey() const { return needs_image_with_key_; }
+  // True until the newest image and the log after it are known to be under this node's current key. Always
+  // false without a key.
+  bool NeedsImageWithKey() const { return needs_image_with_key_ || is_key_unverified_; }
   uint64_t GetImagePageCount() const { return image_ != nullptr ? image_->written_page_count : 0; }
 
  private:
@@ -65,6 +66,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   absl::StatusOr<archive::Manifest> ReadManifest(const archive::ImageObject& image);
   absl::Status ArchiveLog(const std::shared_ptr<VolumeCopy>& volume_copy);
   bool IsListingDue();
+  // True if a restore to the end of `index` may need another key than the current one.
+  absl::StatusOr<bool> NeedsOtherKey(const archive::VolumeIndex& index);
   absl::Status CheckArchive();
   void ScheduleListing(const archive::VolumeIndex& index);
   // Finds the archive's end and the image before it, unless the archive still has all that led to `end_`.
@@ -98,6 +101,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   CommittedLogReader log_reader_;
   // An idle volume gets no other image, so its restore would need an old key for ever.
   bool needs_image_with_key_;
+  bool is_key_unverified_ = false;  // Until the next listing, which may find objects of another archiver.
+  int64_t task_time_ns_ = 0;        // Of the last SetTask.
   std::optional<archive::Position> end_;            // Of the archive. Absent until it has been listed.
   std::optional<archive::ImageObject> last_image_;  // The newest from which the log reaches `end_`.
   std::shared_ptr<PendingImage> image_;

@@ -424,12 +424,14 @@ void VolumeCopy::SendAcknowledgement() {
   const NodeLoad load = DescribeLoad();
   acknowledged_lsn_ = log.GetFlushedLsn();
   const bool needs_resend = NeedsResend();
+  const bool is_archive_behind = IsArchiveBehind();
+  if (is_archive_behind) CountRarePath("archive_fell_behind");
   channel->Send(
       AcknowledgementMessage{.flushed_lsn = acknowledged_lsn_,
                              .received_lsn = log.GetEndLsn(),
                              .token = token_,
                              .trust = GetTrust(),
-                             .is_catching_up = GetGapEnd() > log.GetEndLsn() || IsArchiveBehind(),
+                             .is_catching_up = GetGapEnd() > log.GetEndLsn() || is_archive_behind,
                              .needs_commit_point = stream_end_lsn_ > log.GetEndLsn() && !HasRoomForFrames(),
                              .needs_resend = needs_resend,
                              .has_dropped_frames = needs_resend && std::exchange(has_dropped_frames_, false),
