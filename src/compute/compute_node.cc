@@ -73,6 +73,12 @@ absl::Status ComputeNode::Start() {
   scheduler_.ThrottleLoop(background_loop_);
   scheduler_.PaceLoop(volume_thread_.GetLoop(), kVolumeMaxMeanIdleNs);
   engine_.emplace(*pool_, *volume_, accountant_, background_loop_);
+  resizer_->SetLoadingCatalog(true);
+  resizer_->Start();
+  io::RunOnFiber(volume_thread_.GetLoop(), [this] {
+    started_resizer_ = &*resizer_;
+    if (pending_grant_units_) resizer_->SetGrant(*pending_grant_units_, "");
+  });
   catalog_.emplace(*engine_, accountant_);
   sql::RegisterSystemCatalog(*catalog_);
   resizer_->RegisterSqlObjects(catalog_->GetVirtualTables());
@@ -92,12 +98,11 @@ absl::Status ComputeNode::Start() {
   link_server_->AwaitLockHolders(config_.handover.lock_holder_count);
   buffer::SpaceLimit& space_limit = buffer::GetSpaceLimit(*pool_);
   space_limit.SetErrorAnnotator(MakeSpaceErrorAnnotator(*database_, space_limit));
-  resizer_->Start();
+  resizer_->SetLoadingCatalog(false);
   io::RunOnFiber(volume_thread_.GetLoop(), [this] {
     ready_resizer_ = &*resizer_;
     buffer::GetSpaceLimit(*pool_).SetQuota(config_.assignment.storage_quota_bytes);
     if (pending_assignment_) ApplyAssignment(*std::exchange(pending_assignment_, std::nullopt));
-    if (pending_grant_units_) resizer_->SetGrant(*pending_grant_units_, "");
   });
   link_server_->LoadSessions([this](int units) {
     agent_->ReportWaiting(control::kLoadingSessions);
@@ -125,7 +130,7 @@ void ComputeNode::ConnectToAgent() {
   };
   handlers.on_assignment = [this](const control::Assignment& assignment) { ApplyAssignment(assignment); };
   handlers.on_grant = [this](int units, const std::string& shortage) {
-    if (ready_resizer_ != nullptr) return ready_resizer_->SetGrant(units, shortage);
+    if (started_resizer_ != nullptr) return started_resizer_->SetGrant(units, shortage);
     if (replica_sizer_ != nullptr) return replica_sizer_->SetGrant(units);
     pending_grant_units_ = units;
   };
@@ -354,9 +359,10 @@ void ComputeNode::SetCpuCores(double cpu_cores) {
 }
 
 void ComputeNode::ReleaseIdleMemory() {
-  scheduler_.ReleaseCachedStacks();
+  scheduler_.ReleaseWorkerCaches(&sql::Catalog::ReleaseThreadCache);
   if (link_server_) link_server_->ReleaseIdleMemory();
   if (database_) database_->ReleaseIdleMemory();
+  sql::Catalog::ReleaseThreadCache();
 }
 
 void ComputeNode::RunPrewarmSql(const std::string& sql, std::stop_token stop_token) {

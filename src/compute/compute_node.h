@@ -84,6 +84,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   sql::SpillSpace spill_space_;
 
   // Used only on the volume's thread. The agent's messages are kept until there is a Resizer.
+  resizing::Resizer* started_resizer_ = nullptr;  // Takes grants while the catalog is loaded.
   resizing::Resizer* ready_resizer_ = nullptr;
   std::optional<control::Assignment> pending_assignment_;
   std::optional<int> pending_grant_units_;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "compute/testing/client_messages.h"
+#include "io/fiber.h"
 #include "sql/session/testing/test_database.h"
 
 namespace tusker::compute {
@@ -134,6 +135,12 @@ TEST_F(ProtocolSessionTest, IdleSessionsDoNotFillMemoryWithUsedUnnamedStatements
   accountant.SetMaxStallNs(0);
   const std::string rerun = MakeBind("", "") + MakeExecute("") + sync_;
   std::deque<DirectSession> sessions;
+  const auto wait_for_spills = [&] {
+    const int64_t deadline_ns = io::GetMonotonicNs() + 10 * kSecond;
+    while (accountant.GetUsedBytes(memory::Consumer::kPlans) >= kCapBytes / 3 &&
+           io::GetMonotonicNs() < deadline_ns)
+      io::SleepFor(kMillisecond);
+  };
   for (const size_t comment_bytes : {60'000, 100'000}) {
     const std::string comment = "-- " + std::string(comment_bytes, 'x');
     for (int index = 0; index < 300; ++index) {
@@ -141,9 +148,13 @@ TEST_F(ProtocolSessionTest, IdleSessionsDoNotFillMemoryWithUsedUnnamedStatements
       const std::string text = fmt::format("SELECT 1 {} {}", comment, index);
       ASSERT_EQ(SummarizeMessages(session.Exchange(MakeExtendedQuery(text) + sync_)),
                 "1 2 D(1) C(SELECT 1) Z(I)");
+      wait_for_spills();
     }
     EXPECT_LT(accountant.GetUsedBytes(memory::Consumer::kPlans), kCapBytes / 3);
-    EXPECT_EQ(SummarizeMessages(sessions.back().Exchange(rerun)), "E(26000) Z(I)");
+    for (DirectSession& session : sessions) {
+      ASSERT_EQ(SummarizeMessages(session.Exchange(rerun)), "2 D(1) C(SELECT 1) Z(I)");
+      wait_for_spills();
+    }
     Exchange(MakeParse("", "SELECT 1 " + comment) + sync_);
     EXPECT_EQ(Exchange(rerun), "2 D(1) C(SELECT 1) Z(I)");
   }

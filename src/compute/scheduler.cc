@@ -116,11 +116,14 @@ void Scheduler::WaitUntilIdle() {
   }
 }
 
-void Scheduler::ReleaseCachedStacks() {
+void Scheduler::ReleaseWorkerCaches(void (*release_thread_caches)()) {
   const std::lock_guard lock(mutex_);
   for (const auto& worker : workers_) {
-    if (worker != nullptr)
-      worker->GetLoop().Post([&loop = worker->GetLoop()] { loop.ReleaseCachedStacks(); });
+    if (worker == nullptr) continue;
+    worker->GetLoop().Post([&loop = worker->GetLoop(), release_thread_caches] {
+      loop.ReleaseCachedStacks();
+      release_thread_caches();
+    });
   }
 }
 

@@ -65,8 +65,8 @@ class Scheduler {
   int64_t GetCpuDemandNs() const {
     return GetProcessCpuTimeNs() - polling_ns_.load(std::memory_order_relaxed);
   }
-  // Asks every worker to return its cached fiber stacks to the operating system.
-  void ReleaseCachedStacks();
+  // Asks every worker to return its cached fiber stacks to the operating system, and to call the function.
+  void ReleaseWorkerCaches(void (*release_thread_caches)());
   // The result expires once every worker has run a task or has stopped.
   std::weak_ptr<void> ProbeWorkers();
 

@@ -66,6 +66,8 @@ void AccountScope::EndStatement() {
   AccountScope* scope = io::GetAccountScope();
   if (scope == nullptr) return;
   scope->last_allocation_.Shrink(scope->last_allocation_.GetBytes());
+  // A transaction that has ended has moved the start, so only what an open one leaves behind counts.
+  if (scope->held_bytes_ > 0) scope->accountant_.RecordStateGrowth(scope->GetStartNs());
   scope->held_bytes_ = 0;
   scope->account_.Clear();
 }
@@ -176,7 +178,7 @@ void AccountScope::WaitIfOverdrawn() {
 
 void AccountScope::CheckOverdraft() {
   if (overdraft_bytes_ < kMinOverdraftBytes || IsMutationEnabled("wait_for_own_overdraft")) return;
-  const int64_t max_cap_bytes = std::max(accountant_.GetMaxCapBytes(start_ns_), accountant_.GetCapBytes());
+  const int64_t max_cap_bytes = std::max(accountant_.GetMaxCapBytes(GetStartNs()), accountant_.GetCapBytes());
   if (Accountant::kFixedReserveBytes + accountant_.GetPermanentBytes() + held_bytes_ <= max_cap_bytes) return;
   // Each rerun asks for more than the last budget, so the arbiter refuses it in the end.
   const int64_t required_bytes = std::max(held_bytes_, HasClaim() ? GetClaim().budget_bytes.load() : 0) +
@@ -242,7 +244,7 @@ void AccountScope::Subtract(int64_t bytes) {
 }
 
 Claim& AccountScope::GetClaim() {
-  if (!HasClaim()) account_.claim_ = accountant_.GetArbiter().CreateClaim(start_ns_, held_bytes_);
+  if (!HasClaim()) account_.claim_ = accountant_.GetArbiter().CreateClaim(GetStartNs(), held_bytes_);
   return *account_.claim_;
 }
 
@@ -265,6 +267,24 @@ void AccountScope::Rerun(int64_t required_bytes) {
   rerun_scope_->required_bytes_ = required_bytes;
   rerun_scope_->ThrowRerun();
   TUSKER_UNREACHABLE();
+}
+
+InheritedStateScope::InheritedStateScope() : scope_(io::GetAccountScope()) {
+  if (scope_ == nullptr) return;
+  was_inheriting_ = std::exchange(scope_->is_inheriting_, true);
+  // Most of a session's state is too small to wait for memory, so the size has to grow ahead of it.
+  Accountant& accountant = scope_->accountant_;
+  accountant.RecordStateGrowth(scope_->GetStartNs());
+  const int64_t max_cap_bytes = accountant.GetMaxCapBytes(scope_->GetStartNs());
+  if (max_cap_bytes <= accountant.max_cap_bytes_ ||
+      accountant.HasRoomForNewWork(0, /*yields_to_waiter=*/false))
+    return;
+  accountant.RequestCap(Accountant::kFixedReserveBytes + accountant.GetFixedBytes(), max_cap_bytes);
+  accountant.ReportShortage(0);
+}
+
+InheritedStateScope::~InheritedStateScope() {
+  if (scope_ != nullptr) scope_->is_inheriting_ = was_inheriting_;
 }
 
 RerunScope::RerunScope() : scope_(io::GetAccountScope()) {

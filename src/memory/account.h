@@ -122,11 +122,12 @@ class AccountScope {
   // Stops counting `bytes` for the statement: they have been released, or will be outside any scope.
   void Subtract(int64_t bytes);
 
-  int64_t GetStartNs() const { return start_ns_; }
+  int64_t GetStartNs() const { return is_inheriting_ ? 0 : start_ns_; }
   Accountant& GetAccountant() const { return accountant_; }
 
  private:
   friend class Accountant;
+  friend class InheritedStateScope;
   friend class LockWaitScope;
   friend class Reservation;
   friend class RerunScope;
@@ -163,7 +164,22 @@ class AccountScope {
   bool has_pending_reply_ = false;
   bool is_urgent_ = false;
   bool is_overdrawn_ = false;
+  bool is_inheriting_ = false;
   Reservation last_allocation_{accountant_, Consumer::kOperators};
+};
+
+// The calling fiber restores a session of an earlier compute. Like a transaction that began before this
+// process, it may use the highest maximum so far, which starts at that compute's size.
+class InheritedStateScope {
+ public:
+  InheritedStateScope();
+  InheritedStateScope(const InheritedStateScope&) = delete;
+  InheritedStateScope& operator=(const InheritedStateScope&) = delete;
+  ~InheritedStateScope();
+
+ private:
+  AccountScope* const scope_;
+  bool was_inheriting_ = false;
 };
 
 // A region of a statement that can be undone, to give its memory to an older statement, and run again.

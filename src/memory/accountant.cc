@@ -116,12 +116,41 @@ void Accountant::SetCap(int64_t cap_bytes, int64_t max_cap_bytes) {
     const std::lock_guard lock(maximum_mutex_);
     if (const int64_t old_bytes = max_cap_bytes_.exchange(max_cap_bytes); old_bytes > max_cap_bytes) {
       std::erase_if(earlier_maximums_, [&](const auto& earlier) { return earlier.cap_bytes <= old_bytes; });
-      if (old_bytes != kUnlimited) earlier_maximums_.push_back({io::GetMonotonicNs(), old_bytes});
+      if (old_bytes != kUnlimited)
+        earlier_maximums_.push_back({maximum_lowered_ns_ = io::GetMonotonicNs(), old_bytes});
     }
   }
   arbiter_->Review();
   const std::lock_guard lock(wait_mutex_);
   memory_released_.NotifyAll();
+}
+
+void Accountant::SetAdmissionCap(int64_t cap_bytes) {
+  if (cap_bytes < admission_cap_bytes_.exchange(cap_bytes)) admission_lowered_ns_ = io::GetMonotonicNs();
+}
+
+void Accountant::RecordStateGrowth(int64_t start_ns) {
+  if (start_ns <= maximum_lowered_ns_.load(std::memory_order_relaxed) &&
+      GetMaxCapBytes(start_ns) > max_cap_bytes_)
+    earlier_growth_end_ns_ = io::GetMonotonicNs() + kSecond;
+}
+
+bool Accountant::HasEarlierStateGrown() const { return io::GetMonotonicNs() < earlier_growth_end_ns_; }
+
+void Accountant::SetEarlierStateBytes(int64_t bytes) {
+  if (bytes > earlier_state_bytes_.exchange(bytes) && shortage_handler_) shortage_handler_();
+}
+
+bool Accountant::WaitForRoom(int64_t bytes, int64_t timeout_ns) {
+  int64_t growth_ns = io::GetMonotonicNs();
+  int64_t cap_bytes = GetCapBytes();
+  while (!Reservation(*this, Consumer::kCatalog).TryGrowOrReclaim(bytes)) {
+    if (std::exchange(cap_bytes, GetCapBytes()) < GetCapBytes()) growth_ns = io::GetMonotonicNs();
+    if (io::GetMonotonicNs() - growth_ns >= timeout_ns) return false;
+    ReportNewWork(bytes);
+    io::SleepFor(kRetryIntervalNs);
+  }
+  return true;
 }
 
 void Accountant::SetGrant(int64_t bytes) {

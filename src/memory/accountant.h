@@ -134,6 +134,8 @@ class Accountant {
   bool IsShort() const;
   // True while a large statement waits for a budget.
   bool HasWaitingStatements() const;
+  // The highest maximum since a transaction began at `start_ns`, as far as the host could grant it.
+  int64_t GetMaxCapBytes(int64_t start_ns) const;
   // The largest cap that the calling fiber's transaction can count on. A limit whose excess aborts work or
   // closes a session is a share of this, and not of the present cap.
   int64_t GetReachableCapBytes() const;
@@ -151,8 +153,20 @@ class Accountant {
   void ReportNewWork(int64_t bytes);
   // A job that may hold locks or a budget cannot get a stack. Counts for 100 ms.
   void ReportStackShortage() { stack_shortage_.Report(1); }
-  // New work is admitted only within this cap, so that a shrink to it is not delayed for ever.
-  void SetAdmissionCap(int64_t cap_bytes) { admission_cap_bytes_ = cap_bytes; }
+  // New work is admitted only within this cap, so that a short host gets its units back. Or kUnlimited.
+  void SetAdmissionCap(int64_t cap_bytes);
+  // The cap at max_units. The maximum of SetCap is higher while the database's state delays a shrink.
+  void SetConfiguredMaxCap(int64_t cap_bytes) { configured_max_cap_bytes_ = cap_bytes; }
+  // The need of a statement that is about to be refused, and would fit that cap without the state. Or zero.
+  int64_t GetDisplacedStatementBytes() const { return displaced_statement_bytes_.Get(); }
+  // Whether, in the last second, work of a higher maximum than the present one has left state behind.
+  bool HasEarlierStateGrown() const;
+  // State that cannot wait for memory, and that only a maximum above the present one allows.
+  void SetEarlierStateBytes(int64_t bytes);
+  int64_t GetEarlierStateBytes() const { return earlier_state_bytes_; }
+  // For state that has to be loaded in any case. Asks for a larger size, and parks until `bytes` are free.
+  // Returns false if the cap has not risen for `timeout_ns`.
+  bool WaitForRoom(int64_t bytes, int64_t timeout_ns);
   // While the size can grow, the pool does not give up this much: it holds the working set.
   void SetProtectedPoolBytes(int64_t bytes) { protected_pool_bytes_ = bytes; }
   int64_t GetProtectedPoolBytes() const { return protected_pool_bytes_; }
@@ -213,6 +227,7 @@ class Accountant {
  private:
   friend class AccountScope;
   friend class Arbiter;
+  friend class InheritedStateScope;
   friend class Reservation;
   friend class RerunScope;
 
@@ -239,14 +254,13 @@ class Accountant {
   bool IsHostReclaiming() const {
     return admission_cap_bytes_ < std::min(GetCapBytes(), max_cap_bytes_.load());
   }
-  // The highest maximum since a transaction began at `start_ns`, as far as the host could grant it.
-  int64_t GetMaxCapBytes(int64_t start_ns) const;
   int64_t GetMinPoolBytes() const;
   // The part of GetFixedBytes that would stay without other work.
   int64_t GetPermanentBytes() const;
   bool HasStackShortage() const { return stack_shortage_.Get() > 0; }
   bool IsAwaitingGrant() const { return grant_request_ns_ != 0; }
   void RequestCap(int64_t cap_bytes, int64_t max_cap_bytes);
+  void RecordStateGrowth(int64_t start_ns);
   void ReportShortage(int64_t missing_bytes);
 
   void RequestGrant();
@@ -263,12 +277,18 @@ class Accountant {
   std::atomic<int64_t> waiting_bytes_{0};
   std::atomic<int64_t> target_cap_bytes_{kUnlimited};
   std::atomic<int64_t> admission_cap_bytes_{kUnlimited};
+  std::atomic<int64_t> maximum_lowered_ns_{-1};
+  std::atomic<int64_t> earlier_growth_end_ns_{0};
+  std::atomic<int64_t> admission_lowered_ns_{0};
+  std::atomic<int64_t> configured_max_cap_bytes_{0};
+  std::atomic<int64_t> earlier_state_bytes_{0};
   std::atomic<int64_t> protected_pool_bytes_{0};
   std::atomic<int64_t> faulting_bytes_{0};
   std::atomic<int64_t> measured_bytes_{0};
   RecentMaximum new_work_bytes_;
   RecentMaximum stack_shortage_;
   RecentMaximum entitled_cap_bytes_;
+  RecentMaximum displaced_statement_bytes_;
   const std::unique_ptr<Arbiter> arbiter_;
   std::atomic<int64_t> grant_bytes_{kUnlimited};
   std::atomic<int64_t> grant_request_ns_{0};  // When the pending request was made, or zero.

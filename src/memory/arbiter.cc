@@ -135,11 +135,18 @@ Outcome Arbiter::Extend(Claim& claim, BudgetRequest request) {
 bool Arbiter::TryExtend(Claim& claim, BudgetRequest request) {
   const Lock lock(*this);
   // The host's grant is left out: the charge itself asks for it.
+  const int64_t fixed_bytes = accountant_.GetFixedBytes();
+  const EarlierBudgets earlier = SumEarlierBudgets(fixed_bytes);
+  const int64_t unavailable_bytes = Accountant::kFixedReserveBytes + fixed_bytes;
   const int64_t capacity_bytes =
-      std::min(accountant_.GetAdmissionCapBytes(), accountant_.GetMaxCapBytes(claim.start_ns)) -
-      Accountant::kFixedReserveBytes - accountant_.GetFixedBytes();
+      std::min({accountant_.GetCapBytes(), accountant_.GetAdmissionCapBytes() + earlier.admission_bytes,
+                GetSharedCapBytes(earlier, claim)}) -
+      unavailable_bytes;
+  const int64_t own_cap_bytes =
+      std::min(accountant_.GetAdmissionCapBytes(), accountant_.GetMaxCapBytes(claim.start_ns));
   claim.request = request;
-  if (head_bytes_ > 0 || MustDefer(claim, request.required_bytes, capacity_bytes) ||
+  if (head_bytes_ > 0 || request.required_bytes > own_cap_bytes - unavailable_bytes ||
+      MustDefer(claim, request.required_bytes, capacity_bytes) ||
       budget_bytes_ - claim.budget_bytes + request.required_bytes > capacity_bytes ||
       !IsRetentionSafe(claim, request.required_bytes, capacity_bytes, {})) {
     return false;
@@ -276,20 +283,58 @@ Arbiter::Pass Arbiter::BeginPass() {
   if (limit_bytes > std::exchange(limit_bytes_, limit_bytes)) last_growth_ns_ = now_ns;
   reclaim_start_ns_ =
       accountant_.IsHostReclaiming() ? std::optional(reclaim_start_ns_.value_or(now_ns)) : std::nullopt;
-  return {now_ns, accountant_.GetFixedBytes(), limit_bytes,
-          std::min(limit_bytes, accountant_.GetAdmissionCapBytes() - Accountant::kFixedReserveBytes)};
+  const int64_t fixed_bytes = accountant_.GetFixedBytes();
+  const EarlierBudgets earlier = SumEarlierBudgets(fixed_bytes);
+  const int64_t admission_cap_bytes = accountant_.GetAdmissionCapBytes() + earlier.admission_bytes;
+  return {now_ns, fixed_bytes, limit_bytes,
+          std::min(limit_bytes, admission_cap_bytes - Accountant::kFixedReserveBytes), earlier};
+}
+
+Arbiter::EarlierBudgets Arbiter::SumEarlierBudgets(int64_t fixed_bytes) const {
+  const int64_t max_cap_bytes = accountant_.max_cap_bytes_;
+  const int64_t admission_cap_bytes = accountant_.admission_cap_bytes_;
+  const bool exceeds_maximum = accountant_.GetCapBytes() > max_cap_bytes;
+  const bool exceeds_admission = accountant_.GetCapBytes() > admission_cap_bytes;
+  EarlierBudgets earlier;
+  if (!(exceeds_maximum || exceeds_admission) || IsMutationEnabled("charge_earlier_budgets_to_new_work"))
+    return earlier;
+  for (const Claim* holder : holders_) {
+    if (holder->IsWaiting() || !holder->IsMajor()) continue;
+    if (exceeds_admission && holder->start_ns <= accountant_.admission_lowered_ns_)
+      earlier.admission_bytes += holder->budget_bytes;
+    const int64_t cap_bytes = exceeds_maximum ? accountant_.GetMaxCapBytes(holder->start_ns) : 0;
+    if (cap_bytes <= max_cap_bytes) continue;
+    earlier.maximum_bytes += holder->budget_bytes;
+    earlier.highest_cap_bytes = std::max(earlier.highest_cap_bytes, cap_bytes);
+  }
+  // Smaller ones leave room, and later statements must not delay the shrink in their name.
+  const auto get_half_capacity = [&](int64_t cap_bytes) {
+    return (cap_bytes - Accountant::kFixedReserveBytes - fixed_bytes) / 2;
+  };
+  if (earlier.maximum_bytes <= get_half_capacity(max_cap_bytes)) earlier.maximum_bytes = 0;
+  if (earlier.admission_bytes <= get_half_capacity(admission_cap_bytes)) earlier.admission_bytes = 0;
+  return earlier;
+}
+
+int64_t Arbiter::GetSharedCapBytes(const EarlierBudgets& earlier, const Claim& claim) const {
+  const int64_t cap_bytes = accountant_.GetMaxCapBytes(claim.start_ns);
+  return std::max(cap_bytes, std::min(cap_bytes + earlier.maximum_bytes, earlier.highest_cap_bytes));
 }
 
 void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
   if (!claim.IsParked() && claim.callbacks.is_interrupted()) return EndWait(claim, Outcome::kRefused);
   if (RefuseIfTooLarge(pass, claim)) return;
   const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim.start_ns);
+  const int64_t shared_cap_bytes = GetSharedCapBytes(pass.earlier_budgets, claim);
+  const int64_t capacity_bytes =
+      std::min(pass.admission_limit_bytes, shared_cap_bytes - Accountant::kFixedReserveBytes) -
+      pass.fixed_bytes;
   const int64_t limit_bytes =
       std::min(pass.admission_limit_bytes, max_cap_bytes - Accountant::kFixedReserveBytes);
-  const int64_t capacity_bytes = limit_bytes - pass.fixed_bytes;
-  const int64_t target_bytes = std::max(
-      {claim.request.required_bytes, claim.budget_bytes.load(),
-       std::min(claim.request.desired_bytes, std::max(capacity_bytes, AccountScope::kMaxSmallBytes))});
+  const int64_t target_bytes =
+      std::max({claim.request.required_bytes, claim.budget_bytes.load(),
+                std::min(claim.request.desired_bytes,
+                         std::max(limit_bytes - pass.fixed_bytes, AccountScope::kMaxSmallBytes))});
   const int64_t added_bytes = target_bytes - claim.budget_bytes;
   // The minor claims that have passed it stay within the pinned share and within the bonus.
   const bool is_only_major = &claim == protected_claim_ && target_bytes > Claim::kMaxMinorBytes &&
@@ -332,13 +377,14 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
     pass.missing_bytes = std::max(pass.missing_bytes, capacity_bytes - budget_bytes_) + added_bytes;
   pass.missing_bytes += added_bytes;
   accountant_.RequestCap(
-      Accountant::kFixedReserveBytes + pass.fixed_bytes + budget_bytes_ + pass.missing_bytes, max_cap_bytes);
+      Accountant::kFixedReserveBytes + pass.fixed_bytes + budget_bytes_ + pass.missing_bytes,
+      shared_cap_bytes);
   // A claim that only a larger size can hold blocks nobody: the host may never grant that size.
   const bool is_oversized = target_bytes + accountant_.GetPermanentBytes() > limit_bytes;
   if (pass.now_ns - claim.wait_start_ns >= kHostTimeoutNs) {
     const int64_t base_bytes = Accountant::kFixedReserveBytes + pass.fixed_bytes;
     if (pass.front_cap_bytes == 0)
-      pass.front_cap_bytes = std::min(base_bytes + budget_bytes_ + pass.missing_bytes, max_cap_bytes);
+      pass.front_cap_bytes = std::min(base_bytes + budget_bytes_ + pass.missing_bytes, shared_cap_bytes);
     if (is_oversized && pass.oversized_cap_bytes == 0)
       pass.oversized_cap_bytes = std::min(base_bytes + target_bytes, max_cap_bytes);
   }
@@ -368,6 +414,10 @@ bool Arbiter::RefuseIfTooLarge(Pass& pass, Claim& claim) {
     return false;
   }
   if (spare_bytes >= Accountant::kMinBufferPoolBytes) {
+    if (claim.request.required_bytes + Accountant::kFixedReserveBytes + Accountant::kMinBufferPoolBytes <=
+        accountant_.configured_max_cap_bytes_) {
+      accountant_.displaced_statement_bytes_.Report(claim.request.required_bytes);
+    }
     // Short statements and open transactions may still end. Even the permanent memory includes the
     // allocator's free pages, and what running statements have allocated without a reservation.
     if (!claim.too_large_since_ns) claim.too_large_since_ns = pass.now_ns;
@@ -489,7 +539,7 @@ std::vector<Claim*> Arbiter::ListExcessWaiters() const {
 }
 
 bool Arbiter::ExpectsGrowth(const Pass& pass, const Claim& claim) const {
-  return pass.limit_bytes + Accountant::kFixedReserveBytes < accountant_.GetMaxCapBytes(claim.start_ns) &&
+  return pass.limit_bytes + Accountant::kFixedReserveBytes < GetSharedCapBytes(pass.earlier_budgets, claim) &&
          pass.now_ns - std::max(claim.wait_start_ns, last_growth_ns_) < kGrowthTimeoutNs;
 }
 

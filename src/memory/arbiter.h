@@ -137,6 +137,7 @@ class Arbiter {
   };
   using ClaimSet = absl::btree_set<Claim*, OlderFirst>;
   class Lock;
+  struct EarlierBudgets;
   struct Pass;
   struct HolderSummary;
   struct HolderFilter;
@@ -153,6 +154,9 @@ class Arbiter {
   // Decides the requests of the oldest `max_waiter_count` waiters.
   void Dispatch(size_t max_waiter_count);
   Pass BeginPass();
+  EarlierBudgets SumEarlierBudgets(int64_t fixed_bytes) const;
+  // The cap that all budgets must fit when `claim` gets its own. That one must also fit its own maximum.
+  int64_t GetSharedCapBytes(const EarlierBudgets& earlier, const Claim& claim) const;
   void DecideRequest(Pass& pass, Claim& claim);
   bool RefuseIfTooLarge(Pass& pass, Claim& claim);
   bool IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t capacity_bytes,

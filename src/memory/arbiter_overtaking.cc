@@ -43,7 +43,8 @@ bool Arbiter::NeedsProtection(const Pass& pass, const Claim& claim) const {
     has_active_predecessor |= !holder->IsWaiting();
   }
   const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim.start_ns);
-  const int64_t max_limit_bytes = max_cap_bytes - Accountant::kFixedReserveBytes;
+  const int64_t max_limit_bytes =
+      GetSharedCapBytes(pass.earlier_budgets, claim) - Accountant::kFixedReserveBytes;
   // It may lack the overtakers' unreserved memory, or be in a deadlock, which is found only when nothing
   // runs.
   if (!has_active_predecessor && pass.admission_limit_bytes >= max_limit_bytes) return true;

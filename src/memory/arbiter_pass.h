@@ -18,12 +18,21 @@ inline constexpr int64_t kIdleStallNs = 500 * kMillisecond;
 // A few short messages, whose clients may have stopped sending, do not keep the bonus from another statement.
 inline constexpr int64_t kMaxBytesBesideBonus = 7 * AccountScope::kMaxSmallBytes;
 
+// The budgets of running statements that began before a limit fell, and that delay the shrink to it. Making
+// later statements wait would not free them, so they do not count against the limit.
+struct Arbiter::EarlierBudgets {
+  int64_t maximum_bytes = 0;      // Before the maximum fell.
+  int64_t highest_cap_bytes = 0;  // The highest maximum of those statements.
+  int64_t admission_bytes = 0;    // Before the host asked for units.
+};
+
 // One walk over the waiters, from the oldest.
 struct Arbiter::Pass {
   int64_t now_ns;
   int64_t fixed_bytes;            // All that is not for large statements.
   int64_t limit_bytes;            // Of the present size and grant.
   int64_t admission_limit_bytes;  // Lower while the host wants units back.
+  EarlierBudgets earlier_budgets;
 
   bool is_complete = false;    // It visits every waiter.
   Claim* head = nullptr;       // The oldest waiter that fits the size, but not beside the other budgets.

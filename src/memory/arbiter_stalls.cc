@@ -96,7 +96,8 @@ bool Arbiter::TryBypass(const Pass& pass, const HolderSummary& holders, Claim& c
   const int64_t target_bytes = std::max(claim.request.required_bytes, claim.budget_bytes.load());
   const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim.start_ns);
   const int64_t capacity_bytes = pass.limit_bytes - pass.fixed_bytes;
-  const int64_t max_capacity_bytes = max_cap_bytes - Accountant::kFixedReserveBytes - pass.fixed_bytes;
+  const int64_t max_capacity_bytes =
+      GetSharedCapBytes(pass.earlier_budgets, claim) - Accountant::kFixedReserveBytes - pass.fixed_bytes;
   // Capacity may have fallen since the budgets were granted. A new statement gets the bonus only if the
   // holders may be waiting for its transaction: others would take it one after another, and join them.
   const bool has_bonus = holders.running_count == 0 && !holders_.empty() &&
@@ -127,7 +128,8 @@ bool Arbiter::UnblockHolder(const Pass& pass) {
     if (leader == nullptr || claim->pinned_bytes > leader->pinned_bytes) leader = claim;
     is_undo_pending |= claim->IsParked() && claim->budget_bytes > claim->GetRetainedBytes();
     const int64_t max_cap_bytes = accountant_.GetMaxCapBytes(claim->start_ns);
-    const int64_t max_capacity_bytes = max_cap_bytes - Accountant::kFixedReserveBytes - pass.fixed_bytes;
+    const int64_t max_capacity_bytes =
+        GetSharedCapBytes(pass.earlier_budgets, *claim) - Accountant::kFixedReserveBytes - pass.fixed_bytes;
     const int64_t target_bytes = claim->request.required_bytes;
     if (claim->too_large_since_ns || !Fits(*claim, target_bytes, max_capacity_bytes, /*has_bonus=*/true))
       continue;

@@ -13,6 +13,8 @@ namespace {
 constexpr int64_t kSaveIntervalUs = 10 * kSecond / kMicrosecond;
 // An occasional query must not make an idle database write.
 constexpr int64_t kMinUnsavedAccessCount = 10'000;
+// Far longer than a gateway keeps a session that it cannot resume.
+constexpr int64_t kResumptionPeriodNs = 300 * kSecond;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ HistoryKeeper::HistoryKeeper(io::EventLoop& loop, io::FiberGroup& fibers, buffer
       fibers_(fibers),
       pool_(pool),
       inherited_(LoadUsageTotals(pool).value_or(UsageTotals{})),
+      start_ns_(loop.GetClock().GetMonotonicNs()),
       units_(units),
       last_resize_ns_(loop.GetClock().GetMonotonicNs()),
       saved_(inherited_),
@@ -65,7 +68,9 @@ UsageTotals HistoryKeeper::GetTotals() const {
           .units = units_,
           .unit_seconds = GetUnitSeconds(loop_.GetClock().GetMonotonicNs()),
           .page_hits = inherited_.page_hits + pool.hit_count,
-          .page_misses = inherited_.page_misses + pool.miss_count};
+          .page_misses = inherited_.page_misses + pool.miss_count,
+          .resumable_units =
+              loop_.GetClock().GetMonotonicNs() - start_ns_ < kResumptionPeriodNs ? GetStoredUnits() : 0};
 }
 
 std::vector<control::ResizeEvent> HistoryKeeper::GetHistory() const {

@@ -1,6 +1,7 @@
 // Keeps the resize history and the counters in memory, and writes them to the volume in the background.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <mutex>
@@ -24,6 +25,10 @@ class HistoryKeeper {
   // Saves the page counters if they have changed enough since the last save, which was long enough ago.
   void SaveIfDue();
 
+  // The size that the sessions of earlier computes may need.
+  int GetStoredUnits() const {
+    return static_cast<int>(std::max(inherited_.units, inherited_.resumable_units));
+  }
   UsageTotals GetTotals() const;
   // Oldest first.
   std::vector<control::ResizeEvent> GetHistory() const;
@@ -38,6 +43,7 @@ class HistoryKeeper {
   io::FiberGroup& fibers_;
   buffer::BufferPool& pool_;
   UsageTotals inherited_;  // What earlier processes have counted.
+  const int64_t start_ns_;
 
   mutable std::mutex mutex_;
   std::deque<control::ResizeEvent> events_;  // Guarded by mutex_, as are the next three.

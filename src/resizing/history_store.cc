@@ -31,7 +31,7 @@ struct Root {
   uint64_t event_count = 0;
   UsageTotals totals;
 };
-static_assert(sizeof(Root) == 120);
+static_assert(sizeof(Root) == 128);
 
 size_t GetPageIndex(uint64_t event_number) { return event_number % kMaxHistoryEventCount / kSlotsPerPage; }
 

@@ -19,6 +19,8 @@ struct UsageTotals {
   double unit_seconds = 0;
   int64_t page_hits = 0;
   int64_t page_misses = 0;
+  // The size of an earlier compute whose sessions may not have resumed yet, or zero.
+  int64_t resumable_units = 0;
 };
 
 // One fiber at a time may use a volume's history. The functions may park and throw like MiniTransaction.

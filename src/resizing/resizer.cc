@@ -58,6 +58,11 @@ void Resizer::SetLoadingUnits(int units) {
   controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) { mailbox.loading_units = units; });
 }
 
+void Resizer::SetLoadingCatalog(bool is_loading) {
+  controller_->UpdateMailbox(
+      [&](SizeController::Mailbox& mailbox) { mailbox.is_loading_catalog = is_loading; });
+}
+
 void Resizer::SaveHotPages(int64_t deadline_ns) { controller_->SaveHotPages(deadline_ns); }
 
 control::ComputeStatus Resizer::GetStatus() { return controller_->GetStatus(); }

@@ -67,7 +67,7 @@ class Resizer {
   // Waits for its fibers.
   ~Resizer();
 
-  // Call it once the engine serves. Starts autoscaling, and prewarms from the hot page list.
+  // Call it once the engine has recovered. Starts autoscaling, and prewarms from the hot page list.
   void Start();
 
   // The handlers of control::AgentClient.
@@ -79,6 +79,8 @@ class Resizer {
   // While the sessions are loaded that a compute of `units` has saved, that size stays available, even above
   // max_units, because their state may have delayed a shrink. Zero ends it.
   void SetLoadingUnits(int units);
+  // Meanwhile the size may grow as far as the catalog needs, even above max_units, and no prewarm file runs.
+  void SetLoadingCatalog(bool is_loading);
   // Before a move. Parks until the current hot page list is in the log, or until the deadline.
   void SaveHotPages(int64_t deadline_ns);
   control::ComputeStatus GetStatus();

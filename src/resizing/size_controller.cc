@@ -27,6 +27,8 @@ constexpr int64_t kShrinkRetryIntervalNs = 100 * kMillisecond;
 constexpr int64_t kReleaseIntervalNs = 5 * kSecond;
 constexpr int64_t kBlockedReleaseIntervalNs = 200 * kMillisecond;
 constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
+// Sessions that resume later make the size grow again.
+constexpr int64_t kResumptionHoldNs = 2 * kSecond;
 // For each core. With a full bucket it stays within 10% of 5 s.
 constexpr double kToleratedBurstNs = 0.15 * kSecond;
 constexpr int64_t kMaxRepaymentNs = 300 * kMillisecond;
@@ -58,7 +60,7 @@ SizeController::SizeController(io::EventLoop& loop, buffer::BufferPool& pool, Ac
       units_(config.initial_units),
       target_units_(units_),
       next_units_(units_),
-      ceiling_units_(std::max(units_, assignment_.max_units)),
+      limits_(scale_, units_, assignment_.max_units, history_.GetStoredUnits()),
       requested_units_(units_),
       granted_units_(units_),
       min_units_(assignment_.min_units) {
@@ -138,6 +140,9 @@ void SizeController::ReadMailbox() {
   }
   host_shortage_ = mailbox_.host_shortage;
   loading_units_ = mailbox_.loading_units;
+  if (std::exchange(is_loading_catalog_, mailbox_.is_loading_catalog) || is_loading_catalog_)
+    resumption_end_ns_ = GetNowNs() + kResumptionHoldNs;
+  if (loading_units_ > 0) resumption_end_ns_ = 0;  // A move has saved them.
   if (std::exchange(mailbox_.is_host_short, false)) {
     is_host_short_ = true;
     grant_trimmer_.RecordShortage(GetNowNs());
@@ -204,41 +209,34 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   prewarmer_.SaveIfDue(now_ns, scale_.GetPoolLimitBytes(listed_units) / page::kPageBytes);
 }
 
-void SizeController::UpdateCeiling() {
-  if (loading_units_ > 0) {
-    // As below, a delayed shrink may have one more unit.
-    ceiling_units_ = loading_units_ > assignment_.max_units ? loading_units_ + 1 : assignment_.max_units;
-    return;
-  }
-  const int state_units =
-      autoscaler::GetMemoryUnits(accountant_.GetFixedBytes() + Accountant::kFixedReserveBytes, scale_);
-  // One more unit leaves room for the statements that remove the state, such as DROP TABLE.
-  ceiling_units_ = state_units > assignment_.max_units && units_ > assignment_.max_units
-                       ? std::clamp(ceiling_units_, assignment_.max_units, state_units + 1)
-                       : assignment_.max_units;
+void SizeController::UpdateLimits() {
+  if (units_ <= host_max_units_) host_max_expiry_ns_ = 0;
+  limits_.Update({.units = units_,
+                  .max_units = assignment_.max_units,
+                  .host_max_units = GetNowNs() < host_max_expiry_ns_ ? host_max_units_ : 0,
+                  .loading_units = loading_units_,
+                  .is_loading_catalog = is_loading_catalog_},
+                 accountant_);
 }
 
 int SizeController::GetRequiredUnits() const {
   const int units = autoscaler::GetMemoryUnits(accountant_.GetRequiredCapBytes(), scale_);
   if (units > units_) return units;
   // The load of sessions is no statement, but waits like one.
-  return loading_units_ > 0 && units_ < ceiling_units_ && accountant_.GetWaitingBytes() > 0 &&
+  return loading_units_ > 0 && units_ < limits_.GetCeilingUnits() && accountant_.GetWaitingBytes() > 0 &&
                  sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes()) > units_
              ? units_ + 1
              : 0;
 }
 
 int SizeController::ChooseNextUnits() {
-  if (units_ <= host_max_units_) host_max_expiry_ns_ = 0;
-  // Waiting work may grow the size only this far. Running work keeps whatever size it uses.
-  const int admission_units =
-      GetNowNs() < host_max_expiry_ns_ ? std::min(ceiling_units_, host_max_units_) : ceiling_units_;
-  accountant_.SetAdmissionCap(scale_.GetMemoryCapBytes(admission_units));
+  // Running work keeps whatever size it uses.
+  const int inherited_units = GetNowNs() < resumption_end_ns_ ? history_.GetStoredUnits() : loading_units_;
   const int running_units = sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetPromisedBytes());
   const int waiting_units =
       std::max(sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes()), GetRequiredUnits());
-  return std::max({std::min(std::max(target_units_, waiting_units), admission_units),
-                   std::min(std::max(running_units, loading_units_), units_),
+  return std::max({std::min(std::max(target_units_, waiting_units), limits_.GetAdmissionUnits()),
+                   std::min(std::max(running_units, inherited_units), units_),
                    autoscaler::GetMemoryUnits(accountant_.GetEntitledCapBytes(), scale_)});
 }
 
@@ -246,7 +244,7 @@ void SizeController::MoveTowardTarget() {
   // The allocator's free pages are no reason for a delay.
   if (target_units_ < units_ && sampler_.GetMemoryUnits(/*pool_bytes=*/0, /*added_bytes=*/0) > target_units_)
     memory_monitor_.Purge();
-  UpdateCeiling();
+  UpdateLimits();
   const int old_next_units = std::exchange(next_units_, ChooseNextUnits());
   memory_delay_ = next_units_ > target_units_ ? DescribeMemoryShortage(target_units_) : "";
   if (next_units_ != old_next_units) shrink_retry_.NotifyAll();
@@ -271,7 +269,7 @@ void SizeController::MoveTowardTarget() {
 }
 
 void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
-  if (units_ < min_units_) return;
+  if (units_ < min_units_ || is_loading_catalog_) return;
   for (const control::Schedule* schedule : schedules.active_schedules) {
     if (schedule->prewarm_sql.empty() || prewarm_stop_sources_.contains(schedule->id)) continue;
     const std::stop_token stop_token = prewarm_stop_sources_[schedule->id].get_token();
@@ -398,7 +396,7 @@ std::string SizeController::TryShrink(int units) {
   if (get_excess_bytes() > 0) accountant_.Reclaim(get_excess_bytes());
   if (next_units_ > units) return {};
   // Lowered before the last check, so that no reservation can slip in between.
-  accountant_.SetCap(scale_.GetMemoryCapBytes(units), scale_.GetMemoryCapBytes(ceiling_units_));
+  accountant_.SetCap(scale_.GetMemoryCapBytes(units), scale_.GetMemoryCapBytes(limits_.GetCeilingUnits()));
   memory_monitor_.Measure();
   if (get_excess_bytes() > 0) {
     ApplyLimits();
@@ -450,7 +448,7 @@ void SizeController::ApplySize(int units) {
 
 void SizeController::ApplyLimits() {
   const int lower_units = std::min(units_, next_units_);
-  accountant_.SetCap(scale_.GetMemoryCapBytes(units_), scale_.GetMemoryCapBytes(ceiling_units_));
+  accountant_.SetCap(scale_.GetMemoryCapBytes(units_), scale_.GetMemoryCapBytes(limits_.GetCeilingUnits()));
   accountant_.SetTargetCap(scale_.GetMemoryCapBytes(target_units_));
   pool_.SetLimit(scale_.GetPoolLimitBytes(lower_units));
   pool_.GetVolume().SetLogBufferLimit(GetLogBufferBytes(lower_units, scale_));

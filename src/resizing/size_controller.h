@@ -10,6 +10,7 @@
 #include <string>
 
 #include "autoscaler/policy.h"
+#include "autoscaler/size_limits.h"
 #include "io/sync.h"
 #include "resizing/grant_trimmer.h"
 #include "resizing/history_keeper.h"
@@ -37,6 +38,7 @@ class SizeController {
     bool is_host_short = false;
     int host_max_units = 0;
     int loading_units = 0;
+    bool is_loading_catalog = false;
     bool is_stopping = false;
   };
 
@@ -79,7 +81,7 @@ class SizeController {
   void RunDecisions();
   void ReadMailbox();
   void RunAutoscaler(int64_t now_ns, const ScheduleState& schedules);
-  void UpdateCeiling();
+  void UpdateLimits();
   // See control::ComputeReport::required_units.
   int GetRequiredUnits() const;
   int ChooseNextUnits();
@@ -136,6 +138,9 @@ class SizeController {
   bool is_host_short_ = false;
   bool is_stopping_ = false;
   int loading_units_ = 0;  // See Resizer::SetLoadingUnits.
+  bool is_loading_catalog_ = false;
+  // Until then, the size that the previous compute had is kept for the sessions that resume.
+  int64_t resumption_end_ns_ = 0;
   int64_t last_release_ns_ = 0;
   int64_t last_plan_trim_ns_ = 0;
   std::map<uint64_t, std::stop_source> prewarm_stop_sources_;     // By the id of an active schedule.
@@ -144,9 +149,7 @@ class SizeController {
   int units_;
   int target_units_;  // The policy's choice.
   int next_units_;    // The size being moved to: the target, or more while running work needs the memory.
-  // The maximum for new transactions. It follows a lowered maximum only as far as the sessions, the catalog
-  // and the other state allow.
-  int ceiling_units_;
+  autoscaler::SizeLimits limits_;
   int requested_units_;
   int required_units_ = 0;  // As last reported.
   int granted_units_;

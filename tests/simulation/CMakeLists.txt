@@ -1,4 +1,4 @@
-tusker_library(simulation DEPENDS storage transaction volume PROGRAM simulate)
+tusker_library(simulation DEPENDS autoscaler storage transaction volume PROGRAM simulate)
 # The rest of src/compute needs threads and SQL.
 target_sources(simulation PRIVATE ${PROJECT_SOURCE_DIR}/src/compute/fiber_budget.cc
                ${PROJECT_SOURCE_DIR}/src/compute/connection_state.cc)
@@ -20,4 +20,4 @@ if(TARGET simulation_test)
   endforeach()
 endif()
 
-tusker_enable_mutations(simulation memory storage storage_protocol volume buffer transaction)
+tusker_enable_mutations(simulation autoscaler memory storage storage_protocol volume buffer transaction)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "autoscaler/size_limits.h"
 #include "common/error.h"
 #include "common/fault_injection.h"
 #include "common/units.h"
@@ -44,8 +45,9 @@ struct StatementShape {
 
 class MemoryRun {
  public:
-  MemoryRun(uint64_t seed, size_t rerunnable_percent)
-      : scheduler_(*new Scheduler(seed)),
+  MemoryRun(uint64_t seed, size_t rerunnable_percent) : MemoryRun(*new Scheduler(seed), rerunnable_percent) {}
+  MemoryRun(Scheduler& scheduler, size_t rerunnable_percent)
+      : scheduler_(scheduler),
         generator_(scheduler_.GetGenerator()),
         process_(scheduler_.StartProcess("compute")),
         rerunnable_percent_(rerunnable_percent) {}
@@ -109,9 +111,123 @@ class MemoryRun {
                       hold_ns / kMillisecond);
   }
 
+  // An older transaction's state or running statement delays a shrink, to a lower maximum or to the share of
+  // a short host. New work goes on at once, also after crashes, and the shrink ends when that memory is free.
+  void RunDelayedShrink(bool is_delayed_by_statement, bool is_host_short) {
+    max_units_ = kLargestUnits;
+    StartWithLimits(/*stored_units=*/0);
+    const int low_units = static_cast<int>(generator_.DrawUniform(1, 3));
+    const int64_t delaying_bytes = generator_.DrawUniform(90 * kMiB, 180 * kMiB);
+    const int64_t start_ns = scheduler_.GetNowNs();
+    const auto lower_limit = [&] {
+      (is_host_short ? host_max_units_ : max_units_) = low_units;
+      scheduler_.RunFor(generator_.DrawUniform(100 * kMillisecond, kSecond));
+    };
+    MemoryRun* run = this;
+    if (is_delayed_by_statement) {
+      process_.SpawnFiber(
+          [=, this] { RunOrReport(start_ns, {.work_bytes = delaying_bytes, .hold_ns = 30 * kSecond}); });
+      scheduler_.RunFor(2 * kSecond);
+      lower_limit();
+      CheckNewWork(/*max_work_bytes=*/3 * kMiB);
+    } else {
+      if (!is_host_short) lower_limit();
+      AddState(delaying_bytes, start_ns);
+      if (is_host_short) lower_limit();
+      CheckNewWork(is_host_short ? 3 * kMiB : GetCapacityBytes(low_units) - kMiB);
+      for (int64_t crash_count = is_host_short ? 0 : generator_.DrawUniform(0, 2); crash_count > 0;
+           --crash_count) {
+        scheduler_.Crash(run->process_);
+        const int stored_units = run->units_;
+        run = new MemoryRun(scheduler_, rerunnable_percent_);
+        run->max_units_ = low_units;
+        run->StartWithLimits(stored_units);
+        scheduler_.RunFor(generator_.DrawLogarithmic(kMillisecond, 10 * kSecond));
+        run->AddState(delaying_bytes, /*start_ns=*/std::nullopt);
+        run->CheckNewWork(/*max_work_bytes=*/3 * kMiB);
+      }
+      scheduler_.RunOnFiber(run->process_, [run] { run->state_.Shrink(run->state_.GetBytes()); });
+    }
+    if (!scheduler_.RunUntil([&] { return run->units_ <= low_units; }, 60 * kSecond))
+      ReportViolation("the size stays at {} units, above {}", run->units_, low_units);
+  }
+
   void CheckInterruption() const {}
 
  private:
+  // A size controller without a hold, whose limits are those of a compute.
+  void StartWithLimits(int stored_units) {
+    process_.SpawnFiber([this, stored_units] {
+      runtime_.ForceGrow(kRuntimeBytes);
+      accountant_.AddReclaimer(&cache_, Accountant::kBufferPoolReclaimOrder);
+      autoscaler::SizeLimits limits(kScale, units_, max_units_, stored_units);
+      for (;; limits.Update({units_, max_units_, host_max_units_}, accountant_)) {
+        const int64_t base_bytes =
+            Accountant::kFixedReserveBytes + accountant_.GetFixedBytes() + accountant_.GetStatementBytes();
+        units_ = std::max(
+            {std::min(GetUnits(base_bytes + accountant_.GetDemandBytes()), limits.GetAdmissionUnits()),
+             std::min(GetUnits(base_bytes + accountant_.GetPromisedBytes()), units_),
+             GetUnits(accountant_.GetEntitledCapBytes())});
+        accountant_.SetCap(kScale.GetMemoryCapBytes(units_),
+                           kScale.GetMemoryCapBytes(limits.GetCeilingUnits()));
+        accountant_.Reclaim(-accountant_.GetFreeBytes());
+        cache_.Fill();
+        io::SleepFor(generator_.DrawUniform(5, 30) * kMillisecond);
+      }
+    });
+    scheduler_.RunFor(100 * kMillisecond);
+  }
+
+  // Statements of a transaction that began at `start_ns` leave the state behind, or else resuming sessions
+  // do.
+  void AddState(int64_t total_bytes, std::optional<int64_t> start_ns) {
+    scheduler_.RunOnFiber(process_, [&] {
+      const io::InterruptionScope interruption(this);
+      memory::Account account;
+      while (state_.GetBytes() < total_bytes) {
+        const AccountScope scope(accountant_, account, start_ns.value_or(io::GetMonotonicNs()));
+        std::optional<memory::InheritedStateScope> inherited_state;
+        if (!start_ns) inherited_state.emplace();
+        try {
+          Grow(state_,
+               std::min(generator_.DrawLogarithmic(16 * kKiB, 8 * kMiB), total_bytes - state_.GetBytes()));
+        } catch (const Error& error) {
+          ReportViolation("{} bytes of state cannot grow: {}", state_.GetBytes(), error.message);
+        }
+        AccountScope::EndStatement();
+        io::SleepFor(kMillisecond);
+      }
+    });
+    scheduler_.RunFor(kSecond);
+  }
+
+  void CheckNewWork(int64_t max_work_bytes) {
+    scheduler_.RunOnFiber(process_, [&] {
+      // As the transaction gate does.
+      const int64_t deadline_ns = io::GetMonotonicNs() + kMaxSmallStatementNs;
+      while (!accountant_.HasRoomForNewWork(host_max_units_ == 0 ? kMiB : 0, /*yields_to_waiter=*/false)) {
+        if (io::GetMonotonicNs() > deadline_ns)
+          ReportViolation("the transaction gate is closed at {} units", units_);
+        accountant_.ReportNewWork(kMiB);
+        io::SleepFor(kMillisecond);
+      }
+      for (int count = 0; count < 10; ++count) {
+        const int64_t start_ns = io::GetMonotonicNs();
+        const int64_t work_bytes =
+            count == 0 ? max_work_bytes : generator_.DrawLogarithmic(128 * kKiB, max_work_bytes);
+        // A short host grants nothing, so only what the present size holds can run.
+        if (host_max_units_ > 0 &&
+            kScale.GetMemoryCapBytes(units_) < Accountant::kFixedReserveBytes + accountant_.GetFixedBytes() +
+                                                   accountant_.GetStatementBytes() +
+                                                   accountant_.GetPromisedBytes() + work_bytes + kMiB)
+          continue;
+        RunOrReport(start_ns, {.work_bytes = work_bytes});
+        if (const int64_t duration_ns = io::GetMonotonicNs() - start_ns; duration_ns > kMaxSmallStatementNs)
+          ReportViolation("a statement of {} bytes took {} ms", work_bytes, duration_ns / kMillisecond);
+      }
+    });
+  }
+
   void ChangeLimits() {
     max_units_ = static_cast<int>(generator_.DrawLogarithmic(1, kLargestUnits));
     host_units_ = static_cast<int>(generator_.DrawUniform(1, kLargestUnits));
@@ -253,10 +369,12 @@ class MemoryRun {
   const size_t rerunnable_percent_;
   Accountant accountant_;
   Reservation runtime_{accountant_, Consumer::kRuntime};
+  Reservation state_{accountant_, Consumer::kSessions};
   GreedyCache cache_{accountant_};
   int units_ = 1;
   int max_units_ = 1;
   int host_units_ = 1;
+  int host_max_units_ = 0;  // For SizeLimits.
   int64_t running_session_count_ = 0;
   bool is_stopping_ = false;
 };
@@ -265,12 +383,26 @@ RunBody MakeBody(size_t rerunnable_percent) {
   return [=](uint64_t seed) { (new MemoryRun(seed, rerunnable_percent))->Run(); };
 }
 
+RunBody MakeDelayedShrinkBody(bool is_delayed_by_statement, bool is_host_short) {
+  return [=](uint64_t seed) {
+    (new MemoryRun(seed, /*rerunnable_percent=*/0))->RunDelayedShrink(is_delayed_by_statement, is_host_short);
+  };
+}
+
 }  // namespace
 
 std::vector<Scenario> ListMemoryScenarios() {
   return {
       {"compete_for_memory", "never_rerun_statements", MakeBody(/*rerunnable_percent=*/80)},
       {"compete_for_memory_without_reruns", "unbounded_pinned_memory", MakeBody(/*rerunnable_percent=*/0)},
+      {"lower_maximum_below_state", "charge_earlier_state_to_new_work",
+       MakeDelayedShrinkBody(/*is_delayed_by_statement=*/false, /*is_host_short=*/false)},
+      {"lower_maximum_below_statement", "charge_earlier_budgets_to_new_work",
+       MakeDelayedShrinkBody(/*is_delayed_by_statement=*/true, /*is_host_short=*/false)},
+      {"reclaim_units_of_state", "",
+       MakeDelayedShrinkBody(/*is_delayed_by_statement=*/false, /*is_host_short=*/true)},
+      {"reclaim_units_of_statement", "",
+       MakeDelayedShrinkBody(/*is_delayed_by_statement=*/true, /*is_host_short=*/true)},
       {"wait_for_memory_under_steady_load", "overtake_without_limit",
        [](uint64_t seed) { (new MemoryRun(seed, /*rerunnable_percent=*/0))->RunUnderSteadyLoad(); }}};
 }

@@ -59,8 +59,8 @@ struct CachedVersion : Catalog::CommittedVersion {
 
 Catalog::Catalog(transaction::Engine& engine, memory::Accountant& accountant)
     : engine_(engine), accountant_(accountant), reservation_(accountant, memory::Consumer::kCatalog) {
-  Publish(
-      {UpgradeDefinitions(*CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine, virtual_tables_)))});
+  Publish({UpgradeDefinitions(
+      *CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine, accountant, virtual_tables_)))});
   version_ = versions_.back().snapshot->GetVersion();
 }
 
@@ -76,6 +76,8 @@ const Catalog::CommittedVersion& Catalog::FindVersion(uint64_t max_lsn) {
   return GetThreadCachedVersion() = {{{owner, found.snapshot.get()}, found.commit_lsn},
                                      found.snapshot->GetVersion()};
 }
+
+void Catalog::ReleaseThreadCache() { GetThreadCachedVersion() = {}; }
 
 Catalog::CommittedVersion Catalog::SearchVersions(uint64_t max_lsn) {
   if (version_ == kPublishing && max_lsn > publishing_lsn_) {

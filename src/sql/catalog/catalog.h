@@ -44,6 +44,8 @@ class Catalog {
   // The latest committed version, which may not be durable yet.
   std::shared_ptr<const CatalogSnapshot> GetSnapshot() { return FindVersion(UINT64_MAX).snapshot; }
   std::shared_ptr<const CatalogSnapshot> GetDurableSnapshot() { return FindVersion(0).snapshot; }
+  // Drops the version that the calling thread has used last, which may have objects that are gone since.
+  static void ReleaseThreadCache();
 
   // Whether the latest version has the extension pg_stat_statements. Cheap enough for every statement.
   bool HasStatementStatistics() const { return has_statement_statistics_.load(std::memory_order_relaxed); }

@@ -2,6 +2,8 @@
 
 #include "common/check.h"
 #include "common/error.h"
+#include "common/units.h"
+#include "memory/accountant.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/row_security.h"
@@ -125,6 +127,25 @@ CatalogChange DecodeEntry(std::string_view key, transaction::RowView row,
   return change;
 }
 
+// Lets the size grow ahead of the entries, which are charged only when all have been decoded.
+class LoadPacer {
+ public:
+  explicit LoadPacer(memory::Accountant& accountant) : accountant_(accountant) {}
+
+  void CountEntry(int64_t encoded_bytes) {
+    // An estimate of the decoded size: a table's descriptor expands most, and long texts not at all.
+    unchecked_bytes_ += 2 * encoded_bytes + std::min(16 * encoded_bytes, 64 * kKiB);
+    if (unchecked_bytes_ < kMiB || !can_grow_) return;
+    // The database cannot serve without its catalog, so a full host does not stop the load.
+    can_grow_ = accountant_.WaitForRoom(std::exchange(unchecked_bytes_, 0), /*timeout_ns=*/5 * kSecond);
+  }
+
+ private:
+  memory::Accountant& accountant_;
+  int64_t unchecked_bytes_ = 0;
+  bool can_grow_ = true;
+};
+
 }  // namespace
 
 void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChange& change) {
@@ -145,7 +166,7 @@ void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChan
   transaction.Put(tree, key, row.Finish());
 }
 
-std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine,
+std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine, memory::Accountant& accountant,
                                        const VirtualTableRegistry& virtual_tables) {
   transaction::SessionState session(0);
   transaction::Transaction transaction(engine, session);
@@ -155,7 +176,9 @@ std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine,
   transaction::Cursor cursor;
   cursor.Open(transaction, engine.GetCatalogTree(), {}, {.view = transaction::ReadView::kLatest});
   bool has_locale = false;
+  LoadPacer pacer(accountant);
   while (cursor.Next()) {
+    pacer.CountEntry(std::ssize(cursor.GetRow().GetBytes()));
     changes.push_back(DecodeEntry(cursor.GetKey(), cursor.GetRow(), virtual_tables));
     has_locale |= cursor.GetRow().GetColumnCount() > kLocaleColumn;
   }

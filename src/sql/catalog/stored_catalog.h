@@ -15,7 +15,7 @@ void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChan
 
 // Returns the changes that turn an empty database's catalog into the committed one. Throws XX001 if an entry
 // is malformed or of a newer format.
-std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine,
+std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine, memory::Accountant& accountant,
                                        const VirtualTableRegistry& virtual_tables);
 
 }  // namespace tusker::sql

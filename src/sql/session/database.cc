@@ -8,6 +8,7 @@
 #include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/session_tables.h"
 #include "sql/session/slow_commit_table.h"
+#include "sql/session/spilled_statements.h"
 #include "sql/session/temporary_schema_reaper.h"
 
 namespace tusker::sql {
@@ -33,6 +34,7 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
           std::make_unique<ObjectPool<ActiveSessionSlot>>(GetAccountant(), kActiveSessionHeapBytes)),
       session_reservation_(GetAccountant(), memory::Consumer::kSessions),
       notification_hub_(std::make_unique<NotificationHub>(GetEngine(), GetAccountant(), timer_loop)),
+      spilled_statements_(std::make_unique<SpilledStatements>(spill_space, GetAccountant(), timer_loop)),
       timeout_service_(*this, timer_loop),
       outdated_index_rebuilder_(std::make_unique<OutdatedIndexRebuilder>(*this)),
       temporary_schema_reaper_(std::make_unique<TemporarySchemaReaper>(*this, timer_loop)) {
@@ -136,6 +138,7 @@ void Database::ChargeSessions(int64_t change_bytes, bool can_wait) {
 }
 
 void Database::ReleaseIdleMemory() {
+  plan_cache_.DropOutdatedPlans(catalog_.GetDurableSnapshot()->GetVersion());
   plan_cache_.GetThreadCache().Clear();
   workspace_pool_->Clear();
   active_session_pool_->Clear();

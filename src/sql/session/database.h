@@ -25,6 +25,7 @@ namespace tusker::sql {
 
 class NotificationHub;
 class OutdatedIndexRebuilder;
+class SpilledStatements;
 class TemporarySchemaReaper;
 struct ActiveSessionSlot;
 struct SessionData;
@@ -69,6 +70,7 @@ class Database {
   StatementStatistics& GetStatementStatistics() { return statement_statistics_; }
   TimeoutService& GetTimeoutService() { return timeout_service_; }
   NotificationHub& GetNotificationHub() { return *notification_hub_; }
+  SpilledStatements& GetSpilledStatements() { return *spilled_statements_; }
   TemporarySchemaReaper& GetTemporarySchemaReaper() { return *temporary_schema_reaper_; }
   OutdatedIndexRebuilder& GetOutdatedIndexRebuilder() { return *outdated_index_rebuilder_; }
   ObjectPool<Workspace>& GetWorkspacePool() { return *workspace_pool_; }
@@ -109,6 +111,7 @@ class Database {
 
   // Last, so that their fibers and timers stop first.
   const std::unique_ptr<NotificationHub> notification_hub_;
+  const std::unique_ptr<SpilledStatements> spilled_statements_;
   TimeoutService timeout_service_;
   // Stopped by the destructor, but destroyed after the reaper, whose statements call it.
   const std::unique_ptr<OutdatedIndexRebuilder> outdated_index_rebuilder_;

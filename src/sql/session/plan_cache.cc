@@ -60,6 +60,18 @@ void PlanCache::EnforceBudget() {
   }
 }
 
+void PlanCache::DropOutdatedPlans(uint64_t catalog_version) {
+  if (swept_catalog_version_.exchange(catalog_version) == catalog_version) return;
+  for (Shard& shard : shards_) {
+    std::vector<std::shared_ptr<PreparedStatement>> statements;
+    {
+      const std::lock_guard lock(shard.lock);
+      for (const auto& [key, statement] : shard.statements) statements.push_back(statement);
+    }
+    for (const auto& statement : statements) statement->DropPlans(catalog_version);
+  }
+}
+
 int64_t PlanCache::Reclaim(int64_t bytes) {
   const int64_t used_bytes = GetUsedBytes();
   // Planning the hot statements again would cost more than their memory is worth.

@@ -48,6 +48,9 @@ class PlanCache final : public memory::Reclaimer {
   // Call after a plan was added to a statement.
   void EnforceBudget();
 
+  // A plan keeps its whole catalog alive, with the objects that have been dropped since.
+  void DropOutdatedPlans(uint64_t catalog_version);
+
   ThreadStatementCache& GetThreadCache() { return thread_cache_; }
   StatisticsCache& GetStatisticsCache() { return statistics_cache_; }
 
@@ -78,6 +81,7 @@ class PlanCache final : public memory::Reclaimer {
   std::atomic<uint32_t> epoch_{0};
   std::atomic<uint32_t> addition_count_{0};
   std::atomic<int64_t> used_after_eviction_bytes_{0};
+  std::atomic<uint64_t> swept_catalog_version_{0};
   std::array<Shard, 16> shards_;
   ThreadStatementCache thread_cache_;
   StatisticsCache statistics_cache_;

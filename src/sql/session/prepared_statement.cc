@@ -98,10 +98,10 @@ void PreparedStatement::SetConstants(PreparedConstants new_constants) {
   is_private |= !constants.values.empty();
 }
 
-void PreparedStatement::DropPlans() {
+void PreparedStatement::DropPlans(std::optional<uint64_t> kept_catalog_version) {
   std::vector<std::shared_ptr<const CachedPlan>> dropped_plans;
   const std::lock_guard lock(lock_);
-  dropped_plans.swap(plans_);
+  if (!plans_.empty() && plans_[0]->catalog_version != kept_catalog_version) dropped_plans.swap(plans_);
 }
 
 }  // namespace tusker::sql

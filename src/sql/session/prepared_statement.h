@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -77,7 +78,8 @@ class PreparedStatement {
   // Also removes the plans that are stale or of another catalog version, and the oldest one if there are too
   // many.
   void StorePlan(std::shared_ptr<const CachedPlan> plan);
-  void DropPlans();
+  // Unless they are of `kept_catalog_version`.
+  void DropPlans(std::optional<uint64_t> kept_catalog_version = std::nullopt);
   // Makes the statement private if there are any. May park for memory.
   void SetConstants(PreparedConstants new_constants);
   // Before the statement is shared. May park for memory.

@@ -9,6 +9,7 @@
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
+#include "sql/session/spilled_statements.h"
 #include "sql/session/startup_options.h"
 #include "sql/session/temporary_schema_reaper.h"
 #include "transaction/engine.h"
@@ -35,11 +36,14 @@ void ReopenFailedBlock(TransactionBlock& block, FailedBlock failed_block) {
 
 // Most clients never bind their unnamed statement again, and never close it. Idle sessions must not fill the
 // memory with those.
-bool ShouldDropUnnamedStatement(const SessionData& session) {
+bool ShouldSpillUnnamedStatement(const SessionData& session) {
   constexpr size_t kMaxKeptTextBytes = 1024;
   if (session.unnamed_statement == nullptr || session.unnamed_copy != UnnamedCopy::kOmitted ||
       session.unnamed_statement->text.size() <= kMaxKeptTextBytes)
     return false;
+  // The compute reads these texts to choose a request's lane.
+  const ast::Statement* syntax = session.unnamed_statement->syntax;
+  if (syntax != nullptr && syntax->kind == ast::StatementKind::kTransaction) return false;
   const memory::Accountant& accountant = session.database.GetAccountant();
   return accountant.GetUsedBytes(memory::Consumer::kPlans) > accountant.GetReachableCapBytes() / 4;
 }
@@ -65,6 +69,7 @@ void Session::Open(std::string_view user_name,
 }
 
 void Session::Restore(const SessionImage& image, const SettingsPointer& similar_settings) {
+  const memory::InheritedStateScope inherited_state;
   UpdateCharge();
   const bool has_same_settings = similar_settings != nullptr &&
                                  similar_settings->GetValues() == image.settings &&
@@ -107,6 +112,7 @@ void Session::Close(bool is_moving) {
     session->block.Rollback();
     Deactivate();
   }
+  data_.RemoveUnnamedStatement();
   data_.database.GetEngine().ReleaseSessionLocks(data_.engine_state);
   data_.database.GetNotificationHub().SetChannels(data_, {});
   if (!is_moving && !data_.settings->temporary_schema.empty())
@@ -204,7 +210,10 @@ char Session::BecomeReady() {
   }
   if (data_.activity.failed_block.is_open) state = ActivityState::kIdleInFailedTransaction;
   DeliverNotifications();
-  if (state == ActivityState::kIdle && ShouldDropUnnamedStatement(data_)) CloseStatement("");
+  if (state == ActivityState::kIdle && ShouldSpillUnnamedStatement(data_)) {
+    data_.database.GetSpilledStatements().Add(data_, std::exchange(data_.unnamed_statement, nullptr));
+    data_.lost_statements.RemoveUnnamed();
+  }
   if (data_.unnamed_statement != nullptr &&
       data_.unnamed_statement->text.size() > PlanCache::kMaxSharedTextBytes) {
     data_.unnamed_statement->DropPlans();  // The plan cache cannot reclaim them.

@@ -190,7 +190,7 @@ class Session {
   // Restores the state that a rollback does not, as it was when the client last got output.
   void UndoUnreportedEffects();
   const PreparedStatement* FindStatement(std::string_view name) const;
-  const std::shared_ptr<PreparedStatement>& GetStatement(std::string_view name) const;
+  const std::shared_ptr<PreparedStatement>& GetStatement(std::string_view name);
   Portal& GetPortal(std::string_view name);
   // Returns whether any differs from `reported`.
   bool ReportSettings(const Settings* reported);

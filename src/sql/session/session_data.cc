@@ -6,6 +6,7 @@
 #include "io/fiber.h"
 #include "sql/session/database.h"
 #include "sql/session/session_undo.h"
+#include "sql/session/spilled_statements.h"
 #include "transaction/engine.h"
 
 namespace tusker::sql {
@@ -55,6 +56,12 @@ void SessionData::RemoveStatement(std::string_view name) {
 void SessionData::RecordLastingChange() {
   has_unmarked_change = true;
   SessionUndo::AppendToReplySegment(*this, LastingChange{});
+}
+
+void SessionData::RemoveUnnamedStatement() {
+  if (IsUnnamedSpilled()) database.GetSpilledStatements().Remove(*this);
+  unnamed_statement.reset();
+  unnamed_copy = UnnamedCopy::kRestored;
 }
 
 void SessionData::RemoveAllStatements() {

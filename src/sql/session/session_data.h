@@ -99,6 +99,11 @@ struct SessionData {
   // Call it for each change of state that outlasts its transaction, and whose loss the client would not
   // notice.
   void RecordLastingChange();
+  void RemoveUnnamedStatement();
+  // The unnamed statement is in SpilledStatements.
+  bool IsUnnamedSpilled() const {
+    return unnamed_statement == nullptr && unnamed_copy == UnnamedCopy::kOmitted;
+  }
 
   Database& database;
   SessionClient& client;

@@ -138,7 +138,7 @@ std::string_view Session::GetUnfinishedScript() const {
 void Session::RecordLostStatement(std::string_view name, bool is_begin) {
   // A pipelined Bind must not find the statement that the discarded messages would have replaced.
   if (name.empty()) {
-    data_.unnamed_statement.reset();
+    data_.RemoveUnnamedStatement();
   } else if (is_begin) {
     if (const PreparedStatement* existing = FindStatement(name);
         existing != nullptr && IsBegin(existing->syntax))

@@ -9,6 +9,7 @@
 #include "sql/session/query_planning.h"
 #include "sql/session/session.h"
 #include "sql/session/session_message.h"
+#include "sql/session/spilled_statements.h"
 #include "sql/session/statement_rerun.h"
 #include "sql/session/utility_statements.h"
 #include "sql/types/format.h"
@@ -234,7 +235,7 @@ Progress Session::ContinueExecute() {
 
 void Session::CloseStatement(std::string_view name) {
   if (name.empty()) {
-    data_.unnamed_statement.reset();
+    data_.RemoveUnnamedStatement();
     data_.lost_statements.RemoveUnnamed();
   } else {
     data_.RemoveStatement(name);
@@ -283,8 +284,14 @@ const PreparedStatement* Session::FindStatement(std::string_view name) const {
   return named != nullptr ? named->statement.get() : nullptr;
 }
 
-const std::shared_ptr<PreparedStatement>& Session::GetStatement(std::string_view name) const {
+const std::shared_ptr<PreparedStatement>& Session::GetStatement(std::string_view name) {
   if (!name.empty()) return data_.statements.Get(name).statement;
+  if (data_.IsUnnamedSpilled()) {
+    std::shared_ptr<PreparedStatement> statement =
+        RestoreStatement(Activate(), data_.database.GetSpilledStatements().Read(data_));
+    data_.database.GetSpilledStatements().Remove(data_);
+    data_.unnamed_statement = std::move(statement);
+  }
   if (data_.unnamed_statement == nullptr) {
     ThrowError(sqlstate::kInvalidSqlStatementName, "unnamed prepared statement does not exist");
   }

@@ -4,6 +4,7 @@
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
 #include "sql/session/session.h"
+#include "sql/session/spilled_statements.h"
 
 namespace tusker::sql {
 
@@ -17,19 +18,23 @@ void SessionWriter::Write(const SessionData& session) {
   }
   std::vector<const PreparedStatement*> new_statements;
   const auto add_statement = [&](std::string name, const auto& statement, bool is_from_sql) {
-    const auto [entry, is_new] = statement_indexes_.try_emplace(statement, statement_indexes_.size());
+    const auto [entry, is_new] = statement_indexes_.try_emplace(statement, statement_count_);
+    statement_count_ += is_new ? 1 : 0;
     if (is_new) new_statements.push_back(statement.get());
     stored.statements.push_back({std::move(name), entry->second, is_from_sql});
   };
+  if (session.IsUnnamedSpilled())
+    stored.statements.push_back({.index = statement_count_++, .is_spilled = true});
   if (session.unnamed_statement != nullptr) add_statement("", session.unnamed_statement, false);
   for (const NamedStatement* named : session.statements.GetAll())
     add_statement(named->name, named->statement, named->is_from_sql);
-  stored.total_statement_count = statement_indexes_.size();
+  stored.total_statement_count = statement_count_;
   stored.total_batch_count = batch_indexes_.size();
 
   file_.Append(Encode(stored));
   for (const NotificationHub::Batch* batch : new_batches)
     file_.Append(Encode(NotificationHub::GetNotifications(*batch)));
+  if (session.IsUnnamedSpilled()) file_.Append(Encode(session.database.GetSpilledStatements().Read(session)));
   for (const PreparedStatement* statement : new_statements)
     file_.Append(Encode(CaptureStatement(*statement)));
 }
@@ -54,7 +59,12 @@ void SessionReader::RestoreStatements(ActiveSession& session) {
     Statement& statement = statements_[reference.index];
     const std::shared_ptr<PreparedStatement> restored =
         statement.restored != nullptr ? statement.restored : RestoreStatement(session, *statement.image);
-    if (!restored->is_private) statement = {.restored = restored};
+    if (reference.is_spilled) {
+      statement = {};
+      session.data.unnamed_copy = UnnamedCopy::kOmitted;  // So that it is spilled again.
+    } else if (!restored->is_private) {
+      statement = {.restored = restored};
+    }
     AddRestoredStatement(session.data, reference.name, restored, reference.is_from_sql);
     io::YieldIfNeeded();
   }

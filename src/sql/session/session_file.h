@@ -25,6 +25,7 @@ class SessionWriter {
   // The keys are owned, so that no other object can take the address of one that a closed session has freed.
   absl::flat_hash_map<std::shared_ptr<PreparedStatement>, uint32_t> statement_indexes_;
   absl::flat_hash_map<std::shared_ptr<const NotificationHub::Batch>, uint32_t> batch_indexes_;
+  uint32_t statement_count_ = 0;
 };
 
 // The first record of a session. It is followed by the batches and then the statements that no earlier
@@ -34,7 +35,8 @@ struct StoredSession {
     std::string name;  // Empty for the unnamed one.
     uint32_t index = 0;
     bool is_from_sql = false;
-    TUSKER_FIELDS(name, index, is_from_sql)
+    bool is_spilled = false;  // No other session refers to it.
+    TUSKER_FIELDS(name, index, is_from_sql, is_spilled)
   };
   struct BatchReference {
     uint32_t index = 0;

@@ -28,9 +28,9 @@ void RestoreAdvisoryLocks(ActiveSession& session, const SessionImage& image) {
 
 }  // namespace
 
-SessionImage::Statement CaptureStatement(const PreparedStatement& statement) {
+SessionImage::Statement CaptureStatement(const PreparedStatement& statement, bool includes_text) {
   SessionImage::Statement image{/*name=*/"",
-                                statement.text,
+                                includes_text ? statement.text : "",
                                 statement.parameter_types,
                                 /*is_from_sql=*/false,
                                 statement.kind == PreparedStatement::Kind::kQuery,

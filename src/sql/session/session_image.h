@@ -61,7 +61,7 @@ struct SessionImage {
 // Only a compute of protocol version 2 or lower puts them into the image.
 SessionImage CaptureSessionImage(const SessionData& session);
 // Without a name.
-SessionImage::Statement CaptureStatement(const PreparedStatement& statement);
+SessionImage::Statement CaptureStatement(const PreparedStatement& statement, bool includes_text = true);
 std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
                                                     const SessionImage::Statement& image);
 // An empty `name` is that of the unnamed statement.

@@ -6,6 +6,7 @@
 #include "common/crypto.h"
 #include "common/fault_injection.h"
 #include "io/fiber.h"
+#include "memory/account.h"
 #include "pgwire/session_state.h"
 #include "sql/session/database.h"
 #include "sql/session/session.h"
@@ -286,6 +287,7 @@ uint64_t Session::AppendStateChanges(const StateHolder& holder, const RequestSta
 }
 
 TransactionImage Session::RestoreFromCopy(const StateHolder& holder, std::string_view entries) {
+  const memory::InheritedStateScope inherited_state;
   std::optional<SessionImage> image;
   std::vector<SessionImage::Statement> statements;
   std::vector<SequenceValue> sequence_values;

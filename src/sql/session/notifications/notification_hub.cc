@@ -18,20 +18,23 @@ constexpr int64_t kQueueEntryBytes = 48;
 }  // namespace
 
 struct NotificationHub::Batch {
-  Batch(NotificationHub& own_hub, std::vector<Notification> own_notifications)
+  Batch(NotificationHub& own_hub, std::vector<Notification> own_notifications, bool is_inherited = false)
       : hub(own_hub),
         notifications(std::move(own_notifications)),
         reservation(hub.accountant_, memory::Consumer::kSessions) {
     int64_t size_bytes = sizeof(Batch);
     for (const Notification& notification : notifications) size_bytes += notification.EstimateMemoryBytes();
     reservation.ForceGrow(size_bytes);  // It replaces the charge of the sender's transaction.
-    hub.batch_bytes_ += size_bytes;
+    // The limit of the earlier compute has covered its batches, and may have been higher.
+    counted_bytes = is_inherited ? 0 : size_bytes;
+    hub.batch_bytes_ += counted_bytes;
   }
-  ~Batch() { hub.batch_bytes_ -= reservation.GetBytes(); }
+  ~Batch() { hub.batch_bytes_ -= counted_bytes; }
 
   NotificationHub& hub;
   const std::vector<Notification> notifications;
   memory::Reservation reservation;
+  int64_t counted_bytes = 0;
   std::optional<uint64_t> lsn;  // Set once the transaction has committed.
 };
 
@@ -81,6 +84,7 @@ void NotificationHub::DispatchLocked() {
 void NotificationHub::EnqueueLocked(Listener& listener, std::list<QueuedBatch>::iterator position,
                                     QueuedBatch queued) {
   reservation_.ForceGrow(kQueueEntryBytes);
+  ++queue_entry_count_;
   listener.backlog_bytes += queued.batch->reservation.GetBytes();
   listener.queue.insert(position, std::move(queued));
   if (listener.queue.size() == 1) ScheduleDeliveryLocked(listener);
@@ -88,9 +92,12 @@ void NotificationHub::EnqueueLocked(Listener& listener, std::list<QueuedBatch>::
 
 void NotificationHub::DequeueLocked(Listener& listener) {
   reservation_.Shrink(kQueueEntryBytes);
+  --queue_entry_count_;
   listener.backlog_bytes -= listener.queue.front().batch->reservation.GetBytes();
   listener.queue.pop_front();
   awaiting_durability_.erase(&listener);
+  if (GetBacklogBytesLocked() < accountant_.GetEarlierStateBytes())
+    accountant_.SetEarlierStateBytes(GetBacklogBytesLocked());
 }
 
 void NotificationHub::ScheduleDeliveryLocked(Listener& listener) {
@@ -119,12 +126,24 @@ void NotificationHub::WakeListenersWhenDurable() {
   }
 }
 
+int64_t NotificationHub::GetBacklogBytesLocked() const {
+  return batch_bytes_ + queue_entry_count_ * kQueueEntryBytes;
+}
+
 // Ending the slowest listener tells it that it has missed something. Failing the senders would let one idle
 // transaction stop every commit that notifies.
 void NotificationHub::LimitBacklogLocked() {
-  if (batch_bytes_ + reservation_.GetBytes() <= accountant_.GetCapBytes() / 4) return;
-  const int64_t max_bytes = accountant_.GetReachableCapBytes() / 4;
-  while (batch_bytes_ + reservation_.GetBytes() > max_bytes && !listeners_.empty()) {
+  // The size controller has to learn of a backlog well before it reaches the limit.
+  const int64_t present_cap_bytes = accountant_.GetMaxCapBytes(io::GetMonotonicNs());
+  if (GetBacklogBytesLocked() <= present_cap_bytes / 16) return;
+  int64_t drained_ns = io::GetMonotonicNs();
+  for (const auto& [session, listener] : listeners_) {
+    if (!listener->queue.empty()) drained_ns = std::min(drained_ns, listener->drained_ns);
+  }
+  const int64_t cap_bytes = std::max(accountant_.GetMaxCapBytes(drained_ns), accountant_.GetCapBytes());
+  accountant_.SetEarlierStateBytes(
+      accountant_.GetMaxCapBytes(drained_ns) > present_cap_bytes ? GetBacklogBytesLocked() : 0);
+  while (GetBacklogBytesLocked() > cap_bytes / 4 && !listeners_.empty()) {
     Listener& slowest = *std::ranges::max_element(listeners_, {}, [](const auto& entry) {
                            return entry.second->backlog_bytes;
                          })->second;
@@ -159,7 +178,8 @@ void NotificationHub::SetChannels(SessionData& session, std::vector<std::string>
   if (!session.is_listening && channels.empty()) return;
   const std::lock_guard lock(mutex_);
   std::unique_ptr<Listener>& listener = listeners_[&session];
-  if (listener == nullptr) listener = std::make_unique<Listener>(Listener{session});
+  if (listener == nullptr)
+    listener = std::make_unique<Listener>(Listener{.session = session, .drained_ns = io::GetMonotonicNs()});
   session.is_listening = !channels.empty();
   // The session's next snapshot must show every commit whose notification it is too late for.
   if (session.is_listening) session.engine_state.RaiseDependencyLsn(dispatched_lsn_);
@@ -184,7 +204,11 @@ std::vector<NotificationHub::QueuedBatch> NotificationHub::Deliver(SessionData& 
     }
     if (queued.next_index == notifications.size()) DequeueLocked(listener);
   }
-  if (!listener.queue.empty()) ScheduleDeliveryLocked(listener);
+  if (listener.queue.empty()) {
+    listener.drained_ns = io::GetMonotonicNs();
+  } else {
+    ScheduleDeliveryLocked(listener);
+  }
   return delivered;
 }
 
@@ -211,7 +235,7 @@ const std::vector<Notification>& NotificationHub::GetNotifications(const Batch& 
 
 std::shared_ptr<const NotificationHub::Batch> NotificationHub::MakeDurableBatch(
     std::vector<Notification> notifications) {
-  const auto batch = std::make_shared<Batch>(*this, std::move(notifications));
+  const auto batch = std::make_shared<Batch>(*this, std::move(notifications), /*is_inherited=*/true);
   batch->lsn = 0;
   return batch;
 }

@@ -79,6 +79,8 @@ class NotificationHub {
     std::vector<std::string> channels;
     std::list<QueuedBatch> queue;
     int64_t backlog_bytes = 0;
+    // When it last had nothing to receive, outside a transaction. It keeps the highest maximum since then.
+    int64_t drained_ns = 0;
   };
 
   void DispatchLocked();
@@ -87,12 +89,13 @@ class NotificationHub {
   void ScheduleDeliveryLocked(Listener& listener);
   void SubscribeLocked(Listener& listener, std::vector<std::string> channels);
   void LimitBacklogLocked();
+  int64_t GetBacklogBytesLocked() const;
   void WakeListenersWhenDurable();
 
   transaction::Engine& engine_;
   memory::Accountant& accountant_;
   io::EventLoop& loop_;
-  std::atomic<int64_t> batch_bytes_{0};
+  std::atomic<int64_t> batch_bytes_{0};  // Without the batches of an earlier compute.
 
   std::mutex mutex_;                 // Guards the members from here to is_polling_.
   memory::Reservation reservation_;  // For listeners, subscriptions and queue entries.
@@ -100,6 +103,7 @@ class NotificationHub {
   absl::flat_hash_map<std::string, absl::flat_hash_set<Listener*>> subscribers_;  // By channel.
   std::list<std::shared_ptr<Batch>> committing_;
   uint64_t dispatched_lsn_ = 0;
+  int64_t queue_entry_count_ = 0;
   absl::flat_hash_set<Listener*> awaiting_durability_;
   bool is_polling_ = false;
 

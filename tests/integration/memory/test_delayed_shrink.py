@@ -1,0 +1,171 @@
+"""While a lower maximum or a short host waits for memory, no client fails or stalls, also after a restart."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.cluster import BIN_DIRECTORY, read_memory_bytes, wait_until
+
+MIB = 1 << 20
+SMALL_REPORT = "SELECT length(string_agg(id::text, ',')) FROM generate_series(1, 30000) id"
+
+pytestmark = pytest.mark.skipif(BIN_DIRECTORY.parent.name in ("asan", "tsan"),
+                                reason="a sanitizer's shadow memory is not under the cap")
+
+
+@pytest.fixture
+def connect():
+    with contextlib.ExitStack() as stack:
+        def open_connection(url):
+            connection = psycopg.connect(url, autocommit=True, sslmode="disable", prepare_threshold=None,
+                                         connect_timeout=30, options="-c statement_timeout=30s")
+            stack.callback(connection.close)
+            return connection
+
+        yield open_connection
+
+
+def get_status(connection, column):
+    return connection.execute(f"SELECT {column} FROM tusker_status").fetchone()[0]
+
+
+def lower_maximum(cluster, database_name, connection, max_units):
+    cluster.run("db", "resize", database_name, "--min-units=1", f"--max-units={max_units}")
+    wait_until(lambda: get_status(connection, "max_units") == max_units)
+
+
+def prepare_statements(sessions, total_mib):
+    for index in range(total_mib * MIB // 60_000):  # The plan cache has the text too.
+        sessions[index % len(sessions)].execute(f"PREPARE p{index} AS SELECT {index} /* {'x' * 30_000} */")
+
+
+def test_listener_keeps_its_maximum(cluster, database_name, database_url, connection, connect):
+    listener = connect(database_url)
+    received = []
+    listener.add_notify_handler(lambda _: received.append(None))
+    listener.execute("LISTEN orders")
+    listener.execute("BEGIN; SELECT 1")
+    pid = cluster.get_database_status(database_name)["pid"]
+    for index in range(100):
+        if index == 30:
+            lower_maximum(cluster, database_name, connection, 1)
+        connection.execute("SELECT pg_notify('orders', n || repeat('x', 7000))"
+                           " FROM generate_series(1, 100) n")
+    assert read_memory_bytes(pid) <= get_status(connection, "memory_cap_bytes")
+    listener.execute("COMMIT")
+    wait_until(lambda: listener.execute("SELECT 1") and len(received) == 10_000)
+    wait_until(lambda: get_status(connection, "units") == 1)
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_unnamed_statement_survives_a_lower_maximum(start_cluster, connect, is_moved):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    url = cluster.create_database("shop")
+    connection, other = connect(url), connect(url)
+    prepare_statements([other], total_mib=18)
+    lower_maximum(cluster, "shop", other, 1)
+    connection.execute(f"SELECT %s::int + 1 /* {'x' * 100_000} */", [1])
+    if is_moved:
+        host = cluster.get_database_status("shop")["host"]
+        cluster.run("db", "move", "shop", "--host", "agent-1" if host == "agent-2" else "agent-2")
+    for number in b"1", b"2":
+        result = connection.pgconn.exec_prepared(b"", [number], [0])
+        assert result.error_message == b"" and int(result.get_value(0, 0)) == int(number) + 1
+
+
+def test_state_of_an_older_transaction_fails_no_statement(cluster, database_name, database_url, connection,
+                                                          connect):
+    export = connect(database_url)
+    export.execute("BEGIN; SELECT 1")
+    lower_maximum(cluster, database_name, connection, 2)
+    for index in range(8):
+        export.execute(f"DECLARE c{index} CURSOR FOR SELECT repeat('x', 8000000) FROM generate_series(1, 9);"
+                       f"FETCH 1 FROM c{index}")
+    connection.execute(SMALL_REPORT)
+    # It fits two units alone, but not the unit that is kept beside the cursors.
+    connection.execute("SELECT length(repeat(repeat('x', 1000), 32000 + (random() * 0)::int))")
+    with pytest.raises(psycopg.errors.OutOfMemory):
+        connection.execute("SELECT length(repeat(repeat('x', 1000), 200000 + (random() * 0)::int))")
+    export.execute("COMMIT")
+    wait_until(lambda: get_status(connection, "units") <= 2)
+
+
+def test_older_statement_does_not_stall_small_reports(cluster, database_name, database_url, connection,
+                                                      connect):
+    report = connect(database_url)
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(report.execute, """DO $$ DECLARE v text := repeat(repeat('x', 1000), 150000);
+                                                    BEGIN PERFORM pg_sleep(600); END $$""")
+        query = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+        wait_until(lambda: connection.execute(query).rowcount > 0)
+        lower_maximum(cluster, database_name, connection, 4)
+        durations = []
+        for _ in range(5):
+            start_time = time.monotonic()
+            connection.execute(SMALL_REPORT)
+            durations.append(time.monotonic() - start_time)
+        report.cancel()
+        assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
+    # A query that passes a stalled queue has waited for 2 s.
+    assert sorted(durations)[2] < 1.9
+
+
+def test_sessions_resume_after_crashes(cluster, database_name, database_url, connection, connect):
+    sessions = [connect(database_url) for _ in range(400)]
+    prepare_statements(sessions, total_mib=90)
+    lower_maximum(cluster, database_name, connection, 2)
+    wait_until(lambda: get_status(connection, "resize_state") == "delayed")
+    for _ in range(2):
+        old_pid = cluster.signal_compute(database_name)
+        wait_until(lambda: cluster.get_database_status(database_name).get("pid") not in (None, old_pid))
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(lambda: [session.execute(f"EXECUTE p{index}").fetchone()[0]
+                                          for index, session in enumerate(sessions)])
+        try:
+            assert future.result(timeout=40) == list(range(len(sessions)))
+        finally:
+            if not future.done():
+                cluster.drop_database(database_name)
+    connect(database_url).execute(SMALL_REPORT)
+    for session in sessions:
+        session.close()
+    wait_until(lambda: get_status(connection, "units") <= 2)
+
+
+def test_cold_start_grows_for_the_catalog(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1")
+    url = cluster.create_database("shop")
+    connection = connect(url)
+    for index in range(120):
+        connection.execute(f"CREATE FUNCTION f{index}() RETURNS text LANGUAGE sql"
+                           f" AS $$ SELECT '{'x' * 700_000}' $$")
+    lower_maximum(cluster, "shop", connection, 2)
+    connection.close()
+    cluster.run("down")
+    cluster.run("up")
+    connection = connect(url)
+    pid = cluster.get_database_status("shop")["pid"]
+    assert read_memory_bytes(pid) <= get_status(connection, "memory_cap_bytes")
+    for index in range(120):
+        connection.execute(f"DROP FUNCTION f{index}")
+    wait_until(lambda: get_status(connection, "units") <= 2)
+
+
+def test_short_host_admits_transactions(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--host-units", "10")
+    url, neighbor_url = cluster.create_database("shop"), cluster.create_database("neighbor")
+    sessions = [connect(url) for _ in range(200)]
+    prepare_statements(sessions, total_mib=140)
+    cluster.run("db", "resize", "neighbor", "--min-units=8", "--max-units=8")
+    neighbor = connect(neighbor_url)
+    wait_until(lambda: get_status(neighbor, "resize_state") == "delayed")
+    # The agent repeats its request each second.
+    for _ in range(3):
+        time.sleep(1)
+        for session in sessions:
+            session.execute("BEGIN; SELECT 1")
+        for session in sessions:
+            session.execute("COMMIT")
