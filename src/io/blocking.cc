@@ -1,5 +1,7 @@
 #include "io/blocking.h"
 
+#include <pthread.h>
+
 #include <chrono>
 #include <condition_variable>
 #include <deque>
@@ -29,6 +31,7 @@ class BlockingPool {
 
  private:
   void RunTasks() {
+    pthread_setname_np(pthread_self(), "blocking");
     std::unique_lock lock(mutex_);
     while (true) {
       ++idle_thread_count_;
