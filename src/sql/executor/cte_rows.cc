@@ -78,11 +78,20 @@ class RecursiveUnionOperator final : public Operator {
     }
     if (seen_rows_.empty()) seen_rows_.emplace_front(state_);
     seen_rows_.front().Add(key_);
-    if (seen_rows_.front().HasSpilled()) {
-      seen_rows_.front().Finish();
-      seen_rows_.emplace_front(state_);
-    }
+    if (seen_rows_.front().HasSpilled()) StartNextSet();
     return true;
+  }
+
+  // Each spilled set stays over twice as large as the next newer one, so a row is searched in few of them.
+  void StartNextSet() {
+    KeySet& newest = seen_rows_.front();
+    for (auto older = std::next(seen_rows_.begin());
+         older != seen_rows_.end() && older->GetAddedCount() <= 2 * newest.GetAddedCount();
+         older = seen_rows_.erase_after(seen_rows_.begin())) {
+      newest.AddAll(*older);
+    }
+    newest.Finish();
+    seen_rows_.emplace_front(state_);
   }
 
   bool StartIteration() {

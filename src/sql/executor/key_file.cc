@@ -45,6 +45,14 @@ void KeyFile::Finish() {
   sorter_.Clear();
 }
 
+void KeyFile::CopyTo(KeyFile& target) {
+  if (blocks_.empty()) return;
+  for (reader_.emplace(file_, SpillFile::Extent{0, blocks_.back().extent.end_offset}); reader_->Next();) {
+    state_.CheckInterruption();
+    target.sorter_.Add(reader_->GetKey(), reader_->GetPayload());
+  }
+}
+
 void KeyFile::Seek(std::string_view key) {
   const uint64_t hash = SetSortKey(key);
   const auto next_block = std::partition_point(blocks_.begin(), blocks_.end(),

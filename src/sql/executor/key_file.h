@@ -20,6 +20,9 @@ class KeyFile {
   // Call it once, after the last Add.
   void Finish();
 
+  // After Finish: adds all records to `target`.
+  void CopyTo(KeyFile& target);
+
   // Starts before the records with `key`, which come in the order in which they were added.
   void Seek(std::string_view key);
   bool Next();

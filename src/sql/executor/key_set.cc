@@ -3,6 +3,7 @@
 namespace tusker::sql {
 
 void KeySet::Add(const EqualityKey& key) {
+  ++key_count_;
   if (file_ != nullptr) return file_->Add(key.GetBytes(), {});
   bool is_new = false;
   table_.FindOrInsert(key, is_new);

@@ -168,6 +168,7 @@ void SpillReader::ReadBytes(size_t buffer_offset, size_t byte_count) {
   block_.resize(buffer_offset + byte_count);
   const auto read_bytes =
       file_.file_->Read(extent_.begin_offset + buffer_offset, {block_.data() + buffer_offset, byte_count});
+  file_.space_.read_count.fetch_add(1, std::memory_order_relaxed);
   ThrowIfFailed(read_bytes.status());
   if (*read_bytes != byte_count) ThrowCorrupted(extent_.begin_offset);
 }

@@ -21,6 +21,7 @@ struct SpillSpace {
   int64_t quota_bytes = 32 * kGiB;
   std::atomic<int64_t> used_bytes{0};
   std::atomic<int> file_count{0};
+  std::atomic<int64_t> read_count{0};
 };
 
 // How much more a file of `file_bytes` may take whose owner could do without it. That leaves room for the
