@@ -25,3 +25,5 @@ That an `UPDATE` kept the value turned optimistic checks and batch deletes into 
 | The header and the key in full | Chosen. It is exact, and has no binary format. |
 
 The long number used to be the block, so `ctid BETWEEN '(0,0)' AND '(4294967295,0)'` missed rows. It is now the offset in block 0, and sorts just after `(0,1)`. Stored values of the earlier form keep their text and order.
+
+The first layout had the version before the key, to sort updated rows last as PostgreSQL does. A writer's id and link are not in the order of time, so removing duplicates by `ctid` kept the older row. The test of the fixes found it, and the key now comes first.

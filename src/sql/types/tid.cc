@@ -64,7 +64,7 @@ Value MakeAddress(std::string_view number, memory::Arena& arena) {
 
 Value MakeRowVersionTid(std::string_view version_number, std::string_view key, memory::Arena& arena) {
   return CopyBytes(arena,
-                   (std::string(kRowVersionPrefix) + kRowVersionMarker).append(version_number).append(key));
+                   (std::string(kRowVersionPrefix) + kRowVersionMarker).append(key).append(version_number));
 }
 
 Value ParseTid(std::string_view text, memory::Arena& arena) {

@@ -2,9 +2,9 @@
 //
 // - An address is an unsigned number of any size: its last 16 bits are the offset, and the rest is the block.
 //   It is held as a 16-bit byte count and then the bytes.
-// - A row version, which is what ctid gives, is the address (0,1) followed by a byte 1, the version's number
-//   and the row's key. So a range of PostgreSQL's addresses has either all rows or none. Its text has block
-//   0, and as its offset the bytes after the address.
+// - A row version, which is what ctid gives, is the address (0,1) followed by a byte 1, the row's key
+//   and the version's number. So a range of PostgreSQL's addresses has either all rows or none. Its text has
+//   block 0, and as its offset the bytes after the address.
 #pragma once
 
 #include <string>
