@@ -150,7 +150,10 @@ transaction::ColumnMask FindIncrementCounters(PlanningContext& context, ModifyNo
   VisitQueryExpressions(*context.statement.query, [&](BoundExpression*& root) {
     may_read_tables = may_read_tables || MayReadTables(context.bind_context, *root);
   });
-  if (may_read_tables) return 0;
+  const BoundExpression* policy_check = node.update_check.bound;
+  if (may_read_tables || (policy_check != nullptr && (analyzer.UsesCounter(policy_check) ||
+                                                      MayReadTables(context.bind_context, *policy_check))))
+    return 0;
   const BoundExpression* condition = node.locks.recheck.bound;
   if ((condition != nullptr && !analyzer.IsConvex(condition)) || !analyzer.DoesTableAllowIncrements()) {
     return 0;

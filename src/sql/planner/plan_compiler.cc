@@ -496,7 +496,9 @@ class PlanCompiler {
     }
     const std::span<KeyCondition> conditions = node.inputs[0]->As<ScanNode>().conditions;
     BoundQuery& query = *context_.statement.query;
+    const BoundExpression* policy_check = node.update_check.bound;
     return query.ctes.empty() && !IsVolatile(query) &&
+           (policy_check == nullptr || !IsVolatile(*policy_check)) &&
            std::all_of(conditions.begin(), conditions.end(), [](const KeyCondition& condition) {
              return condition.match == KeyCondition::Match::kEqual;
            });

@@ -446,7 +446,7 @@ void RowWriter::CompleteUpdatedRow(RowView old_row, std::span<Value> new_row,
 
 bool RowWriter::CheckIsolatedUpdate(RowView old_row, std::span<Value> new_row,
                                     std::span<const int> assigned_columns) {
-  if (triggers_ != nullptr || policy_check_) return false;
+  if (triggers_ != nullptr) return false;
   CompleteUpdatedRow(old_row, new_row, assigned_columns);
   return std::none_of(program_->indexes.begin(), program_->indexes.end(),
                       [&](const IndexProgram& index) { return IsAnyChanged(index.input_columns); }) &&
