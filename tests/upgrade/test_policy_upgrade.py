@@ -1,6 +1,5 @@
 """Policies keep their meaning beside the definitions of earlier releases, or fail."""
 
-import contextlib
 import os
 import random
 from pathlib import Path
@@ -9,7 +8,7 @@ import psycopg
 import pytest
 
 from differential.stored_policies import StoredPolicies
-from support.cluster import BIN_DIRECTORY, Cluster
+from upgrade.restart import open_upgraded_database
 from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY
 
 pytestmark = pytest.mark.skipif(
@@ -17,20 +16,6 @@ pytestmark = pytest.mark.skipif(
     reason="TUSKER_FORMAT_3_BIN_DIR and TUSKER_FORMAT_2_BIN_DIR do not name the earlier releases",
 )
 FORMAT_3_DIRECTORY = Path(os.environ.get("TUSKER_FORMAT_3_BIN_DIR", "")).resolve()
-
-
-@contextlib.contextmanager
-def open_upgraded_database(old_directory, prepare):
-    """Calls `prepare` with a connection to the earlier release, and yields one to this build."""
-    with Cluster("--gateways", "1", bin_directory=old_directory) as cluster:
-        url = cluster.create_database("shop")
-        with psycopg.connect(url, autocommit=True, prepare_threshold=None) as connection:
-            prepare(connection)
-        cluster.run("down")
-        cluster.bin_directory = BIN_DIRECTORY
-        cluster.run("up")
-        with psycopg.connect(url, autocommit=True, prepare_threshold=None) as connection:
-            yield connection
 
 
 def test_policy_sees_columns_that_an_earlier_view_hides():

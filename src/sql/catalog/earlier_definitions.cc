@@ -1,11 +1,15 @@
 #include "sql/catalog/earlier_definitions.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "common/error.h"
 #include "common/log.h"
+#include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/syntax_walker.h"
 #include "sql/parser/deparser.h"
@@ -135,6 +139,24 @@ bool MarkUnknownSchemas(const CatalogSnapshot& catalog, ViewDefinition& view) {
   return !references.empty();
 }
 
+// Whether `text` may call an earlier release's routine whose string body has NULLIF, directly or not. That
+// body has the current meaning now. Judges by the names alone.
+bool MayReachChangedNullIf(const CatalogSnapshot& catalog, const std::string& text) {
+  std::vector<std::string> bodies = {absl::AsciiStrToLower(text)};
+  std::set<Oid> visited_oids;
+  for (size_t index = 0; index < bodies.size(); ++index) {
+    for (const auto& [oid, routine] : catalog.GetRoutines()) {
+      if (bodies[index].find(absl::AsciiStrToLower(routine->name)) == std::string::npos ||
+          !visited_oids.insert(oid).second)
+        continue;
+      bodies.push_back(absl::AsciiStrToLower(routine->body));
+      if (routine->body_form == RoutineBodyForm::kString && bodies.back().find("nullif") != std::string::npos)
+        return true;
+    }
+  }
+  return false;
+}
+
 // These return whether a text has changed.
 bool UpgradeTexts(const CatalogSnapshot& catalog, Table& table) {
   bool has_changed = false;
@@ -157,6 +179,12 @@ bool UpgradeTexts(const CatalogSnapshot& catalog, Table& table) {
   for (Index& index : table.indexes) {
     has_changed |= MarkWideningNullIfs(index.predicate);
     for (IndexKey& key : index.keys) has_changed |= MarkWideningNullIfs(key.expression);
+    const auto may_have_changed = [&](const std::string& text) {
+      return CallsRoutine(catalog, text) && MayReachChangedNullIf(catalog, text);
+    };
+    if (may_have_changed(index.predicate) ||
+        std::ranges::any_of(index.keys, may_have_changed, &IndexKey::expression))
+      has_changed |= std::exchange(index.has_current_functions, false);
   }
   return has_changed;
 }

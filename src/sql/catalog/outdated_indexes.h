@@ -8,6 +8,7 @@ namespace tusker::sql {
 // computes:
 // - 0.1.0 had other results for regular expressions, time zone conversions and powers;
 // - a routine did not take the collation of its arguments, which any nested call can depend on;
+// - NULLIF in a routine's string body widened its first argument;
 // - a pattern with a back reference had other empty matches;
 // - with routines in both a key and the predicate, entries of deleted rows could stay.
 // No query reads such an index until it is verified or rebuilt. See ddl/index_upgrade.h.
