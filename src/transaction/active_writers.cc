@@ -13,12 +13,22 @@ TransactionId Transaction::FindActiveWriter(
   ScopedSnapshot latest_snapshot(core_.snapshots);
   const Visibility visibility = GetVisibility(ReadView::kLatest, latest_snapshot);
   btree::Cursor cursor(btree::Tree(core_.pool, tree));
-  for (bool has_entry = cursor.SeekAtOrAfter(range.lower); has_entry; has_entry = cursor.Next()) {
+  DeadRun dead_run;
+  std::optional<std::string> next_key;
+  for (bool has_entry = cursor.SeekAtOrAfter(range.lower); has_entry;
+       has_entry = next_key ? cursor.SeekAtOrAfter(*std::exchange(next_key, std::nullopt)) : cursor.Next()) {
     const btree::Entry entry = cursor.GetEntry();
     if (!range.upper.empty() && entry.key >= range.upper) break;
     CheckInterruption();
     io::YieldIfNeeded();
     const VersionHeader header = VersionHeader::Decode(entry.value.data());
+    Lsn commit_lsn = 0;
+    if (header.Has(VersionHeader::kDeleted) && core_.reader.IsNewestVisible(visibility, header, commit_lsn)) {
+      next_key = PassDeletedEntry(tree, entry.key, header.writer, commit_lsn, visibility,
+                                  ScanDirection::kForward, dead_run);
+      continue;
+    }
+    dead_run = {};
     if (header.writer < core_.transactions.GetSettledLimit() || header.writer == id_) continue;
     std::string value(entry.value);
     buffer::OverflowReference overflow = entry.overflow;

@@ -87,7 +87,10 @@ void Cursor::RecordRead() {
     successor.push_back('\0');
     range.upper = {successor.data(), successor.size()};
   }
-  read_set.AddRange(tree_, range, options_.columns, entry_count_, options_.scope);
+  const bool is_protected =
+      options_.view == ReadView::kLatest && options_.protection == ReadProtection::kOwnEntry;
+  read_set.AddRange(tree_, range, options_.columns, entry_count_,
+                    is_protected ? ReadScope::kProtected : options_.scope);
   if (!is_suspended) return;
   // The record joins those of earlier statements, as do those of the current one, which a rerun would keep.
   transaction_->ForbidRerun();
@@ -155,16 +158,39 @@ void Cursor::AddPendingIncrements() {
 
 // Returns false at the end of the tree.
 bool Cursor::SkipDeletedEntry(std::string_view key, TransactionId writer, Lsn commit_lsn) {
-  if (direction_ != ScanDirection::kForward || writer == visibility_.own_id) return Step();
   if (visibility_.imported != nullptr) return Step();  // Only the writer maintains DeadRanges.
   if (std::exchange(dead_run_end_, entry_count_) + 1 != entry_count_) dead_run_ = {};
-  Snapshot& oldest_reader = dead_run_.oldest_reader;
-  oldest_reader = {std::max(oldest_reader.lsn, commit_lsn), std::max(oldest_reader.id_limit, writer + 1)};
-  if (++dead_run_.entry_count % DeadRanges::kReportInterval != 0) return Step();
-  const auto next_key = transaction_->core_.dead_ranges.Advance(tree_, key, *visibility_.snapshot, dead_run_);
-  if (!next_key) return Step();
-  transaction_->GetSession().RaiseDependencyLsn(oldest_reader.lsn);
-  return tree_cursor_->SeekAtOrAfter(*next_key);
+  const std::optional<std::string> bound =
+      transaction_->PassDeletedEntry(tree_, key, writer, commit_lsn, visibility_, direction_, dead_run_);
+  if (!bound) return Step();
+  return direction_ == ScanDirection::kForward ? tree_cursor_->SeekAtOrAfter(*bound)
+                                               : tree_cursor_->SeekBefore(*bound);
+}
+
+// Adds a visible delete to `run`. Returns the result of DeadRanges::Advance or Retreat, if one is due.
+std::optional<std::string> Transaction::PassDeletedEntry(TreeId tree, std::string_view key,
+                                                         TransactionId writer, Lsn commit_lsn,
+                                                         const Visibility& visibility,
+                                                         ScanDirection direction, DeadRun& run) {
+  Snapshot& oldest_reader = run.oldest_reader;
+  if (writer == id_ && writer != kFrozenTransactionId) {
+    run.has_own_delete = true;
+  } else {
+    oldest_reader = {std::max(oldest_reader.lsn, commit_lsn), std::max(oldest_reader.id_limit, writer + 1)};
+  }
+  if (++run.entry_count % DeadRanges::kReportInterval != 0) return std::nullopt;
+  run.reader = visibility.command_limit == Visibility::kAllCommands ? visibility.own_id : 0;
+  has_own_dead_ranges_ |= run.has_own_delete;
+  std::optional<std::string> bound = direction == ScanDirection::kForward
+                                         ? core_.dead_ranges.Advance(tree, key, *visibility.snapshot, run)
+                                         : core_.dead_ranges.Retreat(tree, key, *visibility.snapshot, run);
+  if (bound) GetSession().RaiseDependencyLsn(oldest_reader.lsn);
+  return bound;
+}
+
+void Transaction::RemoveOwnDeadRanges() {
+  if (has_own_dead_ranges_) core_.dead_ranges.RemoveOwnDeletes(id_);
+  has_own_dead_ranges_ = false;
 }
 
 bool Cursor::ResolveEntry(const btree::Entry& entry) {

@@ -40,6 +40,8 @@ class Cursor {
   RowView GetRow() const { return RowView(row_); }
   // For AppendVersionNumber.
   std::string_view GetVersion() const { return {row_.data() - VersionHeader::kBytes, VersionHeader::kBytes}; }
+  // The entries that it has passed since Open, visible or not.
+  uint64_t GetEntryCount() const { return entry_count_; }
   // Visits up to `max_count` of the stored entries that follow in the current leaf and in the range, whether
   // or not they are visible: for read-ahead. Never parks, and does not count as a read. Set
   // `is_settled_only` to decode table rows: an unsettled one may have columns of a definition that was rolled

@@ -44,6 +44,7 @@ namespace tusker::transaction {
 
 class NestedStatement;
 class PendingIncrements;
+struct DeadRun;
 struct VersionTrail;
 struct Visibility;
 struct LockDescription;
@@ -151,6 +152,9 @@ class Transaction {
   // Call it between statements.
   Savepoint CreateSavepoint();
   bool HasCreatedSavepoint() const { return has_savepoint_; }
+  // Whether an undo may have brought back an entry that this transaction had written and then deleted. Others
+  // saw it as deleted meanwhile.
+  bool HasRestoredOwnEntry() const { return has_restored_own_entry_; }
   // Undoes later writes and releases later locks. The savepoint stays valid. If it throws, Commit will throw
   // too, unless a later rollback to this savepoint or an earlier one succeeds.
   void RollbackToSavepoint(const Savepoint& savepoint);
@@ -366,6 +370,12 @@ class Transaction {
   bool WriteInsert(TreeId tree, std::string_view key, RowView row, RowBuffer* duplicate, bool needs_record);
   void WriteDelete(TreeId tree, std::string_view key, uint8_t flags);
 
+  // cursor.cc
+  std::optional<std::string> PassDeletedEntry(TreeId tree, std::string_view key, TransactionId writer,
+                                              Lsn commit_lsn, const Visibility& visibility,
+                                              ScanDirection direction, DeadRun& run);
+  void RemoveOwnDeadRanges();
+
   // write_pacing.cc
   void StartPacing();
   // Call it for each write of about `byte_count` bytes of log, holding no latch. Parks if this is a bulk
@@ -403,6 +413,8 @@ class Transaction {
       false;  // Only locks protect it, so a rollback to a savepoint bars an advance.
   bool has_write_lock_ : 1 = false;
   bool has_undone_reported_write_ : 1 = false;  // Only at kSerializable.
+  bool has_own_dead_ranges_ : 1 = false;
+  bool has_restored_own_entry_ : 1 = false;
   bool has_validated_reads_ : 1 = false;
   bool is_finished_ : 1 = false;
 };

@@ -19,6 +19,7 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
   const io::InterruptionScope no_interruption;
   first_command = failed_undo_command_ = std::min(first_command, failed_undo_command_);
   if (increments_ != nullptr) increments_->Undo(first_command);
+  RemoveOwnDeadRanges();
   const absl::Cleanup keep_reads = [&] {
     if (were_reported && id_ != 0) read_set_.StartStatement();  // No rerun may discard them.
   };
@@ -37,6 +38,9 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
     // A successful insert has told the client that the key was free, and from now on nothing keeps it so.
     if (were_reported && !record.Has(UndoRecord::kCoversRange) && record.tree != kGarbageTree)
       read_set_.AddKey(record.tree, record.key, /*columns=*/0);
+    const VersionHeader& previous = record.previous_header;
+    has_restored_own_entry_ |= record.Has(UndoRecord::kDeletes) && previous.writer == id_ &&
+                               (previous.Has(VersionHeader::kHasPrevious) || previous.link < first_command);
     std::optional<std::string> last_key;
     const absl::Cleanup record_range = [&] {
       if (were_reported && last_key)
@@ -67,6 +71,7 @@ void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   CountRarePath("transaction.savepoint_rollback");
   if (statement_ != nullptr) statement_->attempt_.covered_ranges.clear();
   if (has_unrecorded_read_) read_set_.Invalidate();
+  read_set_.EndProtections();
   UndoWrites(savepoint.first_command, /*were_reported=*/true);
   locks_.RollBackTo(savepoint.first_lock_sequence);
 }
@@ -114,6 +119,7 @@ void Transaction::Finish(Lsn commit_lsn) {
   early_reply_ = {};
   while (open_statements_ != nullptr) EndStatement(*open_statements_);
   increments_.reset();
+  RemoveOwnDeadRanges();
   locks_.ReleaseAll(commit_lsn);
   core_.snapshots.Release(snapshot_);
   if (charged_bytes_ != 0) core_.transaction_memory.Add(-int64_t{charged_bytes_});

@@ -1,6 +1,7 @@
 // The commit of a serializable writer: what it has read must be unchanged at its commit.
 #include "common/error.h"
 #include "common/fault_injection.h"
+#include "transaction/counter/pending_increments.h"
 #include "transaction/engine_core.h"
 #include "transaction/transaction.h"
 
@@ -24,8 +25,10 @@ constexpr uint32_t kEntriesPerCommit = 16;
 }  // namespace
 
 bool Transaction::NeedsValidation() const {
-  return level_ == IsolationLevel::kSerializable &&
-         (first_write_command_ != UINT32_MAX || has_undone_reported_write_) &&
+  // A write that has found a duplicate leaves no undo record, and spilled locks leave one without a write.
+  const bool has_written = (first_write_command_ != UINT32_MAX && last_undo_record_ != 0) ||
+                           (increments_ != nullptr && increments_->GetCount() != 0);
+  return level_ == IsolationLevel::kSerializable && (has_written || has_undone_reported_write_) &&
          !IsMutationEnabled("commit_without_validation");
 }
 

@@ -52,9 +52,10 @@ enum class ReadProtection : uint8_t {
 
 // Which changes of an entry make a read of it outdated. Each includes those before it.
 enum class ReadScope : uint8_t {
-  kColumns,  // An insert, a delete, or another value in a column that was read.
-  kVersion,  // Any new version.
-  kRowLock,  // The release of its row lock with a stamp.
+  kProtected,  // None, until a rollback to a savepoint turns it into kColumns.
+  kColumns,    // An insert, a delete, or another value in a column that was read.
+  kVersion,    // Any new version.
+  kRowLock,    // The release of its row lock with a stamp.
 };
 
 struct ReadOptions {

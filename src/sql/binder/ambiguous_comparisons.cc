@@ -43,13 +43,14 @@ ast::Expression SplitComparison(const ast::Expression& node, memory::Arena& aren
 
 }  // namespace
 
-bool SplitAmbiguousComparisons(const BoundDefinition& definition) {
+bool SplitAmbiguousComparisons(const BoundDefinition& definition, const RewriteOptions& options) {
   std::vector<ast::Expression*> nodes;
   SyntaxWalker walker;
   walker.visit_expression = [&](ast::Expression& node) {
     if ((node.kind == Syntax::kIn || node.kind == Syntax::kBetween ||
          node.kind == Syntax::kBetweenSymmetric) &&
-        HasAmbiguousLiteral(*node.arguments[0], definition.bindings)) {
+        (HasAmbiguousLiteral(*node.arguments[0], definition.bindings) ||
+         (node.kind == Syntax::kIn && options.splits_in_lists))) {
       nodes.push_back(&node);
     }
   };

@@ -61,8 +61,11 @@ bool BinderPart::HasViewOwnerRights() const {
 }
 
 void BinderPart::RequirePrivileges(const Table& table, PrivilegeMask privileges) {
-  if (!HasViewOwnerRights() && !binder_.IsRewriting() && context_.defined_view == nullptr)
-    PrivilegeChecker(*context_.catalog, context_.functions).RequireAll(table, privileges);
+  if (HasViewOwnerRights() || binder_.IsRewriting() || context_.defined_view != nullptr) return;
+  const PrivilegeChecker checker(*context_.catalog, context_.functions);
+  const bool is_stored = binder_.IsBindingDefinition() ||
+                         (options_.variables != nullptr && options_.variables->is_standard_body);
+  is_stored ? checker.RequireAllOnTable(table, privileges) : checker.RequireAll(table, privileges);
 }
 
 void BinderPart::AddRelation(const Table& table, int lock_mode) {

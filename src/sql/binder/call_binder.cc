@@ -6,6 +6,7 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/functions/resolve.h"
 #include "sql/functions/unsupported_names.h"
+#include "sql/types/range.h"
 
 namespace tusker::sql {
 namespace {
@@ -148,7 +149,10 @@ BoundExpression* CallBinder::BindCall(const ast::Expression& written_syntax) {
   if (arguments.size() == 1 && rewritten.call == nullptr) {
     if (name == "pg_typeof") return MakeInteger(oid::kRegtype, arguments[0]->type.oid);
     // date(x) is x::date.
-    if (const TypeInfo* type = FindBuiltinType(name); type != nullptr && FindFunctions(name).empty()) {
+    // A range's constructors have its name, but none takes a lone literal.
+    if (const TypeInfo* type = FindBuiltinType(name);
+        type != nullptr && (FindFunctions(name).empty() ||
+                            (IsRangeType(type->oid) && arguments[0]->type.oid == oid::kUnknown))) {
       if (BoundExpression* cast = binder_.types.TryConvert(arguments[0], type->oid, CastContext::kExplicit))
         return cast;
     }

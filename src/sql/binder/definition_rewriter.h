@@ -17,6 +17,8 @@ struct RewriteOptions {
   // Writes every implicit conversion as a cast, and leaves the choice of overloads open. For an expression
   // whose columns are about to change their types.
   bool prepares_type_change = false;
+  // With it: a column becomes char(n), which would make that the common type of its IN lists.
+  bool splits_in_lists = false;
   // If not empty, the names for the outputs of the outermost query, which must be a SELECT.
   std::span<const Column> output_columns;
   // For the query of a policy: its table gets no aliases, so that the condition can be shown without FROM.
@@ -36,7 +38,7 @@ struct BoundDefinition {
 
 // BETWEEN and IN can read one literal as several types, which no cast can say. This turns those into separate
 // comparisons. Returns true if there was one: the tree's text must then be bound again.
-bool SplitAmbiguousComparisons(const BoundDefinition& definition);
+bool SplitAmbiguousComparisons(const BoundDefinition& definition, const RewriteOptions& options);
 
 // Changes the tree, after which `definition.bindings` no longer describes it. `target` has every object that
 // the definition uses.

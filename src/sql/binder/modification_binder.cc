@@ -93,16 +93,13 @@ void RequireUnambiguousDefault(const Column& column, FunctionContext& functions)
 std::vector<uint32_t> ModificationBinder::GetInsertedColumns(const ast::Query& syntax,
                                                              const ModificationTarget& target) {
   std::vector<uint32_t> columns;
-  const auto add_column = [&](std::string_view name, int location) {
-    const uint32_t index = TargetBinder::GetTargetColumn(target, name, location);
-    if (std::count(columns.begin(), columns.end(), index) > 0) {
-      ThrowAt(location, sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
-    }
-    columns.push_back(index);
-  };
   for (const ast::Assignment& name : syntax.assignments) {
     if (!name.subscripts.empty()) ThrowNotSupported("INSERT into an array element");
-    add_column(name.column, name.location);
+    if (std::ranges::count(syntax.assignments.first(columns.size()), name.column, &ast::Assignment::column) >
+        0)
+      ThrowAt(name.location, sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
+              name.column);
+    columns.push_back(TargetBinder::GetTargetColumn(target, name.column, name.location));
   }
   if (!syntax.assignments.empty()) return columns;
   for (const VisibleColumn& column : target.relation.columns) {
@@ -110,7 +107,7 @@ std::vector<uint32_t> ModificationBinder::GetInsertedColumns(const ast::Query& s
     if (target.named_table == target.item->table) {
       columns.push_back(column.id - target.item->first_column);
     } else {
-      add_column(column.name, -1);
+      columns.push_back(TargetBinder::GetTargetColumn(target, column.name, -1));
     }
   }
   return columns;
@@ -229,7 +226,13 @@ void ModificationBinder::BindInsertSource(const ast::Query& syntax, const Modifi
   }
   if (context_.bindings != nullptr) context_.bindings->inserted_column_counts[&syntax] = values.size();
   Expressions row(table.columns.size());
-  for (size_t index = 0; index < values.size(); ++index) row[columns[index]] = values[index];
+  for (size_t index = 0; index < values.size(); ++index) {
+    // Two columns of a view can be the same one of its table.
+    if (std::exchange(row[columns[index]], values[index]) != nullptr) {
+      ThrowError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"",
+                 table.columns[columns[index]].name);
+    }
+  }
   std::vector<BoundAssignment> assignments;
   for (uint32_t index = 0; index < row.size(); ++index) {
     const Column& column = table.columns[index];
@@ -323,7 +326,9 @@ std::span<BoundAssignment> ModificationBinder::BindAssignments(std::span<const a
       ThrowError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
     }
     BoundExpression*& result = earlier->expression;
-    if (assignment.subscripts.empty()) {
+    if (value == nullptr && assignment.subscripts.empty() && target.named_table != target.item->table) {
+      result = MakeConstant(arena_, column.GetType(), Value::Null());  // The default of the view's column.
+    } else if (assignment.subscripts.empty()) {
       result = value == nullptr ? BindDefault(column)
                                 : binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
     } else {
@@ -391,8 +396,10 @@ std::vector<const Index*> ModificationBinder::InferArbiters(const ast::OnConflic
   };
   std::vector<const Index*> arbiters;
   for (const Index& index : table.indexes) {
-    if (index.IsExclusion() ? keys.empty()
-                            : (index.is_unique || index.is_primary) && (keys.empty() || is_match(index)))
+    // That of a deferrable key is not unique. The writer refuses it.
+    const bool is_key =
+        index.is_unique || index.is_primary || table.FindOwningConstraint(index.oid) != nullptr;
+    if (index.IsExclusion() ? keys.empty() : is_key && (keys.empty() || is_match(index)))
       arbiters.push_back(&index);
   }
   return arbiters;

@@ -165,7 +165,7 @@ CanonicalText RewriteExpression(std::string_view text, const ExpressionRequest& 
                                    context, arena};
   const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(request.table, context);
   BindExpression(*definition.expression, request, context, *statement);
-  if (SplitAmbiguousComparisons(definition))
+  if (SplitAmbiguousComparisons(definition, options))
     return RewriteExpression(DeparseExpression(*definition.expression), request, context, target, options);
   CanonicalText result{.dependencies = ListDependencies(definition)};
   RewriteDefinition(definition, target, options);
@@ -191,7 +191,7 @@ CanonicalText RewriteQueries(std::string_view text, const Routine* routine, Bind
     const std::unique_ptr<BoundStatement> statement = BindQuery(
         *definition.query, context, {.variables = parameters ? parameters->GetVariables() : nullptr});
     CanonicalText part;
-    if (SplitAmbiguousComparisons(definition)) {
+    if (SplitAmbiguousComparisons(definition, options)) {
       part = RewriteQueries(DeparseQuery(*definition.query), routine, context, target, options);
     } else {
       part.dependencies = ListDependencies(definition);

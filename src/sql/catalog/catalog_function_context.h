@@ -37,7 +37,8 @@ class CatalogFunctionContext : public FunctionContext {
   // For a BEFORE ROW trigger, returns NULL or a record in `arena` with the types of the table's columns.
   virtual Value CallTrigger(const TriggerCall& call, memory::Arena& arena) = 0;
   // Makes the database's owner the current role during `action`.
-  virtual void RunAsOwner(absl::FunctionRef<void()> action) = 0;
+  // With `runs_routines`, FORCE ROW LEVEL SECURITY does not apply meanwhile.
+  virtual void RunAsOwner(bool runs_routines, absl::FunctionRef<void()> action) = 0;
 
   // Valid until ReleaseSnapshots.
   const CatalogSnapshot& GetCatalogSnapshot();

@@ -200,6 +200,11 @@ void PrivilegeChecker::RequireExecution(const Routine& routine) const {
 void PrivilegeChecker::RequireAll(const Table& table, PrivilegeMask privileges) const {
   RequireNoForeignTemporarySchema(catalog_, table.schema_oid, session_);
   RequireSchemaUsage(table.schema_oid);
+  RequireAllOnTable(table, privileges);
+}
+
+void PrivilegeChecker::RequireAllOnTable(const Table& table, PrivilegeMask privileges) const {
+  RequireNoForeignTemporarySchema(catalog_, table.schema_oid, session_);
   if (!IsOwner() && (GetPrivileges(GetSecuredKind(table), table.oid) & privileges) != privileges)
     ThrowPermissionDenied(table);
 }

@@ -141,6 +141,8 @@ class PrivilegeChecker {
   void RequireExecution(const Routine& routine) const;
   // Also requires USAGE on the schema. Throws 0A000 for a temporary table of another session.
   void RequireAll(const Table& table, PrivilegeMask privileges) const;
+  // The same for a table that a stored definition names, which needs no USAGE on its schema.
+  void RequireAllOnTable(const Table& table, PrivilegeMask privileges) const;
   // One of `privileges` suffices.
   void RequireSequenceAccess(const Table& sequence, PrivilegeMask privileges) const;
   bool CanRead(const Table& table) const {

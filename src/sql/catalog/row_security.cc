@@ -17,6 +17,9 @@ bool IsRowSecurityActive(const CatalogSnapshot& catalog, const Table& table, Oid
 bool MustApplyPolicies(const CatalogSnapshot& catalog, const Table& table, Oid role_oid,
                        FunctionContext& session) {
   if (!IsRowSecurityActive(catalog, table, role_oid, session)) return false;
+  if (session.FindSetting(kIgnoresForceSettingName) == "on" &&
+      PrivilegeChecker(catalog, session, role_oid).OwnsTable(table))
+    return false;
   if (session.FindSetting("row_security") != "off") return true;
   throw Error(
       sqlstate::kInsufficientPrivilege,

@@ -12,6 +12,10 @@ inline constexpr std::pair<PolicyCommand, std::string_view> kPolicyCommands[] = 
     {PolicyCommand::kUpdate, "UPDATE"},
     {PolicyCommand::kDelete, "DELETE"}};
 
+// A setting that no statement can assign. It is on while a referential action runs user code, for which FORCE
+// does not apply.
+inline constexpr std::string_view kIgnoresForceSettingName = "ignores_forced_row_security";
+
 bool IsRowSecurityActive(const CatalogSnapshot& catalog, const Table& table, Oid role_oid,
                          FunctionContext& session);
 // The same, for a statement that accesses rows. Throws 42501 instead of returning true if row_security is

@@ -103,16 +103,23 @@ void Vacuum(SchemaChange& change, const ast::VacuumStatement& statement) {
   if (statement.is_vacuum) change.RequireNoTransactionBlock("VACUUM");
   const std::shared_ptr<const CatalogSnapshot> catalog = change.GetCatalog();
   std::vector<Oid> oids;
+  const PrivilegeChecker checker(*catalog, change.GetContext().functions);
+  const auto add_if_owned = [&](const Table& table) {
+    if (checker.OwnsTable(table)) return oids.push_back(table.oid);
+    change.SendNotice(sqlstate::kWarning,
+                      fmt::format("skipping \"{}\" --- only its owner can {} it", table.name,
+                                  statement.is_vacuum ? "vacuum" : "analyze"));
+  };
   for (const auto& [name, columns] : statement.tables) {
     const Table& table = catalog->GetTable(name.schema, name.name, change.GetSearchPath());
-    change.Authorize(table);
+    checker.RequireSchemaUsage(table.schema_oid);
     for (const std::string_view column : columns) table.GetColumnIndex(column);
-    oids.push_back(table.oid);
+    add_if_owned(table);
+  }
+  for (const auto& [oid, table] : catalog->GetTables()) {
+    if (statement.tables.empty() && table->kind == TableKind::kTable) add_if_owned(*table);
   }
   if (!statement.is_analyze) return;
-  for (const auto& [oid, table] : catalog->GetTables()) {
-    if (statement.tables.empty() && table->kind == TableKind::kTable) oids.push_back(oid);
-  }
   for (const Oid oid : oids) Analyze(change, oid);
 }
 

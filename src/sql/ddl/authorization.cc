@@ -18,6 +18,11 @@ bool ChangesOwnPasswordOrSettings(const SchemaChange& change, const ast::RoleSta
                              [](const ast::Option& option) { return option.name == "password"; });
 }
 
+bool IsPartOfRelation(ast::ObjectKind kind) {
+  return kind <= ast::ObjectKind::kIndex || kind == ast::ObjectKind::kColumn ||
+         kind == ast::ObjectKind::kConstraint;
+}
+
 bool IsOpenToEveryRole(const SchemaChange& change, const ast::Statement& statement) {
   switch (statement.kind) {
     case Kind::kSetConstraints:
@@ -28,11 +33,15 @@ bool IsOpenToEveryRole(const SchemaChange& change, const ast::Statement& stateme
     case Kind::kAlterTable:
     case Kind::kTruncate:
     case Kind::kLockTable:
+    case Kind::kReindex:
+    case Kind::kVacuum:
       return true;
     case Kind::kDrop:
       return statement.As<ast::DropStatement>().object_kind <= ast::ObjectKind::kIndex;
-    case Kind::kVacuum:
-      return !statement.As<ast::VacuumStatement>().tables.empty();
+    case Kind::kRename:
+      return IsPartOfRelation(statement.As<ast::RenameStatement>().object.kind);
+    case Kind::kComment:
+      return IsPartOfRelation(statement.As<ast::CommentStatement>().object.kind);
     case Kind::kRole:
       return ChangesOwnPasswordOrSettings(change, statement.As<ast::RoleStatement>());
     default:

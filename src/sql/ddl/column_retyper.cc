@@ -155,7 +155,8 @@ void ColumnRetyper::AddAction(const ast::AlterTableAction& action) {
 void ColumnRetyper::Apply() {
   if (retypings_.empty()) return;
   for (const auto& retyping : retypings_)
-    FixOperandTypes(change_, original_->oid, original_->GetColumnIndex(retyping.action->name));
+    FixOperandTypes(change_, original_->oid, original_->GetColumnIndex(retyping.action->name),
+                    retyping.type.oid);
   const TablePointer table = change_.FindTable(original_->oid);
   Table definition = *table;
   std::vector<ComputedColumn> columns;

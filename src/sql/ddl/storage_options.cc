@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/types/scalar_format.h"
+
 namespace tusker::sql {
 namespace {
 
@@ -32,7 +34,12 @@ void SetViewOptions(std::span<const ast::Option> options, Table& view) {
   for (const ast::Option& option : options) {
     if (option.name != "security_invoker") ThrowNotSupported(fmt::format("the view option {}", option.name));
     ResetStorageOptions({&option, 1}, view.storage_options);
-    view.storage_options.push_back(fmt::format("{}={}", option.name, GetBooleanOption(option)));
+    const std::optional<bool> value = option.has_value ? ParseBool(option.value) : true;
+    if (!value.has_value()) {
+      ThrowError(sqlstate::kInvalidParameterValue, "invalid value for boolean option \"{}\": {}", option.name,
+                 option.value);
+    }
+    view.storage_options.push_back(fmt::format("{}={}", option.name, *value));
   }
 }
 

@@ -217,17 +217,19 @@ void EditTableAndDefinitions(const SchemaChange& change, Oid table_oid,
   change.EditTable(table_oid, edit);
 }
 
-void FixOperandTypes(const SchemaChange& change, Oid table_oid, int column_index) {
+void FixOperandTypes(const SchemaChange& change, Oid table_oid, int column_index, Oid new_type) {
   const BindContext context = change.MakeBindContext();
   const Table& table = *context.catalog->FindTable(table_oid);
+  const RewriteOptions options{
+      .prepares_type_change = true,
+      .splits_in_lists = new_type == oid::kBpchar && table.columns[column_index].type_oid != oid::kBpchar};
   std::optional<Table> edited =
       RewriteOwner(*context.catalog, table, [&](const StoredDefinition& definition) {
         const bool is_affected = (definition.kind == StoredDefinition::Kind::kConstraint ||
                                   definition.kind == StoredDefinition::Kind::kIndex) &&
                                  Contains(FindReferences(*context.catalog, *definition.text).column_names,
                                           table.columns[column_index].name);
-        return is_affected ? TryRewrite(definition, context, *context.catalog, {.prepares_type_change = true})
-                           : std::nullopt;
+        return is_affected ? TryRewrite(definition, context, *context.catalog, options) : std::nullopt;
       });
   if (edited.has_value()) change.PutTable(std::move(*edited));
 }

@@ -44,6 +44,6 @@ void EditTableAndDefinitions(const SchemaChange& change, Oid table_oid, absl::Fu
 
 // Call it before the column's type changes. The operands of the checks and indexes that read the column keep
 // the types that they have now.
-void FixOperandTypes(const SchemaChange& change, Oid table_oid, int column_index);
+void FixOperandTypes(const SchemaChange& change, Oid table_oid, int column_index, Oid new_type);
 
 }  // namespace tusker::sql

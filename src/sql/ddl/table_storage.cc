@@ -3,6 +3,7 @@
 #include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/compiled_expression.h"
+#include "sql/table/deferrable_key.h"
 #include "sql/table/unique_index_upgrade.h"
 
 namespace tusker::sql {
@@ -88,6 +89,12 @@ void FillIndexes(const SchemaChange& change, const Table& table, std::span<const
   context.catalog.PutTable(std::move(unfinished));
   for (const Oid oid : routine_index_oids) BuildIndex(context, table, *table.FindIndex(oid));
   context.catalog.PutTable(table);
+  // A routine may have been replaced, so that the new keys conflict.
+  for (const Oid oid : routine_index_oids) {
+    const Constraint* constraint = table.FindOwningConstraint(oid);
+    if (constraint != nullptr && !table.FindIndex(oid)->is_unique)
+      CheckDeferrableKey(context, table, *constraint, /*key=*/{});
+  }
 }
 
 void ExcludeOlderSnapshots(const SchemaChange& change, Table& table) {

@@ -43,7 +43,7 @@ class SessionContext final : public CatalogFunctionContext {
   Value CallRoutine(const FunctionCall& call, const Value* arguments) override;
   RowGenerator* OpenRoutine(const FunctionCall& call, const Value* arguments) override;
   Value CallTrigger(const TriggerCall& call, memory::Arena& arena) override;
-  void RunAsOwner(absl::FunctionRef<void()> action) override;
+  void RunAsOwner(bool runs_routines, absl::FunctionRef<void()> action) override;
 
   int64_t AdvanceSequence(Oid sequence) override;
   int64_t GetCurrentSequenceValue(Oid sequence) override;

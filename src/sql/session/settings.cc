@@ -10,6 +10,7 @@
 #include "pgwire/read_only_option.h"
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/row_security.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/functions/unsupported_names.h"
 #include "sql/session/setting_definition.h"
@@ -105,9 +106,10 @@ void Settings::ExtendSearchPath() {
   constexpr std::string_view kRolePrefix = "pg_role_";
   const bool restricts_views = AreViewsRestricted(*Find("restrict_nonsystem_relation_kind"));
   const bool refuses_policies = Find("row_security") == "off";
+  const bool ignores_force = FindValue(reset_values_, kIgnoresForceSettingName).has_value();
   // The last condition keeps a setting from imitating the extended path of another session.
   if (role_oid == kOwnerRoleOid && temporary_schema.empty() && !restricts_views && !refuses_policies &&
-      search_path.find(kRolePrefix) == std::string_view::npos)
+      !ignores_force && search_path.find(kRolePrefix) == std::string_view::npos)
     return;
   std::vector<std::string> names = SplitIdentifiers(search_path, ',').value_or(std::vector<std::string>());
   if (!temporary_schema.empty()) {
@@ -118,6 +120,7 @@ void Settings::ExtendSearchPath() {
   extended_search_path_ +=
       fmt::format("{}{}_{}_{}", kRolePrefix, temporary_schema, role_oid, restricts_views);
   if (refuses_policies) extended_search_path_ += "_off";
+  if (ignores_force) extended_search_path_ += "_unforced";
   search_path = extended_search_path_;
 }
 

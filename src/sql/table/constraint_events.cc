@@ -1,6 +1,7 @@
 #include "sql/table/constraint_events.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
@@ -51,6 +52,9 @@ class DeferredConstraints final : public CatalogTransaction::Attachment {
       if (range == undone_ranges_.end() || stored.position < range->begin) visit(stored.event);
     });
   }
+
+  // The deferrable constraints of which a key has been checked before the commit.
+  absl::btree_set<Oid> checked_constraint_oids;
 
   // A `constraint_oid` of 0 means all.
   void SetMode(Oid constraint_oid, bool is_deferred) {
@@ -139,7 +143,17 @@ class EventHandler {
   }
 
   void CheckAtCommit() {
-    if (constraint_ != nullptr) Check(/*is_at_commit=*/true);
+    if (constraint_ == nullptr) return;
+    try {
+      Check(/*is_at_commit=*/true);
+    } catch (const Error& error) {
+      // The key of a constraint that is not deferred has passed this check before, which was a read.
+      if (context_.transaction.GetIsolationLevel() != transaction::IsolationLevel::kSerializable ||
+          (error.sqlstate != sqlstate::kUniqueViolation && error.sqlstate != sqlstate::kExclusionViolation) ||
+          IsDeferred(context_, *constraint_))
+        throw;
+      context_.transaction.ThrowSerializationFailure("Another transaction has taken a key that was free.");
+    }
   }
 
  private:
@@ -175,8 +189,9 @@ class EventHandler {
   void Check(bool is_at_commit = false) {
     if (event_.kind == Kind::kKeyWritten) {
       CheckDeferrableKey(context_, *child_, *constraint_, event_.key);
-      if (!is_at_commit) AdvancePastRemovedDuplicates(context_, *child_, *constraint_, event_.key);
-      return;
+      if (is_at_commit) return;
+      GetDeferredConstraints(context_).checked_constraint_oids.insert(constraint_->oid);
+      return AdvancePastRemovedDuplicates(context_, *child_, *constraint_, event_.key);
     }
     if (HasNullKey()) return RequireNoChildren();
     ParentLookup lookup;
@@ -206,10 +221,10 @@ class EventHandler {
     const absl::Cleanup end_action = [this] { --context_.functions.referential_action_depth; };
     const bool is_owned =
         !IsTemporarySchema(*snapshot_, child_->schema_oid) || child_->creator_role_oid == kOwnerRoleOid;
-    const bool depends_on_role = !child_->triggers.empty() || !program_->checks.empty() ||
-                                 program_->CallsRoutines() || action == ReferentialAction::kSetDefault;
-    if (!is_owned || !depends_on_role) return WriteChildren(action, queue);
-    context_.functions.RunAsOwner([&] { WriteChildren(action, queue); });
+    const bool runs_routines =
+        !child_->triggers.empty() || program_->CallsRoutines() || action == ReferentialAction::kSetDefault;
+    if (!is_owned || (!runs_routines && program_->checks.empty())) return WriteChildren(action, queue);
+    context_.functions.RunAsOwner(runs_routines, [&] { WriteChildren(action, queue); });
   }
 
   void WriteChildren(ReferentialAction action, ConstraintEventQueue& queue) {
@@ -287,6 +302,12 @@ bool IsDeferred(ExecutionContext& context, const Constraint& constraint) {
   return GetDeferredConstraints(context).IsDeferred(constraint);
 }
 
+bool HasCheckedKey(ExecutionContext& context, const Constraint& constraint) {
+  return !constraint.is_deferrable ||
+         (context.catalog.attachment != nullptr &&
+          GetDeferredConstraints(context).checked_constraint_oids.contains(constraint.oid));
+}
+
 void DeferEvent(ExecutionContext& context, const ConstraintEvent& event) {
   GetDeferredConstraints(context).AddEvent(event);
 }
@@ -315,13 +336,14 @@ TriggerRunner& ConstraintEventQueue::GetTriggerRunner(ExecutionContext& context)
 // held.
 void CheckDeferredConstraints(ExecutionContext& context) {
   DeferredConstraints& deferred = GetDeferredConstraints(context);
-  absl::btree_set<Oid> key_constraint_oids;
+  absl::btree_map<Oid, Oid> key_table_oids;  // By constraint.
   deferred.VisitEvents([&](const ConstraintEvent& event) {
     if (event.kind != Kind::kKeyWritten) return EventHandler(context, event).CheckAtCommit();
-    key_constraint_oids.insert(event.constraint_oid);
+    key_table_oids.emplace(event.constraint_oid, event.table_oid);
   });
-  if (key_constraint_oids.empty()) return;
-  for (const Oid constraint_oid : key_constraint_oids) LockDeferrableKey(context, constraint_oid);
+  if (key_table_oids.empty()) return;
+  for (const auto& [constraint_oid, table_oid] : key_table_oids)
+    LockDeferrableKey(context, table_oid, constraint_oid);
   deferred.VisitEvents([&](const ConstraintEvent& event) {
     if (event.kind == Kind::kKeyWritten) EventHandler(context, event).CheckAtCommit();
   });

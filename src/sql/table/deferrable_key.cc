@@ -1,6 +1,7 @@
 #include "sql/table/deferrable_key.h"
 
 #include "sql/expression/execution_context.h"
+#include "sql/table/constraint_events.h"
 #include "sql/table/exclusion.h"
 #include "sql/table/violations.h"
 #include "transaction/cursor.h"
@@ -50,8 +51,15 @@ bool TryCheckUniqueKey(ExecutionContext& context, const WriteProgram& program, c
 
 }  // namespace
 
-void LockDeferrableKey(ExecutionContext& context, Oid constraint_oid) {
-  context.transaction.LockTable(constraint_oid, transaction::TableLockMode::kExclusive);
+void LockDeferrableKey(ExecutionContext& context, Oid table_oid, Oid constraint_oid) {
+  using transaction::TableLockMode;
+  const std::shared_ptr<const CatalogSnapshot> catalog = context.catalog.GetSnapshot();
+  const Table* table = catalog->FindTable(table_oid);
+  const Constraint* constraint = table != nullptr ? table->FindConstraint(constraint_oid) : nullptr;
+  const bool is_shared =
+      constraint != nullptr && !constraint->is_deferrable && !context.transaction.HasRestoredOwnEntry();
+  context.transaction.LockTable(constraint_oid,
+                                is_shared ? TableLockMode::kRowExclusive : TableLockMode::kExclusive);
 }
 
 void AdvancePastRemovedDuplicates(ExecutionContext& context, const Table& table, const Constraint& constraint,
@@ -73,7 +81,9 @@ void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Con
 void RecordKeyCheck(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
                     std::string_view entry_key) {
   transaction::Transaction& transaction = context.transaction;
-  if (transaction.GetIsolationLevel() != transaction::IsolationLevel::kSerializable) return;
+  if (transaction.GetIsolationLevel() != transaction::IsolationLevel::kSerializable ||
+      !HasCheckedKey(context, *index.deferrable_key))
+    return;
   const transaction::TreeId tree = index.index->tree_id;
   transaction::RowBuffer entry;
   if (!transaction.IsWrittenAfterCommand(tree, entry_key, /*command=*/0) ||

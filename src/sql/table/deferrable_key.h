@@ -9,16 +9,18 @@
 
 namespace tusker::sql {
 
-// Held from the last check to the commit. Take several in ascending order of `constraint_oid`.
-void LockDeferrableKey(ExecutionContext& context, Oid constraint_oid);
+// Held from the last check to the commit. Take several in ascending order of `constraint_oid`. Writers under
+// an exclusion constraint that is not deferrable have waited for each other's entries, so they share the
+// lock, unless an undo has restored an entry that the others saw as deleted.
+void LockDeferrableKey(ExecutionContext& context, Oid table_oid, Oid constraint_oid);
 
 // Throws 23505 if two of the latest committed rows have the same key. Checks only the encoded `key`, or all
 // keys if that is empty.
 void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Constraint& constraint,
                         std::string_view key);
 
-// Call it before erasing an entry of the constraint's index. If a serializable transaction has written that
-// entry, the check at its commit no longer keeps the key free, so this records the key as read.
+// Call it before erasing an entry of the constraint's index. If a serializable transaction has written and
+// checked that entry, the check at its commit no longer keeps the key free, so this records the key as read.
 void RecordKeyCheck(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
                     std::string_view entry_key);
 

@@ -79,6 +79,7 @@ void ExclusionChecker::VisitConflicts(std::string_view key, transaction::RowView
   upper_key_ = transaction::GetPrefixUpperBound(lower_key_);
   const bool needs_only_neighbors =
       equal_count + 1 == parts.size() && parts.back().exclusion_operator == ExclusionOperator::kOverlaps;
+  if (needs_only_neighbors) LimitToOverlappingStarts();
   transaction::Cursor cursor;
   for (const bool is_forward : {true, false}) {
     cursor.Open(context_.transaction, index_.index->tree_id,
@@ -95,6 +96,28 @@ void ExclusionChecker::VisitConflicts(std::string_view key, transaction::RowView
       }
     }
   }
+  // Only a forward scan lets the next check jump over these deleted entries.
+  constexpr uint64_t kMaxBackwardEntryCount = 512;
+  if (needs_only_neighbors && cursor.GetEntryCount() > kMaxBackwardEntryCount) {
+    cursor.Open(context_.transaction, index_.index->tree_id, {lower_key_, key},
+                MakeLatestRead(transaction::ReadProtection::kUnobserved));
+    while (cursor.Next()) {
+    }
+  }
+}
+
+// No range that starts above the last key's upper bound overlaps it. lower_key_ has the = keys.
+void ExclusionChecker::LimitToOverlappingStarts() {
+  const IndexProgram::Key& part = index_.keys.back();
+  const RangeView range(keys_.back());
+  if (range.upper.value.IsNull() || part.order.is_descending) return;
+  memory::Arena arena;
+  const Value last_candidate = MakeRange(index_.index->keys.back().type_oid,
+                                         {range.upper.value, /*is_inclusive=*/true, /*is_lower=*/true},
+                                         /*upper=*/{}, arena);
+  std::string limit = lower_key_;
+  AppendKey(part.representation, last_candidate, part.order, limit);
+  upper_key_ = transaction::GetPrefixUpperBound(limit);
 }
 
 // A transaction that removes the lower neighbor may add a range that starts before it and extends past it.

@@ -39,6 +39,7 @@ class ExclusionChecker {
   void VisitConflicts(std::string_view key, transaction::RowView entry,
                       const transaction::ReadOptions& options,
                       absl::FunctionRef<bool(std::string_view other_key)> should_stop);
+  void LimitToOverlappingStarts();
   void ExtendPastChangedNeighbors();
   // After FindConflict: an unfinished transaction that adds a conflict, or removes the one that was found. Or
   // 0.

@@ -42,7 +42,7 @@ std::optional<std::string> DeadRanges::Advance(TreeId tree, std::string_view key
     // An extension starts at the upper bound, which the run must therefore read during this version.
     if (longest_extent == nullptr && key < range.extents.back().upper) run.range_version = range.version;
     for (const Extent& extent : range.extents) {
-      if (extent.oldest_reader.lsn > snapshot.lsn || extent.oldest_reader.id_limit > snapshot.id_limit) break;
+      if (!extent.IsDeadFor(snapshot, run)) break;
       if (extent.upper <= (longest_extent != nullptr ? std::string_view(longest_extent->upper) : key))
         continue;
       longest_extent = &extent;
@@ -54,15 +54,50 @@ std::optional<std::string> DeadRanges::Advance(TreeId tree, std::string_view key
     return {};
   }
   CountRarePath("transaction.dead_range_skipped");
-  run.oldest_reader = GetLater(run.oldest_reader, longest_extent->oldest_reader);
+  longest_extent->AddTo(run);
   return longest_extent->upper;
+}
+
+std::optional<std::string> DeadRanges::Retreat(TreeId tree, std::string_view key, const Snapshot& snapshot,
+                                               DeadRun& run) {
+  Slot& slot = GetSlot(tree);
+  if (!slot.has_ranges.load()) return {};
+  const std::lock_guard lock(slot.lock);
+  for (Range& range : slot.ranges) {
+    if (range.tree != tree || key <= range.lower) continue;
+    for (const Extent& extent : range.extents) {
+      if (!extent.IsDeadFor(snapshot, run)) break;
+      if (extent.upper < key) continue;
+      range.unused_insert_count = 0;
+      extent.AddTo(run);
+      return range.lower;
+    }
+  }
+  return {};
+}
+
+void DeadRanges::RemoveOwnDeletes(TransactionId owner) {
+  for (Slot& slot : slots_) {
+    if (!slot.has_ranges.load()) continue;
+    const std::lock_guard lock(slot.lock);
+    std::erase_if(slot.ranges, [&](const Range& range) { return range.extents.back().owner == owner; });
+    slot.has_ranges.store(!slot.ranges.empty());
+  }
+}
+
+void DeadRanges::Extent::AddTo(DeadRun& run) const {
+  run.oldest_reader = GetLater(run.oldest_reader, oldest_reader);
+  run.has_own_delete |= owner != 0;
 }
 
 // The run has read every entry from the range's end to `key` during the range's current version.
 void DeadRanges::Extend(Slot& slot, Range& range, std::string_view key, const DeadRun& run) {
+  TransactionId owner = range.extents.back().owner;
+  if (owner != 0 && owner != run.reader) return;
+  if (run.has_own_delete) owner = run.reader;
   const bool is_limited = range.insert_limit && *range.insert_limit < key;
   Extent extent{std::string(is_limited ? *range.insert_limit : key),
-                GetLater(run.oldest_reader, range.extents.back().oldest_reader)};
+                GetLater(run.oldest_reader, range.extents.back().oldest_reader), owner};
   if (range.extents.size() == kMaxExtentCount) {
     // Thinning at a position that varies like a binary counter keeps extents of exponentially growing age.
     const size_t age =

@@ -1,5 +1,6 @@
-// Lets forward scans jump over long runs of deleted entries that purge cannot remove yet. Without it, each
-// read of a queue's head under an old snapshot steps over every row that has been dequeued since.
+// Lets scans jump over long runs of deleted entries that purge cannot remove yet. Without it, each read of a
+// queue's head under an old snapshot steps over every row that has been dequeued since, and each constraint
+// check over every row that its transaction has deleted. Only forward scans add to it.
 #pragma once
 
 #include <array>
@@ -15,8 +16,10 @@
 
 namespace tusker::transaction {
 
-// A scan's current run of consecutive entries whose newest version is a committed delete that it sees.
+// A scan's current run of consecutive entries whose newest version is a delete that it sees.
 struct DeadRun {
+  TransactionId reader = 0;  // The scan's transaction, if the scan sees all of its deletes.
+  bool has_own_delete = false;
   uint32_t entry_count = 0;
   uint64_t range_version = 0;  // The range that the run can extend, as it was when the run reached it.
   Snapshot oldest_reader;      // Every snapshot from this one on sees all of the run's deletes.
@@ -33,6 +36,12 @@ class DeadRanges {
   std::optional<std::string> Advance(TreeId tree, std::string_view key, const Snapshot& snapshot,
                                      DeadRun& run);
 
+  // For a backward scan: returns the key before which it can continue, if it can jump.
+  std::optional<std::string> Retreat(TreeId tree, std::string_view key, const Snapshot& snapshot,
+                                     DeadRun& run);
+  // Call it when a transaction that has passed a run with `has_own_delete` undoes a write, or ends.
+  void RemoveOwnDeletes(TransactionId owner);
+
   // Call it after making entries from `first_key` through `last_key` live. One load unless the tree has a
   // range.
   void RecordInserts(TreeId tree, std::string_view first_key, std::string_view last_key) {
@@ -47,6 +56,13 @@ class DeadRanges {
   struct Extent {
     std::string upper;
     Snapshot oldest_reader;
+    TransactionId owner = 0;  // If not zero, it has uncommitted deletes of this transaction.
+
+    bool IsDeadFor(const Snapshot& snapshot, const DeadRun& run) const {
+      return oldest_reader.lsn <= snapshot.lsn && oldest_reader.id_limit <= snapshot.id_limit &&
+             (owner == 0 || owner == run.reader);
+    }
+    void AddTo(DeadRun& run) const;
   };
   struct Range {
     TreeId tree;

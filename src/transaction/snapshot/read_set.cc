@@ -86,7 +86,7 @@ class ReadSet::ChangeDetector {
     if (requires_stable_keys_ && (trail.newer_flags & VersionHeader::kChangesKey) != 0) return true;
     const bool is_live = core_.reader.Resolve(new_visibility_, new_value_, new_overflow, trail);
     if (!was_live || !is_live) return was_live != is_live;
-    if (read.GetScope() != ReadScope::kColumns)
+    if (read.GetScope() >= ReadScope::kVersion)
       return old_value_.compare(0, VersionHeader::kBytes, new_value_, 0, VersionHeader::kBytes) != 0;
     core_.reader.AppendOverflow(old_value_, old_overflow, columns);
     core_.reader.AppendOverflow(new_value_, new_overflow, columns);
@@ -127,6 +127,7 @@ void ReadSet::Add(TreeId tree, KeyRange range, ColumnMask columns, ReadScope sco
 
 void ReadSet::AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope,
                            bool is_single_key) {
+  has_protected_read_ |= scope == ReadScope::kProtected;
   const size_t offset = bytes_.size();
   const size_t end_offset = offset + sizeof(RecordHeader) + range.lower.size() + range.upper.size();
   bytes_.resize(end_offset);
@@ -173,6 +174,16 @@ ReadSet::Record ReadSet::ReadRecord(size_t& offset) const {
   return {header, {{lower, header.lower_bytes}, {lower + header.lower_bytes, header.upper_bytes}}};
 }
 
+void ReadSet::EndProtections() {
+  if (!std::exchange(has_protected_read_, false)) return;
+  for (size_t offset = 0; offset < bytes_.size();) {
+    char* position = bytes_.data() + offset;
+    RecordHeader header = ReadRecord(offset).header;
+    if (header.GetScope() == ReadScope::kProtected) header.scope = static_cast<uint16_t>(ReadScope::kColumns);
+    Store<RecordHeader>(position, header);
+  }
+}
+
 void ReadSet::DiscardStatement() {
   current_ = earlier_;
   bytes_.resize(earlier_.byte_count);
@@ -191,6 +202,7 @@ bool ReadSet::AreReadsUnchanged(const Comparison& comparison, size_t offset, con
   ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
   while (offset < end.byte_count) {
     const Record read = ReadRecord(offset);
+    if (read.header.GetScope() == ReadScope::kProtected) continue;
     if (detector.IsRetired(read.header.tree) || detector.HasLockBeenReleased(read) ||
         (read.header.is_single_key ? detector.HasKeyChanged(read.header, read.range.lower)
                                    : detector.HasRangeChanged(read.header, read.range))) {
@@ -206,9 +218,10 @@ std::optional<bool> ReadSet::AreReadsUnchangedByWrites(const Comparison& compari
   ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
   std::vector<Record> reads;
   for (size_t offset = 0; offset < earlier_.byte_count;) {
-    reads.push_back(ReadRecord(offset));
-    if (detector.IsRetired(reads.back().header.tree) || detector.HasLockBeenReleased(reads.back()))
-      return false;
+    const Record read = ReadRecord(offset);
+    if (read.header.GetScope() == ReadScope::kProtected) continue;
+    reads.push_back(read);
+    if (detector.IsRetired(read.header.tree) || detector.HasLockBeenReleased(read)) return false;
   }
   const auto has_changed = [&](const Record& read, const UndoRecord& write) {
     const auto& [header, range] = read;

@@ -46,6 +46,8 @@ class ReadSet {
   // `entry_count` is how many entries the range had, visible or not.
   void AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count,
                 ReadScope scope = ReadScope::kColumns);
+  // Gives the reads with ReadScope::kProtected the scope kColumns.
+  void EndProtections();
   // For a read that cannot be recorded.
   void Invalidate() { earlier_.is_exceeded = current_.is_exceeded = true; }
 
@@ -113,6 +115,7 @@ class ReadSet {
   Extent current_;  // Includes earlier_.
   bool has_entry_limit_ = true;
   bool requires_stable_keys_ = false;
+  bool has_protected_read_ = false;
 };
 
 }  // namespace tusker::transaction

@@ -111,3 +111,18 @@ def test_lone_function_outlives_the_deletion_of_its_conflict(connection, databas
     statements = ["SELECT try_booking()"] * 2 + ["WITH d AS (DELETE FROM booking) SELECT true"]
     with concurrent.futures.ThreadPoolExecutor(12) as pool:
         assert set().union(*pool.map(repeat_statement, statements * 4)) == {False, True}
+
+
+def test_commit_of_a_bulk_load_does_not_block_other_bookings(connection, database_url):
+    create_table(connection)
+    connection.execute(
+        "BEGIN; INSERT INTO booking SELECT int4range(-n - 1, -n) FROM generate_series(1, 100000) n")
+    with (psycopg.connect(database_url, autocommit=True) as other,
+          concurrent.futures.ThreadPoolExecutor() as pool):
+        other.execute("SET lock_timeout = 1")
+        commit = pool.submit(connection.execute, "COMMIT")
+        booking_count = 0
+        while booking_count == 0 or not commit.done():
+            booking_count += other.execute(INSERT, (booking_count, booking_count + 1)).rowcount
+        commit.result()
+    assert connection.execute("SELECT count(*) FROM booking").fetchone() == (100000 + booking_count,)

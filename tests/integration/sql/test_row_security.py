@@ -113,3 +113,23 @@ def test_error_of_referential_action_shows_no_hidden_row(connection, protection)
         with pytest.raises(psycopg.errors.NotNullViolation) as violation:
             connection.execute(f"SET ROLE {role_name}; DELETE FROM category")
         assert violation.value.diag.message_detail == expected_detail
+
+
+def test_only_triggers_inside_a_referential_action_ignore_force(connection):
+    connection.execute("""
+        CREATE TABLE event (id int PRIMARY KEY);
+        CREATE TABLE ticket (event_id int REFERENCES event ON DELETE CASCADE);
+        CREATE TABLE total (tenant int, deleted_count int);
+        INSERT INTO event VALUES (1), (2), (3); INSERT INTO ticket TABLE event;
+        INSERT INTO total VALUES (1, 0), (2, 0);
+        ALTER TABLE total ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY by_tenant ON total USING (tenant = 1);
+        CREATE FUNCTION count_deletion() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN UPDATE total SET deleted_count = deleted_count + 1; RETURN OLD; END';
+        CREATE TRIGGER count_deletion BEFORE DELETE ON ticket FOR EACH ROW EXECUTE FUNCTION count_deletion();
+        DELETE FROM ticket WHERE event_id = 1; DELETE FROM event WHERE id = 2; DELETE FROM ticket""")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        connection.execute("SET ignores_forced_row_security = on")
+    assert connection.execute("TABLE total").fetchall() == [(1, 3)]
+    connection.execute("ALTER TABLE total NO FORCE ROW LEVEL SECURITY")
+    assert connection.execute("SELECT * FROM total ORDER BY 1").fetchall() == [(1, 3), (2, 1)]

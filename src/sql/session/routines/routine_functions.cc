@@ -1,5 +1,6 @@
 // The methods of SessionContext through which expressions and table writers call routines.
 #include "io/fiber.h"
+#include "sql/catalog/row_security.h"
 #include "sql/plpgsql/compiler.h"
 #include "sql/session/routines/routine_call.h"
 #include "sql/session/session_roles.h"
@@ -62,14 +63,23 @@ RowGenerator* SessionContext::OpenRoutine(const FunctionCall& call, const Value*
                                                 : plpgsql::UnpackRecord(result, call.arena).values);
 }
 
-void SessionContext::RunAsOwner(absl::FunctionRef<void()> action) {
-  if (IsOwnerCurrent()) return action();
+void SessionContext::RunAsOwner(bool runs_routines, absl::FunctionRef<void()> action) {
   const SettingsPointer initial = session_.data.settings;
+  const bool switches_role = !IsOwnerCurrent();
+  const auto apply = [&](std::string_view role_name, Oid role_oid, std::string_view ignores_force) {
+    if (switches_role) SwitchRole(session_, role_name, role_oid, /*is_local=*/true);
+    if (!runs_routines) return;
+    session_.block.ChangeSettings(
+        [&](const Settings& settings) {
+          return settings.WithResetValue(kIgnoresForceSettingName, ignores_force);
+        },
+        /*is_local=*/true);
+  };
   const auto restore_role = [&] {
     const io::InterruptionScope no_interruption;
-    SwitchRole(session_, *initial->Find("role"), initial->role_oid, /*is_local=*/true);
+    apply(*initial->Find("role"), initial->role_oid, initial->Find(kIgnoresForceSettingName).value_or(""));
   };
-  SwitchRole(session_, initial->owner_name, kOwnerRoleOid, /*is_local=*/true);
+  apply(initial->owner_name, kOwnerRoleOid, "on");
   try {
     action();
   } catch (...) {
