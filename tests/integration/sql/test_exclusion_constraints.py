@@ -98,7 +98,8 @@ def test_writer_waits_for_a_conflict_with_a_long_key(connection, database_url):
         assert insertion.result().rowcount == 0
 
 
-def test_lone_function_outlives_the_deletion_of_its_conflict(connection, database_url):
+def test_lone_function_survives_a_deleted_conflict(cluster, database_name, connection, database_url):
+    cluster.resize_database(database_name, 8, 8)  # The race needs several threads.
     create_table(connection)
     connection.execute("""CREATE FUNCTION try_booking() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
         INSERT INTO booking VALUES ('[0,2)'); RETURN true;
