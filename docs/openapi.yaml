@@ -209,7 +209,12 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {usage: {type: array, items: {$ref: "#/components/schemas/Usage"}}}
+                properties:
+                  usage: {type: array, items: {$ref: "#/components/schemas/Usage"}}
+                  incomplete_periods:
+                    description: The hours of which etcd may have lost usage, when it was restored or started empty. Absent if there are none.
+                    type: array
+                    items: {type: object, properties: {start_time: {type: string, format: date-time}, end_time: {type: string, format: date-time}}}
   /v1/usage:
     get:
       summary: Sum the usage of each database over a period

@@ -60,7 +60,7 @@ groups:
         annotations:
           summary: "Database {{ $labels.database }} does not serve; `tusker db status` says why."
       - alert: TuskerComputeCrashing
-        expr: increase(tusker_compute_exits_total[10m]) > 2
+        expr: sum by (database) (increase(tusker_compute_exits_total[10m])) > 2
         annotations:
           summary: "The compute of {{ $labels.database }} keeps exiting."
       - alert: TuskerResizeDelayed

@@ -432,11 +432,13 @@ std::string ApiClient::UndropDatabase(const std::string& reference) {
   return name;
 }
 
-json ApiClient::WaitUntilServing(const std::string& name, int64_t timeout_ns) {
+json ApiClient::WaitUntilServing(const std::string& name, int64_t timeout_ns,
+                                 const StatusObserver& on_status) {
   const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
   while (true) {
     json status = Call("GET", GetDatabasePath(name));
     if (status.at("state") == "ready" || io::GetMonotonicNs() >= deadline_ns) return status;
+    if (on_status) on_status(status);
     io::SleepFor(kPollIntervalNs);
   }
 }
@@ -446,10 +448,15 @@ json ApiClient::WaitUntilWithinBounds(const std::string& name, int min_units, in
   while (true) {
     json status = Call("GET", GetDatabasePath(name));
     const int units = status.value("units", 0);
-    if (min_units <= units && units <= max_units && status.at("min_units") == min_units &&
+    // The compute reports its own bounds, and a schedule raises its minimum.
+    if (min_units <= units && units <= max_units && status.at("min_units") >= min_units &&
         status.at("max_units") == max_units) {
       return status;
     }
+    if (status.value("configured_min_units", min_units) != min_units ||
+        status.value("configured_max_units", max_units) != max_units)
+      throw std::runtime_error(
+          fmt::format("another command has changed the bounds of database \"{}\"", name));
     if (on_status) on_status(status);
     io::SleepFor(kPollIntervalNs);
   }

@@ -58,7 +58,8 @@ class ApiClient {
 
   // Both return the database's status. `on_status` sees each status that is not the last.
   using StatusObserver = std::function<void(const nlohmann::json&)>;
-  nlohmann::json WaitUntilServing(const std::string& name, int64_t timeout_ns);
+  nlohmann::json WaitUntilServing(const std::string& name, int64_t timeout_ns,
+                                  const StatusObserver& on_status = {});
   nlohmann::json WaitUntilWithinBounds(const std::string& name, int min_units, int max_units,
                                        const StatusObserver& on_status);
 

@@ -9,6 +9,7 @@
 
 #include "agent/host_budget.h"
 #include "agent/slot_limiter.h"
+#include "agent/state_marker_file.h"
 #include "agent/storage_view.h"
 #include "agent/supervised_process.h"
 #include "agent/usage_reporter.h"
@@ -62,6 +63,7 @@ class Agent {
     int64_t shrink_request_ns = 0;
 
     bool has_served = false;
+    uint64_t counted_exit_count = 0;
     uint64_t serving_generation = 0;  // Of the last process, if that has served.
     int start_attempt_count = 0;      // Since it last served.
     std::string start_error;          // Of the last attempt, if it failed before the process was spawned.
@@ -139,6 +141,8 @@ class Agent {
   template <typename Request>
   absl::StatusOr<control::ReplicaStreamLocation> OpenComputePort(Request request);
   // Delays the restart of a writer that has crashed, if the controller promotes its standby instead.
+  void CountExit(Compute& compute);
+  void AddExitSamples(std::vector<service::Sample>& samples);
   void RequestPromotionAfterCrash(Compute& compute);
   absl::Status PromoteStandby(Compute& compute, const control::Assignment& assignment,
                               PendingUpdate& pending);
@@ -186,6 +190,15 @@ class Agent {
   ProcessLauncher& launcher_;
   const io::Environment environment_;
   const AgentOptions options_;
+  StateMarkerFile state_marker_{environment_.disk, options_.data_directory + "/state-marker"};
+  // The exits of each database's writers, apart from handovers. An entry outlives its compute, which the
+  // promotion of a standby can remove before the next scrape.
+  struct ExitCount {
+    std::string database_name;
+    uint64_t count = 0;
+    int64_t time_ns = 0;
+  };
+  std::map<control::DatabaseId, ExitCount> exit_counts_;
   StorageView storage_;
   uint64_t hung_compute_count_ = 0;
   std::unique_ptr<rpc::Server> server_;

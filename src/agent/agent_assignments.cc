@@ -200,6 +200,7 @@ void Agent::StartCompute(control::ComputeConfig config) {
 bool Agent::PrepareStart(Compute& compute) {
   const control::Assignment& assignment = compute.config.assignment;
   const control::DatabaseId id = assignment.database_id;
+  CountExit(compute);
   RequestPromotionAfterCrash(compute);
   if (io::GetMonotonicNs() < compute.earliest_start_ns) return false;
   // Clients are waiting after a crash, and for a database that was large on its last host.

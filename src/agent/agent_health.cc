@@ -177,10 +177,14 @@ std::vector<control::ComputeFault> Agent::ListFaults() const {
   for (const auto& [id, compute] : computes_) {
     if (auto fault = FindFault(compute)) faults.push_back(*std::move(fault));
   }
-  // A compute that runs is left alone, even if its latest assignment is not on the disk yet.
+  // A compute that runs is left alone, even if its latest assignment is not on the disk yet, unless it is a
+  // standby whose promotion waits for that.
   for (const auto& [id, pending] : pending_updates_) {
-    if (const std::string error = DescribeError(pending);
-        pending.assignment && !error.empty() && !computes_.contains(id))
+    const std::string error = DescribeError(pending);
+    if (!pending.assignment || error.empty()) continue;
+    if (const auto compute = computes_.find(id);
+        compute == computes_.end() ||
+        (compute->second.config.assignment.replica && !pending.assignment->replica))
       faults.push_back({id, pending.assignment->generation, Kind::kCannotRun, error});
   }
   return faults;

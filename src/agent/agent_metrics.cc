@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxFiberCount = 32;
 // A database has its 90 series of activity for this long after a session was active.
 constexpr int64_t kActivityRetentionNs = 300 * kSecond;
+constexpr int64_t kExitCountRetentionNs = 3600 * kSecond;
 
 void AddActivitySamples(const std::string& database_name, const control::ComputeActivity& activity,
                         std::vector<service::Sample>& samples) {
@@ -45,6 +46,32 @@ bool Agent::WasActiveWithin(const Compute& compute, int64_t period_ns) {
   return compute.activity_time_ns && io::GetMonotonicNs() - *compute.activity_time_ns < period_ns;
 }
 
+void Agent::CountExit(Compute& compute) {
+  const int64_t now_ns = io::GetMonotonicNs();
+  const uint64_t count = compute.process->GetExitCount();
+  const control::Assignment& assignment = compute.config.assignment;
+  if (std::exchange(compute.counted_exit_count, count) == count || assignment.replica ||
+      compute.config.handover.database_id != 0)
+    return;
+  std::erase_if(exit_counts_, [&](const auto& entry) {
+    return !computes_.contains(entry.first) && now_ns - entry.second.time_ns > kExitCountRetentionNs;
+  });
+  ExitCount& entry = exit_counts_[assignment.database_id];
+  entry = {assignment.database_name, entry.count + 1, now_ns};
+}
+
+void Agent::AddExitSamples(std::vector<service::Sample>& samples) {
+  std::map<std::string, uint64_t> counts;  // A name can pass to another database.
+  for (const auto& [id, compute] : computes_)
+    counts[compute.config.assignment.database_name] += exit_counts_.contains(id) ? exit_counts_[id].count : 0;
+  for (const auto& [id, entry] : exit_counts_) {
+    if (!computes_.contains(id) && io::GetMonotonicNs() - entry.time_ns <= kExitCountRetentionNs)
+      counts[entry.database_name] += entry.count;
+  }
+  for (const auto& [name, count] : counts)
+    samples.push_back({"tusker_compute_exits_total", static_cast<double>(count), {{"database", name}}});
+}
+
 control::ComputeDescription Agent::DescribeForScrape(control::DatabaseId id) {
   if (const Compute* const compute = FindCompute(id);
       compute != nullptr && compute->idle_description != nullptr)
@@ -77,6 +104,8 @@ std::vector<service::Sample> Agent::CollectMetrics() {
   add_host_sample("tusker_host_queued_cpu_requests", cpu_limiter_.GetWaitingCount());
   add_host_sample("tusker_host_unreported_usage_seconds", usage_->GetUnreportedNs() / kSecond);
 
+  AddExitSamples(samples);
+
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, compute] : computes_) ids.push_back(id);
   io::ForEachConcurrently(ids.size(), kMaxFiberCount, [&](size_t index) {
@@ -100,7 +129,6 @@ std::vector<service::Sample> Agent::CollectMetrics() {
       return;
     }
     add_sample("tusker_compute_up", description.waiting_for.empty());
-    add_sample("tusker_compute_exits_total", compute->process->GetExitCount());
     add_sample("tusker_compute_granted_memory_bytes", budget_.GetShare(id).GetBytes());
     if (!description.waiting_for.empty()) return;
     RecordActivity(*compute, description);

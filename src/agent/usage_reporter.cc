@@ -11,6 +11,7 @@ constexpr size_t kMaxReportsPerCall = 4096;
 constexpr int64_t kCallTimeoutNs = 20 * kSecond;
 // Each report has the totals of every database, and a drain ends many computes a second.
 constexpr int64_t kMinReportIntervalNs = kSecond;
+constexpr int64_t kSaveTimeoutNs = 5 * kSecond;
 constexpr int64_t kProgressIntervalNs = kSecond;
 // After a longer pause, any database may have failed over.
 constexpr int64_t kMaxProgressGapNs = 2 * kSecond;
@@ -116,13 +117,29 @@ absl::Status UsageReporter::SaveTotals() {
   return io::ReplaceFile(environment_.disk, path_, control::EncodeState(meter_.GetState(GetTime())));
 }
 
+absl::Status UsageReporter::SaveTotalsWithTimeout() {
+  // One that hangs is not started again.
+  if (pending_save_ == nullptr || pending_save_->finished.IsSet()) {
+    pending_save_ = std::make_shared<PendingSave>();
+    environment_.loop.StartFiber([this, save = pending_save_] {
+      save->status = SaveTotals();
+      save->finished.Set();
+    });
+  }
+  if (pending_save_->finished.WaitUntil(io::GetMonotonicNs() + kSaveTimeoutNs)) return pending_save_->status;
+  return absl::DeadlineExceededError("the disk does not answer");
+}
+
 absl::Status UsageReporter::SaveAndReport() {
   const UsageMeter::Time now = GetTime();
   // A reported total cannot fall, so the time after a failover is taken back first.
   const absl::Status progress_status = meter_.HasProgress() ? SendProgress() : absl::OkStatus();
   // Before parking again: a frozen counter can add a whole pause, of which the controller has not yet heard.
   const UsageMeter::State state = meter_.TakeSnapshot(GetTime());
-  TUSKER_RETURN_IF_ERROR(SaveTotals());
+  // The computes of a host whose disk has failed still serve, and the controller then has the only copy.
+  const absl::Status save_status = SaveTotalsWithTimeout();
+  if (!std::exchange(has_save_failed_, !save_status.ok()) && has_save_failed_)
+    LogWarning("reporting usage without saving it: {}", GetStatusMessage(save_status));
   TUSKER_RETURN_IF_ERROR(progress_status);
   for (auto first = state.totals.begin(); first != state.totals.end();) {
     const auto end = first + std::min<ptrdiff_t>(kMaxReportsPerCall, state.totals.end() - first);

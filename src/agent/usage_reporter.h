@@ -38,7 +38,13 @@ class UsageReporter {
   bool IsReportPending() const { return reported_request_count_ != request_count_; }
 
  private:
+  struct PendingSave {
+    absl::Status status;
+    io::Event finished;
+  };
+
   UsageMeter::State LoadState() const;
+  absl::Status SaveTotalsWithTimeout();
   [[noreturn]] void SavePeriodically();
   [[noreturn]] void ReportPeriodically();
   [[noreturn]] void SendProgressPeriodically();
@@ -60,6 +66,8 @@ class UsageReporter {
   int64_t progress_time_ns_ = 0;
   io::FiberMutex progress_mutex_;
   io::FiberMutex save_mutex_;
+  std::shared_ptr<PendingSave> pending_save_;
+  bool has_save_failed_ = false;
   io::ConditionVariable report_requested_;
 };
 

@@ -157,22 +157,22 @@ json GetLocalStatus(Context& context) {
   const LocalCluster cluster = context.OpenLocalCluster();
   json status = {{"nodes", json::array()}};
   std::map<std::string, json> reports;
-  std::set<std::string> diverged_addresses;
+  std::map<std::string, std::string> etcd_states;  // By address.
   try {
     const json reply = context.GetApi().Call("GET", "/v1/nodes", nullptr, 0);
     status.update(GetBackupStatus(reply));
     for (const json& report : reply.at("nodes")) reports[report.at("name")] = report;
-    for (const json& member : reply.value("etcd_members", json::array())) {
-      if (member.at("state") == "diverged") diverged_addresses.insert(GetUrlAddress(member.at("url")));
-    }
+    for (const json& member : reply.value("etcd_members", json::array()))
+      etcd_states[GetUrlAddress(member.at("url"))] = member.at("state");
   } catch (const std::runtime_error& error) {
     status["controller_error"] = error.what();
   }
   for (const admin::LocalNode& node : cluster.GetNodes()) {
     const int pid = cluster.GetPid(node);
     json entry = reports.contains(node.name) ? reports[node.name] : json::object();
-    const char* running_state = entry.value("state", "") == "unreachable" ? "unreachable" : "up";
-    if (diverged_addresses.contains(node.address)) running_state = "diverged";
+    // A process that runs may hang.
+    const std::string running_state =
+        etcd_states.contains(node.address) ? etcd_states[node.address] : entry.value("state", "up");
     entry.update({{"name", node.name},
                   {"role", node.role},
                   {"zone", node.zone},
@@ -222,6 +222,8 @@ void PrintStatus(Context& context) {
 
 void DrainNode(Context& context, const std::string& name) {
   context.GetApi().Call("PATCH", admin::ApiClient::GetNodePath(name), {{"is_draining", true}});
+  constexpr int kSilentPollCount = 25;
+  int usage_poll_count = 0;
   std::string reported_wait;
   for (int reported_count = 0;; io::SleepFor(200 * kMillisecond)) {
     const json reply = context.GetApi().Call("GET", "/v1/nodes");
@@ -236,6 +238,8 @@ void DrainNode(Context& context, const std::string& name) {
       has_unreported_usage = node.value("has_unreported_usage", false);
     }
     if (database_count == 0 && !has_unreported_usage) return;
+    if (database_count == 0 && ++usage_poll_count == kSilentPollCount)
+      fmt::print(stderr, "waiting: {} has not reported its usage yet; see its log\n", name);
     if (database_count > 0 && std::exchange(reported_count, database_count) != database_count) {
       fmt::print(stderr, "{} still holds {} databases\n", name, database_count);
     }

@@ -11,14 +11,35 @@
 #include "cli/context.h"
 #include "cli/import/import.h"
 #include "cli/time_flags.h"
+#include "io/fiber.h"
+#include "pgwire/read_only_login.h"
 #include "pgwire/read_only_option.h"
 
 namespace tusker::cli {
 namespace {
 
+// `url` is postgresql://OWNER:PASSWORD@..., and `status` that of its database.
+std::string ReplaceLoginWithReadOnlyOne(std::string url, const nlohmann::json& status) {
+  const std::optional<std::string> salt = DecodeBase64(status.value("read_only_salt", ""));
+  if (!salt || salt->empty()) {
+    fmt::print(
+        stderr,
+        "Warning: until every controller and gateway is upgraded, this URL has the owner's password.\n");
+    return url;
+  }
+  const size_t offset = url.find("//") + 2;
+  const std::string login = url.substr(offset, url.find('@') - offset);
+  const size_t colon_index = login.find(':');
+  const pgwire::ScramVerifier verifier = pgwire::MakeScramVerifier(login.substr(colon_index + 1), *salt);
+  return url.replace(offset, login.size(),
+                     pgwire::MakeReadOnlyUserName(login.substr(0, colon_index)) + ":" +
+                         pgwire::MakeReadOnlyPassword(verifier));
+}
+
 using admin::ApiClient;
 using nlohmann::json;
 
+constexpr int64_t kSilentWaitNs = 5 * kSecond;
 constexpr int64_t kServingTimeoutNs = 30 * kSecond;
 constexpr int64_t kRebuildTimeoutNs = 24 * 3600 * kSecond;
 
@@ -197,7 +218,14 @@ class DatabaseCommands {
 
   // Returns the database's status.
   json WaitUntilServing(int64_t timeout_ns = kServingTimeoutNs) {
-    json status = GetApi().WaitUntilServing(name_, timeout_ns);
+    const int64_t report_time_ns = io::GetMonotonicNs() + kSilentWaitNs;
+    std::string printed_reason;
+    json status = GetApi().WaitUntilServing(name_, timeout_ns, [&](const json& current) {
+      const std::string reason = current.value("waiting_for", "");
+      if (io::GetMonotonicNs() >= report_time_ns && !reason.empty() &&
+          std::exchange(printed_reason, reason) != reason)
+        fmt::print(stderr, "waiting: {}\n", reason);
+    });
     if (status.contains("waiting_for"))
       throw std::runtime_error("the change is saved, but the database does not serve yet: " +
                                status.value("waiting_for", ""));
@@ -248,6 +276,7 @@ class DatabaseCommands {
   void PrintUrl() {
     std::string url = GetApi().GetSavedUrl(name_);
     if (is_read_only_) {
+      url = ReplaceLoginWithReadOnlyOne(url, GetApi().Call("GET", GetPath()));
       url += url.find('?') == std::string::npos ? '?' : '&';
       // The first option is for drivers that check it, and for computes that predate the second.
       url += fmt::format("options=-c%20default_transaction_read_only%3Don%20-c%20{}%3Don",

@@ -32,8 +32,25 @@ json CompareActivity(const json& activity, const json& previous, double interval
   return rates;
 }
 
+// Of the replicas that both statuses have.
+double CountReplicaReads(const json& database, const json& previous) {
+  double read_count = 0;
+  for (const json& replica : database.value("replicas", json::array())) {
+    for (const json& earlier : previous.value("replicas", json::array())) {
+      if (replica.at("pid").is_null() || replica.at("pid") != earlier.at("pid") ||
+          replica.at("host") != earlier.at("host"))
+        continue;
+      read_count += replica.value("statement_count", 0.0) - earlier.value("statement_count", 0.0);
+    }
+  }
+  return read_count;
+}
+
 // Adds the rates since `previous`, the same database's last status.
 void AddRates(json& database, const json& previous, double interval_seconds) {
+  if (previous.is_object() && !database.value("replicas", json::array()).empty())
+    database["replica_reads_per_second"] =
+        std::llround(CountReplicaReads(database, previous) / interval_seconds);
   if (!database.contains("page_hits") || !previous.contains("page_hits") ||
       database.at("pid") != previous.at("pid"))
     return;
@@ -73,10 +90,10 @@ void RunTop(Context& context) {
     } else if (round == 0) {
       continue;
     }
-    context.PrintRows(
-        reply, "databases",
-        {"name", "units", "resize_state", "session_count", "transactions_per_second", "p99_ms", "main_wait",
-         "buffer_pool_bytes", "working_set_bytes", "hit_percent", "misses_per_second", "resize_reason"});
+    context.PrintRows(reply, "databases",
+                      {"name", "units", "resize_state", "session_count", "transactions_per_second",
+                       "replica_reads_per_second", "p99_ms", "main_wait", "buffer_pool_bytes",
+                       "working_set_bytes", "hit_percent", "misses_per_second", "resize_reason"});
     std::fflush(stdout);
   }
 }

@@ -30,6 +30,10 @@ void PrintUsage(Context& context, const UsageArguments& arguments) {
   if (!arguments.start_text.empty()) path += "&" + FormatParameter("start_time", arguments.start_text);
   context.GetApi().Call("GET", "/v1/nodes");  // Fails quickly if no controller answers.
   const nlohmann::json reply = context.GetApi().Call("GET", path, nullptr, kTimeoutNs);
+  for (const nlohmann::json& period : reply.value("incomplete_periods", nlohmann::json::array())) {
+    fmt::print(stderr, "The usage from {} to {} may be incomplete, because etcd was restored or lost.\n",
+               period.value("start_time", ""), period.value("end_time", ""));
+  }
   if (arguments.database_name)
     return context.PrintRows(reply, "usage",
                              {"hour", "id", "unit_seconds", "stored_bytes", "replica_unit_seconds"});

@@ -51,6 +51,11 @@ Standby::Standby(const io::Environment& environment, const control::ComputeConfi
       agents_(environment, config.cluster_key),
       writer_units_(config.initial_units) {
   SetAssignment(config.assignment);
+  // Otherwise another process could take the port on which this one is to serve. Connections are dropped.
+  if (auto listener = environment.network.Listen(environment.loop, config.listen_address, {},
+                                                 [](std::unique_ptr<io::Stream>) {});
+      listener.ok())
+    port_reservation_ = *std::move(listener);
   volume_.StartFollowing(mirror_, [this] { return LocateWriter(); });
   fibers_.Spawn(environment.loop, [this] { MirrorCachePeriodically(); });
   fibers_.Spawn(environment.loop, [this] { ReportStatePeriodically(); });
@@ -63,6 +68,7 @@ void Standby::SetAssignment(const control::Assignment& assignment) {
 
 void Standby::StopFollowing() {
   stop_requested_.Set();
+  port_reservation_.reset();
   volume_.StopFollowing();
   agents_.CloseChannels();
   fibers_.Join();

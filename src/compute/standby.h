@@ -62,6 +62,7 @@ class Standby {
   // At the end of the last sweep.
   std::optional<int64_t> writer_eviction_count_;
   int64_t sweep_time_ns_ = 0;
+  std::unique_ptr<io::Listener> port_reservation_;
   io::Event stop_requested_;
   io::FiberGroup fibers_;
 };

@@ -150,12 +150,16 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
       {"POST", "/v1/databases/*/restart", &Api::RestartDatabase},
       {"GET", "/v1/tokens", &Api::ListTokens},
       {"POST", "/v1/tokens", &Api::CreateToken, true, "name scope database"},
-      {"DELETE", "/v1/tokens/*", &Api::RevokeToken},
+      {"DELETE", "/v1/tokens/*", &Api::RevokeToken, true},
       {"GET", "/v1/audit", &Api::ListAuditEntries, false, "", "database limit"},
   };
   if (AreSecretsEqual(request.bearer_token, token_)) {
     call.token = {kRootTokenName, TokenScope::kAdmin};
   } else {
+    TUSKER_RETURN_IF_ERROR(tokens_.AuthenticateToken(request.bearer_token).status());
+    // That revokes the tokens again which a restore of etcd has brought back.
+    if (!store_.IsLeader()) return store_.GetElection().GetStandbyReason();
+    TUSKER_RETURN_IF_ERROR(rollbacks_.WaitForFirstComparison());
     TUSKER_ASSIGN_OR_RETURN(call.token, tokens_.AuthenticateToken(request.bearer_token));
   }
   auditor_.WaitForInventory();

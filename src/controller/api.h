@@ -10,6 +10,7 @@
 #include "controller/auditor.h"
 #include "controller/membership.h"
 #include "controller/mover.h"
+#include "controller/rollback_detector.h"
 #include "controller/seeder.h"
 #include "controller/slice_manager.h"
 #include "controller/token_store.h"
@@ -33,6 +34,7 @@ class Api {
     EtcdMembers& etcd_members;
     TokenStore& tokens;
     AuditLog& audit_log;
+    RollbackDetector& rollbacks;
   };
 
   // The parts of the databases' URLs that they all share.
@@ -56,6 +58,7 @@ class Api {
         etcd_members_(components.etcd_members),
         tokens_(components.tokens),
         audit_log_(components.audit_log),
+        rollbacks_(components.rollbacks),
         token_(std::move(token)),
         url_options_(std::move(url_options)),
         cluster_key_(std::move(cluster_key)),
@@ -132,6 +135,7 @@ class Api {
   EtcdMembers& etcd_members_;
   TokenStore& tokens_;
   AuditLog& audit_log_;
+  RollbackDetector& rollbacks_;
   std::string token_;
   const UrlOptions url_options_;
   const std::string cluster_key_;

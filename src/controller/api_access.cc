@@ -170,7 +170,11 @@ Api::Result Api::ListTokens(const Call& /*call*/) {
 }
 
 Api::Result Api::RevokeToken(const Call& call) {
-  return MakeEmptyReply(tokens_.RevokeToken(call.arguments[0], call.receipt));
+  if (!call.is_applied) TUSKER_RETURN_IF_ERROR(tokens_.RevokeToken(call.arguments[0], call.receipt));
+  const absl::Status status = rollbacks_.SaveTokens();
+  if (status.ok()) return json::object();
+  return absl::UnavailableError("the token is refused now, but a restore of etcd would bring it back: " +
+                                GetStatusMessage(status));
 }
 
 }  // namespace tusker::controller

@@ -9,6 +9,7 @@
 #include "controller/name_reuse.h"
 #include "controller/standby_manager.h"
 #include "io/parallel.h"
+#include "pgwire/read_only_login.h"
 #include "storage_protocol/copy_comparison.h"
 
 namespace tusker::controller {
@@ -100,6 +101,8 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
                       {"generation", assignment.generation},
                       {"min_units", assignment.min_units},
                       {"max_units", assignment.max_units},
+                      {"configured_min_units", assignment.min_units},
+                      {"configured_max_units", assignment.max_units},
                       {"min_replicas", assignment.min_replicas},
                       {"max_replicas", assignment.min_replicas},
                       {"hold_seconds", assignment.hold_seconds},
@@ -120,7 +123,7 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
   description["replicas"] = DescribeReplicas(nodes_, record);
   if (record.is_rebuilding) {
     description.update(
-        {{"state", "starting"}, {"waiting_for", "its volume is being rebuilt from three copies"}});
+        {{"state", "starting"}, {"waiting_for", membership_.DescribeRebuild(assignment.database_id)}});
   } else if (record.is_assignment_withheld) {
     const absl::Status status = CheckDroppedWritersHaveEnded(store_, nodes_, assignment.database_name);
     description.update({{"state", "starting"},
@@ -159,7 +162,13 @@ Api::Result Api::ListDatabases(const Call& call) {
 Api::Result Api::GetDatabase(const Call& call) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
   json description = DescribeDatabase(record, true);
-  description["copies"] = DescribeCopies(nodes_, record.assignment);
+  description["copies"] = DescribeCopies(nodes_, record.assignment, description.at("state") == "stalled");
+  // Any client gets the salt at its login.
+  if (std::ranges::none_of(store_.GetNodes(), [&](const auto& entry) {
+        return entry.second.role == control::NodeRole::kGateway && nodes_.IsUp(entry.first) &&
+               entry.second.protocol_version < pgwire::kReadOnlyLoginPeerVersion;
+      }))
+    description["read_only_salt"] = EncodeBase64(record.verifier.salt);
   if (json slices = slices_.DescribeSlices(record.assignment.database_id); !slices.is_null())
     description["slices"] = std::move(slices);
   return description;

@@ -86,6 +86,7 @@ Api::Result Api::AddStorageNode(const Call& call) {
     return std::string(absl::StripAsciiWhitespace(call.body.at(field).get<std::string>()));
   };
   NodeRecord node{get_text("name"), NodeRole::kStorage, get_text("zone"), get_text("address")};
+  std::unique_lock lock(store_.GetNodeMutex());
   // Another spelling of a zone would count as another zone, and get two more copies of a volume.
   for (const auto& [name, other] : store_.GetNodes()) {
     if (other.role != NodeRole::kStorage || GetZoneKey(other.zone) != GetZoneKey(node.zone)) continue;
@@ -104,11 +105,15 @@ Api::Result Api::AddStorageNode(const Call& call) {
   } else {
     TUSKER_RETURN_IF_ERROR(store_.PutNode(node));
   }
+  lock.unlock();
   nodes_.PollStorageNode(node.name);
+  // If etcd has lost their records, the node's databases get their names back before another can take one.
+  auditor_.WaitForInventory({{node.name, node.address, node.zone}});
   return json{{"state", nodes_.IsUp(node.name) ? "up" : "down"}};
 }
 
 Api::Result Api::DrainNode(const Call& call) {
+  const std::lock_guard lock(store_.GetNodeMutex());
   const NodeRecord* const stored = store_.FindNode(call.arguments[0]);
   if (stored == nullptr) return MakeUnknownNodeError(call.arguments[0]);
   if (stored->role == NodeRole::kGateway) return absl::InvalidArgumentError("SIGUSR1 drains a gateway");

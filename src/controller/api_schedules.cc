@@ -47,6 +47,10 @@ Api::Result Api::ListSchedules(const Call& call) {
     if (schedule.end_time_us <= io::GetSystemClock().GetWallTimeUs()) continue;
     schedules.emplace_back(DescribeSchedule(schedule))
         .update(DescribePrewarm(schedule, compute, call.token.scope));
+    if (std::ranges::count(record.lost_prewarm_schedule_ids, schedule.id) > 0) {
+      schedules.back().update({{"prewarm", "failed"},
+                               {"prewarm_error", "its statements were lost with etcd; schedule it again"}});
+    }
   }
   return json{{"schedules", schedules}};
 }

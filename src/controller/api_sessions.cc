@@ -29,6 +29,12 @@ absl::StatusOr<typename Request::Reply> CallHost(Fleet& fleet, NodeRegistry& nod
                                                : ""));
 }
 
+// Without it, a repeated request would act on the compute's successor. A full etcd must not fail the request.
+absl::Status StoreReceipt(StateStore& store, const Receipt& receipt) {
+  const absl::Status status = store.PutReceipt(receipt);
+  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
+}
+
 json DescribeSession(const control::SessionDescription& session, int64_t time_us) {
   const auto get_age_seconds = [&](int64_t start_us) {
     return start_us == 0 ? json() : json(static_cast<double>(std::max<int64_t>(time_us - start_us, 0)) / 1e6);
@@ -62,13 +68,15 @@ Api::Result Api::SignalSession(const Call& call) {
   control::SignalSession request{.terminates = call.route.ends_with("/terminate")};
   if (!absl::SimpleAtoi(call.arguments[1], &request.pid))
     return absl::InvalidArgumentError("a session's pid is a positive 32-bit integer");
-  return MakeEmptyReply(CallHost(fleet_, nodes_, call.arguments[0], request).status());
+  TUSKER_RETURN_IF_ERROR(CallHost(fleet_, nodes_, call.arguments[0], request).status());
+  return MakeEmptyReply(StoreReceipt(store_, call.receipt));
 }
 
 Api::Result Api::RestartDatabase(const Call& call) {
   const control::RestartCompute request{.request_id = call.receipt.key_hash.empty() ? call.receipt.salt
                                                                                     : call.receipt.key_hash};
-  return MakeEmptyReply(CallHost(fleet_, nodes_, call.arguments[0], request).status());
+  TUSKER_RETURN_IF_ERROR(CallHost(fleet_, nodes_, call.arguments[0], request).status());
+  return MakeEmptyReply(StoreReceipt(store_, call.receipt));
 }
 
 }  // namespace tusker::controller

@@ -12,6 +12,8 @@ using nlohmann::json;
 
 namespace {
 
+constexpr int64_t kMaxReportDelayUs = kMicrosecondsPerHour;
+
 // The hours that overlap the query's period, which is the last 24 hours by default.
 std::pair<int64_t, int64_t> ParseHours(const json& query) {
   const int64_t end_time_us =
@@ -30,6 +32,20 @@ json DescribeUsage(const UsageEntry& entry) {
           {"stored_bytes", entry.stored_bytes}};
 }
 
+// Lists in `reply` the hours of which etcd may have lost usage.
+void AddLostPeriods(const std::vector<RollbackDetector::Period>& periods, int64_t first_hour,
+                    int64_t end_hour, json& reply) {
+  for (const RollbackDetector::Period& period : periods) {
+    // The first reports after the snapshot may have been about the hour before.
+    const int64_t start_hour =
+        std::max(first_hour, (period.start_time_us - kMaxReportDelayUs) / kMicrosecondsPerHour);
+    const int64_t last_hour = std::min(end_hour - 1, period.end_time_us / kMicrosecondsPerHour);
+    if (start_hour > last_hour) continue;
+    reply["incomplete_periods"].push_back({{"start_time", FormatTime(start_hour * kMicrosecondsPerHour)},
+                                           {"end_time", FormatTime((last_hour + 1) * kMicrosecondsPerHour)}});
+  }
+}
+
 }  // namespace
 
 Api::Result Api::GetHourlyUsage(const Call& call) {
@@ -42,7 +58,10 @@ Api::Result Api::GetHourlyUsage(const Call& call) {
       }));
   // A purged database keeps its usage.
   if (hours.empty()) TUSKER_RETURN_IF_ERROR(fleet_.GetReadyDatabase(call.arguments[0]).status());
-  return json{{"usage", hours}};
+  TUSKER_ASSIGN_OR_RETURN(const auto lost_periods, rollbacks_.ListLostPeriods());
+  json reply = {{"usage", hours}};
+  AddLostPeriods(lost_periods, first_hour, end_hour, reply);
+  return reply;
 }
 
 Api::Result Api::GetTotalUsage(const Call& call) {
@@ -77,7 +96,10 @@ Api::Result Api::GetTotalUsage(const Call& call) {
   }
   std::stable_sort(databases.begin(), databases.end(),
                    [](const json& left, const json& right) { return left.at("name") < right.at("name"); });
-  return json{{"usage", databases}};
+  TUSKER_ASSIGN_OR_RETURN(const auto lost_periods, rollbacks_.ListLostPeriods());
+  json reply = {{"usage", databases}};
+  AddLostPeriods(lost_periods, first_hour, end_hour, reply);
+  return reply;
 }
 
 }  // namespace tusker::controller

@@ -232,8 +232,8 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
 }
 
 absl::Status Auditor::RegisterNodesOf(const DatabaseRecord& record) {
-  const std::lock_guard lock(node_mutex_);
   for (const storage::Member& member : record.ListAllMembers()) {
+    const std::lock_guard lock(store_.GetNodeMutex());
     if (store_.FindNode(member.name) != nullptr) continue;
     TUSKER_RETURN_IF_ERROR(
         store_.PutNode({member.name, control::NodeRole::kStorage, member.zone, member.address}));

@@ -64,7 +64,6 @@ class Auditor {
   UsageLedger& usage_;
   const int64_t inventory_interval_ns_;
   io::FiberMutex audit_mutex_;
-  io::FiberMutex node_mutex_;
   io::FiberMutex tombstone_mutex_;
   // Of the last complete inventory.
   int64_t inventory_term_ = 0;

@@ -44,7 +44,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       seeder_(store_, nodes_, fleet_, options_.archive),
       archives_(environment, store_, nodes_, options_.archive, options_.data_keys),
       api_({store_, nodes_, fleet_, mover_, auditor_, membership_, slices_, usage_, seeder_, archives_,
-            etcd_.GetMembers(), tokens_, audit_log_},
+            etcd_.GetMembers(), tokens_, audit_log_, rollbacks_},
            credentials_.api_token, {options_.client_address, options_.client_ssl_mode}, options_.cluster_key,
            environment.random) {}
 
@@ -62,7 +62,9 @@ absl::Status Controller::Start() {
   environment_.loop.SpawnFiber([this] { etcd_.GetMembers().ComparePeriodically(); });
   environment_.loop.SpawnFiber([this] {
     election_.Run({.load_state = [this] { return store_.LoadRecords(); },
-                   .on_change = [this] { HandleLeadershipChange(); }});
+                   .on_change = [this] { HandleLeadershipChange(); },
+                   .is_cut_off = [this] { return nodes_.GetMonitor().IsCutOff(); },
+                   .reaches_nodes = [this] { return nodes_.GetMonitor().ReachesNodes(); }});
   });
   RunWhileLeading(500 * kMillisecond, [this] { nodes_.PollStorageNodes(); });
   RunWhileLeading(200 * kMillisecond, [this] { nodes_.PublishComputeAddresses(); });
@@ -96,6 +98,7 @@ absl::Status Controller::Start() {
   RunWhileLeading(1 * kSecond, [this] { rebalancer_.MoveIdleNeighbors(); });
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(/*checks_archive=*/false); });
   RunWhileLeading(1 * kSecond, [this] { usage_estimator_.SaveEstimates(); });
+  RunWhileLeading(1 * kSecond, [this] { rollbacks_.SynchronizeIfNeeded(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.ClearOpeningSettings(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.SaveRecoveryOutcomes(); });
   // Without an archive, this ends the tasks and holds of one that has been switched off.
@@ -194,7 +197,8 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state != DatabaseState::kReady) continue;
     changing_count += record.next_members.empty() ? 0 : 1;
-    degraded_count += ListCurrentCopies(nodes_, record.assignment).size() <= storage::kWriteQuorum ? 1 : 0;
+    degraded_count += ListCurrentCopies(nodes_, record.assignment).size() <= storage::kWriteQuorum ||
+                      !fleet_.DescribeStall(record).empty();
     missing_standby_count += record.assignment.min_replicas > 0 && !HasReadyStandby(nodes_, record) ? 1 : 0;
     AddCopyLagSamples(nodes_, record.assignment, samples);
   }

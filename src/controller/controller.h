@@ -90,6 +90,7 @@ class Controller {
   ArchiveManager archives_;
   TokenStore tokens_{etcd_, store_};
   AuditLog audit_log_{etcd_, election_, options_.audit_entry_count};
+  RollbackDetector rollbacks_{environment_.GetClock(), etcd_, store_, nodes_, tokens_, usage_};
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;
 };

@@ -26,11 +26,11 @@ std::vector<std::pair<std::string, storage::LaggingCopy>> ListReports(const Node
   return reports;
 }
 
-const char* GetStateName(const storage::VolumeStatus& copy, storage::Lsn lag_bytes) {
+const char* GetStateName(const storage::VolumeStatus& copy, storage::Lsn lag_bytes, bool is_stalled) {
   if (copy.trust == storage::Trust::kEmpty) return "rebuilding";
   // A node of release 0.1.0 does not set `is_lagging`, and a copy that is cut off from the writer cannot.
   const bool is_lagging = copy.is_lagging || copy.is_catching_up || copy.trust != storage::Trust::kTrusted ||
-                          (lag_bytes > 0 && !copy.has_writer);
+                          ((lag_bytes > 0 || is_stalled) && !copy.has_writer);
   return is_lagging ? "lagging" : "current";
 }
 
@@ -57,7 +57,7 @@ void AddCopyLagSamples(const NodeRegistry& nodes, const control::Assignment& ass
   }
 }
 
-nlohmann::json DescribeCopies(NodeRegistry& nodes, const control::Assignment& assignment) {
+nlohmann::json DescribeCopies(NodeRegistry& nodes, const control::Assignment& assignment, bool is_stalled) {
   const std::vector<storage::Member>& members = assignment.members;
   std::vector<absl::StatusOr<storage::NodeStatus>> replies(members.size());
   storage::Lsn commit_point = 0;
@@ -79,7 +79,7 @@ nlohmann::json DescribeCopies(NodeRegistry& nodes, const control::Assignment& as
     if (!replies[index].ok()) continue;
     const storage::VolumeStatus& copy = replies[index]->volumes[0];
     const storage::Lsn lag_bytes = commit_point - std::min(commit_point, copy.flushed_lsn);
-    description.update({{"state", GetStateName(copy, lag_bytes)}, {"lag_bytes", lag_bytes}});
+    description.update({{"state", GetStateName(copy, lag_bytes, is_stalled)}, {"lag_bytes", lag_bytes}});
   }
   return copies;
 }

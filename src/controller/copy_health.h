@@ -16,6 +16,6 @@ void AddCopyLagSamples(const NodeRegistry& nodes, const control::Assignment& ass
                        std::vector<service::Sample>& samples);
 
 // Asks the members that are up, and returns each one's node, state and lag_bytes. Parks.
-nlohmann::json DescribeCopies(NodeRegistry& nodes, const control::Assignment& assignment);
+nlohmann::json DescribeCopies(NodeRegistry& nodes, const control::Assignment& assignment, bool is_stalled);
 
 }  // namespace tusker::controller

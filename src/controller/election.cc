@@ -10,6 +10,10 @@ namespace {
 constexpr char kKeyPrefix[] = "/tusker/lead";
 constexpr char kLeaderKey[] = "/tusker/leader";
 constexpr char kPingKey[] = "/tusker/lead-ping";
+// Ends the ping of a standby that reaches the nodes.
+constexpr std::string_view kConnectedSuffix = " reaches the nodes";
+// For how long a leader that has yielded leaves the key to the others.
+constexpr int64_t kYieldDurationNs = 2 * kSecond;
 constexpr int kLeaseTtlSeconds = 3;
 constexpr int64_t kRenewIntervalNs = 500 * kMillisecond;
 constexpr int64_t kLeaderPollIntervalNs = 200 * kMillisecond;
@@ -52,6 +56,10 @@ absl::StatusOr<Election::Keys> Election::ReadKeys() {
 absl::Status Election::KeepClaim(int64_t revision) {
   TUSKER_ASSIGN_OR_RETURN(const Keys keys, ReadKeys());
   if (keys.leader.revision != revision) return absl::AbortedError("the lease has expired or was revoked");
+  if (keys.ping.value.ends_with(kConnectedSuffix) && handlers_.is_cut_off()) {
+    next_claim_time_ns_ = io::GetMonotonicNs() + kYieldDurationNs;
+    return absl::AbortedError("this controller reaches too few nodes, and " + keys.ping.value);
+  }
   if (keys.ping.revision != 0) TUSKER_RETURN_IF_ERROR(etcd_.DeleteRange(kPingKey, ""));
   if (io::GetMonotonicNs() - renewal_time_ns_ < kRenewIntervalNs) return absl::OkStatus();
   renewal_time_ns_ = io::GetMonotonicNs();
@@ -82,14 +90,19 @@ absl::Status Election::TryToLead() {
   if (keys.leader.revision != 0) {
     if (keys.leader.lease_id != lease_id_ && !IsLeaderSilent(keys)) {
       // Without a ping, as when etcd is full, the lease still expires.
-      if (keys.ping.revision == 0)
-        etcd_.ApplyIfUnchanged({{kPingKey, 0}}, {{kPingKey, controller_name_}}).IgnoreError();
+      if (keys.ping.revision == 0) {
+        const std::string ping =
+            controller_name_ + std::string(handlers_.reaches_nodes() ? kConnectedSuffix : "");
+        etcd_.ApplyIfUnchanged({{kPingKey, 0}}, {{kPingKey, ping}}).IgnoreError();
+      }
       const bool has_same_name = keys.leader.value == controller_name_;
       return absl::FailedPreconditionError(fmt::format(
           "standing by for {}{}", has_same_name ? "another process named " : "", keys.leader.value));
     }
     TUSKER_RETURN_IF_ERROR(etcd_.RevokeLease(keys.leader.lease_id));
   }
+  if (io::GetMonotonicNs() < next_claim_time_ns_)
+    return absl::FailedPreconditionError("standing by for a controller that reaches the nodes");
   renewal_time_ns_ = io::GetMonotonicNs();
   TUSKER_ASSIGN_OR_RETURN(lease_id_, etcd_.GrantLease(kLeaseTtlSeconds));
   TUSKER_ASSIGN_OR_RETURN(

@@ -16,6 +16,10 @@ class Election {
   struct Handlers {
     std::function<absl::Status()> load_state;  // Runs after the key is won, and before the term begins.
     std::function<void()> on_change;           // The term has begun or ended.
+    // A leader that is cut off from the nodes yields to a standby that is not, since it could fail nothing
+    // over.
+    std::function<bool()> is_cut_off;
+    std::function<bool()> reaches_nodes;
   };
 
   // An etcd member that hangs must not look like a leader that does.
@@ -55,6 +59,7 @@ class Election {
   int64_t term_ = 0;
   int64_t lease_id_ = 0;
   int64_t renewal_time_ns_ = 0;
+  int64_t next_claim_time_ns_ = 0;
   absl::Status last_status_ = absl::UnavailableError("etcd has not answered yet");
 
   // What a standby has observed.

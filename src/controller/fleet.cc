@@ -10,6 +10,7 @@
 #include "controller/handover_commit.h"
 #include "controller/standby_manager.h"
 #include "io/blocking.h"
+#include "io/parallel.h"
 
 namespace tusker::controller {
 namespace {
@@ -29,6 +30,16 @@ void RaiseLoginVersion(control::Assignment& assignment, int64_t time_us) {
 std::string AppendIdToName(const std::string& name, control::DatabaseId id) {
   const std::string suffix = fmt::format("-{:016x}", id);
   return name.substr(0, kMaxNameBytes - suffix.size()) + suffix;
+}
+
+// A schedule never changes, so an older record may still have its statements.
+void RestorePrewarmStatements(const DatabaseRecord& older, DatabaseRecord& record) {
+  for (const control::Schedule& schedule : older.assignment.schedules) {
+    const auto lost = std::ranges::find(record.assignment.schedules, schedule.id, &control::Schedule::id);
+    if (lost != record.assignment.schedules.end() && lost->start_time_us == schedule.start_time_us &&
+        !schedule.prewarm_sql.empty() && std::erase(record.lost_prewarm_schedule_ids, schedule.id) > 0)
+      lost->prewarm_sql = schedule.prewarm_sql;
+  }
 }
 
 }  // namespace
@@ -58,6 +69,18 @@ pgwire::ScramVerifier Fleet::MakeVerifier(const std::string& password) const {
 absl::Status Fleet::SetPassword(const std::string& name, const std::string& password,
                                 const Receipt& receipt) {
   return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
+    // A restore of etcd would undo a change that the storage nodes lack.
+    const std::vector<storage::Member>& members = record.assignment.members;
+    io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
+      if (nodes_.IsUp(members[index].name)) nodes_.PollStorageNode(members[index].name);
+    });
+    const size_t up_count = std::ranges::count_if(
+        members, [&](const storage::Member& member) { return nodes_.IsUp(member.name); });
+    if (up_count < storage::kReadQuorum) {
+      return absl::FailedPreconditionError(
+          fmt::format("a new password must be stored on {} of the database's storage nodes, and {} are up",
+                      storage::kReadQuorum, up_count));
+    }
     record.verifier = MakeVerifier(password);
     RaiseLoginVersion(record.assignment, GetWallTimeUs());
     return absl::OkStatus();
@@ -66,6 +89,7 @@ absl::Status Fleet::SetPassword(const std::string& name, const std::string& pass
 
 bool Fleet::IsPasswordDelivered(const DatabaseRecord& record) {
   const control::Assignment& assignment = record.assignment;
+  if (nodes_.SaveCatalogEntry(record) < storage::kReadQuorum) return false;
   // Only a compute that serves proves that the read lease of each earlier writer has ended.
   if (nodes_.IsUp(record.host)) {
     const auto description =
@@ -114,7 +138,9 @@ std::string Fleet::DescribeStall(const DatabaseRecord& record) const {
   if (!lacks_quorum) return "";
   const size_t current_count = ListCurrentCopies(nodes_, assignment).size();
   const bool is_audited = store_.IsAudited(assignment.database_id);
-  if (is_audited && current_count >= storage::kWriteQuorum) return "";
+  if (is_audited && current_count >= storage::kWriteQuorum)
+    return fmt::format("its compute on host {} reaches fewer than {} of its storage nodes", record.host,
+                       storage::kWriteQuorum);
   return fmt::format("commits need {} current copies, and there are {}{}", storage::kWriteQuorum,
                      current_count,
                      is_audited ? "" : "; start more storage nodes, or see \"tusker db recover\"");
@@ -190,6 +216,10 @@ absl::Status Fleet::AdoptRecord(DatabaseRecord record) {
       ++record.version;
     }
   }
+  if (const DatabaseRecord* stored = store_.FindDatabase(id)) RestorePrewarmStatements(*stored, record);
+  if (!record.lost_prewarm_schedule_ids.empty())
+    LogWarning("schedules of database {} have lost their prewarm statements",
+               record.assignment.database_name);
   LogWarning("restoring the record of database {} from its storage nodes", record.assignment.database_name);
   return StoreAndPublish(record, {});
 }

@@ -18,7 +18,8 @@ absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_node
       const std::string stall = DescribeStall(record);
       return absl::FailedPreconditionError(
           stall.empty() ? "the database serves already"
-                        : "a recovery cannot help, because the volume is open: " + stall);
+                        : "a recovery cannot help, because the volume is open: " + stall +
+                              "; if its commits are lost for good, run \"tusker db restart\" first");
     }
     LogWarning("database {} may open with max_rollback_nodes {}", name, max_rollback_nodes);
     record.assignment.opening_max_rollback_nodes = max_rollback_nodes;

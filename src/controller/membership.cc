@@ -237,6 +237,12 @@ void Membership::ChangeVolumesWithoutWriters() {
   }
 }
 
+std::string Membership::DescribeRebuild(control::DatabaseId id) const {
+  const auto status = rebuild_statuses_.find(id);
+  return "its volume is being rebuilt from three copies" +
+         (status != rebuild_statuses_.end() ? ": " + status->second : "");
+}
+
 absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {
   DatabaseRecord initial;
   TUSKER_RETURN_IF_ERROR(fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
@@ -245,19 +251,22 @@ absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {
     initial = record;
     return absl::OkStatus();
   }));
-  const volume::QuorumVolumeOptions options{
+  volume::QuorumVolumeOptions options{
       .volume_id = id,
       .generation = initial.controller_generation,
       .members = initial.is_rebuilding ? initial.next_members : initial.assignment.members,
       .cluster_key = cluster_key_,
       .max_rollback_nodes = initial.assignment.max_rollback_nodes,
       .opening_max_rollback_nodes = initial.assignment.opening_max_rollback_nodes};
+  if (initial.is_rebuilding)
+    options.on_opening_status = [this, id](const std::string& status) { rebuild_statuses_[id] = status; };
   absl::Status status =
       initial.is_rebuilding
           ? volume::RebuildVolume(environment_, options, io::GetMonotonicNs() + kAttemptTimeoutNs)
           : OpenUntilSettled(options, initial.next_members);
 
   const DatabaseRecord* const stored = store_.FindDatabase(id);
+  if (status.ok() || stored == nullptr) rebuild_statuses_.erase(id);
   if (store_.IsLeader() && (stored == nullptr || stored->state == DatabaseState::kPurging)) {
     // The open volume may have created copies again after the purge had deleted them.
     for (const storage::Member& member : initial.ListAllMembers())

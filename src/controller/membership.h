@@ -32,6 +32,9 @@ class Membership {
   // destroyed.
   absl::Status StartRebuild(const std::string& name, const Receipt& receipt);
 
+  // What a rebuild is doing or waits for.
+  std::string DescribeRebuild(control::DatabaseId id) const;
+
   // A dropped volume stays open while its slice map needs a change.
   void SetSlicesChanging(control::DatabaseId id, bool is_changing);
 
@@ -55,6 +58,7 @@ class Membership {
   Fleet& fleet_;
   const std::string cluster_key_;
   const int64_t replace_delay_ns_;
+  std::map<control::DatabaseId, std::string> rebuild_statuses_;
   std::set<control::DatabaseId> repair_ids_;
   std::set<control::DatabaseId> slice_change_ids_;
   std::map<control::DatabaseId, bool> open_volumes_;  // True for a fence or rebuild.

@@ -286,10 +286,16 @@ void NodeRegistry::PublishComputeAddresses() {
 
 absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel,
                                     const control::RegisterNode& request) {
-  const std::lock_guard lock(registration_mutex_);
+  const std::lock_guard lock(store_.GetNodeMutex());
   const NodeRecord* const stored = store_.FindNode(request.name);
   if (stored != nullptr && stored->role != request.role)
     return absl::AlreadyExistsError("another kind of node has this name");
+  // Two agents of one name would run each database twice, under one generation. A new leader may not have
+  // heard from the first yet.
+  if (stored != nullptr && request.role == NodeRole::kAgent && !stored->address.empty() &&
+      stored->address != request.address &&
+      (IsUp(request.name) || io::GetMonotonicNs() - leadership_start_ns_ < control::kHeartbeatTimeoutNs))
+    return absl::AlreadyExistsError("an agent of this name may be running at " + stored->address);
   NodeRecord record = stored != nullptr ? *stored : NodeRecord{request.name, request.role};
   record.zone = request.zone;
   record.address = request.address;
@@ -439,7 +445,7 @@ void NodeRegistry::SendStorageSpace() const {
 }
 
 absl::Status NodeRegistry::RemoveNode(const std::string& name, const Receipt& receipt) {
-  const std::lock_guard lock(registration_mutex_);
+  const std::lock_guard lock(store_.GetNodeMutex());
   if (IsUp(name) && states_.at(name).channel != nullptr) {
     return absl::FailedPreconditionError(fmt::format(
         "node \"{}\" is running, and would register itself again; drain it and stop it first", name));
@@ -461,7 +467,7 @@ absl::Status NodeRegistry::RemoveNode(const std::string& name, const Receipt& re
 }
 
 absl::Status NodeRegistry::AddHostIfUnknown(const std::string& name) {
-  const std::lock_guard lock(registration_mutex_);
+  const std::lock_guard lock(store_.GetNodeMutex());
   return store_.FindNode(name) == nullptr ? store_.PutNode({name, NodeRole::kAgent}) : absl::OkStatus();
 }
 
@@ -578,12 +584,15 @@ void NodeRegistry::WithdrawAssignment(control::DatabaseId id, const std::string&
   if (const auto& agent = states_[host].channel) SendWithoutWaiting(*agent, update);
 }
 
-void NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
+size_t NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
   storage::SaveCatalogEntryRequest request{record.assignment.database_id,
                                            {record.version, control::EncodeState(record)}};
   if (request.entry.contents.size() > kMaxCatalogEntryBytes) {
     DatabaseRecord shortened = record;
-    for (control::Schedule& schedule : shortened.assignment.schedules) schedule.prewarm_sql.clear();
+    for (control::Schedule& schedule : shortened.assignment.schedules) {
+      if (!std::exchange(schedule.prewarm_sql, "").empty())
+        shortened.lost_prewarm_schedule_ids.push_back(schedule.id);
+    }
     request.entry.contents = control::EncodeState(shortened);
   }
   struct Progress {
@@ -606,6 +615,7 @@ void NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
                     });
   }
   if (progress->pending_count > 0) progress->finished.Wait();
+  return progress->saved_count;
 }
 
 NodeRegistry::ProbeResult NodeRegistry::ProbeCompute(const control::ComputeSummary& compute,

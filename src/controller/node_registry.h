@@ -69,7 +69,8 @@ class NodeRegistry {
   void WithdrawAssignment(control::DatabaseId id, const std::string& host);
   control::Route MakeRoute(const DatabaseRecord& record) const;
   // Copies the record to its storage nodes, and parks until a write quorum has it or a timeout has passed.
-  void SaveCatalogEntry(const DatabaseRecord& record);
+  // Returns how many have it by then.
+  size_t SaveCatalogEntry(const DatabaseRecord& record);
   // Asks one storage node, or all of them, for its status.
   void PollStorageNode(const std::string& name);
   void PollStorageNodes();
@@ -100,6 +101,7 @@ class NodeRegistry {
     return link.Call(compute.address, request, timeout_ns);
   }
 
+  const ReachabilityMonitor& GetMonitor() const { return monitor_; }
   rpc::ChannelPool& GetChannels() { return channels_; }
   template <typename Request>
   absl::StatusOr<typename Request::Reply> CallAgent(const std::string& host, const Request& request,
@@ -160,7 +162,6 @@ class NodeRegistry {
   rpc::ChannelPool channels_;
   ReachabilityMonitor monitor_;
   std::map<std::string, int64_t> inherited_silence_starts_ns_;  // From the monitor, when the term began.
-  io::FiberMutex registration_mutex_;
   std::multiset<std::string> registering_names_;
   int64_t leadership_start_ns_ = 0;
   // Every live agent has had time to register, and so to reveal the databases that etcd lacks.

@@ -8,6 +8,7 @@ namespace {
 constexpr int64_t kPingIntervalNs = 200 * kMillisecond;
 constexpr int64_t kMinSilenceNs = kSecond;
 constexpr int64_t kUpdateIntervalNs = kSecond;
+constexpr int kCutOffPingCount = 15;
 
 }  // namespace
 
@@ -18,7 +19,8 @@ void ReachabilityMonitor::Start() {
   environment_.loop.SpawnFiber([this] {
     for (;; io::SleepFor(kPingIntervalNs)) {
       // Before the answers are collected, so that a pause of this process counts as isolation too.
-      if (IsIsolated()) isolation_end_ns_ = io::GetMonotonicNs();
+      isolated_ping_count_ = IsIsolated() ? std::min(isolated_ping_count_ + 1, kCutOffPingCount) : 0;
+      if (isolated_ping_count_ > 0) isolation_end_ns_ = io::GetMonotonicNs();
       for (auto& [name, peer] : peers_) peer.Ping();
     }
   });
@@ -58,6 +60,12 @@ std::vector<control::ComputeSummary> ReachabilityMonitor::TakeComputes() {
 bool ReachabilityMonitor::IsIsolated() const {
   const auto is_silent = [this](const auto& entry) { return GetSilenceNs(entry.first) >= kMinSilenceNs; };
   return 2 * std::count_if(peers_.begin(), peers_.end(), is_silent) >= std::ssize(peers_);
+}
+
+bool ReachabilityMonitor::IsCutOff() const { return isolated_ping_count_ == kCutOffPingCount; }
+
+bool ReachabilityMonitor::ReachesNodes() const {
+  return !IsIsolated() && io::GetMonotonicNs() - isolation_end_ns_ >= kCutOffPingCount * kPingIntervalNs;
 }
 
 int64_t ReachabilityMonitor::GetSilenceNs(const std::string& name) const {

@@ -71,7 +71,7 @@ void Reconciler::RepairHost(const std::string& host, std::vector<ComputeFault> f
 
   if (std::ranges::count(faults, ComputeFault::Kind::kNoQuorum, &ComputeFault::kind) > 0) {
     // If the source reaches the nodes, they are slow or full, and would be so for any host.
-    const auto reachable_ids = ProbeHost(host, {volumes, VolumeAccess::kReachable, kSourceProbeTimeoutNs});
+    const auto reachable_ids = ProbeSource(host, volumes, kSourceProbeTimeoutNs);
     std::erase_if(faults, [&](const ComputeFault& fault) {
       return fault.kind == ComputeFault::Kind::kNoQuorum &&
              (!reachable_ids || reachable_ids->contains(fault.database_id));
@@ -125,6 +125,23 @@ std::optional<Reconciler::DatabaseIds> Reconciler::ProbeHost(const std::string& 
   return DatabaseIds(reply->database_ids.begin(), reply->database_ids.end());
 }
 
+std::optional<Reconciler::DatabaseIds> Reconciler::ProbeSource(
+    const std::string& host, const std::vector<control::VolumeProbe>& volumes, int64_t timeout_ns) {
+  // An open volume needs any four nodes. An opening can need more, which another host may reach.
+  std::array<control::ProbeVolumes, 2> requests = {
+      {{{}, VolumeAccess::kReachable, timeout_ns}, {{}, VolumeAccess::kOpenable, timeout_ns}}};
+  for (const control::VolumeProbe& volume : volumes)
+    requests[nodes_.GetComputeSummary(volume.database_id).address.empty() ? 1 : 0].volumes.push_back(volume);
+  std::optional<DatabaseIds> all_ids = DatabaseIds();
+  io::ForEachConcurrently(requests.size(), requests.size(), [&](size_t index) {
+    if (requests[index].volumes.empty()) return;
+    const std::optional<DatabaseIds> ids = ProbeHost(host, requests[index]);
+    if (!ids) return all_ids.reset();
+    if (all_ids) all_ids->insert(ids->begin(), ids->end());
+  });
+  return all_ids;
+}
+
 absl::Status Reconciler::FailOver(const std::string& host, const ComputeFault& fault,
                                   const std::map<std::string, DatabaseIds>& destinations) {
   const control::DatabaseId id = fault.database_id;
@@ -154,8 +171,8 @@ absl::Status Reconciler::FailOver(const std::string& host, const ComputeFault& f
   // The destination may have waited for the same storage nodes, to which the compute has yet to reconnect.
   if (fault.kind == ComputeFault::Kind::kNoQuorum &&
       io::GetMonotonicNs() - preparation_start_ns > kPromptPreparationNs) {
-    const auto reachable_ids = ProbeHost(
-        host, {{control::MakeVolumeProbe(assignment)}, VolumeAccess::kReachable, kDestinationProbeTimeoutNs});
+    const auto reachable_ids =
+        ProbeSource(host, {control::MakeVolumeProbe(assignment)}, kDestinationProbeTimeoutNs);
     if (!reachable_ids || reachable_ids->contains(id)) return absl::AbortedError("the fault may have ended");
   }
 

@@ -31,6 +31,10 @@ class Reconciler {
   std::map<std::string, DatabaseIds> ProbeOtherHosts(const std::string& host,
                                                      const std::vector<control::VolumeProbe>& volumes);
   std::optional<DatabaseIds> ProbeHost(const std::string& host, const control::ProbeVolumes& request);
+  // The databases whose computes on `host` reach the storage nodes that they need.
+  std::optional<DatabaseIds> ProbeSource(const std::string& host,
+                                         const std::vector<control::VolumeProbe>& volumes,
+                                         int64_t timeout_ns);
   absl::Status FailOver(const std::string& host, const control::ComputeFault& fault,
                         const std::map<std::string, DatabaseIds>& destinations);
 

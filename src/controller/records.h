@@ -87,12 +87,14 @@ struct DatabaseRecord {
   // Set by `db recover`. Once that has ended, it has the volume's last opening, which shows what was
   // abandoned even if the storage nodes are lost.
   std::optional<storage::History> recovery_history;
+  // The schedules whose prewarm statements the storage nodes' copy of this record had no room for.
+  std::vector<uint64_t> lost_prewarm_schedule_ids;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
                 is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
-                undecided_host, read_replicas, recovery_history)
+                undecided_host, read_replicas, recovery_history, lost_prewarm_schedule_ids)
 
   // The standby first.
   std::vector<const StandbyRecord*> ListReplicas() const {

@@ -67,6 +67,9 @@ class StateStore {
   // Replaces the record with a tombstone.
   absl::Status DeleteDatabase(control::DatabaseId id);
   absl::Status DeleteTombstone(control::DatabaseId id);
+  // Hold it from the reading of any node's record to PutNode or DeleteNode. Two writes of one key at a time
+  // would end the leadership.
+  io::FiberMutex& GetNodeMutex() { return node_mutex_; }
   absl::Status PutNode(NodeRecord record, const Receipt& receipt = {});
   // Fails if a database uses the node, or is about to.
   absl::Status DeleteNode(const std::string& name, const Receipt& receipt);
@@ -75,6 +78,8 @@ class StateStore {
   // Changes a key that has no copy here, in one transaction with `receipt`. `revision` is the key's, or zero
   // if it is absent. The caller excludes concurrent changes of the key, since a conflict ends the leadership.
   absl::Status WriteUncachedKey(const EtcdClient::Change& change, int64_t revision, const Receipt& receipt);
+  // A lease that lasts for at least another hour.
+  absl::StatusOr<int64_t> GetReceiptLease();
   // For a request that changes no record here.
   absl::Status PutReceipt(const Receipt& receipt) {
     return receipt.key_hash.empty() ? absl::OkStatus() : Write({}, receipt);
@@ -82,7 +87,6 @@ class StateStore {
 
  private:
   absl::Status Write(const std::vector<EtcdClient::Change>& record_changes, const Receipt& receipt = {});
-  absl::StatusOr<int64_t> GetReceiptLease();
   absl::Status CheckNodesExist(const DatabaseRecord& record) const;
   void CacheDatabase(DatabaseRecord record);
   // Call it before `record` is replaced or erased.
@@ -90,6 +94,7 @@ class StateStore {
 
   EtcdClient& etcd_;
   Election& election_;
+  io::FiberMutex node_mutex_;
   uint64_t write_probe_count_ = 0;
   int64_t receipt_lease_id_ = 0;
   int64_t receipt_lease_time_ns_ = 0;

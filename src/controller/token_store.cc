@@ -40,6 +40,10 @@ absl::Status MakeRetryable(const absl::Status& status) {
   return absl::UnavailableError("cannot access the tokens in etcd: " + GetStatusMessage(status));
 }
 
+uint64_t GetDigest(const TokenRecord& record) {
+  return Load<uint64_t>(ComputeSha256(record.token_hash).data());
+}
+
 std::string FormatToken(const std::string& name, const std::string& secret) {
   return fmt::format("{}.{}.{}", kTokenPrefix, name, secret);
 }
@@ -79,8 +83,9 @@ absl::StatusOr<std::string> TokenStore::CreateToken(TokenRecord record, const st
     return absl::ResourceExhaustedError(fmt::format("a cluster has at most {} tokens", kMaxTokenCount));
   std::string token = FormatToken(record.name, secret);
   record.token_hash = ComputeSha256(token);
-  TUSKER_RETURN_IF_ERROR(
-      store_.WriteUncachedKey({kKeyPrefix + record.name, control::EncodeState(record)}, 0, receipt));
+  TUSKER_ASSIGN_OR_RETURN(const EtcdClient::Entry revoked, ReadEntry(record.name));
+  TUSKER_RETURN_IF_ERROR(store_.WriteUncachedKey({kKeyPrefix + record.name, control::EncodeState(record)},
+                                                 revoked.revision, receipt));
   return token;
 }
 
@@ -99,6 +104,7 @@ absl::StatusOr<std::vector<TokenRecord>> TokenStore::ListTokens() {
   std::vector<TokenRecord> records;
   for (const EtcdClient::Entry& entry : *entries) {
     TUSKER_ASSIGN_OR_RETURN(records.emplace_back(), DecodeToken(entry));
+    if (records.back().token_hash.empty()) records.pop_back();
   }
   return records;
 }
@@ -109,24 +115,50 @@ absl::StatusOr<EtcdClient::Entry> TokenStore::ReadEntry(const std::string& name)
     TUSKER_RETURN_IF_ERROR(MakeRetryable(entries.status()));
     if (!entries->empty()) return entries->front();
   }
-  // Without the name, for which a user may have given the token.
-  return absl::NotFoundError("no token has that name");
+  return EtcdClient::Entry();
 }
 
 absl::Status TokenStore::RevokeToken(const std::string& name, const Receipt& receipt) {
   const std::lock_guard lock(change_mutex_);
+  return RevokeLocked(name, receipt);
+}
+
+absl::Status TokenStore::RevokeLocked(const std::string& name, const Receipt& receipt) {
   TUSKER_ASSIGN_OR_RETURN(const EtcdClient::Entry entry, ReadEntry(name));
-  return store_.WriteUncachedKey({entry.key, std::nullopt}, entry.revision, receipt);
+  const absl::StatusOr<TokenRecord> record = entry.revision != 0 ? DecodeToken(entry) : TokenRecord();
+  // Without the name, for which a user may have given the token.
+  if (record.ok() && record->token_hash.empty()) return absl::NotFoundError("no token has that name");
+  // The key stays for as long as a receipt. A delayed attempt of the creation would succeed if it were
+  // absent.
+  TUSKER_ASSIGN_OR_RETURN(const int64_t lease_id, store_.GetReceiptLease());
+  return store_.WriteUncachedKey({entry.key, control::EncodeState(TokenRecord{name}), lease_id},
+                                 entry.revision, receipt);
+}
+
+absl::StatusOr<std::vector<uint64_t>> TokenStore::ListTokenDigests() {
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<TokenRecord> records, ListTokens());
+  std::vector<uint64_t> digests;
+  std::ranges::transform(records, std::back_inserter(digests), GetDigest);
+  return digests;
+}
+
+absl::Status TokenStore::RevokeUnlistedTokens(const std::vector<uint64_t>& digests,
+                                              int64_t max_create_time_us) {
+  const std::lock_guard lock(change_mutex_);
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<TokenRecord> records, ListTokens());
+  for (const TokenRecord& record : records) {
+    if (record.create_time_us <= max_create_time_us && std::ranges::count(digests, GetDigest(record)) == 0)
+      TUSKER_RETURN_IF_ERROR(RevokeLocked(record.name, {}));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<TokenRecord> TokenStore::AuthenticateToken(const std::string& token) {
   const std::vector<std::string> parts = absl::StrSplit(token, absl::MaxSplits('.', 2));
   if (parts.size() == 3 && parts[0] == kTokenPrefix) {
-    const absl::StatusOr<EtcdClient::Entry> entry = ReadEntry(parts[1]);
-    absl::StatusOr<TokenRecord> record = entry.ok() ? DecodeToken(*entry) : entry.status();
-    if (record.ok() ? AreSecretsEqual(record->token_hash, ComputeSha256(token))
-                    : !absl::IsNotFound(record.status()))
-      return record;
+    TUSKER_ASSIGN_OR_RETURN(const EtcdClient::Entry entry, ReadEntry(parts[1]));
+    absl::StatusOr<TokenRecord> record = entry.revision != 0 ? DecodeToken(entry) : TokenRecord();
+    if (!record.ok() || AreSecretsEqual(record->token_hash, ComputeSha256(token))) return record;
   }
   return absl::UnauthenticatedError("the bearer token is missing or wrong");
 }

@@ -24,7 +24,7 @@ struct TokenRecord {
   TokenScope scope = TokenScope::kRead;
   std::string database_pattern;  // A glob. Empty: the whole cluster.
   int64_t create_time_us = 0;
-  std::string token_hash;  // SHA-256.
+  std::string token_hash;  // SHA-256. Empty once the token is revoked.
   TUSKER_FIELDS(name, scope, database_pattern, create_time_us, token_hash)
 
   bool CoversDatabase(const std::string& database_name) const;
@@ -47,8 +47,15 @@ class TokenStore {
   absl::Status RevokeToken(const std::string& name, const Receipt& receipt);
   absl::StatusOr<TokenRecord> AuthenticateToken(const std::string& token);
 
+  // For control::StateMarker.
+  absl::StatusOr<std::vector<uint64_t>> ListTokenDigests();
+  absl::Status RevokeUnlistedTokens(const std::vector<uint64_t>& digests, int64_t max_create_time_us);
+
  private:
+  // The revision is zero if there is no entry.
   absl::StatusOr<EtcdClient::Entry> ReadEntry(const std::string& name);
+  // Requires change_mutex_.
+  absl::Status RevokeLocked(const std::string& name, const Receipt& receipt);
 
   EtcdClient& etcd_;
   StateStore& store_;

@@ -127,8 +127,10 @@ absl::Status UsageLedger::MergeIntoKey(const Key& key, const std::vector<UsageEn
   }
   const std::string value = control::EncodeState(record);
   if (!stored.empty() && stored[0].value == value) return absl::OkStatus();
-  return etcd_.ApplyIfUnchanged({{etcd_key, stored.empty() ? 0 : stored[0].revision}}, {{etcd_key, value}})
-      .status();
+  const auto revision =
+      etcd_.ApplyIfUnchanged({{etcd_key, stored.empty() ? 0 : stored[0].revision}}, {{etcd_key, value}});
+  ++change_count_;
+  return revision.status();
 }
 
 absl::Status UsageLedger::ReadUsage(const std::string& database_name, int64_t first_hour, int64_t end_hour,

@@ -43,6 +43,9 @@ class UsageLedger {
   absl::Status ReadUsage(const std::string& database_name, int64_t first_hour, int64_t end_hour,
                          const Visitor& visit);
 
+  // Of the writes by this process. Never parks.
+  uint64_t GetChangeCount() const { return change_count_; }
+
  private:
   using Key = std::tuple<uint32_t, int64_t, uint64_t>;  // The shard, the hour and the meter.
   using EntriesByKey = std::map<Key, std::vector<UsageEntry>>;
@@ -59,6 +62,7 @@ class UsageLedger {
   io::Clock& clock_;
   const int64_t retention_hours_;
   int64_t last_cleanup_hour_ = 0;
+  uint64_t change_count_ = 0;
 };
 
 }  // namespace tusker::controller

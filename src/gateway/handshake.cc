@@ -1,12 +1,17 @@
 #include "gateway/handshake.h"
 
+#include <map>
+
 #include "common/crypto.h"
 #include "pgwire/link_ticket.h"
 #include "pgwire/message.h"
+#include "pgwire/read_only_login.h"
+#include "pgwire/read_only_option.h"
 
 namespace tusker::gateway {
 namespace {
 
+constexpr size_t kMaxCachedVerifierCount = 16384;
 constexpr size_t kMaxPacketBytes = 10000;
 constexpr uint32_t kCancelRequestCode = 80877102;
 constexpr uint32_t kSslRequestCode = 80877103;
@@ -120,6 +125,10 @@ Handshake::Step Handshake::StartAuthentication(std::string& output) {
   database_id_ = route->database_id;
   verifier_ = route->verifier;
   session_.login_version = route->login_version;
+  if (session_.user_name == pgwire::MakeReadOnlyUserName(route->owner_name) && !policy_.cluster_key.empty()) {
+    StartReadOnlyLogin(*route);
+    session_.user_name = route->owner_name;
+  }
   if (session_.user_name == route->owner_name) {
     OfferMechanisms(output);
     return Step::kContinue;
@@ -130,6 +139,25 @@ Handshake::Step Handshake::StartAuthentication(std::string& output) {
       ComputeHmacSha256(verifier_.server_key, "salt " + session_.user_name).substr(0, verifier_.salt.size());
   verifier_.stored_key = random_.GenerateBytes(verifier_.stored_key.size());
   return Step::kNeedsVerifier;
+}
+
+void Handshake::StartReadOnlyLogin(const control::Route& route) {
+  // A ticket would let its holder open the owner's ordinary sessions.
+  for (const auto& [name, value] : session_.parameters) {
+    if (name == "options" && value.starts_with(pgwire::kLinkRequestOption))
+      ThrowError(sqlstate::kInvalidAuthorizationSpecification,
+                 "an application gateway cannot use the read-only URL");
+  }
+  // The last options take precedence.
+  session_.parameters.emplace_back("options", "--" + std::string(pgwire::kReadOnlyOption));
+  // A derivation takes milliseconds, which anyone who knows the database's name could otherwise cause at
+  // will.
+  thread_local std::map<control::DatabaseId, std::pair<pgwire::ScramVerifier, pgwire::ScramVerifier>> cache;
+  if (cache.size() >= kMaxCachedVerifierCount) cache.clear();
+  auto& [owner_verifier, verifier] = cache[route.database_id];
+  if (std::exchange(owner_verifier, route.verifier) != route.verifier)
+    verifier = pgwire::MakeScramVerifier(pgwire::MakeReadOnlyPassword(route.verifier), route.verifier.salt);
+  verifier_ = verifier;
 }
 
 bool Handshake::StartResumptionLogin() {

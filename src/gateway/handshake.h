@@ -63,6 +63,7 @@ class Handshake {
   Step HandleStartupPacket(std::string_view body, bool has_more_input, std::string& output);
   void ParseStartupParameters(uint32_t version, std::string_view parameters, std::string& output);
   Step StartAuthentication(std::string& output);
+  void StartReadOnlyLogin(const control::Route& route);
   // Returns false unless the startup packet has pgwire::kResumptionOption.
   bool StartResumptionLogin();
   Step HandleSaslMessage(std::string_view body, std::string& output);

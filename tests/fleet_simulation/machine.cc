@@ -57,12 +57,14 @@ void Machine::StartService() {
 
 void Machine::CrashService() {
   if (service_ != nullptr) Crash(*std::exchange(service_, nullptr), false);
+  disk_.ForgetOpenFiles();
   for (auto& [pid, compute] : computes_) compute.on_exit = nullptr;
 }
 
 void Machine::LosePower() {
   if (service_ != nullptr) Crash(*std::exchange(service_, nullptr), true);
   for (const auto& [pid, compute] : std::exchange(computes_, {})) Crash(*compute.process, true);
+  disk_.ForgetOpenFiles();
   disk_.LosePower();
 }
 

@@ -36,6 +36,9 @@ def test_old_session_keeps_its_roles_and_temporary_tables(records_creators):
             if records_creators:
                 app.execute("ALTER TABLE draft ADD note text; INSERT INTO draft DEFAULT VALUES")
                 assert app.execute("SELECT id FROM draft").fetchall() == [(1,)]
+            else:  # That release did not record who had created a temporary table.
+                with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                    app.execute("INSERT INTO draft DEFAULT VALUES")
             query = "SELECT current_user, session_user, id, store_secret() FROM seat"
             assert app.execute(query).fetchall() == [("viewer", "app", 1, 2)]
             for statement in ("TABLE secret", "RESET ROLE; TABLE secret", "RESET ROLE; TABLE seat"):

@@ -1,4 +1,4 @@
-"""The procedure of docs/upgrading.md, from the programs in TUSKER_OLD_BIN_DIR to this build."""
+"""The procedure of docs/upgrading.md, from the programs of earlier releases to this build."""
 
 import contextlib
 import os
@@ -19,13 +19,15 @@ from support.cluster import BIN_DIRECTORY, Cluster, wait_until
 from upgrade.installation import install_programs, replace_compute
 
 pytestmark = pytest.mark.skipif(
-    not {"TUSKER_OLD_BIN_DIR", "TUSKER_FORMAT_2_BIN_DIR"} <= os.environ.keys(),
-    reason="TUSKER_OLD_BIN_DIR and TUSKER_FORMAT_2_BIN_DIR do not name the earlier releases",
+    not {"TUSKER_OLD_BIN_DIR", "TUSKER_FORMAT_2_BIN_DIR", "TUSKER_FORMAT_3_BIN_DIR"} <= os.environ.keys(),
+    reason="the variables of docs/upgrading.md do not name the earlier releases",
 )
 
 OLD_DIRECTORY = Path(os.environ.get("TUSKER_OLD_BIN_DIR", "")).resolve()
 # ce991b7, whose computes have an earlier transaction format.
 FORMAT_2_DIRECTORY = Path(os.environ.get("TUSKER_FORMAT_2_BIN_DIR", "")).resolve()
+# 3571bf99, which is 0.2.0.
+FORMAT_3_DIRECTORY = Path(os.environ.get("TUSKER_FORMAT_3_BIN_DIR", "")).resolve()
 ONSALE_RATE = float(os.environ.get("TUSKER_ONSALE_RATE", 1500))
 ONSALE_SESSION_COUNT = int(os.environ.get("TUSKER_ONSALE_SESSIONS", 500))
 ONSALE_SECONDS = float(os.environ.get("TUSKER_ONSALE_SECONDS", 60))
@@ -103,19 +105,25 @@ def require_catch_up(cluster, name, bin_directory):
 
 
 def upgrade_storage_nodes(cluster, has_faults):
+    old_directory = cluster.bin_directory
     for number in range(1, 7):
         cluster.restart_node(f"storage-{number}")
         if has_faults and number == 1:  # All of its peers are old.
             require_catch_up(cluster, "storage-1", BIN_DIRECTORY)
         if has_faults and number == 5:  # All of its peers are new.
-            require_catch_up(cluster, "storage-6", OLD_DIRECTORY)
+            require_catch_up(cluster, "storage-6", old_directory)
 
 
 @pytest.mark.parametrize("has_faults", [False, True])
+@pytest.mark.parametrize("old_directory", [OLD_DIRECTORY, FORMAT_3_DIRECTORY], ids=["c96bea4", "3571bf99"])
 @pytest.mark.timing
 @pytest.mark.heavy
-def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_faults):
-    with MixedCluster("--compute-hosts", "2", "--controllers", "2", "--gateways", "5") as cluster:
+def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_faults, old_directory):
+    def print_progress(step):
+        print(f"{step} were upgraded after {time.monotonic() - start_time:.1f} s")
+
+    flags = ["--compute-hosts", "2", "--controllers", "2", "--gateways", "5"]
+    with MixedCluster(*flags, bin_directory=old_directory) as cluster:
         cluster.run("node", "stop", "gateway-5")
         old_gateways = [f"gateway-{number}" for number in range(1, 5)]
         record = Round(number=1, seed=0, account_count=0)
@@ -123,6 +131,7 @@ def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_fau
         with onsale, run_stateful_session(cluster.url, key=1):
             start_time = time.monotonic()
             upgrade_storage_nodes(cluster, has_faults)
+            print_progress("the storage nodes")
             cluster.restart_node("controller-1")
             if has_faults:  # The old controller leads again, after the new one has.
                 time.sleep(3)
@@ -130,9 +139,11 @@ def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_fau
             for name in ("controller-2", "agent-1", "agent-2"):
                 cluster.restart_node(name)
             cluster.bin_directory = BIN_DIRECTORY
-            assert cluster.get_release_directory(COMPUTE) == OLD_DIRECTORY
+            print_progress("the controllers and agents")
+            assert cluster.get_release_directory(COMPUTE) == old_directory
             cluster.run("upgrade")
             assert cluster.get_release_directory(COMPUTE) == BIN_DIRECTORY
+            print_progress("the computes")
 
             cluster.start_node("gateway-5")
             for name in old_gateways:
@@ -142,8 +153,8 @@ def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_fau
                     cluster.run("db", "move", DATABASE_NAME, "--host", host)
             upgrade_seconds = time.monotonic() - start_time
         print(f"the upgrade took {upgrade_seconds:.1f} s: {record.onsale_report.get('figures')}")
-        assert upgrade_seconds < ONSALE_SECONDS, "the peak ended before the upgrade did"
         assert [check for check in record.onsale_report["checks"] if not check["passed"]] == []
+        assert upgrade_seconds < ONSALE_SECONDS, "the peak ended before the upgrade did"
         for name in old_gateways:
             wait_until(lambda: cluster.get_release_directory(name) == BIN_DIRECTORY)
         cluster.run("db", "verify", DATABASE_NAME)
@@ -226,11 +237,13 @@ def test_new_gateway_serves_an_old_compute_and_its_successor():
             assert connection.execute("SELECT get_one()").fetchone() == (1,)
 
 
-def test_every_setting_of_an_old_session_survives():
+@pytest.mark.parametrize("old_directory", [OLD_DIRECTORY, FORMAT_3_DIRECTORY], ids=["c96bea4", "3571bf99"])
+def test_every_setting_of_an_old_session_survives(old_directory):
     def read_settings():
         return [connection.execute("SELECT current_setting(%s)", [name]).fetchone() for name in names]
 
-    with MixedCluster("--gateways", "1") as cluster, psycopg.connect(cluster.url) as connection:
+    with (MixedCluster("--gateways", "1", bin_directory=old_directory) as cluster,
+          psycopg.connect(cluster.url) as connection):
         connection.autocommit = True
         connection.execute("SET app.tenant = 'a'; CREATE SEQUENCE s START 7; SELECT nextval('s')")
         names = ["app.tenant"]

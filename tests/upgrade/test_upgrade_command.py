@@ -38,6 +38,24 @@ def test_only_outdated_computes_are_replaced_and_a_transaction_delays_only_its_o
         assert "does not exist" in cluster.run("upgrade", "dropped", check=False).stderr
 
 
+def test_a_database_that_is_dropped_meanwhile_is_skipped(tmp_path):
+    install_programs(BIN_DIRECTORY, tmp_path)
+    with Cluster("--gateways", "1", bin_directory=tmp_path) as cluster:
+        connections = {name: psycopg.connect(cluster.create_database(name)) for name in "ab"}
+        for connection in connections.values():
+            connection.execute("CREATE TABLE t AS SELECT 1")
+        replace_compute(BIN_DIRECTORY, tmp_path)
+        with subprocess.Popen(cluster.make_command("upgrade"), stderr=subprocess.PIPE) as command:
+            try:
+                assert b"waiting for a" in command.stderr.readline()
+                cluster.run("db", "drop", "a")
+            finally:
+                for connection in connections.values():
+                    connection.close()
+            command.communicate(timeout=60)
+        assert command.returncode == 0 and not cluster.get_database_status("b")["is_outdated"]
+
+
 def test_a_database_with_a_standby_is_upgraded_by_its_promotion(tmp_path):
     def list_ready_pids():
         replicas = cluster.get_database_status("a")["replicas"]

@@ -101,6 +101,7 @@ def test_a_compute_with_a_stuck_worker_is_replaced(start_cluster):
     with psycopg.connect(url) as connection, stop_thread(cluster.get_database_status("a")["pid"], "worker-0"):
         with pytest.raises(psycopg.OperationalError, match="compute process ended"):
             connection.execute("SELECT id FROM t")
+        connection.rollback()
     assert query_value(url, "INSERT INTO t VALUES (2) RETURNING id") == 2
     assert "a worker hangs" in (cluster.data_directory / "nodes/agent-1/log").read_text()
 

@@ -112,6 +112,7 @@ def test_a_hung_compute_is_replaced_and_can_be_moved(two_hosts):
         two_hosts.signal_compute("a", signal.SIGSTOP)
         with pytest.raises(psycopg.OperationalError, match="compute process ended"):
             connection.execute("SELECT pg_sleep(1)")
+        connection.rollback()
     assert query_value(url, "INSERT INTO t VALUES (2) RETURNING id") == 2
     log = (two_hosts.data_directory / "nodes/agent-1/log").read_text()
     assert any("database a" in line and "ended with signal 9" in line for line in log.splitlines())

@@ -1,0 +1,116 @@
+"""What a restore of etcd, or its loss, must not undo or hide."""
+
+import json
+import os
+import signal
+import subprocess
+
+from control_plane_support import create_with_row, list_databases, query_value, start_nodes, stop_nodes
+from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
+from test_tokens import create_token, run_with_token
+
+from support.cluster import wait_until
+
+
+def test_a_revoked_token_stays_revoked(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    names = ("kept", "revoked", "replaced")
+    tokens = {name: create_token(cluster, name, "--scope", "admin") for name in names}
+    save_snapshot(cluster)
+    for name in "revoked", "replaced":
+        cluster.run("token", "revoke", name)
+    create_token(cluster, "replaced", "--scope", "read")
+    for _ in range(2):
+        replace_etcd(cluster, restores_snapshot=True)
+        for name in "revoked", "replaced":
+            assert "missing or wrong" in run_with_token(cluster, tokens[name], "db", "list").stderr
+        assert run_with_token(cluster, tokens["kept"], "db", "list").returncode == 0
+    new_token = create_token(cluster, "revoked", "--scope", "read")
+    stop_nodes(cluster, "controller-1")
+    start_nodes(cluster, "controller-1")
+    assert run_with_token(cluster, new_token, "db", "list").returncode == 0
+
+
+def test_a_revocation_is_not_confirmed_before_an_agent_has_it(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    token = create_token(cluster, "contractor", "--scope", "admin")
+    stop_nodes(cluster, "agent-1")
+    result = cluster.run("token", "revoke", "contractor", check=False)
+    assert result.returncode == 1 and "a restore of etcd would bring it back" in result.stderr
+    assert "missing or wrong" in run_with_token(cluster, token, "db", "list").stderr
+
+
+def test_only_a_rollback_marks_usage_as_incomplete(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "agent:--usage-report-seconds=1")
+    cluster.create_database("shop")
+    marker_path = cluster.data_directory / "nodes/agent-1/data/state-marker"
+    wait_until(marker_path.exists)
+    stop_nodes(cluster, "controller-1")
+    start_nodes(cluster, "controller-1")
+    save_snapshot(cluster)
+    for _ in range(2):  # The first may have a version that the snapshot has too.
+        marker = marker_path.read_bytes()
+        wait_until(lambda: marker_path.read_bytes() != marker)
+    assert "incomplete_periods" not in cluster.run_json("usage")
+    replace_etcd(cluster, restores_snapshot=True)
+    for _ in range(2):
+        for arguments in ["usage"], ["usage", "shop"]:
+            result = cluster.run(*arguments, "--json")
+            assert len(json.loads(result.stdout)["incomplete_periods"]) == 1
+            assert "may be incomplete" in result.stderr
+        stop_nodes(cluster, "controller-1")
+        start_nodes(cluster, "controller-1")
+
+
+def test_a_new_database_cannot_take_the_name_of_one_that_etcd_has_lost(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    url = create_with_row(cluster, "shop")
+    storage_nodes = cluster.get_nodes("storage")
+    agent_pid = cluster.get_node(cluster.get_database_status("shop")["host"])["pid"]
+    os.kill(agent_pid, signal.SIGSTOP)
+    try:
+        replace_etcd(cluster, restores_snapshot=False)
+        for node in storage_nodes:
+            cluster.run("node", "add", node["name"], "--address", node["address"], "--zone", node["zone"])
+        assert "already exists" in cluster.run("db", "create", "shop", check=False).stderr
+    finally:
+        os.kill(agent_pid, signal.SIGCONT)
+    assert list(wait_until(lambda: list_databases(cluster))) == ["shop"] and query_value(url, "TABLE t") == 1
+
+
+def test_prewarm_statements_are_kept_or_reported_as_lost(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    create_with_row(cluster, "shop")
+    path = tmp_path / "prewarm.sql"
+    path.write_text("".join(f"SELECT count(*) FROM t WHERE id = {index};\n" for index in range(150)))
+    for start in "+1h", "+3h":
+        save_snapshot(cluster)
+        cluster.run("db", "schedule", "shop", "--at", start, "--for", "1h", "--units", 2,
+                    "--prewarm-file", path)
+    replace_etcd(cluster, restores_snapshot=True)
+    first, second = cluster.run_json("db", "schedules", "shop")["schedules"]
+    assert first["prewarm_sql"] == path.read_text() and "lost with etcd" in second["prewarm_error"]
+
+
+def test_a_password_is_not_replaced_without_the_storage_nodes(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "shop")
+    stop_nodes(cluster, *STORAGE_NAMES)
+    result = cluster.run("db", "password", "shop", check=False)
+    assert result.returncode == 1 and "must be stored on 3" in result.stderr
+    cluster.run("up")
+    assert query_value(url, "TABLE t") == 1
+
+
+def test_a_revoked_token_keeps_its_key(start_cluster):
+    """A delayed attempt of its creation is applied if the key is absent."""
+    cluster = start_cluster("--gateways", "1")
+    create_token(cluster, "contractor", "--scope", "admin")
+    cluster.run("token", "revoke", "contractor")
+    root = cluster.data_directory
+    command = ["etcdctl", f"--endpoints=https://{cluster.get_node('etcd-1')['address']}",
+               f"--cacert={root}/etcd.crt", f"--cert={root}/etcd.crt", f"--key={root}/etcd.key",
+               "get", "--keys-only", "/tusker/tokens/contractor"]
+    assert b"contractor" in subprocess.run(command, check=True, capture_output=True).stdout
+    assert cluster.run_json("token", "list")["tokens"] == []
+    assert "no token has that name" in cluster.run("token", "revoke", "contractor", check=False).stderr
