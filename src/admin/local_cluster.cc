@@ -362,7 +362,8 @@ void LocalCluster::ReplaceStorageNode(const LocalNode& node) {
   while (true) {
     const json nodes = api.Call("GET", "/v1/nodes").at("nodes");
     for (const json& status : nodes) {
-      if (status.at("name") == node.name && status.at("state") == "up" && count_missing_copies(status) <= 0)
+      if (status.at("name") == node.name && status.at("state") == "up" && count_missing_copies(status) <= 0 &&
+          !status.contains("incomplete_slice_database_count"))
         return;
     }
     if (GetPid(node) == 0)

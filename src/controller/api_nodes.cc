@@ -55,6 +55,8 @@ Api::Result Api::ListNodes(const Call& call) {
                                           {"is_draining", node.is_draining}});
     if (node.role != NodeRole::kGateway) entry["database_count"] = database_counts[name];
     if (slice_only_counts[name] > 0) entry["slice_only_database_count"] = slice_only_counts[name];
+    if (const int count = slices_.CountIncompleteDatabases(name); count > 0)
+      entry["incomplete_slice_database_count"] = count;
     if (node.is_draining && drain_errors.contains(name)) entry["waiting_for"] = drain_errors[name];
     if (node.role == NodeRole::kAgent) {
       const control::Heartbeat& heartbeat = nodes_.GetLastHeartbeat(name);

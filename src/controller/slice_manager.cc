@@ -147,6 +147,17 @@ std::set<std::string> SliceManager::ListHolderNames(control::DatabaseId id) cons
   return is_sliced || (!has_any_status && options_.min_volume_bytes > 0) ? names : std::set<std::string>();
 }
 
+int SliceManager::CountIncompleteDatabases(const std::string& node_name) const {
+  const storage::NodeStatus* const status = nodes_.FindStorageStatus(node_name);
+  const auto is_incomplete = [&](const auto& entry) {
+    const Progress& progress = entry.second;
+    const auto boot = progress.complete_boot_ids.find(node_name);
+    return progress.node_names.contains(node_name) &&
+           (status == nullptr || boot == progress.complete_boot_ids.end() || boot->second != status->boot_id);
+  };
+  return static_cast<int>(std::ranges::count_if(progress_, is_incomplete));
+}
+
 absl::Status SliceManager::CheckRemoval(const std::string& node_name) const {
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (!ListHolderNames(id).contains(node_name)) continue;
@@ -196,12 +207,15 @@ void SliceManager::UpdateProgress(control::DatabaseId id, const storage::SliceSt
                                   : status.commit_point - std::min(status.commit_point, status.required_lsn),
       .time_ns = io::GetMonotonicNs()};
   for (const storage::Member& node : map.nodes) progress.node_names.insert(node.name);
+  for (const storage::SliceNodeReport& report : status.reports)
+    progress.complete_boot_ids[report.node_name] = report.boot_id;
   const uint64_t slice_bytes = status.stored_bytes / map.slices.size();
   for (uint32_t index = 0; index < map.slices.size(); ++index) {
     const storage::SlicePlacement& slice = map.slices[index];
     const auto count_pending_copy = [&](const std::string& name) {
       const storage::SliceCopyReport copy = storage::FindCopyReport(status, name, index);
       ++progress.pending_copy_count;
+      progress.complete_boot_ids.erase(name);
       if (copy.checkpoint_lsn == 0)
         progress.remaining_bytes += slice_bytes - std::min(slice_bytes, copy.fetched_bytes);
     };

@@ -35,6 +35,8 @@ class SliceManager {
   nlohmann::json DescribeSlices(control::DatabaseId id) const;
   void AddSamples(std::vector<service::Sample>& samples) const;
   std::set<std::string> ListHolderNames(control::DatabaseId id) const;
+  // The databases with a slice on the node that is not known to be complete since the node's last start.
+  int CountIncompleteDatabases(const std::string& node_name) const;
   // Fails while a slice map names the node.
   absl::Status CheckRemoval(const std::string& node_name) const;
   // Why the node's disk must not be erased yet, or the empty string. Parks.
@@ -45,6 +47,7 @@ class SliceManager {
     bool is_serving = false;
     size_t slice_count = 0;
     std::set<std::string> node_names;
+    std::map<std::string, uint64_t> complete_boot_ids;  // Of the nodes whose copies are all complete.
     size_t min_copy_count = 0;      // Of any slice: its members that answer and are complete.
     size_t pending_copy_count = 0;  // Those that are being built, or that have yet to join or leave.
     uint64_t remaining_bytes = 0;

@@ -100,8 +100,10 @@ def test_a_node_with_only_slices_is_replaced(sliced_cluster):
     url = create_sliced_database(cluster, "large")
     log_members = cluster.get_database_status("large")["storage_nodes"]
     node = next(node for node in cluster.get_nodes("storage") if node["name"] not in log_members)
+    slice_count = len(list(Path(node["data_dir"]).glob("slices/*.slice")))
+    assert slice_count > 0
     cluster.run("node", "replace", node["name"], timeout=120)
-    wait_until(lambda: list(Path(node["data_dir"]).glob("slices/*.slice")), timeout_seconds=120)
+    assert len(list(Path(node["data_dir"]).glob("slices/*.slice"))) == slice_count
     wait_until_current(cluster, "large", 12)
     assert read_digest(url) == (ROW_COUNT, 0, ROW_COUNT)
 

@@ -90,6 +90,31 @@ TEST(CopyIntegrityTest, AnEmptyCopyWithPagesOfAnAbandonedHistoryIsRebuilt) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
+// This is a known issue (see the README), so it is expected to fail.
+TEST(CopyIntegrityTest, AnUnreadableFirstBlockOfASpareSegmentEmptiesTheNode) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.has_read_errors = true;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, 8, 'a');
+    cluster.GetScheduler().RunFor(kSecond);
+    cluster.CrashWriter(writer);
+    CrashNodes(cluster, "A");
+    Node& node = cluster.GetNode('A');
+    const SimulatedDisk::Snapshot files = node.disk.TakeSnapshot();
+    const auto unused = std::ranges::find_if(files, [](const auto& file) {
+      return file.first.ends_with(".segment") && file.second.ReadBytes(0, 8) == std::string(8, '\0');
+    });
+    if (unused == files.end()) FailRun("node A has no unused segment");
+    node.disk.FlipBit(unused->first, 0);
+    StartNodes(cluster, "A");
+    if (Cluster::GetStatus(node)->trust == storage::Trust::kEmpty)
+      FailRun("a spare segment has emptied node A");
+  };
+  EXPECT_TRUE(absl::StrContains(FindFailure(1, body), "a spare segment has emptied node A"));
+}
+
 TEST(CopyIntegrityTest, ARecoveryThatLosesNothingRebuildsNoCopy) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);

@@ -377,6 +377,53 @@ void DelayTheMarkerOfARecovery(uint64_t seed) {
   DelayTheMarker(run);
 }
 
+// The slices restart after their promise, and then reach only F, which has the abandoned commits.
+void RestartSlicesDuringARecovery(uint64_t seed) {
+  RecoveryScript run(seed);
+  Cluster& cluster = run.cluster;
+  CrashNodes(cluster, kSliceNames);
+  run.CommitAndRollBack("ABCDE");
+  CrashNodes(cluster, "F");
+  SeparateSlicesFromLog(cluster);
+  StartNodes(cluster, kSliceNames);
+  Writer& successor = run.StartRecovery();
+  if (successor.volume == nullptr) FailRun("the recovery did not open the volume");
+  CrashNodes(cluster, kSliceNames);
+  const auto set_blocked = [&](HostId host, bool is_blocked) {
+    cluster.GetNetwork().SetBlocked(cluster.GetNode('F').host, host, is_blocked);
+    cluster.GetNetwork().SetBlocked(host, cluster.GetNode('F').host, is_blocked);
+  };
+  set_blocked(successor.host, true);
+  for (const char name : kSliceNames) set_blocked(cluster.GetNode(name).host, false);
+  StartNodes(cluster, "FGHIJKL");
+  cluster.GetScheduler().RunFor(3 * kSecond);
+  cluster.GetNetwork().Heal();
+  run.VerifyPage(successor, 'a');
+}
+
+// While the slices are down, each log member in turn loses a part of its required log, and is scrubbed.
+void DamageTheRequiredLogOfEveryMemberInTurn(uint64_t seed) {
+  SlicedScript run(seed);
+  CrashNodes(run.cluster, kSliceNames);
+  for (int round = 0; round < 3; ++round) run.CommitAndCheckpoint();
+  for (const char name : kLogNames) {
+    Node& node = run.cluster.GetNode(name);
+    for (const auto& [path, content] : node.disk.TakeSnapshot()) {
+      if (path.ends_with(".log")) node.disk.FlipBit(path, seed % 2 == 0 ? 8 : 40);
+    }
+    run.cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      TUSKER_CHECK(channels.Call(node.member.address, storage::ScrubRequest{kVolumeId}, kSecond).ok());
+    });
+    run.WaitUntilIdle();
+  }
+  if (seed % 4 < 2) {
+    CrashNodes(run.cluster, kLogNames);
+    StartNodes(run.cluster, kLogNames);
+  }
+  StartNodes(run.cluster, kSliceNames);
+  run.VerifyPages();
+}
+
 // Only memory makes a checkpoint due. So after one that was refused, the next publication is that of a merge.
 void MergeRunsDuringARecovery(uint64_t seed) {
   ClusterOptions options = MakeSmallClusterOptions();
@@ -410,6 +457,8 @@ std::vector<Scenario> ListSliceScenarios() {
       {"recover_behind_slice_checkpoints", "recover_without_checking_slices",
        RecoverBehindEverySliceCheckpoint},
       {"delay_recovery_marker_to_slices", "checkpoint_slices_during_recovery", DelayTheMarkerOfARecovery},
+      {"restart_slices_during_recovery", "forget_recovery_at_restart", RestartSlicesDuringARecovery},
+      {"damage_required_log_in_turn", "", DamageTheRequiredLogOfEveryMemberInTurn},
       {"merge_slice_runs_during_recovery", "ignore_unpublished_slice_redo", MergeRunsDuringARecovery},
       {"abandon_commits_in_slices", "serve_pages_in_any_epoch", AbandonCommitsThatSlicesHaveApplied}};
 }

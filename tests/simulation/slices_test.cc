@@ -26,6 +26,34 @@ TEST(SlicesTest, LogMembersCatchUpInSmallFrames) {
   EXPECT_EQ(FindFailure(1, [](uint64_t) { RunRandomFaultsOnSlices(99); }), "");
 }
 
+TEST(SlicesTest, TheLogIsLimitedWhileASliceCopyLags) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.catch_up_log_bytes_per_second = 256 * kKiB;
+    options.writer.send_window_bytes = 64 * kMiB;  // No log member counts as lagging for its distance alone.
+    options.max_disk_latency_ns = 50 * kMicrosecond;
+    Cluster& cluster = Cluster::Start(seed, options);
+    for (const int zone : {0, 0, 1, 1, 2, 2}) cluster.AddNode(fmt::format("zone-{}", zone));
+    SliceController& controller = *new SliceController(cluster, 2, "GHIJKL");
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, 4, 'a');
+    controller.AllowChanges();
+    cluster.RequireProgress("the volume is sliced", [&] { return controller.IsSettled(); });
+    const bool are_slices_slow = seed % 2 == 0;
+    for (const char name : std::string_view(are_slices_slow ? "GHIJKL" : ""))
+      cluster.GetNode(name).disk.SetMaxLatency(kSecond);
+    const int64_t earlier_count = GetRarePathCount("log_throttled");
+    for (int round = 0; round < 300; ++round) {
+      CommitPages(cluster, writer, 1, 4, 'b');
+      cluster.GetScheduler().RunFor(2 * kMillisecond);
+    }
+    if (const int64_t count = GetRarePathCount("log_throttled") - earlier_count;
+        (count > 0) != are_slices_slow)
+      FailRun("the log was throttled {} times", count);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 TEST(SlicesTest, ACopyWhoseDiskHangsDuringItsFetchDoesNotHoldTheLog) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);

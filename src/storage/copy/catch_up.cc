@@ -577,9 +577,43 @@ void FetchCommitPoint(VolumeCopy& volume_copy) {
                                         volume_copy.GetContext().options.peer_timeout_ns);
 }
 
+void RepairRequiredLog(VolumeCopy& volume_copy) {
+  NodeContext& context = volume_copy.GetContext();
+  StoredVolume& stored = volume_copy.GetStored();
+  if (!stored.GetRecord().required_log.has_value()) return;
+  const Lsn end_lsn = stored.GetRecord().checkpoint.end_lsn;
+  for (Lsn lsn = 0;
+       (lsn = std::max(lsn, stored.GetRequiredLsn())) < end_lsn && !volume_copy.IsShuttingDown();) {
+    if (const auto entries = stored.GetRetainedLog().Read(lsn, context.options.fetch_log_bytes);
+        entries.ok()) {
+      lsn += entries->size();
+      context.scrub_rate.Pace(std::ssize(*entries));
+      continue;
+    }
+    std::string frame;
+    for (const Member& peer : volume_copy.GetPeers()) {
+      if (frame.empty()) frame = FetchLog(volume_copy, peer, lsn, context.options.fetch_log_bytes);
+    }
+    if (lsn < stored.GetRequiredLsn()) continue;
+    if (frame.empty()) {
+      LogError("volume {}: no peer supplies the unreadable log at LSN {}", stored.GetId(), lsn);
+      context.fibers.Sleep(context.options.peer_timeout_ns);
+      return;
+    }
+    frame.resize(std::min<size_t>(frame.size(), end_lsn - lsn));
+    const Lsn start_lsn = std::exchange(lsn, lsn + frame.size());
+    CountRarePath("required_log_repaired");
+    const std::lock_guard store_lock(stored.GetStoreMutex());
+    const absl::Status status =
+        stored.GetRetainedLog().Replace(start_lsn, SharedBytes::Take(std::move(frame)));
+    if (!status.ok()) return IsRecoverableStoreError(status) ? void() : context.fail(status);
+  }
+}
+
 void RepairDamagedPages(VolumeCopy& volume_copy) {
   NodeContext& context = volume_copy.GetContext();
   PageService& pages = volume_copy.GetStored().GetPages();
+  if (volume_copy.GetStored().TakeUnreadableLogFlag()) RepairRequiredLog(volume_copy);
   size_t preferred_peer_index = 0;
   uint64_t next_lost_page_id = 0;
   // Going round keeps one page that no peer has from blocking the others.
@@ -596,8 +630,9 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
     }
     const std::vector<DamagedPages::Range> ranges = ListDamagedRanges(
         pages.GetDamagedPages(), next_damaged_page_id, context.options.page_fetches_per_volume);
-    if (ranges.empty()) {
-      if (next_lost_page_id == kPageIdLimit) break;
+    if (ranges.empty() && next_lost_page_id == kPageIdLimit) break;
+    // In the order of the pages, each partition is complete early, and its fold returns the space.
+    if (ranges.empty() || ranges.back().end_page_id > next_lost_page_id) {
       next_lost_page_id =
           context.background_workers.Call([&] { return ReportLostPages(pages, next_lost_page_id); });
       continue;

@@ -15,6 +15,10 @@ void CatchUp(VolumeCopy& volume_copy);
 // Fills the copy's LogSpool.
 void SpoolLog(VolumeCopy& volume_copy);
 
+// Reads the retained log that a sliced volume depends on, and replaces what is unreadable.
+void RepairRequiredLog(VolumeCopy& volume_copy);
+
+// Also calls RepairRequiredLog after a failed read of that log.
 void RepairDamagedPages(VolumeCopy& volume_copy);
 
 // For a copy without a writer: asks the peers how much of its tail has committed, so that it can leave

@@ -71,7 +71,13 @@ Lsn StoredVolume::FindHighestCommittedLsn() {
 
 absl::StatusOr<std::vector<SharedBytes>> StoredVolume::ReadLog(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) {
   if (start_lsn >= std::min(end_lsn, log_.GetFirstLsn())) return log_.Read(start_lsn, end_lsn, max_bytes);
-  TUSKER_ASSIGN_OR_RETURN(std::string bytes, retained_log_.Read(start_lsn, max_bytes));
+  absl::StatusOr<std::string> entries = retained_log_.Read(start_lsn, max_bytes);
+  if (absl::IsOutOfRange(entries.status()) && record_.required_log.has_value() &&
+      start_lsn >= GetRequiredLsn()) {
+    has_unreadable_log_ = true;
+    context_.start_repair(volume_id_);
+  }
+  TUSKER_ASSIGN_OR_RETURN(std::string bytes, std::move(entries));
   bytes.resize(std::min<size_t>(bytes.size(), end_lsn - start_lsn));
   return std::vector{SharedBytes::Take(std::move(bytes))};
 }

@@ -53,6 +53,9 @@ class StoredVolume {
   // boundaries. Fails with kOutOfRange if `start_lsn` is no longer retained.
   absl::StatusOr<std::vector<SharedBytes>> ReadLog(Lsn start_lsn, Lsn end_lsn, size_t max_bytes);
 
+  // True if a read of the required log has failed since the last call.
+  bool TakeUnreadableLogFlag() { return std::exchange(has_unreadable_log_, false); }
+
   // These take effect in memory at once. The first six are durable when IsMetadataDurable is true.
   void SaveRecord();
   void Promise(const Epoch& epoch);
@@ -147,6 +150,7 @@ class StoredVolume {
   const std::shared_ptr<PageService> pages_;  // Shared with the reads in progress.
   PageCopyProgress page_copy_progress_;
   Lsn known_commit_point_;
+  bool has_unreadable_log_ = false;
   bool is_deleted_ = false;
   bool are_page_files_deleted_ = false;
   Semaphore store_mutex_{1};

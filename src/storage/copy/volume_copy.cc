@@ -425,17 +425,18 @@ void VolumeCopy::SendAcknowledgement() {
   acknowledged_lsn_ = log.GetFlushedLsn();
   const bool needs_resend = NeedsResend();
   const bool is_archive_behind = IsArchiveBehind();
+  const bool is_slice_behind = slice_monitor_ != nullptr && slice_monitor_->HasLaggingCopy();
   if (is_archive_behind) CountRarePath("archive_fell_behind");
-  channel->Send(
-      AcknowledgementMessage{.flushed_lsn = acknowledged_lsn_,
-                             .received_lsn = log.GetEndLsn(),
-                             .token = token_,
-                             .trust = GetTrust(),
-                             .is_catching_up = GetGapEnd() > log.GetEndLsn() || is_archive_behind,
-                             .needs_commit_point = stream_end_lsn_ > log.GetEndLsn() && !HasRoomForFrames(),
-                             .needs_resend = needs_resend,
-                             .has_dropped_frames = needs_resend && std::exchange(has_dropped_frames_, false),
-                             .load = load});
+  channel->Send(AcknowledgementMessage{
+      .flushed_lsn = acknowledged_lsn_,
+      .received_lsn = log.GetEndLsn(),
+      .token = token_,
+      .trust = GetTrust(),
+      .is_catching_up = GetGapEnd() > log.GetEndLsn() || is_archive_behind || is_slice_behind,
+      .needs_commit_point = stream_end_lsn_ > log.GetEndLsn() && !HasRoomForFrames(),
+      .needs_resend = needs_resend,
+      .has_dropped_frames = needs_resend && std::exchange(has_dropped_frames_, false),
+      .load = load});
   channel->Flush();
 }
 
@@ -500,7 +501,7 @@ void VolumeCopy::StartCheckpointIfRedoIsOld() {
 void VolumeCopy::HandlePublication() {
   checkpoint_deadline_ns_ = io::kNoDeadline;
   is_out_of_space_ = false;
-  if (std::cmp_greater(stored_.GetStoredBytes(), 2 * context_.options.reserve_bytes))
+  if (std::cmp_greater(stored_.GetStoredBytes(), 2 * context_.options.reserve_bytes) && !is_repairing_)
     context_.reserve.Allocate();
 }
 
@@ -522,7 +523,7 @@ void VolumeCopy::RunCheckpoint() {
     slots.Release();
     // Repaired pages take the space of a second copy until their partitions are folded.
     if (has_repairs && (status.ok() || IsRecoverableStoreError(status)) &&
-        (absl::IsResourceExhausted(status) || (HasDamagedPages() && stored_.IsSpaceLow()))) {
+        (absl::IsResourceExhausted(status) || (is_repairing_ && stored_.IsSpaceLow()))) {
       context_.reserve.Release();
       const absl::Status reclaim_status = stored_.ReclaimSpace();
       if (!reclaim_status.ok() && !IsRecoverableStoreError(reclaim_status)) context_.fail(reclaim_status);
@@ -562,6 +563,7 @@ void VolumeCopy::Scrub() {
   if (IsShuttingDown() || lacks_page_file_ || std::exchange(is_scrubbing_, true)) return;
   PageService& pages = stored_.GetPages();
   WorkerPool& workers = context_.background_workers;
+  RepairRequiredLog(*this);
   absl::Status status = stored_.VerifyMap();
   const auto repair_pages = [&] {
     if (HasDamagedPages()) StartRepair();

@@ -233,6 +233,32 @@ absl::Status RetainedLog::RestartAt(Lsn start_lsn) {
   return absl::OkStatus();
 }
 
+absl::Status RetainedLog::Replace(Lsn start_lsn, const SharedBytes& entries) {
+  const std::lock_guard lock(mutex_);
+  if (is_deleted_) return absl::OkStatus();
+  TUSKER_RETURN_IF_ERROR(CloseOutput());
+  output_offset_.reset();
+  written_start_lsn_ = UINT64_MAX;
+  const io::AlignedBuffer bytes = resources_.workers.Call(
+      [&] { return EncodeLogChunk(volume_id_, start_lsn, std::span(&entries, 1), resources_.keys); });
+  auto position = std::ranges::lower_bound(files_, start_lsn, {}, &File::start_lsn);
+  if (position != files_.end() && position->start_lsn == start_lsn) {
+    RemoveFile(*position);
+    position = files_.erase(position);
+  }
+  const std::string path = GetPath(start_lsn);
+  TUSKER_ASSIGN_OR_RETURN(const std::unique_ptr<io::File> output,
+                          resources_.disk.Open(path, {.create = true, .exclusive = true, .direct = true}));
+  File& file =
+      *files_.insert(position, {{start_lsn, bytes.size()}, io::GetMonotonicNs(), std::vector<Chunk>()});
+  AddFileBytes(std::ssize(bytes));
+  TUSKER_RETURN_IF_ERROR(output->Write(0, {bytes.data(), bytes.size()}));
+  TUSKER_RETURN_IF_ERROR(SyncNamedFile(*output, path));
+  TUSKER_RETURN_IF_ERROR(resources_.disk.SyncDirectory(resources_.directory));
+  file.chunks->push_back({Load<LogChunkHeader>(bytes.data())});
+  return absl::OkStatus();
+}
+
 absl::Status RetainedLog::WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames) {
   if (!output_offset_.has_value() || std::cmp_greater_equal(*output_offset_, resources_.options.file_bytes))
     TUSKER_RETURN_IF_ERROR(StartFile(start_lsn));

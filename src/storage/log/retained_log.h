@@ -4,7 +4,7 @@
 // The archive may still need it, so a read waits while the whole device fails or misreads.
 //
 // A sliced volume does depend on it, from the LSN of RequireFrom on. That part is never dropped. It can have
-// gaps, whose readers turn to another node.
+// gaps, whose readers turn to another node until they are repaired.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -80,6 +80,9 @@ class RetainedLog {
   // Writes consecutive committed frames as one chunk, except for the part that this boot has written. If they
   // do not touch the retained range, they replace it. Fails with kResourceExhausted on a full disk.
   absl::Status Append(Lsn start_lsn, std::vector<SharedBytes> frames);
+  // Durably writes committed entries as a file of their own, which hides the log of the file before it from
+  // `start_lsn` on. No Append may be waiting for its Sync.
+  absl::Status Replace(Lsn start_lsn, const SharedBytes& entries);
   // Makes the appended log durable, and closes its file.
   absl::Status Sync();
 

@@ -1,5 +1,6 @@
 #include "storage/slices/slice_follower.h"
 
+#include "common/fault_injection.h"
 #include "storage/slices/slice_log_service.h"
 #include "storage_protocol/slice_frame.h"
 
@@ -41,6 +42,12 @@ void SliceFollower::StartCopy(uint32_t slice_index) {
     has_ended_ = copies_.empty();
     if (!has_ended_) return;
     request_made_.NotifyAll();
+    if (!volume_->recovery_history.empty() && !node_.fibers.IsStopping()) {
+      const std::lock_guard lock(recovery_file_mutex_);
+      // A file that stays names an epoch that later writers exceed.
+      node_.environment.disk.Remove(GetRecoveryPath(node_.options.data_directory, volume_->volume_id))
+          .IgnoreError();
+    }
     on_end_();
   });
 }
@@ -67,12 +74,33 @@ void SliceFollower::RequestReviews() {
   for (const auto& [index, copy] : copies_) copy->RequestReview();
 }
 
+absl::Status SliceFollower::SaveRecoveryHistory() {
+  const std::lock_guard lock(recovery_file_mutex_);
+  if (has_ended_ || IsMutationEnabled("forget_recovery_at_restart")) return absl::OkStatus();
+  return io::ReplaceFile(node_.environment.disk,
+                         GetRecoveryPath(node_.options.data_directory, volume_->volume_id),
+                         EncodeRecoveryHistory(volume_->volume_id, volume_->recovery_history));
+}
+
 SliceCheckpoints SliceFollower::PrepareRecovery(const History& history) {
   SliceCheckpoints checkpoints{.node_name = node_.options.name};
   History& recovery = volume_->recovery_history;
   if (history.empty() || (!recovery.empty() && recovery.back().epoch > history.back().epoch))
     return checkpoints;
   recovery = history;
+  const absl::Status status = SaveRecoveryHistory();
+  // A full disk must not prevent a recovery. Then the promise holds only until a restart, or the next
+  // attempt.
+  if (absl::IsResourceExhausted(status)) {
+    node_.fibers.Start([self = shared_from_this()] {
+      while (self->node_.fibers.Sleep(self->node_.options.journal.disk_full_retry_ns) &&
+             absl::IsResourceExhausted(self->SaveRecoveryHistory())) {
+      }
+    });
+  } else if (!status.ok()) {
+    return checkpoints;
+  }
+  if (recovery.back().epoch > history.back().epoch) return checkpoints;
   for (const auto& [index, copy] : copies_) {
     if (const std::optional<Lsn> lsn = copy->FindCheckpointWithin(history))
       checkpoints.positions.push_back({index, *lsn});

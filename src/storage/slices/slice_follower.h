@@ -20,6 +20,7 @@ class SliceFollower : public std::enable_shared_from_this<SliceFollower> {
   void StartPurge();
   void RequestReviews();
 
+  // Parks.
   SliceCheckpoints PrepareRecovery(const History& history);
   SliceNodeReport MakeReport() const;
   // Returns null if this node has no such copy.
@@ -29,6 +30,7 @@ class SliceFollower : public std::enable_shared_from_this<SliceFollower> {
   // One subscription serves the copies near the end of the log, so that those that lag do not delay them.
   enum class Subscription : uint8_t { kCurrent, kLagging };
 
+  absl::Status SaveRecoveryHistory();
   void StartAssignedCopies();
   void StartCopy(uint32_t slice_index);
   void FollowLog(Subscription subscription);
@@ -43,6 +45,7 @@ class SliceFollower : public std::enable_shared_from_this<SliceFollower> {
   uint64_t current_mask_ = 0;  // The slices in the latest request of Subscription::kCurrent.
   std::function<void()> on_end_;
   bool has_ended_ = false;
+  Semaphore recovery_file_mutex_{1};
   io::ConditionVariable request_made_;  // By Subscription::kCurrent.
 };
 

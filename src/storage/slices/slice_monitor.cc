@@ -8,6 +8,8 @@ namespace {
 
 // Of peer_timeout_ns.
 constexpr int64_t kPollIntervalDivisor = 4;
+// Of redo_memory_bytes.
+constexpr int64_t kMaxLagDivisor = 8;
 
 }  // namespace
 
@@ -42,7 +44,13 @@ void SliceMonitor::PollNodes() {
     context_.fibers.Start([self = shared_from_this(), node, request] {
       absl::StatusOr<SliceNodeReport> report = self->context_.slice_log_peers.Call(node.address, *request);
       NodeState& state = self->nodes_[node.name] = {.epoch = request->committed.GetLastEpoch()};
-      if (report.ok() && report->node_name == node.name) state.report = *std::move(report);
+      if (!report.ok() || report->node_name != node.name) return;
+      const Lsn max_lag_bytes = self->context_.options.redo_memory_bytes / kMaxLagDivisor;
+      state.has_lagging_copy = std::ranges::any_of(report->copies, [&](const SliceCopyReport& copy) {
+        return copy.held_lsn != 0 ||
+               (copy.applied_lsn != 0 && copy.applied_lsn + max_lag_bytes < request->committed.end_lsn);
+      });
+      state.report = *std::move(report);
     });
   }
 }
@@ -78,6 +86,10 @@ SliceStatus SliceMonitor::GetStatus() {
       status.reports.push_back(*node.report);
   }
   return status;
+}
+
+bool SliceMonitor::HasLaggingCopy() const {
+  return std::ranges::any_of(nodes_, [](const auto& entry) { return entry.second.has_lagging_copy; });
 }
 
 size_t SliceMonitor::GetSliceCount() {

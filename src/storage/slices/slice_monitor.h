@@ -18,6 +18,8 @@ class SliceMonitor : public std::enable_shared_from_this<SliceMonitor> {
   void ReleasePeriodically();
 
   SliceStatus GetStatus();
+  // True while a node that answers has a copy that is fetching pages, or is far behind the log.
+  bool HasLaggingCopy() const;
   // Zero until a slice map has committed.
   size_t GetSliceCount();
   // The addresses of the slice's copies, in the order in which this member should try them.
@@ -30,6 +32,7 @@ class SliceMonitor : public std::enable_shared_from_this<SliceMonitor> {
     std::optional<SliceNodeReport> report;  // Absent if the last call failed.
     Epoch epoch;                            // The last of the log against which the node checked its copies.
     bool is_poll_pending = false;
+    bool has_lagging_copy = false;
   };
 
   void UpdateCommittedLog();

@@ -7,6 +7,28 @@
 #include "common/checksum.h"
 
 namespace tusker::storage {
+namespace {
+
+struct RecoveryRecord {
+  History history;
+  TUSKER_FIELDS(history)
+};
+
+std::string PrependChecksum(const std::string& payload, uint64_t seed) {
+  std::string bytes;
+  Append<uint32_t>(bytes, ComputeChecksum(payload, seed));
+  return bytes + payload;
+}
+
+// Returns the payload.
+std::optional<std::string_view> VerifyChecksum(std::string_view bytes, uint64_t seed) {
+  ByteReader reader(bytes);
+  const auto checksum = reader.Read<uint32_t>();
+  if (!reader.IsValid() || checksum != ComputeChecksum(reader.GetRemaining(), seed)) return std::nullopt;
+  return reader.GetRemaining();
+}
+
+}  // namespace
 
 std::optional<SliceId> SliceId::ParseFileName(std::string_view name) {
   const std::vector<std::string> parts = absl::StrSplit(std::string(name), absl::ByAnyChar("-."));
@@ -22,20 +44,31 @@ std::string SliceId::GetFileName() const { return fmt::format("{}-{}.slice", vol
 
 VolumeId SliceId::GetStoreId() const { return HashBytes(GetFileName()); }
 
+std::string GetRecoveryPath(const std::string& data_directory, VolumeId volume_id) {
+  return fmt::format("{}/{}.recovery", GetSlicesDirectory(data_directory), volume_id);
+}
+
+std::string EncodeRecoveryHistory(VolumeId volume_id, const History& history) {
+  return PrependChecksum(Encode(RecoveryRecord{history}), volume_id);
+}
+
+std::optional<History> DecodeRecoveryHistory(VolumeId volume_id, std::string_view bytes) {
+  const std::optional<std::string_view> payload = VerifyChecksum(bytes, volume_id);
+  std::optional<RecoveryRecord> record =
+      payload.has_value() ? Decode<RecoveryRecord>(*payload) : std::nullopt;
+  return record.has_value() ? std::optional(std::move(record->history)) : std::nullopt;
+}
+
 std::string EncodeSliceRecord(const SliceId& id, SliceRecord record) {
   if (record.root.runs != nullptr) record.runs = *record.root.runs;
-  const std::string payload = Encode(record);
-  std::string bytes;
-  Append<uint32_t>(bytes, ComputeChecksum(payload, id.GetStoreId()));
-  return bytes + payload;
+  return PrependChecksum(Encode(record), id.GetStoreId());
 }
 
 absl::StatusOr<SliceRecord> DecodeSliceRecord(const SliceId& id, std::string_view bytes) {
-  ByteReader reader(bytes);
-  const auto checksum = reader.Read<uint32_t>();
-  if (!reader.IsValid() || checksum != ComputeChecksum(reader.GetRemaining(), id.GetStoreId()))
+  const std::optional<std::string_view> payload = VerifyChecksum(bytes, id.GetStoreId());
+  if (!payload.has_value())
     return absl::DataLossError(fmt::format("{} fails its checksum", id.GetFileName()));
-  std::optional<SliceRecord> record = Decode<SliceRecord>(reader.GetRemaining());
+  std::optional<SliceRecord> record = Decode<SliceRecord>(*payload);
   if (!record.has_value() || record->required_features != 0 || !record->known_log.HasValidSliceMap() ||
       (record->runs.has_value() && !record->runs->IsReadable()))
     return absl::FailedPreconditionError(

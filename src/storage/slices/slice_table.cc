@@ -28,6 +28,14 @@ absl::StatusOr<RootsByStore> SliceTable::ReadRecords() {
       slices.volume = SlicedVolume{id->volume_id, record->lineage_id, std::move(record->known_log)};
     }
   }
+  for (auto& [volume_id, slices] : unstarted_slices_) {
+    const std::string path = GetRecoveryPath(context_.node.options.data_directory, volume_id);
+    const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+    if (!slices.volume.has_value() || !std::ranges::binary_search(*names, name, std::less<>())) continue;
+    std::optional<History> history = DecodeRecoveryHistory(volume_id, io::ReadFile(disk, path).value_or(""));
+    if (!history.has_value()) LogError("{} is unreadable", path);
+    slices.volume->recovery_history = std::move(history).value_or(History());
+  }
   // The previous process may have ended between the renaming or removal of a record and its sync.
   TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(directory));
   return roots;
@@ -67,8 +75,9 @@ absl::StatusOr<SliceNodeReport> SliceTable::HandlePoll(const PollSlicesRequest& 
 
 SliceCheckpoints SliceTable::PrepareRecovery(const PrepareSliceRecoveryRequest& request) {
   const auto position = followers_.find(request.volume_id);
-  return position == followers_.end() ? SliceCheckpoints()
-                                      : position->second->PrepareRecovery(request.history);
+  if (position == followers_.end()) return {};
+  const std::shared_ptr<SliceFollower> follower = position->second;  // It may end during the call.
+  return follower->PrepareRecovery(request.history);
 }
 
 absl::StatusOr<std::shared_ptr<SliceCopy>> SliceTable::FindCopy(const SliceId& id) const {
