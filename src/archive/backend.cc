@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <mutex>
 #include <set>
 
 #include "archive/s3/s3_backend.h"
@@ -14,6 +15,7 @@ namespace {
 // The archive leaves the smaller of these free, because storage nodes may share its disk.
 constexpr uint64_t kReservedDiskBytes = 4 * kGiB;
 constexpr uint64_t kReservedDiskDivisor = 10;
+constexpr size_t kMaxSyncedDirectoryCount = 16'384;
 
 class DirectoryBackend final : public Backend {
  public:
@@ -29,11 +31,12 @@ class DirectoryBackend final : public Backend {
         space.free_bytes < std::min(kReservedDiskBytes, space.total_bytes / kReservedDiskDivisor))
       return absl::ResourceExhaustedError(
           fmt::format("the archive's disk has only {} MiB free", space.free_bytes / kMiB));
+    const std::string directory = GetPath(key.substr(0, key.rfind('/')));
     if (absl::Status status = io::ReplaceFile(disk_, GetPath(key), bytes); !absl::IsNotFound(status))
-      return status;
+      return status.ok() ? SyncParentOnce(directory) : status;
     // If the archive was unmounted during the write, the directory would be created on another file system.
     TUSKER_RETURN_IF_ERROR(GetCatalogSpace().status());
-    TUSKER_RETURN_IF_ERROR(disk_.CreateDirectories(GetPath(key.substr(0, key.rfind('/')))));
+    TUSKER_RETURN_IF_ERROR(disk_.CreateDirectories(directory));
     return io::ReplaceFile(disk_, GetPath(key), bytes);
   }
 
@@ -79,6 +82,18 @@ class DirectoryBackend final : public Backend {
     return std::optional<Value>();
   }
 
+  // The process that created `directory` may have ended before it synced the parent.
+  absl::Status SyncParentOnce(const std::string& directory) {
+    if (const std::lock_guard lock(mutex_); synced_directories_.contains(directory)) return absl::OkStatus();
+    TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(directory.substr(0, directory.rfind('/'))));
+    const std::lock_guard lock(mutex_);
+    if (synced_directories_.size() == kMaxSyncedDirectoryCount) synced_directories_.clear();
+    synced_directories_.insert(directory);
+    return absl::OkStatus();
+  }
+
+  std::mutex mutex_;
+  std::set<std::string> synced_directories_;  // Guarded by `mutex_`.
   io::Disk& disk_;
   const std::string directory_;
 };

@@ -104,6 +104,18 @@ absl::Status SliceManager::AdvanceVolume(control::DatabaseId id, bool may_start,
   storage::ChangeSliceMapRequest request{id, status.slice_map_lsn};
   if (status.map.has_value()) {
     UpdateProgress(id, status);
+    // A node in a slice map cannot be removed, so etcd has lost its record. Its slices stay while it is up.
+    for (const storage::Member& node : status.map->nodes) {
+      if (store_.FindNode(node.name) != nullptr) continue;
+      TUSKER_RETURN_IF_ERROR(
+          store_.PutNode({node.name, control::NodeRole::kStorage, node.zone, node.address}));
+      nodes_.PollStorageNode(node.name);
+    }
+    const auto is_candidate = [&](const storage::Member& node) {
+      return std::ranges::any_of(candidates, [&](const auto& each) { return each.node.name == node.name; });
+    };
+    if (!std::ranges::all_of(status.map->nodes, is_candidate))
+      return absl::UnavailableError("a node has been registered during this round");
     request.map = storage::PlanNextSliceMap(id, status, candidates, zones);
     membership_.SetSlicesChanging(id, request.map != *status.map);
     if (request.map == *status.map) return absl::OkStatus();

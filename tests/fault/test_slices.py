@@ -143,3 +143,20 @@ def test_a_new_leader_counts_slices_before_a_log_member_answers(sliced_cluster):
 
     wait_until(lambda: all("database_count" in node for node in list_slice_holders()))
     assert [node["database_count"] for node in list_slice_holders()] == [1] * 6
+
+
+def test_slices_stay_on_their_nodes_after_the_loss_of_etcd(sliced_cluster):
+    cluster = sliced_cluster
+    create_sliced_database(cluster, "large")
+    expected_paths = set(list_files(cluster, "slices/*.slice"))
+    control_nodes = cluster.get_nodes("etcd") + cluster.get_nodes("controller")
+    for node in control_nodes:
+        cluster.run("node", "stop", node["name"])
+        if node["role"] == "etcd":
+            shutil.rmtree(node["data_dir"])
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        list(pool.map(lambda node: cluster.run("node", "start", node["name"]), control_nodes))
+    wait_until(lambda: cluster.run("db", "status", "large", check=False).returncode == 0, timeout_seconds=120)
+    wait_until(lambda: all("database_count" in node for node in cluster.get_nodes("storage")), 60)
+    wait_until_current(cluster, "large", 12)
+    assert set(list_files(cluster, "slices/*.slice")) == expected_paths

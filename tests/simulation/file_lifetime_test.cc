@@ -87,6 +87,56 @@ TEST(FileLifetimeTest, AJournalThatAnotherProgramHasRemovedIsRestoredBeforeTheNe
   ExpectPasses(body, 16);
 }
 
+TEST(FileLifetimeTest, ACrashAtAnyStepOfAnIdleJournalsRestorationLosesNothingSilently) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    page::Lsn lsn = 0;
+    for (int round = 0; round < 6; ++round) lsn = CommitPages(cluster, writer, 1, 4, 'a');
+    cluster.GetScheduler().RunFor(20 * kMillisecond);
+    cluster.CrashWriter(writer);
+    Node& node = cluster.GetNode('A');
+    node.disk.RemoveExternally("/data/journal");
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      node.disk.SetMaxLatency(10 * kMillisecond);  // The reply overtakes the restoration.
+      channels.Call(node.member.address, storage::NodeStatusRequest(), kSecond).IgnoreError();
+    });
+    if (!cluster.GetScheduler().RunUntil(
+            [&] { return !node.disk.ListDurableFiles("/data/journal/").empty(); }, kSecond))
+      ReportViolation("an idle node does not notice the removal");
+    const int64_t end_step = node.disk.GetStepCount() + static_cast<int64_t>(seed);
+    const bool is_interrupted =
+        cluster.GetScheduler().RunUntil([&] { return node.disk.GetStepCount() >= end_step; }, kSecond);
+    CrashNodes(cluster, "A");
+    cluster.StartNode(node);
+    cluster.RequireProgress("the start ends", [&] { return node.server != nullptr || node.has_failed; });
+    if (node.has_failed && is_interrupted) return;
+    const std::optional<storage::VolumeStatus> status = Cluster::GetStatus(node);
+    if (!status.has_value() || status->flushed_lsn < lsn)
+      ReportViolation("node A lacks log through LSN {}", lsn);
+  };
+  ExpectPasses(body, 48);
+}
+
+TEST(FileLifetimeTest, RetainedLogThatIsRemovedBeforeItsSyncIsRestored) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = kMiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 1, 4, 'a');
+    cluster.GetScheduler().RunUntil([&] { return node.disk.MeasureUsedBytes("/retained/") > 0; }, kSecond);
+    const int64_t written_bytes = node.disk.MeasureUsedBytes("/retained/");
+    node.disk.RemoveExternally("/data/retained");
+    cluster.GetScheduler().RunFor(kSecond);
+    CrashNodes(cluster, "A");
+    if (written_bytes == 0 || node.disk.MeasureUsedBytes("/retained/") < written_bytes)
+      ReportViolation("the {} bytes of retained log are gone", written_bytes);
+  };
+  ExpectPasses(body, 4);
+}
+
 // Node A loses power at each step of a checkpoint, repeats it, and must then supply all of its log.
 TEST(FileLifetimeTest, RetainedLogIsCompleteAfterAPowerLossInACheckpoint) {
   const auto body = [](uint64_t seed) {

@@ -10,8 +10,8 @@ which got such a number, and was opened without `O_EXCL`. The removal then unlin
 **Fix.**
 
 - The next number is above that of every file that the start has found. Segments, run files and retained log are created with `O_EXCL`.
-- After each batch the journal checks the link count of its segment, and of all live ones after each switch. It copies an unlinked segment back before it acknowledges.
-  Run files and retained log are checked after their sync, and written again.
+- After each batch the journal checks the link count of its segment, and of all live ones after each switch and each poll of the controller. It copies an unlinked segment back before it acknowledges.
+  Run files and retained log are checked after their sync, and written again or copied back.
 - The reclaimer truncates only a file that has no name left.
 - The simulated disk fails a run that removes a file that is open for writing, or writes to a removed one. `RemovalChecker` replays the durable journal and slice records, and fails a run that
   removes a listed run file or a live segment. On the old code, all ten seeds then failed at the removal itself.
@@ -20,6 +20,9 @@ The audit of the other creations and removals found two more. The reserve file c
 without syncing the directory of a record whose rename or removal had failed halfway.
 
 **Rejected.** Exiting when the segment is unlinked. The open descriptor is then the only copy of the earlier batches, and the exit destroys it.
+
+**What the first fix lacked,** by the independent test of it: an idle node noticed nothing, a copy that a crash cut short passed for a shorter journal, and the checkpoint ignored the loss of retained log.
+The copy now has another name until it is complete, which a start refuses.
 
 **Cost.** One `fstat` for each batch.
 

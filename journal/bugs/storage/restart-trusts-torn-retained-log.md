@@ -15,6 +15,7 @@ The same assumption was in two other places:
 
 - A start only synced the journal's last batch. Without direct I/O, a batch whose sync had failed stays readable, and a second sync succeeds without writing it. It is now written again.
 - New directories were not synced in their parents, in a local cluster, an agent and above a storage node's directory. `Disk::CreateDirectories` is now durable, and these programs sync their directory's ancestors at their start.
+  The archive syncs a directory's parent at each process's first write there, since its creator may have been killed before that.
 
 **Rejected.** Verifying the old chunks instead of writing them again. A read proves nothing about durability.
 

@@ -3,9 +3,12 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include <cstring>
+
 #include "common/checksum.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "common/units.h"
 #include "io/parallel.h"
 
 namespace tusker::storage {
@@ -14,6 +17,7 @@ namespace {
 // Each copy is: uint32 checksum of the rest, a length-prefixed NodeIdentity, padding.
 constexpr size_t kCopyBytes = 512;
 constexpr size_t kCopyCount = 3;
+constexpr size_t kCopyChunkBytes = kMiB;
 constexpr size_t kMaxNameBytes = 255;
 constexpr size_t kConcurrentCheckCount = 16;
 
@@ -129,6 +133,17 @@ absl::Status SyncNamedFile(io::File& file, const std::string& path) {
   if (!file.IsUnlinked()) return absl::OkStatus();
   LogError("another program has removed {} while it was being written", path);
   return absl::DataLossError(fmt::format("{} has been removed", path));
+}
+
+absl::Status CopyFileContents(io::File& source, io::File& destination) {
+  const io::AlignedBuffer buffer(kCopyChunkBytes);
+  for (uint64_t offset = 0;; offset += buffer.size()) {
+    std::memset(buffer.data(), 0, buffer.size());
+    TUSKER_ASSIGN_OR_RETURN(const size_t read_bytes, source.Read(offset, {buffer.data(), buffer.size()}));
+    if (read_bytes == 0) return destination.Sync();
+    const size_t block_count = (read_bytes + io::kDirectIoAlignment - 1) / io::kDirectIoAlignment;
+    TUSKER_RETURN_IF_ERROR(destination.Write(offset, {buffer.data(), block_count * io::kDirectIoAlignment}));
+  }
 }
 
 bool CanReadIdentity(io::Disk& disk, const std::string& path) {

@@ -49,6 +49,9 @@ absl::StatusOr<uint64_t> OpenDataDirectory(
 // Syncs a file that has been written as `path`. Fails with kDataLoss if it has been removed meanwhile. Parks.
 absl::Status SyncNamedFile(io::File& file, const std::string& path);
 
+// Copies and syncs. Both files may be open for direct I/O. Parks.
+absl::Status CopyFileContents(io::File& source, io::File& destination);
+
 // True if a read of an opened directory's identity file, past the page cache, is valid now. Parks.
 bool CanReadIdentity(io::Disk& disk, const std::string& path);
 

@@ -8,29 +8,17 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "storage/format/data_directory.h"
 #include "storage/scheduling/rate_limiter.h"
 
 namespace tusker::storage {
 namespace {
 
 constexpr int64_t kPrewriteChunkBytes = 64 * kKiB;
-constexpr size_t kRestoreChunkBytes = kMiB;
 constexpr int64_t kMaxSpareCount = 3;
 constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
 constexpr int64_t kStalledWriteNs = 2 * kSecond;
 constexpr int64_t kHungWriteNs = 30 * kSecond;
-
-// Both files are open for direct I/O. Parks.
-absl::Status CopyContents(io::File& source, io::File& destination) {
-  const io::AlignedBuffer buffer(kRestoreChunkBytes);
-  for (uint64_t offset = 0;; offset += buffer.size()) {
-    std::memset(buffer.data(), 0, buffer.size());
-    TUSKER_ASSIGN_OR_RETURN(const size_t read_bytes, source.Read(offset, {buffer.data(), buffer.size()}));
-    if (read_bytes == 0) return destination.Sync();
-    const size_t block_count = (read_bytes + kBatchAlignment - 1) / kBatchAlignment;
-    TUSKER_RETURN_IF_ERROR(destination.Write(offset, {buffer.data(), block_count * kBatchAlignment}));
-  }
-}
 
 }  // namespace
 
@@ -219,24 +207,41 @@ absl::Status Journal::TryWriteBatch(std::string_view batch) {
   }
   io::File& file = *live_segments_.back().file;
   TUSKER_RETURN_IF_ERROR(file.WriteDurably(offset_, batch));
-  // The older segments are checked only once for each new one.
-  return offset_ == 0 || file.IsUnlinked() ? RestoreUnlinkedSegments() : absl::OkStatus();
+  // The older segments are checked only once for each new one, and by CheckSegments.
+  return offset_ == 0 || has_unlinked_segment_ || file.IsUnlinked() ? RestoreUnlinkedSegments()
+                                                                    : absl::OkStatus();
 }
 
+void Journal::CheckSegments() {
+  const auto is_unlinked = [](const SegmentFile& segment) { return segment.file->IsUnlinked(); };
+  if (std::ranges::any_of(live_segments_, is_unlinked) && !std::exchange(has_unlinked_segment_, true))
+    Append(RecordType::kNothing, 0, {});
+}
+
+// A partial copy would pass for a shorter journal. So the copies get other names first, which a start
+// refuses.
 absl::Status Journal::RestoreUnlinkedSegments() {
+  std::vector<std::pair<SegmentFile*, std::unique_ptr<io::File>>> copies;
   for (SegmentFile& segment : live_segments_) {
     if (!segment.file->IsUnlinked()) continue;
+    const std::string path = GetSegmentPath(directory_, segment.file_number);
     CountRarePath("journal_segment_restored");
-    LogError("another program has removed {}; restoring it from its open descriptor",
-             GetSegmentPath(directory_, segment.file_number));
-    SegmentFile restored{.file_number = segment.file_number};
-    TUSKER_RETURN_IF_ERROR(CreateFile(restored));
-    if (absl::Status status = CopyContents(*segment.file, *restored.file); !status.ok()) {
-      RemoveSegment(restored);
-      return status;
-    }
-    segment.file = std::move(restored.file);
+    LogError("another program has removed {}; restoring it from its open descriptor", path);
+    has_unlinked_segment_ = true;
+    // An attempt on a full disk may have left the file.
+    TUSKER_ASSIGN_OR_RETURN(auto copy, disk_.Open(path + kRestoringSuffix, {.create = true, .direct = true}));
+    copies.emplace_back(&segment, std::move(copy));
   }
+  if (!has_unlinked_segment_) return absl::OkStatus();
+  TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(directory_));
+  for (auto& [segment, copy] : copies) {
+    const std::string path = GetSegmentPath(directory_, segment->file_number);
+    TUSKER_RETURN_IF_ERROR(CopyFileContents(*segment->file, *copy));
+    TUSKER_RETURN_IF_ERROR(disk_.Rename(path + kRestoringSuffix, path));
+    segment->file = std::move(copy);
+  }
+  TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(directory_));
+  has_unlinked_segment_ = false;
   return absl::OkStatus();
 }
 

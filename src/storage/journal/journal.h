@@ -38,6 +38,9 @@ class Journal {
   void Append(RecordType type, VolumeId volume_id, std::string head, SharedBytes tail = {},
               DurableCallback on_durable = nullptr);
 
+  // Has the next batch restore the live segments that another program has removed. Never parks.
+  void CheckSegments();
+
   // Declares that recovery needs no batch before `batch_number`.
   void Release(uint64_t batch_number);
 
@@ -124,6 +127,7 @@ class Journal {
 
   bool is_prewriting_ = false;
   bool is_trimming_ = false;
+  bool has_unlinked_segment_ = false;
   int64_t unused_segment_count_ =
       0;  // The fewest free segments since RemoveExcessSegments last went to sleep.
   bool is_disk_full_ = false;

@@ -169,6 +169,12 @@ absl::StatusOr<std::vector<Candidate>> OpenSegments(io::Disk& disk, const std::s
   if (!names.ok()) return names.status();
   std::vector<Candidate> candidates;
   for (const std::string& name : *names) {
+    if (name.ends_with(kRestoringSuffix)) {
+      return absl::DataLossError(
+          fmt::format("{}/{} is the unfinished copy of a segment that another program removed; empty the "
+                      "data directory to rebuild the node from its peers",
+                      directory, name));
+    }
     Candidate candidate;
     const char* suffix =
         std::from_chars(name.data(), name.data() + name.size(), candidate.segment.file_number).ptr;

@@ -13,6 +13,9 @@
 
 namespace tusker::storage {
 
+// Follows the name of a segment that is being copied back after its removal.
+inline constexpr char kRestoringSuffix[] = ".restoring";
+
 struct SegmentFile {
   uint64_t file_number = 0;
   uint64_t size_bytes = 0;

@@ -320,8 +320,14 @@ absl::Status RetainedLog::StartFile(Lsn start_lsn) {
 
 absl::Status RetainedLog::CloseOutput() {
   const std::unique_ptr<io::File> output = std::move(output_);
-  absl::Status status =
-      output != nullptr ? SyncNamedFile(*output, GetPath(files_.back().start_lsn)) : absl::OkStatus();
+  if (output == nullptr) return absl::OkStatus();
+  const std::string path = GetPath(files_.back().start_lsn);
+  absl::Status status = SyncNamedFile(*output, path);
+  if (absl::IsDataLoss(status)) {
+    const auto copy = resources_.disk.Open(path, {.create = true, .exclusive = true, .direct = true});
+    status = copy.ok() ? CopyFileContents(*output, **copy) : copy.status();
+    is_directory_sync_needed_ = true;
+  }
   if (!status.ok()) written_start_lsn_ = UINT64_MAX;
   return status;
 }

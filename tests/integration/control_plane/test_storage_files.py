@@ -8,7 +8,7 @@ from control_plane_support import create_with_row, query_value
 from fault_support import FaultShim
 
 from support.clients import run_psql
-from support.cluster import BIN_DIRECTORY
+from support.cluster import BIN_DIRECTORY, wait_until
 
 
 def test_commits_survive_the_removal_of_every_journal_segment(start_cluster):
@@ -39,6 +39,19 @@ def test_every_directory_of_a_new_cluster_is_synced_in_its_parent(start_cluster,
     assert len(directories) == 7
     parents = {parent for path in directories for parent in path.parents if parent.is_relative_to(root.parent)}
     assert parents - synced_paths == set()
+
+
+def test_an_archiver_syncs_the_parent_of_a_directory_that_it_has_not_created(start_cluster, tmp_path):
+    cluster = start_cluster()
+    url = create_with_row(cluster, "shop")
+    archive_directory = (cluster.data_directory / "archive").resolve()
+    wait_until(lambda: list(archive_directory.glob("*/log-*")))
+    shim = FaultShim(tmp_path)
+    shim.set_fault("sync-log", "")
+    for node in cluster.get_nodes("storage"):
+        shim.restart_node(cluster, node["name"])
+    run_psql(url, "CREATE TABLE ticket AS SELECT 1 AS id")
+    wait_until(lambda: str(archive_directory) in (tmp_path / "sync-log").read_text().splitlines(), 60)
 
 
 def test_a_medium_error_is_not_taken_for_a_full_disk(tmp_path):
