@@ -70,7 +70,7 @@ absl::Status VolumeTable::Recover(const RootsByStore& slice_roots) {
   ReplayedVolumes volumes;
   absl::StatusOr<RecoveredJournal> recovered;
   TUSKER_RETURN_IF_ERROR(RetryWhileDiskIsFull([&] {
-    recovered = ReplayJournal(*salt, volumes);
+    recovered = ReplayJournal(*salt, slice_roots, volumes);
     return recovered.status();
   }));
   absl::erase_if(volumes, [](const auto& entry) { return !entry.second.record.has_value(); });
@@ -140,7 +140,8 @@ void VolumeTable::StartVolumes(uint64_t salt, RecoveredJournal recovered, Replay
 
 // Damage is recorded for good, and a fault that passes may affect every node. So it counts only if several
 // attempts agree, as does a journal without any batch.
-absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, ReplayedVolumes& volumes) {
+absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, const RootsByStore& slice_roots,
+                                                            ReplayedVolumes& volumes) {
   io::Disk& disk = context_.environment.disk;
   const std::string directory = GetJournalDirectory(context_.options.data_directory);
   absl::StatusOr<RecoveredJournal> journal;
@@ -171,21 +172,23 @@ absl::StatusOr<RecoveredJournal> VolumeTable::ReplayJournal(uint64_t salt, Repla
         unknown_batch_number, directory));
   }
   if (!journal->live_segments.empty()) return journal;
-  // All page files would be removed as orphans.
+  // The volumes' page files and retained log would be removed as orphans. Slices do not need the journal.
+  TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume log_files, ListLogFiles(disk, context_.retention.directory));
   TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names,
                           disk.ListDirectory(context_.store_resources.directory));
   const auto has_pages = [&](const std::string& name) {
     const auto file = disk.Open(context_.store_resources.directory + "/" + name, {});
-    if (ParseRunFileVolume(name).has_value()) return true;
+    if (const auto store_id = ParseRunFileVolume(name)) return !slice_roots.contains(*store_id);
     return name.ends_with(".pages") &&
            (!file.ok() || (*file)->GetSize().value_or(UINT64_MAX) > page::kPageBytes);
   };
-  if (std::ranges::none_of(names, has_pages)) return journal;
+  const bool has_page_files = std::ranges::any_of(names, has_pages);
+  if (!has_page_files && log_files.empty()) return journal;
   return absl::DataLossError(
-      fmt::format("{} has page files but no journal that can be read; restore it, or empty the directory to "
+      fmt::format("{} has {} but no journal that can be read; restore it, or empty the directory to "
                   "rebuild the node "
                   "from its peers",
-                  context_.options.data_directory));
+                  context_.options.data_directory, has_page_files ? "page files" : "retained log"));
 }
 
 absl::StatusOr<absl::btree_set<VolumeId>> VolumeTable::ListVolumesWithoutPages(

@@ -34,7 +34,8 @@ class VolumeTable {
   void Delete(VolumeId volume_id);
 
  private:
-  absl::StatusOr<RecoveredJournal> ReplayJournal(uint64_t salt, ReplayedVolumes& volumes);
+  absl::StatusOr<RecoveredJournal> ReplayJournal(uint64_t salt, const RootsByStore& slice_roots,
+                                                 ReplayedVolumes& volumes);
   // Those whose page file is missing, or too short for their root.
   absl::StatusOr<absl::btree_set<VolumeId>> ListVolumesWithoutPages(const ReplayedVolumes& volumes) const;
   absl::Status RetryWhileDiskIsFull(absl::FunctionRef<absl::Status()> write);

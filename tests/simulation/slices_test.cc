@@ -14,6 +14,22 @@ constexpr uint64_t kSeedCount = 4;
 constexpr uint64_t kSeedCount = 40;
 #endif
 
+struct SlicedVolume {
+  Writer& writer;
+  SliceController& controller;
+};
+
+// The slices are on the new nodes G to L.
+SlicedVolume OpenSlicedVolume(Cluster& cluster) {
+  for (const int zone : {0, 0, 1, 1, 2, 2}) cluster.AddNode(fmt::format("zone-{}", zone));
+  SliceController& controller = *new SliceController(cluster, 2, "GHIJKL");
+  Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+  CommitPages(cluster, writer, 1, 40, 'a');
+  controller.AllowChanges();
+  cluster.RequireProgress("the volume is sliced", [&] { return controller.IsSettled(); });
+  return {writer, controller};
+}
+
 TEST(SlicesTest, RandomFaultsBreakNoPromise) {
   EXPECT_EQ(FindFailure(kSeedCount, RunRandomFaultsOnSlices), "") << "simulate --scenario random_on_slices";
 }
@@ -26,6 +42,29 @@ TEST(SlicesTest, LogMembersCatchUpInSmallFrames) {
   EXPECT_EQ(FindFailure(1, [](uint64_t) { RunRandomFaultsOnSlices(99); }), "");
 }
 
+TEST(SlicesTest, WithoutAJournalOnlyANodeThatHasJustSlicesStarts) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Writer& writer = OpenSlicedVolume(cluster).writer;
+    cluster.RequireProgress("node A deletes its whole pages",
+                            [&] { return cluster.GetNode('A').disk.MeasureUsedBytes(".run") == 0; });
+    CrashNodes(cluster, "GHIJKL");
+    CommitPages(cluster, writer, 1, 4, 'b');
+    cluster.GetScheduler().RunFor(kSecond);
+    CrashNodes(cluster, "A");
+    for (const char name : {'A', 'G'}) {
+      Node& node = cluster.GetNode(name);
+      node.disk.RemoveExternally("/data/journal");
+      cluster.StartNode(node);
+      cluster.RequireProgress("the start ends", [&] { return node.server != nullptr || node.has_failed; });
+    }
+    if (cluster.GetNode('A').disk.MeasureUsedBytes("/retained/") == 0)
+      ReportViolation("node A has removed log that the slices need");
+    if (cluster.GetNode('G').has_failed) FailRun("node G does not start");
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 TEST(SlicesTest, TheLogIsLimitedWhileASliceCopyLags) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
@@ -33,12 +72,7 @@ TEST(SlicesTest, TheLogIsLimitedWhileASliceCopyLags) {
     options.writer.send_window_bytes = 64 * kMiB;  // No log member counts as lagging for its distance alone.
     options.max_disk_latency_ns = 50 * kMicrosecond;
     Cluster& cluster = Cluster::Start(seed, options);
-    for (const int zone : {0, 0, 1, 1, 2, 2}) cluster.AddNode(fmt::format("zone-{}", zone));
-    SliceController& controller = *new SliceController(cluster, 2, "GHIJKL");
-    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
-    CommitPages(cluster, writer, 1, 4, 'a');
-    controller.AllowChanges();
-    cluster.RequireProgress("the volume is sliced", [&] { return controller.IsSettled(); });
+    Writer& writer = OpenSlicedVolume(cluster).writer;
     const bool are_slices_slow = seed % 2 == 0;
     for (const char name : std::string_view(are_slices_slow ? "GHIJKL" : ""))
       cluster.GetNode(name).disk.SetMaxLatency(kSecond);
@@ -57,12 +91,7 @@ TEST(SlicesTest, TheLogIsLimitedWhileASliceCopyLags) {
 TEST(SlicesTest, ACopyWhoseDiskHangsDuringItsFetchDoesNotHoldTheLog) {
   const auto body = [](uint64_t seed) {
     Cluster& cluster = Cluster::Start(seed);
-    for (const int zone : {0, 0, 1, 1, 2, 2}) cluster.AddNode(fmt::format("zone-{}", zone));
-    SliceController& controller = *new SliceController(cluster, 2, "GHIJKL");
-    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
-    CommitPages(cluster, writer, 1, 40, 'a');
-    controller.AllowChanges();
-    cluster.RequireProgress("the volume is sliced", [&] { return controller.IsSettled(); });
+    const SlicedVolume volume = OpenSlicedVolume(cluster);
     Node& node = cluster.GetNode('G');
     CrashNodes(cluster, "G");
     node.disk.Wipe();
@@ -72,9 +101,9 @@ TEST(SlicesTest, ACopyWhoseDiskHangsDuringItsFetchDoesNotHoldTheLog) {
                                          5 * kSecond))
       FailRun("node G fetches no slice");
     node.disk.SetMaxLatency(1'000'000 * kSecond);
-    const page::Lsn lsn = CommitPages(cluster, writer, 1, 40, 'b');
+    const page::Lsn lsn = CommitPages(cluster, volume.writer, 1, 40, 'b');
     cluster.RequireProgress("the log is released",
-                            [&] { return controller.GetStatus().required_lsn >= lsn; });
+                            [&] { return volume.controller.GetStatus().required_lsn >= lsn; });
   };
   EXPECT_EQ(FindFailure(2, body), "");
 }
