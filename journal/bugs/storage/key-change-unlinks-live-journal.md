@@ -22,7 +22,7 @@ without syncing the directory of a record whose rename or removal had failed hal
 **Rejected.** Exiting when the segment is unlinked. The open descriptor is then the only copy of the earlier batches, and the exit destroys it.
 
 **What the first fix lacked,** by the independent test of it: an idle node noticed nothing, a copy that a crash cut short passed for a shorter journal, and the checkpoint ignored the loss of retained log.
-The copy now has another name until it is complete, which a start refuses.
+A marker file now makes a start fail until the copy is durable. Renaming a finished copy instead lost both names in the simulator, whose renames are not atomic in a power loss.
 
 **Cost.** One `fstat` for each batch.
 

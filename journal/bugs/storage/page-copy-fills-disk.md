@@ -12,6 +12,7 @@ Folds wait for about 4,000 bytes of redo for each page, so even finished partiti
 - When space is low, it first runs the merges that free space, one at a time and at an eighth of the usual threshold, and publishes their results. Merges of tiers wait, because they need room and free none.
 - `PageCopyProgress` keeps the LSN of each published range. The next attempt asks for the pages that changed since. A checkpoint with redo clears it, because an image from old redo would hide a newer one.
 - A repair waits while its pages take a quarter of the redo memory. If their checkpoint finds the disk full, it releases the reserve and reclaims space in the same way.
+  With little space it also goes through the lost pages in order: scattered repairs completed no partition, so no fold succeeded, and the disk stayed full. Always doing so made the repair after a passing read fault too slow.
 
 Publishing made another gap reachable: a copy without any log was never checked for abandoned commits, although it can have pages. It now is.
 

@@ -632,7 +632,9 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
         pages.GetDamagedPages(), next_damaged_page_id, context.options.page_fetches_per_volume);
     if (ranges.empty() && next_lost_page_id == kPageIdLimit) break;
     // In the order of the pages, each partition is complete early, and its fold returns the space.
-    if (ranges.empty() || ranges.back().end_page_id > next_lost_page_id) {
+    // Otherwise the lost pages come last, since a read error may have passed by then.
+    if (ranges.empty() ||
+        (ranges.back().end_page_id > next_lost_page_id && volume_copy.GetStored().IsSpaceLow())) {
       next_lost_page_id =
           context.background_workers.Call([&] { return ReportLostPages(pages, next_lost_page_id); });
       continue;

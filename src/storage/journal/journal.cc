@@ -208,40 +208,40 @@ absl::Status Journal::TryWriteBatch(std::string_view batch) {
   io::File& file = *live_segments_.back().file;
   TUSKER_RETURN_IF_ERROR(file.WriteDurably(offset_, batch));
   // The older segments are checked only once for each new one, and by CheckSegments.
-  return offset_ == 0 || has_unlinked_segment_ || file.IsUnlinked() ? RestoreUnlinkedSegments()
-                                                                    : absl::OkStatus();
+  return offset_ == 0 || is_restoration_due_ || file.IsUnlinked() ? RestoreUnlinkedSegments()
+                                                                  : absl::OkStatus();
+}
+
+bool Journal::HasUnlinkedSegment() const {
+  return std::ranges::any_of(live_segments_,
+                             [](const SegmentFile& segment) { return segment.file->IsUnlinked(); });
 }
 
 void Journal::CheckSegments() {
-  const auto is_unlinked = [](const SegmentFile& segment) { return segment.file->IsUnlinked(); };
-  if (std::ranges::any_of(live_segments_, is_unlinked) && !std::exchange(has_unlinked_segment_, true))
-    Append(RecordType::kNothing, 0, {});
+  if (HasUnlinkedSegment() && !std::exchange(is_restoration_due_, true)) Append(RecordType::kNothing, 0, {});
 }
 
-// A partial copy would pass for a shorter journal. So the copies get other names first, which a start
-// refuses.
+// A partial copy would pass for a shorter journal, so a marker makes a start fail meanwhile.
 absl::Status Journal::RestoreUnlinkedSegments() {
-  std::vector<std::pair<SegmentFile*, std::unique_ptr<io::File>>> copies;
+  if (!HasUnlinkedSegment() && !is_restoration_due_) return absl::OkStatus();
+  is_restoration_due_ = true;
+  const std::string marker_path = directory_ + "/" + kRestorationMarkerName;
+  // An attempt on a full disk may have left each of these files.
+  TUSKER_RETURN_IF_ERROR(disk_.Open(marker_path, {.create = true}).status());
+  TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(directory_));
   for (SegmentFile& segment : live_segments_) {
     if (!segment.file->IsUnlinked()) continue;
     const std::string path = GetSegmentPath(directory_, segment.file_number);
     CountRarePath("journal_segment_restored");
     LogError("another program has removed {}; restoring it from its open descriptor", path);
-    has_unlinked_segment_ = true;
-    // An attempt on a full disk may have left the file.
-    TUSKER_ASSIGN_OR_RETURN(auto copy, disk_.Open(path + kRestoringSuffix, {.create = true, .direct = true}));
-    copies.emplace_back(&segment, std::move(copy));
-  }
-  if (!has_unlinked_segment_) return absl::OkStatus();
-  TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(directory_));
-  for (auto& [segment, copy] : copies) {
-    const std::string path = GetSegmentPath(directory_, segment->file_number);
-    TUSKER_RETURN_IF_ERROR(CopyFileContents(*segment->file, *copy));
-    TUSKER_RETURN_IF_ERROR(disk_.Rename(path + kRestoringSuffix, path));
-    segment->file = std::move(copy);
+    TUSKER_ASSIGN_OR_RETURN(auto copy, disk_.Open(path, {.create = true, .direct = true}));
+    TUSKER_RETURN_IF_ERROR(CopyFileContents(*segment.file, *copy));
+    segment.file = std::move(copy);
   }
   TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(directory_));
-  has_unlinked_segment_ = false;
+  TUSKER_RETURN_IF_ERROR(disk_.Remove(marker_path));
+  TUSKER_RETURN_IF_ERROR(disk_.SyncDirectory(directory_));
+  is_restoration_due_ = false;
   return absl::OkStatus();
 }
 

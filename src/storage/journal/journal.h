@@ -85,6 +85,7 @@ class Journal {
   SegmentFile TakeSegment(bool prefers_prewritten);
   // Leaves no file after a failure.
   absl::Status CreateFile(SegmentFile& segment);
+  bool HasUnlinkedSegment() const;
   // Copies each live segment that has lost its name to a new file of that name.
   absl::Status RestoreUnlinkedSegments();
   absl::Status OpenNextSegment();
@@ -127,7 +128,7 @@ class Journal {
 
   bool is_prewriting_ = false;
   bool is_trimming_ = false;
-  bool has_unlinked_segment_ = false;
+  bool is_restoration_due_ = false;
   int64_t unused_segment_count_ =
       0;  // The fewest free segments since RemoveExcessSegments last went to sleep.
   bool is_disk_full_ = false;

@@ -169,11 +169,11 @@ absl::StatusOr<std::vector<Candidate>> OpenSegments(io::Disk& disk, const std::s
   if (!names.ok()) return names.status();
   std::vector<Candidate> candidates;
   for (const std::string& name : *names) {
-    if (name.ends_with(kRestoringSuffix)) {
+    if (name == kRestorationMarkerName) {
       return absl::DataLossError(
-          fmt::format("{}/{} is the unfinished copy of a segment that another program removed; empty the "
-                      "data directory to rebuild the node from its peers",
-                      directory, name));
+          fmt::format("{} is incomplete: the node stopped while it restored segments that another program "
+                      "had removed; empty the data directory to rebuild the node from its peers",
+                      directory));
     }
     Candidate candidate;
     const char* suffix =

@@ -13,8 +13,8 @@
 
 namespace tusker::storage {
 
-// Follows the name of a segment that is being copied back after its removal.
-inline constexpr char kRestoringSuffix[] = ".restoring";
+// This file exists while segments are being copied back after their removal.
+inline constexpr char kRestorationMarkerName[] = "restoring";
 
 struct SegmentFile {
   uint64_t file_number = 0;

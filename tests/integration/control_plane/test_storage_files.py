@@ -37,8 +37,8 @@ def test_every_directory_of_a_new_cluster_is_synced_in_its_parent(start_cluster,
     root = cluster.data_directory.resolve()
     directories = [*root.glob("nodes/storage-*/data/journal"), *root.glob("nodes/*/data/computes/*")]
     assert len(directories) == 7
-    parents = {parent for path in directories for parent in path.parents if parent.is_relative_to(root.parent)}
-    assert parents - synced_paths == set()
+    parents = {parent for path in directories for parent in path.parents}
+    assert {parent for parent in parents if parent.is_relative_to(root.parent)} - synced_paths == set()
 
 
 def test_an_archiver_syncs_the_parent_of_a_directory_that_it_has_not_created(start_cluster, tmp_path):
