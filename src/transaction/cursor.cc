@@ -20,6 +20,7 @@ void Cursor::Open(Transaction& transaction, TreeId tree, KeyRange range, const R
   options_ = options;
   entry_count_ = dead_run_end_ = 0;
   dead_run_ = {};
+  version_bytes_ = VersionHeader::kBytes;
   lower_bytes_ = range.lower.size();
   bounds_.assign(range.lower.begin(), range.lower.end());
   bounds_.insert(bounds_.end(), range.upper.begin(), range.upper.end());
@@ -148,12 +149,14 @@ bool Cursor::Next() {
 }
 
 void Cursor::AddPendingIncrements() {
+  version_bytes_ = VersionHeader::kBytes;
   if (transaction_->increments_->GetChanges(tree_, key_, visibility_.command_limit).empty()) return;
   RowBuffer row;
   VersionTrail trail;
   transaction_->FindVersion(tree_, key_, visibility_, kAllColumns, row, trail);
   value_.assign(row.GetVersion()).append(row.GetRow().GetBytes());
-  row_ = std::string_view(value_).substr(VersionHeader::kBytes);
+  version_bytes_ = row.GetVersion().size();
+  row_ = std::string_view(value_).substr(version_bytes_);
 }
 
 // Returns false at the end of the tree.

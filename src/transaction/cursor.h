@@ -39,7 +39,7 @@ class Cursor {
   std::string_view GetKey() const { return key_; }
   RowView GetRow() const { return RowView(row_); }
   // For AppendVersionNumber.
-  std::string_view GetVersion() const { return {row_.data() - VersionHeader::kBytes, VersionHeader::kBytes}; }
+  std::string_view GetVersion() const { return {row_.data() - version_bytes_, version_bytes_}; }
   // The entries that it has passed since Open, visible or not.
   uint64_t GetEntryCount() const { return entry_count_; }
   // Visits up to `max_count` of the stored entries that follow in the current leaf and in the range, whether
@@ -68,6 +68,7 @@ class Cursor {
   Statement* statement_ = nullptr;
   TreeId tree_ = 0;
   State state_ = State::kClosed;
+  uint8_t version_bytes_ = VersionHeader::kBytes;
   ScanDirection direction_ = ScanDirection::kForward;
   ReadOptions options_;
   Visibility visibility_;
@@ -82,7 +83,7 @@ class Cursor {
   std::string value_;  // An older version, or a row with its overflow.
   std::optional<btree::Cursor> tree_cursor_;
   std::string_view key_;
-  std::string_view row_;  // Directly follows its VersionHeader.
+  std::string_view row_;  // Directly follows its version.
 };
 
 // The smallest key above every key that starts with `prefix`, as KeyRange::upper. Empty if there is none.

@@ -66,6 +66,7 @@ void AppendVersionNumber(std::string_view version, std::string& output) {
   append_field(header.writer);
   output += static_cast<char>(header.Has(VersionHeader::kHasPrevious));
   append_field(header.link);
+  output += version.substr(VersionHeader::kBytes);  // For pending increments.
 }
 
 }  // namespace tusker::transaction

@@ -93,7 +93,7 @@ class RowBuilder {
   std::string row_;
 };
 
-// Appends 13 bytes that differ among the versions of one key. They sort by writer, and are the same on every
+// Appends at least 13 bytes that differ among the versions of one key. They are the same on every
 // node and for as long as the version exists. `version` is from RowBuffer or Cursor.
 void AppendVersionNumber(std::string_view version, std::string& output);
 

@@ -58,11 +58,13 @@ bool Transaction::FindVersion(TreeId tree, std::string_view key, const Visibilit
     }
     if (const CounterAmounts changes = increments_->GetChanges(tree, key, visibility.command_limit);
         !changes.empty()) {
-      row.bytes_.replace(row.row_offset_, std::string::npos, AddToCounters(row.GetRow(), changes));
-      // The sum is a version of its own. No stored one has this header, because those of an update have a
-      // link to an undo record.
-      VersionHeader{0, id_, increments_->GetLastCommand(tree, key, visibility.command_limit)}.Encode(
-          row.bytes_.data());
+      // The sum is a version of its own, which the stored header and the last increment identify.
+      std::string bytes(row.GetVersion());
+      AppendBigEndian<uint64_t>(bytes, id_);
+      AppendBigEndian<CommandId>(bytes, increments_->GetLastCommand(tree, key, visibility.command_limit));
+      const size_t version_bytes = bytes.size();
+      row.bytes_ = bytes.append(AddToCounters(row.GetRow(), changes));
+      row.row_offset_ = version_bytes;
     }
   }
   return is_found;

@@ -59,6 +59,7 @@ class NodeDescriber {
     AddExpression("Index Cond", scan.index_condition);
     AddExpression("Filter", scan.filter.bound);
     if (!scan.IsSecondary() && scan.index_condition == nullptr && !scan.is_backward) return "Seq Scan";
+    if (scan.is_by_ctid) return "Tid Scan";
     result_.index_name = scan.index->name;
     const bool is_index_only = scan.IsSecondary() && scan.table_columns == 0;
     return fmt::format("Index {}Scan{}", is_index_only ? "Only " : "", scan.is_backward ? " Backward" : "");

@@ -1,4 +1,3 @@
-#include "sql/expression/expression_compiler.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
@@ -7,6 +6,8 @@
 
 #include "common/check.h"
 #include "io/fiber.h"
+#include "sql/binder/bound_query.h"
+#include "sql/binder/bound_query.h"
 #include "sql/expression/call_nodes.h"
 #include "sql/expression/collection_nodes.h"
 #include "sql/expression/conditional_nodes.h"
@@ -36,6 +37,13 @@ bool DependsOnSession(const BoundExpression& expression) {
     return node.kind == ExpressionKind::kCast ||
            (node.function != nullptr && node.function->volatility != Volatility::kImmutable);
   });
+}
+
+// An execution computes its value once.
+bool IsUncorrelatedSubquery(const BoundExpression& expression) {
+  if (expression.kind == ExpressionKind::kCast) return IsUncorrelatedSubquery(*expression.arguments[0]);
+  return expression.subquery != nullptr && expression.arguments.empty() &&
+         expression.subquery->outer_columns.empty();
 }
 
 const CompiledExpression* MakeCachedNode(memory::Arena& arena, uint32_t cache_index,
@@ -162,7 +170,8 @@ const CompiledExpression* ExpressionCompiler::CompileQuantifiedArray(const Bound
   Quantifier quantifier{{expression.function, types, oid::kBool},
                         expression.kind == ExpressionKind::kAllArray};
   const Comparison membership_test = quantifier.is_all ? Comparison::kNotEqual : Comparison::kEqual;
-  if (uses_caches && expression.function->comparison == membership_test && IsRowIndependent(array)) {
+  if (uses_caches && expression.function->comparison == membership_test &&
+      (IsRowIndependent(array) || IsUncorrelatedSubquery(array))) {
     quantifier.cache_index = cache_count_++;
     quantifier.depends_on_session = DependsOnSession(array);
   }

@@ -137,6 +137,7 @@ class AccessPlanner {
       // Nothing beats a lookup in the table's own tree, and matching other indexes could add guards.
       if (paths_[0].is_single_row) break;
     }
+    if (table.from->version_column.has_value() && !paths_[0].is_single_row) AddCtidLookups();
     EstimateRowCount();
   }
 
@@ -211,6 +212,25 @@ class AccessPlanner {
   }
 
  private:
+  // A ctid has its row's key. The conjunct stays a filter, which compares the version.
+  void AddCtidLookups() {
+    for (const Restriction& restriction : restrictions_) {
+      if (!restriction.condition || restriction.condition->match == Match::kIsNull ||
+          restriction.subject->kind != ExpressionKind::kFunction || restriction.subject->arguments.empty())
+        continue;
+      const BoundExpression& version = *restriction.subject->arguments[0];
+      if (version.kind != ExpressionKind::kColumn || version.index != table_.from->version_column) continue;
+      paths_.push_back({.table = &table_,
+                        .index = table_.indexes.data(),
+                        .conditions = {*restriction.condition},
+                        .index_conjuncts = {restriction.conjunct},
+                        .filters = conjuncts_,
+                        .is_point = true,
+                        .is_by_ctid = true,
+                        .is_single_row = IsSingleValue(*restriction.condition)});
+    }
+  }
+
   // The smallest measured range is the best evidence. Column statistics cover the remaining conjuncts.
   void EstimateRowCount() {
     const AccessPath* smallest = nullptr;
@@ -396,6 +416,7 @@ class AccessPlanner {
       if (!table_.columns.ContainsColumnsOf(*key.expression)) return false;
     }
     if (path.is_single_row) return true;
+    if (path.is_by_ctid) return order.empty();
     const std::vector<IndexSource::Part>& parts = path.index->parts;
     std::optional<bool> is_backward;
     size_t position = 0;

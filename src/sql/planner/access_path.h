@@ -26,6 +26,7 @@ struct AccessPath {
   BoundExpression* guard = nullptr;
   bool is_backward = false;
   bool is_point = false;
+  bool is_by_ctid = false;  // See KeyAccess.
   bool is_single_row = false;
   bool fetches_rows = false;
   bool sorts_table_keys = false;

@@ -4,6 +4,7 @@
 
 #include "sql/table/key_codec.h"
 #include "sql/types/array.h"
+#include "sql/types/tid.h"
 
 namespace tusker::sql {
 namespace {
@@ -38,6 +39,17 @@ void KeyRanges::Open() {
   has_next_ = EvaluateConditions() && (access_.bounds.empty() || EvaluateBounds());
 }
 
+// Returns false if no entry can have `value`.
+bool KeyRanges::AppendConditionKey(size_t part_index, Value value, std::string& key) const {
+  if (!access_.is_by_ctid) {
+    AppendKey(access_.key_parts[part_index].representation, value, access_.key_parts[part_index].order, key);
+    return true;
+  }
+  const std::optional<std::string_view> table_key = FindTidKey(value);
+  key += table_key.value_or("");
+  return table_key.has_value();
+}
+
 bool KeyRanges::EvaluateConditions() {
   lower_.clear();
   size_t index = 0;
@@ -46,15 +58,14 @@ bool KeyRanges::EvaluateConditions() {
     if (condition.match == Match::kInList || condition.match == Match::kInArray) break;
     const Value value = condition.match == Match::kEqual ? Evaluate(condition.values[0]) : Value();
     if (condition.match == Match::kEqual && value.IsNull()) return false;
-    AppendKey(access_.key_parts[index].representation, value, access_.key_parts[index].order, lower_);
+    if (!AppendConditionKey(index, value, lower_)) return false;
   }
   prefix_bytes_ = lower_.size();
   if (index == access_.conditions.size()) return prefix_bytes_ <= kMaxBoundBytes;
   alternatives_ = arena_.NewArray<Alternatives>(access_.conditions.size() - index);
   size_t value_count = 0;
   for (Alternatives& alternatives : alternatives_) {
-    if (!EvaluateAlternatives(access_.conditions[index], access_.key_parts[index], alternatives))
-      return false;
+    if (!EvaluateAlternatives(index, alternatives)) return false;
     value_count += alternatives.keys.size();
     ++index;
   }
@@ -62,8 +73,8 @@ bool KeyRanges::EvaluateConditions() {
   return prefix_bytes_ <= kMaxBoundBytes;
 }
 
-bool KeyRanges::EvaluateAlternatives(const KeyCondition& condition, const KeyColumn& part,
-                                     Alternatives& alternatives) {
+bool KeyRanges::EvaluateAlternatives(size_t part_index, Alternatives& alternatives) {
+  const KeyCondition& condition = access_.conditions[part_index];
   std::span<Value> values = arena_.NewArray<Value>(std::max<size_t>(condition.values.size(), 1));
   for (size_t index = 0; index < condition.values.size(); ++index) {
     values[index] = Evaluate(condition.values[index]);
@@ -77,8 +88,8 @@ bool KeyRanges::EvaluateAlternatives(const KeyCondition& condition, const KeyCol
   for (const Value value : values) {
     if (value.IsNull() && condition.match != Match::kIsNull) continue;
     upper_.clear();
-    AppendKey(part.representation, value, part.order, upper_);
-    if (upper_.size() <= kMaxBoundBytes) *end++ = arena_.Copy(upper_);
+    if (AppendConditionKey(part_index, value, upper_) && upper_.size() <= kMaxBoundBytes)
+      *end++ = arena_.Copy(upper_);
   }
   std::sort(keys.begin(), end);
   end = std::unique(keys.begin(), end);

@@ -54,7 +54,8 @@ class KeyRanges {
 
   // Each returns false if no row can match.
   bool EvaluateConditions();
-  bool EvaluateAlternatives(const KeyCondition& condition, const KeyColumn& part, Alternatives& alternatives);
+  bool AppendConditionKey(size_t part_index, Value value, std::string& key) const;
+  bool EvaluateAlternatives(size_t part_index, Alternatives& alternatives);
   bool EvaluateBounds();
 
   bool ApplyBound(const KeyBound& bound, size_t part_index, SuffixRange& range);

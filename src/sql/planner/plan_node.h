@@ -135,7 +135,8 @@ struct KeyAccess {
   std::span<KeyCondition> conditions;
   std::span<KeyBound> bounds;
   bool is_backward = false;
-  bool is_point = false;  // `conditions` give complete unique keys.
+  bool is_point = false;    // `conditions` give complete unique keys.
+  bool is_by_ctid = false;  // The only condition has values of type tid, which contain the table's keys.
 
   template <typename Visit>
   void VisitExpressions(Visit visit) {

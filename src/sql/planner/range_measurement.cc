@@ -32,7 +32,7 @@ double CountEntries(Catalog& catalog, transaction::TreeId tree, const KeyAccess&
 }  // namespace
 
 KeyAccess MakeKeyAccess(PlanningContext& context, const AccessPath& path) {
-  KeyAccess access{.is_backward = path.is_backward, .is_point = path.is_point};
+  KeyAccess access{.is_backward = path.is_backward, .is_point = path.is_point, .is_by_ctid = path.is_by_ctid};
   std::vector<KeyColumn> key_parts;
   for (const IndexSource::Part& part : path.index->parts) {
     key_parts.push_back(
@@ -57,7 +57,7 @@ KeyAccess MakeKeyAccess(PlanningContext& context, const AccessPath& path) {
 
 std::optional<double> MeasureRanges(PlanningContext& context, const AccessPath& path) {
   const TableSource& table = *path.table;
-  if (table.row_count < cost::kMinMeasuredRowCount ||
+  if (table.row_count < cost::kMinMeasuredRowCount || path.is_by_ctid ||
       (path.index_conjuncts.empty() && path.index->predicate.empty()))
     return std::nullopt;
   for (const MeasuredRange& range : table.measured_ranges) {

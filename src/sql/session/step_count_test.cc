@@ -24,6 +24,9 @@ constexpr Scenario kScenarios[] = {
     {"DescendingBookingsAfterDelete", kBookings,
      "BEGIN; DELETE FROM t;"
      "INSERT INTO t SELECT int4range(n * 10, n * 10 + 5) FROM generate_series({0}, 1, -1) n; COMMIT"},
+    {"LookupsByCtid", "CREATE TABLE t AS SELECT generate_series(1, {0}) AS id",
+     "BEGIN; DO $$DECLARE version tid; BEGIN FOR version IN SELECT ctid FROM t LOOP "
+     "DELETE FROM t WHERE ctid = version; END LOOP; END$$; COMMIT"},
     {"DeferredKeyWithPlaceholder", "CREATE TABLE t (id int, position int UNIQUE INITIALLY DEFERRED)",
      "BEGIN; INSERT INTO t SELECT generate_series(1, {0}), 0; UPDATE t SET position = id; COMMIT"},
     {"DeletedChildrenOfMissingParent",

@@ -63,8 +63,17 @@ Value MakeAddress(std::string_view number, memory::Arena& arena) {
 }  // namespace
 
 Value MakeRowVersionTid(std::string_view version_number, std::string_view key, memory::Arena& arena) {
-  return CopyBytes(arena,
-                   (std::string(kRowVersionPrefix) + kRowVersionMarker).append(key).append(version_number));
+  std::string bytes = std::string(kRowVersionPrefix) + kRowVersionMarker;
+  bytes.append(key).append(version_number).push_back(static_cast<char>(version_number.size()));
+  return CopyBytes(arena, bytes);
+}
+
+std::optional<std::string_view> FindTidKey(Value tid) {
+  if (!IsRowVersion(tid)) return std::nullopt;
+  const std::string_view bytes = tid.GetBytes().substr(kRowVersionPrefix.size() + sizeof kRowVersionMarker);
+  const size_t suffix_bytes = static_cast<uint8_t>(bytes.back()) + 1;
+  if (suffix_bytes >= bytes.size()) return std::nullopt;
+  return bytes.substr(0, bytes.size() - suffix_bytes);
 }
 
 Value ParseTid(std::string_view text, memory::Arena& arena) {

@@ -2,11 +2,12 @@
 //
 // - An address is an unsigned number of any size: its last 16 bits are the offset, and the rest is the block.
 //   It is held as a 16-bit byte count and then the bytes.
-// - A row version, which is what ctid gives, is the address (0,1) followed by a byte 1, the row's key
-//   and the version's number. So a range of PostgreSQL's addresses has either all rows or none. Its text has
-//   block 0, and as its offset the bytes after the address.
+// - A row version, which is what ctid gives, is the address (0,1) followed by a byte 1, the row's key, the
+//   version's number, and a byte with that number's length. So a range of PostgreSQL's addresses has either
+//   all rows or none. Its text has block 0, and as its offset the bytes after the address.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,9 @@ namespace tusker::sql {
 
 // `version_number` is from transaction::AppendVersionNumber.
 Value MakeRowVersionTid(std::string_view version_number, std::string_view key, memory::Arena& arena);
+
+// The key in the value, or nothing unless it has the form of a row version.
+std::optional<std::string_view> FindTidKey(Value tid);
 
 // For format.cc.
 Value ParseTid(std::string_view text, memory::Arena& arena);
