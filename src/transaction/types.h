@@ -43,8 +43,8 @@ enum class ReadProtection : uint8_t {
   kNone,
   kRowLock,    // The transaction has locked or written the row, or the parent of the rows.
   kTableLock,  // Its table lock excludes writers.
-  // It has an index entry whose constraint is checked again at the commit. Erasing the entry records the
-  // read.
+  // Conflicting writers wait for its index entry, or for its lock at the commit. Erasing the entry records
+  // the read.
   kOwnEntry,
   kConstraint,  // Every concurrent writer enforces the constraint that the read verifies.
   kUnobserved,  // No result or error depends on the read, except for statistics.

@@ -284,7 +284,7 @@ void VerifyConstraint(const SchemaChange& change, const Table& table, const Cons
     CheckExclusionOperators(change, *table.FindIndex(constraint.index_oid));
   if ((constraint.kind <= ConstraintKind::kUnique || constraint.kind == ConstraintKind::kExclusion) &&
       !table.FindIndex(constraint.index_oid)->is_unique)
-    CheckDeferrableKey(change.GetContext(), table, constraint, {});
+    CheckDeferrableKey(change.GetContext(), table, constraint, {}, transaction::ReadProtection::kTableLock);
   if (constraint.kind == ConstraintKind::kCheck) VerifyCheck(change.GetContext(), table, constraint);
   if (constraint.kind == ConstraintKind::kForeignKey)
     ValidateForeignKey(change.GetContext(), table, constraint);

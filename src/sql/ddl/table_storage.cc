@@ -93,7 +93,7 @@ void FillIndexes(const SchemaChange& change, const Table& table, std::span<const
   for (const Oid oid : routine_index_oids) {
     const Constraint* constraint = table.FindOwningConstraint(oid);
     if (constraint != nullptr && !table.FindIndex(oid)->is_unique)
-      CheckDeferrableKey(context, table, *constraint, /*key=*/{});
+      CheckDeferrableKey(context, table, *constraint, /*key=*/{}, transaction::ReadProtection::kTableLock);
   }
 }
 

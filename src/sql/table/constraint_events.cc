@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <algorithm>
 #include <vector>
@@ -52,9 +51,6 @@ class DeferredConstraints final : public CatalogTransaction::Attachment {
       if (range == undone_ranges_.end() || stored.position < range->begin) visit(stored.event);
     });
   }
-
-  // The deferrable constraints of which a key has been checked before the commit.
-  absl::btree_set<Oid> checked_constraint_oids;
 
   // A `constraint_oid` of 0 means all.
   void SetMode(Oid constraint_oid, bool is_deferred) {
@@ -143,17 +139,7 @@ class EventHandler {
   }
 
   void CheckAtCommit() {
-    if (constraint_ == nullptr) return;
-    try {
-      Check(/*is_at_commit=*/true);
-    } catch (const Error& error) {
-      // The key of a constraint that is not deferred has passed this check before, which was a read.
-      if (context_.transaction.GetIsolationLevel() != transaction::IsolationLevel::kSerializable ||
-          (error.sqlstate != sqlstate::kUniqueViolation && error.sqlstate != sqlstate::kExclusionViolation) ||
-          IsDeferred(context_, *constraint_))
-        throw;
-      context_.transaction.ThrowSerializationFailure("Another transaction has taken a key that was free.");
-    }
+    if (constraint_ != nullptr) Check(/*is_at_commit=*/true);
   }
 
  private:
@@ -188,10 +174,13 @@ class EventHandler {
 
   void Check(bool is_at_commit = false) {
     if (event_.kind == Kind::kKeyWritten) {
-      CheckDeferrableKey(context_, *child_, *constraint_, event_.key);
-      if (is_at_commit) return;
-      GetDeferredConstraints(context_).checked_constraint_oids.insert(constraint_->oid);
-      return AdvancePastRemovedDuplicates(context_, *child_, *constraint_, event_.key);
+      // Nobody waits for the entry of a deferrable constraint, so only its last check is protected.
+      CheckDeferrableKey(context_, *child_, *constraint_, event_.key,
+                         constraint_->is_deferrable && !is_at_commit
+                             ? transaction::ReadProtection::kNone
+                             : transaction::ReadProtection::kOwnEntry);
+      if (!is_at_commit) AdvancePastRemovedDuplicates(context_, *child_, *constraint_, event_.key);
+      return;
     }
     if (HasNullKey()) return RequireNoChildren();
     ParentLookup lookup;
@@ -300,12 +289,6 @@ bool IsDeferred(ExecutionContext& context, const Constraint& constraint) {
   if (!constraint.is_deferrable) return false;
   if (context.catalog.attachment == nullptr) return constraint.is_initially_deferred;
   return GetDeferredConstraints(context).IsDeferred(constraint);
-}
-
-bool HasCheckedKey(ExecutionContext& context, const Constraint& constraint) {
-  return !constraint.is_deferrable ||
-         (context.catalog.attachment != nullptr &&
-          GetDeferredConstraints(context).checked_constraint_oids.contains(constraint.oid));
 }
 
 void DeferEvent(ExecutionContext& context, const ConstraintEvent& event) {

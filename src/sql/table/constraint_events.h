@@ -33,8 +33,6 @@ uint64_t GetKeyLayout(const Table& table, std::span<const int> columns);
 // Whether the checks of `constraint` wait for the commit, by its definition or by SET CONSTRAINTS.
 bool IsDeferred(ExecutionContext& context, const Constraint& constraint);
 // Hands the event of a deferred constraint to the transaction.
-// Whether the transaction may have been told that a key of this constraint has no conflict.
-bool HasCheckedKey(ExecutionContext& context, const Constraint& constraint);
 void DeferEvent(ExecutionContext& context, const ConstraintEvent& event);
 
 // The events of one statement. It allocates nothing while it is empty.

@@ -1,7 +1,6 @@
 #include "sql/table/deferrable_key.h"
 
 #include "sql/expression/execution_context.h"
-#include "sql/table/constraint_events.h"
 #include "sql/table/exclusion.h"
 #include "sql/table/violations.h"
 #include "transaction/cursor.h"
@@ -19,14 +18,14 @@ std::string_view GetIndexKey(std::string_view entry_key, transaction::RowView en
 
 // Returns false if a duplicate has been deleted during the check.
 bool TryCheckUniqueKey(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
-                       std::string_view key) {
-  constexpr transaction::ReadOptions kLatest = MakeLatestRead(ReadProtection::kOwnEntry);
+                       std::string_view key, ReadProtection protection) {
+  const transaction::ReadOptions options = MakeLatestRead(protection);
   transaction::Transaction& transaction = context.transaction;
   const transaction::TreeId tree = index.index->tree_id;
   std::string previous_key;
   std::string previous_entry_key;
   transaction::Cursor cursor;
-  cursor.Open(transaction, tree, {key, transaction::GetPrefixUpperBound(key)}, kLatest);
+  cursor.Open(transaction, tree, {key, transaction::GetPrefixUpperBound(key)}, options);
   while (cursor.Next()) {
     const std::string_view index_key = GetIndexKey(cursor.GetKey(), cursor.GetRow());
     if (index_key != previous_key) {
@@ -36,7 +35,7 @@ bool TryCheckUniqueKey(ExecutionContext& context, const WriteProgram& program, c
     }
     transaction::RowBuffer stored_row;
     if (!transaction.Get(program.table.tree_id, cursor.GetKey().substr(index_key.size()), stored_row,
-                         kLatest))
+                         options))
       return false;
     std::vector<Value> row(program.table.columns.size());
     program.DecodeRow(stored_row.GetRow(), row);
@@ -70,33 +69,13 @@ void AdvancePastRemovedDuplicates(ExecutionContext& context, const Table& table,
 }
 
 void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Constraint& constraint,
-                        std::string_view key) {
+                        std::string_view key, ReadProtection protection) {
   const WriteProgram& program = WriteProgram::Get(context, table);
   const IndexProgram& index = program.GetIndexProgram(constraint.index_oid);
   if (constraint.kind == ConstraintKind::kExclusion)
-    return ExclusionChecker(context, program, index).CheckStoredEntries(key);
-  while (!TryCheckUniqueKey(context, program, index, key)) context.transaction.CheckInterruption();
-}
-
-void RecordKeyCheck(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
-                    std::string_view entry_key) {
-  transaction::Transaction& transaction = context.transaction;
-  if (transaction.GetIsolationLevel() != transaction::IsolationLevel::kSerializable ||
-      !HasCheckedKey(context, *index.deferrable_key))
-    return;
-  const transaction::TreeId tree = index.index->tree_id;
-  transaction::RowBuffer entry;
-  if (!transaction.IsWrittenAfterCommand(tree, entry_key, /*command=*/0) ||
-      !transaction.Get(tree, entry_key, entry, MakeLatestRead(ReadProtection::kRowLock)))
-    return;
-  if (index.HasExclusionCheck())
-    return ExclusionChecker(context, program, index).RecordPossibleConflicts(entry_key, entry.GetRow());
-  const std::string_view key = GetIndexKey(entry_key, entry.GetRow());
-  transaction::Cursor cursor;
-  cursor.Open(transaction, tree, {key, transaction::GetPrefixUpperBound(key)},
-              MakeLatestRead(ReadProtection::kNone));
-  while (cursor.Next()) {
-  }
+    return ExclusionChecker(context, program, index, MakeLatestRead(protection)).CheckStoredEntries(key);
+  while (!TryCheckUniqueKey(context, program, index, key, protection))
+    context.transaction.CheckInterruption();
 }
 
 }  // namespace tusker::sql

@@ -17,12 +17,7 @@ void LockDeferrableKey(ExecutionContext& context, Oid table_oid, Oid constraint_
 // Throws 23505 if two of the latest committed rows have the same key. Checks only the encoded `key`, or all
 // keys if that is empty.
 void CheckDeferrableKey(ExecutionContext& context, const Table& table, const Constraint& constraint,
-                        std::string_view key);
-
-// Call it before erasing an entry of the constraint's index. If a serializable transaction has written and
-// checked that entry, the check at its commit no longer keeps the key free, so this records the key as read.
-void RecordKeyCheck(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
-                    std::string_view entry_key);
+                        std::string_view key, transaction::ReadProtection protection);
 
 // After that check has passed for `key`: if the snapshot still shows another row with it, advances the
 // snapshot past that row's removal, or throws 40001.

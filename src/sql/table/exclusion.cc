@@ -18,11 +18,8 @@ bool ApplyOperator(ExclusionOperator kind, Representation representation, Value 
 }  // namespace
 
 ExclusionChecker::ExclusionChecker(ExecutionContext& context, const WriteProgram& program,
-                                   const IndexProgram& index, transaction::ReadView view)
-    : context_(context),
-      program_(program),
-      index_(index),
-      read_options_{.view = view, .protection = transaction::ReadProtection::kOwnEntry} {}
+                                   const IndexProgram& index, const transaction::ReadOptions& read_options)
+    : context_(context), program_(program), index_(index), read_options_(read_options) {}
 
 bool ExclusionChecker::DecodeKeys(transaction::RowView entry, std::vector<Value>& keys) const {
   keys.clear();
@@ -57,8 +54,15 @@ std::optional<Error> ExclusionChecker::FindConflict(std::string_view key, transa
   return violation;
 }
 
-void ExclusionChecker::RecordPossibleConflicts(std::string_view key, transaction::RowView entry) {
-  VisitConflicts(key, entry, MakeLatestRead(transaction::ReadProtection::kNone),
+void ExclusionChecker::RecordCheckOfOwnEntry(std::string_view key) {
+  transaction::Transaction& transaction = context_.transaction;
+  const transaction::TreeId tree = index_.index->tree_id;
+  transaction::RowBuffer entry;
+  if (transaction.GetIsolationLevel() != transaction::IsolationLevel::kSerializable ||
+      !transaction.IsWrittenAfterCommand(tree, key, /*command=*/0) ||
+      !transaction.Get(tree, key, entry, MakeLatestRead(transaction::ReadProtection::kRowLock)))
+    return;
+  VisitConflicts(key, entry.GetRow(), MakeLatestRead(transaction::ReadProtection::kNone),
                  [](std::string_view) { return false; });
 }
 

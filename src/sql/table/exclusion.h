@@ -12,11 +12,12 @@
 
 namespace tusker::sql {
 
-// Compares index entries with those that `view` shows.
+// Compares index entries with those that `read_options` show.
 class ExclusionChecker {
  public:
-  ExclusionChecker(ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
-                   transaction::ReadView view = transaction::ReadView::kLatest);
+  ExclusionChecker(
+      ExecutionContext& context, const WriteProgram& program, const IndexProgram& index,
+      const transaction::ReadOptions& read_options = MakeLatestRead(transaction::ReadProtection::kOwnEntry));
 
   // Returns the error 23P01 if the entry conflicts with one under another key.
   std::optional<Error> FindConflict(std::string_view key, transaction::RowView entry);
@@ -26,8 +27,9 @@ class ExclusionChecker {
   std::optional<Error> InsertEntry(const IndexEntry& entry);
   // Of the conflicting entry, after one of those has returned an error.
   std::string_view GetConflictKey() const { return conflict_key_; }
-  // Reads every entry that could conflict with this one, without a ReadProtection.
-  void RecordPossibleConflicts(std::string_view key, transaction::RowView entry);
+  // Call it before erasing an entry. If a serializable transaction has written it, nothing keeps its check
+  // true any longer, so this records every entry that could conflict with it as read.
+  void RecordCheckOfOwnEntry(std::string_view key);
   // Throws for a conflict of an entry that starts with `index_key`.
   void CheckStoredEntries(std::string_view index_key);
 

@@ -6,7 +6,6 @@
 #include "common/check.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
-#include "sql/table/deferrable_key.h"
 #include "sql/table/exclusion.h"
 #include "sql/table/row_prefetch.h"
 #include "sql/table/unique_index_upgrade.h"
@@ -196,7 +195,8 @@ void RowWriter::EraseRecordedEntry(const IndexProgram& index, std::string_view k
 }
 
 void RowWriter::EraseEntryKey(const IndexProgram& index, std::string_view entry_key) {
-  if (index.deferrable_key != nullptr) RecordKeyCheck(*context_, *program_, index, entry_key);
+  if (index.HasExclusionCheck() && !index.deferrable_key->is_deferrable)
+    ExclusionChecker(*context_, *program_, index).RecordCheckOfOwnEntry(entry_key);
   context_->transaction.Erase(index.index->tree_id, entry_key);
 }
 

@@ -151,7 +151,7 @@ class TableChecker {
   bool IsDuplicate(const IndexProgram& index, std::string_view key, RowView entry,
                    std::string& previous_key) {
     if (index.HasExclusionCheck())
-      return ExclusionChecker(context_, program_, index, transaction::ReadView::kStatement)
+      return ExclusionChecker(context_, program_, index, /*read_options=*/{})
           .FindConflict(key, entry)
           .has_value();
     const std::string_view table_key = GetTableKey(key, entry.GetColumn(kLocatorField));
