@@ -1,3 +1,4 @@
+#include "sql/expression/expression_compiler.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
@@ -6,7 +7,6 @@
 
 #include "common/check.h"
 #include "io/fiber.h"
-#include "sql/binder/bound_query.h"
 #include "sql/binder/bound_query.h"
 #include "sql/expression/call_nodes.h"
 #include "sql/expression/collection_nodes.h"
