@@ -26,11 +26,13 @@ std::vector<char*> MakePointers(const std::vector<std::string>& strings) {
   return pointers;
 }
 
-std::vector<std::string> MakeEnvironment(const std::map<std::string, std::string>& added_variables) {
+std::vector<std::string> MakeEnvironment(const std::map<std::string, std::optional<std::string>>& changed_variables) {
   std::vector<std::string> entries;
-  for (const auto& [name, value] : added_variables) entries.push_back(fmt::format("{}={}", name, value));
+  for (const auto& [name, value] : changed_variables) {
+    if (value) entries.push_back(fmt::format("{}={}", name, *value));
+  }
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!added_variables.contains(std::string(*entry, std::strcspn(*entry, "="))))
+    if (!changed_variables.contains(std::string(*entry, std::strcspn(*entry, "="))))
       entries.emplace_back(*entry);
   }
   return entries;

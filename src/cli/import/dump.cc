@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "admin/files.h"
+#include "cli/import/dump_filter.h"
 #include "cli/import/pg_dump.h"
 #include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
@@ -33,7 +34,7 @@ std::string ReadDatabaseStatements(bench::Connection& source) {
         FROM object, unnest(items) item)
       SELECT 1, format('ALTER %s SET %I = %s',
         coalesce((SELECT format('ROLE %I', rolname) FROM pg_roles WHERE oid = setrole), 'DATABASE :"DBNAME"'), name,
-        CASE WHEN name = 'search_path' AND value NOT IN ('', '""') THEN value ELSE quote_literal(value) END)
+        CASE WHEN name <> 'search_path' THEN quote_literal(value) WHEN value IN ('', '""') THEN '''''' ELSE value END)
       FROM setting
       UNION SELECT 4, format('ALTER DATABASE :"DBNAME" CONNECTION LIMIT %s', datconnlimit) FROM pg_database
       WHERE datname = current_database() AND datconnlimit <> -1
@@ -50,27 +51,32 @@ std::string ReadDatabaseStatements(bench::Connection& source) {
 }
 
 // `source` must have its initial settings. The loading session may be on a server with other defaults.
-std::string ReadEvaluationSettings(bench::Connection& source) {
+DumpFilter::Insertions ReadEvaluationSettings(bench::Connection& source) {
   const bench::QueryResult rows = source.Execute(R"(
       SELECT name, format('SELECT pg_catalog.set_config(%L, %L, false);', name, current_setting(name, true))
       FROM (SELECT name FROM pg_catalog.pg_settings WHERE name NOT LIKE '%.%'
         UNION SELECT split_part(item, '=', 1) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) item) names
       WHERE current_setting(name, true) IS NOT NULL ORDER BY 1)");
-  std::string statements;
+  DumpFilter::Insertions insertions;
   for (int row = 0; row < rows.GetRowCount(); ++row) {
-    if (IsEvaluationSetting(rows.GetText(row, 0))) statements += fmt::format("{}\n", rows.GetText(row, 1));
+    const std::string_view name = rows.GetText(row, 0);
+    if (IsEvaluationSetting(name))
+      (name == "search_path" ? insertions.before_rows : insertions.after_settings) += fmt::format("{}\n", rows.GetText(row, 1));
   }
-  return statements;
+  return insertions;
 }
 
 // pg_dump's text is written for an empty search path. Under another, a user's function can take the place of
-// the built-in one of its name.
+// the built-in one of its name. So the definitions before the rows never get another, and the indexes and
+// policies after them only without such a function.
 bool HasOverloadOfBuiltInFunction(bench::Connection& source) {
   // pg_proc does not list the built-in functions.
   const bench::QueryResult calls = source.Execute(R"(
       SELECT format('EXPLAIN SELECT pg_catalog.%I(%s)', proname,
-        (SELECT string_agg('NULL::' || format_type(type_oid, NULL), ', ') FROM unnest(proargtypes::oid[]) type_oid))
-      FROM pg_proc WHERE pronamespace <> 'pg_catalog'::regnamespace
+        (SELECT string_agg('NULL::' || format_type(type_oid, NULL), ', ') FROM unnest(proargtypes::oid[])
+          WITH ORDINALITY arguments (type_oid, number) WHERE number <= argument_count))
+      FROM pg_proc, generate_series(pronargs - pronargdefaults, pronargs::int) argument_count
+      WHERE pronamespace <> 'pg_catalog'::regnamespace
         AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e'))");
   for (int row = 0; row < calls.GetRowCount(); ++row) {
     if (CreateObjects(source, {{.sql = calls.GetText(row)}}).empty()) return true;
@@ -111,19 +117,10 @@ class BypassingRole {
   std::string name_;
 };
 
-// Passes on pg_dump's output, with `settings` after its own.
-void WriteScript(const std::string& url, const std::string& settings,
-                 absl::FunctionRef<void(std::string_view)> write) {
-  constexpr std::string_view kLastHeaderLine = "\nSET row_security = off;\n";
-  std::optional<std::string> header = "";
-  RunPgDump(url, BypassingRole(url).MakeDumpArguments(), [&](std::string_view output) {
-    if (!header) return write(output);
-    const size_t offset = header->append(output).find(kLastHeaderLine);
-    if (offset == std::string::npos) return;
-    write(header->insert(offset + kLastHeaderLine.size(), settings));
-    header.reset();
-  });
-  if (header) throw std::runtime_error("the output of pg_dump lacks its usual settings");
+bool HasDataCommentInDefinition(const std::string& url) {
+  std::string definitions;
+  RunPgDump(url, {"--section=pre-data"}, [&](std::string_view output) { definitions += output; });
+  return definitions.find(kDataCommentPrefix) != std::string::npos;
 }
 
 }  // namespace
@@ -133,20 +130,21 @@ void DumpDatabase(const std::string& url, const std::string& path) {
       !std::filesystem::is_regular_file(std::filesystem::symlink_status(path)))
     throw std::runtime_error(path + " is not a regular file");
   UnsetSettingVariables();
-  std::string settings;
+  DumpFilter::Insertions insertions;
   std::string statements;
   {
     bench::Connection unchanged_session(url);
     unchanged_session.Execute(
         "SET statement_timeout = 0; SET standard_conforming_strings = on; SET NAMES 'UTF8'");
-    settings = ReadEvaluationSettings(unchanged_session);
+    insertions = ReadEvaluationSettings(unchanged_session);
   }
   {
     const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
     if (HasOverloadOfBuiltInFunction(*source))
-      settings += "SELECT pg_catalog.set_config('search_path', '', false);\n";
+      insertions.after_rows = "SELECT pg_catalog.set_config('search_path', '', false);\n";
     statements = ReadDatabaseStatements(*source);
   }
+  if (HasDataCommentInDefinition(url)) insertions = {insertions.after_settings};
   // No other command can have this name open.
   const std::string partial_path =
       fmt::format("{}.partial-{}", path, EncodeHex(io::GetSystemRandom().GenerateBytes(8)));
@@ -157,7 +155,9 @@ void DumpDatabase(const std::string& url, const std::string& path) {
   const auto write = [&](std::string_view text) {
     admin::ThrowOnError(file->Write(std::exchange(size_bytes, size_bytes + text.size()), text));
   };
-  WriteScript(url, settings, write);
+  DumpFilter filter(insertions, write);
+  RunPgDump(url, BypassingRole(url).MakeDumpArguments(), [&](std::string_view output) { filter.AddOutput(output); });
+  filter.Finish();
   write(statements);
   admin::ThrowOnError(file->Sync());
   std::filesystem::rename(partial_path, path);

@@ -3,6 +3,8 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include <set>
+
 #include "cli/import/pg_dump.h"
 #include "cli/import/schema_dump.h"
 #include "cli/import/source_changes.h"
@@ -84,14 +86,34 @@ void AppendTo(std::vector<std::string>& problems, const std::vector<std::string>
   }
 }
 
-// The other objects evaluate nothing, and so keep the empty search path that their text was written for.
-SchemaDump AddEvaluationSettings(SchemaDump schema, const std::string& evaluation_settings) {
-  for (SchemaObject& object : schema.after_data) {
-    for (const char* type : {"INDEX ", "CONSTRAINT ", "CHECK CONSTRAINT ", "FK CONSTRAINT "}) {
-      if (object.description.starts_with(type)) object.sql.insert(0, evaluation_settings);
-    }
+// pg_dump's text is written for an empty search path, and a routine's body may need the source's. Under that,
+// a user's function can take the place of a built-in one, which the caller checks with ReadDefinitions.
+std::vector<std::string> CreateObjectsOnRows(Connection& target, const std::vector<SchemaObject>& objects, const std::string& evaluation_settings) {
+  std::vector<std::string> failures;
+  for (const SchemaObject& object : objects) {
+    const std::string& description = object.description;
+    const bool reads_rows = description.starts_with("INDEX ") || description.starts_with("CONSTRAINT ");
+    const auto create_object = [&](const std::string& prefix) { return CreateObjects(target, {{description, prefix + object.sql}}); };
+    const std::vector<std::string> failure = create_object(reads_rows ? evaluation_settings + "SET LOCAL search_path = '';" : "");
+    if (!failure.empty()) AppendTo(failures, reads_rows ? create_object(evaluation_settings) : failure);
   }
-  return schema;
+  return failures;
+}
+
+std::set<std::string> ReadDefinitions(Connection& target) {
+  const bench::QueryResult rows = target.Execute(R"(
+      SELECT pg_get_indexdef(indexrelid) FROM pg_index
+      UNION SELECT conname || ' ' || pg_get_constraintdef(oid) FROM pg_constraint)");
+  std::set<std::string> definitions;
+  for (int row = 0; row < rows.GetRowCount(); ++row) definitions.emplace(rows.GetText(row));
+  return definitions;
+}
+
+void RequireKnownDefinitions(Connection& target, const std::set<std::string>& known_definitions) {
+  for (const std::string& definition : ReadDefinitions(target)) {
+    if (!known_definitions.contains(definition))
+      throw std::runtime_error("under the source's search_path, a definition gets another meaning: " + definition);
+  }
 }
 
 // An object that the trial created can still fail on the real rows, as a unique index does.
@@ -126,11 +148,12 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   const std::unique_ptr<Connection> source = OpenImportSession(options.source_url);
   const std::string snapshot = BeginSnapshot(*source);
   RequireReadableRelations(*source);
+  if (!options.allows_live_source) RequireReplayingStandby(*source);
   CheckSource(*source, problems);
   const std::vector<SchemaObject> restrictions = ReadRestrictions(*source);
   AppendTo(problems, ListEscalatingRoutines(*source));
   AppendTo(problems, ListEscalatingViews(*source));
-  AppendTo(problems, ListRestrictedViews(*source));
+  AppendTo(problems, ListRestrictedObjects(*source));
   std::optional<SourceChangeDetector> change_detector;
   if (!options.only_checks && !options.allows_live_source)
     change_detector.emplace(*source, options.source_url, restrictions);
@@ -168,13 +191,16 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   json trial_settings = settings;
   trial_settings["archive_retention_seconds"] = 0;
   std::string evaluation_settings;
+  std::set<std::string> definitions;
   do {
     const StagingDatabase trial(api, trial_settings);
     AppendTo(problems, ApplyDefaults(*OpenImportSession(trial.GetUrl()), defaults));
     const std::unique_ptr<Connection> target = OpenImportSession(trial.GetUrl());
     target->Execute("SET default_transaction_read_only = off");
     evaluation_settings = FormatEvaluationSettings(*target, defaults);
-    AppendTo(problems, ListUnsupportedObjects(*target, AddEvaluationSettings(schema, evaluation_settings)));
+    AppendTo(problems, ListUnsupportedObjects(*target, schema));
+    target->Execute("SET search_path = ''");
+    definitions = ReadDefinitions(*target);
     AppendTo(problems, ApplyRestrictions(*target, restrictions));
   } while (RemovePlaceholderViews(schema, problems));
   if (!problems.empty()) {
@@ -194,8 +220,8 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     const CopyTotals totals = CopyTables(
         *source, {options.source_url, snapshot, staging.GetUrl(), options.job_count, evaluation_settings});
     CopySequences(*source, *target);
-    RequireKnownFailures(
-        CreateObjects(*target, AddEvaluationSettings(schema, evaluation_settings).after_data), problems);
+    RequireKnownFailures(CreateObjectsOnRows(*target, schema.after_data, evaluation_settings), problems);
+    RequireKnownDefinitions(*target, definitions);
     RequireKnownFailures(ApplyRestrictions(*target, restrictions), problems);
     target->Execute(evaluation_settings + "ANALYZE");
     RequireKnownFailures(ApplyDefaults(*target, defaults), problems);

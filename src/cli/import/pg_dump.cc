@@ -15,6 +15,7 @@
 #include <memory>
 
 #include "admin/files.h"
+#include "bench/load/connection.h"
 #include "common/units.h"
 #include "service/process.h"
 
@@ -23,17 +24,24 @@ namespace {
 
 using ConnectionParameters = std::map<std::string, std::string>;
 
-ConnectionParameters ParseConnectionString(const std::string& url) {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
-      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
-  // libpq takes any other text for the name of a database.
-  if (options == nullptr && url.find('=') == std::string::npos && url.find("://") == std::string::npos)
-    return {{"dbname", url}};
+ConnectionParameters TakeParameters(PQconninfoOption* allocated_options) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(allocated_options, PQconninfoFree);
   if (options == nullptr) throw std::runtime_error("--from is not a URL or connection string");
   ConnectionParameters parameters;
   for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
     if (option->val != nullptr) parameters[option->keyword] = option->val;
   }
+  return parameters;
+}
+
+// A service's parameters are included, since its password would take precedence over PGPASSWORD.
+ConnectionParameters ParseConnectionString(const std::string& url) {
+  // libpq takes any other text for the name of a database.
+  const bool is_name = url.find('=') == std::string::npos && url.find("://") == std::string::npos;
+  ConnectionParameters parameters = is_name ? ConnectionParameters{{"dbname", url}} : TakeParameters(PQconninfoParse(url.c_str(), nullptr));
+  if (!parameters.contains("service") && getenv("PGSERVICE") == nullptr) return parameters;
+  parameters = TakeParameters(PQconninfo(bench::Connection(url).GetHandle()));
+  parameters.erase("service");
   return parameters;
 }
 
@@ -93,7 +101,7 @@ void RunPgDump(const std::string& url, std::vector<std::string> arguments,
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
   // Every user can read a command line, but only its own user a process's environment.
   ConnectionParameters parameters = ParseConnectionString(url);
-  service::ChildOptions options;
+  service::ChildOptions options{.variables = {{"PGSERVICE", std::nullopt}}};
   if (const auto password = parameters.extract("password"))
     options.variables["PGPASSWORD"] = password.mapped();
   arguments.insert(arguments.begin(), {"pg_dump", "--no-password", "--no-owner", "--encoding=UTF8",

@@ -57,6 +57,14 @@ void RequireReadableRelations(Connection& source) {
   }
 }
 
+void RequireReplayingStandby(Connection& source) {
+  if (source.Execute("SELECT pg_is_in_recovery()::int").GetInteger() == 0) return;
+  const bench::QueryResult receiver = source.Execute("SELECT status, pg_is_wal_replay_paused()::int FROM pg_stat_wal_receiver");
+  if (receiver.GetRowCount() == 0) ThrowStandbyError("it is not connected to its primary");
+  if (*receiver.GetText(0, 0) == '\0') ThrowStandbyError("its user needs pg_read_all_stats to show its lag");
+  if (receiver.GetInteger(0, 1) != 0) ThrowStandbyError("its replay is paused");
+}
+
 void RequireCurrentStandby(Connection& source, const std::string& url) {
   if (source.Execute("SELECT pg_is_in_recovery()::int").GetInteger() == 0) return;
   const std::string start_time = source.Execute("SELECT now()").GetText();
@@ -64,16 +72,12 @@ void RequireCurrentStandby(Connection& source, const std::string& url) {
   std::string primary_lsn;
   std::string replayed_lsn;
   for (auto progress_time = steady_clock::now();; std::this_thread::sleep_for(kStandbyPollInterval)) {
+    RequireReplayingStandby(*monitor);
     const bench::QueryResult receiver = monitor->ExecuteUnnamed(R"(
-        SELECT status, CASE WHEN last_msg_receipt_time > $1 THEN latest_end_lsn END, pg_last_wal_replay_lsn(),
-          pg_is_wal_replay_paused()::int FROM pg_stat_wal_receiver)",
-                                                                {start_time});
-    if (receiver.GetRowCount() == 0) ThrowStandbyError("it is not connected to its primary");
-    if (*receiver.GetText(0, 0) == '\0')
-      ThrowStandbyError("its user needs pg_read_all_stats to show its lag");
-    if (receiver.GetInteger(0, 3) != 0) ThrowStandbyError("its replay is paused");
-    if (primary_lsn.empty()) primary_lsn = receiver.GetText(0, 1);
-    if (std::exchange(replayed_lsn, receiver.GetText(0, 2)) != replayed_lsn)
+        SELECT (SELECT latest_end_lsn FROM pg_stat_wal_receiver WHERE last_msg_receipt_time > $1),
+          pg_last_wal_replay_lsn())", {start_time});
+    if (primary_lsn.empty()) primary_lsn = receiver.GetText(0, 0);
+    if (std::exchange(replayed_lsn, receiver.GetText(0, 1)) != replayed_lsn)
       progress_time = steady_clock::now();
     if (!primary_lsn.empty() &&
         monitor->ExecuteUnnamed("SELECT ($1::pg_lsn >= $2)::int", {replayed_lsn, primary_lsn}).GetInteger() !=

@@ -16,7 +16,10 @@ void RequireDedicatedSessions(const std::string& url);
 // The user may read every row of every table, and every sequence. `source` is from OpenImportSession.
 void RequireReadableRelations(bench::Connection& source);
 
-// If `source` is a standby, waits until it has replayed what its primary had when the transaction of `source`
+// If `source` is a standby, it receives and replays log, and shows its lag.
+void RequireReplayingStandby(bench::Connection& source);
+
+// If `source` is a standby, waits until it has replayed what its sender had when the transaction of `source`
 // began.
 void RequireCurrentStandby(bench::Connection& source, const std::string& url);
 

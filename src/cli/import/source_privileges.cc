@@ -10,12 +10,15 @@ namespace {
 // The `sql` of such a restriction is only the privilege, because the database's name varies.
 constexpr char kDatabaseDescription[] = "PRIVILEGES ON DATABASE";
 
-// OIDs below 16384 belong to initdb. The copy's owner manages roles, which a routine can use only if its
-// body, or that of one which it names, has such a statement or a dynamic one.
+constexpr char kRestrictionSuffix[] = ": FORCE ROW LEVEL SECURITY would apply to it, and hide rows";
+
+// OIDs below 16384 belong to initdb. The copy's owner manages roles, and is subject to FORCE. A routine is
+// affected if it reaches such a statement or table, or dynamic SQL, through the names in definitions.
 constexpr char kUserRoutines[] = R"(
     extension_member AS (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
     dumped_routine AS (
-      SELECT oid, pronamespace, proowner, prosecdef, proname, prosrc FROM pg_proc
+      SELECT oid, pronamespace, proowner, prosecdef, proname,
+        CASE WHEN prokind IN ('f', 'p') THEN pg_get_functiondef(oid) END AS definition FROM pg_proc
       WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^pg_'
         AND (tableoid, oid) NOT IN (TABLE extension_member)),
     object_owner AS (
@@ -28,18 +31,35 @@ constexpr char kUserRoutines[] = R"(
         unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE', 'TRUNCATE']) privilege
       WHERE c.oid >= 16384 AND relkind IN ('r', 'v') AND relpersistence <> 't' AND relacl IS NOT NULL
         AND (c.tableoid, c.oid) NOT IN (TABLE extension_member) AND NOT has_table_privilege(o.oid, c.oid, privilege)),
-    role_managing_routine AS (
-      WITH RECURSIVE reached AS (
-        SELECT oid, proname FROM dumped_routine
-        WHERE prosrc ~* '\m(execute|grant|revoke)\M|\m(create|alter|drop)\M[^;]*\m(role|user|group|database)\M'
-        UNION SELECT caller.oid, caller.proname FROM dumped_routine caller
-          JOIN reached ON strpos(lower(caller.prosrc), lower(reached.proname)) > 0)
-      SELECT oid FROM reached),
+    node (oid, name, definition) AS (
+      SELECT oid, proname, definition FROM dumped_routine
+      UNION ALL SELECT oid, relname, concat_ws(' ', CASE WHEN relkind = 'v' THEN pg_get_viewdef(oid) END,
+        (SELECT string_agg(pg_get_triggerdef(t.oid), ' ') FROM pg_trigger t WHERE tgrelid = c.oid),
+        (SELECT string_agg(pg_get_expr(adbin, adrelid), ' ') FROM pg_attrdef WHERE adrelid = c.oid),
+        (SELECT string_agg(pg_get_constraintdef(k.oid), ' ') FROM pg_constraint k WHERE conrelid = c.oid AND contype = 'c'))
+      FROM pg_class c WHERE oid >= 16384 AND relkind IN ('r', 'v') AND relpersistence <> 't'),
+    edge AS (
+      SELECT DISTINCT caller.oid, callee.oid AS callee_oid
+      FROM node caller, regexp_split_to_table(lower(definition), '\W+') word
+        JOIN node callee ON word = substring(lower(callee.name), '\w+')),
+    reaching_node AS (
+      WITH RECURSIVE reached (oid, goal) AS (
+        SELECT oid, 'roles' FROM dumped_routine
+        WHERE definition ~* '\m(execute|grant|revoke|(create|alter|drop)\s+(role|user|group|database))\M'
+        UNION SELECT oid, 'forced' FROM pg_class WHERE relrowsecurity AND relforcerowsecurity
+        UNION SELECT oid, 'forced' FROM dumped_routine
+        WHERE definition ~* '\mexecute\M' AND EXISTS (SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity)
+        UNION SELECT edge.oid, goal FROM edge JOIN reached ON callee_oid = reached.oid)
+      TABLE reached),
+    restricted_routine AS (
+      SELECT oid, proowner FROM dumped_routine
+      WHERE prosecdef AND (oid, 'forced') IN (TABLE reaching_node)
+        AND proowner IN (SELECT oid FROM pg_roles WHERE rolsuper OR rolbypassrls)),
     user_routine AS (
       SELECT *, prosecdef AND (EXISTS (
         SELECT FROM object_owner o WHERE NOT pg_has_role(proowner, o.oid, 'USAGE'))
         OR proowner IN (TABLE restricted_owner)
-        OR oid IN (TABLE role_managing_routine)
+        OR (oid, 'roles') IN (TABLE reaching_node)
           AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper OR rolcreaterole)) AS is_escalating
       FROM dumped_routine))";
 
@@ -146,33 +166,37 @@ std::vector<std::string> ListEscalatingViews(bench::Connection& source) {
   return lines;
 }
 
-std::vector<std::string> ListRestrictedViews(bench::Connection& source) {
-  const bench::QueryResult rows =
-      source.Execute(fmt::format("WITH {} SELECT DISTINCT oid::regclass, relowner::regrole FROM secured_view "
-                                 "WHERE is_bypassing AND is_forced "
-                                 "ORDER BY 1",
-                                 kEscalatingViews));
+std::vector<std::string> ListRestrictedObjects(bench::Connection& source) {
+  const bench::QueryResult rows = source.Execute(fmt::format(R"(
+      WITH {}, {} SELECT 'view ' || oid::regclass, relowner::regrole FROM secured_view WHERE is_bypassing AND is_forced
+      UNION SELECT 'routine ' || oid::regprocedure, proowner::regrole FROM restricted_routine ORDER BY 1)",
+      kUserRoutines, kEscalatingViews));
   std::vector<std::string> lines(rows.GetRowCount());
-  for (int row = 0; row < rows.GetRowCount(); ++row) {
-    lines[row] = fmt::format("OWNER {} of view {}: FORCE ROW LEVEL SECURITY would apply to it, and hide rows",
-                             rows.GetText(row, 1), rows.GetText(row, 0));
-  }
+  for (int row = 0; row < rows.GetRowCount(); ++row)
+    lines[row] = fmt::format("OWNER {} of {}{}", rows.GetText(row, 1), rows.GetText(row, 0), kRestrictionSuffix);
   return lines;
 }
 
 void RequireSkippablePolicies(bench::Connection& source, const SchemaDump& schema,
                               const std::vector<std::string>& problems) {
-  // With NOT EXISTS, a policy shows more rows if that of another table shows fewer.
-  const bool may_policies_read_tables = source
-                                            .Execute(R"(
-      SELECT count(*) FROM pg_policy p JOIN pg_depend ON (classid, objid) = (p.tableoid, p.oid)
-      WHERE refclassid = 'pg_proc'::regclass OR refclassid = 'pg_class'::regclass AND refobjid <> polrelid)")
-                                            .GetInteger() > 0;
+  // With NOT EXISTS, a policy, view or routine shows more rows if what it reads shows fewer.
+  const bench::QueryResult readers = source.Execute(fmt::format(R"(
+      WITH {} SELECT
+        (SELECT count(*) FROM pg_policy p JOIN pg_depend ON (classid, objid) = (p.tableoid, p.oid)
+          WHERE refclassid = 'pg_proc'::regclass OR refclassid = 'pg_class'::regclass AND refobjid <> polrelid),
+        (SELECT count(*) FROM edge JOIN pg_class t ON t.oid = callee_oid WHERE relrowsecurity AND edge.oid <> t.oid))",
+      kUserRoutines));
+  const bool may_policies_read_tables = readers.GetInteger(0, 0) > 0;
+  const bool are_secured_tables_read = may_policies_read_tables || readers.GetInteger(0, 1) > 0;
+  for (const std::string& problem : problems) {
+    if (may_policies_read_tables && problem.ends_with(kRestrictionSuffix))
+      throw std::runtime_error("nothing was imported; change the source, since a policy may depend on the " + problem);
+  }
   for (const SchemaObject& object : schema.after_data) {
     const bool is_required =
         object.description.starts_with("ROW SECURITY ") ||
         (object.description.starts_with("POLICY ") &&
-         (may_policies_read_tables || object.sql.find(" AS RESTRICTIVE") != std::string::npos));
+         (are_secured_tables_read || object.sql.find(" AS RESTRICTIVE") != std::string::npos));
     const auto is_about_object = [&](const std::string& problem) {
       return problem.starts_with(object.description + ": ");
     };

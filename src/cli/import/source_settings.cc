@@ -82,7 +82,7 @@ std::vector<SchemaObject> ReadDefaults(bench::Connection& source, const SchemaDu
           AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
         UNION SELECT unnest(string_to_array($1, ',')))
       SELECT name, format('SET %s = %s', (SELECT string_agg(quote_ident(part), '.') FROM unnest(string_to_array(name, '.')) part),
-        CASE WHEN name = 'search_path' AND setting NOT IN ('', '""') THEN setting ELSE quote_literal(setting) END)
+        CASE WHEN name <> 'search_path' THEN quote_literal(setting) WHEN setting IN ('', '""') THEN '''''' ELSE setting END)
       FROM (
         SELECT name, setting FROM pg_settings
         WHERE name <> 'default_transaction_isolation'

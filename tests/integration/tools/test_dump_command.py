@@ -57,9 +57,34 @@ def test_constraints_and_indexes_are_restored_under_the_defaults(
 
 def test_an_overload_does_not_replace_a_built_in_function(database_url, restore_dump):
     run_psql(database_url, """
-        CREATE VIEW label AS SELECT format('%s', 1);
-        CREATE FUNCTION format(text, int) RETURNS text LANGUAGE sql AS $$SELECT 'overload'$$""")
-    assert query_value(restore_dump(), "TABLE label") == query_value(database_url, "TABLE label") == "1"
+        CREATE FUNCTION get_one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+        CREATE FUNCTION is_valid() RETURNS bool LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN RETURN get_one() = 1; END';
+        CREATE TABLE basket (items int[] CHECK (is_valid())); INSERT INTO basket VALUES ('{}');
+        CREATE TABLE note (line text); INSERT INTO note VALUES ('--'), ('-- Name: a; Type: INDEX');
+        CREATE UNIQUE INDEX ON basket (array_length(items, 1));
+        CREATE VIEW size AS SELECT array_length(items, 1) FROM basket;
+        CREATE FUNCTION array_length(int[], int, int DEFAULT 0) RETURNS int LANGUAGE sql IMMUTABLE
+          AS 'SELECT 0'""")
+    script = "INSERT INTO basket VALUES ('{}'); TABLE size; TABLE note"
+    assert run_psql(restore_dump(), script) == run_psql(database_url, script)
+
+
+def test_a_definition_with_a_comment_of_pg_dump_is_unchanged(database_url, restore_dump):
+    run_psql(database_url, """
+        CREATE TABLE t (id int);
+        CREATE FUNCTION get_text() RETURNS text LANGUAGE sql AS $$SELECT '\n-- Data for Name: t\n'$$""")
+    assert query_value(restore_dump(), "SELECT get_text()") == "\n-- Data for Name: t\n"
+
+
+def test_a_service_does_not_replace_the_password(
+    database_name, database_url, restore_dump, tmp_path, monkeypatch
+):
+    run_psql(database_url, f"ALTER DATABASE {database_name} SET search_path = ''")
+    (tmp_path / "services").write_text("[other]\npassword=other\n")
+    monkeypatch.setenv("PGSERVICEFILE", str(tmp_path / "services"))
+    monkeypatch.setenv("PGSERVICE", "other")
+    assert query_value(restore_dump(), "SHOW search_path") == query_value(database_url, "SHOW search_path")
 
 
 def test_the_defaults_are_the_databases_own(database_name, database_url, restore_dump, monkeypatch):

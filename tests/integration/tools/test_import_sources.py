@@ -76,7 +76,9 @@ def test_rows_and_indexes_are_created_under_the_defaults(run_import, reference_u
     f"""CREATE TABLE blocked (id int); ALTER TABLE blocked ENABLE ROW LEVEL SECURITY;
         CREATE POLICY skipped ON blocked USING ({UNSUPPORTED_CONDITION});
         ALTER POLICY lower_bound ON ticket USING (id NOT IN (TABLE blocked))""",
-], ids=["restrictive", "through_function", "read_by_another_policy"])
+    f"""CREATE POLICY skipped ON ticket USING ({UNSUPPORTED_CONDITION});
+        CREATE VIEW is_free WITH (security_invoker) AS SELECT 1 NOT IN (TABLE ticket)""",
+], ids=["restrictive", "through_function", "read_by_another_policy", "read_by_view"])
 def test_a_policy_that_hides_rows_is_not_skipped(run_import, reference_url, sql):
     run_psql(reference_url, FORCED_TABLE + sql)
     check_refusal(run_import, reference_url, "skipped the copy could show rows", "--skip-unsupported")
@@ -93,16 +95,38 @@ def test_a_view_that_would_lose_rows_stops_the_import(run_import, reference_url)
     check_refusal(run_import, reference_url, "view public.report: FORCE ROW LEVEL SECURITY")
 
 
+def test_a_routine_that_would_lose_rows_stops_the_import(run_import, reference_url):
+    run_psql(reference_url, FORCED_TABLE + """
+        CREATE FUNCTION is_sold(int) RETURNS bool LANGUAGE plpgsql SECURITY DEFINER
+          AS 'BEGIN RETURN $1 IN (TABLE public.ticket); END';
+        CREATE TABLE seat (id int); CREATE POLICY is_free ON seat USING (NOT is_sold(id))""")
+    check_refusal(run_import, reference_url, "a policy may depend on", "--skip-unsupported")
+
+
 def test_a_routine_that_would_gain_the_management_of_roles_stops_the_import(run_import, reference_url):
     owner = f"owner_{get_database_name(reference_url)}"
     run_psql(reference_url, f"""
         CREATE ROLE {owner}; GRANT CREATE ON SCHEMA public TO {owner}; SET ROLE {owner};
-        CREATE FUNCTION run_sql(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
-        CREATE FUNCTION get_one() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT 1';
-        CREATE FUNCTION run_report(text) RETURNS void LANGUAGE sql SECURITY DEFINER
-          AS 'SELECT run_sql($1)'""")
-    result = run_import(reference_url)
-    assert result.returncode == 1 and "public.run_report" in result.stderr and "get_one" not in result.stderr
+        CREATE FUNCTION run_sql(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 1; END';
+        CREATE FUNCTION run_job() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM run_sql(NEW.sql); END';
+        CREATE TABLE job (sql text);
+        CREATE TRIGGER run AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION run_job();
+        CREATE FUNCTION harmless() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+          AS 'BEGIN CREATE TEMP TABLE totals AS SELECT 1 AS n GROUP BY 1; END';
+        CREATE FUNCTION by_call(text) RETURNS int LANGUAGE sql SECURITY DEFINER RETURN run_sql($1);
+        CREATE FUNCTION by_trigger(text) RETURNS void LANGUAGE sql SECURITY DEFINER
+          AS 'INSERT INTO job VALUES ($1)'""")
+    errors = run_import(reference_url).stderr
+    assert [f"routine public.{name}" in errors for name in ("by_call", "by_trigger", "harmless")] == [
+        True, True, False]
+
+
+def test_an_overload_does_not_replace_a_built_in_function(run_import, reference_url):
+    run_psql(reference_url, """
+        CREATE TABLE basket (items int[]); INSERT INTO basket VALUES ('{}');
+        CREATE UNIQUE INDEX ON basket (array_length(items, 1));
+        CREATE FUNCTION array_length(int[], int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 0'""")
+    check_equal_copy(run_import, reference_url, "INSERT INTO basket VALUES ('{}') RETURNING 1")
 
 
 @pytest.mark.parametrize("sql, reason", [
@@ -120,4 +144,5 @@ def test_a_standby_that_lags_is_refused(run_import, sql, reason):
             run_psql(standby_url, sql)
             wait_until(lambda: not query_value(standby_url, receiver_query))
             run_psql(url, "INSERT INTO sale (price) VALUES (3)")
-            check_refusal(run_import, standby_url, reason)
+            for flags in [], ["--check"]:
+                check_refusal(run_import, standby_url, reason, *flags)
