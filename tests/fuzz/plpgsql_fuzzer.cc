@@ -20,7 +20,7 @@ class CompilerContext final : public CatalogFunctionContext {
   Value CallRoutine(const FunctionCall&, const Value*) override { ThrowNoSession(); }
   RowGenerator* OpenRoutine(const FunctionCall&, const Value*) override { ThrowNoSession(); }
   Value CallTrigger(const TriggerCall&, memory::Arena&) override { ThrowNoSession(); }
-  void RunAsOwner(absl::FunctionRef<void()>) override { ThrowNoSession(); }
+  void RunAsOwner(bool /*runs_routines*/, absl::FunctionRef<void()>) override { ThrowNoSession(); }
 
  private:
   [[noreturn]] static void ThrowNoSession() {
