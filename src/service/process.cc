@@ -26,7 +26,8 @@ std::vector<char*> MakePointers(const std::vector<std::string>& strings) {
   return pointers;
 }
 
-std::vector<std::string> MakeEnvironment(const std::map<std::string, std::optional<std::string>>& changed_variables) {
+std::vector<std::string> MakeEnvironment(
+    const std::map<std::string, std::optional<std::string>>& changed_variables) {
   std::vector<std::string> entries;
   for (const auto& [name, value] : changed_variables) {
     if (value) entries.push_back(fmt::format("{}={}", name, *value));

@@ -16,7 +16,7 @@ namespace tusker::service {
 
 // For a child that works for its caller. It stays in the caller's process group, which Ctrl-C reaches.
 struct ChildOptions {
-  int output_descriptor = -1;                    // Its standard output.
+  int output_descriptor = -1;                                   // Its standard output.
   std::map<std::string, std::optional<std::string>> variables;  // Changes of its environment.
 };
 

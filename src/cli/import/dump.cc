@@ -61,7 +61,8 @@ DumpFilter::Insertions ReadEvaluationSettings(bench::Connection& source) {
   for (int row = 0; row < rows.GetRowCount(); ++row) {
     const std::string_view name = rows.GetText(row, 0);
     if (IsEvaluationSetting(name))
-      (name == "search_path" ? insertions.before_rows : insertions.after_settings) += fmt::format("{}\n", rows.GetText(row, 1));
+      (name == "search_path" ? insertions.before_rows : insertions.after_settings) +=
+          fmt::format("{}\n", rows.GetText(row, 1));
   }
   return insertions;
 }
@@ -156,7 +157,8 @@ void DumpDatabase(const std::string& url, const std::string& path) {
     admin::ThrowOnError(file->Write(std::exchange(size_bytes, size_bytes + text.size()), text));
   };
   DumpFilter filter(insertions, write);
-  RunPgDump(url, BypassingRole(url).MakeDumpArguments(), [&](std::string_view output) { filter.AddOutput(output); });
+  RunPgDump(url, BypassingRole(url).MakeDumpArguments(),
+            [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
   write(statements);
   admin::ThrowOnError(file->Sync());

@@ -35,7 +35,8 @@ size_t DumpFilter::HandleLine(size_t offset, std::string_view line) {
 }
 
 void DumpFilter::Finish() {
-  if (section_ == Section::kSettings) throw std::runtime_error("the output of pg_dump lacks its usual settings");
+  if (section_ == Section::kSettings)
+    throw std::runtime_error("the output of pg_dump lacks its usual settings");
   write_(pending_);
 }
 

@@ -88,13 +88,17 @@ void AppendTo(std::vector<std::string>& problems, const std::vector<std::string>
 
 // pg_dump's text is written for an empty search path, and a routine's body may need the source's. Under that,
 // a user's function can take the place of a built-in one, which the caller checks with ReadDefinitions.
-std::vector<std::string> CreateObjectsOnRows(Connection& target, const std::vector<SchemaObject>& objects, const std::string& evaluation_settings) {
+std::vector<std::string> CreateObjectsOnRows(Connection& target, const std::vector<SchemaObject>& objects,
+                                             const std::string& evaluation_settings) {
   std::vector<std::string> failures;
   for (const SchemaObject& object : objects) {
     const std::string& description = object.description;
     const bool reads_rows = description.starts_with("INDEX ") || description.starts_with("CONSTRAINT ");
-    const auto create_object = [&](const std::string& prefix) { return CreateObjects(target, {{description, prefix + object.sql}}); };
-    const std::vector<std::string> failure = create_object(reads_rows ? evaluation_settings + "SET LOCAL search_path = '';" : "");
+    const auto create_object = [&](const std::string& prefix) {
+      return CreateObjects(target, {{description, prefix + object.sql}});
+    };
+    const std::vector<std::string> failure =
+        create_object(reads_rows ? evaluation_settings + "SET LOCAL search_path = '';" : "");
     if (!failure.empty()) AppendTo(failures, reads_rows ? create_object(evaluation_settings) : failure);
   }
   return failures;
@@ -112,7 +116,8 @@ std::set<std::string> ReadDefinitions(Connection& target) {
 void RequireKnownDefinitions(Connection& target, const std::set<std::string>& known_definitions) {
   for (const std::string& definition : ReadDefinitions(target)) {
     if (!known_definitions.contains(definition))
-      throw std::runtime_error("under the source's search_path, a definition gets another meaning: " + definition);
+      throw std::runtime_error("under the source's search_path, a definition gets another meaning: " +
+                               definition);
   }
 }
 

@@ -25,7 +25,8 @@ namespace {
 using ConnectionParameters = std::map<std::string, std::string>;
 
 ConnectionParameters TakeParameters(PQconninfoOption* allocated_options) {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(allocated_options, PQconninfoFree);
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(allocated_options,
+                                                                             PQconninfoFree);
   if (options == nullptr) throw std::runtime_error("--from is not a URL or connection string");
   ConnectionParameters parameters;
   for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
@@ -38,7 +39,8 @@ ConnectionParameters TakeParameters(PQconninfoOption* allocated_options) {
 ConnectionParameters ParseConnectionString(const std::string& url) {
   // libpq takes any other text for the name of a database.
   const bool is_name = url.find('=') == std::string::npos && url.find("://") == std::string::npos;
-  ConnectionParameters parameters = is_name ? ConnectionParameters{{"dbname", url}} : TakeParameters(PQconninfoParse(url.c_str(), nullptr));
+  ConnectionParameters parameters =
+      is_name ? ConnectionParameters{{"dbname", url}} : TakeParameters(PQconninfoParse(url.c_str(), nullptr));
   if (!parameters.contains("service") && getenv("PGSERVICE") == nullptr) return parameters;
   parameters = TakeParameters(PQconninfo(bench::Connection(url).GetHandle()));
   parameters.erase("service");

@@ -59,7 +59,8 @@ void RequireReadableRelations(Connection& source) {
 
 void RequireReplayingStandby(Connection& source) {
   if (source.Execute("SELECT pg_is_in_recovery()::int").GetInteger() == 0) return;
-  const bench::QueryResult receiver = source.Execute("SELECT status, pg_is_wal_replay_paused()::int FROM pg_stat_wal_receiver");
+  const bench::QueryResult receiver =
+      source.Execute("SELECT status, pg_is_wal_replay_paused()::int FROM pg_stat_wal_receiver");
   if (receiver.GetRowCount() == 0) ThrowStandbyError("it is not connected to its primary");
   if (*receiver.GetText(0, 0) == '\0') ThrowStandbyError("its user needs pg_read_all_stats to show its lag");
   if (receiver.GetInteger(0, 1) != 0) ThrowStandbyError("its replay is paused");
@@ -75,7 +76,8 @@ void RequireCurrentStandby(Connection& source, const std::string& url) {
     RequireReplayingStandby(*monitor);
     const bench::QueryResult receiver = monitor->ExecuteUnnamed(R"(
         SELECT (SELECT latest_end_lsn FROM pg_stat_wal_receiver WHERE last_msg_receipt_time > $1),
-          pg_last_wal_replay_lsn())", {start_time});
+          pg_last_wal_replay_lsn())",
+                                                                {start_time});
     if (primary_lsn.empty()) primary_lsn = receiver.GetText(0, 0);
     if (std::exchange(replayed_lsn, receiver.GetText(0, 1)) != replayed_lsn)
       progress_time = steady_clock::now();

@@ -170,10 +170,11 @@ std::vector<std::string> ListRestrictedObjects(bench::Connection& source) {
   const bench::QueryResult rows = source.Execute(fmt::format(R"(
       WITH {}, {} SELECT 'view ' || oid::regclass, relowner::regrole FROM secured_view WHERE is_bypassing AND is_forced
       UNION SELECT 'routine ' || oid::regprocedure, proowner::regrole FROM restricted_routine ORDER BY 1)",
-      kUserRoutines, kEscalatingViews));
+                                                             kUserRoutines, kEscalatingViews));
   std::vector<std::string> lines(rows.GetRowCount());
   for (int row = 0; row < rows.GetRowCount(); ++row)
-    lines[row] = fmt::format("OWNER {} of {}{}", rows.GetText(row, 1), rows.GetText(row, 0), kRestrictionSuffix);
+    lines[row] =
+        fmt::format("OWNER {} of {}{}", rows.GetText(row, 1), rows.GetText(row, 0), kRestrictionSuffix);
   return lines;
 }
 
@@ -185,12 +186,13 @@ void RequireSkippablePolicies(bench::Connection& source, const SchemaDump& schem
         (SELECT count(*) FROM pg_policy p JOIN pg_depend ON (classid, objid) = (p.tableoid, p.oid)
           WHERE refclassid = 'pg_proc'::regclass OR refclassid = 'pg_class'::regclass AND refobjid <> polrelid),
         (SELECT count(*) FROM edge JOIN pg_class t ON t.oid = callee_oid WHERE relrowsecurity AND edge.oid <> t.oid))",
-      kUserRoutines));
+                                                                kUserRoutines));
   const bool may_policies_read_tables = readers.GetInteger(0, 0) > 0;
   const bool are_secured_tables_read = may_policies_read_tables || readers.GetInteger(0, 1) > 0;
   for (const std::string& problem : problems) {
     if (may_policies_read_tables && problem.ends_with(kRestrictionSuffix))
-      throw std::runtime_error("nothing was imported; change the source, since a policy may depend on the " + problem);
+      throw std::runtime_error("nothing was imported; change the source, since a policy may depend on the " +
+                               problem);
   }
   for (const SchemaObject& object : schema.after_data) {
     const bool is_required =

@@ -16,8 +16,8 @@ std::vector<std::string> ListEscalatingRoutines(bench::Connection& source);
 // The same for each view that would show rows that policies hide. ReadRestrictions sets its security_invoker.
 std::vector<std::string> ListEscalatingViews(bench::Connection& source);
 
-// The same for each view or SECURITY DEFINER routine that would see fewer rows, because its owner bypasses policies that FORCE applies
-// to the copy's owner.
+// The same for each view or SECURITY DEFINER routine that would see fewer rows, because its owner bypasses
+// policies that FORCE applies to the copy's owner.
 std::vector<std::string> ListRestrictedObjects(bench::Connection& source);
 
 // Throws if leaving out the objects of `schema` that `problems` names could show a row that the source hides.

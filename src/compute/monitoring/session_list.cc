@@ -8,11 +8,24 @@
 #include "io/clock.h"
 #include "io/fiber.h"
 #include "io/fiber_local.h"
+#include "sql/parser/lexer.h"
 #include "sql/session/monitoring/session_activity.h"
 #include "transaction/engine.h"
 
 namespace tusker::compute {
 namespace {
+
+// Like a constant, a comment can hold what a `read` token must not see.
+std::string RemoveComments(std::string_view text) {
+  std::string result;
+  sql::Lexer lexer(text);
+  const char* previous_end = text.begin();
+  for (sql::Token token = lexer.ReadToken(); token.kind != sql::TokenKind::kEnd; token = lexer.ReadToken()) {
+    const std::string_view gap(std::exchange(previous_end, token.text.end()), token.text.begin());
+    result.append(gap.find_first_of("-/") == std::string_view::npos ? gap : " ").append(token.text);
+  }
+  return result;
+}
 
 constexpr size_t kMaxBlockingPidCount = 8;
 
@@ -75,7 +88,7 @@ control::SessionList ListSessions(sql::Database& database, size_t max_count) {
          .wait = FormatWaitEvent(row->wait_event),
          .state_change_us = row->state_change_us,
          .transaction_start_us = row->transaction_start_us,
-         .statement_text = sql::NormalizeText(sql::TruncateQuery(row->statement_text))});
+         .statement_text = sql::NormalizeText(RemoveComments(sql::TruncateQuery(row->statement_text)))});
     if (row->wait_event == io::WaitEvent::kLock)
       list.sessions.back().blocking_pids = ListBlockingPids(database, pid, holder_pids);
   }

@@ -145,3 +145,9 @@ def test_restore_takes_an_id_only_with_a_name_that_the_database_has_had(tenants)
     url = cluster.run("db", "restore", f"venue-2.{payroll_id}", "--at", "latest", "--to", "a").stdout.strip()
     assert run_psql(url, "SELECT count(*) FROM t", "-At").strip() == "2"
     cluster.drop_database("a")
+
+
+def test_sessions_are_listed_without_comments(cluster, database_name, connection):
+    connection.execute("/* secret */ SELECT 1 -- secret\n, 2 /* secret */")
+    queries = [session["query"] for session in cluster.run_json("db", "sessions", database_name)["sessions"]]
+    assert queries == ["SELECT $1 , $2"]

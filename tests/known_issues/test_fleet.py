@@ -1,0 +1,109 @@
+"""Open bugs of the control plane, of tokens, and of dumps and imports."""
+
+import contextlib
+import json
+
+import psycopg
+from control_plane_support import query_value
+from test_fleet_restore import replace_etcd, save_snapshot
+from test_tokens import create_token, run_with_token
+
+from support.clients import run_psql
+from support.cluster import wait_until
+from support.known_issues import check_known_issue, expect_known_issue
+from support.postgresql import PostgreSql
+
+
+@expect_known_issue("a standby cannot tell that the standby from which it streams is cut off")
+def test_an_import_from_a_cascading_standby_has_every_commit_or_fails(cluster):
+    with contextlib.ExitStack() as stack:
+        primary = stack.enter_context(contextlib.closing(PostgreSql()))
+        url = primary.create_database()
+        run_psql(url, "CREATE TABLE sale AS SELECT 1 AS id; ALTER SYSTEM SET wal_sender_timeout = '10s'")
+        sender = stack.enter_context(contextlib.closing(PostgreSql(primary)))
+        source = stack.enter_context(contextlib.closing(PostgreSql(sender)))
+        sender_url, source_url = (url.replace(f":{primary.port}/", f":{server.port}/")
+                                  for server in (sender, source))
+        run_psql(source_url, "ALTER SYSTEM SET wal_receiver_timeout = '6s'; SELECT pg_reload_conf()")
+        run_psql(sender_url, "ALTER SYSTEM SET primary_conninfo = ''; SELECT pg_reload_conf()")
+        wait_until(lambda: not query_value(sender_url, "SELECT count(*) FROM pg_stat_wal_receiver"))
+        wait_until(lambda: query_value(source_url, "SELECT count(*) FROM pg_stat_wal_receiver"))
+        run_psql(url, "INSERT INTO sale VALUES (2)")
+        name = cluster.make_database_name()
+        result = cluster.run("db", "import", name, "--from", source_url, check=False)
+    if result.returncode == 0:
+        row_count = query_value(result.stdout.strip(), "SELECT count(*) FROM sale")
+        cluster.drop_database(name)
+        check_known_issue(row_count == 1, "the copy lacks the primary's second row")
+
+
+@expect_known_issue("constraints are checked under the database's default time zone, not the writer's")
+def test_a_dump_restores_rows_that_were_written_in_another_time_zone(
+    cluster, database_name, database_url, reference_url, tmp_path
+):
+    run_psql(database_url, f"""
+        CREATE TABLE show (at timestamptz CHECK (extract(hour FROM at) = 22));
+        INSERT INTO show VALUES ('2027-01-01 22:00');
+        ALTER DATABASE {database_name} SET TimeZone = 'America/New_York'""")
+    cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
+    try:
+        run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    except RuntimeError as error:
+        check_known_issue("violates check constraint" in str(error), "the restore fails")
+        raise
+
+
+@expect_known_issue("etcd has the only copy of the usage that agents have reported")
+def test_usage_survives_a_restore_of_etcd(start_cluster):
+    def get_unit_seconds():
+        return sum(row["unit_seconds"] for row in cluster.run_json("usage")["usage"])
+
+    cluster = start_cluster("--gateways", "1", "--node-flag", "agent:--usage-report-seconds=1")
+    save_snapshot(cluster)
+    cluster.create_database("shop", 8, 8)
+    wait_until(get_unit_seconds)
+    cluster.run("node", "stop", "agent-1")
+    expected_total = get_unit_seconds()
+    replace_etcd(cluster, restores_snapshot=True)
+    check_known_issue(get_unit_seconds() < expected_total, "the usage of the stopped host is lost")
+
+
+@expect_known_issue("the audit log keeps a number of entries, whichever token made them")
+def test_a_token_cannot_displace_the_audit_entries_of_others(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--audit-entries=4")
+    cluster.create_database("shop")
+    token = create_token(cluster, "scheduler", "--scope", "resize")
+    for max_units in range(2, 10):
+        run_with_token(cluster, token, "db", "resize", "shop", f"--max-units={max_units}").check_returncode()
+    names = {entry["token"] for entry in cluster.run_json("audit")["entries"]}
+    check_known_issue(names == {"scheduler"}, "the root token's entries are gone")
+
+
+@expect_known_issue("an application with the owner's URL takes the sessions that are reserved for the owner")
+def test_the_operator_can_log_in_beside_an_application_that_uses_the_owners_url(database_name, database_url):
+    run_psql(database_url, f"ALTER DATABASE {database_name} CONNECTION LIMIT 2")
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(psycopg.OperationalError):
+            for _ in range(10):
+                stack.enter_context(psycopg.connect(database_url, application_name="shop"))
+        try:
+            psycopg.connect(database_url, application_name="psql").close()
+        except psycopg.OperationalError as error:
+            check_known_issue("too many" in str(error), "the operator is refused")
+            raise
+
+
+@expect_known_issue("a clone's pages have the resize history of its source")
+def test_the_history_of_a_clone_has_only_its_own_sizes(cluster, database_name):
+    cluster.resize_database(database_name, 7, 7)
+    cluster.resize_database(database_name, 1, 1)
+
+    def list_cloned_sizes():
+        name = cluster.make_database_name()
+        cluster.run("db", "clone", database_name, name, "--archive-retention", 0)
+        events = json.loads(cluster.run("db", "history", name, "--json").stdout)["history"]
+        cluster.drop_database(name)
+        return [event["new_units"] for event in events]
+
+    with contextlib.suppress(TimeoutError):  # The source stores its history in the background.
+        check_known_issue(wait_until(lambda: 7 in list_cloned_sizes()), "the clone lists 7 units")
