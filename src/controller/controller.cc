@@ -99,6 +99,7 @@ absl::Status Controller::Start() {
   RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(/*checks_archive=*/false); });
   RunWhileLeading(1 * kSecond, [this] { usage_estimator_.SaveEstimates(); });
   RunWhileLeading(1 * kSecond, [this] { rollbacks_.SynchronizeIfNeeded(); });
+  RunWhileLeading(200 * kMillisecond, [this] { seeder_.ResumeSeedings(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.ClearOpeningSettings(); });
   RunWhileLeading(1 * kSecond, [this] { fleet_.SaveRecoveryOutcomes(); });
   // Without an archive, this ends the tasks and holds of one that has been switched off.

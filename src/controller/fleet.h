@@ -58,6 +58,7 @@ class Fleet {
     // If not zero, the database that has the name. The new one replaces it, and takes its settings and
     // password.
     control::DatabaseId replaced_id = 0;
+    std::optional<SeedingState> seeding;  // A restore in place does not store it.
   };
 
   Fleet(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, HostChooser& hosts,
@@ -76,9 +77,14 @@ class Fleet {
   absl::StatusOr<control::Assignment> BeginSeededDatabase(const Creation& creation,
                                                           const control::Assignment& source,
                                                           const Receipt& receipt);
-  // Makes the database ready if `seeding_status` is OK.
+  // The same for the record of an earlier leader. Returns false if another seeding has its name. Never parks.
+  bool ResumeSeededDatabase(const control::Assignment& assignment);
+  // Does nothing for a seeding that cannot be resumed.
+  absl::Status SaveSeedingState(control::DatabaseId id, const SeedingState& state);
+  // Makes the database ready if `seeding_status` is OK. Otherwise no leader resumes it, unless `term` has
+  // ended.
   absl::Status EndSeededDatabase(const Creation& creation, const control::Assignment& assignment,
-                                 const absl::Status& seeding_status);
+                                 const absl::Status& seeding_status, int64_t term);
   absl::Status SetPassword(const std::string& name, const std::string& password, const Receipt& receipt);
   // Both return the id of the database that they have changed.
   absl::StatusOr<control::DatabaseId> DropDatabase(const DatabaseReference& reference, bool purges,

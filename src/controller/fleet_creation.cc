@@ -28,6 +28,7 @@ absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creati
                                                           const Receipt& receipt) {
   TUSKER_RETURN_IF_ERROR(ValidateDatabaseName(creation.name));
   DatabaseRecord record{.assignment = defaults, .create_time_us = GetWallTimeUs()};
+  record.seeding = creation.seeding;
   control::Assignment& assignment = record.assignment;
   assignment.max_units = std::max(assignment.max_units, creation.settings.min_units.value_or(0));
   assignment.min_units = std::clamp(creation.settings.max_units.value_or(kMaxUnits), 1, assignment.min_units);
@@ -53,6 +54,7 @@ absl::Status Fleet::MarkReady(const control::Assignment& assignment, const Recei
   std::string host;
   TUSKER_RETURN_IF_ERROR(UpdateLocked(assignment.database_id, {receipt}, [&](DatabaseRecord& created) {
     host = created.host;
+    created.seeding.reset();
     // The name's lock does not exclude a controller that led in between.
     if (std::exchange(created.state, DatabaseState::kReady) != DatabaseState::kCreating)
       return MakeNotLeaderError();
@@ -89,18 +91,37 @@ absl::StatusOr<control::Assignment> Fleet::BeginSeededDatabase(const Creation& c
   return assignment;
 }
 
+bool Fleet::ResumeSeededDatabase(const control::Assignment& assignment) {
+  return seeding_ids_.emplace(assignment.database_name, assignment.database_id).second;
+}
+
+absl::Status Fleet::SaveSeedingState(control::DatabaseId id, const SeedingState& state) {
+  if (const DatabaseRecord* const record = store_.FindDatabase(id);
+      record == nullptr || !record->IsResumableSeeding())
+    return absl::OkStatus();
+  return UpdateDatabase(id, [&](DatabaseRecord& record) {
+    if (!record.IsResumableSeeding()) return absl::AbortedError("the new database was dropped");
+    record.seeding = state;
+    return absl::OkStatus();
+  });
+}
+
 bool Fleet::IsSeeding(const control::Assignment& assignment) const {
   const auto position = seeding_ids_.find(assignment.database_name);
   return position != seeding_ids_.end() && position->second == assignment.database_id;
 }
 
 absl::Status Fleet::EndSeededDatabase(const Creation& creation, const control::Assignment& assignment,
-                                      const absl::Status& seeding_status) {
+                                      const absl::Status& seeding_status, int64_t term) {
   const auto lock = LockName(assignment.database_name);
   if (!IsSeeding(assignment)) return absl::AbortedError("the new database was dropped");
   seeding_ids_.erase(assignment.database_name);
-  TUSKER_RETURN_IF_ERROR(seeding_status);
-  return creation.replaced_id != 0 ? ReplaceDatabase(creation) : MarkReady(assignment, {});
+  absl::Status status = seeding_status;
+  if (status.ok()) status = creation.replaced_id != 0 ? ReplaceDatabase(creation) : MarkReady(assignment, {});
+  if (const DatabaseRecord* const record = store_.FindDatabase(creation.id);
+      term == store_.GetTerm() && record != nullptr && record->IsResumableSeeding())
+    TUSKER_RETURN_IF_ERROR(MarkPurging(creation.id, {}, /*is_abandoned_creation=*/true));
+  return status;
 }
 
 absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {

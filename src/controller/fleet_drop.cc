@@ -275,7 +275,8 @@ absl::Status Fleet::PurgeIfDue(control::DatabaseId id, ArchiveCheck check_archiv
   if (stored != nullptr && stored->state == DatabaseState::kDropped)
     MeasureGracePeriod(DatabaseRecord(*stored));
   stored = store_.FindDatabase(id);
-  if (stored == nullptr || stored->state == DatabaseState::kReady || IsSeeding(stored->assignment))
+  if (stored == nullptr || stored->state == DatabaseState::kReady || IsSeeding(stored->assignment) ||
+      stored->IsResumableSeeding())
     return absl::OkStatus();
   const bool is_requested = stored->state == DatabaseState::kPurging || stored->purge_request_time_us != 0;
   // The record may predate the end of the creation, or an undrop.

@@ -175,6 +175,7 @@ absl::Status Mover::RenameDatabase(const std::string& name, const std::string& n
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, GetMovableDatabase(name));
   TUSKER_RETURN_IF_ERROR(fleet_.CheckNameIsFree(new_name));
   TUSKER_RETURN_IF_ERROR(CheckNameHasNoSessions(store_, nodes_, new_name, current.assignment.database_id));
+  TUSKER_RETURN_IF_ERROR(CheckRenameKeepsLoginNames(nodes_, current));
   // Without a quorum the rename waits, as it does for a transaction.
   if (const absl::Status status = PrepareHost(current.host, current.assignment); !status.ok())
     return absl::AbortedError(status.message());

@@ -105,6 +105,21 @@ absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes
   return absl::OkStatus();
 }
 
+absl::Status CheckRenameKeepsLoginNames(NodeRegistry& nodes, const DatabaseRecord& record) {
+  const auto compute = nodes.CallAgent(
+      record.host,
+      control::DescribeCompute{.database_id = record.assignment.database_id, .includes_former_logins = true},
+      kDescribeTimeoutNs);
+  // The rename is then repeated, as it is for a transaction that does not end.
+  if (!compute.ok()) return absl::AbortedError(compute.status().message());
+  if (compute->former_logins.has_value()) return absl::OkStatus();
+  if (!compute->waiting_for.empty()) return absl::AbortedError(compute->waiting_for);
+  return absl::FailedPreconditionError(fmt::format(
+      "database \"{}\" has a compute or agent of an older release, which cannot record the name that its "
+      "sessions logged in under; upgrade agent {}, and run \"tusker upgrade\" first",
+      record.assignment.database_name, record.host));
+}
+
 absl::Status CheckDroppedWritersHaveEnded(const StateStore& store, NodeRegistry& nodes,
                                           const std::string& name) {
   std::vector<DatabaseRecord> records;

@@ -14,4 +14,8 @@ absl::Status CheckNameHasNoSessions(const StateStore& store, NodeRegistry& nodes
 absl::Status CheckDroppedWritersHaveEnded(const StateStore& store, NodeRegistry& nodes,
                                           const std::string& name);
 
+// Fails if the database's compute or agent is of a release whose handover loses the names that the sessions
+// logged in under. After a rename, the old name would seem free. Parks.
+absl::Status CheckRenameKeepsLoginNames(NodeRegistry& nodes, const DatabaseRecord& record);
+
 }  // namespace tusker::controller

@@ -33,6 +33,16 @@ struct StandbyRecord {
   TUSKER_FIELDS(host, id, is_billed, move_deadline_us)
 };
 
+// What another leader needs to finish a clone or restore that the storage nodes have begun.
+struct SeedingState {
+  control::DatabaseId cloned_id = 0;  // Zero for a restore.
+  storage::Lsn archive_end_lsn = 0;
+  uint64_t estimated_bytes = 0;
+  storage::Lsn start_lsn = 0;  // Only valid with `end_lsn`.
+  std::optional<storage::Lsn> end_lsn;
+  TUSKER_FIELDS(cloned_id, archive_end_lsn, estimated_bytes, start_lsn, end_lsn)
+};
+
 struct DatabaseRecord {
   control::Assignment assignment;
   DatabaseState state = DatabaseState::kCreating;
@@ -89,12 +99,13 @@ struct DatabaseRecord {
   std::optional<storage::History> recovery_history;
   // The schedules whose prewarm statements the storage nodes' copy of this record had no room for.
   std::vector<uint64_t> lost_prewarm_schedule_ids;
+  std::optional<SeedingState> seeding;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
                 is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
-                undecided_host, read_replicas, recovery_history, lost_prewarm_schedule_ids)
+                undecided_host, read_replicas, recovery_history, lost_prewarm_schedule_ids, seeding)
 
   // The standby first.
   std::vector<const StandbyRecord*> ListReplicas() const {
@@ -111,6 +122,7 @@ struct DatabaseRecord {
   }
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
+  bool IsResumableSeeding() const { return state == DatabaseState::kCreating && seeding.has_value(); }
   bool IsRecoveryOutcomeUnknown() const { return recovery_history.has_value() && recovery_history->empty(); }
   // The members and the newcomers.
   std::vector<storage::Member> ListAllMembers() const {

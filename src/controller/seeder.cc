@@ -3,6 +3,7 @@
 #include "common/checksum.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "controller/clone_plan.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
 
@@ -14,6 +15,10 @@ using storage::SeedStage;
 constexpr int64_t kPollIntervalNs = 50 * kMillisecond;
 constexpr int64_t kCallTimeoutNs = 3 * kSecond;
 constexpr int64_t kNodeTimeoutNs = 15 * kSecond;
+constexpr int64_t kMinCopyStallTimeoutNs = 15 * kSecond;
+constexpr int64_t kQueuePollIntervalNs = 250 * kMillisecond;
+// A node refuses more than 256, among which are those that it is still cancelling.
+constexpr int kMaxSeedingCountPerNode = 192;
 constexpr int64_t kArchiveStallTimeoutNs = 30 * kSecond;
 constexpr int64_t kErrorRetentionNs = 600 * kSecond;
 
@@ -21,39 +26,86 @@ absl::Status MakeInterruptedError() {
   return absl::FailedPreconditionError("the new database was dropped, or the leading controller changed");
 }
 
+auto GetPosition(const storage::SeedProgress& progress) {
+  return std::tuple(progress.stage, progress.applied_lsn, progress.copied_page_count);
+}
+
 }  // namespace
 
 struct Seeder::Copy {
   storage::Member member;
   int64_t reply_time_ns = 0;
+  int64_t progress_time_ns = reply_time_ns;
   storage::SeedProgress progress;
   absl::Status failure;
 };
 
-absl::Status Seeder::StartSeeding(const Fleet::Creation& creation, const SeedPlan& plan,
-                                  const Receipt& receipt) {
-  const int64_t term = store_.GetTerm();
+absl::Status Seeder::StartSeeding(Fleet::Creation creation, const SeedPlan& plan, const Receipt& receipt) {
+  creation.seeding = {.cloned_id = plan.origin.members.empty() ? 0 : plan.origin.volume_id,
+                      .archive_end_lsn = plan.origin.archive_end_lsn,
+                      .estimated_bytes = plan.estimated_bytes};
   TUSKER_ASSIGN_OR_RETURN(const control::Assignment assignment,
                           fleet_.BeginSeededDatabase(creation, plan.settings, receipt));
-  seedings_[creation.id] = Progress{.total_bytes = plan.estimated_bytes};
-  io::EventLoop::GetCurrent()->SpawnFiber([this, creation, assignment, plan, term] {
-    const absl::Status status =
-        fleet_.EndSeededDatabase(creation, assignment, SeedVolume(assignment, plan, term));
-    if (!status.ok()) {
+  StartFiber(creation, assignment, plan);
+  return absl::OkStatus();
+}
+
+void Seeder::ResumeSeedings() {
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    // An unaudited record may be that of a backup, which predates the end of the creation.
+    if (record.IsResumableSeeding() && store_.IsAudited(id) && !seedings_.contains(id) &&
+        fleet_.ResumeSeededDatabase(record.assignment))
+      StartFiber({.id = id, .name = record.assignment.database_name, .seeding = record.seeding},
+                 record.assignment, {});
+  }
+}
+
+void Seeder::StartFiber(const Fleet::Creation& creation, const control::Assignment& assignment,
+                        SeedPlan plan) {
+  seedings_[creation.id] = Progress{.total_bytes = creation.seeding->estimated_bytes};
+  io::EventLoop::GetCurrent()->SpawnFiber([this, creation, assignment, plan = std::move(plan),
+                                           term = store_.GetTerm()]() mutable {
+    absl::Status status = WaitForTurn(assignment, plan, term);
+    if (status.ok()) {
+      for (const storage::Member& member : assignment.members) ++seeding_counts_[member.name];
+      status = SeedVolume(assignment, plan, *creation.seeding, term);
+      for (const storage::Member& member : assignment.members) --seeding_counts_[member.name];
+    }
+    status = fleet_.EndSeededDatabase(creation, assignment, status, term);
+    // A failure is final, and so reported, only once no leader can resume the seeding.
+    if (const DatabaseRecord* const record = store_.FindDatabase(creation.id);
+        !status.ok() && term == store_.GetTerm() && (record == nullptr || !record->IsResumableSeeding())) {
       LogWarning("cannot create database {}: {}", assignment.database_name, GetStatusMessage(status));
-      seedings_[assignment.database_id] = absl::FailedPreconditionError(status.message());
+      seedings_[creation.id] = absl::FailedPreconditionError(status.message());
       io::SleepFor(kErrorRetentionNs);
     }
-    seedings_.erase(assignment.database_id);
+    seedings_.erase(creation.id);
   });
+}
+
+absl::Status Seeder::WaitForTurn(const control::Assignment& assignment, SeedPlan& plan, int64_t term) {
+  if (plan.origin.volume_id == 0) return absl::OkStatus();
+  const auto is_full = [&](const storage::Member& member) {
+    return seeding_counts_[member.name] >= kMaxSeedingCountPerNode;
+  };
+  while (std::ranges::any_of(assignment.members, is_full)) {
+    io::SleepFor(kQueuePollIntervalNs);
+    if (IsInterrupted(assignment.database_id, term)) return MakeInterruptedError();
+    if (plan.origin.members.empty() || std::ranges::any_of(assignment.members, is_full)) continue;
+    // The source may no longer have the log from the planned start.
+    const DatabaseRecord* const source = store_.FindDatabase(plan.origin.volume_id);
+    if (source == nullptr) return absl::FailedPreconditionError("the source was purged");
+    TUSKER_ASSIGN_OR_RETURN(plan, PlanClone(nodes_, DatabaseRecord(*source)));
+  }
   return absl::OkStatus();
 }
 
 absl::StatusOr<Seeder::Progress> Seeder::GetProgress(control::DatabaseId id) const {
   const DatabaseRecord* const record = store_.FindDatabase(id);
   if (record != nullptr && record->state == DatabaseState::kReady) return Progress{SeedStage::kComplete};
-  const auto position = seedings_.find(id);
-  return position != seedings_.end() ? position->second : MakeInterruptedError();
+  if (const auto position = seedings_.find(id); position != seedings_.end()) return position->second;
+  if (record == nullptr || !record->IsResumableSeeding()) return MakeInterruptedError();
+  return Progress{.total_bytes = record->seeding->estimated_bytes};
 }
 
 void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
@@ -61,8 +113,11 @@ void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
   const auto reply = nodes_.GetChannels().Call(copy.member.address, request, kCallTimeoutNs);
   const int64_t now_ns = io::GetMonotonicNs();
   if (reply.ok()) {
+    if (GetPosition(copy.progress) < GetPosition(*reply)) copy.progress_time_ns = now_ns;
     copy.progress = *reply;
     copy.reply_time_ns = now_ns;
+  } else if (absl::IsInvalidArgument(reply.status())) {
+    copy.failure = absl::AbortedError("the seeding was lost when the leading controller changed");
   } else if (absl::IsAborted(reply.status()) || !nodes_.IsUp(copy.member.name) ||
              now_ns - copy.reply_time_ns > kNodeTimeoutNs) {
     copy.failure = reply.status();
@@ -71,7 +126,8 @@ void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
 
 bool Seeder::IsInterrupted(control::DatabaseId id, int64_t term) const {
   const DatabaseRecord* const record = store_.FindDatabase(id);
-  return term != store_.GetTerm() || record == nullptr || record->state != DatabaseState::kCreating;
+  return term != store_.GetTerm() || !store_.IsLeader() || record == nullptr ||
+         record->state != DatabaseState::kCreating;
 }
 
 // An image that is read beside a writer restores nothing before its end. But an archive that is full or hangs
@@ -110,18 +166,20 @@ absl::Status Seeder::ArchiveFirstImage(storage::SeedVolumeRequest request, std::
   return absl::OkStatus();
 }
 
-absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const SeedPlan& plan, int64_t term) {
+absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const SeedPlan& plan,
+                                SeedingState state, int64_t term) {
   const control::DatabaseId id = assignment.database_id;
-  storage::SeedVolumeRequest request{{id, assignment.database_name, assignment.members}, plan.origin};
+  storage::SeedVolumeRequest request{
+      {id, assignment.database_name, assignment.members}, plan.origin, state.end_lsn};
+  const int64_t start_time_ns = io::GetMonotonicNs();
   std::vector<Copy> copies;
   copies.reserve(assignment.members.size());
   for (const storage::Member& member : assignment.members) copies.push_back({member, io::GetMonotonicNs()});
   for (std::string failures;; io::SleepFor(kPollIntervalNs)) {
     if (IsInterrupted(id, term)) return MakeInterruptedError();
     // That may replace log and pages that the copies have already read.
-    if (const DatabaseRecord* source = store_.FindDatabase(plan.origin.volume_id);
-        !plan.origin.members.empty() && source != nullptr &&
-        source->assignment.opening_max_rollback_nodes.has_value() &&
+    if (const DatabaseRecord* source = store_.FindDatabase(state.cloned_id);
+        source != nullptr && source->assignment.opening_max_rollback_nodes.has_value() &&
         !plan.settings.opening_max_rollback_nodes.has_value()) {
       return absl::FailedPreconditionError("\"db recover\" was run on the source; repeat the clone");
     }
@@ -131,6 +189,16 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const See
     }
     io::ForEachConcurrently(copies.size(), copies.size(),
                             [&](size_t index) { PollCopy(request, copies[index]); });
+    // A node whose disk hangs still answers. The steps of a large seeding take longer, so the timeout grows.
+    const int64_t now_ns = io::GetMonotonicNs();
+    for (Copy& copy : copies) {
+      const size_t ahead_count = std::ranges::count_if(copies, [&](const Copy& other) {
+        return other.failure.ok() && other.progress.stage > copy.progress.stage;
+      });
+      if (ahead_count >= storage::kWriteQuorum &&
+          now_ns - copy.progress_time_ns > std::max(kMinCopyStallTimeoutNs, (now_ns - start_time_ns) / 8))
+        copy.failure.Update(absl::DeadlineExceededError("it makes no progress"));
+    }
     // The first writer rebuilds the copies that are left out.
     std::erase_if(copies, [&](const Copy& copy) {
       if (!copy.failure.ok())
@@ -140,22 +208,25 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const See
     if (copies.size() < storage::kWriteQuorum) continue;
 
     const storage::SeedProgress slowest =
-        std::ranges::min(copies, {}, [](const Copy& copy) {
-          return std::tuple(copy.progress.stage, copy.progress.applied_lsn, copy.progress.copied_page_count);
-        }).progress;
+        std::ranges::min(copies, {}, [](const Copy& copy) { return GetPosition(copy.progress); }).progress;
     if (slowest.stage == SeedStage::kComplete)
-      return ArchiveFirstImage(request, copies, plan.estimated_bytes, term);
+      return ArchiveFirstImage(request, copies, state.estimated_bytes, term);
     if (slowest.stage == SeedStage::kCopyingPages) {
       const uint64_t copied_bytes = slowest.copied_page_count * page::kPageBytes;
-      seedings_[id] = Progress{slowest.stage, copied_bytes, std::max(copied_bytes, plan.estimated_bytes)};
+      seedings_[id] = Progress{slowest.stage, copied_bytes, std::max(copied_bytes, state.estimated_bytes)};
       continue;
     }
-    const storage::Lsn start_lsn = plan.origin.start_lsn;
-    if (!request.end_lsn.has_value()) {
-      request.end_lsn = plan.origin.archive_end_lsn;
-      for (const Copy& copy : copies) request.end_lsn = std::max(*request.end_lsn, copy.progress.min_end_lsn);
+    if (!state.end_lsn.has_value()) {
+      state.end_lsn = state.archive_end_lsn;
+      for (const Copy& copy : copies) state.end_lsn = std::max(*state.end_lsn, copy.progress.min_end_lsn);
+      state.start_lsn = slowest.applied_lsn;
+      // All copies must get the same one, also from the next leader.
+      TUSKER_RETURN_IF_ERROR(fleet_.SaveSeedingState(id, state));
+      request.end_lsn = state.end_lsn;
+      for (Copy& copy : copies) copy.progress_time_ns = io::GetMonotonicNs();
     }
-    seedings_[id] = Progress{slowest.stage, slowest.applied_lsn - start_lsn, *request.end_lsn - start_lsn};
+    seedings_[id] =
+        Progress{slowest.stage, slowest.applied_lsn - state.start_lsn, *state.end_lsn - state.start_lsn};
   }
 }
 

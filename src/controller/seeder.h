@@ -16,8 +16,8 @@ struct SeedPlan {
 };
 
 // Creates databases whose storage nodes build their volumes from the contents of another. Such a database
-// stays in kCreating until four copies and the archive's first image are complete, so one whose seeding is
-// interrupted is purged.
+// stays in kCreating until four copies and the archive's first image are complete. It is purged if its
+// seeding fails, or if the leader changes during a restore in place.
 class Seeder {
  public:
   // Of the slowest copy, in its current stage.
@@ -33,14 +33,21 @@ class Seeder {
       : store_(store), nodes_(nodes), fleet_(fleet), archive_(std::move(archive)) {}
 
   // Returns once the record and the receipt are stored. The work goes on in the background.
-  absl::Status StartSeeding(const Fleet::Creation& creation, const SeedPlan& plan, const Receipt& receipt);
+  absl::Status StartSeeding(Fleet::Creation creation, const SeedPlan& plan, const Receipt& receipt);
+  // Takes over the seedings of earlier leaders.
+  void ResumeSeedings();
   // Fails if the seeding has.
   absl::StatusOr<Progress> GetProgress(control::DatabaseId id) const;
 
  private:
   struct Copy;
 
-  absl::Status SeedVolume(const control::Assignment& assignment, const SeedPlan& plan, int64_t term);
+  // The nodes start nothing for a `plan` without an origin, and only continue what they have.
+  void StartFiber(const Fleet::Creation& creation, const control::Assignment& assignment, SeedPlan plan);
+  // Returns once none of the members is at its limit of seedings. A clone that has waited is planned again.
+  absl::Status WaitForTurn(const control::Assignment& assignment, SeedPlan& plan, int64_t term);
+  absl::Status SeedVolume(const control::Assignment& assignment, const SeedPlan& plan, SeedingState state,
+                          int64_t term);
   bool IsInterrupted(control::DatabaseId id, int64_t term) const;
   absl::Status ArchiveFirstImage(storage::SeedVolumeRequest request, std::vector<Copy> copies,
                                  uint64_t estimated_bytes, int64_t term);
@@ -51,6 +58,7 @@ class Seeder {
   Fleet& fleet_;
   const storage::ArchiveLocation archive_;
   std::map<control::DatabaseId, absl::StatusOr<Progress>> seedings_;  // Running, or recently failed.
+  std::map<std::string, int> seeding_counts_;                         // By storage node.
 };
 
 }  // namespace tusker::controller

@@ -62,6 +62,7 @@ void WriterOracle::CheckSessionState(control::DatabaseId id, pgwire::SessionId s
 control::AgentClient::Handlers SimulatedCompute::MakeAgentHandlers() {
   control::AgentClient::Handlers handlers;
   handlers.hand_over = std::bind_front(&SimulatedCompute::HandOver, this);
+  handlers.list_former_logins = [] { return std::vector<control::FormerLogins>(); };
   handlers.get_status = [this] {
     return control::ComputeStatus{.units = std::min(2, config_.assignment.max_units)};
   };

@@ -111,3 +111,17 @@ def test_restore_ignores_a_restored_record_of_a_database_that_the_previous_relea
         wait_until(lambda: "source" in cluster.run("db", "list", check=False).stdout)
         for moment in (restore_time, "latest"):
             assert restore_ids(cluster, "source", moment, reference) == [2]
+
+
+def test_a_rename_waits_for_a_compute_that_records_login_names():
+    with MixedCluster("--gateways", "1") as cluster, psycopg.connect(cluster.url, autocommit=True):
+        for name in (*(f"storage-{number}" for number in range(1, 7)), "controller-1", "agent-1"):
+            cluster.restart_node(name)
+        cluster.bin_directory = BIN_DIRECTORY
+        wait_until(lambda: cluster.get_database_status(DATABASE_NAME)["state"] == "ready")
+        arguments = ("db", "rename", DATABASE_NAME, "retired")
+        if (result := cluster.run(*arguments, check=False)).returncode != 0:
+            assert "tusker upgrade" in result.stderr
+            cluster.run("upgrade")
+            cluster.run(*arguments)
+        assert "is not free" in cluster.run("db", "create", DATABASE_NAME, check=False).stderr

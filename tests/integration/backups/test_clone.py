@@ -2,13 +2,13 @@
 
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from control_plane_support import (
     call_api,
     create_with_row,
-    find_leader,
     list_databases,
     list_page_files,
     make_api_caller,
@@ -16,8 +16,11 @@ from control_plane_support import (
     signal_all,
     start_nodes,
 )
+from fault_support import FaultShim
+from test_restore_in_place import FILLER_SQL
 from transfer_load import TransferLoad, create_accounts, read_transfer_counts
 
+from support.clients import run_psql
 from support.cluster import wait_until
 
 ACCOUNT_COUNT = 40000
@@ -124,12 +127,11 @@ def test_a_clone_survives_the_loss_of_a_zone_and_of_the_writer(start_cluster, si
     check_clone(reply["url"], acknowledged_counts)
 
 
-@pytest.mark.parametrize("fault", ["controller", "storage", "drop"])
+@pytest.mark.parametrize("fault", ["storage", "drop"])
 def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
     cluster = start_cluster()
     create_with_row(cluster, "source")
     call_leader = make_api_caller(cluster)
-    leader = find_leader(cluster)
     nodes = cluster.get_nodes("storage")
 
     def find_target():
@@ -144,15 +146,13 @@ def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
         target = find_target()
         assert target["state"] == "creating"
         assert "already exists" in cluster.run("db", "create", "target", check=False).stderr
-        victims = {"controller": [leader], "storage": nodes[:2], "drop": []}[fault]
+        victims = {"storage": nodes[:2], "drop": []}[fault]
         signal_all([node["pid"] for node in victims])
         if fault == "drop":
             cluster.run("db", "drop", "target")
-        if fault == "controller":
-            start_nodes(cluster, leader["name"])
         output, errors = process.communicate(timeout=60)
     assert process.returncode == 1 and output == ""
-    assert {"controller": "controller changed", "storage": "fewer than 4", "drop": "dropped"}[fault] in errors
+    assert {"storage": "fewer than 4", "drop": "dropped"}[fault] in errors
 
     signal_all([nodes[5]["pid"]], signal.SIGCONT)
     if fault == "storage":
@@ -161,3 +161,52 @@ def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
     wait_until(lambda: not any(str(int(target["id"], 16)) in path.name for path in list_page_files(cluster)))
     assert [database["name"] for database in cluster.run_json("db", "list")["databases"]] == ["source"]
     assert query_value(cluster.run("db", "clone", "source", "target").stdout.strip(), "TABLE t") == 1
+
+
+@pytest.mark.parametrize("action", [["clone", "source"], ["restore", "source", "--at", "latest", "--to"]])
+def test_a_new_database_survives_a_change_of_leader(start_cluster, action):
+    cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=1")
+    run_psql(create_with_row(cluster, "source"), FILLER_SQL)
+    command = cluster.make_command("db", *action, "target", "--archive-retention", "0")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stderr if "of about" in line)
+        assert "target" in list_databases(cluster, "creating")
+        cluster.signal_node("controller-1")
+        start_nodes(cluster, "controller-1")
+        url, errors = process.communicate(timeout=120)
+    assert process.returncode == 0, errors
+    assert query_value(url.strip(), "SELECT count(*) FROM filler") == 4000
+    assert [database["name"] for database in cluster.run_json("db", "list")["databases"]].count("target") == 1
+
+
+@pytest.fixture
+def cluster_with_hung_disk(start_cluster, tmp_path):
+    """It has the database "source". storage-6 answers, but completes no fsync."""
+    cluster, shim = start_cluster("--gateways", "1", "--no-archive"), FaultShim(tmp_path)
+    create_with_row(cluster, "source")
+    shim.restart_node(cluster, "storage-6")
+    wait_until(lambda: cluster.get_node("storage-6")["state"] == "up")
+    pid = cluster.get_node("storage-6")["pid"]
+    shim.set_fault("sync-delay", 1_000_000_000)
+    yield cluster
+    signal_all([pid])
+
+
+def test_a_clone_does_not_wait_for_a_hung_disk(cluster_with_hung_disk):
+    result = cluster_with_hung_disk.run("db", "clone", "source", "target", timeout=90)
+    assert query_value(result.stdout.strip(), "TABLE t") == 1
+
+
+@pytest.mark.heavy
+def test_clones_beyond_the_limit_of_a_node_wait_for_their_turn(cluster_with_hung_disk):
+    """The hung disk keeps the first ones running while the others are requested."""
+    call_leader = make_api_caller(cluster_with_hung_disk)
+
+    def start_clone(index):
+        return call_leader("POST", "/v1/databases/source/clone", {"name": f"copy{index}"})
+
+    with ThreadPoolExecutor(16) as executor:
+        replies = list(executor.map(start_clone, range(260)))
+    for reply in reversed(replies):
+        wait_until(lambda: call_leader("GET", f"/v1/creations/{reply['id']}")["stage"] == "complete", 240)
+    assert query_value(replies[-1]["url"], "TABLE t") == 1

@@ -70,8 +70,9 @@ def test_cancelling_an_interrupted_clone_spares_a_dropped_namesake(slow_cluster,
     slow_cluster.run("db", "drop", "shop")
     node_names = [f"storage-{number + 1}" for number in range(stopped_node_count)]
     with run_clone(slow_cluster, "shop"):
-        stop_nodes(slow_cluster, "controller-1", *node_names)
-        start_nodes(slow_cluster, "controller-1")
+        # The restart leaves too few nodes with the clone for the next leader to finish it.
+        stop_nodes(slow_cluster, "controller-1", "storage-6", *node_names)
+        start_nodes(slow_cluster, "storage-6", "controller-1")
     # Four nodes prove that no client has used the clone. With three, only the operator can delete it.
     if stopped_node_count == 3:
         slow_cluster.run("db", "drop", "shop", "--purge", "--yes")
