@@ -65,9 +65,10 @@ bool ArchiveManager::WaitsForEntry(const DatabaseRecord& record) const {
          environment_.GetClock().GetMonotonicNs() - catalog_.GetProgressTimeNs() < kMaxLagNs;
 }
 
-std::map<std::string, std::vector<storage::LogHold>> ArchiveManager::GroupHoldsByNode() const {
+std::map<std::string, std::vector<storage::LogHold>> ArchiveManager::GroupHoldsByNode(
+    const std::vector<storage::LogHold>& holds) const {
   std::map<std::string, std::vector<storage::LogHold>> holds_by_node;
-  for (const storage::LogHold& hold : holds_) {
+  for (const storage::LogHold& hold : holds) {
     if (const DatabaseRecord* const record = store_.FindDatabase(hold.volume_id)) {
       for (const storage::Member& member : record->ListAllMembers())
         holds_by_node[member.name].push_back(hold);
@@ -93,8 +94,8 @@ storage::ClockSkew ArchiveManager::GetWriterSkew(const DatabaseRecord& record,
 }
 
 void ArchiveManager::AssignTasks() {
-  auto holds_by_node = GroupHoldsByNode();
-  holds_.clear();
+  auto holds_by_node = GroupHoldsByNode(std::exchange(holds_, {}));
+  auto idle_holds_by_node = GroupHoldsByNode(std::exchange(idle_holds_, {}));
   const bool keeps_holds = std::exchange(holds_term_, store_.GetTerm()) != store_.GetTerm();
   const int64_t now_ns = environment_.GetClock().GetMonotonicNs();
   std::map<control::DatabaseId, std::optional<int64_t>> entry_wait_times_ns;
@@ -136,9 +137,13 @@ void ArchiveManager::AssignTasks() {
   }
   io::ForEachConcurrently(nodes.size(), nodes.size(), [&](size_t index) {
     const NodeRecord& node = nodes[index];
-    const storage::AssignArchiveTasksRequest request{
-        location_.path, std::move(tasks[node.name]),         environment_.GetClock().GetWallTimeUs(),
-        location_.s3,   std::move(holds_by_node[node.name]), keeps_holds};
+    const storage::AssignArchiveTasksRequest request{location_.path,
+                                                     std::move(tasks[node.name]),
+                                                     environment_.GetClock().GetWallTimeUs(),
+                                                     location_.s3,
+                                                     std::move(holds_by_node[node.name]),
+                                                     keeps_holds,
+                                                     std::move(idle_holds_by_node[node.name])};
     absl::StatusOr<storage::ArchiveReport> report;
     if (nodes_.IsUp(node.name)) report = nodes_.GetChannels().Call(node.address, request, kCallTimeoutNs);
     if (!report.ok()) {
@@ -149,6 +154,7 @@ void ArchiveManager::AssignTasks() {
       return;
     }
     holds_.insert(holds_.end(), report->holds.begin(), report->holds.end());
+    idle_holds_.insert(idle_holds_.end(), report->idle_holds.begin(), report->idle_holds.end());
     gap_count_ += report->new_gap_count;
     for (const storage::ArchiveLag& lag : report->lags) lags[lag.volume_id] = lag;
   });

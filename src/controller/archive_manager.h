@@ -83,7 +83,8 @@ class ArchiveManager {
   int64_t GetConfirmedTimeUs() const;
   // A new database is not archived before it has an entry, for as long as the catalog makes progress.
   bool WaitsForEntry(const DatabaseRecord& record) const;
-  std::map<std::string, std::vector<storage::LogHold>> GroupHoldsByNode() const;
+  std::map<std::string, std::vector<storage::LogHold>> GroupHoldsByNode(
+      const std::vector<storage::LogHold>& holds) const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
 
   const io::Environment environment_;
@@ -100,6 +101,7 @@ class ArchiveManager {
   // When each database began to wait for its entry, or no time while it is being created.
   std::map<control::DatabaseId, std::optional<int64_t>> entry_wait_times_ns_;
   std::vector<storage::LogHold> holds_;
+  std::vector<storage::LogHold> idle_holds_;
   int64_t holds_term_ = 0;  // In which `holds_` were reported.
   uint64_t gap_count_ = 0;
   ArchiveJobs<nlohmann::json> description_jobs_;

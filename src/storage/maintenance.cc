@@ -138,7 +138,8 @@ void Maintenance::UpdateRoomForHolds() {
   constexpr uint64_t kReservedDiskBytes = 8 * kGiB;
   constexpr uint64_t kReservedDiskDivisor = 5;
   RetentionResources& retention = context_.retention;
-  if (retention.archived_lsns.empty() && context_.fibers.GetNowNs() >= retention.startup_hold_deadline_ns)
+  if (retention.archived_lsns.empty() && retention.idle_archived_lsns.empty() &&
+      context_.fibers.GetNowNs() >= retention.startup_hold_deadline_ns)
     return;
   if (const auto space = context_.environment.disk.GetSpace(retention.directory); space.ok())
     retention.has_room_for_holds =

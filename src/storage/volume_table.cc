@@ -134,8 +134,12 @@ void VolumeTable::StartVolumes(uint64_t salt, RecoveredJournal recovered, Replay
   }
   // Holds are not stored, and the journal or a catch-up can take the log past its limit before they arrive.
   RetentionResources& retention = context_.retention;
-  if (retention.options.waits_for_holds && retention.options.max_bytes > 0)
-    retention.startup_hold_deadline_ns = context_.fibers.GetNowNs() + retention.options.max_age_ns;
+  if (!retention.options.waits_for_holds || retention.options.max_bytes == 0) return;
+  const bool has_controller = std::ranges::any_of(volume_copies_, [](const auto& item) {
+    return item.second->GetStored().GetRecord().catalog_entry.version != 0;
+  });
+  retention.startup_hold_deadline_ns =
+      has_controller ? INT64_MAX : context_.fibers.GetNowNs() + retention.options.max_age_ns;
 }
 
 // Damage is recorded for good, and a fault that passes may affect every node. So it counts only if several

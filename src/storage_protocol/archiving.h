@@ -65,10 +65,11 @@ struct ArchiveLag {
 };
 
 struct ArchiveReport {
-  std::vector<ArchiveLag> lags;  // Only of volumes that have one.
-  uint64_t new_gap_count = 0;    // Since the last report.
-  std::vector<LogHold> holds;    // Only of volumes with log that may not be archived.
-  TUSKER_FIELDS(lags, new_gap_count, holds)
+  std::vector<ArchiveLag> lags;     // Only of volumes that have one.
+  uint64_t new_gap_count = 0;       // Since the last report.
+  std::vector<LogHold> holds;       // Only of volumes with log that may not be archived.
+  std::vector<LogHold> idle_holds;  // Of the others, for the log that they are yet to get.
+  TUSKER_FIELDS(lags, new_gap_count, holds, idle_holds)
 };
 
 // Replaces the node's tasks. It works on them until the next request, or until it restarts.
@@ -82,7 +83,8 @@ struct AssignArchiveTasksRequest {
   S3Options s3;
   std::vector<LogHold> holds;  // They replace the node's holds, unless `keeps_holds`.
   bool keeps_holds = false;    // Set by a new leader, which has no reports yet.
-  TUSKER_FIELDS(archive_path, tasks, wall_time_us, s3, holds, keeps_holds)
+  std::vector<LogHold> idle_holds;
+  TUSKER_FIELDS(archive_path, tasks, wall_time_us, s3, holds, keeps_holds, idle_holds)
 };
 
 }  // namespace tusker::storage

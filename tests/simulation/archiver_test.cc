@@ -86,6 +86,11 @@ class ArchiverScript {
       cluster_.GetScheduler().RunFor(560 * kSecond);
     }
     if (GetNodeCounter(node_, "retained_log_bytes") < 2 * kMiB) FailRun("the held log was removed");
+    cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      const auto status = channels.Call(node_.member.address, storage::NodeStatusRequest(), kSecond).value();
+      if (status.disk_free_bytes < node_.disk.GetSpace("/").value().free_bytes + kMiB / 2)
+        FailRun("the held log does not count as free space");
+    });
     if (!has_room) {
       node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() * 9 / 8);
     } else {

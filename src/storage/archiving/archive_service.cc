@@ -26,7 +26,7 @@ ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& reque
     archiver->SetTask(task);
     if (ArchiveLag lag = archiver->GetLag(); lag.lag_ns > 0 || !lag.error.empty())
       report.lags.push_back(std::move(lag));
-    if (const std::optional<LogHold> hold = archiver->GetHold()) report.holds.push_back(*hold);
+    (archiver->IsIdle() ? report.idle_holds : report.holds).push_back(archiver->GetHold());
   }
   for (const auto& [volume_id, archiver] : old_archivers) {
     if (archiver == nullptr) continue;
@@ -39,6 +39,9 @@ ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& reque
   if (!request.keeps_holds) {
     retention.archived_lsns.clear();
     for (const LogHold& hold : request.holds) retention.archived_lsns[hold.volume_id] = hold.archived_lsn;
+    retention.idle_archived_lsns.clear();
+    for (const LogHold& hold : request.idle_holds)
+      retention.idle_archived_lsns[hold.volume_id] = hold.archived_lsn;
     retention.startup_hold_deadline_ns = 0;
   }
   UpdateOwnHolds();
@@ -55,11 +58,9 @@ std::shared_ptr<archive::Backend> ArchiveService::GetBackend(const ArchiveLocati
 void ArchiveService::UpdateOwnHolds() {
   RetentionResources& retention = resources_.context.retention;
   for (const auto& [volume_id, archiver] : archivers_) {
-    if (const std::optional<LogHold> hold = archiver->GetHold()) {
-      retention.archived_lsns[volume_id] = hold->archived_lsn;
-    } else {
-      retention.archived_lsns.erase(volume_id);
-    }
+    retention.archived_lsns.erase(volume_id);
+    (archiver->IsIdle() ? retention.idle_archived_lsns : retention.archived_lsns)[volume_id] =
+        archiver->GetHold().archived_lsn;
   }
   if (retention.file_bytes > retention.options.max_bytes) resources_.context.request_maintenance();
 }
@@ -86,6 +87,18 @@ uint64_t ArchiveService::CountArchivesWithOldKey() const {
       std::ranges::count_if(archivers_, [](const auto& item) { return item.second->NeedsImageWithKey(); });
   const bool is_unknown = !has_tasks_ || context.fibers.GetNowNs() < handover_deadline_ns_;
   return std::max<uint64_t>(count, is_unknown ? 1 : 0);
+}
+
+uint64_t ArchiveService::MeasureReleasableBytes() const {
+  const RetentionResources& retention = resources_.context.retention;
+  const int64_t excess_bytes = retention.file_bytes - retention.options.max_bytes;
+  if (excess_bytes <= 0) return 0;
+  int64_t held_bytes = 0;
+  for (const auto& [volume_id, archived_lsn] : retention.archived_lsns) {
+    if (const auto volume_copy = volumes_.Find(volume_id))
+      held_bytes += volume_copy->GetStored().GetRetainedLog().GetHeldBytes();
+  }
+  return std::min(held_bytes, excess_bytes);
 }
 
 void ArchiveService::StartPolling() {

@@ -18,6 +18,9 @@ class ArchiveService {
   std::optional<FirstImageProgress> PollFirstImage(const FirstImageTask& task);
   // With a key, it is at least 1 until a controller has called, and just after an unfinished task has left.
   uint64_t CountArchivesWithOldKey() const;
+  // The log beyond the node's limit that is kept for the archive, and removed once the disk is short of
+  // space.
+  uint64_t MeasureReleasableBytes() const;
 
  private:
   struct FirstImage {

@@ -71,11 +71,6 @@ ArchiveLag VolumeArchiver::GetLag() const {
           GetStatusMessage(log_status_.ok() ? image_status_ : log_status_)};
 }
 
-std::optional<LogHold> VolumeArchiver::GetHold() const {
-  if (end_.has_value() && !unarchived_since_ns_.has_value()) return std::nullopt;
-  return LogHold{task_.volume_id, end_.value_or(Position()).lsn};
-}
-
 void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
   if (is_running_) return;
   const int64_t now_ns = context_.fibers.GetNowNs();

@@ -38,8 +38,9 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
     image_ = nullptr;
   }
   ArchiveLag GetLag() const;
-  // Absent if the archive has all committed log.
-  std::optional<LogHold> GetHold() const;
+  LogHold GetHold() const { return {task_.volume_id, end_.value_or(archive::Position()).lsn}; }
+  // True if the archive has all committed log.
+  bool IsIdle() const { return end_.has_value() && !unarchived_since_ns_.has_value(); }
   bool HasImage() const { return last_image_.has_value(); }
   // True until the newest image and the log after it are known to be under this node's current key. Always
   // false without a key.

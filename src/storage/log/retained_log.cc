@@ -344,7 +344,11 @@ bool RetainedLog::IsOldestFileHeld() const {
   if (!resources_.has_room_for_holds) return false;
   if (io::GetMonotonicNs() < resources_.startup_hold_deadline_ns) return true;
   const auto hold = resources_.archived_lsns.find(volume_id_);
-  return hold != resources_.archived_lsns.end() && MayOldestFileExceed(hold->second);
+  if (hold != resources_.archived_lsns.end()) return MayOldestFileExceed(hold->second);
+  // A last file that this boot has not used predates the report that everything is archived.
+  const auto idle_hold = resources_.idle_archived_lsns.find(volume_id_);
+  return idle_hold != resources_.idle_archived_lsns.end() &&
+         (files_.size() > 1 || files_[0].chunks.has_value()) && MayOldestFileExceed(idle_hold->second);
 }
 
 bool RetainedLog::MayOldestFileExceed(Lsn lsn) const {

@@ -39,6 +39,7 @@ struct RetentionResources {
   // While `has_room_for_holds`, these volumes keep their log after these LSNs beyond the limits of `options`,
   // and every volume keeps all of it until `startup_hold_deadline_ns`.
   absl::btree_map<VolumeId, Lsn> archived_lsns;
+  absl::btree_map<VolumeId, Lsn> idle_archived_lsns;  // Of volumes that had no unarchived log.
   int64_t startup_hold_deadline_ns = 0;
   bool has_room_for_holds = true;
 };
@@ -87,6 +88,10 @@ class RetainedLog {
   absl::Status Sync();
 
   int64_t GetFileBytes() const { return file_bytes_; }
+  // The same if only the archive keeps the oldest file, and otherwise zero.
+  int64_t GetHeldBytes() const {
+    return !required_lsn_.has_value() && !files_.empty() && IsOldestFileHeld() ? file_bytes_ : 0;
+  }
   // Keeps the log after `lsn`, whatever its age and the node's total, until the next call or Unpin.
   void PinFrom(Lsn lsn) { pinned_lsn_ = lsn; }
   void Unpin() { pinned_lsn_ = UINT64_MAX; }

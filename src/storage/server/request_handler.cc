@@ -358,7 +358,8 @@ absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& reques
   const io::DiskSpace space =
       context_.environment.disk.GetSpace(context_.options.data_directory).value_or(io::DiskSpace());
   NodeStatus status = GetStatus(request);
-  status.disk_free_bytes = space.free_bytes;
+  // Otherwise an outage of the archive would lower every database's limit, and so refuse writes.
+  status.disk_free_bytes = space.free_bytes + archive_service_.MeasureReleasableBytes();
   status.disk_total_bytes = space.total_bytes;
   status.wall_time_us = context_.environment.GetClock().GetWallTimeUs();
   return status;

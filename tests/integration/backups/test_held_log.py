@@ -1,0 +1,43 @@
+"""The copies keep unarchived log without the help of a controller."""
+
+import os
+import time
+
+import pytest
+from control_plane_support import create_with_row, read_metric, start_nodes, stop_nodes
+from fault_support import FaultShim
+from test_archive import get_time, insert_and_archive, list_ranges, read_restored
+from test_s3_archive import FILLER_SQL
+
+from support.clients import run_psql
+from support.cluster import wait_until
+
+
+@pytest.mark.parametrize("restarts_copies", [False, True])
+def test_no_gap_follows_the_loss_of_the_archiver_and_the_controller(start_cluster, tmp_path, monkeypatch,
+                                                                    restarts_copies):
+    # Log is held only while the disk has room, which must not depend on the machine that runs the test.
+    shim = FaultShim(tmp_path)
+    shim.set_fault("free-bytes", 20 * 2**30)
+    for name, value in shim.get_environment().items() - os.environ.items():
+        monkeypatch.setenv(name, value)
+    limits = ("--retained-log-mib=1", "--retained-log-seconds=1", "--redo-memory-mib=16")
+    cluster = start_cluster("--gateways", "1", *(f"--node-flag=storage:{limit}" for limit in limits))
+    url = create_with_row(cluster, "source")
+    insert_and_archive(cluster, url, 2)
+    archive_node, nodes = cluster.get_database_status("source")["archive_node"], cluster.get_nodes("storage")
+    wait_until(lambda: not any(read_metric(node, "tusker_storage_archive_held_volumes") for node in nodes))
+    stop_nodes(cluster, "controller-1", archive_node)
+    other_names = [node["name"] for node in nodes if node["name"] != archive_node]
+    if restarts_copies:
+        stop_nodes(cluster, *other_names)
+        start_nodes(cluster, *other_names)
+        time.sleep(2)  # Longer than --retained-log-seconds.
+    run_psql(url, "INSERT INTO t VALUES (3)")
+    during_outage = get_time()
+    run_psql(url, FILLER_SQL)
+    run_psql(url, FILLER_SQL.replace("filler", "second_filler"))
+    start_nodes(cluster, "controller-1")
+    insert_and_archive(cluster, url, 4)
+    assert len(list_ranges(cluster)) == 1
+    assert read_restored(cluster, during_outage) == [1, 2, 3]
