@@ -25,6 +25,8 @@ constexpr int64_t kPollIntervalNs = 20 * kMillisecond;
 constexpr size_t kMaxNameBytes = 63;
 constexpr char kPendingSuffix[] = ".pending";
 constexpr char kChangeSuffix[] = ".change";
+// Of the URL of a database that an unfinished command may have replaced.
+constexpr char kEarlySuffix[] = ".early";
 // A change without a receipt has certainly not been made if its age is between these.
 constexpr std::chrono::minutes kMaxChangeDelay{5};
 constexpr std::chrono::hours kReceiptRetention{1};
@@ -257,12 +259,21 @@ std::string ApiClient::SeedDatabase(const std::string& path, const json& setting
 std::string ApiClient::RestoreInPlace(const std::string& reference, const std::string& time) {
   std::string name = GetUnqualifiedName(reference);
   RecoverUrl(name);
+  // The restore goes on if this process ends, and the replaced database keeps its password.
+  std::string early_path;
+  if (std::filesystem::exists(GetUrlPath(name))) {
+    if (const auto response = Send("GET", GetDatabasePath(name), nullptr, ""); !IsRefusal(response)) {
+      early_path = GetDroppedUrlPath(name, ParseReply(response)) + kEarlySuffix;
+      WritePrivateFile(early_path, ReadTextFile(GetUrlPath(name)));
+    }
+  }
   const json progress = WaitForSeeding(
       ParseReply(SendUntilAnswered("POST", GetDatabasePath(reference) + "/restore",
                                    {{"time", time}, {"in_place", true}}, GenerateIdempotencyKey())));
   const std::string replaced_id = progress.at("replaced_id");
   if (std::filesystem::exists(GetUrlPath(name)))
     WritePrivateFile(GetDroppedUrlPath(name, {{"id", replaced_id}}), ReadTextFile(GetUrlPath(name)));
+  if (!early_path.empty()) std::filesystem::remove(early_path);
   fmt::print(stderr, "the replaced state is kept as the dropped database {}.{}\n", name, replaced_id);
   if (progress.contains("waiting_for"))
     fmt::print(stderr, "warning: {}\n", progress.value("waiting_for", ""));
@@ -369,6 +380,7 @@ void ApiClient::DropDatabase(const std::string& reference, bool purges, bool acc
     fmt::print(stderr, "warning: the drop is saved, but {}\n", reply.value("waiting_for", ""));
   const std::string dropped_path = GetDroppedUrlPath(name, reply);
   std::error_code ignored;  // The URL may have been saved on another machine.
+  std::filesystem::remove(dropped_path + kEarlySuffix, ignored);
   // With an id, the URL that is saved under the name may be that of another database.
   if (std::filesystem::remove(dropped_path, ignored) || name != reference) return;
   if (purges) {
@@ -426,6 +438,8 @@ std::string ApiClient::UndropDatabase(const std::string& reference) {
   const json reply = Call("POST", GetDatabasePath(reference) + "/undrop");
   if (std::filesystem::exists(GetDroppedUrlPath(name, reply))) {
     MoveUrlFile(GetDroppedUrlPath(name, reply), GetUrlPath(name));
+  } else if (std::filesystem::exists(GetDroppedUrlPath(name, reply) + kEarlySuffix)) {
+    MoveUrlFile(GetDroppedUrlPath(name, reply) + kEarlySuffix, GetUrlPath(name));
   } else {
     MoveUrlFile(GetUrlPath(name, ".dropped"), GetUrlPath(name));  // Older releases saved it without the id.
   }

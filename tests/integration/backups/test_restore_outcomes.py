@@ -67,6 +67,21 @@ def test_latest_knows_of_a_recovery_after_the_loss_of_the_cluster(start_cluster,
     assert read_restored(empty_cluster, "latest") == [1]
 
 
+def test_an_interrupted_restore_keeps_the_url_of_the_replaced_database(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=4")
+    url = create_with_row(cluster, "source")
+    run_psql(url, FILLER_SQL)
+    old_id = cluster.get_database_status("source")["id"]
+    command = cluster.make_command(*make_arguments("latest"))
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stderr if "as of" in line)
+        process.kill()
+    wait_until(lambda: list_databases(cluster, "dropped"), 120)
+    cluster.run("db", "drop", "source")
+    cluster.run("db", "undrop", f"source.{old_id}")
+    assert cluster.run("db", "url", "source").stdout.strip() == url
+
+
 def test_restorable_has_the_times_before_a_restore_in_place(start_cluster):
     cluster = start_cluster("--gateways", "1")
     url = create_with_row(cluster, "source")
