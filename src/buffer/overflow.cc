@@ -149,6 +149,7 @@ void PendingOverflow::WritePages(std::string_view bytes) {
   int64_t paced_bytes = volume::BulkPacer::kMinBulkBytes;  // The caller accounts for these.
   while (!bytes.empty()) {
     io::YieldIfNeeded();
+    io::InterruptionScope::CheckInterruption();
     const int64_t unpaced_bytes = reference_.byte_count - std::ssize(bytes) - paced_bytes;
     if (pacer != nullptr && unpaced_bytes >= volume::BulkPacer::kQuantumBytes) {
       // This layer cannot tell whether others wait for the writer's locks.

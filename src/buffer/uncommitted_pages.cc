@@ -40,6 +40,7 @@ void UncommittedPages::WaitForRoom(int64_t max_page_count) {
     CountRarePath("buffer_wait_for_uncommitted_pages");
     volume_->WaitForCommitPoint(fence_lsn_.load(std::memory_order_relaxed),
                                 io::GetMonotonicNs() + kRecheckIntervalNs);
+    io::InterruptionScope::CheckInterruption();
     volume_->WaitForLogSpace();
     TryAdvanceFence();
   }

@@ -9,6 +9,9 @@
 #include "compute/transaction_control.h"
 #include "pgwire/link.h"
 #include "pgwire/message.h"
+#include "sql/catalog/routine.h"
+#include "sql/functions/resolve.h"
+#include "sql/session/database.h"
 
 namespace tusker::compute {
 namespace {
@@ -23,15 +26,38 @@ bool IsOneOf(std::string_view word, std::initializer_list<std::string_view> word
   return std::ranges::find(words, word) != words.end();
 }
 
-bool MayCallWait(sql::Token name) {
+// A volatile function may lock a table or sleep, unless it is listed here.
+bool MayBuiltInWait(const std::string& name) {
+  if (IsOneOf(name, {"generate_series", "repeat"})) return true;
+  return !IsOneOf(name,
+                  {"pg_cancel_backend", "pg_terminate_backend", "pg_blocking_pids", "pg_is_in_recovery",
+                   "pg_current_wal_lsn", "clock_timestamp", "random", "gen_random_uuid", "set_config"}) &&
+         std::ranges::any_of(sql::FindFunctions(name), [](const sql::Function* function) {
+           return function->volatility == sql::Volatility::kVolatile;
+         });
+}
+
+// A user's routine or relation can have the name of a built-in one, so the catalog decides, in every schema.
+bool MayCallWait(const sql::CatalogSnapshot& catalog, sql::Token name) {
   const std::string word = GetLowercaseWord(name);
-  return word.starts_with("pg_sleep") || word.find("advisory") != std::string::npos ||
-         IsOneOf(word,
-                 {"nextval", "setval", "currval", "lastval", "pg_notify", "generate_series", "repeat"}) ||
+  if (word.empty()) return name.kind == sql::TokenKind::kQuotedIdentifier;
+  for (const auto& [oid, routine] : catalog.GetRoutines()) {
+    if (routine->name == word) return true;
+  }
+  return MayBuiltInWait(word) || IsOneOf(word, {"currval", "lastval"}) ||
          (!word.starts_with("pg_") && !IsOneOf(word, {"filter", "over", "by"}) && MayNameRoutine(name));
 }
 
-ReserveKind ClassifyText(std::string_view text) {
+bool IsSystemRelation(const sql::CatalogSnapshot& catalog, const std::string& name) {
+  if (!name.starts_with("pg_") || name == "pg_temp") return false;
+  for (const auto& [oid, schema] : catalog.GetSchemas()) {
+    if (schema->name != "pg_catalog" && (schema->name == name || catalog.FindRelationOid(oid, name) != 0))
+      return false;
+  }
+  return true;
+}
+
+ReserveKind ClassifyText(const sql::CatalogSnapshot& catalog, std::string_view text) {
   sql::Lexer lexer(text);
   std::vector<Clause> clauses{Clause::kExpression};
   ReserveKind kind = ReserveKind::kStandalone;
@@ -40,9 +66,9 @@ ReserveKind ClassifyText(std::string_view text) {
   for (sql::Token token; (token = lexer.ReadToken()).kind != sql::TokenKind::kEnd; previous = token) {
     const std::string word = GetLowercaseWord(token);
     if ((previous.text == ";" && token.text != ";" && !IsOneOf(word, {"select", "show", "set", "reset"})) ||
-        (is_relation_next && token.text != "(" && !word.starts_with("pg_") &&
+        (is_relation_next && token.text != "(" && !IsSystemRelation(catalog, word) &&
          !IsOneOf(word, {"lateral", "unnest"})) ||
-        (token.text == "(" && MayCallWait(previous)) ||
+        (token.text == "(" && MayCallWait(catalog, previous)) ||
         IsOneOf(word, {"into", "table", "with", "constraints"})) {
       return ReserveKind::kNone;
     }
@@ -87,7 +113,9 @@ ReserveKind ClassifyReserveRequest(const sql::Session& session, std::string_view
     if (type == 'Q' || type == 'P' || (type == 'B' && !binds_parsed)) {
       const std::string_view text = GetStatementText(session, message);
       const ReserveKind text_kind =
-          name.empty() || text.size() > kMaxRequestBytes ? ReserveKind::kNone : ClassifyText(text);
+          name.empty() || text.size() > kMaxRequestBytes
+              ? ReserveKind::kNone
+              : ClassifyText(*session.GetDatabase().GetCatalog().GetDurableSnapshot(), text);
       if (text_kind == ReserveKind::kNone) break;
       kind = std::max(kind, text_kind);
     }

@@ -39,6 +39,17 @@ TEST_F(ReserveClassifierTest, AdmitsOnlyStatementsThatCannotWait) {
     EXPECT_EQ(Classify(MakeQuery(text)), kNone) << text;
 }
 
+TEST_F(ReserveClassifierTest, RefusesUserObjectsWithTheNamesOfBuiltInOnes) {
+  session_.Exchange(MakeQuery(R"(
+      CREATE TABLE pg_seat (id int); CREATE SCHEMA audit;
+      CREATE FUNCTION audit.log(text) RETURNS int LANGUAGE sql AS 'SELECT id FROM pg_seat';
+      CREATE FUNCTION pg_wait() RETURNS void LANGUAGE sql AS 'SELECT pg_sleep(9)')"));
+  for (const char* text : {"SELECT audit.log('sold')", "SELECT pg_wait()", "SELECT FROM pg_seat",
+                           "SELECT tusker_check('pg_seat')", "SELECT pg_total_relation_size('pg_seat')"})
+    EXPECT_EQ(Classify(MakeQuery(text)), kNone) << text;
+  EXPECT_EQ(Classify(MakeQuery("SELECT lower('A') FROM pg_class")), kStandalone);
+}
+
 TEST_F(ReserveClassifierTest, AdmitsOnlyOneWholeRequest) {
   session_.Exchange(MakeParse("sleep", "SELECT pg_sleep(9)") + MakeParse("one", "SELECT 1") + sync_);
   const std::string select = MakeExtendedQuery("SELECT 1");

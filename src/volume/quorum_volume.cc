@@ -18,6 +18,7 @@ namespace tusker::volume {
 namespace {
 
 // While the accountant has no memory to spare, the log buffer is limited to this many chunks.
+constexpr int64_t kInterruptionCheckIntervalNs = 50 * kMillisecond;
 constexpr int64_t kChunksWhenMemoryIsShort = 8;
 // This many chunks of unsent log leave at once, however many batches are in flight.
 constexpr int64_t kChunksPerFullBatch = 2;
@@ -99,9 +100,13 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
       RequestFlush(GetAppendedLsn());
       // A refused write is a reason to look for the missing nodes now.
       if (GetQuorumState() == QuorumState::kLost) ArmLazyFlush();
+      io::InterruptionScope::CheckInterruption();
+      const int64_t deadline_ns = io::InterruptionScope::IsInterruptible()
+                                      ? clock_.GetMonotonicNs() + kInterruptionCheckIntervalNs
+                                      : io::kNoDeadline;
       std::unique_lock lock(wait_mutex_);
       ThrowIfUnwritable(GetQuorumState());
-      if (!HasLogSpace()) commit_point_changed_.Wait(lock);
+      if (!HasLogSpace()) commit_point_changed_.WaitUntil(lock, deadline_ns);
     }
   }
 

@@ -285,6 +285,7 @@ void ExternalSorter::SpillRun() {
     if (index + 8 < entries_.size()) __builtin_prefetch(entries_[index + 8].record);
     file_->Append(entries_[index].record->GetKey(), entries_[index].record->GetPayload());
     io::YieldIfNeeded();
+    io::InterruptionScope::CheckInterruption();
   }
   ReleaseMemory();
   runs_.push_back({begin_offset, file_->Flush()});
