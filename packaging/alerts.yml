@@ -22,6 +22,11 @@ groups:
         for: 1m
         annotations:
           summary: "{{ $value }} databases have at most four current copies, and need four to commit."
+      - alert: TuskerScheduleAtRisk
+        expr: tusker_controller_databases_with_schedule_at_risk > 0
+        for: 1m
+        annotations:
+          summary: "The hosts of {{ $value }} databases lack room for their schedules. Move databases off them."
       - alert: TuskerCopyLagging
         expr: tusker_storage_lagging_volumes > 0
         for: 5m

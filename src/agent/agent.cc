@@ -61,6 +61,7 @@ absl::Status Agent::Start() {
           on_message, std::bind_front(&Agent::MakeHeartbeat, this), [this](control::RegisterNode& request) {
             request.storage_nodes = ListStorageNodes();
             request.supports_replicas = true;
+            request.budget_bytes = budget_.GetBudget().bytes;
             request.serving_generations.clear();
             // Just after a restart, the computes that still run have yet to report.
             const bool awaits_reports = io::GetMonotonicNs() < first_grant_ns_;

@@ -107,14 +107,16 @@ void Agent::ReviewBudgetPeriodically() {
 void Agent::RequestShrinks(Resources shortage) {
   const int64_t now_ns = io::GetMonotonicNs();
   const std::map<control::DatabaseId, int> sizes = budget_.PlanShrinks();
+  const std::map<control::DatabaseId, int64_t> memory_limits = budget_.PlanMemoryLimits(sizes);
   int idle_count = 0;
   for (auto& [id, compute] : computes_) {
     const HostBudget::Share& share = budget_.GetShare(id);
     const int64_t elapsed_ns = now_ns - compute.shrink_request_ns;
     const auto size = sizes.find(id);
     bool is_due = false;
-    if (share.priority_units > 0) {
-      // Lifts the limit of an earlier request.
+    const auto memory_limit = memory_limits.find(id);
+    if (share.priority_units > 0 || memory_limit != memory_limits.end()) {
+      // For a database with priority, this lifts the limit of an earlier request.
       is_due = elapsed_ns >= kReviewIntervalNs;
     } else if (share.held_units > share.GetReservedUnits()) {
       // Those that want more are at their demand, unless they must give way.
@@ -127,11 +129,14 @@ void Agent::RequestShrinks(Resources shortage) {
     }
     if (!is_due || compute.channel == nullptr) continue;
     compute.shrink_request_ns = now_ns;
-    compute.channel->Send(control::ShrinkRequest{size != sizes.end() ? size->second : 0});
+    compute.channel->Send(
+        control::ShrinkRequest{size != sizes.end() ? size->second : 0,
+                               memory_limit != memory_limits.end() ? memory_limit->second : 0});
   }
 }
 
-// A database counts as idle if it touches no page between two inspections.
+// A database counts as idle if it touches no page between two inspections, and a replica if it answers no
+// read.
 void Agent::SurveyNeighbors() {
   io::SleepFor(kReviewIntervalNs);
   const Resources shortage = budget_.GetShortage();
@@ -150,6 +155,7 @@ void Agent::SurveyNeighbors() {
 
   const auto count_page_accesses = [this](control::DatabaseId id) -> std::optional<int64_t> {
     const control::ComputeDescription description = *DescribeCompute({id});
+    if (description.replica) return description.replica->statement_count;
     if (!description.waiting_for.empty()) return std::nullopt;
     return description.status.page_hits + description.status.page_misses;
   };

@@ -1,6 +1,7 @@
 #include "agent/host_budget.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -21,8 +22,9 @@ constexpr int64_t kPositionLifetimeNs = 2 * kSecond;
 // A database that has not shrunk after this long holds memory that only its statements' end releases.
 constexpr int64_t kShrinkTimeoutNs = 3 * kSecond;
 
-int GetUnitsAtLevel(const Share& share, int level_units) {
-  return std::max(share.GetReservedUnits(), std::min(share.requested_units, level_units));
+int GetUnitsAtLevel(const Share& share, int level_units, bool skips_unyielding) {
+  return std::max({share.GetReservedUnits(), std::min(share.requested_units, level_units),
+                   skips_unyielding && share.is_unyielding ? share.held_units : 1});
 }
 
 int64_t GetMissingBytes(const Share& share) {
@@ -58,6 +60,7 @@ void HostBudget::SetRequest(DatabaseId id, const Request& request, int64_t now_n
     share.shrink_start_ns.reset();
     share.cannot_shrink = false;
   }
+  if (request.held_units < share.held_units) share.unanswered_since_ns.reset();
   static_cast<Request&>(share) = request;
   share.held_units = std::max(share.held_units, 1);
   share.requested_units = std::max(share.held_units, share.requested_units);
@@ -76,9 +79,16 @@ void HostBudget::SetReservation(const control::Assignment& assignment, int64_t n
 }
 
 void HostBudget::ReserveRequirement(int64_t now_ns) {
-  const std::map<DatabaseId, int> sizes = PlanShrinks();
+  const std::map<DatabaseId, int> sizes = PlanSizes(/*skips_unyielding=*/false);
+  const std::map<DatabaseId, int> requested_sizes = PlanShrinks();
+  for (auto& [id, share] : shares_) {
+    share.unanswered_since_ns = requested_sizes.contains(id)
+                                    ? std::optional(share.unanswered_since_ns.value_or(now_ns))
+                                    : std::nullopt;
+    share.is_unyielding = now_ns - share.unanswered_since_ns.value_or(now_ns) >= kShrinkTimeoutNs;
+  }
   const auto get_guaranteed = [](const Share& share) {
-    const int units = std::max(share.min_units, share.scheduled_units);
+    const int units = share.GetGuaranteedUnits();
     return Resources{units - 1, share.GetBytesAt(units)};
   };
   Resources unreserved = budget_;
@@ -106,7 +116,29 @@ void HostBudget::ReserveRequirement(int64_t now_ns) {
   if (chosen != nullptr) chosen->priority_units = chosen->required_units;
 }
 
+void HostBudget::YieldMinimumsToSchedules() {
+  int excess_units = -budget_.units;
+  bool has_schedule = false;
+  std::vector<Share*> candidates;
+  for (auto& [id, share] : shares_) {
+    share.yielded_units = 0;
+    excess_units += share.GetGuaranteedUnits() - 1;
+    has_schedule |= share.scheduled_units > 0;
+    if (share.min_units > std::max(share.scheduled_units, 1)) candidates.push_back(&share);
+  }
+  if (!has_schedule || excess_units <= 0) return;
+  // A database that has just arrived gives way before one that has its minimum.
+  std::ranges::stable_sort(candidates, {}, [](const Share* share) {
+    return std::pair(share->held_units >= share->min_units, -share->min_units);
+  });
+  for (Share* share : candidates) {
+    share->yielded_units = std::min(excess_units, share->min_units - std::max(share->scheduled_units, 1));
+    excess_units -= share->yielded_units;
+  }
+}
+
 std::set<DatabaseId> HostBudget::Distribute() {
+  YieldMinimumsToSchedules();
   const Resources granted = GetGranted();
   Remainder remainder{{budget_.units - granted.units, budget_.bytes - granted.bytes}, GetUncommitted()};
   std::set<DatabaseId> raised_ids;
@@ -184,10 +216,10 @@ void HostBudget::DistributeMemory(Remainder& remainder, std::set<DatabaseId>& ra
   }
 }
 
-Resources HostBudget::GetDemandAtLevel(int level_units) const {
+Resources HostBudget::GetDemandAtLevel(int level_units, bool skips_unyielding) const {
   Resources demand;
   for (const auto& [id, share] : shares_) {
-    const int units = GetUnitsAtLevel(share, level_units);
+    const int units = GetUnitsAtLevel(share, level_units, skips_unyielding);
     demand.units += units - 1;
     demand.bytes += share.GetBytesAt(units);
   }
@@ -195,6 +227,47 @@ Resources HostBudget::GetDemandAtLevel(int level_units) const {
 }
 
 std::map<DatabaseId, int> HostBudget::PlanShrinks() const {
+  std::map<DatabaseId, int> sizes = PlanSizes(/*skips_unyielding=*/false);
+  const auto shares = std::views::values(shares_);
+  if (std::ranges::none_of(shares, &Share::is_unyielding) ||
+      std::ranges::none_of(shares,
+                           [](const Share& share) { return share.held_units < share.scheduled_units; }))
+    return sizes;
+  for (const auto& [id, units] : PlanSizes(/*skips_unyielding=*/true)) {
+    int& planned_units = sizes.try_emplace(id, units).first->second;
+    planned_units = std::min(planned_units, units);
+  }
+  return sizes;
+}
+
+std::map<DatabaseId, int64_t> HostBudget::PlanMemoryLimits(const std::map<DatabaseId, int>& sizes) const {
+  if (std::ranges::none_of(std::views::values(shares_), &Share::scheduled_units)) return {};
+  int64_t excess_bytes = -GetUncommitted().bytes;
+  std::vector<std::pair<int64_t, DatabaseId>> holders;
+  for (const auto& [id, share] : shares_) {
+    if (const auto size = sizes.find(id); size != sizes.end()) {
+      excess_bytes -= share.GetBytes() - share.GetBytesAt(size->second);
+    } else if (share.scheduled_units == 0 && share.held_units <= share.min_units) {
+      holders.emplace_back(share.GetBytes(), id);
+    }
+  }
+  // The largest holders fall to a common level.
+  std::ranges::sort(holders, std::greater());
+  int64_t level_bytes = kInitialMemoryBytes;
+  int64_t kept_bytes = -excess_bytes;
+  for (size_t count = 1; count <= holders.size(); ++count) {
+    kept_bytes += holders[count - 1].first;
+    level_bytes = std::max(kept_bytes / static_cast<int64_t>(count), kInitialMemoryBytes);
+    if (count < holders.size() && level_bytes >= holders[count].first) break;
+  }
+  std::map<DatabaseId, int64_t> limits;
+  for (const auto& [bytes, id] : holders) {
+    if (excess_bytes > 0 && bytes > level_bytes) limits[id] = level_bytes;
+  }
+  return limits;
+}
+
+std::map<DatabaseId, int> HostBudget::PlanSizes(bool skips_unyielding) const {
   int max_level_units = 1;
   bool has_memory_request = false;
   for (const auto& [id, share] : shares_) {
@@ -206,7 +279,7 @@ std::map<DatabaseId, int> HostBudget::PlanShrinks() const {
   int level_units = 1;
   while (level_units < max_level_units) {
     const int middle_units = (level_units + max_level_units + 1) / 2;
-    const Resources demand = GetDemandAtLevel(middle_units);
+    const Resources demand = GetDemandAtLevel(middle_units, skips_unyielding);
     if (demand.units <= budget_.units && demand.bytes <= budget_bytes) {
       level_units = middle_units;
     } else {
@@ -218,7 +291,7 @@ std::map<DatabaseId, int> HostBudget::PlanShrinks() const {
   Resources excess{-budget_.units, -budget_bytes};
   std::set<std::pair<int, DatabaseId>, std::greater<>> holders;
   for (const auto& [id, share] : shares_) {
-    const int fair_units = GetUnitsAtLevel(share, level_units);
+    const int fair_units = GetUnitsAtLevel(share, level_units, skips_unyielding);
     excess.units += std::max(share.held_units, fair_units) - 1;
     excess.bytes += share.GetBytesAt(std::max(share.held_units, fair_units));
     if (share.held_units > fair_units) holders.emplace(share.held_units, id);
@@ -230,7 +303,7 @@ std::map<DatabaseId, int> HostBudget::PlanShrinks() const {
     sizes[id] = units - 1;
     --excess.units;
     excess.bytes -= share.GetBytesAt(units) - share.GetBytesAt(units - 1);
-    if (units - 1 > GetUnitsAtLevel(share, level_units)) holders.emplace(units - 1, id);
+    if (units - 1 > GetUnitsAtLevel(share, level_units, skips_unyielding)) holders.emplace(units - 1, id);
   }
   return sizes;
 }

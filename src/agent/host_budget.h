@@ -21,6 +21,8 @@ using control::kInitialMemoryBytes;
 // memory of a schedule. The other units go to the smallest requesters first. A size above the minimum comes
 // with its whole memory cap. At the minimum size memory is granted in order of request, in steps that double.
 //
+// A failover can overbook the host. Schedules then go before minimum sizes.
+//
 // An equal share may be of no use to any of the statements that wait. So the size that a statement requires
 // is reserved too, for one database at a time.
 class HostBudget {
@@ -37,6 +39,10 @@ class HostBudget {
     UnitScale scale;
     int min_units = 1;
     int scheduled_units = 0;
+    int yielded_units = 0;  // The part of min_units that the schedules of other databases need.
+    // Since when the host has asked it for units without getting one.
+    std::optional<int64_t> unanswered_since_ns;
+    bool is_unyielding = false;
     // It got memory on request, and has not returned any since.
     bool has_fresh_memory = false;
     int64_t queue_time_ns = 0;  // Its position among those that need memory.
@@ -47,7 +53,8 @@ class HostBudget {
     std::optional<int64_t> shrink_start_ns;  // Since when it has been above its planned size.
     bool cannot_shrink = false;
 
-    int GetReservedUnits() const { return std::max({min_units, scheduled_units, priority_units}); }
+    int GetGuaranteedUnits() const { return std::max(min_units - yielded_units, scheduled_units); }
+    int GetReservedUnits() const { return std::max(GetGuaranteedUnits(), priority_units); }
     int64_t GetBytes() const;
     // The memory that it would hold at a size of `units`.
     int64_t GetBytesAt(int units) const;
@@ -67,8 +74,13 @@ class HostBudget {
   void ReserveRequirement(int64_t now_ns);
   // Grants what it can, and returns the databases whose grant rose.
   std::set<control::DatabaseId> Distribute();
-  // The lower sizes that would let reservations be met, and each requester have an equal share.
+  // The lower sizes that would let reservations be met, and each requester have an equal share. While a
+  // schedule lacks units, others also make up for the databases that cannot shrink.
   std::map<control::DatabaseId, int> PlanShrinks() const;
+  // The lower grants, for databases at their minimum size, that would free the memory of the schedules after
+  // the shrinks to `sizes`.
+  std::map<control::DatabaseId, int64_t> PlanMemoryLimits(
+      const std::map<control::DatabaseId, int>& sizes) const;
 
   const Share& GetShare(control::DatabaseId id) const { return shares_.at(id); }
   const std::map<control::DatabaseId, Share>& GetShares() const { return shares_; }
@@ -88,10 +100,12 @@ class HostBudget {
     Resources uncommitted;
   };
 
+  void YieldMinimumsToSchedules();
+  std::map<control::DatabaseId, int> PlanSizes(bool skips_unyielding) const;
   void DistributeUnits(Remainder& remainder, std::set<control::DatabaseId>& raised_ids);
   void DistributeMemory(Remainder& remainder, std::set<control::DatabaseId>& raised_ids);
   // What the databases would hold if none that asks for more had more than `level_units` unreserved.
-  Resources GetDemandAtLevel(int level_units) const;
+  Resources GetDemandAtLevel(int level_units, bool skips_unyielding) const;
 
   const Resources budget_;
   std::map<control::DatabaseId, Share> shares_;

@@ -104,6 +104,42 @@ TEST_F(HostBudgetTest, NeverGrantsUnitsThatAnotherComputeStillHolds) {
   EXPECT_EQ(budget.GetShare(2).held_units, 6);
 }
 
+TEST_F(HostBudgetTest, ScheduleGoesBeforeAMinimumThatOverbooksTheHost) {
+  HostBudget budget({16, kAmpleBytes});
+  Reserve(budget, 1, 12);
+  RequestUnits(budget, 1, 12, 12);
+  Reserve(budget, 2, 1, 12);
+  budget.Distribute();
+  EXPECT_EQ(budget.PlanShrinks(), (Sizes{{1, 6}}));
+  RequestUnits(budget, 1, 6, 12);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(1).held_units, 6);
+  Reserve(budget, 2, 1);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(1).held_units, 12);
+}
+
+TEST_F(HostBudgetTest, OthersMakeUpForADatabaseThatCannotShrink) {
+  HostBudget budget({20, kAmpleBytes});
+  RequestUnits(budget, 1, 12, 12);
+  RequestUnits(budget, 2, 6, 6);
+  Reserve(budget, 3, 1, 7);
+  RequestUnits(budget, 3, 5, 7);
+  EXPECT_EQ(budget.PlanShrinks(), (Sizes{{1, 10}}));
+  for (int second = 0; second < 5; ++second) budget.ReserveRequirement(now_ns_ += kSecond);
+  EXPECT_EQ(budget.PlanShrinks(), (Sizes{{1, 10}, {2, 4}}));
+}
+
+TEST_F(HostBudgetTest, ScheduleTakesMemoryFromTheLargestGrantsAtMinimumSize) {
+  HostBudget budget({64, UnitScale().GetMemoryCapBytes(8) + 70 * kMiB});
+  HoldMemory(budget, 1, 50 * kMiB, false);
+  HoldMemory(budget, 2, 40 * kMiB, false);
+  HoldMemory(budget, 3, 10 * kMiB, false);
+  EXPECT_TRUE(budget.PlanMemoryLimits({}).empty());
+  Reserve(budget, 4, 1, 8);
+  EXPECT_EQ(budget.PlanMemoryLimits({}), (std::map<DatabaseId, int64_t>{{1, 30 * kMiB}, {2, 30 * kMiB}}));
+}
+
 TEST_F(HostBudgetTest, TakesOnlyWhatALateRequesterLacks) {
   HostBudget budget({36, kAmpleBytes});
   for (DatabaseId id = 1; id <= 9; ++id) RequestUnits(budget, id, 5, 10);

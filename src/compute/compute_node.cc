@@ -156,9 +156,9 @@ void ComputeNode::ConnectToAgent() {
   handlers.on_shortage = [this](const std::string& shortage) {
     if (ready_resizer_ != nullptr) ready_resizer_->SetHostShortage(shortage);
   };
-  handlers.on_shrink_request = [this](int max_units) {
-    if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(max_units);
-    if (replica_sizer_ != nullptr) replica_sizer_->RequestShrink(max_units);
+  handlers.on_shrink_request = [this](const control::ShrinkRequest& request) {
+    if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(request.max_units, request.max_memory_bytes);
+    if (replica_sizer_ != nullptr) replica_sizer_->RequestShrink(request.max_units, request.max_memory_bytes);
   };
   handlers.hand_over = std::bind_front(&ComputeNode::HandOver, this);
   handlers.on_storage_share = [this](int64_t limit_bytes) {

@@ -138,7 +138,7 @@ void AgentClient::WatchMemoryRequest(int unanswered_seconds) {
 void AgentClient::ReturnMemory(int units, int64_t held_bytes) {
   loop_.Post([=, this] {
     const bool is_lower = report_.held_memory_bytes == kWholeCap || held_bytes < report_.held_memory_bytes;
-    if (!is_lower || report_.needs_memory || report_.requested_units != units) return;
+    if (!is_lower || report_.requested_units != units) return;
     SetMemoryGrant(held_bytes);
     SendRequest();
   });
@@ -286,7 +286,7 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
         });
   } else if (message.type == ShrinkRequest::kType) {
     const auto request = Decode<ShrinkRequest>(message.payload);
-    if (request && handlers_.on_shrink_request) handlers_.on_shrink_request(request->max_units);
+    if (request && handlers_.on_shrink_request) handlers_.on_shrink_request(*request);
   } else if (message.type == StorageShare::kType) {
     const auto share = Decode<StorageShare>(message.payload);
     if (share && handlers_.on_storage_share) handlers_.on_storage_share(share->limit_bytes);

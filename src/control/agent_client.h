@@ -30,7 +30,7 @@ class AgentClient {
     std::function<void()> on_cpu_slot;
     // Why RequestMemory or RequestCpuSlot is not granted yet, or nothing once they are.
     std::function<void(const std::string& shortage)> on_shortage;
-    std::function<void(int max_units)> on_shrink_request;
+    std::function<void(const ShrinkRequest&)> on_shrink_request;
     std::function<void(int64_t limit_bytes)> on_storage_share;
     // These two are for a replica. The first is called instead of on_assignment.
     std::function<void(const Assignment&, const Handover&)> on_promotion;

@@ -73,7 +73,8 @@ struct ShrinkRequest {
   static constexpr uint16_t kType = 153;
 
   int max_units = 0;  // If not zero, its share of the host, to which it shrinks even below its demand.
-  TUSKER_FIELDS(max_units)
+  int64_t max_memory_bytes = 0;  // If not zero, a schedule needs the rest of its grant, even if it is busy.
+  TUSKER_FIELDS(max_units, max_memory_bytes)
 };
 
 // The open sessions that may have logged in under a name that the database no longer has.

@@ -28,8 +28,9 @@ struct RegisterNode {
   // The database and generation of each of an agent's computes that serves, and so may have sessions.
   std::vector<std::pair<DatabaseId, uint64_t>> serving_generations;
   bool supports_replicas = false;
+  int64_t budget_bytes = 0;  // Of an agent. An older one reports it only in its heartbeats.
   TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes, gateway_index, serving_generations,
-                supports_replicas)
+                supports_replicas, budget_bytes)
 };
 
 struct ComputeSummary {

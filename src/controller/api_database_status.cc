@@ -117,6 +117,8 @@ json Api::DescribeDatabase(const DatabaseRecord& record, bool includes_status) {
     description.update(
         {{"state", record.purge_request_time_us != 0 ? "purging" : "dropped"}, {"waiting_for", delay}});
   if (!includes_status || record.state != DatabaseState::kReady) return description;
+  if (const std::string risk = fleet_.DescribeScheduleRisk(record); !risk.empty())
+    description["schedule_risk"] = risk;
   const control::ComputeDescription compute = fleet_.DescribeCompute(record, false);
   description["pid"] = compute.pid != 0 ? json(compute.pid) : json();
   description["is_outdated"] = compute.is_outdated;

@@ -195,17 +195,20 @@ std::vector<service::Sample> Controller::CollectMetrics() const {
   double changing_count = 0;
   double degraded_count = 0;
   double missing_standby_count = 0;
+  double schedule_risk_count = 0;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state != DatabaseState::kReady) continue;
     changing_count += record.next_members.empty() ? 0 : 1;
     degraded_count += ListCurrentCopies(nodes_, record.assignment).size() <= storage::kWriteQuorum ||
                       !fleet_.DescribeStall(record).empty();
     missing_standby_count += record.assignment.min_replicas > 0 && !HasReadyStandby(nodes_, record) ? 1 : 0;
+    schedule_risk_count += hosts_.DescribeScheduleRisk(record).empty() ? 0 : 1;
     AddCopyLagSamples(nodes_, record.assignment, samples);
   }
   samples.push_back({"tusker_controller_membership_changes", changing_count});
   samples.push_back({"tusker_controller_databases_without_spare_copy", degraded_count});
   samples.push_back({"tusker_controller_databases_without_warm_standby", missing_standby_count});
+  samples.push_back({"tusker_controller_databases_with_schedule_at_risk", schedule_risk_count});
   for (const auto& [name, node] : store_.GetNodes()) {
     samples.push_back(
         {"tusker_node_up", static_cast<double>(nodes_.IsUp(name)), {{"node", name}, {"zone", node.zone}}});

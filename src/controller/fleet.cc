@@ -308,6 +308,13 @@ absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& 
       change != nullptr && change->record.host != previous_host && change->record.host != record.host)
     nodes_.WithdrawAssignment(id, change->record.host);
   add_pending_loads(1);
+  std::list<HostChooser::PendingPlacement> placements;
+  if (record.state <= DatabaseState::kReady &&
+      (record.assignment.min_units > 1 || !record.assignment.schedules.empty())) {
+    placements.emplace_back(hosts_, record.host, record.assignment);
+    for (const StandbyRecord* replica : record.ListReplicas())
+      placements.emplace_back(hosts_, replica->host, record.assignment);
+  }
   absl::Status status = needs_commit
                             ? store_.PutTentativeDatabase({record, update.receipt, update.handover.id})
                             : store_.PutDatabase(record, update.receipt);
@@ -316,6 +323,7 @@ absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& 
                                     : CommitHandover(store_, nodes_, id, update.handover, refusal);
   }
   add_pending_loads(-1);
+  placements.clear();
   if (!status.ok() || record.state == DatabaseState::kCreating || record.is_abandoned_creation) return status;
   if (!needs_commit) refusal = nodes_.PublishDatabase(id, previous_host, update.handover);
   // The probe tells the compute to refuse the old password, even if its agent and a gateway have missed the

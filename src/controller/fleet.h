@@ -156,6 +156,9 @@ class Fleet {
   bool IsMoveUnsettled(const DatabaseRecord& record) const;
   // Whether the compute serves, but commits wait for storage nodes. Returns the reason, or an empty text.
   std::string DescribeStall(const DatabaseRecord& record) const;
+  std::string DescribeScheduleRisk(const DatabaseRecord& record) const {
+    return hosts_.DescribeScheduleRisk(record);
+  }
 
  private:
   static constexpr int kMaxUnits = 1024;
@@ -222,7 +225,6 @@ class Fleet {
   KeyedMutex name_mutex_;
   std::map<std::string, control::DatabaseId> seeding_ids_;  // By name.
   std::map<control::DatabaseId, PendingPurge> pending_purges_;
-  io::FiberMutex schedule_mutex_;  // Makes checking and storing a reservation atomic.
 };
 
 }  // namespace tusker::controller

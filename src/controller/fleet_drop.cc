@@ -169,7 +169,11 @@ absl::StatusOr<control::DatabaseId> Fleet::UndropDatabase(const DatabaseReferenc
     restored.assignment.generation = MakeGeneration(restored);
     restored.needs_fencing = false;
     TUSKER_ASSIGN_OR_RETURN(restored.host, hosts_.ChooseHost(restored.assignment));
-    return absl::OkStatus();
+    // Its minimum size gives way to the schedules of the host, but its own schedules would not.
+    control::Assignment scheduled = restored.assignment;
+    scheduled.min_units = 1;
+    if (control::GetScheduledUnits(scheduled, GetWallTimeUs(), INT64_MAX) == 0) return absl::OkStatus();
+    return hosts_.CheckSchedulesKeepRoom(restored.host, scheduled);
   }));
   return id;
 }

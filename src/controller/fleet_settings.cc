@@ -106,7 +106,6 @@ absl::StatusOr<uint64_t> Fleet::AddSchedule(const std::string& name, control::Sc
     return absl::InvalidArgumentError("the schedule ends before it starts, or in the past");
   }
   TUSKER_RETURN_IF_ERROR(CheckPrewarmSql(name, schedule.prewarm_sql));
-  const std::lock_guard lock(schedule_mutex_);
   TUSKER_RETURN_IF_ERROR(UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     control::Assignment& assignment = record.assignment;
     if (schedule.units < 1 || schedule.units > assignment.max_units) {

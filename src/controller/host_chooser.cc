@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "common/status.h"
 #include "controller/placement.h"
 
@@ -85,9 +87,8 @@ absl::Status HostChooser::CheckSchedulesKeepRoom(const std::string& host,
                                                  const control::Assignment& assignment) const {
   if (assignment.min_units <= 1 && assignment.schedules.empty()) return absl::OkStatus();
   const HostLoad load = SumLoads(assignment.database_id)[host];
-  for (const control::DatabaseId id : load.reserving_ids) {
-    const control::Assignment* const neighbor = &store_.FindDatabase(id)->assignment;
-    if (control::GetScheduledUnits(*neighbor, clock_.GetWallTimeUs(), INT64_MAX) == 0) continue;
+  for (const control::Assignment* neighbor : ListReservations(host, load, assignment.database_id)) {
+    if (!HasSchedule(*neighbor)) continue;
     const absl::Status status = CheckRoom(host, load, assignment);
     if (status.ok()) break;
     return absl::ResourceExhaustedError(
@@ -96,11 +97,29 @@ absl::Status HostChooser::CheckSchedulesKeepRoom(const std::string& host,
   return absl::OkStatus();
 }
 
+std::string HostChooser::DescribeScheduleRisk(const DatabaseRecord& record) const {
+  return HasSchedule(record.assignment) ? GetStatusMessage(CheckHostHasRoom(record.host, record.assignment))
+                                        : "";
+}
+
+std::vector<const control::Assignment*> HostChooser::ListReservations(const std::string& host,
+                                                                      const HostLoad& load,
+                                                                      control::DatabaseId excluded_id) const {
+  std::map<control::DatabaseId, const control::Assignment*> assignments;
+  for (const control::DatabaseId id : load.reserving_ids)
+    assignments[id] = &store_.FindDatabase(id)->assignment;
+  for (const auto& [pending_host, assignment] : pending_placements_) {
+    if (pending_host == host && assignment->database_id != excluded_id)
+      assignments[assignment->database_id] = assignment;
+  }
+  const auto values = std::views::values(assignments);
+  return {values.begin(), values.end()};
+}
+
 absl::Status HostChooser::CheckRoom(const std::string& host, const HostLoad& load,
                                     const control::Assignment& assignment) const {
-  std::vector<const control::Assignment*> assignments = {&assignment};
-  for (const control::DatabaseId id : load.reserving_ids)
-    assignments.push_back(&store_.FindDatabase(id)->assignment);
+  std::vector<const control::Assignment*> assignments = ListReservations(host, load, assignment.database_id);
+  assignments.push_back(&assignment);
   const NodeRecord* const node = store_.FindNode(host);
   const int budget_units = node != nullptr ? node->budget_units : 0;
   if (const int peak_units = GetPeakReservedUnits(assignments, clock_.GetWallTimeUs());
@@ -109,7 +128,10 @@ absl::Status HostChooser::CheckRoom(const std::string& host, const HostLoad& loa
         "minimum sizes and schedules would need {} units of host {} at once, and its budget is {}",
         peak_units, host, budget_units));
   }
-  const int64_t budget_bytes = nodes_.GetLastHeartbeat(host).budget_bytes;  // Zero if it is not known.
+  // Zero only for an older agent that has yet to send this leader a heartbeat.
+  const int64_t budget_bytes = node != nullptr && node->budget_bytes != 0
+                                   ? node->budget_bytes
+                                   : nodes_.GetLastHeartbeat(host).budget_bytes;
   const int64_t peak_bytes = GetPeakScheduledBytes(assignments, clock_.GetWallTimeUs()) +
                              (load.database_count + 1) * control::kInitialMemoryBytes;
   if (budget_bytes == 0 || peak_bytes <= budget_bytes) return absl::OkStatus();
@@ -124,6 +146,7 @@ absl::StatusOr<std::string> HostChooser::ChooseHost(
   std::map<std::string, HostLoad> loads;
   const uint16_t required_version = GetRequiredVersion(assignment.database_id);
   bool has_older_host = false;
+  std::string standby_host;
   std::vector<std::tuple<bool, int, double, std::string>> ranks;
   for (const auto& [name, node] : store_.GetNodes()) {
     if (!CanTakeDatabases(node) || !is_allowed(name)) continue;
@@ -131,7 +154,11 @@ absl::StatusOr<std::string> HostChooser::ChooseHost(
       has_older_host = true;
       continue;
     }
-    if (record != nullptr && record->standby.host == name && !IsAvoided(name)) return name;
+    if (record != nullptr && record->standby.host == name && !IsAvoided(name)) {
+      // A cold cache refills in seconds, but a host without room would withhold the scheduled units.
+      if (!HasSchedule(assignment) || CheckHostHasRoom(name, assignment).ok()) return name;
+      standby_host = name;
+    }
     if (ranks.empty()) loads = SumLoads(assignment.database_id);
     // An old agent starts new computes once the package is replaced, so its databases may need a new host
     // too.
@@ -147,6 +174,11 @@ absl::StatusOr<std::string> HostChooser::ChooseHost(
     if (CheckRoom(name, loads[name], assignment).ok()) return name;
   }
   // Without room anywhere the database still runs, and shows its growth as delayed.
+  if (!standby_host.empty()) return standby_host;
+  for (const auto& [is_avoided, negated_version, utilization, name] : ranks) {
+    if (is_avoided != std::get<bool>(ranks[0])) break;
+    if (CheckSchedulesKeepRoom(name, assignment).ok()) return name;
+  }
   return std::get<std::string>(ranks[0]);
 }
 

@@ -130,6 +130,7 @@ absl::Status Mover::MoveDatabase(const std::string& name, const std::string& hos
   TUSKER_ASSIGN_OR_RETURN(const std::string new_host, host.empty() ? hosts_.ChooseHost(demand, is_allowed)
                                                                    : absl::StatusOr<std::string>(host));
   if (new_host == current.host) return absl::OkStatus();
+  const HostChooser::PendingPlacement placement(hosts_, new_host, demand);
   TUSKER_RETURN_IF_ERROR(CheckDestination(current, demand, required_units, new_host));
   // The size of its sessions is unknown.
   if (!compute.waiting_for.empty()) return absl::AbortedError(compute.waiting_for);
@@ -162,6 +163,20 @@ absl::Status Mover::HandOverToHost(const DatabaseRecord& current, const std::str
     return absl::OkStatus();
   }));
   return MakeDestinationError(new_host, refusal);
+}
+
+absl::Status Mover::MoveReplica(control::DatabaseId id, const std::string& source_host,
+                                const std::string& host) {
+  return fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
+    if (record.FindReplica(source_host) == nullptr || record.FindReplica(host) != nullptr ||
+        record.host == host || !nodes_.IsUp(record.host))
+      return absl::AbortedError("the database's placement has changed");
+    TUSKER_RETURN_IF_ERROR(hosts_.CheckHostHasRoom(host, record.assignment));
+    const int64_t now_us = io::EventLoop::GetCurrent()->GetClock().GetWallTimeUs();
+    if (now_us < record.standby.move_deadline_us) return absl::AbortedError("the database is moving");
+    controller::MoveReplica(record, source_host, host, now_us);
+    return absl::OkStatus();
+  });
 }
 
 // A compute knows its database's name from its start, so the sessions move to a new one on the same host.

@@ -14,6 +14,7 @@ class Mover {
   // To `host` or, if that is empty, the best one.
   // Unless `is_urgent`, it also fails with kAborted while the destination warms a large cache.
   absl::Status MoveDatabase(const std::string& name, const std::string& host, bool is_urgent = false);
+  absl::Status MoveReplica(control::DatabaseId id, const std::string& source_host, const std::string& host);
   absl::Status RenameDatabase(const std::string& name, const std::string& new_name, const Receipt& receipt);
   // Replaces the compute on the same host, unless it runs the installed program already.
   absl::Status UpgradeCompute(const std::string& name);

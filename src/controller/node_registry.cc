@@ -300,6 +300,7 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   record.zone = request.zone;
   record.address = request.address;
   record.budget_units = request.budget_units;
+  record.budget_bytes = request.budget_bytes;
   record.protocol_version = channel->GetPeerVersion();
   record.supports_replicas = request.supports_replicas;
   if (stored == nullptr && request.role == NodeRole::kGateway) {

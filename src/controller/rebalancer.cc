@@ -3,6 +3,7 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "controller/placement.h"
 #include "io/parallel.h"
 
 namespace tusker::controller {
@@ -12,6 +13,19 @@ namespace {
 constexpr size_t kMaxConcurrentMoveCount = 4;
 
 bool IsShort(const control::Heartbeat& report) { return report.short_units > 0 || report.short_bytes > 0; }
+
+// StandbyManager would take a standby out of its writer's zone again.
+bool CanReplaceReplica(const StateStore& store, const DatabaseRecord& record, const std::string& source_host,
+                       const NodeRecord& node) {
+  const auto is_in_writer_zone = [&](const NodeRecord* host) {
+    const NodeRecord* const writer_host = store.FindNode(record.host);
+    return host != nullptr && writer_host != nullptr &&
+           GetZoneKey(host->zone) == GetZoneKey(writer_host->zone);
+  };
+  return node.supports_replicas && node.name != record.host && record.FindReplica(node.name) == nullptr &&
+         (record.standby.host != source_host || !is_in_writer_zone(&node) ||
+          is_in_writer_zone(store.FindNode(source_host)));
+}
 
 }  // namespace
 
@@ -71,8 +85,12 @@ void Rebalancer::MoveIdleDatabasesOff(const std::string& host,
     const control::DatabaseId id = source.movable_ids[index];
     if (!IsShort(source)) return;
     const DatabaseRecord* const record = store_.FindDatabase(id);
-    if (record == nullptr || record->state != DatabaseState::kReady || record->host != host) continue;
+    if (record == nullptr || record->state != DatabaseState::kReady) continue;
+    const bool is_replica = record->FindReplica(host) != nullptr;
+    if (record->host != host && !is_replica) continue;
     const int units = std::max(record->assignment.min_units, nodes_.GetComputeSummary(id).granted_units);
+    // The standby of a busy writer answers no reads either, and has to stay warm.
+    if (is_replica && units > record->assignment.min_units) continue;
     // The first unit is outside the budget of units, and an idle compute uses a fraction of its memory cap.
     const int needed_units = units - 1;
     const int64_t needed_bytes = UnitScale{record->assignment.pool_bytes_per_unit}.GetMemoryCapBytes(units);
@@ -81,6 +99,7 @@ void Rebalancer::MoveIdleDatabasesOff(const std::string& host,
     for (const auto& [name, report] : reports) {
       const NodeRecord* const node = store_.FindNode(name);
       if (node == nullptr || node->protocol_version < hosts_.GetRequiredVersion(id)) continue;
+      if (is_replica && !CanReplaceReplica(store_, *record, host, *node)) continue;
       const bool has_room = !IsShort(report) && report.free_units >= needed_units &&
                             report.free_bytes >= needed_bytes &&
                             hosts_.CheckHostHasRoom(name, record->assignment).ok();
@@ -88,8 +107,12 @@ void Rebalancer::MoveIdleDatabasesOff(const std::string& host,
         destination = &name;
     }
     const std::string name = record->assignment.database_name;
-    if (destination == nullptr || !mover_.MoveDatabase(name, *destination, /*is_urgent=*/true).ok()) continue;
-    LogInfo("moved idle database {} because host {} is short", name, host);
+    if (destination == nullptr) continue;
+    const absl::Status status = is_replica ? mover_.MoveReplica(id, host, *destination)
+                                           : mover_.MoveDatabase(name, *destination, /*is_urgent=*/true);
+    if (!status.ok()) continue;
+    LogInfo("moved {} {} because host {} is short", is_replica ? "a replica of database" : "idle database",
+            name, host);
     source.short_units -= needed_units;
     if (!IsMutationEnabled("keep_short_bytes"))
       source.short_bytes -= index < source.movable_bytes.size() ? source.movable_bytes[index] : needed_bytes;

@@ -159,12 +159,14 @@ absl::Status Reconciler::FailOver(const std::string& host, const ComputeFault& f
   };
   const int64_t preparation_start_ns = io::GetMonotonicNs();
   std::string new_host = hosts_.ChooseHost(assignment, can_open).value_or("");
+  std::optional<HostChooser::PendingPlacement> placement(std::in_place, hosts_, new_host, assignment);
   absl::Status preparation = new_host.empty()
                                  ? absl::UnavailableError("no other host can open its volume")
                                  : mover_.PrepareHost(new_host, assignment, fault.required_units);
   if (!preparation.ok() && new_host != current.move_source_host && can_open(current.move_source_host) &&
       hosts_.CanReturnToSource(current)) {
     new_host = current.move_source_host;
+    placement.emplace(hosts_, new_host, assignment);
     preparation = mover_.PrepareHost(new_host, assignment, fault.required_units);
   }
   TUSKER_RETURN_IF_ERROR(preparation);

@@ -186,8 +186,9 @@ struct NodeRecord {
   // raise a stored format must raise it too.
   uint16_t protocol_version = 1;
   bool supports_replicas = false;
+  int64_t budget_bytes = 0;  // Zero if the agent is of an older release.
   TUSKER_FIELDS(name, role, zone, address, budget_units, gateway_index, is_draining, protocol_version,
-                supports_replicas)
+                supports_replicas, budget_bytes)
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -52,6 +52,13 @@ void ReplaceStandby(DatabaseRecord& record, const std::string& host, int64_t tim
   record.read_replicas.erase(read_replica);
 }
 
+void MoveReplica(DatabaseRecord& record, const std::string& source_host, const std::string& host,
+                 int64_t time_us) {
+  if (record.standby.host == source_host) return ReplaceStandby(record, host, time_us);
+  RemoveReadReplicas(record, time_us, [&](const std::string& name) { return name == source_host; });
+  record.read_replicas.push_back(MakeReplica(record, host, time_us));
+}
+
 void RemoveReadReplicas(DatabaseRecord& record, int64_t time_us,
                         absl::FunctionRef<bool(const std::string& host)> should_remove) {
   for (StandbyRecord& replica : std::exchange(record.read_replicas, {})) {

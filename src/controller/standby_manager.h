@@ -8,6 +8,9 @@ namespace tusker::controller {
 // Ends the standby of `record`, if it has one, and places a new one on `host` unless that is empty. A read
 // replica on `host` becomes the standby without a restart.
 void ReplaceStandby(DatabaseRecord& record, const std::string& host, int64_t time_us);
+// Replaces the replica on `source_host` with a new one on `host`.
+void MoveReplica(DatabaseRecord& record, const std::string& source_host, const std::string& host,
+                 int64_t time_us);
 void RemoveReadReplicas(DatabaseRecord& record, int64_t time_us,
                         absl::FunctionRef<bool(const std::string& host)> should_remove);
 // Whether its host is up, and has reported that it is warm and follows the writer.

@@ -1,6 +1,7 @@
 #include "resizing/grant_trimmer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/units.h"
 
@@ -28,7 +29,14 @@ void GrantTrimmer::Review(int64_t now_ns, int64_t last_busy_ns, int minimum_unit
   }
   grant_bytes_ = grant_bytes;
   is_settled_ = true;
+  const int64_t limit_bytes = std::exchange(limit_bytes_, 0);
   if (minimum_units == 0) return;
+  if (limit_bytes > 0) {
+    monitor_.Purge();
+    accountant_.Reclaim(accountant_.GetUsedBytes() + kMinHeadroomBytes - limit_bytes);
+    is_settled_ = false;
+    return host_.ReturnMemory(minimum_units, std::max(limit_bytes, accountant_.GetUsedBytes()));
+  }
 
   const int64_t stable_ns = now_ns - last_growth_ns_;
   const int64_t idle_ns = std::min(stable_ns, now_ns - last_busy_ns);

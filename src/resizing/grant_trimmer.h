@@ -17,6 +17,8 @@ class GrantTrimmer {
 
   // While the host is short, the grant falls sooner, and an idle database also drops its caches.
   void RecordShortage(int64_t now_ns);
+  // The next Review gives up caches, even of a busy database, to return the grant above `bytes`. Zero: none.
+  void RequestLimit(int64_t bytes) { limit_bytes_ = bytes; }
   // `minimum_units` is the current size if that is the database's minimum, and otherwise zero.
   void Review(int64_t now_ns, int64_t last_busy_ns, int minimum_units);
   // False while a later Review may lower the grant.
@@ -27,6 +29,7 @@ class GrantTrimmer {
   MemoryMonitor& monitor_;
   ResizeHost& host_;
   int64_t grant_bytes_ = 0;
+  int64_t limit_bytes_ = 0;
   int64_t peak_used_bytes_ = 0;  // Since the grant changed.
   int64_t last_growth_ns_ = 0;   // Of the grant or of the peak.
   int64_t shortage_end_ns_ = 0;

@@ -68,7 +68,8 @@ void ReplicaSizer::SetGrant(int units) {
   grant_received_.NotifyAll();
 }
 
-void ReplicaSizer::RequestShrink(int max_units) {
+void ReplicaSizer::RequestShrink(int max_units, int64_t max_memory_bytes) {
+  grant_trimmer_.RequestLimit(max_memory_bytes);
   host_max_units_ = max_units;
   host_max_expiry_ns_ = max_units > 0 ? io::GetMonotonicNs() + kHostMaxLifetimeNs : 0;
 }

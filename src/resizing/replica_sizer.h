@@ -22,7 +22,7 @@ class ReplicaSizer {
   // As those of Resizer.
   void SetAssignment(const control::Assignment& assignment) { min_units_ = assignment.min_units; }
   void SetGrant(int units);
-  void RequestShrink(int max_units);
+  void RequestShrink(int max_units, int64_t max_memory_bytes);
   control::ComputeStatus GetStatus() const;
 
  private:

@@ -75,7 +75,7 @@ class Resizer {
   void SetGrant(int units, const std::string& shortage);
   // Why work waits for the host below the limits of the current size. Also call it when the grant has risen.
   void SetHostShortage(const std::string& shortage);
-  void RequestShrink(int max_units);
+  void RequestShrink(int max_units, int64_t max_memory_bytes);
   // While the sessions are loaded that a compute of `units` has saved, that size stays available, even above
   // max_units, because their state may have delayed a shrink. Zero ends it.
   void SetLoadingUnits(int units);

@@ -146,6 +146,7 @@ void SizeController::ReadMailbox() {
   if (std::exchange(mailbox_.is_host_short, false)) {
     is_host_short_ = true;
     grant_trimmer_.RecordShortage(GetNowNs());
+    grant_trimmer_.RequestLimit(mailbox_.host_max_memory_bytes);
     host_max_units_ = mailbox_.host_max_units;
     host_max_expiry_ns_ = host_max_units_ > 0 ? GetNowNs() + kHostMaxLifetimeNs : 0;
   }

@@ -37,6 +37,7 @@ class SizeController {
     std::string host_shortage;
     bool is_host_short = false;
     int host_max_units = 0;
+    int64_t host_max_memory_bytes = 0;
     int loading_units = 0;
     bool is_loading_catalog = false;
     bool is_stopping = false;
