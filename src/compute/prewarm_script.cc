@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/units.h"
-#include "control/prewarm_error.h"
 #include "io/event_loop.h"
 #include "io/fiber.h"
 #include "sql/parser/parser.h"
@@ -49,7 +48,8 @@ size_t GetStatementOffset(std::string_view script, const ast::Statement& stateme
 }
 
 std::string DescribeFailure(std::string_view script, size_t offset, const Error& error) {
-  return control::FormatPrewarmError(1 + std::ranges::count(script.substr(0, offset), '\n'), error.message);
+  return fmt::format("line {} of the prewarm statements: {}",
+                     1 + std::ranges::count(script.substr(0, offset), '\n'), error.message);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 
 #include "archive/restore_point.h"
 #include "common/status.h"
-#include "control/prewarm_error.h"
 #include "controller/api_call.h"
 
 namespace tusker::controller {
@@ -28,10 +27,11 @@ json DescribePrewarm(const control::Schedule& schedule, const control::ComputeDe
   const auto outcome = std::ranges::find(outcomes, schedule.id, &control::PrewarmOutcome::schedule_id);
   if (outcome == outcomes.end()) return {{"prewarm", compute.waiting_for.empty() ? "pending" : "unknown"}};
   if (outcome->error_message.empty()) return {{"prewarm", outcome->state}, {"prewarm_error", nullptr}};
+  // A statement can put a row's value into its message and its SQLSTATE, and choose the failing line by one.
   return {
       {"prewarm", outcome->state},
       {"prewarm_error", scope == TokenScope::kAdmin ? outcome->error_message
-                                                    : control::RedactPrewarmError(outcome->error_message)}};
+                                                    : "only a token with the scope admin sees the error"}};
 }
 
 }  // namespace

@@ -11,13 +11,14 @@ allocation guard ignored every internal session, including those that rebuild in
 
 **Fix.** `SessionClient::Sandbox` is a property of the client object, which no statement reaches. It refuses every kind of utility statement that is not on a list, signals,
 advisory locks, notifications and the reset of statistics, and uses the read-only mode of the read-only URL. `application_name` is fixed, since the session list shows it to `read` tokens.
-The check stops each statement before a plan, a routine or an argument is evaluated, and a timer ends its session after 4 s. The controller shows an error's message only to `admin` tokens.
+The check stops each statement before a plan, a routine or an argument is evaluated, and a timer ends its session after 4 s. The controller shows an error only to `admin` tokens.
 Every `LocalSession` on a fiber has an `AccountScope`, and runs nothing once it is terminated.
 
-**Rejected.** Showing the SQLSTATE: `RAISE ... USING ERRCODE` puts five characters of a row into it. Checking with `EXPLAIN`: it evaluates the arguments of `EXECUTE`, and
+**Rejected.** Showing the line: the first fix did, and the independent test of the SQL fixes read one character for each schedule from it, with a file whose line N fails if that character is N.
+Showing the SQLSTATE: `RAISE ... USING ERRCODE` puts five characters of a row into it. Checking with `EXPLAIN`: it evaluates the arguments of `EXECUTE`, and
 the old test for "only reads" ran a query whose `FOR UPDATE` named no table.
 
-**Limit.** A token still sees whether a statement fails, on which line, and how long the file runs. SQL that is written to make those depend on a row passes on a few bits for each schedule, and each
+**Limit.** A token still sees whether a statement has failed, and how long the file runs. SQL that is written to make those depend on a row passes on a bit or a few for each schedule, and each
 schedule is in the audit log. Hiding the outcome would not close that, since the duration and the page counters remain.
 
 **Cost.** `ANALYZE`, `LOCK`, `NOTIFY` and advisory locks in a prewarm file are now errors. An error inside a `DO` or `CALL` appears when the file runs, and not at `db schedule`.

@@ -129,7 +129,7 @@ def test_prewarm_reveals_no_value_to_its_token(cluster, database_name, run_as_sc
         assert result.returncode == 0, result.stderr
     schedules = wait_for_outcomes(run_as_scheduler)
     assert [schedule["prewarm_error"] for schedule in schedules] == len(scripts) * [
-        "line 2 of the prewarm statements: only a token with the scope admin sees the error"]
+        "only a token with the scope admin sees the error"]
     assert SECRET in cluster.run("db", "schedules", database_name).stdout
 
     script = "SELECT set_config('application_name', get_code(), false); SELECT pg_sleep(600)"
