@@ -44,9 +44,7 @@ std::optional<ProcessInfo> ReadProcessInfo(int pid) {
       is_exiting};
 }
 
-int64_t ReadMemoryBytes(int pid) {
-  return SumMemoryLines(pid, "status", {"RssAnon:", "RssShmem:", "VmPTE:"});
-}
+int64_t ReadMemoryBytes(int pid) { return SumMemoryLines(pid, "status", {"RssAnon:", "VmPTE:"}); }
 
 int64_t ReadProportionalSetBytes(int pid) { return SumMemoryLines(pid, "smaps_rollup", {"Pss:"}); }
 

@@ -15,7 +15,7 @@ struct ProcessInfo {
 // Nothing if the process has exited.
 std::optional<ProcessInfo> ReadProcessInfo(int pid);
 
-// RssAnon + RssShmem + page tables: what a compute's memory cap bounds. Zero if the process has exited.
+// RssAnon + page tables: what a compute's memory cap bounds. Zero if the process has exited.
 int64_t ReadMemoryBytes(int pid);
 int64_t ReadProportionalSetBytes(int pid);
 

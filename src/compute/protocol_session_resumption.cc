@@ -68,6 +68,7 @@ ProtocolSession::Result ProtocolSession::Resume(const pgwire::ResumeSession& req
     output.clear();
     session_.ReportRevertedSettings(transaction);
     AnswerLostRequests(request, transaction);
+    session_.FinishResumption();
     // Errors about the quorum could not take the place of these replies.
     if (!output.empty()) session_.ForbidAbandoningOutput();
   });

@@ -14,6 +14,8 @@ constexpr int64_t kDeadlineCheckIntervalNs = 250 * kMillisecond;
 // Frequent schema changes may take a fifth of the background thread's time.
 constexpr int64_t kIdleTimePerLoadTime = 4;
 // Sessions with other states are kept up to this number.
+constexpr size_t kMaxKeptSlotCount = 16;
+constexpr int64_t kSlotIdleTimeoutNs = 5 * kSecond;
 constexpr size_t kMaxIdleSlotCount = 64;
 
 }  // namespace
@@ -36,6 +38,7 @@ void ReadService::Stop() {
   importer_.RevokeSnapshots();
   server_.reset();
   if (!engine_) return;
+  const std::lock_guard lock(release_mutex_);
   std::deque<Slot> old_slots = std::exchange(slots_, {});
   idle_slots_.clear();
   io::RunOnFiber(node_.background_loop, [this, &old_slots] {
@@ -101,6 +104,8 @@ ReadService::Slot& ReadService::AcquireSlot(std::string_view state) {
     idle_slots_.erase(position);
     return slot;
   }
+  if (slots_.size() >= kMaxKeptSlotCount && !std::exchange(has_release_timer_, true))
+    environment_.loop.SpawnFiber([this] { ReleaseSlotsWhenIdle(); });
   Slot& slot = slots_.emplace_back();
   slot.read = std::make_unique<ReplicaRead>(*database_, slots_.size(), [this, &slot] {
     environment_.loop.Post([this, &slot] { FinishRead(slot); });
@@ -164,6 +169,23 @@ void ReadService::LoadCatalog(const SnapshotPointer& snapshot) {
   }
   const int64_t now_ns = io::GetMonotonicNs();
   next_load_ns_ = now_ns + (error ? kSecond : (now_ns - start_ns) * kIdleTimePerLoadTime);
+  is_loading_ = false;
+}
+
+void ReadService::ReleaseSlotsWhenIdle() {
+  for (int64_t count = -1;
+       std::exchange(count, answered_count_) != answered_count_ || HasRunningReads() || is_loading_;)
+    io::SleepFor(kSlotIdleTimeoutNs);
+  has_release_timer_ = false;
+  const std::lock_guard lock(release_mutex_);
+  if (slots_.empty()) return;
+  is_loading_ = true;  // A new session could get the id of one that is still closing.
+  std::deque<Slot> old_slots = std::exchange(slots_, {});
+  idle_slots_.clear();
+  io::RunOnFiber(node_.background_loop, [&] {
+    old_slots.clear();
+    database_->ReleaseIdleMemory();
+  });
   is_loading_ = false;
 }
 

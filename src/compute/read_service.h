@@ -62,6 +62,8 @@ class ReadService {
   void Refuse(const Call& call, const absl::Status& reason);
   // Parks. Replaces the catalog, and everything that depends on it, by that of `snapshot`.
   void LoadCatalog(const SnapshotPointer& snapshot);
+  // Parks until the reads have stopped for a while, and then closes their sessions.
+  void ReleaseSlotsWhenIdle();
   void DestroyDatabase();
   void InterruptExpiredReads();
   bool HasRunningReads() const { return idle_slots_.size() < slots_.size(); }
@@ -77,6 +79,8 @@ class ReadService {
   std::optional<std::pair<uint64_t, uint64_t>> catalog_key_;  // The stream's number and the version.
   bool is_loading_ = false;
   int64_t next_load_ns_ = 0;
+  io::FiberMutex release_mutex_;  // Held while ReleaseSlotsWhenIdle uses the database.
+  bool has_release_timer_ = false;
   std::deque<Slot> slots_;
   std::vector<Slot*> idle_slots_;  // The least recently used first.
   JobQueue unsubmitted_reads_;

@@ -112,6 +112,7 @@ ReserveKind ClassifyReserveRequest(const sql::Session& session, std::string_view
         type == 'B' && !parsed_name.empty() && body.substr(name.size()).starts_with(parsed_name);
     if (type == 'Q' || type == 'P' || (type == 'B' && !binds_parsed)) {
       const std::string_view text = GetStatementText(session, message);
+      if (type == 'B' && text.empty()) break;  // The statement may be spilled.
       const ReserveKind text_kind =
           name.empty() || text.size() > kMaxRequestBytes
               ? ReserveKind::kNone

@@ -64,7 +64,7 @@ int64_t MeasureProcessMemoryBytes() {
   const ssize_t text_bytes = pread(descriptor, text, sizeof text - 1, 0);
   TUSKER_CHECK(text_bytes > 0);
   text[text_bytes] = '\0';
-  for (const char* label : {"\nRssAnon:", "\nRssShmem:", "\nVmPTE:"}) {
+  for (const char* label : {"\nRssAnon:", "\nVmPTE:"}) {
     if (const char* line = std::strstr(text, label)) {
       total_bytes += std::strtoll(line + std::strlen(label), nullptr, 10) * kKiB;
     }

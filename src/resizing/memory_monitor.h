@@ -8,7 +8,8 @@
 
 namespace tusker::resizing {
 
-// RssAnon + RssShmem + VmPTE of this process. Zero under a sanitizer, whose shadow memory would dominate.
+// RssAnon + VmPTE of this process. Its only shared memory is its program files, if those are on tmpfs.
+// Zero under a sanitizer, whose shadow memory would dominate.
 int64_t MeasureProcessMemoryBytes();
 
 // Keeps Consumer::kRuntime at the measured memory minus all other reservations. Thread-safe; never parks.

@@ -1,6 +1,8 @@
 #include "resizing/memory_monitor.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <string>
 #include <vector>
@@ -10,6 +12,18 @@
 
 namespace tusker::resizing {
 namespace {
+
+TEST(MemoryMonitorTest, LeavesOutFilesOnTmpfs) {
+  constexpr int64_t kFileBytes = 64 * kMiB;
+  const int64_t initial_bytes = MeasureProcessMemoryBytes();
+  const int descriptor = memfd_create("program", MFD_CLOEXEC);
+  ASSERT_EQ(ftruncate(descriptor, kFileBytes), 0);
+  void* const address = mmap(nullptr, kFileBytes, PROT_READ, MAP_PRIVATE | MAP_POPULATE, descriptor, 0);
+  ASSERT_NE(address, MAP_FAILED);
+  EXPECT_LT(MeasureProcessMemoryBytes() - initial_bytes, kFileBytes / 2);
+  munmap(address, kFileBytes);
+  close(descriptor);
+}
 
 TEST(MemoryMonitorTest, ChargeWithPendingPageFaultHidesNoUnreservedMemory) {
   if (MeasureProcessMemoryBytes() == 0) GTEST_SKIP() << "sanitizer builds measure no memory";

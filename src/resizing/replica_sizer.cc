@@ -1,5 +1,6 @@
 #include "resizing/replica_sizer.h"
 
+#include "autoscaler/demand.h"
 #include "io/fiber.h"
 
 namespace tusker::resizing {
@@ -48,7 +49,11 @@ void ReplicaSizer::TryShrink(int units) {
       accountant_.GetUsedBytes() + memory::Accountant::kFixedReserveBytes - scale_.GetMemoryCapBytes(units);
   const bool fits =
       has_pool_shrunk && (excess_bytes <= 0 || accountant_.Reclaim(excess_bytes) >= excess_bytes);
-  ApplySize(fits ? units : units_);
+  if (fits || !has_pool_shrunk) return ApplySize(fits ? units : units_);
+  // As on a writer, the size is the smallest that holds what no cache could give up.
+  const int64_t needed_bytes =
+      accountant_.GetUsedBytes() + accountant_.GetPromisedBytes() + memory::Accountant::kFixedReserveBytes;
+  ApplySize(std::clamp(autoscaler::GetMemoryUnits(needed_bytes, scale_), units, units_));
 }
 
 void ReplicaSizer::ApplySize(int units) {

@@ -47,9 +47,9 @@ def measure_directory_mib(directory: Path) -> float:
 
 
 def read_memory_bytes(pid: int) -> int:
-    """What a compute's memory cap bounds: RssAnon + RssShmem + page tables."""
+    """What a compute's memory cap bounds: RssAnon + page tables."""
     status = Path(f"/proc/{pid}/status").read_text()
-    return 1024 * sum(map(int, re.findall(r"(?:RssAnon|RssShmem|VmPTE):\s*(\d+)", status)))
+    return 1024 * sum(map(int, re.findall(r"(?:RssAnon|VmPTE):\s*(\d+)", status)))
 
 
 class Cluster:

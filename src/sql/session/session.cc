@@ -38,14 +38,24 @@ void ReopenFailedBlock(TransactionBlock& block, FailedBlock failed_block) {
 // memory with those.
 bool ShouldSpillUnnamedStatement(const SessionData& session) {
   constexpr size_t kMaxKeptTextBytes = 1024;
-  if (session.unnamed_statement == nullptr || session.unnamed_copy != UnnamedCopy::kOmitted ||
+  if (session.unnamed_statement == nullptr ||
+      (session.unnamed_copy != UnnamedCopy::kOmitted && session.unnamed_copy != UnnamedCopy::kCurrent) ||
       session.unnamed_statement->text.size() <= kMaxKeptTextBytes)
     return false;
-  // The compute reads these texts to choose a request's lane.
+  // The compute reads these texts to choose a request's lane, and to fail it.
+  using enum ast::StatementKind;
   const ast::Statement* syntax = session.unnamed_statement->syntax;
-  if (syntax != nullptr && syntax->kind == ast::StatementKind::kTransaction) return false;
+  if (syntax != nullptr && (syntax->kind == kTransaction || syntax->kind == kSet ||
+                            syntax->kind == kSetTransaction || syntax->kind == kDiscard))
+    return false;
   const memory::Accountant& accountant = session.database.GetAccountant();
   return accountant.GetUsedBytes(memory::Consumer::kPlans) > accountant.GetReachableCapBytes() / 4;
+}
+
+void SpillUnnamedStatementIfDue(SessionData& session) {
+  if (!ShouldSpillUnnamedStatement(session)) return;
+  session.database.GetSpilledStatements().Add(session, std::exchange(session.unnamed_statement, nullptr));
+  session.lost_statements.RemoveUnnamed();
 }
 
 }  // namespace
@@ -91,6 +101,12 @@ void Session::Restore(const SessionImage& image, const SettingsPointer& similar_
                "the session's temporary tables were dropped before it reached the new compute");
   data_.database.GetNotificationHub().SetChannels(data_, image.channels);
   data_.database.GetNotificationHub().AddUndelivered(data_, image.undelivered_notifications);
+}
+
+void Session::FinishResumption() {
+  if (data_.unnamed_statement == nullptr || data_.unnamed_copy != UnnamedCopy::kRestored) return;
+  data_.unnamed_copy = UnnamedCopy::kCurrent;
+  SpillUnnamedStatementIfDue(data_);
 }
 
 bool Session::DeliverNotifications() {
@@ -210,10 +226,7 @@ char Session::BecomeReady() {
   }
   if (data_.activity.failed_block.is_open) state = ActivityState::kIdleInFailedTransaction;
   DeliverNotifications();
-  if (state == ActivityState::kIdle && ShouldSpillUnnamedStatement(data_)) {
-    data_.database.GetSpilledStatements().Add(data_, std::exchange(data_.unnamed_statement, nullptr));
-    data_.lost_statements.RemoveUnnamed();
-  }
+  if (state == ActivityState::kIdle) SpillUnnamedStatementIfDue(data_);
   if (data_.unnamed_statement != nullptr &&
       data_.unnamed_statement->text.size() > PlanCache::kMaxSharedTextBytes) {
     data_.unnamed_statement->DropPlans();  // The plan cache cannot reclaim them.

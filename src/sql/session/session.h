@@ -63,6 +63,8 @@ class Session {
   void ReportRevertedSettings(const TransactionImage& transaction);
   // After RestoreFromCopy. Unless only BEGIN has run in it, the block is failed, and reports 40001.
   void ReopenBlock(const TransactionImage& transaction);
+  // Once the requests that the crash has lost are answered. May spill the restored unnamed statement.
+  void FinishResumption();
   // Between two requests: ends the block without a reply.
   void AbortBlock();
   // Appends the pgwire::StateChanges that the unsent replies report. Returns the LSN that must be durable

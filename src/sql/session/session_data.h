@@ -102,7 +102,8 @@ struct SessionData {
   void RemoveUnnamedStatement();
   // The unnamed statement is in SpilledStatements.
   bool IsUnnamedSpilled() const {
-    return unnamed_statement == nullptr && unnamed_copy == UnnamedCopy::kOmitted;
+    return unnamed_statement == nullptr &&
+           (unnamed_copy == UnnamedCopy::kOmitted || unnamed_copy == UnnamedCopy::kCurrent);
   }
 
   Database& database;

@@ -14,6 +14,7 @@
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
+#include "sql/session/spilled_statements.h"
 #include "sql/types/format.h"
 #include "transaction/engine.h"
 #include "transaction/outcome/session_marks.h"
@@ -94,6 +95,17 @@ class ChangeWriter {
     WriteSigned(StateKind::kStatement, Encode(image), name);
   }
 
+  bool TryWriteSpilledStatement() {
+    try {
+      const SessionImage::Statement image = session_.database.GetSpilledStatements().Read(session_);
+      if (is_discarded_ || changes_.size() + image.text.size() > pgwire::kMaxSessionStateBytes) return false;
+      WriteSigned(StateKind::kStatement, Encode(image));
+      return true;
+    } catch (const Error&) {
+      return false;  // The reply that these changes belong to cannot fail any more.
+    }
+  }
+
  private:
   void WriteSettings() {
     const SettingsPointer settings =
@@ -159,6 +171,7 @@ std::vector<std::string> ListReportedSettingNames(const ActiveSession& session) 
 }
 
 bool HasCopiedUnnamedStatement(const SessionData& session) {
+  if (session.IsUnnamedSpilled()) return session.unnamed_copy == UnnamedCopy::kCurrent;
   return session.unnamed_statement != nullptr && session.unnamed_copy != UnnamedCopy::kOmitted &&
          session.unnamed_statement->text.size() <= PlanCache::kMaxSharedTextBytes;
 }
@@ -269,8 +282,11 @@ uint64_t Session::AppendStateChanges(const StateHolder& holder, const RequestSta
   } else if (const SessionUndoPointer& undo = *data_.client.GetUndoSlot(); undo != nullptr) {
     undo->VisitEntries([&](const UndoEntry& entry) { writer.WriteChanged(entry); });
   }
-  if (HasCopiedUnnamedStatement(data_) &&
-      (data_.is_copy_outdated || data_.unnamed_copy != UnnamedCopy::kCurrent)) {
+  if (data_.IsUnnamedSpilled()) {
+    if (data_.is_copy_outdated && HasCopiedUnnamedStatement(data_) && !writer.TryWriteSpilledStatement())
+      data_.unnamed_copy = UnnamedCopy::kOmitted;
+  } else if (HasCopiedUnnamedStatement(data_) &&
+             (data_.is_copy_outdated || data_.unnamed_copy != UnnamedCopy::kCurrent)) {
     writer.WriteStatement("", data_.unnamed_statement.get(), /*is_from_sql=*/false);
     data_.unnamed_copy = UnnamedCopy::kCurrent;
   }

@@ -169,3 +169,56 @@ def test_short_host_admits_transactions(start_cluster, connect):
             session.execute("BEGIN; SELECT 1")
         for session in sessions:
             session.execute("COMMIT")
+
+
+def test_memory_of_ended_listeners_returns(cluster, database_name, database_url, connection, connect):
+    query = "SELECT sum(used_bytes) FROM tusker_memory WHERE consumer <> 'buffer_pool'"
+    initial_bytes = connection.execute(query).fetchone()[0]
+    sessions = [connect(database_url) for _ in range(50)]
+    for index, session in enumerate(sessions):
+        session.execute(";".join(f"LISTEN order_{index}_{number}" for number in range(5000)))
+    for session in sessions:
+        session.close()
+    wait_until(lambda: connection.execute(query).fetchone()[0] <= initial_bytes + 6 * MIB)
+
+
+def test_replica_shrinks_as_far_as_its_catalog_allows(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    connection = connect(cluster.create_database("shop", 16, 16))
+    cluster.run("db", "resize", "shop", "--min-replicas", "1")
+    for index in range(28):
+        connection.execute(f"CREATE FUNCTION f{index}() RETURNS text LANGUAGE sql"
+                           f" AS $$ SELECT '{'x' * 700_000}' $$")
+    connection.execute("CREATE TABLE seat AS SELECT generate_series(1, 20000) AS id")
+    url = cluster.run("db", "url", "shop", "--read-only").stdout.strip()
+
+    def get_replica():
+        return (cluster.get_database_status("shop")["replicas"] or [{}])[0]
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(550) as executor:
+        sessions = [stack.enter_context(psycopg.connect(url, autocommit=True)) for _ in range(550)]
+        for index, session in enumerate(sessions):
+            session.execute(f"SET app.claims = '{index}{'x' * 7000}'")
+
+        def search_seats(index):
+            ids = ",".join(map(str, range(index, 2 * index + 200)))
+            sessions[index].execute(f"SELECT count(*) FROM seat WHERE id + 0 NOT IN ({ids})")
+
+        wait_until(lambda: list(executor.map(search_seats, range(550)))
+                   and (get_replica().get("statement_count") or 0) >= 1650, 60)
+    lower_maximum(cluster, "shop", connection, 1)
+    wait_until(lambda: get_replica()["units"] <= get_status(connection, "units") + 1 <= 3)
+
+
+def test_unnamed_statements_that_are_parsed_first_do_not_fill_the_memory(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1")
+    url = cluster.create_database("shop", 1, 1)
+    sessions = [connect(url).pgconn for _ in range(700)]
+    for index, session in enumerate(sessions):
+        assert not session.prepare(b"", f"SELECT {index} /* {'x' * 30_000} */".encode()).error_message
+        assert not session.exec_prepared(b"", []).error_message
+    connect(url).execute("SELECT length(repeat(repeat('x', 1000), 15000 + (random() * 0)::int))")
+    old_pid = cluster.signal_compute("shop")
+    wait_until(lambda: cluster.get_database_status("shop").get("pid") not in (None, old_pid))
+    for index, session in enumerate(sessions):
+        assert session.exec_prepared(b"", []).get_value(0, 0) == b"%d" % index

@@ -31,10 +31,11 @@ def test_hundreds_of_volatile_queries_send_rows_then_wait_and_then_grow(start_cl
         waiter_query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
         wait_until(lambda: loop.run_until_quiet(0.1) and get_value(holder, waiter_query) == SESSION_COUNT, 60)
         holder.execute("SELECT pg_advisory_unlock(0)")
-        deadline = time.monotonic() + 120
+        start_time = time.monotonic()
         while loop.run_until_quiet(1) > 0:
-            if time.monotonic() > deadline:
-                pytest.xfail("known issue: no query has failed, but at one unit they can take over 120 s")
+            assert time.monotonic() - start_time < 360, "the queries hang"
+        if time.monotonic() - start_time > 120:
+            pytest.xfail("known issue: all queries have finished, but at one unit they can take over 120 s")
 
 
 @pytest.mark.heavy

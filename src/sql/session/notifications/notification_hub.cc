@@ -164,6 +164,7 @@ void NotificationHub::SubscribeLocked(Listener& listener, std::vector<std::strin
   for (const std::string& channel : channels) {
     if (subscribers_[channel].insert(&listener).second) reservation_.ForceGrow(kSubscriptionBytes);
   }
+  if (subscribers_.size() < subscribers_.capacity() / 8) subscribers_.rehash(0);
   listener.channels = std::move(channels);
   while (listener.channels.empty() && !listener.queue.empty()) DequeueLocked(listener);
 }
