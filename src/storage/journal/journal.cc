@@ -18,6 +18,7 @@ constexpr int64_t kPrewriteChunkBytes = 64 * kKiB;
 constexpr int64_t kMaxSpareCount = 3;
 constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
 constexpr int64_t kStalledWriteNs = 2 * kSecond;
+constexpr int64_t kSegmentCheckIntervalNs = 10 * kMillisecond;
 constexpr int64_t kHungWriteNs = 30 * kSecond;
 
 }  // namespace
@@ -207,9 +208,11 @@ absl::Status Journal::TryWriteBatch(std::string_view batch) {
   }
   io::File& file = *live_segments_.back().file;
   TUSKER_RETURN_IF_ERROR(file.WriteDurably(offset_, batch));
-  // The older segments are checked only once for each new one, and by CheckSegments.
-  return offset_ == 0 || is_restoration_due_ || file.IsUnlinked() ? RestoreUnlinkedSegments()
-                                                                  : absl::OkStatus();
+  // There can be dozens of older segments, so a busy journal does not check them for each batch.
+  if (fibers_.GetNowNs() < next_check_ns_ && !is_restoration_due_ && !file.IsUnlinked())
+    return absl::OkStatus();
+  next_check_ns_ = fibers_.GetNowNs() + kSegmentCheckIntervalNs;
+  return RestoreUnlinkedSegments();
 }
 
 bool Journal::HasUnlinkedSegment() const {

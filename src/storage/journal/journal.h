@@ -129,6 +129,7 @@ class Journal {
   bool is_prewriting_ = false;
   bool is_trimming_ = false;
   bool is_restoration_due_ = false;
+  int64_t next_check_ns_ = 0;  // Of the names of the older live segments.
   int64_t unused_segment_count_ =
       0;  // The fewest free segments since RemoveExcessSegments last went to sleep.
   bool is_disk_full_ = false;
