@@ -83,8 +83,9 @@ struct AppendMessage {
   bool needs_reply = false;            // Acknowledge at once, not only after the next flush.
   uint32_t checksum = 0;               // Of the frame, seeded with `start_lsn`.
   bool is_member_catching_up = false;  // The node then limits the volume's rate, so that the member can gain.
+  bool halves_catch_up_rate = false;   // That limit has not been low enough.
   TUSKER_FIELDS(volume_id, epoch, start_lsn, commit_point, token, needs_reply, checksum,
-                is_member_catching_up)
+                is_member_catching_up, halves_catch_up_rate)
   // The frame follows the encoded struct.
 };
 

@@ -216,7 +216,8 @@ void NodeLink::SendFrame(Lsn& lsn, std::string_view frame) {
                                        .token = stream_.TakeToken(),
                                        .needs_reply = std::exchange(needs_reply_, false),
                                        .checksum = ComputeChecksum(frame, lsn),
-                                       .is_member_catching_up = stream_.is_member_catching_up};
+                                       .is_member_catching_up = stream_.is_member_catching_up,
+                                       .halves_catch_up_rate = stream_.halves_catch_up_rate};
   channel_->Send(storage::AppendMessage::kType, Encode(message), frame);
   lsn += frame.size();
   sent_commit_point_ = message.commit_point;

@@ -26,6 +26,7 @@ struct LogStream {
   Lsn released_lsn = 0;  // The log is sent through here.
   Lsn commit_point = 0;
   bool is_member_catching_up = false;
+  bool halves_catch_up_rate = false;
   uint64_t last_token = 0;
   uint64_t required_token = 0;  // Every node is asked for a reply at least this fresh.
 };

@@ -140,13 +140,28 @@ void Replicator::OnLinkChange(NodeLink& link) {
   observer_.OnLinkChange();
 }
 
-void Replicator::OnAcknowledgement(const NodeLink& link) {
-  stream_.is_member_catching_up = std::ranges::any_of(links_, [&](const auto& member_link) {
+void Replicator::UpdateCatchUpState() {
+  const auto is_catching_up = [&](const auto& member_link) {
     const NodeLink::Session& session = member_link->GetSession();
     // A node at the end of a slow connection does not know how far behind it is.
     return session.is_catching_up ||
            (session.is_attached && session.flushed_lsn + options_.send_window_bytes < stream_.commit_point);
-  });
+  };
+  stream_.is_member_catching_up = std::ranges::any_of(links_, is_catching_up);
+  if (!stream_.is_member_catching_up) {
+    catch_up_monitor_.Reset();
+  } else if (const int64_t now_ns = stream_.GetNowNs(); catch_up_monitor_.IsSampleDue(now_ns)) {
+    CatchUpMonitor::LsnsByMember flushed_lsns;
+    for (const auto& link : links_) {
+      if (is_catching_up(link)) flushed_lsns[link->GetMember().name] = link->GetSession().flushed_lsn;
+    }
+    catch_up_monitor_.AddSample(now_ns, stream_.commit_point, std::move(flushed_lsns));
+  }
+  stream_.halves_catch_up_rate = catch_up_monitor_.NeedsHalfRate();
+}
+
+void Replicator::OnAcknowledgement(const NodeLink& link) {
+  UpdateCatchUpState();
   UpdateFreshToken();
   AdmitNodes();
   if (!configuration_.absent_names.empty()) RecordAbsentMembersReturn();

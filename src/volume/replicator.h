@@ -8,6 +8,7 @@
 
 #include "storage_protocol/quorum.h"
 #include "storage_protocol/slice_messages.h"
+#include "volume/catch_up_monitor.h"
 #include "volume/node_link.h"
 #include "volume/opening.h"
 #include "volume/pacing/bulk_pacer.h"
@@ -74,6 +75,7 @@ class Replicator final : private NodeLink::Owner {
   NodeLink* FindLink(std::string_view name) const;
   void CloseLinks();
 
+  void UpdateCatchUpState();
   void UpdateCommitPoint(const NodeLink& last_link);
   void DiscardSentLog();
   void RequestFreshReplies();
@@ -105,6 +107,7 @@ class Replicator final : private NodeLink::Owner {
   storage::History history_;  // Ends with this writer's epoch.
   NodeLinks links_;
   std::vector<std::shared_ptr<rpc::Channel>> retired_channels_;  // Oldest first. See NodeLink::Retire.
+  CatchUpMonitor catch_up_monitor_{5 * options_.node_timeout_ns};
   int64_t buffer_limit_bytes_;
   Lsn serving_lsn_ = 0;  // No lower LSN is a commit point.
 

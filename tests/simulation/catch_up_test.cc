@@ -66,6 +66,27 @@ TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfNoLogIsRetained) {
   RunCatchUpSeeds(0, std::ssize(kReturningNames));
 }
 
+// The limit is a little above the rate that node A's disk can take.
+TEST(CatchUpTest, ACopyThatOnlyKeepsUpWithTheLimitGainsOnceItIsHalved) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention = {.max_bytes = 64 * kMiB, .file_bytes = kMiB, .waits_for_holds = false};
+    options.node.catch_up_log_bytes_per_second = 700 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    node.disk.SetMaxLatency(20 * kMillisecond);
+    CrashNodes(cluster, "A");
+    for (int round = 0; round < 8; ++round) CommitPages(cluster, writer, 1, 8, 'a', 4000);
+    StartNodes(cluster, "A");
+    cluster.RequireProgress("node A catches up", [&] {
+      if (writer.volume->HasLogSpace()) AppendPages(writer, 1, 4, 'a', 4000);
+      return !Cluster::GetStatus(node).value().is_lagging;
+    });
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
 // With the default limit this is a known issue (see the README), so that case is expected to fail.
 TEST(CatchUpTest, ACopyOnASlowDiskGainsOnlyUnderALowerLimit) {
   const auto body = [](int64_t bytes_per_second, uint64_t seed) {

@@ -6,7 +6,7 @@
 #include "tests/simulation/page_workload.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/script.h"
-#include "tests/simulation/volume_script.h"
+#include "tests/simulation/seed_expectations.h"
 
 namespace tusker::simulation {
 namespace {
@@ -248,6 +248,7 @@ TEST(DiskOutageTest, FailedReadsOfThePageMapLoseNoPage) {
 TEST(DiskOutageTest, PagesFormattedDuringFailedReadsDiscardNoMapBlock) {
   const auto body = [](uint64_t seed) { OutageScript(seed).FormatPagesWhileReadsFail(seed % 2 == 0); };
   EXPECT_EQ(FindFailure(4, body), "");
+  ExpectMutationIsCaught(body, "drop_unreadable_run_entries");
 }
 
 TEST(DiskOutageTest, IntermittentReadErrorsLoseNoPage) {

@@ -174,7 +174,10 @@ void VolumeCopy::Append(const AppendMessage& message, std::string_view frame, rp
   token_ = std::max(token_, message.token);
   stream_end_lsn_ = std::max(stream_end_lsn_, message.start_lsn + frame.size());
   stored_.RaiseCommitPoint(message.commit_point);
-  is_member_catching_up_ = message.is_member_catching_up;
+  catch_up_bytes_per_second_ =
+      !message.is_member_catching_up
+          ? INT64_MAX
+          : context_.options.catch_up_log_bytes_per_second / (message.halves_catch_up_rate ? 2 : 1);
   if (!frame.empty()) {
     const int64_t now_ns = context_.fibers.GetNowNs();
     context_.log_sharing.RecordUse(message.volume_id, now_ns);
@@ -368,7 +371,7 @@ bool VolumeCopy::ThrottleNextFrame() {
   const int64_t now_ns = context_.fibers.GetNowNs();
   const StorageNodeOptions& options = context_.options;
   const int64_t bytes_per_second =
-      std::min({is_member_catching_up_ ? options.catch_up_log_bytes_per_second : INT64_MAX,
+      std::min({catch_up_bytes_per_second_,
                 context_.log_sharing.IsShared(now_ns) ? options.shared_log_bytes_per_second : INT64_MAX,
                 stored_.GetPages().GetStore().GetMaxLogBytesPerSecond()});
   if (bytes_per_second == INT64_MAX) return false;

@@ -152,7 +152,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   std::vector<Member> peers_;
   Lsn stream_end_lsn_ = 0;
   uint64_t token_ = 0;
-  bool is_member_catching_up_ = false;
+  int64_t catch_up_bytes_per_second_ = INT64_MAX;  // Of the log, while a member is catching up.
   std::optional<Lsn> admission_lsn_;
   EarlyFrames early_frames_;
   bool has_dropped_frames_ = false;  // See AcknowledgementMessage.

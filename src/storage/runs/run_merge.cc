@@ -158,7 +158,7 @@ class RunMerge {
           TUSKER_RETURN_IF_ERROR(writer_.AddPage(encoded));
       } else if (!absl::IsDataLoss(status)) {
         return status;
-      } else if (HasNewerImage(encoded.page_id)) {
+      } else if (HasNewerImage(encoded.page_id) || IsMutationEnabled("drop_unreadable_run_entries")) {
         CountRarePath("damaged_run_entry_dropped");
       } else {
         environment_.report_damage(encoded.page_id);
