@@ -39,6 +39,7 @@ io::Environment Machine::MakeEnvironment(Process& process) {
 
 void Machine::Crash(Process& process, bool is_power_loss) {
   cluster_.GetScheduler().Crash(process);
+  disk_.ForgetOpenFiles();
   cluster_.GetNetwork().RemoveProcess(process, is_power_loss);
   disk_.ForgetOpenFiles();  // A crash runs no destructor.
 }

@@ -2,7 +2,7 @@
 
 **Found by** the simulator: "catches up under load" failed in 5 of 4,000 seeds of `random_with_key_rotation` on 0.2.0.
 
-**Cause.** Four of those seeds were [the unlinked journal](key-change-unlinks-live-journal.md) or another refused start: the node was down, not slow. In seed 503319 the copy's own checkpoints held it to about the
+**Cause.** Four of those seeds were [the unlinked journal](key-change-unlinks-live-journal.md), or ended like it: the node was down, not slow. In seed 503319 the copy's own checkpoints held it to about the
 rate that the limit allowed the writer, so it stayed 120 KB behind for ever. The limit was fixed.
 
 **Fix.** Every five node timeouts, the writer compares each lagging member's progress with the commit point's. If a member takes over half of that rate and gains less than a quarter of it, the nodes halve
