@@ -17,8 +17,6 @@ QUORUM_SQLSTATES = {"58000", "08007"}
 CRASH_SQLSTATES = {"57P02", None}
 # Their sessions hold advisory locks, listen, or send messages that arrive in parts.
 UNRESUMABLE_WORKLOADS = {"sale", "session", "unlock", "listen", "long-message"}
-# Their commits change settings or send notifications.
-COMMIT_EFFECT_WORKLOADS = {"session", "routine"}
 FAULT_SQLSTATES = {*QUORUM_SQLSTATES, *CRASH_SQLSTATES, "57P01", "57P03", "08006"}
 
 
@@ -58,10 +56,10 @@ def check_errors(record: Round) -> Iterator[Violation]:
         if transaction.sqlstate not in FAULT_SQLSTATES and not transaction.is_lost_in_crash():
             yield Violation("unexpected-error", transaction.describe())
         elif (transaction.sqlstate == "08007" and transaction.is_lost_in_crash()
-              and transaction.is_lone_commit and transaction.workload not in COMMIT_EFFECT_WORKLOADS):
+              and transaction.is_lone_commit):
             yield Violation("unexpected-error", f"08007 for a known outcome: {transaction.describe()}")
         elif (transaction.sqlstate == "08007" and transaction.commit_request_time is None
-              and not transaction.is_lost_in_crash()):
+              and (transaction.has_failed_in_block or not transaction.is_lost_in_crash())):
             yield Violation("unexpected-error", f"08007 without a commit: {transaction.describe()}")
         elif record.faults is None:
             continue

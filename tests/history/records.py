@@ -53,6 +53,7 @@ class Transaction:
     changes_session: bool = False  # That request also sets the role and creates a temporary table.
     error: str | None = None
     sqlstate: str | None = None
+    has_failed_in_block: bool = False  # The failed request was sent inside a transaction block.
     is_disconnected: bool = False
     is_timed_out: bool = False
     statements: list[Statement] = field(default_factory=list)

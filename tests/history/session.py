@@ -26,6 +26,7 @@ class Session:
         self.connection = psycopg.connect(url, autocommit=True, application_name=application_name,
                                           connect_timeout=int(min(CONNECT_TIMEOUT_SECONDS, timeout_seconds)))
         self.is_timed_out = False
+        self.was_in_block = False  # When the last request was sent.
         self.last_request_time = self.last_reply_time = time.monotonic()
         self._timeout_seconds = timeout_seconds
         self._cursor = self.connection.cursor()
@@ -44,6 +45,7 @@ class Session:
     def execute(self, text: str, parameters: Parameters | None = None) -> list[Any]:
         """Returns the rows. `text` may hold several statements if there are no `parameters`."""
         self.last_request_time = time.monotonic()
+        self.was_in_block = self.connection.info.transaction_status == psycopg.pq.TransactionStatus.INTRANS
         self._is_waiting = True
         try:
             self._cursor.execute(text, parameters, prepare=parameters is not None)

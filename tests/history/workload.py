@@ -134,6 +134,7 @@ class Client:
             session.roll_back()
         except psycopg.Error as error:
             transaction.error, transaction.sqlstate = str(error), error.sqlstate
+            transaction.has_failed_in_block = session.was_in_block
             if transaction.commit_request_time is not None and error.sqlstate not in REFUSAL_SQLSTATES:
                 transaction.outcome = "unknown"
                 self._unresolved_xid = transaction.xid
