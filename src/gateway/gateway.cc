@@ -145,9 +145,20 @@ absl::Status Gateway::LoadCertificate() {
 
 void Gateway::Drain() {
   LogInfo("draining {} connections", clients_.size());
-  is_draining_ = true;
-  listener_.reset();
-  if (clients_.empty()) std::_Exit(0);
+  if (std::exchange(is_draining_, true)) return;
+  // No peer could forward the cancel requests of an application gateway's sessions.
+  if (IsOnApplicationHost() || listener_ == nullptr) return ExitIfDrained();
+  // Long enough for the TCP handshakes in progress, and less than the time after which a client repeats one.
+  constexpr int64_t kListenerCloseDelayNs = 500 * kMillisecond;
+  listener_->IgnoreNewConnections();
+  GetLoop().RunAfter(kListenerCloseDelayNs, [this] {
+    listener_.reset();
+    ExitIfDrained();
+  });
+}
+
+void Gateway::ExitIfDrained() const {
+  if (is_draining_ && clients_.empty() && (listener_ == nullptr || IsOnApplicationHost())) std::_Exit(0);
 }
 
 std::vector<service::Sample> Gateway::CollectMetrics() const {
@@ -233,7 +244,7 @@ Client* Gateway::FindClient(pgwire::SessionId id) const {
 
 void Gateway::RemoveClient(pgwire::SessionId id) {
   clients_.extract(id);
-  if (is_draining_ && clients_.empty()) std::_Exit(0);
+  ExitIfDrained();
 }
 
 void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id) {

@@ -68,6 +68,7 @@ class Gateway {
   std::vector<service::Sample> CollectMetrics() const;
 
   const GatewayOptions& GetOptions() const { return options_; }
+  bool IsDraining() const { return is_draining_; }
   bool IsOnApplicationHost() const { return !options_.database_urls_path.empty(); }
   // It belongs to the cluster, and has no connection to a controller.
   bool MayMissRoutes() const { return controller_ != nullptr && controller_->GetChannel() == nullptr; }
@@ -112,6 +113,7 @@ class Gateway {
   void PollRouteWaiters();
   // Parks until the routes are known.
   absl::Status JoinCluster();
+  void ExitIfDrained() const;
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   control::Heartbeat MakeHeartbeat(bool is_first);

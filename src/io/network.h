@@ -82,6 +82,10 @@ class Listener {
   virtual ~Listener() = default;
   // "host:port", with the port that the system assigned if 0 was requested.
   virtual std::string GetAddress() const = 0;
+  // Ignores further connection requests, whose clients repeat them after a second. Closing a listener resets
+  // the connections that the kernel has assigned to it, so one that shares its port calls this some time
+  // before.
+  virtual void IgnoreNewConnections() {}
 };
 
 struct ListenOptions {

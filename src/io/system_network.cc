@@ -1,5 +1,6 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <linux/filter.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -275,6 +276,16 @@ class SocketListener final : public Listener, private SystemLoop::Watcher {
   }
 
   std::string GetAddress() const override { return address_; }
+
+  void IgnoreNewConnections() override {
+    constexpr uint32_t kFlagsOffset = 13;  // In the TCP header.
+    sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kFlagsOffset),
+                                  BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, TH_SYN, 0, 1),
+                                  BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, UINT32_MAX)};
+    const sock_fprog program{std::size(instructions), instructions};
+    if (setsockopt(descriptor_, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) != 0)
+      LogWarning("cannot ignore new connections on {}: {}", address_, std::strerror(errno));
+  }
 
   // If the name is taken, clients use the port.
   void AddLocalSocket() {

@@ -65,6 +65,18 @@ def test_serves_only_its_databases_and_cancels(cluster, database_url, module_dat
             assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
 
 
+def test_draining_gateway_cancels_and_opens_no_session(cluster, database_url, tmp_path):
+    gateway = ApplicationGateway(cluster, tmp_path / "urls")
+    with (contextlib.ExitStack() as sessions, gateway.serve(database_url) as url,
+          ThreadPoolExecutor(1) as executor):
+        connection = sessions.enter_context(contextlib.closing(psycopg.connect(url, autocommit=True)))
+        gateway.process.send_signal(signal.SIGUSR1)
+        wait_until(lambda: get_connection_error(url))
+        sleep = executor.submit(connection.execute, "SELECT pg_sleep(20)")
+        wait_until(lambda: connection.cancel() or sleep.done())
+        assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
+
+
 def test_sessions_have_the_role_of_the_url(cluster, database_url, connection, tmp_path):
     connection.execute("CREATE USER app PASSWORD 'secret'; CREATE TABLE private ()")
     role_url = "postgresql://app:secret@" + database_url.split("@")[1]

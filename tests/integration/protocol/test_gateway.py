@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import os
 import signal
 import socket
 import ssl
@@ -12,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from control_plane_support import is_stopped
 
 from support.cluster import wait_until
 from wire_client import WireClient, make_message, make_query
@@ -182,3 +184,19 @@ def test_interruption_frees_the_locks_of_a_client_that_has_stopped_reading(datab
             stalled.connection.cancel()
         assert connection.execute("UPDATE events SET sold = sold + 2 RETURNING sold").fetchone() == (2,)
         assert stalled.receive().endswith("E(57014) Z(E)")
+
+
+def test_draining_gateway_serves_the_connections_that_it_has_not_yet_accepted(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    pid = cluster.get_node("gateway-1")["pid"]
+    with contextlib.ExitStack() as stack:
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: is_stopped(pid))
+        # More than it accepts at a time.
+        sockets = [stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port), timeout=30))
+                   for _ in range(200)]
+        os.kill(pid, signal.SIGUSR1)
+        os.kill(pid, signal.SIGCONT)
+        for client in sockets:
+            client.sendall(SSL_REQUEST)
+            assert client.recv(1) in (b"S", b"N")
