@@ -1,6 +1,7 @@
 #include "compute/discarded_messages.h"
 
 #include "io/fiber.h"
+#include "pgwire/link.h"
 #include "pgwire/message.h"
 
 namespace tusker::compute {
@@ -22,11 +23,11 @@ DiscardedMessages::DiscardedMessages(sql::Session& session, bool follows_crash)
 
 void DiscardedMessages::AddMessage(std::string_view message) {
   const char type = message[0];
-  BeginField(type == 'Q'   ? Field::kQueryText
-             : type == 'P' ? Field::kParsedName
-             : type == 'B' ? Field::kBoundPortal
-             : type == 'E' ? Field::kExecutedPortal
-                           : Field::kNone);
+  BeginField(type == 'Q'                                       ? Field::kQueryText
+             : type == 'P' || type == pgwire::kRoutedParseType ? Field::kParsedName
+             : type == 'B'                                     ? Field::kBoundPortal
+             : type == 'E'                                     ? Field::kExecutedPortal
+                                                               : Field::kNone);
   ContinueMessage(message.substr(pgwire::kMessageHeaderBytes));
 }
 

@@ -179,6 +179,7 @@ size_t ProtocolSession::FindMessage(std::string_view input) {
     case 'B':
     case 'd':
     case 'F':
+    case pgwire::kRoutedParseType:
       break;
     case 'C':
     case 'D':
@@ -235,7 +236,8 @@ void ProtocolSession::HandleMessage(char type, MessageReader body) {
     case 'Q':
       return HandleProgress(session_.RunQuery(ReadLastString(body)));
     case 'P':
-      return HandleParse(body);
+    case pgwire::kRoutedParseType:
+      return HandleParse(body, /*takes_locks=*/type == 'P');
     case 'B':
       return HandleBind(body);
     case 'D':
@@ -290,13 +292,13 @@ void ProtocolSession::HandleCopyMessage(char type, MessageReader body) {
   }
 }
 
-void ProtocolSession::HandleParse(MessageReader& body) {
+void ProtocolSession::HandleParse(MessageReader& body, bool takes_locks) {
   const std::string_view name = body.ReadString();
   const std::string_view text = body.ReadString();
   absl::InlinedVector<sql::Oid, 16> parameter_types(body.ReadUint16());
   for (sql::Oid& type : parameter_types) type = body.ReadInt32();
   body.ExpectEnd();
-  const sql::Progress progress = session_.Parse(name, text, parameter_types);
+  const sql::Progress progress = session_.Parse(name, text, parameter_types, takes_locks);
   if (progress != sql::Progress::kDone) return HandleProgress(progress);
   SendEmptyMessage('1');
 }

@@ -144,7 +144,7 @@ class ProtocolSession : public ResultEncoder {
   bool BeginMessage(char type);
   void HandleMessage(char type, pgwire::MessageReader body);
   void HandleCopyMessage(char type, pgwire::MessageReader body);
-  void HandleParse(pgwire::MessageReader& body);
+  void HandleParse(pgwire::MessageReader& body, bool takes_locks);
   void HandleBind(pgwire::MessageReader& body);
   void HandleDescribe(pgwire::MessageReader& body);
   void HandleClose(pgwire::MessageReader& body);

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "compute/catch_error.h"
+#include "resizing/sql_objects.h"
 #include "sql/system/system_catalog.h"
 
 namespace tusker::compute {
@@ -158,6 +159,7 @@ void ReadService::LoadCatalog(const SnapshotPointer& snapshot) {
                         transaction::EngineOptions{.imported_snapshots = session_snapshots_});
       }
       sql::RegisterSystemCatalog(catalog_.emplace(*engine_, node_.accountant));
+      resizing::RegisterResizingTables(/*controller=*/nullptr, catalog_->GetVirtualTables());
       database_.emplace(name, *catalog_, node_.spill_space, node_.background_loop);
     });
   });

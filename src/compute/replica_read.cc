@@ -11,10 +11,14 @@ namespace {
 
 constexpr size_t kMaxOutputBytes = kMiB;
 
-bool ContainsError(std::string_view messages) {
+// After a timeout, the writer would have no time left. It repeats a request with any other error.
+bool ContainsRepeatableError(std::string_view messages) {
   while (!messages.empty() && messages[0] != 'E')
     messages.remove_prefix(1 + pgwire::MessageReader(messages.substr(1)).ReadInt32());
-  return !messages.empty();
+  if (messages.empty()) return false;
+  pgwire::MessageReader fields(messages.substr(pgwire::kMessageHeaderBytes));
+  while (fields.ReadByte() != 'C') fields.ReadString();
+  return fields.ReadString() != sqlstate::kQueryCanceled.GetCode();
 }
 
 }  // namespace
@@ -91,7 +95,7 @@ void ReplicaRead::RunRequest() {
     }
     input.remove_prefix(result.consumed_bytes);
     if (result.status == TurnStatus::kWaitingForLock) session_->WaitForMemory();
-    if (result.status == TurnStatus::kClosed || ContainsError(part) ||
+    if (result.status == TurnStatus::kClosed || ContainsRepeatableError(part) ||
         output_.size() + part.size() > kMaxOutputBytes || !output_reservation_.TryGrow(std::ssize(part)))
       sql::ThrowNeedsWriter();
     output_.empty() ? output_.swap(part) : void(output_ += part);

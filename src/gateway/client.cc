@@ -40,7 +40,8 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
                                              gateway.GetEnvironment().random)),
       copy_(gateway.GetStatePool()),
       slot_(gateway.GetSlots(), id),
-      id_(id) {
+      id_(id),
+      may_only_cancel_(gateway.IsDraining() && gateway.IsOnApplicationHost()) {
   stream_->LimitReadSize(kMinReadBytes);
   stream_->SetHandler(this);
   // A burst of new connections must not delay the open sessions.
@@ -136,6 +137,7 @@ size_t Client::ContinueHandshake(std::string_view input) {
       gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
     }
   } else if (step == Handshake::Step::kAuthenticated) {
+    if (may_only_cancel_) ThrowError(sqlstate::kCannotConnectNow, "the gateway is shutting down");
     gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
     stream_->SetReading(false);
     slot_.AssignToDatabase(handshake_->GetDatabaseId(), handshake_->GetSession().owner_name.empty());
@@ -477,7 +479,7 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   is_inside_message_ = record.kind == pgwire::RecordKind::kPartialData;
   tracker_.TrackOutput(record.payload);
   if (tracker_.IsIdle() && TakeUncreditedFlag()) --link_->GetUncreditedCount();
-  if (routing_ != nullptr && DiscardHiddenReply(record.payload.size())) return;
+  if (routing_ != nullptr && DiscardHiddenReply(record.payload)) return;
   QueueOutput(record.payload);
 }
 

@@ -124,7 +124,7 @@ class Client final : private io::StreamHandler {
   void FinishReplicaRead(std::string_view output, size_t request_bytes, std::string unnamed_statement_change);
   void ContinueOnWriter();
   // For each output of the writer. Returns true if it answers a request of the gateway's own.
-  bool DiscardHiddenReply(size_t reply_bytes);
+  bool DiscardHiddenReply(std::string_view reply);
 
   struct Routing {
     enum class Stage : uint8_t {
@@ -177,6 +177,7 @@ class Client final : private io::StreamHandler {
   size_t input_credit_bytes_ = 0;
   size_t due_output_credit_bytes_ = 0;  // Includes `buffered_bytes_`.
   size_t buffered_bytes_ = 0;           // Output that the client has not taken.
+  const bool may_only_cancel_;          // It has connected to a draining application gateway.
   bool is_inside_message_ = false;
   bool has_uncredited_input_ = false;
   bool prefers_replica_ = false;  // It has connected through the read-only URL.

@@ -13,6 +13,7 @@ bool Client::DivertInput(std::string_view input) {
   if (routing.stage != Routing::Stage::kOnReplica && !routing.unnamed_statement_change.empty()) {
     std::string change = std::exchange(routing.unnamed_statement_change, {});
     if (!ReplacesUnnamedStatement(input)) {
+      if (change[0] == 'P' && link_->AcceptsRoutedParse()) change[0] = pgwire::kRoutedParseType;
       pgwire::MessageWriter(change, 'S').AddBytes({});
       routing.unsent_input = std::move(change);
       routing.stage = Routing::Stage::kUpdatingWriter;
@@ -72,10 +73,16 @@ void Client::ContinueOnWriter() {
   UpdateReading();
 }
 
-bool Client::DiscardHiddenReply(size_t reply_bytes) {
+bool Client::DiscardHiddenReply(std::string_view reply) {
   routing_->writer_token = nullptr;
   if (routing_->stage != Routing::Stage::kUpdatingWriter) return false;
-  due_output_credit_bytes_ += reply_bytes;
+  // The first fields of a FATAL error, which is the session's last message.
+  if (const size_t offset = reply.find(std::string_view("SFATAL\0VFATAL\0", 14));
+      offset != std::string_view::npos && offset >= pgwire::kMessageHeaderBytes) {
+    QueueOutput(reply.substr(offset - pgwire::kMessageHeaderBytes));
+    return true;
+  }
+  due_output_credit_bytes_ += reply.size();
   if (tracker_.IsIdle() && routing_->unsent_input.empty()) ContinueOnWriter();
   return true;
 }

@@ -48,6 +48,10 @@ inline constexpr int kMaxUncreditedSessionCount = 16;
 // if it fails. Being part of the byte stream, the message also survives a move.
 inline constexpr char kAnsweredBeginType = 'b';
 
+// The type of a frontend message with the body of a Parse, for computes of protocol version 5. A replica has
+// run that Parse, so the writer takes no lock for it, and cannot make the session's next request wait.
+inline constexpr char kRoutedParseType = 'r';
+
 // Positive as an int32, unique in its database, and shown to the client as its backend process id.
 using SessionId = uint32_t;
 // The bits above these are the index of the session's gateway, if that belongs to the cluster.

@@ -102,12 +102,12 @@ constexpr sql::Function kFunctions[] = {
 
 }  // namespace
 
-void RegisterResizingObjects(SizeController& controller, sql::VirtualTableRegistry& registry) {
+void RegisterResizingTables(SizeController* controller, sql::VirtualTableRegistry& registry) {
   const auto add_table = [&](std::string_view name, std::string_view columns,
                              void (*add_rows)(SizeController&, sql::VirtualRowSink&)) {
     registry.Register(
-        {name, columns, [&controller, add_rows](sql::ExecutionContext&, sql::VirtualRowSink& sink) {
-           add_rows(controller, sink);
+        {name, columns, [controller, add_rows](sql::ExecutionContext&, sql::VirtualRowSink& sink) {
+           if (controller != nullptr) add_rows(*controller, sink);
          }});
   };
   add_table(
@@ -122,6 +122,10 @@ void RegisterResizingObjects(SizeController& controller, sql::VirtualTableRegist
   add_table("tusker_memory", "consumer text, used_bytes int8", AddMemoryRows);
   add_table("tusker_miss_ratio_curve",
             "units int4, buffer_pool_bytes int8, miss_ratio float8, misses_per_second float8", AddCurveRows);
+}
+
+void RegisterResizingObjects(SizeController& controller, sql::VirtualTableRegistry& registry) {
+  RegisterResizingTables(&controller, registry);
   function_controller = &controller;
   sql::RegisterFunctions(kFunctions);
 }

@@ -3,6 +3,7 @@
 #include "io/fiber.h"
 #include "io/wait_event.h"
 #include "transaction/engine_core.h"
+#include "transaction/replica/exported_snapshot.h"
 #include "transaction/transaction.h"
 
 namespace tusker::transaction {
@@ -42,6 +43,8 @@ bool Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wa
 }
 
 bool Transaction::MayHaveStrongTableLock(uint32_t table_id) const {
+  if (const ExportedSnapshot* snapshot = core_.FindImportedSnapshot(GetSession()))
+    return std::ranges::count(snapshot->locked_partitions, TableLocks::GetPartitionIndex(table_id)) > 0;
   return core_.table_locks.MayHaveStrongLock(table_id, core_.volume.GetCommitPoint());
 }
 

@@ -244,6 +244,70 @@ def test_the_writer_runs_what_a_replica_cannot(database):
     assert len(database.query_replica("select * from accounts")) == 1000
 
 
+def test_a_routed_read_does_not_make_the_next_request_wait_for_its_table(database):
+    reader = database.reader
+    reader.execute("set lock_timeout = '20s'")
+    reader.execute("select value from counter where txid_current_if_assigned() is null", prepare=True)
+    database.read_on_replica(lambda: reader.execute("select from accounts where id = %s", [1], prepare=False))
+    with database.writer.transaction():
+        database.writer.execute("alter table accounts add price int")
+        start = time.monotonic()
+        reader.execute("select value from counter where txid_current_if_assigned() is null", prepare=True)
+        assert time.monotonic() - start < 15
+
+
+def test_a_read_of_a_locked_table_waits(database):
+    database.reader.execute("set lock_timeout = 200")
+    with database.writer.transaction():
+        database.writer.execute("lock accounts")
+        assert database.query_replica("select * from counter") == [(0,)]
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            database.reader.execute("select count(*) from accounts")
+
+
+def test_a_read_that_times_out_does_not_run_again(database):
+    database.reader.execute("set statement_timeout = 300")
+
+    def read_slowly():
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            database.reader.execute("select count(*) from accounts a, accounts b, accounts c", prepare=False)
+
+    database.read_on_replica(read_slowly)
+
+
+def test_a_replica_has_the_names_of_the_writer(database):
+    query = "select to_regclass('tusker_status')::oid, to_regclass('pg_stat_activity')::oid"
+    with database.writer.transaction():
+        expected = database.writer.execute(query).fetchall()
+    assert database.query_replica(query) == expected
+    counts = database.get_statement_counts()
+    assert database.reader.execute("select current_database()").fetchone() == (database.name,)
+    assert database.get_statement_counts() == counts
+
+
+def test_prepared_literals_have_the_values_of_the_writer(database):
+    writer, reader = database.writer, database.reader
+    writer.execute("""
+        create type state as enum ('open', 'new');
+        create table ticket (id int, state state, created_at timestamptz);
+        insert into ticket values (1, 'open', '2019-12-31 20:00+00'), (2, 'new', '2020-01-02 00:00+00')""")
+
+    def list_ids(condition):
+        database.query_replica("select 1")
+        rows = reader.execute(f"select id from ticket where {condition} order by 1", prepare=True)
+        return [ticket_id for ticket_id, in rows]
+
+    assert list_ids("state = 'open'") == [1]
+    writer.execute("""alter type state rename value 'open' to 'old';
+                      alter type state rename value 'new' to 'open'""")
+    reader.execute("set search_path = public, pg_catalog; set time zone 'Asia/Tokyo'")
+    assert list_ids("state = 'open'") == [2]
+    for session, change in [(writer, "select"), (writer, "create index on ticket (id)"),
+                            (reader, "reset timezone")]:
+        session.execute(change)
+        assert list_ids("created_at >= '2020-01-01 00:00'") == [1, 2]
+
+
 def test_the_writer_gets_the_unnamed_statement_that_a_replica_has_parsed(database):
     connection = database.reader.pgconn
     for padding in (b"", b" " * 3000):

@@ -153,3 +153,22 @@ def test_deadlock_with_parse_is_detected(connection, migrator):
     with pytest.raises(errors.DeadlockDetected):
         run_blocked(migrator, lambda: connection.execute(INSERT, ["1"], prepare=True),
                     lambda: migrator.execute("SELECT pg_advisory_xact_lock(2)"))
+
+
+@pytest.mark.parametrize("name", [b"", b"add_item"])
+def test_migration_waits_for_a_transaction_that_has_prepared_a_statement(connection, database_url, name):
+    connection.execute("CREATE TABLE item (value int); SET lock_timeout = 200")
+    with psycopg.connect(database_url, autocommit=True) as writer, writer.transaction():
+        writer.pgconn.prepare(name, b"INSERT INTO item VALUES ($1)")
+        with pytest.raises(errors.LockNotAvailable):
+            connection.execute("ALTER TABLE item ALTER value TYPE text")
+
+
+def test_describe_reports_the_current_table(connection):
+    connection.execute("CREATE TABLE item (value int)")
+    connection.pgconn.prepare(b"list_items", b"SELECT value FROM item")
+    connection.execute("DROP TABLE item; CREATE TABLE item (id int, value int)")
+    [(oid,)] = connection.execute("SELECT 'item'::regclass::oid")
+    for result in (connection.pgconn.describe_prepared(b"list_items"),
+                   *(connection.pgconn.exec_prepared(b"list_items", []) for _ in range(2))):
+        assert (result.ftable(0), result.ftablecol(0)) == (oid, 2)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from control_plane_support import query_value
+from control_plane_support import move_database, query_value
 
 from support.cluster import BIN_DIRECTORY, wait_until
 from upgrade.installation import install_programs, replace_compute
@@ -84,3 +84,20 @@ def test_crash_beside_the_release_without_marks(tmp_path, gateway):
                 with pytest.raises(psycopg.errors.SerializationFailure):
                     writer.execute("COMMIT")
                 assert following == "0.2.0" or writer.info.parameter_status("TimeZone") == "UTC"
+
+
+def test_prepared_literal_keeps_its_value_through_an_upgrade(tmp_path):
+    install_programs(BIN_DIRECTORY, tmp_path)
+    replace_compute(OLD_DIRECTORY, tmp_path)
+    with (MixedCluster("--gateways", "1", "--compute-hosts", "2", bin_directory=tmp_path) as cluster,
+          psycopg.connect(cluster.url, autocommit=True) as connection):
+        connection.execute("CREATE TABLE event (id int PRIMARY KEY, starts_at timestamptz)")
+        connection.execute("PREPARE add AS INSERT INTO event VALUES ($1, '2027-03-01 10:00')")
+        connection.execute("SET TIME ZONE 'Asia/Tokyo'; EXECUTE add(1)")
+        replace_compute(BIN_DIRECTORY, tmp_path)
+        move_database(cluster, DATABASE_NAME)
+        connection.execute("EXECUTE add(2)")
+        assert connection.execute("SELECT count(DISTINCT starts_at) FROM event").fetchone() == (1,)
+        connection.execute("CREATE INDEX ON event (starts_at)")
+        connection.execute("EXECUTE add(3)")
+        assert connection.execute("SELECT count(DISTINCT starts_at) FROM event").fetchone() == (2,)

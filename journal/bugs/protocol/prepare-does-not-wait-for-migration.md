@@ -10,7 +10,7 @@ Found by the independent test of clients and SQL, and left open by [the fix for 
   again, and the engine's statement is that of the idle unnamed portal. If that portal can still run, Parse keeps its stack, as the Bind of a named portal does.
 - **Rejected without trying.** Locking in every Parse: one more engine statement for each request of most drivers. A portal and a copy of the message for each waiter: 20,000 waiters
   leave no room for them at 2 units.
-- **Remains.** A migration that begins after Parse does not wait for its transaction. The statement is then one that was prepared before the migration, and the unnamed one keeps its 40001.
+- **Remains.** A migration that begins after Parse does not wait for its transaction. The statement is then one that was prepared before the migration, and the unnamed one keeps its 40001. [Fixed since](migration-passes-prepared-transaction.md).
 - **Cost.** Parse reads two atomic variables for each table, the commit point and the catalog's version. The time was not measured. Of 20,000 sessions that sent an unnamed `UPDATE`
   behind a migration at 2 units, 18,461 waited for the lock and the rest for admission, against 18,864 before (one run each). Both stayed below the cap and completed every update.
 - **Test.** `tests/isolation/test_parameter_types_beside_migration.py`.

@@ -10,6 +10,20 @@
 namespace tusker::sql {
 namespace {
 
+// Of all structs in the encoding of a T.
+template <typename T>
+constexpr uint32_t CountFields() {
+  if constexpr (requires(T value) { value.GetFields(); }) {
+    return []<typename... Fields>(std::type_identity<std::tuple<Fields&...>> /*fields*/) {
+      return (CountFields<Fields>() + ...);
+    }(std::type_identity<decltype(std::declval<T&>().GetFields())>());
+  } else if constexpr (requires { typename T::value_type; }) {
+    return CountFields<typename T::value_type>();
+  } else {
+    return 1;
+  }
+}
+
 // Whether reading an input as `source` and casting it to `target` equals reading it as `target`.
 bool PreservesInput(Oid source, Oid target) {
   if (source == target) return true;
@@ -65,6 +79,8 @@ bool LockAndValidate(ActiveSession& session, const CachedPlan& plan) {
   LockRelations(scope.transaction, plan.plan.GetStatement());
   return plan.catalog_version == scope.catalog.GetVersion() && plan.plan.CanRunIn(scope.transaction);
 }
+
+uint32_t CountDescriptorFields() { return CountFields<Table>() + CountFields<TableStatistics>(); }
 
 uint64_t HashDefinitions(ActiveSession& session, const BoundStatement& statement) {
   const CatalogSnapshot& catalog = *statement.catalog;

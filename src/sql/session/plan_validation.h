@@ -14,6 +14,12 @@ void LockRelations(transaction::Transaction& transaction, const BoundStatement& 
 // Returns false if `plan` cannot run under its locks.
 bool LockAndValidate(ActiveSession& session, const CachedPlan& plan);
 
+// The next two hash encoded descriptors, so their results can be compared only between releases for which
+// this is equal.
+uint32_t CountDescriptorFields();
+// In place of such a result of another release. The next execution replaces it, and keeps the literals'
+// values.
+inline constexpr uint64_t kUnknownDefinitionHash = UINT64_MAX;
 // Covers the changes after which PostgreSQL analyzes a prepared statement again.
 uint64_t HashDefinitions(ActiveSession& session, const BoundStatement& statement);
 // Leaves out the stored expressions, which the renaming of an enum's label rewrites.

@@ -9,6 +9,7 @@
 #include "sql/planner/plan_node.h"
 #include "sql/session/database.h"
 #include "sql/session/outdated_index_rebuilder.h"
+#include "sql/session/replica_eligibility.h"
 
 namespace tusker::sql {
 namespace {
@@ -201,6 +202,12 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
                              {.parameters = parameters, .observed_cost = selector.GetObservedCost()});
   };
   std::shared_ptr<CachedPlan> plan = build_plan(statement.constants.values);
+  if (statement.enum_table_hash == kUnknownDefinitionHash)
+    statement.enum_table_hash = HashTableLayouts(plan->plan.GetStatement());
+  if (statement.constants.definition_hash == kUnknownDefinitionHash) {
+    statement.constants.definition_hash = HashDefinitions(session, plan->plan.GetStatement());
+    session.data.is_copy_outdated = true;
+  }
   if (!enum_constants.empty() && HashTableLayouts(plan->plan.GetStatement()) != statement.enum_table_hash) {
     enum_constants = {};
     plan = build_plan(statement.constants.values);
@@ -209,6 +216,8 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
   }
   if (has_constants &&
       HashDefinitions(session, plan->plan.GetStatement()) != statement.constants.definition_hash) {
+    // The session keeps the new values, and a replica's changes of it are dropped.
+    if (session.data.database.GetEngine().IsReplica()) ThrowNeedsWriter();
     plan = build_plan({});
     const BoundStatement& bound = plan->plan.GetStatement();
     statement.SetConstants({bound.session_constants, HashDefinitions(session, bound)});

@@ -24,7 +24,8 @@ void RequireReplicaCanRun(const ActiveSession& session, const CachedPlan& plan) 
   const BoundStatement& statement = plan.plan.GetStatement();
   const auto is_local_to_writer = [&](const BoundRelation& relation) {
     return relation.table->kind == TableKind::kVirtual || relation.table->kind == TableKind::kSequence ||
-           IsTemporarySchema(*statement.catalog, relation.table->schema_oid);
+           IsTemporarySchema(*statement.catalog, relation.table->schema_oid) ||
+           session.block.FindScope()->transaction.MayHaveStrongTableLock(relation.table->oid);
   };
   const Settings& settings = *session.data.settings;
   // With idle_session_timeout, the writer would end a session whose reads it does not see.

@@ -90,7 +90,8 @@ class Session {
   // The extended protocol. An empty name is that of the unnamed statement or portal.
   // After Progress::kWaitingForLock, Resume only ends the wait. Then call Parse again with the same
   // arguments.
-  Progress Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types);
+  Progress Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types,
+                 bool takes_locks = true);
   void Bind(const BindRequest& request);
   // Valid until the next call.
   std::span<const Oid> GetParameterTypes(std::string_view statement_name);

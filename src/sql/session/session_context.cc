@@ -11,6 +11,7 @@
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/replica_eligibility.h"
 #include "sql/session/routines/routine_call.h"
 #include "sql/session/sandbox.h"
 #include "sql/session/session_roles.h"
@@ -101,7 +102,11 @@ void SessionContext::Sleep(int64_t duration_ns) {
   }
 }
 
-std::string SessionContext::GetDatabaseName() { return session_.data.database.GetName(); }
+std::string SessionContext::GetDatabaseName() {
+  // A replica learns of a rename from its agent, and not with its snapshot.
+  if (session_.data.database.GetEngine().IsReplica()) ThrowNeedsWriter();
+  return session_.data.database.GetName();
+}
 std::string SessionContext::GetUserName() { return GetRoleName(session_, session_.data.settings->role_oid); }
 std::string SessionContext::GetSessionUserName() {
   return GetRoleName(session_, session_.data.settings->session_role_oid);

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "sql/binder/bind_error.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
@@ -44,12 +45,40 @@ void RetainParameters(Portal& portal) {
   }
 }
 
+// The statement's columns with the table OIDs and column numbers that they have now, if those may have
+// changed.
+std::optional<std::vector<ResultColumn>> FindCurrentColumns(ActiveSession& session,
+                                                            const PreparedStatement& statement) {
+  if (statement.kind != PreparedStatement::Kind::kQuery || statement.uses_template) return std::nullopt;
+  const uint64_t version = session.block.GetScope().catalog.GetVersion();
+  const bool has_same_path = statement.search_path == session.data.settings->search_path;
+  if (has_same_path && statement.described_version == version) return std::nullopt;
+  const auto take_origins = [&](const std::vector<ResultColumn>& current) {
+    std::vector<ResultColumn> columns = statement.columns;
+    for (size_t index = 0; index < columns.size() && current.size() == columns.size(); ++index) {
+      columns[index].table_oid = current[index].table_oid;
+      columns[index].column_number = current[index].column_number;
+    }
+    return columns;
+  };
+  if (const auto plans = statement.FindPlans({});
+      has_same_path && !plans.empty() && plans[0]->catalog_version == version)
+    return take_origins(plans[0]->columns);
+  try {
+    return take_origins(PrepareStatement(session, statement.text, statement.parameter_types)->columns);
+  } catch (const Error& error) {
+    if (!IsDefinitionError(error)) throw;
+    return std::nullopt;  // The execution reports it.
+  }
+}
+
 bool Describe(ActiveSession& session, const PreparedStatement& statement, Formats formats) {
-  std::optional<std::vector<ResultColumn>> utility_columns;
-  if (statement.syntax != nullptr) utility_columns = DescribeUtilityStatement(session, *statement.syntax);
-  if (!statement.returns_rows && !utility_columns) return false;
+  std::optional<std::vector<ResultColumn>> columns;
+  if (statement.syntax != nullptr) columns = DescribeUtilityStatement(session, *statement.syntax);
+  if (!statement.returns_rows && !columns) return false;
   RequireUsableTransaction(session, nullptr);
-  const ResultShape shape{utility_columns ? *utility_columns : statement.columns, formats};
+  if (!columns) columns = FindCurrentColumns(session, statement);
+  const ResultShape shape{columns ? *columns : statement.columns, formats};
   ValidateFormatCount(formats, shape.columns.size());
   session.data.client.SendRowDescription(shape);
   return true;
@@ -57,15 +86,16 @@ bool Describe(ActiveSession& session, const PreparedStatement& statement, Format
 
 }  // namespace
 
-Progress Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types) {
+Progress Session::Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types,
+                        bool takes_locks) {
   ActiveSession& session = Activate();
   const MessageInterruption interruption(data_);
   StartParseTimeout(data_, text);
   const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
   if (name.empty()) CloseStatement(name);
-  std::shared_ptr<PreparedStatement> statement =
-      PrepareClientStatement(session, text, parameter_types, /*is_unnamed=*/name.empty(),
-                             [&](const TableLockList& locks) { return LockTablesForParse(text, locks); });
+  std::shared_ptr<PreparedStatement> statement = PrepareClientStatement(
+      session, text, parameter_types, /*is_unnamed=*/name.empty(),
+      [&](const TableLockList& locks) { return !takes_locks || LockTablesForParse(text, locks); });
   if (statement == nullptr) return Progress::kWaitingForLock;
   if (statement->kind != PreparedStatement::Kind::kEmpty)
     RequireUsableTransaction(session, statement->syntax);

@@ -5,6 +5,7 @@
 #include "io/fiber.h"
 #include "sql/parser/parser.h"
 #include "sql/session/database.h"
+#include "sql/session/plan_validation.h"
 #include "sql/session/query_planning.h"
 #include "transaction/engine.h"
 
@@ -37,6 +38,10 @@ SessionImage::Statement CaptureStatement(const PreparedStatement& statement, boo
                                 statement.returns_rows};
   image.constants = statement.constants;
   image.enum_constants = {statement.enum_constants, statement.enum_table_hash};
+  if (!statement.constants.values.empty() || !statement.enum_constants.empty()) {
+    image.descriptor_field_count = CountDescriptorFields();
+    image.search_path = statement.search_path;
+  }
   for (const ResultColumn& column : statement.columns) {
     image.columns.push_back({column.name, column.type.oid, column.type.typmod});
   }
@@ -48,27 +53,36 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
   const auto is_same = [](const ResultColumn& column, const SessionImage::Column& expected) {
     return column.name == expected.name && column.type == Type(expected.type, expected.typmod);
   };
+  const auto adopt = [&](PreparedConstants constants) {
+    if (!constants.values.empty() && image.descriptor_field_count != CountDescriptorFields())
+      constants.definition_hash = kUnknownDefinitionHash;
+    return constants;
+  };
+  const std::string_view current_path = session.data.settings->search_path;
+  // Under another search path, an execution reads the enum literals again.
+  const std::string_view search_path =
+      image.search_path && !image.enum_constants.values.empty() ? *image.search_path : current_path;
   try {
     std::shared_ptr<PreparedStatement> shared = PrepareStatement(session, image.text, image.parameter_types);
     const std::vector<SessionConstant>& enum_constants = image.enum_constants.values;
-    if ((enum_constants.empty() || enum_constants == shared->enum_constants) &&
+    if (search_path == current_path && (enum_constants.empty() || enum_constants == shared->enum_constants) &&
         std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
                    is_same)) {
       // One with constants is never shared.
       if (!shared->constants.values.empty() && !image.constants.values.empty())
-        shared->SetConstants(image.constants);
+        shared->SetConstants(adopt(image.constants));
       return shared;
     }
   } catch (const Error&) {
     // The schema has changed since the statement was prepared. Running it reports that.
   }
   // Private only with constants, so that the sessions that shared it go on sharing it.
-  auto statement = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), image.text,
-                                                       session.data.settings->search_path);
+  auto statement =
+      std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), image.text, search_path);
   statement->parameter_types = image.parameter_types;
   statement->returns_rows = image.returns_rows;
-  statement->SetConstants(image.constants);
-  statement->SetEnumConstants(image.enum_constants);
+  statement->SetConstants(adopt(image.constants));
+  statement->SetEnumConstants(adopt(image.enum_constants));
   statement->kind = image.is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
   if (!image.is_query) statement->syntax = ParseStatements(statement->text, statement->arena)[0];
   for (const SessionImage::Column& column : image.columns) {

@@ -29,8 +29,11 @@ struct SessionImage {
     std::vector<Column> columns;  // As the client knows them, whatever has happened to the schema since.
     PreparedConstants constants;
     PreparedConstants enum_constants;
+    // Only with either of those.
+    uint32_t descriptor_field_count = 0;     // See CountDescriptorFields.
+    std::optional<std::string> search_path;  // That it was prepared under.
     TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns, constants,
-                  enum_constants)
+                  enum_constants, descriptor_field_count, search_path)
   };
   struct AdvisoryLock {
     uint64_t key = 0;

@@ -217,13 +217,8 @@ std::shared_ptr<PreparedStatement> PrepareClientStatement(
     if (source.table_locks.empty()) return prepared;
     RequireUsableTransaction(session, nullptr);
     TransactionScope& scope = session.block.GetScope();
-    // The locks keep the inferred types of a utility statement current until the transaction ends.
-    const bool needs_locks = (prepared != nullptr && prepared->kind == PreparedStatement::Kind::kUtility &&
-                              !prepared->declared_types.empty()) ||
-                             std::ranges::any_of(source.table_locks, [&](const TableLockRequest& lock) {
-                               return scope.transaction.MayHaveStrongTableLock(lock.table_oid);
-                             });
-    if (needs_locks && !lock_tables(source.table_locks)) return nullptr;
+    // As in PostgreSQL, the locks keep the description current until the transaction ends.
+    if (!lock_tables(source.table_locks)) return nullptr;
     if (source.catalog_version == scope.catalog.GetVersion()) {
       if (failure) throw *std::move(failure);
       return prepared;

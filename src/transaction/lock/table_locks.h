@@ -44,6 +44,15 @@ class TableLocks {
     // Release raises the stamp before it lowers the count.
     return partition.strong_request_count.load() != 0 || partition.newest_stamp.load() > lsn;
   }
+  // Tables share partitions. These are those of the tables for which a strong mode is held or requested.
+  static uint32_t GetPartitionIndex(uint32_t table_id) { return table_id % kPartitionCount; }
+  std::vector<uint32_t> ListStrongPartitions() const {
+    std::vector<uint32_t> indexes;
+    for (uint32_t index = 0; index < kPartitionCount; ++index) {
+      if (partitions_[index].strong_request_count.load() != 0) indexes.push_back(index);
+    }
+    return indexes;
+  }
   // Call it with the lock held. May leave out stamps up to `snapshot_lsn`.
   TableStamps GetStamps(uint32_t table_id, TableLockMode mode, bool is_explicit, Lsn snapshot_lsn);
   // Releases the locks with a sequence of at least `first_sequence`. Stamps those of LOCK TABLE with

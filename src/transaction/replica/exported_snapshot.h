@@ -27,7 +27,8 @@ struct ExportedSnapshot {
   uint64_t catalog_version = 0;  // Equal for two snapshots of one writer only if they see the same catalog.
   // The writer's clock, for now(). By a replica's own, a row that has been saved could lie in the future.
   int64_t wall_time_us = 0;
-  TUSKER_FIELDS(lsn, id_limit, invisible_ranges, catalog_version, wall_time_us)
+  std::vector<uint32_t> locked_partitions;  // See TableLocks::ListStrongPartitions.
+  TUSKER_FIELDS(lsn, id_limit, invisible_ranges, catalog_version, wall_time_us, locked_partitions)
 };
 
 }  // namespace tusker::transaction

@@ -69,11 +69,13 @@ ExportedSnapshot SnapshotExporter::TakeSnapshot(Replica& replica, uint64_t numbe
 
 absl::StatusOr<ExportedSnapshot> SnapshotExporter::Export(rpc::Channel& channel,
                                                           const ExportSnapshot& request) {
+  std::vector<uint32_t> locked_partitions = core_.table_locks.ListStrongPartitions();
   ExportedSnapshot snapshot = TakeSnapshot(ReleaseHolds(channel, request.oldest_used_number), request.number);
   volume::Volume& volume = core_.volume;
   const std::optional<uint64_t> catalog_version = find_catalog_version_(snapshot.lsn);
   if (!catalog_version) return absl::AbortedError("the catalog has changed since the snapshot");
   snapshot.catalog_version = *catalog_version;
+  snapshot.locked_partitions = std::move(locked_partitions);
   snapshot.wall_time_us = io::EventLoop::GetCurrent()->GetClock().GetWallTimeUs();
   if (!IsMutationEnabled("export_without_lease") && !volume.HasReadLease() &&
       !volume.WaitForReadLease(io::GetMonotonicNs() + kLeaseTimeoutNs))
