@@ -21,6 +21,8 @@ constexpr int64_t kRestorePollTimeoutNs = 15 * kSecond;
 // Nothing expires with it.
 constexpr int64_t kUnlimitedRetentionSeconds = INT32_MAX;
 constexpr char kProgressPayload[] = "tusker/progress";
+// Longer than the controller takes to find that the archive itself fails.
+constexpr int64_t kMaxFailureNs = 15 * kSecond;
 constexpr int64_t kMaxEntryDelayUs = 3 * kSecond / kMicrosecond;
 
 bool NeedsArchiver(const DatabaseRecord& record) {
@@ -46,7 +48,18 @@ ArchiveManager::Archiver ArchiveManager::ChooseArchiver(const control::Assignmen
   const int64_t now_ns = io::GetMonotonicNs();
   const Archiver& previous = archivers_[assignment.database_id];
   std::vector<std::string> names = ListCurrentCopies(nodes_, assignment);
-  if (std::ranges::count(names, previous.node_name) > 0) return {previous.node_name, now_ns};
+  if (const auto position = std::ranges::find(names, previous.node_name); position != names.end()) {
+    // A node may lack the credentials or the mount that this controller and the other nodes have.
+    const auto lag = lags_.find(assignment.database_id);
+    if (lag == lags_.end() || lag->second.error.empty() || lag->second.lag_ns < kMaxLagNs ||
+        !catalog_status_.ok())
+      return {previous.node_name, now_ns};
+    if (now_ns - previous.success_time_ns < kMaxFailureNs)
+      return {.node_name = previous.node_name,
+              .current_time_ns = now_ns,
+              .success_time_ns = previous.success_time_ns};
+    return {names[(position - names.begin() + 1) % names.size()], now_ns};
+  }
   // A change abandons the image in progress, so a short lag causes none.
   if (FindMember(assignment.members, previous.node_name) != nullptr && nodes_.IsUp(previous.node_name) &&
       (names.empty() || now_ns - previous.current_time_ns < kMaxLagNs))

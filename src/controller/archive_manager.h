@@ -61,8 +61,9 @@ class ArchiveManager {
  private:
   struct Archiver {
     std::string node_name;
-    int64_t current_time_ns = 0;  // When its copy last was current.
-    uint64_t generation = 0;      // Of the writer, at the last round.
+    int64_t current_time_ns = 0;                // When its copy last was current.
+    uint64_t generation = 0;                    // Of the writer, at the last round.
+    int64_t success_time_ns = current_time_ns;  // When it last worked, or the controller failed too.
   };
 
   // Returns false, and has the archiver check its objects, unless an image and the log lead to the last of

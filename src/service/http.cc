@@ -56,10 +56,14 @@ class HttpConnection final : private io::StreamHandler {
   bool IsReusable() const { return IsOpen() && input_.empty(); }
 
   template <typename Message>
-  void Write(Message& message) {
+  void Write(Message& message, bool omits_body = false) {
     message.prepare_payload();
     std::ostringstream text;
-    text << message;
+    if (omits_body) {
+      text << message.base();
+    } else {
+      text << message;
+    }
     stream_->Write(text.view());
     stream_->Flush();
   }
@@ -81,7 +85,7 @@ class HttpConnection final : private io::StreamHandler {
   template <typename Parser>
   absl::Status Read(Parser& parser, int64_t deadline_ns) {
     parser.eager(true);
-    while (true) {
+    for (bool has_continued = false;;) {
       boost::beast::error_code error;
       // Beast throws on a field of 64 KiB, so it is never offered that much at once.
       const size_t offered_bytes = std::min(input_.size(), kMaxIncompleteElementBytes);
@@ -97,6 +101,12 @@ class HttpConnection final : private io::StreamHandler {
                                           std::to_string(kMaxIncompleteElementBytes) + " bytes");
       }
       TUSKER_RETURN_IF_ERROR(close_reason_);
+      if (Parser::is_request::value && parser.is_header_done() && parser.get().version() >= 11 &&
+          boost::beast::iequals(parser.get()[http::field::expect], "100-continue") &&
+          !std::exchange(has_continued, true)) {
+        stream_->Write("HTTP/1.1 100 Continue\r\n\r\n");
+        stream_->Flush();
+      }
       if (!changed_.WaitUntil(deadline_ns)) return absl::DeadlineExceededError("timed out");
     }
   }
@@ -143,7 +153,7 @@ void ServeConnection(HttpConnection& connection, const HttpHandler& handler) {
                                               std::move(response.body));
     message.set(http::field::content_type, response.content_type);
     message.keep_alive(keeps_alive);
-    connection.Write(message);
+    connection.Write(message, /*omits_body=*/status.ok() && parser.get().method() == http::verb::head);
     connection.WaitUntilSent(io::GetMonotonicNs() + kIdleTimeoutNs);
     if (!status.ok()) connection.DiscardInputUntilClosed(io::GetMonotonicNs() + kLingerTimeoutNs);
   }

@@ -104,16 +104,18 @@ absl::StatusOr<std::unique_ptr<io::Listener>> ServeMetrics(const io::Environment
       environment, options.address,
       [collect = std::move(collect),
        check_health = options.check_health](const HttpRequest& request) -> HttpResponse {
-        if (request.target == "/health") {
+        const std::string path = request.target.substr(0, request.target.find('?'));
+        if (path == "/health") {
           const absl::Status status = check_health ? check_health() : absl::OkStatus();
           return {status.ok() ? 200 : 503, status.ok() ? "ok\n" : GetStatusMessage(status) + "\n",
                   "text/plain"};
         }
-        if (request.target == "/metrics") {
+        if (path == "/metrics") {
           std::vector<Sample> samples = collect();
-          for (const auto& [path, time] : io::ListCertificateExpiries())
-            samples.push_back(
-                {"tusker_certificate_expiry_timestamp_seconds", static_cast<double>(time), {{"path", path}}});
+          for (const auto& [certificate_path, time] : io::ListCertificateExpiries())
+            samples.push_back({"tusker_certificate_expiry_timestamp_seconds",
+                               static_cast<double>(time),
+                               {{"path", certificate_path}}});
           return {200, FormatSamples(samples), "text/plain; version=0.0.4"};
         }
         return {404, "the paths are /health and /metrics\n", "text/plain"};

@@ -4,14 +4,15 @@ import datetime
 
 import psycopg
 import pytest
-from test_archive import insert_and_archive
+from test_archive import get_time, insert_and_archive, read_restored
 from test_fleet_restore import replace_etcd, save_snapshot
 
 from support.clients import run_psql
-from support.cluster import BIN_DIRECTORY, wait_until
+from support.cluster import BIN_DIRECTORY, Cluster, wait_until
 from upgrade.test_rolling_upgrade import (  # noqa: F401
     DATABASE_NAME,
     FORMAT_2_DIRECTORY,
+    FORMAT_3_DIRECTORY,
     OLD_DIRECTORY,
     MixedCluster,
     pytestmark,
@@ -125,3 +126,18 @@ def test_a_rename_waits_for_a_compute_that_records_login_names():
             cluster.run("upgrade")
             cluster.run(*arguments)
         assert "is not free" in cluster.run("db", "create", DATABASE_NAME, check=False).stderr
+
+
+@pytest.mark.parametrize("release_directory", [FORMAT_2_DIRECTORY, OLD_DIRECTORY, FORMAT_3_DIRECTORY],
+                         ids=["ce991b7", "c96bea4", "3571bf99"])
+def test_an_empty_cluster_restores_the_archive_of_an_earlier_release(tmp_path, release_directory):
+    flags = ("--gateways", "1", "--archive-dir", tmp_path)
+    with Cluster(*flags, bin_directory=release_directory) as cluster:
+        run_psql(cluster.create_database("template"), "CREATE TABLE t AS SELECT 1 AS id")
+        url = cluster.run("db", "clone", "template", "source").stdout.strip()
+        insert_and_archive(cluster, url, 2)
+        moment = get_time()
+        insert_and_archive(cluster, url, 3)
+    with Cluster(*flags) as empty_cluster:
+        assert read_restored(empty_cluster, moment) == [1, 2]
+        assert read_restored(empty_cluster, "latest") == [1, 2, 3]

@@ -8,7 +8,7 @@ import time
 
 import pytest
 from control_plane_support import create_with_row, find_leader, list_databases, query_value, start_nodes
-from s3_server import BUCKET, FaultProxy
+from s3_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, FaultProxy
 from test_archive import IDS_SQL, format_time, get_time, insert_and_archive, list_ranges, read_restored
 from test_restore_clocks import set_clock_offset
 from test_s3_archive import make_flags, s3, set_aws_variables  # noqa: F401
@@ -101,6 +101,29 @@ def test_delayed_writes_and_failed_deletions_leave_the_catalog_correct(start_clu
     proxy.faults = [None]
     proxy.deliver_delayed_requests()
     assert read_restored(start_cluster(*flags), moment) == [1]
+
+
+def test_another_node_takes_over_from_an_archiver_with_wrong_credentials(start_cluster, proxy, tmp_path,
+                                                                         monkeypatch):
+    def write_credentials(node_name, secret):
+        (tmp_path / node_name).write_text(
+            f"[default]\naws_access_key_id={ACCESS_KEY_ID}\naws_secret_access_key={secret}\n")
+
+    cluster = start_cluster(*make_flags(proxy.endpoint, "credentials"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    for node in cluster.get_nodes("storage"):
+        write_credentials(node["name"], SECRET_ACCESS_KEY)
+        monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / node["name"]))
+        cluster.run("node", "stop", node["name"])
+        start_nodes(cluster, node["name"])
+    url = create_with_row(cluster, "source")
+    insert_and_archive(cluster, url, 2)
+    failing_name = cluster.get_database_status("source")["archive_node"]
+    write_credentials(failing_name, "wrong")
+    time.sleep(1.1)  # The file is then read again.
+    run_psql(url, "INSERT INTO t VALUES (3)")
+    wait_until(lambda: cluster.get_database_status("source")["archive_node"] != failing_name, 90)
+    assert read_restored(cluster, "latest") == [1, 2, 3]
 
 
 def test_a_purge_frees_a_full_archive(start_cluster, proxy):
