@@ -216,7 +216,11 @@ bool ProtocolSession::BeginMessage(char type) {
   // A client may go on sending the data of a COPY that has failed.
   if (type == 'd' || type == 'c' || type == 'f') return false;
   mode_ = Mode::kReady;
-  if (!is_cycle_open_) is_only_preparing_ = session_.IsIdle();
+  if (!is_cycle_open_) {
+    is_only_preparing_ = session_.IsIdle();
+    execute_count_ = 0;
+  }
+  if (type == 'E' && execute_count_ < 2) ++execute_count_;
   if (type == 'B' || type == 'E' || type == pgwire::kAnsweredBeginType) is_only_preparing_ = false;
   // A Flush between two requests asks for nothing.
   if (type != 'H') is_cycle_open_ = true;
@@ -233,8 +237,11 @@ void ProtocolSession::HandleMessage(char type, MessageReader body) {
   if (!BeginMessage(type)) return;
   if (HasLostImplicitTransaction() && type != 'H') throw sql::MakeLostBlockError(lost_implicit_transaction_);
   switch (type) {
-    case 'Q':
-      return HandleProgress(session_.RunQuery(ReadLastString(body)));
+    case 'Q': {
+      const std::string_view text = ReadLastString(body);
+      RecordIfReset(text);
+      return HandleProgress(session_.RunQuery(text));
+    }
     case 'P':
     case pgwire::kRoutedParseType:
       return HandleParse(body, /*takes_locks=*/type == 'P');
@@ -262,6 +269,7 @@ void ProtocolSession::HandleMessage(char type, MessageReader body) {
       return;
     case 'S':
       body.ExpectEnd();
+      if (execute_count_ == 1 && session_.CommitChangesSession()) RecordIfReset(session_.FindPortalText(""));
       session_.Sync();
       return SendReadyForQuery();
     case pgwire::kAnsweredBeginType:
@@ -270,6 +278,10 @@ void ProtocolSession::HandleMessage(char type, MessageReader body) {
     default:
       ThrowNotSupported("the function call message");
   }
+}
+
+void ProtocolSession::RecordIfReset(std::string_view text) {
+  if (!session_.IsInBlock() && ClassifyControlText(text) == ControlKind::kReset) session_.RecordReset();
 }
 
 void ProtocolSession::HandleCopyMessage(char type, MessageReader body) {

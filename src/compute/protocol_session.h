@@ -143,6 +143,8 @@ class ProtocolSession : public ResultEncoder {
   // Outside COPY. Returns false if the message is to be ignored.
   bool BeginMessage(char type);
   void HandleMessage(char type, pgwire::MessageReader body);
+  // For all of the text of a request.
+  void RecordIfReset(std::string_view text);
   void HandleCopyMessage(char type, pgwire::MessageReader body);
   void HandleParse(pgwire::MessageReader& body, bool takes_locks);
   void HandleBind(pgwire::MessageReader& body);
@@ -168,6 +170,7 @@ class ProtocolSession : public ResultEncoder {
   bool has_server_failed_block_ : 1 = false;
   bool is_waiting_for_lock_ : 1 = false;
   sql::LostBlock lost_implicit_transaction_ : 3 = sql::LostBlock::kNone;  // The next message reports it.
+  uint8_t execute_count_ : 2 = 0;                                         // In the open cycle, up to 2.
   bool is_login_ : 1 = false;           // Opened here, not moved from another compute.
   bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
 };

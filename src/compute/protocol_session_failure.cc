@@ -49,9 +49,11 @@ void ProtocolSession::FailRequest(Failure failure) {
   Error& error = failure.error;
   const bool was_skipping = mode_ == Mode::kSkippingToSync;
   bool is_unanswered = true;
+  const bool was_ended_by_server =
+      mode_ == Mode::kClosed && output_->find(std::string_view("\0C57P02\0", 8)) != std::string::npos;
   const size_t answered_count = failure.commit_point ? DiscardReplies(is_unanswered) : 0;
   if (mode_ == Mode::kClosed) {
-    Terminate(error, *output_);
+    Terminate(was_ended_by_server ? MakeUnknownStateError(error) : error, *output_);
     return;
   }
   const bool is_request_open = is_unanswered || was_skipping;
@@ -68,7 +70,8 @@ void ProtocolSession::FailRequest(Failure failure) {
                                                 : kind != ControlKind::kNone && kind != ControlKind::kBegin &&
                                                       error.sqlstate != sqlstate::kInFailedSqlTransaction;
   // After a crash, the whole request is known. See FailLostRequest.
-  const bool is_reset = kind == ControlKind::kReset && !failure.follows_crash && !session_.HasRunStatement();
+  const bool is_reset = kind == ControlKind::kReset && !failure.follows_crash &&
+                        (failure.message.starts_with('Q') || !session_.HasRunStatement());
   const bool is_state_known = !failure.commit_point || session_.CanAbandonOutput(failure.has_commit);
   lost_implicit_transaction_ = sql::LostBlock::kNone;
   has_server_failed_block_ |= is_server_failure && (is_request_open || session_.IsInBlock());

@@ -190,11 +190,8 @@ void ProtocolSession::RunControlRequest(const UnansweredRequest& request, bool m
 
 void ProtocolSession::FailLostRequest(const UnansweredRequest& request, sql::LostBlock loss) {
   if (request.is_only_reset && !session_.IsInBlock() && !HasLostImplicitTransaction())
-    ThrowError(sqlstate::kCrashShutdown, "a request that sets or resets it has only partly arrived");
+    ThrowError(sqlstate::kCrashShutdown, "a request that sets or resets it is only partly known");
   if (request.kind == Kind::kCommit) session_.AbortBlock();
-  // Its COMMIT is skipped, so the block stays open, although it may be saved.
-  if (request.may_commit && request.may_end_block && loss == sql::LostBlock::kOutcomeUnknown)
-    session_.MarkBlockLost(loss);
   for (const std::string_view message : request.messages) {
     if (mode_ == Mode::kClosed) return;
     const bool is_harmless = (message[0] == 'S' || message[0] == 'C') && !HasLostImplicitTransaction();
@@ -204,6 +201,9 @@ void ProtocolSession::FailLostRequest(const UnansweredRequest& request, sql::Los
       FailRequest({.error = sql::MakeLostBlockError(loss), .message = message, .follows_crash = true});
     }
   }
+  // Its COMMIT was skipped, so the block stays open, although it may be saved.
+  if (request.may_commit && request.may_end_block && loss == sql::LostBlock::kOutcomeUnknown)
+    session_.MarkBlockLost(loss);
 }
 
 }  // namespace tusker::compute

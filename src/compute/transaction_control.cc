@@ -32,21 +32,36 @@ bool IsAnyWord(sql::Token token, std::initializer_list<std::string_view> words) 
 
 bool EndsStatement(sql::Token token) { return token.kind == sql::TokenKind::kEnd || token.text == ";"; }
 
-// After SELECT: whether the statement only releases advisory locks whose keys are constants or parameters.
-bool ReadUnlockCall(sql::Lexer& lexer) {
-  sql::Token token = lexer.ReadToken();
-  if (IsWord(token, "pg_catalog") && lexer.ReadToken().text == ".") token = lexer.ReadToken();
-  if (!IsAnyWord(token, {"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all"}) ||
-      lexer.ReadToken().text != "(")
-    return false;
-  while ((token = lexer.ReadToken()).text != ")") {
+// Consumes the arguments of a call and its closing parenthesis. False unless all are constants or parameters.
+bool ReadConstantArguments(sql::Lexer& lexer) {
+  for (sql::Token token; (token = lexer.ReadToken()).text != ")";) {
     if (EndsStatement(token) || token.kind == sql::TokenKind::kInvalid || token.text == "(" ||
         token.kind == sql::TokenKind::kQuotedIdentifier ||
         (token.kind == sql::TokenKind::kWord &&
-         !IsAnyWord(token, {"int", "integer", "bigint", "int4", "int8"})))
+         !IsAnyWord(token, {"int", "integer", "bigint", "int4", "int8", "text", "true", "false", "null"})))
       return false;
   }
-  return EndsStatement(lexer.ReadToken());
+  return true;
+}
+
+// After SELECT. kNone unless the statement only calls set_config or releases advisory locks.
+ControlKind ReadControlCalls(sql::Lexer& lexer) {
+  ControlKind kind = ControlKind::kCleanup;
+  sql::Token token;
+  do {
+    token = lexer.ReadToken();
+    if (IsWord(token, "pg_catalog") && lexer.ReadToken().text == ".") token = lexer.ReadToken();
+    if (IsWord(token, "set_config")) {
+      kind = ControlKind::kReset;
+    } else if (!IsAnyWord(token,
+                          {"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all"})) {
+      return ControlKind::kNone;
+    }
+    if (lexer.ReadToken().text != "(" || !ReadConstantArguments(lexer)) return ControlKind::kNone;
+    token = lexer.ReadToken();
+    if (IsWord(token, "as") && !EndsStatement(lexer.ReadToken())) token = lexer.ReadToken();
+  } while (token.text == ",");
+  return EndsStatement(token) ? kind : ControlKind::kNone;
 }
 
 // After SET: whether the statement lasts only until the end of its transaction.
@@ -58,10 +73,12 @@ bool IsTransactionSet(sql::Lexer lexer) {
 // semicolon.
 ControlKind ReadControlStatement(sql::Lexer& lexer, sql::Token token) {
   using enum ControlKind;
-  if (IsWord(token, "select")) return ReadUnlockCall(lexer) ? kCleanup : kNone;
+  if (IsWord(token, "select")) return ReadControlCalls(lexer);
   const bool is_set = IsWord(token, "set");
+  const bool deallocates_all = IsWord(token, "deallocate") && IsWord(sql::Lexer(lexer).ReadToken(), "all");
   if (is_set && IsWord(sql::Lexer(lexer).ReadToken(), "constraints")) return kNone;  // It runs checks.
-  const ControlKind kind = IsAnyWord(token, {"begin", "start"})                       ? kBegin
+  const ControlKind kind = deallocates_all                                            ? kReset
+                           : IsAnyWord(token, {"begin", "start"})                     ? kBegin
                            : IsAnyWord(token, {"commit", "rollback", "end", "abort"}) ? kEnd
                            : IsAnyWord(token, {"savepoint", "release", "deallocate", "close", "unlisten"})
                                ? kCleanup

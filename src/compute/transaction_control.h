@@ -18,8 +18,8 @@ enum class ControlKind : uint8_t {
   // pg_advisory_unlock, or several statements of any kind in this list. Drivers ignore their errors, or do
   // not recover from them.
   kCleanup,
-  // Likewise, with a SET, RESET or DISCARD, and without BEGIN or COMMIT. Pools prepare a connection for its
-  // next user with it, and keep the connection after an error.
+  // Likewise, with a SET, set_config, RESET, DISCARD or DEALLOCATE ALL, and without BEGIN or COMMIT. Pools
+  // prepare a connection for its next user with it, and keep the connection after an error.
   kReset,
 };
 

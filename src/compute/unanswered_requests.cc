@@ -8,6 +8,7 @@
 #include "io/fiber.h"
 #include "pgwire/link.h"
 #include "pgwire/message.h"
+#include "pgwire/session_state.h"
 
 namespace tusker::compute {
 namespace {
@@ -82,6 +83,8 @@ class RequestClassifier {
       TextEffect& portal = portals_[ReadName(body)];
       portal = FindStatement(ReadName(body));
       AddStatement(portal.kind);
+      // Its parameters may be truncated, so it cannot run.
+      has_other_statement_ |= message.size() >= pgwire::kMessageHeaderBytes + pgwire::kMaxUnansweredBindBytes;
       may_have_control_portal_ |= portal.may_end_block;
     } else if (type == 'E' || type == 'Q') {
       Execute(type == 'E' ? FindPortal(ReadName(body)) : ClassifyText(body.ReadString()));
@@ -137,6 +140,7 @@ class RequestClassifier {
   }
 
   void EndRequest(bool is_complete) {
+    if (is_complete && request_.kind == Kind::kOther) request_.is_only_reset = false;  // It only prepares.
     if (has_other_statement_ || !is_complete) request_.kind = Kind::kOther;
     requests_.push_back(std::exchange(request_, {}));
     has_statement_ = has_other_statement_ = has_begun_block_ = false;

@@ -12,14 +12,11 @@ namespace {
 
 using pgwire::kMessageHeaderBytes;
 
-// Enough for the two names of a Bind, and for all of one without parameters.
-constexpr size_t kMaxBindBytes = 160;
-
 bool EndsRequest(char type) { return type == 'Q' || type == 'S' || type == 'F'; }
 bool EndsCopy(char type) { return type == 'c' || type == 'f'; }
 
 size_t GetStoredBytes(char type, size_t body_bytes) {
-  return type == 'B' ? std::min(body_bytes, kMaxBindBytes) : body_bytes;
+  return type == 'B' ? std::min(body_bytes, pgwire::kMaxUnansweredBindBytes) : body_bytes;
 }
 
 void AppendHeader(std::string& messages, char type, size_t body_bytes) {
@@ -60,7 +57,8 @@ void UnansweredInput::AddMessage(char type, size_t body_bytes, std::string_view 
   size_t stored_bytes = GetStoredBytes(type, body_bytes);
   if (messages_.size() - start_offset_ + stored_bytes > pgwire::kMaxUnansweredBytes) stored_bytes = 0;
   // Saves the reallocations for the Describe, Execute and Sync that usually follow.
-  if (messages_.empty() && !EndsRequest(type)) messages_.reserve(stored_bytes + kMaxBindBytes);
+  if (messages_.empty() && !EndsRequest(type))
+    messages_.reserve(stored_bytes + pgwire::kMaxUnansweredBindBytes);
   AppendHeader(messages_, type, stored_bytes);
   missing_bytes_ = stored_bytes;
   ContinueMessage(body);
@@ -170,7 +168,7 @@ void UnansweredInput::RemovePrefix(size_t byte_count) {
   if (start_offset_ >= messages_.size()) {
     std::string().swap(messages_);
     start_offset_ = missing_bytes_ = 0;
-  } else if (start_offset_ > messages_.size() / 2 + kMaxBindBytes) {
+  } else if (start_offset_ > messages_.size() / 2 + pgwire::kMaxUnansweredBindBytes) {
     messages_.erase(0, std::exchange(start_offset_, 0));
   }
 }

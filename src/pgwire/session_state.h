@@ -18,6 +18,9 @@ namespace tusker::pgwire {
 // A session with more state, or more unanswered input, ends with its compute.
 inline constexpr size_t kMaxSessionStateBytes = 1 * kMiB;
 inline constexpr size_t kMaxUnansweredBytes = 16 * kKiB;
+// A gateway keeps this much of an unanswered Bind's body: enough for its two names, and for all of one
+// without parameters.
+inline constexpr size_t kMaxUnansweredBindBytes = 160;
 
 // The first byte of a key.
 enum class StateKind : char {

@@ -124,7 +124,11 @@ class Session {
   // False if AbandonOutput would leave the session in a state that its client cannot know: without a change
   // that belongs to saved work, which `has_commit` says that the output reports, or without a reset.
   bool CanAbandonOutput(bool has_commit) const;
-  // Makes that false for the unsent output.
+  // The request does nothing but set or reset the session, so its client may ignore an error.
+  void RecordReset();
+  // Whether a commit of the open transaction would be a SessionData::RecordLastingChange.
+  bool CommitChangesSession() const;
+  // Makes CanAbandonOutput false for the unsent output.
   void ForbidAbandoningOutput();
   // The output that the client has not sent yet has been discarded. Undoes its effects on the session and
   // aborts the transaction, so that nothing depends on the log above `commit_point`. Call HandleError first.

@@ -87,9 +87,15 @@ void Session::DeferBeginFailure(Error error, const ast::TransactionModes& modes)
   }
 }
 
+void Session::RecordReset() { SessionUndo::AppendToReplySegment(data_, SessionReset{}); }
+
+bool Session::CommitChangesSession() const {
+  return data_.active != nullptr && data_.active->block.CommitChangesSession();
+}
+
 void Session::ForbidAbandoningOutput() {
   SessionUndo::AppendToReplySegment(data_, LastingChange{});
-  SessionUndo::AppendToReplySegment(data_, SessionReset{});
+  RecordReset();
 }
 
 bool Session::CanAbandonOutput(bool has_commit) const {

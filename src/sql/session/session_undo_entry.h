@@ -138,7 +138,7 @@ struct ReplyFact {
 // See SessionData::RecordLastingChange.
 struct LastingChange : ReplyFact {};
 
-// A RESET or DISCARD has run outside a block.
+// A RESET or DISCARD has run outside a block. See also Session::RecordReset.
 struct SessionReset : ReplyFact {};
 
 // The replies have a ParameterStatus.

@@ -96,13 +96,29 @@ def test_session_ends_if_its_unconfirmed_commit_has_changed_it(cluster, connect)
 def test_reset_takes_effect_or_ends_its_session(cluster, connect):
     plain, temporary, pipelined = (connect("SET app.tenant = 1", text)
                                    for text in ("SELECT", "CREATE TEMP TABLE scratch ()", "SELECT"))
+    setters = {request: connect() for request in (
+        make_query("SET app.tenant = 2") + SELECT, make_extended_query("SET app.tenant = 2") + SYNC + SELECT,
+        make_query("SELECT set_config('app.tenant', '2', false)"))}
     with lose_read_lease(cluster, connect()):
+        for request, client in setters.items():
+            client.send(request)
+        for client in setters.values():
+            assert client.receive().endswith(("E(57P02) EOF", "C(SET) Z(I)"))
         for client in plain, temporary:
             client.send(make_query("DISCARD ALL"))
         pipelined.send(make_query("RESET ALL") + SELECT)
         assert plain.receive() == "C(DISCARD ALL) Z(I)"
         assert temporary.receive().endswith("EOF")
         assert pipelined.receive() in ("E(57P02) EOF", "C(RESET) Z(I)")
+
+
+def test_refused_reset_string_ends_its_session(cluster, connect):
+    client, writer = connect("CREATE TEMP TABLE scratch ()"), connect("BEGIN", INSERT)
+    with pause_quorum(cluster):
+        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
+        wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
+        replies = client.exchange(make_query("RESET ALL; SELECT pg_advisory_unlock_all(); DISCARD TEMP"))
+        assert replies.endswith("E(57P02) EOF")
 
 
 def test_begin_behind_a_discarded_reply_succeeds(cluster, connect):

@@ -292,11 +292,15 @@ def test_lock_waiter_whose_bind_was_answered_gets_40001(cluster, database, conne
 def test_unanswered_reset_takes_effect(cluster, database, connect):
     name, url = database
     texts = ["DISCARD ALL", "RESET ALL", "SET app.tenant TO DEFAULT", "ROLLBACK; RESET app.tenant",
-             "SET app.tenant = ''",
+             "SET app.tenant = ''", "SELECT pg_catalog.set_config('app.tenant', '', false) AS tenant",
              "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL"]
     clients = [connect(url, "SET app.tenant = 1; CREATE TEMP TABLE scratch ()") for _ in texts]
+    preparer, truncated = connect(url), connect(url)
     pid = cluster.signal_compute(name, signal.SIGSTOP)
     wait_until(lambda: is_stopped(pid))
+    preparer.send(make_parse("later", "SET app.tenant = 2") + SYNC)
+    truncated.send(make_parse("", "SELECT set_config('app.tenant', $1, false)")
+                   + make_bind("", "", [b"x" * 200]) + make_execute("") + SYNC)
     for client, text in zip(clients, texts):
         client.send(make_query(text))
     time.sleep(0.3)
@@ -304,6 +308,18 @@ def test_unanswered_reset_takes_effect(cluster, database, connect):
     for client in clients:
         assert "E(" not in client.receive()
         assert "D(1)" not in client.exchange(make_query("SHOW app.tenant"))
+    assert preparer.receive().endswith("Z(I)")
+    assert truncated.receive().endswith(("E(57P02) EOF", "C(SELECT 1) Z(I)"))
+
+
+def test_commit_after_a_saved_query_string_does_not_get_40001(cluster, database, connect, shim):
+    name, url = database
+    with proxy_compute_links(cluster, name, shim) as proxy:
+        client = connect(url, "CREATE TABLE items (id int)")
+        with lose_replies_in_crash(cluster, name, proxy, 1):
+            client.send(make_query("BEGIN; INSERT INTO items VALUES (1); COMMIT"))
+    assert client.receive() == "C(BEGIN) E(08007) Z(E)"
+    assert client.exchange(COMMIT) == "E(08007) Z(I)"
 
 
 def test_second_rollback_to_in_a_lost_block_ends_the_session(cluster, database, connect):
