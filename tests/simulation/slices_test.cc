@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "storage_protocol/slice_rules.h"
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/slice_controller.h"
@@ -63,6 +64,34 @@ TEST(SlicesTest, WithoutAJournalOnlyANodeThatHasJustSlicesStarts) {
     if (cluster.GetNode('G').has_failed) FailRun("node G does not start");
   };
   EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(SlicesTest, ACopyWhosePagesHaveAllChangedCatchesUpWithLittleFreeSpace) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    options.node.max_delta_bytes = 4000;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const SlicedVolume volume = OpenSlicedVolume(cluster);
+    const auto write_pages = [&](size_t byte_count) {
+      page::Lsn lsn = 0;
+      for (page::PageId page_id = 1; page_id < 500; page_id += 20)
+        lsn = CommitPages(cluster, volume.writer, page_id, 20, kIncompressible, byte_count);
+      cluster.GetScheduler().RunFor(3 * kSecond);
+      return lsn;
+    };
+    write_pages(8000);
+    Node& node = cluster.GetNode('G');
+    CrashNodes(cluster, "G");
+    const page::Lsn lsn = write_pages(7900);
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes() * 130 / 100);
+    StartNodes(cluster, "G");
+    cluster.RequireProgress("node G has the new pages", [&] {
+      return storage::FindCopyReport(volume.controller.GetStatus(), "G", 0).checkpoint_lsn >= lsn;
+    });
+    cluster.VerifyCopies(volume.writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
 }
 
 TEST(SlicesTest, TheLogIsLimitedWhileASliceCopyLags) {

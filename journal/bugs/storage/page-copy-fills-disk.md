@@ -18,8 +18,8 @@ Publishing made another gap reachable: a copy without any log was never checked 
 
 **Rejected.** Storing the stripes in order, so that a rebuild writes base files at once. Sixteen stripes would take 64 MiB for each volume, and a returning copy would not gain.
 
-**Not done.** The progress is not stored, so a restarted node fetches the changed pages again, within the same space. A slice's copy of pages still starts again after a failure. A damaged run is freed only once all of its damaged entries are replaced, so its repair can wait for that much space.
+**Not done.** The progress is not stored, so a restarted node fetches the changed pages again, within the same space. A slice's fetch reclaims space in the same way, but starts again after a failure. A damaged run is freed only once all of its damaged entries are replaced, so its repair can wait for that much space.
 
 **Cost.** The fetches pause for each publication, and while space is low for the folds.
 
-**Tests.** `PageCopyTest`, and `CopyIntegrityTest.AnEmptyCopyWithPagesOfAnAbandonedHistoryIsRebuilt`.
+**Tests.** `PageCopyTest`, `SlicesTest.ACopyWhosePagesHaveAllChangedCatchesUpWithLittleFreeSpace`, and `CopyIntegrityTest.AnEmptyCopyWithPagesOfAnAbandonedHistoryIsRebuilt`.

@@ -1,19 +1,17 @@
 #include "storage/copy/stored_volume.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "io/fiber.h"
+#include "storage/pages/space_reclamation.h"
 
 namespace tusker::storage {
 namespace {
 
 // Frames that the log thread frees between two iterations of its loop.
 constexpr size_t kReleasesPerStep = 64;
-constexpr uint64_t kLowSpacePartitionCount = 8;
 constexpr size_t kMaxUnreleasedCheckpointCount = 64;
 
 }  // namespace
@@ -401,24 +399,12 @@ absl::Status StoredVolume::Publish(LogSummary checkpoint) {
 }
 
 bool StoredVolume::IsSpaceLow() const {
-  const RunOptions& runs = context_.options.runs;
-  const uint64_t partition_bytes = std::max(uint64_t{runs.pages_per_partition} * page::kPageBytes,
-                                            GetStoredBytes() / runs.partitions_per_doubling);
-  return context_.reserve.GetFreeBytes() < kLowSpacePartitionCount * partition_bytes;
+  return context_.reserve.GetFreeBytes() < ComputeLowSpaceBytes(context_.options.runs, GetStoredBytes());
 }
 
 absl::Status StoredVolume::ReclaimSpace() {
-  CountRarePath("space_reclaimed");
-  PageStore& store = pages_->GetStore();
-  store.SetSpaceLow(true);
-  const absl::Cleanup end_reclaiming = [&] { store.SetSpaceLow(false); };
-  while (store.IsMerging() || store.HasSupersededFiles()) {
-    TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
-    if (store.HasSupersededFiles()) TUSKER_RETURN_IF_ERROR(PublishPages());
-    if (!IsSpaceLow()) break;
-    context_.fibers.Sleep(context_.options.retry_delay_ns / 4);
-  }
-  return absl::OkStatus();
+  return ReclaimStoreSpace(context_, *pages_, ComputeLowSpaceBytes(context_.options.runs, GetStoredBytes()),
+                           [this] { return PublishPages(); });
 }
 
 absl::Status StoredVolume::VerifyMap() {

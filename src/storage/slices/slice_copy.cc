@@ -10,6 +10,7 @@
 #include "storage/log/frame_log.h"
 #include "storage/pages/checkpoint_pacer.h"
 #include "storage/pages/page_verification.h"
+#include "storage/pages/space_reclamation.h"
 #include "storage/slices/slice_fetch.h"
 
 namespace tusker::storage {
@@ -33,6 +34,10 @@ bool HoldsAbandonedCommits(const Epoch& epoch, Lsn lsn, Lsn max_fetched_lsn, con
          std::ranges::any_of(ListForcedOpenings(history), [&](const ForcedOpening& forced) {
            return forced.epoch > epoch && max_fetched_lsn > forced.start_lsn;
          });
+}
+
+uint64_t ComputeReservedBytes(const io::DiskSpace& space) {
+  return std::min(kReservedDiskBytes, space.total_bytes / kReservedDiskDivisor);
 }
 
 absl::btree_set<std::string> ListFileNames(const RunRoot& root) {
@@ -301,10 +306,19 @@ void SliceCopy::RemovePageFiles(const StoreRoot* root) {
 absl::Status SliceCopy::CheckDiskSpace() const {
   const absl::StatusOr<io::DiskSpace> space =
       node_.environment.disk.GetSpace(node_.store_resources.directory);
-  if (!space.ok() ||
-      space->free_bytes >= std::min(kReservedDiskBytes, space->total_bytes / kReservedDiskDivisor))
-    return absl::OkStatus();
+  if (!space.ok() || space->free_bytes >= ComputeReservedBytes(*space)) return absl::OkStatus();
   return absl::ResourceExhaustedError("the free disk space is reserved for the log");
+}
+
+absl::Status SliceCopy::ReclaimSpaceIfLow() {
+  const auto space = node_.environment.disk.GetSpace(node_.store_resources.directory);
+  if (!space.ok()) return absl::OkStatus();
+  const uint64_t low_space_bytes =
+      ComputeReservedBytes(*space) +
+      ComputeLowSpaceBytes(node_.options.runs, record_.root.block_count * page::kPageBytes);
+  if (space->free_bytes >= low_space_bytes) return absl::OkStatus();
+  return ReclaimStoreSpace(node_, *pages_, low_space_bytes,
+                           [this] { return Publish(record_.checkpoint_lsn, record_.checkpoint_epoch); });
 }
 
 // A start refuses page files without an intact journal batch. With two, one may be damaged.
@@ -346,10 +360,15 @@ absl::Status SliceCopy::FetchPages() {
   held_lsn_ = target_lsn;
   progress_time_ns_ = node_.fibers.GetNowNs();
   pages_->SetReaderEpoch(std::nullopt);
+  Semaphore reclamation_mutex{1};
   const auto store_images = [&](const std::vector<PageImage>& images) -> absl::Status {
     TUSKER_RETURN_IF_ERROR(check_running());
     progress_time_ns_ = node_.fibers.GetNowNs();
     if (images.empty()) return absl::OkStatus();
+    {
+      const std::lock_guard lock(reclamation_mutex);
+      TUSKER_RETURN_IF_ERROR(ReclaimSpaceIfLow());
+    }
     RaiseMaxFetchedLsn(images);
     fetched_bytes_ += images.size() * page::kPageBytes;
     node_.counters.fetched_page_count += images.size();

@@ -63,6 +63,8 @@ class SliceCopy {
   // Those that `root` does not list, or all if it is null.
   void RemovePageFiles(const StoreRoot* root);
   absl::Status CheckDiskSpace() const;
+  // Frees the pages that a fetch has replaced. Needs `store_mutex_`.
+  absl::Status ReclaimSpaceIfLow();
   absl::Status WriteFirstJournalBatches();
   absl::Status FetchPages();
   absl::Status Checkpoint();
