@@ -137,6 +137,31 @@ TEST(FileLifetimeTest, RetainedLogThatIsRemovedBeforeItsSyncIsRestored) {
   ExpectPasses(body, 4);
 }
 
+TEST(FileLifetimeTest, ABatchThatStaysInThePageCacheAfterAFailedSyncIsWrittenAgain) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Node& node = cluster.GetNode('A');
+    CrashNodes(cluster, "A");
+    node.disk.SetDirectIo(false);
+    StartNodes(cluster, "A");
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, 1, 'a');
+    cluster.GetScheduler().RunFor(50 * kMillisecond);
+    node.disk.SetSyncFailure(true);
+    const page::Lsn lsn = CommitPages(cluster, writer, 1, 1, 'b');
+    cluster.RequireProgress("node A stops", [&] { return node.has_failed; });
+    cluster.CrashWriter(writer);
+    for (const CrashKind kind : {CrashKind::kProcess, CrashKind::kPowerLoss}) {
+      CrashNodes(cluster, "A", kind);
+      StartNodes(cluster, "A");
+      if (Cluster::GetStatus(node)->flushed_lsn >= lsn) continue;
+      if (kind == CrashKind::kProcess) FailRun("the failed sync was not that of the batch with LSN {}", lsn);
+      ReportViolation("node A has reported LSN {} as flushed, and has lost it", lsn);
+    }
+  };
+  ExpectPasses(body, 8);
+}
+
 // Node A loses power at each step of a checkpoint, repeats it, and must then supply all of its log.
 TEST(FileLifetimeTest, RetainedLogIsCompleteAfterAPowerLossInACheckpoint) {
   const auto body = [](uint64_t seed) {

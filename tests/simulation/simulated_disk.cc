@@ -68,7 +68,10 @@ std::string SimulatedDisk::Content::ReadBytes(uint64_t offset, uint64_t byte_cou
 class SimulatedDisk::SimulatedFile final : public io::File {
  public:
   SimulatedFile(SimulatedDisk& disk, std::shared_ptr<Inode> inode, std::string path, io::OpenOptions options)
-      : disk_(disk), inode_(std::move(inode)), path_(std::move(path)), is_direct_(options.direct) {
+      : disk_(disk),
+        inode_(std::move(inode)),
+        path_(std::move(path)),
+        is_direct_(options.direct && disk.has_direct_io_) {
     if (options.create) RegisterWriter();
   }
   ~SimulatedFile() override { inode_->writers.erase(this); }

@@ -86,6 +86,8 @@ class SimulatedDisk final : public io::Disk {
   void SetSyncFailure(bool fails_next_sync) { fails_next_sync_ = fails_next_sync; }
   int64_t GetFailedSyncCount() const { return failed_sync_count_; }
   void SetMaxLatency(int64_t max_latency_ns) { max_latency_ns_ = max_latency_ns; }
+  // Without it, the files that are opened from now on go through the page cache.
+  void SetDirectIo(bool has_direct_io) { has_direct_io_ = has_direct_io; }
   // Each listing or removal takes this much longer, so that later calls overtake it.
   void SetListingDelay(int64_t delay_ns) { listing_delay_ns_ = delay_ns; }
   void SetRemovalDelay(int64_t delay_ns) { removal_delay_ns_ = delay_ns; }
@@ -127,6 +129,7 @@ class SimulatedDisk final : public io::Disk {
   int64_t listing_delay_ns_ = 0;
   int64_t removal_delay_ns_ = 0;
   std::function<void(const std::string&)> removal_check_;
+  bool has_direct_io_ = true;
   bool has_flipped_bit_ = false;
   int64_t step_count_ = 0;
   int64_t failed_sync_count_ = 0;

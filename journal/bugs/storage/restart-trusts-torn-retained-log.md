@@ -22,4 +22,4 @@ The same assumption was in two other places:
 **Cost.** A node that restarts while it replays the log that it spooled during a page copy loses the rest of that spool, and fetches it or the pages since from its peers.
 A start writes one more batch, and saving a compute's configuration takes one more `fsync`.
 
-**Tests.** `FileLifetimeTest.RetainedLogIsCompleteAfterAPowerLossInACheckpoint`, and `test_every_directory_of_a_new_cluster_is_synced_in_its_parent`.
+**Tests.** `FileLifetimeTest.RetainedLogIsCompleteAfterAPowerLossInACheckpoint` and `ABatchThatStaysInThePageCacheAfterAFailedSyncIsWrittenAgain`, and `test_every_directory_of_a_new_cluster_is_synced_in_its_parent`.
