@@ -22,8 +22,12 @@ That an `UPDATE` kept the value turned optimistic checks and batch deletes into 
 | A counter in each row | A format change. |
 | An integer key as the block, and a 16-bit hash of the header as the offset | Keeps the binary format, but one stale value in 65,536 still matches. |
 | The full value as text, and that short one in binary | Hash joins and `IN` compare bytes, so the two forms would silently differ there. |
-| The header and the key in full | Chosen. It is exact, and has no binary format. |
+| The header and the key in full | Chosen. It is exact, but has over 48 bits. |
 
 The long number used to be the block, so `ctid BETWEEN '(0,0)' AND '(4294967295,0)'` missed rows. It is now the offset in block 0, and sorts just after `(0,1)`. Stored values of the earlier form keep their text and order.
 
 The first layout had the version before the key, to sort updated rows last as PostgreSQL does. A writer's id and link are not in the order of time, so removing duplicates by `ctid` kept the older row. The test of the fixes found it, and the key now comes first.
+
+Refusing the binary format broke asyncpg programs on tables with integer keys. A binary value is now a handle: 46 bits of a salted hash, which a bounded table of the process turns back into the full value on input. So every
+comparison sees full values. An expired handle fails, unless it equals one of the at most 50,000 kept ones, which has a probability below 10^-9. The table belongs to the process and not the session, because a pool
+reads and writes on different connections. It does not move with the sessions, and queries with a `tid` stay on the writer.

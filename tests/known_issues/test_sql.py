@@ -205,13 +205,3 @@ def test_earlier_unique_index_on_replaced_routine_accepts_writes():
 
     with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
         check_outcome(get_outcome(connection, "INSERT INTO seat VALUES (2)"), "INSERT 0 1", "55000")
-
-
-@expect_known_issue("ctid has no binary format")
-def test_ctid_has_a_binary_format(connection):
-    connection.execute("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)")
-    try:
-        outcome = len(connection.execute("SELECT ctid FROM seat", binary=True).fetchone()[0])
-    except psycopg.errors.FeatureNotSupported as error:
-        outcome = error.sqlstate
-    check_outcome(outcome, 6, "0A000")

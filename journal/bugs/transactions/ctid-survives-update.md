@@ -9,6 +9,6 @@
 **Fix.** It also has the writer and the link of the version's header, which every stored version already has. [The journal of ctid](../../ctid.md) has the options. A scan or lock loads the header into a hidden column, so the recheck sees the new value.
 A read of it enters the read set with a scope in which any new version is a change. Otherwise a snapshot could advance past an update that kept all values.
 
-**Cost.** No `ctid` has a binary format any more; those of small integer keys had one. Reading it fetches the table's row, and an update that names it is no increment.
+**Cost.** A binary `ctid` is a handle that can expire, and their table takes up to 4 MiB. Reading `ctid` runs on the writer and fetches the table's row, and an update that names it is no increment.
 
-**Tests.** `tests/isolation/scripts/ctid.txt` and `tests/differential/scripts/ctid.sql`.
+**Tests.** `tests/isolation/scripts/ctid.txt`, `tests/integration/sql/test_binary_ctid.py` and `tests/differential/scripts/ctid.sql`.

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "sql/types/scalar_format.h"
 #include "sql/types/text.h"
+#include "sql/types/tid_handles.h"
 
 namespace tusker::sql {
 namespace {
@@ -96,7 +97,13 @@ Value ParseTid(std::string_view text, memory::Arena& arena) {
   return MakeAddress(block + PadWithZeros(offset, kOffsetBytes), arena);
 }
 
-Value ParseTidBinary(std::string_view bytes, memory::Arena& arena) { return MakeAddress(bytes, arena); }
+Value ParseTidBinary(std::string_view bytes, memory::Arena& arena) {
+  const auto number = LoadBigEndian<uint64_t>(PadWithZeros(bytes, sizeof(uint64_t)).data());
+  if (!IsTidHandle(number)) return MakeAddress(bytes, arena);
+  if (const std::optional<std::string> value = FindTidByHandle(number)) return CopyBytes(arena, *value);
+  throw Error(sqlstate::kObjectNotInPrerequisiteState, "the binary form of this ctid has expired")
+      .WithHint("Read it again. To keep many values or to keep them long, cast them to text.");
+}
 
 void FormatTid(Value value, std::string& output) {
   if (IsRowVersion(value)) {
@@ -110,6 +117,11 @@ void FormatTid(Value value, std::string& output) {
 }
 
 void FormatTidBinary(Value value, std::string& output) {
+  if (IsRowVersion(value)) {
+    AppendBigEndian<uint64_t>(output, MakeTidHandle(value.GetBytes()));
+    output.erase(output.size() - sizeof(uint64_t), sizeof(uint64_t) - kBinaryBytes);
+    return;
+  }
   const std::string number = GetPaddedNumber(value);
   if (number.size() > kBinaryBytes)
     ThrowNotSupported("binary output of a tid above 48 bits (cast it to text)");

@@ -25,7 +25,7 @@ std::optional<std::string_view> FindTidKey(Value tid);
 Value ParseTid(std::string_view text, memory::Arena& arena);
 Value ParseTidBinary(std::string_view bytes, memory::Arena& arena);
 void FormatTid(Value value, std::string& output);
-// Throws 0A000 for a value above 48 bits.
+// Gives a row version as a handle (tid_handles.h). Throws 0A000 for an address above 48 bits.
 void FormatTidBinary(Value value, std::string& output);
 
 }  // namespace tusker::sql
