@@ -101,7 +101,8 @@ BoundFrom* FromBinder::MakeJoin(BoundFrom* left, BoundFrom* right) {
   return join;
 }
 
-VisibleRelation FromBinder::MakeVisible(BoundFrom& item, ast::NameList column_aliases) {
+VisibleRelation FromBinder::MakeVisible(BoundFrom& item, ast::NameList column_aliases,
+                                        memory::Arena* column_arena) {
   size_t column_count = item.column_count;
   const Table* table = item.kind == FromKind::kTable ? item.table : nullptr;
   // A view does not see columns that were added after it.
@@ -111,7 +112,8 @@ VisibleRelation FromBinder::MakeVisible(BoundFrom& item, ast::NameList column_al
         column_count = std::min<size_t>(column_count, dependency.column_count);
     }
   }
-  const std::span<VisibleColumn> columns = arena_.NewArray<VisibleColumn>(column_count);
+  const std::span<VisibleColumn> columns =
+      (column_arena != nullptr ? *column_arena : arena_).NewArray<VisibleColumn>(column_count);
   size_t visible_count = 0;
   for (uint32_t index = 0; index < column_count; ++index) {
     if (table != nullptr && table->columns[index].is_dropped) continue;

@@ -16,7 +16,9 @@ class FromBinder : BinderPart {
   BoundFrom* MakeSubqueryItem(BoundQuery* query, std::string_view alias);
   BoundFrom* MakeJoin(BoundFrom* left, BoundFrom* right);
   void AddOutputColumn(BoundFrom& item, std::string_view name, Type type, const BoundOutput* output);
-  VisibleRelation MakeVisible(BoundFrom& item, ast::NameList column_aliases = {});
+  // The columns are in `column_arena`, or else in that of the statement.
+  VisibleRelation MakeVisible(BoundFrom& item, ast::NameList column_aliases = {},
+                              memory::Arena* column_arena = nullptr);
   // Adds the item that `relation` stands for to BindContext::bindings, if that is set. `ranges` may be empty
   // if no column is a table's.
   void RecordItem(const ast::FromItem& syntax, VisibleRelation& relation,

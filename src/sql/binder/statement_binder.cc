@@ -135,7 +135,8 @@ BoundExpression* StatementBinder::BindStandalone(const ast::Expression& expressi
     item.alias = request.table->name;
     item.first_column = request.first_column;
     item.column_count = static_cast<uint32_t>(request.table->columns.size());
-    scope_->relations.push_back(from_items.MakeVisible(item));
+    // All expressions of a table share one statement, which lives as long as the table.
+    scope_->relations.push_back(from_items.MakeVisible(item, {}, &syntax_arena));
   }
   BoundExpression* bound = expressions.Bind(expression);
   switch (request.usage) {

@@ -1,6 +1,8 @@
 """While a lower maximum or a short host waits for memory, no client fails or stalls, also after a restart."""
 
 import contextlib
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -222,3 +224,33 @@ def test_unnamed_statements_that_are_parsed_first_do_not_fill_the_memory(start_c
     wait_until(lambda: cluster.get_database_status("shop").get("pid") not in (None, old_pid))
     for index, session in enumerate(sessions):
         assert session.exec_prepared(b"", []).get_value(0, 0) == b"%d" % index
+
+
+def test_checks_of_wide_tables_keep_little_memory(connection):
+    query = "SELECT used_bytes FROM tusker_memory WHERE consumer = 'runtime'"
+    initial_bytes = connection.execute(query).fetchone()[0]
+    columns = ", ".join(f"field_{index} text CHECK (field_{index} <> '')" for index in range(150))
+    for index in range(20):
+        connection.execute(f"CREATE TABLE form_{index} (id int PRIMARY KEY, {columns})")
+    wait_until(lambda: connection.execute(query).fetchone()[0] <= initial_bytes + 8 * MIB)
+
+
+@pytest.mark.parametrize("has_standby", [False, True])
+def test_sessions_resume_on_another_host(start_cluster, connect, has_standby):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    url = cluster.create_database("shop")
+    sessions = [connect(url) for _ in range(400)]
+    prepare_statements(sessions, total_mib=90)
+    lower_maximum(cluster, "shop", sessions[0], 2)
+    if has_standby:
+        cluster.run("db", "resize", "shop", "--min-replicas", "1")
+        wait_until(lambda: [replica["state"] for replica in cluster.get_database_status("shop")["replicas"]]
+                   == ["ready"])
+    status = cluster.get_database_status("shop")
+    cluster.signal_node(status["host"], signal.SIGSTOP)
+    os.kill(status["pid"], signal.SIGKILL)
+    wait_until(lambda: cluster.get_database_status("shop")["host"] != status["host"])
+    cluster.signal_node(status["host"], signal.SIGCONT)
+    for index, session in enumerate(sessions):
+        assert session.execute(f"EXECUTE p{index}").fetchone() == (index,)
+    connect(url).execute(SMALL_REPORT)
