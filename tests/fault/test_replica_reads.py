@@ -244,6 +244,15 @@ def test_the_writer_runs_what_a_replica_cannot(database):
     assert len(database.query_replica("select * from accounts")) == 1000
 
 
+def test_the_writer_knows_the_binary_ctid_of_a_read(database):
+    # A handle depends on the process, so equal ones both come from the writer.
+    for query in ["select ctid from accounts where id = 1",
+                  "select array(select a.ctid from accounts a where id = 2)"]:
+        database.query_replica("select 1")
+        expected = database.writer.execute(query, binary=True).fetchone()
+        assert database.reader.execute(query, binary=True).fetchone() == expected, query
+
+
 def test_a_routed_read_does_not_make_the_next_request_wait_for_its_table(database):
     reader = database.reader
     reader.execute("set lock_timeout = '20s'")

@@ -14,4 +14,4 @@
 
 **Cost.** One comparison of each such index.
 
-**Test.** `tests/upgrade/test_index_upgrade.py`.
+**Test.** `tests/upgrade/test_routine_index_upgrade.py`.
