@@ -152,6 +152,24 @@ TEST_F(FailedRequestTest, RefusedParseDoesNotLeaveThePreviousUnnamedStatement) {
       "E(57014) Z(I) E(26000) Z(I)");
 }
 
+TEST_F(FailedRequestTest, RefusedStringKeepsTheWorkBeforeItsSavepoint) {
+  Exchange(MakeQuery("BEGIN; CREATE TABLE t (id int); SAVEPOINT s; INSERT INTO t VALUES (1)"));
+  const std::string request = MakeQuery("RELEASE s; SAVEPOINT s; INSERT INTO t VALUES (2)");
+  for (const size_t arrived_bytes : {request.size(), request.size() - 5}) {
+    EXPECT_EQ(Refuse(session_, request, arrived_bytes), "C(RELEASE) C(SAVEPOINT) E(57014) Z(E)");
+    EXPECT_EQ(Exchange(MakeQuery("ROLLBACK TO s; TABLE t")), "C(ROLLBACK) T D(1) C(SELECT 1) Z(T)");
+  }
+}
+
+TEST_F(FailedRequestTest, SkippedSavepointOfAUsedNameLosesTheBlock) {
+  for (const std::string& request :
+       {MakeQuery("SAVEPOINT S"), MakeExtendedQuery("SAVEPOINT \"s\"") + sync_}) {
+    Exchange(MakeQuery("BEGIN; SAVEPOINT s; CREATE TABLE t (id int)"));
+    EXPECT_EQ(Refuse(session_, request, pgwire::GetMessageSize(request, SIZE_MAX)), "E(57014) Z(E)");
+    EXPECT_EQ(Exchange(MakeQuery("ROLLBACK TO s") + MakeQuery("COMMIT")), "E(3B001) Z(E) E(58000) Z(I)");
+  }
+}
+
 TEST_F(FailedRequestTest, PortalOfAFailedBlockReportsTheBlock) {
   Exchange(MakeQuery("BEGIN") + MakeParse("", "SELECT 1") + MakeBind("p", "") + sync_ + MakeQuery("SELEC"));
   EXPECT_EQ(Exchange(MakeExecute("p") + sync_), "E(25P02) Z(E)");

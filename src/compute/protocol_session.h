@@ -19,6 +19,7 @@
 
 namespace tusker::compute {
 
+enum class ControlKind : uint8_t;
 struct UnansweredRequest;
 
 // Not thread-safe. Every method that takes `output` appends whole messages to it, and may park.
@@ -138,6 +139,9 @@ class ProtocolSession : public ResultEncoder {
   void FinishClassifying();
   // For a query string that fails before its first statement. As in PostgreSQL, a BEGIN there succeeds.
   void RunLeadingBegin(std::string_view message, Error& error);
+  // Likewise for the savepoint statements with which psqlODBC begins each string. Returns false if a
+  // SAVEPOINT is skipped instead, so that the client's ROLLBACK TO would reach an earlier one of its name.
+  bool TryRunLeadingSavepoints(Failure& failure, ControlKind kind);
   // Returns how many bytes of `input` belong to the refused message.
   size_t DiscardRestOfMessage(std::string_view input);
   // Outside COPY. Returns false if the message is to be ignored.

@@ -78,6 +78,10 @@ void ProtocolSession::FailRequest(Failure failure) {
   if (is_server_failure && is_request_open && !is_classifying_ && !is_begin_answered_)
     StartClassifying(failure);
 
+  const bool skips_savepoint = is_server_failure && !failure.commit_point && !failure.follows_crash &&
+                               error.sqlstate != sqlstate::kInFailedSqlTransaction &&
+                               !TryRunLeadingSavepoints(failure, kind);
+
   // The output's own error says whether any of its requests has committed.
   const std::optional<Error> output_error = failure.commit_point ? std::optional(error) : std::nullopt;
   std::string_view text = session_.HandleError(error);
@@ -86,7 +90,8 @@ void ProtocolSession::FailRequest(Failure failure) {
     error = *output_error;
     session_.AbandonOutput(*failure.commit_point);
   }
-  if (failure.follows_crash || loses_block)
+  if (skips_savepoint) session_.DropSavepoints();
+  if (failure.follows_crash || loses_block || skips_savepoint)
     session_.MarkBlockLost(failure.follows_crash ? sql::LostBlock::kReported
                                                  : sql::LostBlock::kFailedByServer);
   std::optional<Error> fatal_error = failure.commit_point ? std::nullopt : session_.GetTerminationError();
@@ -201,6 +206,22 @@ void ProtocolSession::RunLeadingBegin(std::string_view message, Error& error) {
     session_.HandleError(*failure);
     failure = CatchError([&] { session_.RunQuery(begin); });
   } while (failure && failure->sqlstate == sqlstate::kQueryCanceled);  // Another cancel request has come.
+}
+
+bool ProtocolSession::TryRunLeadingSavepoints(Failure& failure, ControlKind kind) {
+  if (!session_.IsInBlock() || mode_ == Mode::kCopyIn) return true;
+  const bool is_query = failure.message.starts_with('Q');
+  const std::string_view script = session_.GetUnfinishedScript();
+  const SavepointPrefix prefix = FindSavepointPrefix(!script.empty() ? script
+                                                     : is_query ? GetStatementText(session_, failure.message)
+                                                                : GetFailedText(failure));
+  // Otherwise the failure is that of one of them, or the string has begun.
+  if (is_query && script.empty() && kind == ControlKind::kNone && !prefix.text.empty()) {
+    failure.error.query_offset = -1;
+    memory::AccountScope::SetUrgent(true);
+    if (!CatchError([&] { session_.RunQuery(prefix.text); })) return true;
+  }
+  return prefix.name.empty() || !session_.HasSavepoint(prefix.name);
 }
 
 size_t ProtocolSession::DiscardRestOfMessage(std::string_view input) {

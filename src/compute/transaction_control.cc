@@ -1,6 +1,7 @@
 #include "compute/transaction_control.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 
@@ -150,6 +151,27 @@ bool StartsWithRollbackTo(std::string_view text) {
   if (!IsWord(SkipEmptyStatements(lexer), "rollback")) return false;
   const sql::Token token = lexer.ReadToken();
   return IsWord(IsAnyWord(token, {"work", "transaction"}) ? lexer.ReadToken() : token, "to");
+}
+
+SavepointPrefix FindSavepointPrefix(std::string_view text) {
+  SavepointPrefix prefix;
+  sql::Lexer lexer(text);
+  for (int count = 0; count < kMaxControlStatementCount; ++count) {
+    const bool is_rollback_to = StartsWithRollbackTo(lexer.GetRemainingText());
+    sql::Token token = SkipEmptyStatements(lexer);
+    if (!is_rollback_to && !IsAnyWord(token, {"savepoint", "release"})) break;
+    if (IsWord(token, "savepoint")) {
+      token = lexer.ReadToken();
+      prefix.name = token.kind == sql::TokenKind::kQuotedIdentifier
+                        ? absl::StrReplaceAll(std::string(token.text.substr(1, token.text.size() - 2)),
+                                              {{"\"\"", "\""}})
+                        : GetLowercaseWord(token);
+    }
+    while (!EndsStatement(token) && token.kind != sql::TokenKind::kInvalid) token = lexer.ReadToken();
+    if (token.text != ";") break;
+    prefix.text = text.substr(0, text.size() - lexer.GetRemainingText().size());
+  }
+  return prefix;
 }
 
 bool IsLoneBegin(const sql::Session& session, std::string_view input) {

@@ -1,8 +1,9 @@
 // Recognizes the requests that begin or end a transaction, and the others that cannot fail in PostgreSQL,
-// without parsing or allocating.
+// without parsing.
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "sql/parser/lexer.h"
@@ -40,6 +41,13 @@ ControlKind GetControlKind(const sql::Session& session, std::string_view input);
 std::string_view GetTargetText(const sql::Session& session, std::string_view message);
 
 bool StartsWithRollbackTo(std::string_view text);
+
+// The SAVEPOINT, RELEASE and ROLLBACK TO statements with which a text begins. The text may be incomplete.
+struct SavepointPrefix {
+  std::string_view text;  // Up to the last one's semicolon.
+  std::string name;       // Of the last SAVEPOINT, also one without a semicolon. Empty if there is none.
+};
+SavepointPrefix FindSavepointPrefix(std::string_view text);
 
 // Whether all of `input` is one complete request that only runs a BEGIN.
 bool IsLoneBegin(const sql::Session& session, std::string_view input);

@@ -157,6 +157,9 @@ class Session {
   bool HasBlockWork() const;
   // Requires that.
   bool HasUsedSavepoint() const;
+  bool HasSavepoint(std::string_view name) const;
+  // After HandleError: rolls back all of the block, which stays failed.
+  void DropSavepoints();
   // The server has discarded the Parse message of `name`. See LostStatements.
   void RecordLostStatement(std::string_view name, bool is_begin);
   bool HasLostStatement() const { return !data_.lost_statements.IsEmpty(); }

@@ -61,6 +61,14 @@ bool Session::HasUsedSavepoint() const {
   return data_.active->block.FindScope()->transaction.HasCreatedSavepoint();
 }
 
+bool Session::HasSavepoint(std::string_view name) const {
+  return data_.active != nullptr && data_.active->block.HasSavepoint(name);
+}
+
+void Session::DropSavepoints() {
+  if (data_.active != nullptr) data_.active->block.FailWithSavepoints();
+}
+
 void Session::MarkBlockLost(LostBlock loss) {
   // A crash is the better explanation, and an unknown outcome must stay unknown.
   if (data_.lost_block == LostBlock::kNone) data_.has_refused_rollback = false;

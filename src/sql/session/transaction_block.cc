@@ -474,6 +474,10 @@ void TransactionBlock::CreateSavepoint(std::string_view name) {
                          BeginFrame(), is_read_only_});
 }
 
+bool TransactionBlock::HasSavepoint(std::string_view name) const {
+  return std::ranges::count(savepoints_, name.substr(0, StatementTable::kMaxNameBytes), &Savepoint::name) > 0;
+}
+
 size_t TransactionBlock::FindSavepoint(std::string_view name) const {
   for (size_t index = savepoints_.size(); index-- > 0;) {
     if (savepoints_[index].name == name) return index;

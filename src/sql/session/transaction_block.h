@@ -72,6 +72,7 @@ class TransactionBlock {
   bool CommitChangesSession() const;
   bool CommitChangesTemporarySchema() const;
   bool HasNotificationActions() const;  // NOTIFY, LISTEN or UNLISTEN.
+  bool HasSavepoint(std::string_view name) const;
   int64_t GetSavepointSerial() const { return savepoint_serial_; }
 
   // These begin an implicit transaction if there is none.
