@@ -56,11 +56,10 @@ absl::StatusOr<int64_t> FindFollowingTimeUs(const ObjectStore& store, std::span<
   int64_t time_us = cut.following_time_us;
   int64_t max_time_us = logs[cut.log_index].GetEndTimeUs();
   for (const LogObject& log : logs.subspan(cut.log_index + 1)) {
+    if (log.timing.has_value()) time_us = std::min(time_us, log.timing->min_commit_time_us);
     if (log.max_commit_time_us == 0) continue;
     time_us = std::min(time_us, log.GetEndTimeUs());
-    if (log.timing.has_value()) {
-      time_us = std::min(time_us, log.timing->min_commit_time_us);
-    } else if (!log.GetMarkerFlags().has_value() && max_time_us < cut.next_time_us + kMaxClockSkewUs) {
+    if (!log.GetMarkerFlags().has_value() && max_time_us < cut.next_time_us + kMaxClockSkewUs) {
       // An earlier release marks no step of the clock, and the names show only a large one.
       TUSKER_ASSIGN_OR_RETURN(const std::vector<Commit> commits, ReadCommits(store, log));
       time_us = std::min(time_us, std::ranges::min(commits, {}, &Commit::time_us).time_us);
@@ -81,6 +80,12 @@ absl::Status CheckExcludedCommits(const ObjectStore& store, std::span<const LogO
         fmt::format("that time is ambiguous, because the writer's clock was set back after it had shown {}; "
                     "the nearest earlier time that can be restored is {}",
                     FormatTime(cut.next_time_us), FormatTime(previous_time_us)));
+  }
+  // The clock that was behind may be that of a later host, which then showed `time_us` after the commit.
+  if (const int64_t behind_us = GetSkew(logs, cut.log_index).behind_us;
+      cut.next_time_us - behind_us <= time_us) {
+    return MakeAmbiguityError(fmt::format("was up to {} behind the controller's", FormatDuration(behind_us)),
+                              previous_time_us, cut.next_time_us);
   }
   for (size_t index = cut.log_index; index < logs.size(); ++index) {
     if (index != cut.log_index && !logs[index].timing.has_value()) continue;

@@ -34,7 +34,7 @@ inline constexpr char kClockMarkerPrefix[] = "clock-";
 // the controller's, or that one of the object's commits has a lower time than the commit before it.
 struct TimingMarker {
   Position end;
-  int64_t min_commit_time_us = 0;
+  int64_t min_commit_time_us = 0;  // Without a commit: what the writer's clock showed when the log began.
   storage::ClockSkew skew;
 
   std::string FormatName() const;

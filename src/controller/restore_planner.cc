@@ -9,6 +9,7 @@ namespace {
 
 constexpr int64_t kStallTimeoutNs = 12 * kSecond;
 constexpr int64_t kPollIntervalNs = 250 * kMillisecond;
+constexpr int64_t kRecentTimeUs = 600 * kSecond / kMicrosecond;
 
 }  // namespace
 
@@ -29,9 +30,10 @@ RestorePlanner::VolumeEnd RestorePlanner::InspectVolume(control::DatabaseId id) 
   return {ReadHighestCommitPoint(nodes_, source), false, absl::IsFailedPrecondition(position.status())};
 }
 
-absl::StatusOr<archive::VolumeIndex> RestorePlanner::WaitForArchive(
-    control::DatabaseId id, int64_t time_us, const archive::Position& end,
-    std::optional<archive::VolumeIndex> index) const {
+absl::StatusOr<archive::VolumeIndex> RestorePlanner::WaitForArchive(control::DatabaseId id, int64_t time_us,
+                                                                    const archive::Position& end,
+                                                                    std::optional<archive::VolumeIndex> index,
+                                                                    bool needs_image) const {
   const archive::ObjectStore objects = OpenStore(id);
   std::pair<size_t, storage::Lsn> progress;
   for (int64_t stall_ns = 0;; index.reset(), io::SleepFor(kPollIntervalNs)) {
@@ -41,15 +43,16 @@ absl::StatusOr<archive::VolumeIndex> RestorePlanner::WaitForArchive(
     }
     const DatabaseRecord* const record = store_.FindDatabase(id);
     if (end == archive::Position() || record == nullptr || record->archive_retention_seconds == 0 ||
-        stall_ns >= kStallTimeoutNs)
+        stall_ns >= kStallTimeoutNs || (!needs_image && index->GetEnd() >= end))
       return *std::move(index);
     if (const auto image = index->FindBaseImage(); image.has_value() && index->GetEnd() >= end) {
       TUSKER_ASSIGN_OR_RETURN(const bool is_whole, index->HasWholeImage(objects, *image));
       if (is_whole) return *std::move(index);
     }
-    // Log beyond `end` is of no use while the wait is for an image, whose pages show its progress.
+    // Log beyond `end` is of no use while the wait is for an image, whose pages show its progress. An
+    // image that is still being written restores no earlier time.
     const std::pair<size_t, storage::Lsn> current(
-        index->GetPagesObjectCount(),
+        time_us == archive::kLatestTimeUs ? index->GetPagesObjectCount() : 0,
         std::min(end.lsn, std::max(index->GetEnd().lsn, get_archiver_state_(id).archived_lsn)));
     // A slow listing, as in an outage that delays the archiver too, counts for little.
     stall_ns += kPollIntervalNs + std::min(io::GetMonotonicNs() - start_ns, 3 * kSecond);
@@ -64,6 +67,14 @@ absl::StatusOr<archive::RestorePoint> RestorePlanner::FindPointAtTime(control::D
   const bool has_record = store_.FindDatabase(id) != nullptr;
   TUSKER_ASSIGN_OR_RETURN(archive::VolumeIndex index, archive::LoadIndexForRestore(objects, time_us));
   auto point = archive::FindRestorePoint(objects, index, time_us, std::nullopt);
+  // After a step of the clock, a commit that is not archived yet may show that the time is ambiguous.
+  if (const DatabaseRecord* const record = store_.FindDatabase(id);
+      point.ok() && record != nullptr && time_us > clock_.GetWallTimeUs() - kRecentTimeUs) {
+    const archive::Position end = ReadHighestCommitPoint(nodes_, DatabaseRecord(*record));
+    if (index.GetEnd() >= end) return point;
+    TUSKER_ASSIGN_OR_RETURN(index, WaitForArchive(id, time_us, end, std::nullopt, /*needs_image=*/false));
+    point = archive::FindRestorePoint(objects, index, time_us, std::nullopt);
+  }
   if (!has_record || !absl::IsOutOfRange(point.status())) return point;
   // If no archived commit follows the time, the volume must show that the archive lacks none.
   const VolumeEnd end = InspectVolume(id);

@@ -46,9 +46,11 @@ class RestorePlanner {
   }
   VolumeEnd InspectVolume(control::DatabaseId id) const;
   // Returns once the archive can restore `end`, or has stopped advancing. `index` may be an earlier listing.
+  // Without `needs_image`, it suffices that the archive has that log.
   absl::StatusOr<archive::VolumeIndex> WaitForArchive(control::DatabaseId id, int64_t time_us,
                                                       const archive::Position& end,
-                                                      std::optional<archive::VolumeIndex> index) const;
+                                                      std::optional<archive::VolumeIndex> index,
+                                                      bool needs_image = true) const;
   absl::StatusOr<archive::RestorePoint> FindPointAtTime(control::DatabaseId id, int64_t time_us) const;
   // Sets `may_lack_commits` if nothing proves that the point has the source's last commit.
   absl::StatusOr<archive::RestorePoint> FindLatestPoint(control::DatabaseId id, bool& may_lack_commits) const;

@@ -17,8 +17,12 @@
 Each heartbeat bounds the host's offset by its round trip. An offset that is certain to exceed 100 ms goes into that marker, and a restore then refuses the times on which the two clocks disagree.
 The nonce of a log object tells which markers precede it, so that a missing one is noticed.
 
-**Limits.** Below 100 ms, a restore is exact on the compute's clock only. In log of earlier releases, a time between two concurrent commits that are out of order is refused; the error has the nearest one.
+The first version still omitted a commit after a move to a host that is behind, if the later commit was not archived yet, or none followed. So a restore to one of the last ten minutes
+waits for the log that the copies have, and the log of such a move gets a marker with the time that the new host showed.
 
-**Cost.** One more PUT for each log object while a clock is wrong.
+**Limits.** Below 100 ms, a restore is exact on the compute's clock only. In log of earlier releases, a time between two concurrent commits that are out of order is refused; the error has the nearest one.
+That happened to none of 100 random times in an archive of 0.2.0 with 2,000 concurrent commits.
+
+**Cost.** One more PUT for each log object while a clock is wrong. A restore of a busy database to a recent time waits for its next log object.
 
 **Tests.** `test_restore_clocks.py`, `test_every_restore_of_a_faulty_history_is_exact_or_fails`, and five cases of `RestorePointTest`.

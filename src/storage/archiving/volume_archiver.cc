@@ -275,13 +275,17 @@ absl::Status VolumeArchiver::WriteLogObject(VolumeCopy& volume_copy, Lsn max_end
   }
   object.end = archive::GetPosition(volume_copy.GetStored().GetLog().GetHistory(), lsn);
   const int64_t max_wall_time_us = GetMaxWallTimeUs();
-  const ClockSkew skew = writer_skew_;
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  const int64_t start_time_us =
+      max_wall_time_us - (now_ns - unarchived_since_ns_.value_or(now_ns)) / kMicrosecond;
+  const archive::TimingMarker timing{object.end, std::max<int64_t>(start_time_us - writer_skew_.behind_us, 0),
+                                     writer_skew_};
   int64_t commit_time_us = last_commit_time_us_;
   TUSKER_RETURN_IF_ERROR(CallWorker([&]() -> absl::Status {
     std::string contents;
     contents.reserve(lsn - object.start.lsn);
     for (const SharedBytes& frame : std::exchange(frames, {})) contents += frame.view;
-    TUSKER_RETURN_IF_ERROR(WriteClockMarkers(object, contents, max_wall_time_us, skew, commit_time_us));
+    TUSKER_RETURN_IF_ERROR(WriteClockMarkers(object, contents, max_wall_time_us, timing, commit_time_us));
     return store_.WriteObject(object.FormatName(), contents);
   }));
   end_ = object.end;
@@ -292,17 +296,18 @@ absl::Status VolumeArchiver::WriteLogObject(VolumeCopy& volume_copy, Lsn max_end
 }
 
 absl::Status VolumeArchiver::WriteClockMarkers(archive::LogObject& object, std::string_view contents,
-                                               int64_t max_wall_time_us, const ClockSkew& skew,
+                                               int64_t max_wall_time_us, archive::TimingMarker timing,
                                                int64_t& commit_time_us) const {
-  archive::TimingMarker timing{object.end, INT64_MAX, skew};
-  uint32_t flags = 0;
+  // The log of a move to a host whose clock is behind may be the only trace of that step.
+  uint32_t flags = timing.skew.behind_us != 0 ? archive::LogObject::kHasTimingMarker : 0;
   FrameReader reader(object.start.lsn, contents);
   for (LogEntry entry; reader.ReadEntry(entry);) {
     const int64_t time_us = archive::ParseCommitTimeUs(entry).value_or(0);
     if (time_us <= 0) continue;
+    if (object.max_commit_time_us == 0) timing.min_commit_time_us = time_us;
     object.max_commit_time_us = std::max(object.max_commit_time_us, time_us);
     timing.min_commit_time_us = std::min(timing.min_commit_time_us, time_us);
-    if (std::exchange(commit_time_us, time_us) > time_us || !skew.IsZero())
+    if (std::exchange(commit_time_us, time_us) > time_us || !timing.skew.IsZero())
       flags |= archive::LogObject::kHasTimingMarker;
   }
   if (flags != 0) TUSKER_RETURN_IF_ERROR(store_.WriteObject(timing.FormatName(), ""));

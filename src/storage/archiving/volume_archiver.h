@@ -80,7 +80,7 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   absl::Status WriteLogObject(VolumeCopy& volume_copy, Lsn max_end_lsn);
   // Sets the time and the nonce of `object`, and writes the markers that must precede it. Runs on a worker.
   absl::Status WriteClockMarkers(archive::LogObject& object, std::string_view contents,
-                                 int64_t max_wall_time_us, const ClockSkew& skew,
+                                 int64_t max_wall_time_us, archive::TimingMarker timing,
                                  int64_t& commit_time_us) const;
   absl::Status WriteAbandonmentMarker();
   absl::Status WriteGapMarker();

@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 
 import pytest
-from control_plane_support import create_with_row
-from test_archive import get_restore_error, get_time, read_restored
+from control_plane_support import create_with_row, query_value
+from test_archive import get_restore_error, get_time, insert_and_archive, read_restored
 
 from support.clients import run_psql
 from support.cluster import wait_until
@@ -36,7 +36,7 @@ def test_a_time_within_the_skew_of_a_commit_is_refused(start_cluster, tmp_path, 
     cluster.run("node", "start", "agent-2")
     set_clock_offset(cluster, "agent-2", offset_seconds, tmp_path)
     assert read_restored(cluster, "latest") == [1]
-    time.sleep(max(0, start_time + 7 - time.monotonic()))  # The skew then does not reach back to row 1.
+    time.sleep(max(0, start_time + 9 - time.monotonic()))  # The skew then does not reach back to row 1.
     cluster.run("db", "move", "source", "--host", "agent-2")
     before_insert = get_time()
     run_psql(url, "INSERT INTO t VALUES (2)")
@@ -49,3 +49,19 @@ def test_a_time_within_the_skew_of_a_commit_is_refused(start_cluster, tmp_path, 
     wait_until(lambda: datetime.datetime.fromisoformat(later_time).timestamp() < time.time())
     assert read_restored(cluster, later_time) == [1, 2]
     assert read_restored(cluster, first_moment) == [1]
+
+
+@pytest.mark.parametrize("commits_again", [False, True])
+def test_a_move_to_a_host_that_is_behind_hides_no_commit(start_cluster, tmp_path, commits_again):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    set_clock_offset(cluster, "agent-2", -15, tmp_path)
+    cluster.run("node", "drain", "agent-2")
+    url = create_with_row(cluster, "source")
+    cluster.run("node", "undrain", "agent-2")
+    time.sleep(16)  # The database then exists at every time that agent-2 shows.
+    insert_and_archive(cluster, url, 2)
+    cluster.run("db", "move", "source", "--host", "agent-2")
+    if commits_again:
+        run_psql(url, "INSERT INTO t VALUES (3)")
+    moment = query_value(url, "SELECT clock_timestamp()").isoformat()
+    assert "ambiguous" in get_restore_error(cluster, moment)
