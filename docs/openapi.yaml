@@ -60,7 +60,7 @@ paths:
         - {name: status, in: query, description: Also ask each compute for its status., schema: {type: boolean}}
       responses: *responses
     post:
-      summary: Create a database. The reply's `url` has the password, which cannot be read again.
+      summary: Create a database. The reply's `url` has the password, which only a repeat with the same Idempotency-Key returns again.
       requestBody:
         content:
           application/json:
@@ -291,7 +291,7 @@ paths:
       summary: List the scoped tokens, without their secrets
       responses: *responses
     post:
-      summary: Create a token. Only this reply has the `token`.
+      summary: Create a token. Only this reply, and a repeat with the same Idempotency-Key, has the `token`.
       requestBody:
         content:
           application/json:
@@ -325,7 +325,7 @@ components:
         id: {type: string}
         hour: {type: string, format: date-time, description: The start of the hour. Only in the usage by hour.}
         unit_seconds: {type: number}
-        replica_unit_seconds: {type: number, description: The part of unit_seconds that a standby used.}
+        replica_unit_seconds: {type: number, description: The part of unit_seconds that the standby and the other replicas used.}
         stored_bytes: {type: integer, description: The largest sampled size of one copy.}
         stored_byte_hours: {type: integer, description: The sum of the hours' stored_bytes. Only in the sums.}
   securitySchemes:
