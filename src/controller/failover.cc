@@ -130,6 +130,9 @@ void Failover::DetectPrematureFailover(control::DatabaseId id, const std::string
 Failover::Probe Failover::MakeProbe(const DatabaseRecord& record, bool is_needed) const {
   const control::Assignment& assignment = record.assignment;
   Probe probe{nodes_.GetComputeSummary(assignment.database_id), assignment, is_needed};
+  // A compute that a rebuild has fenced may answer probes, and even reads, but can never commit again.
+  if (!record.is_rebuilding && probe.compute.generation < record.controller_generation)
+    probe.compute.address.clear();
   probe.compute.database_id = assignment.database_id;
   probe.compute.generation = assignment.generation;
   probe.compute.granted_units = std::max(probe.compute.granted_units, assignment.min_units);

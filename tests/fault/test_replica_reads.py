@@ -149,6 +149,21 @@ def test_reads_are_current_while_replicas_pause_die_and_are_removed(database):
         wait_until(lambda: min(known_values) > value, 30, "the writer answers")
 
 
+def test_commits_continue_after_the_snapshots_of_a_paused_replica_are_revoked(database):
+    with run_checked_load(database) as known_values:
+        wait_for_reads_on_replicas(database, 2)
+        replica = database.get_replicas()[0]
+        database.cluster.signal_node(replica["host"], signal.SIGSTOP)  # It would kill the replica after 2 s.
+        os.kill(replica["pid"], signal.SIGSTOP)
+        try:
+            time.sleep(2.5)  # The writer revokes its snapshots after 2 s.
+            value = max(known_values)
+            wait_until(lambda: min(known_values) > value, 30, "commits and reads continue")
+        finally:
+            os.kill(replica["pid"], signal.SIGCONT)
+            database.cluster.signal_node(replica["host"], signal.SIGCONT)
+
+
 def test_a_replica_that_serves_reads_is_promoted(database):
     with run_checked_load(database):
         wait_for_reads_on_replicas(database, 2)

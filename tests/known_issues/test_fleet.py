@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import subprocess
 
 import psycopg
 from control_plane_support import query_value
@@ -107,3 +108,32 @@ def test_the_history_of_a_clone_has_only_its_own_sizes(cluster, database_name):
 
     with contextlib.suppress(TimeoutError):  # The source stores its history in the background.
         check_known_issue(wait_until(lambda: 7 in list_cloned_sizes()), "the clone lists 7 units")
+
+
+@expect_known_issue("a move cannot carry a cursor WITH HOLD")
+def test_an_idle_held_cursor_does_not_postpone_a_move(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    with psycopg.connect(cluster.create_database("shop"), autocommit=True) as connection:
+        connection.execute("DECLARE seats CURSOR WITH HOLD FOR SELECT generate_series(1, 3)")
+        host = {"agent-1": "agent-2", "agent-2": "agent-1"}[cluster.get_database_status("shop")["host"]]
+        command = cluster.make_command("db", "move", "shop", "--host", host)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as move:
+            is_postponed = any(str(connection.info.backend_pid) in line for line in move.stderr)
+            move.kill()
+        check_known_issue(is_postponed, "the move waits for the session")
+
+
+@expect_known_issue("snapshots do not record their session")
+def test_the_session_that_retains_old_versions_can_be_found(database_url):
+    with psycopg.connect(database_url) as connection:
+        connection.execute("CREATE TABLE t AS SELECT 1 AS id; COMMIT; BEGIN; TABLE t")
+        query = f"SELECT backend_xmin FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+        check_known_issue(query_value(database_url, query) is None, "backend_xmin is null")
+
+
+@expect_known_issue("a printed URL asks for TLS, but not for proof of the server's identity")
+def test_a_printed_url_authenticates_the_server(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--client-address=db.invalid:5433")
+    url = cluster.run("db", "create", "shop").stdout
+    assert "sslmode=" in url
+    check_known_issue("verify" not in url and "channel_binding" not in url, "any certificate is accepted")

@@ -1,9 +1,12 @@
 """A database that another host could run does not stay down, and a recovery that is blocked says why."""
 
 import re
+import signal
 import subprocess
 from pathlib import Path
 
+import psycopg
+import pytest
 from control_plane_support import create_with_row, query_value, start_nodes, stop_nodes
 from test_fleet_reports import cut_off_node, list_addresses, wait_for_standby
 from test_fleet_restore import STORAGE_NAMES
@@ -55,6 +58,34 @@ def test_a_rebuild_says_that_its_survivors_have_restarted(start_cluster):
             assert any("restarted" in line for line in rebuild.stderr)
         finally:
             rebuild.kill()
+
+
+@pytest.mark.parametrize("is_agent_paused", [False, True])
+def test_a_rebuild_ends_the_reads_of_a_writer_beside_the_missing_nodes(
+    start_cluster, tmp_path, is_agent_paused
+):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "9", "--compute-hosts", "2")
+    url = create_with_row(cluster, "shop")
+    status = cluster.get_database_status("shop")
+    addresses = [cluster.get_node(name)["address"] for name in status["storage_nodes"]]
+    for name in ("host", "controller"):
+        (tmp_path / name).mkdir()
+    with cut_off_node(cluster, "controller-1", addresses[1::2], tmp_path / "controller") as cut_controller, \
+            cut_off_node(cluster, status["host"], addresses[::2], tmp_path / "host") as cut_host:
+        cluster.run("db", "restart", "shop")
+        with psycopg.connect(url, autocommit=True) as old_session:
+            cut_controller()
+            cut_host()
+            wait_until(lambda: [node["state"] for node in cluster.get_nodes("storage")].count("down") == 3)
+            assert old_session.execute("TABLE t").fetchall() == [(1,)]
+            if is_agent_paused:
+                cluster.signal_node(status["host"], signal.SIGSTOP)
+            try:
+                cluster.run("db", "rebuild", "shop", "--nodes-are-destroyed")
+                assert query_value(url, "WITH d AS (DELETE FROM t RETURNING 1) SELECT count(*) FROM d") == 1
+                assert old_session.execute("TABLE t").fetchall() == []
+            finally:
+                cluster.signal_node(status["host"], signal.SIGCONT)
 
 
 def test_a_standby_holds_the_port_on_which_it_will_serve(start_cluster):
