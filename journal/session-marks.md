@@ -43,7 +43,14 @@ be one more write in each autocommit `INSERT` with a serial key.
 
 ## Cost
 
-A mark is one write of a tree, under one mutex for the database. Each later reply of that session carries about 35 more bytes to its gateway.
+A mark is one write of a tree, under one mutex for the database. Each later reply of that session carries its number to the gateway. The time was not measured, because other
+work kept the machine's load average near 100.
+
+| 500 times, in one session | Log bytes for each |
+| --- | --- |
+| `INSERT` | 97.3 |
+| `SET`, and after its reply `INSERT` | 97.2 |
+| `SET; INSERT` in one string | 112.5 |
 
 ## Tests
 
