@@ -74,6 +74,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Estimating the working set](working-set.md)
 - [Growing from cold](growth.md)
 - [Shrinking under writes](shrink.md)
+- [The state of a delayed shrink](delayed-shrink.md)
 - [Keeping the resize history across restarts](resize-history.md)
 - [Keeping real memory under the cap](memory-cap.md)
 - [Admission when memory is short](memory-admission.md)
@@ -86,6 +87,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Partial failures](partial-failures.md)
 - [A warm standby](warm-standby.md)
 - [Resuming sessions after a crash](session-resumption.md)
+- [Recording session changes with the commit](session-marks.md)
 - [Reads on replicas](replica-reads.md)
 - [The fleet](fleet.md)
 - [The CPU of an idle cluster](idle-cpu.md)
