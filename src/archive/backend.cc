@@ -78,7 +78,7 @@ class DirectoryBackend final : public Backend {
     if (result.ok()) return std::optional(*std::move(result));
     if (!absl::IsNotFound(result.status())) return result.status();
     if (const absl::Status status = GetCatalogSpace().status(); !status.ok())
-      return absl::FailedPreconditionError(status.message());
+      return absl::UnavailableError(status.message());
     return std::optional<Value>();
   }
 

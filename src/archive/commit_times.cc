@@ -87,15 +87,11 @@ absl::Status CheckExcludedCommits(const ObjectStore& store, std::span<const LogO
     return MakeAmbiguityError(fmt::format("was up to {} behind the controller's", FormatDuration(behind_us)),
                               previous_time_us, cut.next_time_us);
   }
-  for (size_t index = cut.log_index; index < logs.size(); ++index) {
-    if (index != cut.log_index && !logs[index].timing.has_value()) continue;
-    const int64_t commit_time_us =
-        index == cut.log_index ? cut.next_time_us : logs[index].timing->min_commit_time_us;
-    if (const int64_t ahead_us = GetSkew(logs, index).ahead_us; commit_time_us - ahead_us <= time_us) {
-      return MakeAmbiguityError(
-          fmt::format("was up to {} ahead of the controller's", FormatDuration(ahead_us)), previous_time_us,
-          cut.next_time_us);
-    }
+  // The commits that follow in the log happened later still, whatever their clocks showed.
+  if (const int64_t ahead_us = GetSkew(logs, cut.log_index).ahead_us;
+      cut.next_time_us - ahead_us <= time_us) {
+    return MakeAmbiguityError(fmt::format("was up to {} ahead of the controller's", FormatDuration(ahead_us)),
+                              previous_time_us, cut.next_time_us);
   }
   return absl::OkStatus();
 }
@@ -162,11 +158,12 @@ absl::Status CheckLogCut(const ObjectStore& store, std::span<const LogObject> lo
   if (cut.end_lsn.has_value())
     TUSKER_RETURN_IF_ERROR(CheckExcludedCommits(store, logs, cut, time_us, previous_time_us));
   TUSKER_RETURN_IF_ERROR(CheckMarkedCommits(store, logs.first(cut.log_index), time_us, previous_time_us));
-  for (size_t index = 0; index < std::min(cut.log_index + 1, logs.size()); ++index) {
+  // Likewise, only the last included commit matters.
+  for (size_t index = std::min(cut.log_index + 1, logs.size()); index-- > 0;) {
     const int64_t commit_time_us = index == cut.log_index ? cut.included_time_us : logs[index].GetEndTimeUs();
     if (commit_time_us == 0) continue;
     const int64_t behind_us = GetSkew(logs, index).behind_us;
-    if (commit_time_us + behind_us <= time_us) continue;
+    if (commit_time_us + behind_us <= time_us) break;
     TUSKER_ASSIGN_OR_RETURN(const LogCut earlier_cut, FindLogCut(store, logs, time_us - behind_us));
     return MakeAmbiguityError(fmt::format("was up to {} behind the controller's", FormatDuration(behind_us)),
                               std::max(earlier_cut.previous_time_us, image_time_us), previous_time_us);

@@ -207,6 +207,18 @@ TEST_F(RestorePointTest, RefusesOnlyTheTimesThatASkewAffects) {
   EXPECT_EQ(DescribePoint(33 * kMinuteUs), "0-3");
 }
 
+TEST_F(RestorePointTest, ASkewReachesNoFurtherThanTheNextCorrectCommit) {
+  WriteImage(MakePosition(0), 0, 0);
+  WriteLog(MakePosition(0), {10, 20});
+  WriteObject(TimingMarker{MakePosition(3), 30 * kMinuteUs, {60 * kMinuteUs, 60 * kMinuteUs}}.FormatName(),
+              "");
+  WriteLog(MakePosition(2), {30});
+  WriteLog(MakePosition(3), {40, 50});
+  EXPECT_EQ(DescribePoint(15 * kMinuteUs), "0-1");
+  EXPECT_EQ(DescribePoint(25 * kMinuteUs), "FAILED_PRECONDITION");
+  EXPECT_EQ(DescribePoint(45 * kMinuteUs), "0-4");
+}
+
 TEST_F(RestorePointTest, RefusesATimeThatAClockWhichWasAheadHasShownToo) {
   WriteImage(MakePosition(0), 0, 0);
   WriteObject(ClockMarker{MakePosition(2), 11 * kMinuteUs}.FormatName(), "");

@@ -167,6 +167,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   call.query = ParseQuery(target.second);
   call.body = ParseBody(request.body);
+  call.is_client_connected = request.is_client_connected;
   if (!request.idempotency_key.empty()) {
     call.request_key = ComputeSha256(fmt::format("{}\n{}\n{}\n{}", request.bearer_token,
                                                  request.idempotency_key, request.target, request.body));

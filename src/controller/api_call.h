@@ -19,6 +19,7 @@ struct Api::Call {
   nlohmann::json query;                // An object of strings.
   nlohmann::json body;
   std::string request_key;  // Equal for the repetitions of a request with an Idempotency-Key, or empty.
+  std::function<bool()> is_client_connected;
   Receipt receipt;
   bool is_applied = false;  // An earlier attempt has made the change, and stored `receipt`.
   std::string password;     // For a request that needs a new one. It is the same for every attempt.

@@ -65,7 +65,11 @@ Api::Result Api::RestoreDatabase(const Call& call) {
       }
       request.replaced_id = replaced->assignment.database_id;
     }
-    return archives_.PlanRestore(request, call.request_key);
+    absl::StatusOr<SeedPlan> plan = archives_.PlanRestore(request, call.request_key);
+    // Its user has interrupted the command, or has been told of a timeout.
+    if (call.is_client_connected && !call.is_client_connected())
+      return absl::FailedPreconditionError("the client closed its connection before the restore began");
+    return plan;
   });
 }
 

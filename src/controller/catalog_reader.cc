@@ -52,6 +52,20 @@ std::vector<NameInterval> MergeNameHistories(std::vector<NameInterval> recorded,
   return archived;
 }
 
+// Either of the two objects suffices if it is current. An error is never taken for the absence of both.
+absl::StatusOr<std::optional<NameHistory>> ReadArchivedHistory(const CatalogObjects& objects,
+                                                               const CatalogEntry& entry) {
+  absl::StatusOr<std::optional<NameHistory>> versioned = std::optional<NameHistory>();
+  if (entry.stored_version != 0)
+    versioned = objects.name_histories.FindStruct<NameHistory>(
+        NameHistory::FormatName(entry.id, entry.stored_version));
+  if (versioned.ok() && versioned->has_value()) return versioned;
+  TUSKER_ASSIGN_OR_RETURN(std::optional<NameHistory> history,
+                          objects.name_histories.FindStruct<NameHistory>(NameHistory::FormatName(entry.id)));
+  if (!history || history->version < entry.stored_version) TUSKER_RETURN_IF_ERROR(versioned.status());
+  return history;
+}
+
 }  // namespace
 
 CatalogEntry CatalogEntry::MakeFromRecord(const DatabaseRecord& record) {
@@ -111,14 +125,7 @@ absl::StatusOr<std::optional<NameHistory>> CatalogReader::ReadNameHistory(const 
                 record->is_name_history_complete || record->state == DatabaseState::kCreating,
                 record->archive_retention_seconds};
   }
-  TUSKER_ASSIGN_OR_RETURN(std::optional<NameHistory> archived,
-                          objects_.name_histories.FindStruct<NameHistory>(NameHistory::FormatName(entry.id)));
-  if (entry.stored_version != 0 && (!archived || archived->version < entry.stored_version)) {
-    TUSKER_ASSIGN_OR_RETURN(std::optional<NameHistory> versioned,
-                            objects_.name_histories.FindStruct<NameHistory>(
-                                NameHistory::FormatName(entry.id, entry.stored_version)));
-    if (versioned) archived = std::move(versioned);
-  }
+  TUSKER_ASSIGN_OR_RETURN(const std::optional<NameHistory> archived, ReadArchivedHistory(objects_, entry));
   if (recorded && entry.is_from_record) {
     if (archived) recorded->intervals = MergeNameHistories(recorded->intervals, archived->intervals);
     return recorded;

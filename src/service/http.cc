@@ -147,7 +147,7 @@ void ServeConnection(HttpConnection& connection, const HttpHandler& handler) {
       response = handler(
           {std::string(message.method_string()), std::string(message.target()), std::move(message.body()),
            authorization.starts_with(kBearerPrefix) ? authorization.substr(kBearerPrefix.size()) : "",
-           std::string(message[kIdempotencyKeyField])});
+           std::string(message[kIdempotencyKeyField]), [&connection] { return connection.IsOpen(); }});
     }
     http::response<http::string_body> message(static_cast<http::status>(response.status), 11,
                                               std::move(response.body));

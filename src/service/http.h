@@ -19,6 +19,7 @@ struct HttpRequest {
   std::string body;
   std::string bearer_token;
   std::string idempotency_key;
+  std::function<bool()> is_client_connected;  // Only from ServeHttp, and valid until the handler returns.
 };
 
 struct HttpResponse {

@@ -11,6 +11,8 @@ database from the candidates. `HasKey` was false after an error too, and an unmo
 The same mistake was in the inherited retention, the check for an expired archive, the search for a replaced database, and the completion of a multipart upload.
 A 403 for a missing key, which a policy with a prefix condition causes, is settled by a listing of that key.
 
+The first version let one unreadable copy of a history block the restore, as the test of this fix found. Either of its two objects now suffices.
+
 **Cost.** One more `statvfs` for a missing file.
 
 **Tests.** `test_an_outage_does_not_make_a_restore_select_a_namesake`, `RestorePointTest.AnUnmountedArchiveIsNotAnEmptyOne`.

@@ -14,6 +14,9 @@
 **Fix.** `ArchiveJobs` runs the reads. A request with an `Idempotency-Key` gets 503 with `is_in_progress`, and its repetition continues the job, also for `db status`. A job that nobody polls is cancelled.
 Each read waits a minute for an outage. Once a clone or restore has been requested, the command ends only on a controller's answer.
 
+The test of this fix found that a command which was interrupted within those 15 s still led to the restore. The handler now checks that its client is still connected before it stores the record.
+It also found that a directory which is briefly unmounted was not waited for.
+
 **Cost.** A command whose controllers never return waits until it is interrupted, and says so.
 
 **Tests.** `test_commands_wait_for_a_slow_archive_and_report_their_outcome`, `test_a_restore_reports_no_failure_while_its_outcome_is_unknown`.

@@ -10,6 +10,9 @@ Only a restore found a damaged object.
 **Fix.** The controller lists the catalog, reads the entries back in turn, and writes what is missing or damaged. `NAME.ID` needs no entry. A range starts at a whole image, and a restore or an expiry passes over one that is not.
 The archiving node lists idle databases in turn, and scrubs every object. It marks a damaged one, which then counts as lost, so the existing repair writes a new image.
 
+The test of this fix found two more cases. A store with its own checksums answers a read of a damaged object with an error, which ended the scrub silently. Three errors now count as damage, if another key can be read after each.
+And nothing marked damage after the loss of the cluster, so a restore now marks a pages object, and the next one uses an earlier image.
+
 | Rejected | Why |
 | --- | --- |
 | Delete a damaged object | A wrong read would destroy a good one. A restore still tries a marked object if nothing else reaches its time. |

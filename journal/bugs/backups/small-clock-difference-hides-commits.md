@@ -20,6 +20,8 @@ The nonce of a log object tells which markers precede it, so that a missing one 
 The first version still omitted a commit after a move to a host that is behind, if the later commit was not archived yet, or none followed. So a restore to one of the last ten minutes
 waits for the log that the copies have, and the log of such a move gets a marker with the time that the new host showed.
 
+It also applied each marker to every time within its skew, so two seconds on a host that was an hour ahead refused the previous hour. Only the commits next to the time matter, because the log is in order.
+
 **Limits.** Below 100 ms, a restore is exact on the compute's clock only. In log of earlier releases, a time between two concurrent commits that are out of order is refused; the error has the nearest one.
 That happened to none of 100 random times in an archive of 0.2.0 with 2,000 concurrent commits.
 

@@ -3,6 +3,7 @@
 namespace tusker::storage {
 namespace {
 
+constexpr int kMaxAttemptCount = 3;
 constexpr int64_t kMinIntervalNs = 15 * kSecond;
 constexpr uint64_t kMaxIntervalSeconds = uint64_t{7} * 24 * 3600;
 // This many bytes add a second to the interval, as each object does.
@@ -28,10 +29,21 @@ std::vector<ScrubbedObject> ListScrubbedObjects(const archive::VolumeIndex& inde
   return objects;
 }
 
+// A store with checksums of its own answers with an error instead of wrong bytes. Repeated errors count as
+// damage if the store answers the read of another key after each.
+absl::StatusOr<archive::ObjectStore::Verification> VerifyObject(const archive::ObjectStore& store,
+                                                                const std::string& name) {
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    if (auto verification = store.VerifyObject(name); verification.ok()) return verification;
+    TUSKER_RETURN_IF_ERROR(store.VerifyObject(archive::DamageMarker{name}.FormatName()).status());
+  }
+  return archive::ObjectStore::Verification{.is_damaged = true};
+}
+
 // Returns true if the object is newly found to be damaged.
 absl::StatusOr<bool> ScrubObject(NodeContext& context, const archive::ObjectStore& store,
                                  const std::string& name, bool is_marked) {
-  TUSKER_ASSIGN_OR_RETURN(const archive::ObjectStore::Verification verification, store.VerifyObject(name));
+  TUSKER_ASSIGN_OR_RETURN(const archive::ObjectStore::Verification verification, VerifyObject(store, name));
   context.scrub_rate.Pace(static_cast<int64_t>(verification.byte_count));
   // An object that has expired since the listing is not damaged, and the next listing shows a lost one.
   if (verification.is_damaged == is_marked) return false;

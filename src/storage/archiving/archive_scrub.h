@@ -10,8 +10,8 @@ namespace tusker::storage {
 int64_t GetScrubIntervalNs(const archive::VolumeIndex& index);
 
 // Reads the images, pages and log of `index` at the node's scrub rate, newest first, until `is_cancelled`.
-// Writes a marker for each object with a wrong checksum, and passes its name to `on_damage`. Removes the
-// marker of one that is correct. Log thread only. Parks.
+// Writes a marker for each object that is unreadable or has a wrong checksum, and passes its name to
+// `on_damage`. Removes the marker of one that is correct. Log thread only. Parks.
 absl::Status ScrubArchive(NodeContext& context, const archive::ObjectStore& store,
                           const archive::VolumeIndex& index, const bool& is_cancelled,
                           absl::FunctionRef<void(const std::string&)> on_damage);

@@ -64,10 +64,22 @@ class ArchiveSource final : public SeedSource {
     return leaves;
   }
 
+  // Marks a damaged object, because no scrub follows the loss of its database.
+  absl::StatusOr<FetchPagesReply> ReadPagesObject(const std::string& name) const {
+    absl::StatusOr<FetchPagesReply> contents = store_.ReadStruct<FetchPagesReply>(name);
+    if (!absl::IsDataLoss(contents.status())) return contents;
+    if (const auto verification = store_.VerifyObject(name);
+        !verification.ok() || !verification->is_damaged ||
+        !store_.WriteObject(archive::DamageMarker{name}.FormatName(), "").ok())
+      return contents;
+    return absl::DataLossError(GetStatusMessage(contents.status()) +
+                               "; the next restore uses an earlier image, if one reaches that time");
+  }
+
   absl::StatusOr<std::vector<PageImage>> ReadLeaf(const Names& names) const {
     std::vector<PageImage> newest_images(kMapFanout);
     for (const std::string& name : names) {
-      TUSKER_ASSIGN_OR_RETURN(const auto contents, store_.ReadStruct<FetchPagesReply>(name));
+      TUSKER_ASSIGN_OR_RETURN(const FetchPagesReply contents, ReadPagesObject(name));
       auto images = VerifyImages({}, contents, origin_.lineage_id);
       if (!images.has_value()) return store_.MakeDamageError(name);
       for (PageImage& image : *images) std::swap(newest_images[image.page_id % kMapFanout], image);

@@ -76,6 +76,32 @@ def test_an_idle_database_replaces_an_unusable_image(start_cluster, tmp_path, fa
     assert read_restored(empty_cluster, "latest") == [1, 2]
 
 
+def test_a_restore_waits_for_the_directory_and_passes_over_a_damaged_image(start_cluster, tmp_path):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    url = create_with_row(cluster, "source")
+    insert_and_archive(cluster, url, 2)
+    # An image is due after half of it. The first expires only once a later one is older than all of it.
+    cluster.run("db", "resize", "source", "--archive-retention", "30s", "--yes")
+
+    def commit_and_list_images():
+        run_psql(url, "UPDATE t SET id = id")
+        return len(list(directory.glob("*/image-*[0-9]"))) > 1
+
+    wait_until(commit_and_list_images, 90)
+    cluster.run("down")
+    for path in directory.glob("*/pages-*[0-9]"):
+        damage_file(path)
+    empty_cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    assert "the next restore uses an earlier image" in get_restore_error(empty_cluster, "latest")
+    directory.rename(tmp_path / "unmounted")
+    with ThreadPoolExecutor(1) as executor:
+        restore = executor.submit(read_restored, empty_cluster, "latest")
+        time.sleep(2)
+        (tmp_path / "unmounted").rename(directory)
+        assert restore.result() == [1, 2]
+
+
 def test_the_retention_of_an_etcd_snapshot_is_not_applied(start_cluster, tmp_path):
     cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
     url = cluster.run("db", "create", "source", "--archive-retention", "2s").stdout.strip()

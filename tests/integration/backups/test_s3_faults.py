@@ -1,9 +1,11 @@
 """A restore from a store that fails, delays or reorders requests is exact, or fails. All is on loopback."""
 
 import contextlib
+import datetime
 import random
 import re
 import subprocess
+import threading
 import time
 
 import pytest
@@ -39,7 +41,10 @@ def test_an_outage_does_not_make_a_restore_select_a_namesake(start_cluster, prox
     empty_cluster = start_cluster(*flags)
     proxy.attempt_counts.clear()
     # That is all attempts of three requests.
-    proxy.faults = lambda _, target, index: "503" if target.endswith(f"/{old_id}") and index < 24 else None
+    proxy.faults = lambda _, target, index: "503" if f"/names/{old_id}" in target and index < 24 else None
+    assert read_restored(empty_cluster, moment) == [1]
+    # One of the history's two objects suffices.
+    proxy.faults = lambda _, target, index: "503" if target.endswith(f"/names/{old_id}") else None
     assert read_restored(empty_cluster, moment) == [1]
 
 
@@ -124,6 +129,41 @@ def test_another_node_takes_over_from_an_archiver_with_wrong_credentials(start_c
     run_psql(url, "INSERT INTO t VALUES (3)")
     wait_until(lambda: cluster.get_database_status("source")["archive_node"] != failing_name, 90)
     assert read_restored(cluster, "latest") == [1, 2, 3]
+
+
+def test_an_object_that_the_store_cannot_read_is_replaced(start_cluster, proxy):
+    cluster = start_cluster(*make_flags(proxy.endpoint, "unreadable"))
+    url = create_with_row(cluster, "source")
+    lost_moment = insert_and_archive(cluster, url, 2)
+    insert_and_archive(cluster, url, 3)
+    proxy.faults = lambda method, target, _: "503" if method == "GET" and "/log-0-0-0-" in target else None
+    parse_time = datetime.datetime.fromisoformat
+    wait_until(lambda: any(parse_time(each["start_time"]) > parse_time(lost_moment)
+                           for each in list_ranges(cluster)), 150)
+    assert read_restored(cluster, "latest") == [1, 2, 3]
+
+
+def test_a_restore_that_is_interrupted_while_it_is_planned_changes_nothing(start_cluster, proxy):
+    cluster = start_cluster(*make_flags(proxy.endpoint, "interrupted"))
+    url = create_with_row(cluster, "source")
+    moment = insert_and_archive(cluster, url, 2)
+    is_planning, is_interrupted = threading.Event(), threading.Event()
+
+    def hold_log_reads(method, target, _):
+        if method == "GET" and "/log-" in target:
+            is_planning.set()
+            is_interrupted.wait()
+
+    proxy.faults = hold_log_reads
+    command = cluster.make_command("db", "restore", "source", "--at", moment, "--in-place")
+    with subprocess.Popen(command) as process:
+        is_planning.wait(60)
+        process.kill()
+    cluster.run("db", "list")  # The controller has then seen the connection close.
+    is_interrupted.set()
+    log_path = cluster.data_directory / "nodes/controller-1/log"
+    wait_until(lambda: "/source/restore" in log_path.read_text())
+    assert len(cluster.run_json("db", "list")["databases"]) == 1 and query_value(url, IDS_SQL) == [1, 2]
 
 
 def test_a_purge_frees_a_full_archive(start_cluster, proxy):
