@@ -19,8 +19,10 @@ void ReachabilityMonitor::Start() {
   environment_.loop.SpawnFiber([this] {
     for (;; io::SleepFor(kPingIntervalNs)) {
       // Before the answers are collected, so that a pause of this process counts as isolation too.
-      isolated_ping_count_ = IsIsolated() ? std::min(isolated_ping_count_ + 1, kCutOffPingCount) : 0;
-      if (isolated_ping_count_ > 0) isolation_end_ns_ = io::GetMonotonicNs();
+      if (IsIsolated()) isolation_end_ns_ = io::GetMonotonicNs();
+      cut_off_ping_count_ =
+          IsIsolatedOrWithoutAgents() ? std::min(cut_off_ping_count_ + 1, kCutOffPingCount) : 0;
+      if (cut_off_ping_count_ > 0) cut_off_end_ns_ = io::GetMonotonicNs();
       for (auto& [name, peer] : peers_) peer.Ping();
     }
   });
@@ -30,8 +32,10 @@ void ReachabilityMonitor::UpdatePeers() {
   const absl::StatusOr<std::vector<NodeRecord>> nodes = store_.ReadNodes();
   if (!nodes.ok()) return;
   std::map<std::string, control::PingedPeer> previous_peers = std::exchange(peers_, {});
+  agent_names_.clear();
   for (const NodeRecord& node : *nodes) {
     if (node.role == control::NodeRole::kGateway || node.address.empty()) continue;
+    if (node.role == control::NodeRole::kAgent) agent_names_.push_back(node.name);
     if (auto previous = previous_peers.extract(node.name);
         previous && previous.mapped().GetAddress() == node.address)
       peers_.insert(std::move(previous));
@@ -62,10 +66,16 @@ bool ReachabilityMonitor::IsIsolated() const {
   return 2 * std::count_if(peers_.begin(), peers_.end(), is_silent) >= std::ssize(peers_);
 }
 
-bool ReachabilityMonitor::IsCutOff() const { return isolated_ping_count_ == kCutOffPingCount; }
+bool ReachabilityMonitor::IsIsolatedOrWithoutAgents() const {
+  const auto is_silent = [this](const std::string& name) { return GetSilenceNs(name) >= kMinSilenceNs; };
+  return IsIsolated() || (!agent_names_.empty() && std::ranges::all_of(agent_names_, is_silent));
+}
+
+bool ReachabilityMonitor::IsCutOff() const { return cut_off_ping_count_ == kCutOffPingCount; }
 
 bool ReachabilityMonitor::ReachesNodes() const {
-  return !IsIsolated() && io::GetMonotonicNs() - isolation_end_ns_ >= kCutOffPingCount * kPingIntervalNs;
+  return !IsIsolatedOrWithoutAgents() &&
+         io::GetMonotonicNs() - cut_off_end_ns_ >= kCutOffPingCount * kPingIntervalNs;
 }
 
 int64_t ReachabilityMonitor::GetSilenceNs(const std::string& name) const {

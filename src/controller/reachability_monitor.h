@@ -20,7 +20,7 @@ class ReachabilityMonitor {
   int64_t GetSilenceNs(const std::string& name) const;
   // The nodes that have not answered for some time, during which most others did, and the start of that time.
   std::map<std::string, int64_t> ListSilentNodes() const;
-  // For several seconds, half of the nodes or more have been silent; or fewer have been.
+  // For several seconds, half of the nodes or every agent has been silent; or neither has been.
   bool IsCutOff() const;
   bool ReachesNodes() const;
   // What the agents last told this standby. A database that fails over then keeps its size.
@@ -30,6 +30,7 @@ class ReachabilityMonitor {
   void UpdatePeers();
   void RequestComputes(const std::string& name, rpc::Channel* agent);
   bool IsIsolated() const;
+  bool IsIsolatedOrWithoutAgents() const;
 
   const io::Environment environment_;
   StateStore& store_;
@@ -37,7 +38,9 @@ class ReachabilityMonitor {
   std::map<std::string, control::PingedPeer> peers_;
   std::map<std::string, control::ComputeList> computes_by_host_;
   int64_t isolation_end_ns_ = 0;
-  int isolated_ping_count_ = 0;  // In a row. Unlike a duration, it leaves out a pause of this process.
+  std::vector<std::string> agent_names_;
+  int64_t cut_off_end_ns_ = 0;
+  int cut_off_ping_count_ = 0;  // In a row. Unlike a duration, it leaves out a pause of this process.
 };
 
 }  // namespace tusker::controller

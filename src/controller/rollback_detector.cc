@@ -101,6 +101,13 @@ absl::Status RollbackDetector::HandleMarker(const control::StateMarker& marker) 
   TUSKER_RETURN_IF_ERROR(
       tokens_.RevokeUnlistedTokens(marker.token_digests, /*max_create_time_us=*/marker.version_us));
   Record record = record_;
+  TUSKER_ASSIGN_OR_RETURN(const std::vector<uint64_t> stored_digests, tokens_.ListTokenDigests());
+  // Another agent's marker from the same gap may lack a token that was revoked in between.
+  if (found == record_.term_gaps.end()) record.lost_token_digests = marker.token_digests;
+  std::erase_if(record.lost_token_digests, [&](uint64_t digest) {
+    return std::ranges::count(stored_digests, digest) > 0 ||
+           std::ranges::count(marker.token_digests, digest) == 0;
+  });
   // A later version must also replace this marker on its agent.
   record.version_us = std::max({record.version_us, marker.version_us, clock_.GetWallTimeUs()}) + 1;
   if (found == record_.term_gaps.end()) record.term_gaps.push_back({gap.start_time_us, record.version_us});
@@ -142,6 +149,7 @@ absl::StatusOr<int> RollbackDetector::PublishMarker() {
   // Listed after the write, so that it has every valid token of a snapshot with a lower version.
   control::StateMarker marker{record_.version_us};
   TUSKER_ASSIGN_OR_RETURN(marker.token_digests, tokens_.ListTokenDigests());
+  std::ranges::copy(record_.lost_token_digests, std::back_inserter(marker.token_digests));
   const std::vector<std::string> names(compared_names_.begin(), compared_names_.end());
   int saved_count = 0;
   io::ForEachConcurrently(names.size(), kMaxFiberCount, [&](size_t index) {

@@ -41,7 +41,9 @@ class RollbackDetector {
     // From the last version of one term to the first of the next. No version in between was stored here.
     std::vector<Period> term_gaps;
     std::vector<Period> lost_periods;
-    TUSKER_FIELDS(version_us, term_gaps, lost_periods)
+    // Of the tokens that were lost without being revoked. A restore of a later snapshot may bring them back.
+    std::vector<uint64_t> lost_token_digests;
+    TUSKER_FIELDS(version_us, term_gaps, lost_periods, lost_token_digests)
   };
 
   // These require mutex_.

@@ -1,11 +1,16 @@
 """Open bugs of the control plane, of tokens, and of dumps and imports."""
 
 import contextlib
+import http.client
 import json
+import os
+import signal
 import subprocess
+import time
 
 import psycopg
 from control_plane_support import query_value
+from test_fleet_reports import get_unit_seconds, run_second_agent
 from test_fleet_restore import replace_etcd, save_snapshot
 from test_tokens import create_token, run_with_token
 
@@ -56,17 +61,14 @@ def test_a_dump_restores_rows_that_were_written_in_another_time_zone(
 
 @expect_known_issue("etcd has the only copy of the usage that agents have reported")
 def test_usage_survives_a_restore_of_etcd(start_cluster):
-    def get_unit_seconds():
-        return sum(row["unit_seconds"] for row in cluster.run_json("usage")["usage"])
-
     cluster = start_cluster("--gateways", "1", "--node-flag", "agent:--usage-report-seconds=1")
     save_snapshot(cluster)
     cluster.create_database("shop", 8, 8)
-    wait_until(get_unit_seconds)
+    wait_until(lambda: get_unit_seconds(cluster))
     cluster.run("node", "stop", "agent-1")
-    expected_total = get_unit_seconds()
+    expected_total = get_unit_seconds(cluster)
     replace_etcd(cluster, restores_snapshot=True)
-    check_known_issue(get_unit_seconds() < expected_total, "the usage of the stopped host is lost")
+    check_known_issue(get_unit_seconds(cluster) < expected_total, "the usage of the stopped host is lost")
 
 
 @expect_known_issue("the audit log keeps a number of entries, whichever token made them")
@@ -137,3 +139,43 @@ def test_a_printed_url_authenticates_the_server(start_cluster):
     url = cluster.run("db", "create", "shop").stdout
     assert "sslmode=" in url
     check_known_issue("verify" not in url and "channel_binding" not in url, "any certificate is accepted")
+
+
+@expect_known_issue("the controller keeps a meter's highest total, and an older file sets the meter back")
+def test_usage_is_billed_after_a_restart_from_an_older_usage_file(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "agent:--usage-report-seconds=1")
+    wait_until(lambda: time.time() % 3600 < 3480, 150)  # A new hour has a new total.
+    usage_path = cluster.data_directory / "nodes/agent-1/data/usage"
+    old_contents = usage_path.read_bytes()  # As on a disk that takes no more writes.
+    cluster.create_database("shop", 64, 64)
+    wait_until(lambda: get_unit_seconds(cluster) > 200)
+    cluster.run("db", "resize", "shop", "--min-units=1", "--max-units=1", "--wait")
+    cluster.run("db", "restart", "shop")  # The counter of the first process is then gone.
+    cluster.run("node", "stop", "agent-1")
+    usage_path.write_bytes(old_contents)
+    cluster.run("node", "start", "agent-1")
+    wait_until(lambda: cluster.get_database_status("shop")["state"] == "ready")
+    first_total = get_unit_seconds(cluster)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: get_unit_seconds(cluster) > first_total + 4, 8)
+    check_known_issue(get_unit_seconds(cluster) <= first_total + 4, "the new usage is not billed")
+
+
+@expect_known_issue("an agent's name passes to another address without a new generation for its databases")
+def test_a_second_agent_does_not_take_the_name_of_one_that_pauses(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    wait_until(lambda: cluster.get_node("agent-1")["state"] == "up")
+    pid = cluster.get_node("agent-1")["pid"]
+    headers = {"Authorization": "Bearer " + (cluster.data_directory / "token").read_text().strip()}
+    api = http.client.HTTPConnection(cluster.get_node("controller-1")["address"])
+    with run_second_agent(cluster, tmp_path) as second_address, contextlib.closing(api):
+        def has_taken_name():
+            api.request("GET", "/v1/nodes", headers=headers)
+            return second_address in [node["address"] for node in json.load(api.getresponse())["nodes"]]
+
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            with contextlib.suppress(TimeoutError):
+                check_known_issue(wait_until(has_taken_name, 30), "the second agent is registered")
+        finally:
+            os.kill(pid, signal.SIGCONT)

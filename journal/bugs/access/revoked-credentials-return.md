@@ -18,6 +18,8 @@ Without a restore, a delayed first attempt of a token's creation was applied aft
 
 **What remains.** If no agent answers the first leader after a restore, the tokens of the snapshot work until one does.
 
+A tester found that an empty start of etcd, followed by a restore, revoked every token: the markers in between listed none. They now also list the tokens that etcd has lost without a revocation.
+
 **Cost.** A revocation needs one agent, and a password change three storage nodes. Each agent writes one small file after a change of the usage, at most once a second.
 
 **Tests.** `tests/integration/control_plane/test_etcd_rollback.py`, and `test_a_revoked_token_keeps_its_key`.

@@ -31,6 +31,20 @@ def test_a_revoked_token_stays_revoked(start_cluster):
     assert run_with_token(cluster, new_token, "db", "list").returncode == 0
 
 
+def test_a_restore_after_an_empty_start_revokes_only_revoked_tokens(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    tokens = {name: create_token(cluster, name, "--scope", "admin") for name in ("kept", "revoked")}
+    save_snapshot(cluster)
+    cluster.run("token", "revoke", "revoked")
+    replace_etcd(cluster, restores_snapshot=False)
+    wait_until(lambda: cluster.get_node("agent-1")["state"] == "up")
+    create_token(cluster, "temporary", "--scope", "read")
+    cluster.run("token", "revoke", "temporary")  # It returns once the agent has a new marker.
+    replace_etcd(cluster, restores_snapshot=True)
+    assert "missing or wrong" in run_with_token(cluster, tokens["revoked"], "db", "list").stderr
+    assert run_with_token(cluster, tokens["kept"], "db", "list").returncode == 0
+
+
 def test_a_revocation_is_not_confirmed_before_an_agent_has_it(start_cluster):
     cluster = start_cluster("--gateways", "1")
     token = create_token(cluster, "contractor", "--scope", "admin")

@@ -11,6 +11,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 from control_plane_support import create_with_row, find_leader, query_value, read_metric
 from fault_support import FaultShim, Proxy
 
@@ -70,9 +71,10 @@ def test_a_database_whose_host_reaches_no_storage_node_is_stalled(start_cluster,
             assert read_metric(find_leader(cluster), "tusker_controller_databases_without_spare_copy") == 1
 
 
-def test_a_leader_that_reaches_no_node_yields(start_cluster, tmp_path):
+@pytest.mark.parametrize("roles", [("storage", "agent"), ("agent",)], ids=["all", "agents"])
+def test_a_leader_that_reaches_no_node_yields(start_cluster, tmp_path, roles):
     cluster = start_cluster("--gateways", "1", "--controllers", "2")
-    addresses = list_addresses(cluster, "storage", "agent")
+    addresses = list_addresses(cluster, *roles)
     with cut_off_node(cluster, "controller-1", addresses, tmp_path) as cut_links:
         cluster.run("node", "stop", "controller-2")
         assert find_leader(cluster)["name"] == "controller-1"
@@ -172,19 +174,27 @@ def test_simultaneous_drains_keep_the_leader_and_two_nodes_in_each_zone(start_cl
             assert set(executor.map(set_draining, ["agent-1"] * 6, [True, False] * 3)) == {200}
 
 
-def test_a_second_agent_of_one_name_is_refused(start_cluster, tmp_path):
-    cluster = start_cluster("--gateways", "1")
-    url = create_with_row(cluster, "shop")
+@contextlib.contextmanager
+def run_second_agent(cluster, directory):
+    """Runs another `agent-1`, and yields once the controller has refused it."""
     config = tomllib.loads((cluster.data_directory / "nodes/agent-1/config.toml").read_text())
     ports = PortBlock()
-    command = [BIN_DIRECTORY / "tusker-agent", "--name=agent-1", "--zone=a", f"--data-dir={tmp_path}",
+    command = [BIN_DIRECTORY / "tusker-agent", "--name=agent-1", "--zone=a", f"--data-dir={directory}",
                f"--listen=127.0.0.1:{ports.first_port}", f"--cluster-key-file={config['cluster-key-file']}",
                *(f"--controller={address}" for address in config["controller"])]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as agent:
         try:
             log_path = cluster.data_directory / "nodes/controller-1/log"
             wait_until(lambda: "an agent of this name may be running" in log_path.read_text())
+            yield f"127.0.0.1:{ports.first_port}"
         finally:
             agent.kill()
             ports.release()
+
+
+def test_a_second_agent_of_one_name_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "shop")
+    with run_second_agent(cluster, tmp_path):
+        pass
     assert list((tmp_path / "computes").iterdir()) == [] and query_value(url, "TABLE t") == 1
