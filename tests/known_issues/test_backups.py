@@ -1,7 +1,7 @@
 """Known issues of the archive, and of new features during an upgrade."""
 
 from control_plane_support import create_with_row, find_leader, read_metric
-from test_archive import get_time, insert_and_archive, list_ranges
+from test_archive import get_time, insert_and_archive, list_ranges, read_restored
 from test_restore_points import list_copy_states
 
 from support.clients import run_psql
@@ -83,3 +83,17 @@ def test_a_finished_rotation_covers_a_database_that_is_no_longer_archived(start_
     result = empty_cluster.run("db", "restore", "source", "--at", "latest", "--to", "copy", check=False)
     check_known_issue("is encrypted with key" in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
+
+
+@expect_known_issue("restorable lists the times before a rename, at which the name meant another database")
+def test_a_listed_time_restores_the_renamed_database(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    create_with_row(cluster, "source", 1)
+    create_with_row(cluster, "staging", 2)
+    wait_until(lambda: any(row["end_time"] != row["start_time"] for row in list_ranges(cluster, "staging")))
+    cluster.run("db", "rename", "source", "retired")
+    cluster.run("db", "rename", "staging", "source")
+    for time_range in list_ranges(cluster):
+        ids = read_restored(cluster, time_range["end_time"])
+        check_known_issue(ids == [1], "the restore has the row of the earlier holder of the name")
+        assert ids == [2]
