@@ -65,7 +65,11 @@ void SizeLimits::UpdateStateCeiling(const Inputs& inputs, const Accountant& acco
   const int64_t ceiling_bytes = scale_.GetMemoryCapBytes(state_ceiling_units_);
   // Notifications that wait for a listener of an earlier maximum go on arriving.
   const bool has_backlog = accountant.GetEarlierStateBytes() > ceiling_bytes / kNotificationShareDivisor;
-  if (has_backlog) state_bytes += ceiling_bytes / kNotificationShareDivisor;
+  if (has_backlog) {
+    state_bytes += ceiling_bytes / kNotificationShareDivisor;
+    // A move may have brought them from a compute with a higher maximum.
+    highest_units_ = std::max(highest_units_, GetMemoryUnits(accountant.GetEarlierStateCapBytes(), scale_));
+  }
   if (inputs.is_loading_catalog) state_bytes += accountant.GetDemandBytes();
   const int needed_units = GetInheritedCeiling(GetMemoryUnits(state_bytes, scale_), inputs.max_units);
 

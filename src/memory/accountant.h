@@ -161,8 +161,9 @@ class Accountant {
   int64_t GetDisplacedStatementBytes() const { return displaced_statement_bytes_.Get(); }
   // Whether, in the last second, work of a higher maximum than the present one has left state behind.
   bool HasEarlierStateGrown() const;
-  // State that cannot wait for memory, and that only a maximum above the present one allows.
-  void SetEarlierStateBytes(int64_t bytes);
+  // State that cannot wait for memory, and that only a maximum above the present one allows: `cap_bytes`.
+  void SetEarlierState(int64_t bytes, int64_t cap_bytes);
+  int64_t GetEarlierStateCapBytes() const { return earlier_state_cap_bytes_; }
   int64_t GetEarlierStateBytes() const { return earlier_state_bytes_; }
   // For state that has to be loaded in any case. Asks for a larger size, and parks until `bytes` are free.
   // Returns false if the cap has not risen for `timeout_ns`.
@@ -282,6 +283,7 @@ class Accountant {
   std::atomic<int64_t> admission_lowered_ns_{0};
   std::atomic<int64_t> configured_max_cap_bytes_{0};
   std::atomic<int64_t> earlier_state_bytes_{0};
+  std::atomic<int64_t> earlier_state_cap_bytes_{0};
   std::atomic<int64_t> protected_pool_bytes_{0};
   std::atomic<int64_t> faulting_bytes_{0};
   std::atomic<int64_t> measured_bytes_{0};

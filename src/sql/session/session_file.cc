@@ -30,6 +30,7 @@ void SessionWriter::Write(const SessionData& session) {
     add_statement(named->name, named->statement, named->is_from_sql);
   stored.total_statement_count = statement_count_;
   stored.total_batch_count = batch_indexes_.size();
+  stored.notification_cap_bytes = session.database.GetNotificationHub().GetQueueCapBytes(session);
 
   file_.Append(Encode(stored));
   for (const NotificationHub::Batch* batch : new_batches)
@@ -76,6 +77,7 @@ void SessionReader::RestoreNotifications(SessionData& session) {
   for (const StoredSession::BatchReference& reference : session_.batches)
     queue.push_back({batches_.at(reference.index), reference.next_notification_index});
   hub_.Requeue(session, queue);
+  hub_.InheritQueueCap(session, session_.notification_cap_bytes);
 }
 
 void SessionReader::FinishSession() { ReadStatements(session_.total_statement_count); }

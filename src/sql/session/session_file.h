@@ -49,7 +49,8 @@ struct StoredSession {
   std::vector<BatchReference> batches;
   uint32_t total_statement_count = 0;  // In the file, up to the end of this session.
   uint32_t total_batch_count = 0;
-  TUSKER_FIELDS(image, statements, batches, total_statement_count, total_batch_count)
+  int64_t notification_cap_bytes = 0;  // See NotificationHub::GetQueueCapBytes.
+  TUSKER_FIELDS(image, statements, batches, total_statement_count, total_batch_count, notification_cap_bytes)
 };
 
 class SessionReader {

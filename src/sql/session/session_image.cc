@@ -36,6 +36,7 @@ SessionImage::Statement CaptureStatement(const PreparedStatement& statement, boo
                                 /*is_from_sql=*/false,
                                 statement.kind == PreparedStatement::Kind::kQuery,
                                 statement.returns_rows};
+  image.declared_types = statement.declared_types;
   image.constants = statement.constants;
   image.enum_constants = {statement.enum_constants, statement.enum_table_hash};
   if (!statement.constants.values.empty() || !statement.enum_constants.empty()) {
@@ -63,9 +64,11 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
   const std::string_view search_path =
       image.search_path && !image.enum_constants.values.empty() ? *image.search_path : current_path;
   try {
-    std::shared_ptr<PreparedStatement> shared = PrepareStatement(session, image.text, image.parameter_types);
+    std::shared_ptr<PreparedStatement> shared = PrepareStatement(
+        session, image.text, image.declared_types.empty() ? image.parameter_types : image.declared_types);
     const std::vector<SessionConstant>& enum_constants = image.enum_constants.values;
-    if (search_path == current_path && (enum_constants.empty() || enum_constants == shared->enum_constants) &&
+    if (search_path == current_path && shared->parameter_types == image.parameter_types &&
+        (enum_constants.empty() || enum_constants == shared->enum_constants) &&
         std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
                    is_same)) {
       // One with constants is never shared.
@@ -80,6 +83,7 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
   auto statement =
       std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), image.text, search_path);
   statement->parameter_types = image.parameter_types;
+  statement->declared_types = image.declared_types;
   statement->returns_rows = image.returns_rows;
   statement->SetConstants(adopt(image.constants));
   statement->SetEnumConstants(adopt(image.enum_constants));

@@ -32,8 +32,9 @@ struct SessionImage {
     // Only with either of those.
     uint32_t descriptor_field_count = 0;     // See CountDescriptorFields.
     std::optional<std::string> search_path;  // That it was prepared under.
+    std::vector<Oid> declared_types;         // As in PreparedStatement.
     TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns, constants,
-                  enum_constants, descriptor_field_count, search_path)
+                  enum_constants, descriptor_field_count, search_path, declared_types)
   };
   struct AdvisoryLock {
     uint64_t key = 0;

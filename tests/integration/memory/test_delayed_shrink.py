@@ -254,3 +254,31 @@ def test_sessions_resume_on_another_host(start_cluster, connect, has_standby):
     for index, session in enumerate(sessions):
         assert session.execute(f"EXECUTE p{index}").fetchone() == (index,)
     connect(url).execute(SMALL_REPORT)
+
+
+def test_spilled_statement_notices_a_new_type(cluster, database_name, database_url, connection, connect):
+    connection.execute("CREATE TABLE payment (amount real)")
+    prepare_statements([connection], total_mib=18)
+    lower_maximum(cluster, database_name, connection, 1)
+    session = connect(database_url).pgconn
+    text = f"INSERT INTO payment VALUES ($1) /* {'x' * 2000} */"
+    assert not session.exec_params(text.encode(), [b"1"]).error_message
+    connection.execute("ALTER TABLE payment ALTER amount TYPE numeric")
+    assert session.exec_prepared(b"", [b"1234567.89"]).error_field(ord("C")) == b"40001"
+
+
+def test_moved_listener_keeps_its_maximum(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    url = cluster.create_database("shop")
+    connection, listener = connect(url), connect(url)
+    listener.execute("LISTEN orders")
+    for index in range(500):
+        if index == 300:
+            lower_maximum(cluster, "shop", connection, 1)
+            host = cluster.get_database_status("shop")["host"]
+            cluster.run("db", "move", "shop", "--host", "agent-1" if host == "agent-2" else "agent-2")
+        connection.execute("SELECT pg_notify('orders', n || repeat('x', 7000)) FROM generate_series(1, 20) n")
+    connection.execute(SMALL_REPORT)
+    received = []
+    listener.add_notify_handler(lambda _: received.append(None))
+    wait_until(lambda: listener.execute("SELECT 1") and len(received) == 10_000)

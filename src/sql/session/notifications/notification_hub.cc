@@ -18,23 +18,20 @@ constexpr int64_t kQueueEntryBytes = 48;
 }  // namespace
 
 struct NotificationHub::Batch {
-  Batch(NotificationHub& own_hub, std::vector<Notification> own_notifications, bool is_inherited = false)
+  Batch(NotificationHub& own_hub, std::vector<Notification> own_notifications)
       : hub(own_hub),
         notifications(std::move(own_notifications)),
         reservation(hub.accountant_, memory::Consumer::kSessions) {
     int64_t size_bytes = sizeof(Batch);
     for (const Notification& notification : notifications) size_bytes += notification.EstimateMemoryBytes();
     reservation.ForceGrow(size_bytes);  // It replaces the charge of the sender's transaction.
-    // The limit of the earlier compute has covered its batches, and may have been higher.
-    counted_bytes = is_inherited ? 0 : size_bytes;
-    hub.batch_bytes_ += counted_bytes;
+    hub.batch_bytes_ += size_bytes;
   }
-  ~Batch() { hub.batch_bytes_ -= counted_bytes; }
+  ~Batch() { hub.batch_bytes_ -= reservation.GetBytes(); }
 
   NotificationHub& hub;
   const std::vector<Notification> notifications;
   memory::Reservation reservation;
-  int64_t counted_bytes = 0;
   std::optional<uint64_t> lsn;  // Set once the transaction has committed.
 };
 
@@ -97,7 +94,7 @@ void NotificationHub::DequeueLocked(Listener& listener) {
   listener.queue.pop_front();
   awaiting_durability_.erase(&listener);
   if (GetBacklogBytesLocked() < accountant_.GetEarlierStateBytes())
-    accountant_.SetEarlierStateBytes(GetBacklogBytesLocked());
+    accountant_.SetEarlierState(GetBacklogBytesLocked(), accountant_.GetEarlierStateCapBytes());
 }
 
 void NotificationHub::ScheduleDeliveryLocked(Listener& listener) {
@@ -130,19 +127,22 @@ int64_t NotificationHub::GetBacklogBytesLocked() const {
   return batch_bytes_ + queue_entry_count_ * kQueueEntryBytes;
 }
 
+int64_t NotificationHub::GetMaxCapBytesLocked(const Listener& listener) const {
+  return std::max(accountant_.GetMaxCapBytes(listener.drained_ns), listener.inherited_cap_bytes);
+}
+
 // Ending the slowest listener tells it that it has missed something. Failing the senders would let one idle
 // transaction stop every commit that notifies.
 void NotificationHub::LimitBacklogLocked() {
   // The size controller has to learn of a backlog well before it reaches the limit.
   const int64_t present_cap_bytes = accountant_.GetMaxCapBytes(io::GetMonotonicNs());
   if (GetBacklogBytesLocked() <= present_cap_bytes / 16) return;
-  int64_t drained_ns = io::GetMonotonicNs();
+  int64_t max_cap_bytes = 0;
   for (const auto& [session, listener] : listeners_) {
-    if (!listener->queue.empty()) drained_ns = std::min(drained_ns, listener->drained_ns);
+    if (!listener->queue.empty()) max_cap_bytes = std::max(max_cap_bytes, GetMaxCapBytesLocked(*listener));
   }
-  const int64_t cap_bytes = std::max(accountant_.GetMaxCapBytes(drained_ns), accountant_.GetCapBytes());
-  accountant_.SetEarlierStateBytes(
-      accountant_.GetMaxCapBytes(drained_ns) > present_cap_bytes ? GetBacklogBytesLocked() : 0);
+  accountant_.SetEarlierState(max_cap_bytes > present_cap_bytes ? GetBacklogBytesLocked() : 0, max_cap_bytes);
+  const int64_t cap_bytes = std::max({max_cap_bytes, present_cap_bytes, accountant_.GetCapBytes()});
   while (GetBacklogBytesLocked() > cap_bytes / 4 && !listeners_.empty()) {
     Listener& slowest = *std::ranges::max_element(listeners_, {}, [](const auto& entry) {
                            return entry.second->backlog_bytes;
@@ -207,6 +207,7 @@ std::vector<NotificationHub::QueuedBatch> NotificationHub::Deliver(SessionData& 
   }
   if (listener.queue.empty()) {
     listener.drained_ns = io::GetMonotonicNs();
+    listener.inherited_cap_bytes = 0;
   } else {
     ScheduleDeliveryLocked(listener);
   }
@@ -230,13 +231,29 @@ std::vector<NotificationHub::QueuedBatch> NotificationHub::GetQueue(const Sessio
   return {queue.begin(), queue.end()};
 }
 
+int64_t NotificationHub::GetQueueCapBytes(const SessionData& session) {
+  if (!session.is_listening) return 0;
+  const std::lock_guard lock(mutex_);
+  const Listener& listener = *listeners_.at(&session);
+  return listener.queue.empty() ? 0 : GetMaxCapBytesLocked(listener);
+}
+
+void NotificationHub::InheritQueueCap(SessionData& session, int64_t cap_bytes) {
+  if (!session.is_listening || cap_bytes == 0) return;
+  const std::lock_guard lock(mutex_);
+  listeners_.at(&session)->inherited_cap_bytes = cap_bytes;
+  if (cap_bytes > accountant_.GetMaxCapBytes(io::GetMonotonicNs()))
+    accountant_.SetEarlierState(GetBacklogBytesLocked(),
+                                std::max(cap_bytes, accountant_.GetEarlierStateCapBytes()));
+}
+
 const std::vector<Notification>& NotificationHub::GetNotifications(const Batch& batch) {
   return batch.notifications;
 }
 
 std::shared_ptr<const NotificationHub::Batch> NotificationHub::MakeDurableBatch(
     std::vector<Notification> notifications) {
-  const auto batch = std::make_shared<Batch>(*this, std::move(notifications), /*is_inherited=*/true);
+  const auto batch = std::make_shared<Batch>(*this, std::move(notifications));
   batch->lsn = 0;
   return batch;
 }

@@ -68,6 +68,10 @@ class NotificationHub {
 
   // For moving a session to another compute.
   std::vector<QueuedBatch> GetQueue(const SessionData& session);
+  // The cap from which the limit of the session's queue derives, or zero if that is empty.
+  int64_t GetQueueCapBytes(const SessionData& session);
+  // After Requeue, with the earlier compute's result of GetQueueCapBytes.
+  void InheritQueueCap(SessionData& session, int64_t cap_bytes);
   static const std::vector<Notification>& GetNotifications(const Batch& batch);
   // Of a commit of an earlier compute. For Requeue.
   std::shared_ptr<const Batch> MakeDurableBatch(std::vector<Notification> notifications);
@@ -81,6 +85,7 @@ class NotificationHub {
     int64_t backlog_bytes = 0;
     // When it last had nothing to receive, outside a transaction. It keeps the highest maximum since then.
     int64_t drained_ns = 0;
+    int64_t inherited_cap_bytes = 0;  // That maximum's cap on an earlier compute, until it is drained here.
   };
 
   void DispatchLocked();
@@ -90,12 +95,13 @@ class NotificationHub {
   void SubscribeLocked(Listener& listener, std::vector<std::string> channels);
   void LimitBacklogLocked();
   int64_t GetBacklogBytesLocked() const;
+  int64_t GetMaxCapBytesLocked(const Listener& listener) const;
   void WakeListenersWhenDurable();
 
   transaction::Engine& engine_;
   memory::Accountant& accountant_;
   io::EventLoop& loop_;
-  std::atomic<int64_t> batch_bytes_{0};  // Without the batches of an earlier compute.
+  std::atomic<int64_t> batch_bytes_{0};
 
   std::mutex mutex_;                 // Guards the members from here to is_polling_.
   memory::Reservation reservation_;  // For listeners, subscriptions and queue entries.
