@@ -187,7 +187,7 @@ void Agent::HandleReport(rpc::Channel& channel, const control::ComputeReport& re
   if (!is_new_channel && report.request_sequence == old_sequence) return;
   budget_.SetRequest(id,
                      {report.held_units, report.requested_units, report.held_memory_bytes,
-                      report.needs_memory, report.required_units},
+                      report.needs_memory, report.required_units, report.state_units},
                      io::GetMonotonicNs());
   const bool is_request = budget_.GetShare(id).HasUnmetRequest();
   if (is_request) unanswered_ids_.insert(id);

@@ -116,29 +116,29 @@ void HostBudget::ReserveRequirement(int64_t now_ns) {
   if (chosen != nullptr) chosen->priority_units = chosen->required_units;
 }
 
-void HostBudget::YieldMinimumsToSchedules() {
+void HostBudget::YieldMinimums() {
   int excess_units = -budget_.units;
-  bool has_schedule = false;
+  bool has_firm_units = false;
   std::vector<Share*> candidates;
   for (auto& [id, share] : shares_) {
     share.yielded_units = 0;
     excess_units += share.GetGuaranteedUnits() - 1;
-    has_schedule |= share.scheduled_units > 0;
-    if (share.min_units > std::max(share.scheduled_units, 1)) candidates.push_back(&share);
+    has_firm_units |= share.GetFirmUnits() > 0;
+    if (share.min_units > std::max(share.GetFirmUnits(), 1)) candidates.push_back(&share);
   }
-  if (!has_schedule || excess_units <= 0) return;
+  if (!has_firm_units || excess_units <= 0) return;
   // A database that has just arrived gives way before one that has its minimum.
   std::ranges::stable_sort(candidates, {}, [](const Share* share) {
     return std::pair(share->held_units >= share->min_units, -share->min_units);
   });
   for (Share* share : candidates) {
-    share->yielded_units = std::min(excess_units, share->min_units - std::max(share->scheduled_units, 1));
+    share->yielded_units = std::min(excess_units, share->min_units - std::max(share->GetFirmUnits(), 1));
     excess_units -= share->yielded_units;
   }
 }
 
 std::set<DatabaseId> HostBudget::Distribute() {
-  YieldMinimumsToSchedules();
+  YieldMinimums();
   const Resources granted = GetGranted();
   Remainder remainder{{budget_.units - granted.units, budget_.bytes - granted.bytes}, GetUncommitted()};
   std::set<DatabaseId> raised_ids;

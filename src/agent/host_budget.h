@@ -21,7 +21,8 @@ using control::kInitialMemoryBytes;
 // memory of a schedule. The other units go to the smallest requesters first. A size above the minimum comes
 // with its whole memory cap. At the minimum size memory is granted in order of request, in steps that double.
 //
-// A failover can overbook the host. Schedules then go before minimum sizes.
+// A failover can overbook the host. Schedules then go before minimum sizes, and so does the state that a
+// starting compute has to load.
 //
 // An equal share may be of no use to any of the statements that wait. So the size that a statement requires
 // is reserved too, for one database at a time.
@@ -32,14 +33,15 @@ class HostBudget {
     int requested_units = 1;
     int64_t held_memory_bytes = kInitialMemoryBytes;
     bool needs_memory = false;
-    int required_units = 0;  // See control::ComputeReport.
+    int required_units = 0;  // See control::ComputeReport for these two.
+    int state_units = 0;
   };
 
   struct Share : Request {
     UnitScale scale;
     int min_units = 1;
     int scheduled_units = 0;
-    int yielded_units = 0;  // The part of min_units that the schedules of other databases need.
+    int yielded_units = 0;  // The part of min_units that other databases' schedules or state need.
     // Since when the host has asked it for units without getting one.
     std::optional<int64_t> unanswered_since_ns;
     bool is_unyielding = false;
@@ -53,7 +55,8 @@ class HostBudget {
     std::optional<int64_t> shrink_start_ns;  // Since when it has been above its planned size.
     bool cannot_shrink = false;
 
-    int GetGuaranteedUnits() const { return std::max(min_units - yielded_units, scheduled_units); }
+    int GetFirmUnits() const { return std::max(scheduled_units, state_units); }
+    int GetGuaranteedUnits() const { return std::max(min_units - yielded_units, GetFirmUnits()); }
     int GetReservedUnits() const { return std::max(GetGuaranteedUnits(), priority_units); }
     int64_t GetBytes() const;
     // The memory that it would hold at a size of `units`.
@@ -100,7 +103,7 @@ class HostBudget {
     Resources uncommitted;
   };
 
-  void YieldMinimumsToSchedules();
+  void YieldMinimums();
   std::map<control::DatabaseId, int> PlanSizes(bool skips_unyielding) const;
   void DistributeUnits(Remainder& remainder, std::set<control::DatabaseId>& raised_ids);
   void DistributeMemory(Remainder& remainder, std::set<control::DatabaseId>& raised_ids);

@@ -68,6 +68,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   void RequestUnits(int held_units, int requested_units, int required_units) override {
     agent_->SetUnits(held_units, requested_units, required_units);
   }
+  void ReportStateUnits(int units) override { agent_->SetStateUnits(units); }
   void ReturnMemory(int units, int64_t held_bytes) override { agent_->ReturnMemory(units, held_bytes); }
   void RunPrewarmSql(const std::string& sql, std::stop_token stop_token) override;
 

@@ -170,7 +170,7 @@ void ReadService::LoadCatalog(const SnapshotPointer& snapshot) {
     catalog_key_.emplace(snapshot->stream_number, snapshot->catalog_version);
   }
   const int64_t now_ns = io::GetMonotonicNs();
-  next_load_ns_ = now_ns + (error ? kSecond : (now_ns - start_ns) * kIdleTimePerLoadTime);
+  next_load_ns_ = now_ns + std::max(error ? kSecond : 0, (now_ns - start_ns) * kIdleTimePerLoadTime);
   is_loading_ = false;
 }
 

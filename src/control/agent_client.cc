@@ -116,6 +116,13 @@ void AgentClient::SetUnits(int held_units, int requested_units, int required_uni
   loop_.Post(update);
 }
 
+void AgentClient::SetStateUnits(int units) {
+  loop_.Post([=, this] {
+    report_.state_units = units;
+    SendRequest();
+  });
+}
+
 void AgentClient::RequestMemory() {
   loop_.Post([this] {
     if (report_.held_memory_bytes == kWholeCap) return SetMemoryGrant(kWholeCap);

@@ -69,6 +69,7 @@ class AgentClient {
   // its last grant, and asks for `requested_units` if that is larger. on_grant answers, possibly in several
   // steps. See ComputeReport for `required_units`.
   void SetUnits(int held_units, int requested_units, int required_units = 0);
+  void SetStateUnits(int units);
 
   // Asks for a larger memory grant. on_memory_grant answers.
   void RequestMemory();

@@ -42,9 +42,12 @@ struct ComputeReport {
   // The size without which a waiting statement cannot go on, or zero. At most requested_units.
   int required_units = 0;
   std::optional<ReplicaState> replica;  // Until its promotion.
+  // While it loads its catalog or resumes sessions: the size that they need, or zero. They held those units
+  // before, so minimum sizes give way. At most requested_units.
+  int state_units = 0;
   TUSKER_FIELDS(database_id, generation, address, waiting_for, held_units, requested_units, request_sequence,
                 held_memory_bytes, needs_memory, start_time_us, unit_seconds, lacks_quorum, required_units,
-                replica)
+                replica, state_units)
 };
 
 // Agent to compute: the answer to the request with this sequence. A partial grant may be raised later.

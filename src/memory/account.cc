@@ -274,6 +274,7 @@ InheritedStateScope::InheritedStateScope() : scope_(io::GetAccountScope()) {
   was_inheriting_ = std::exchange(scope_->is_inheriting_, true);
   // Most of a session's state is too small to wait for memory, so the size has to grow ahead of it.
   Accountant& accountant = scope_->accountant_;
+  ++accountant.inheriting_count_;
   accountant.RecordStateGrowth(scope_->GetStartNs());
   const int64_t max_cap_bytes = accountant.GetMaxCapBytes(scope_->GetStartNs());
   if (max_cap_bytes <= accountant.max_cap_bytes_ ||
@@ -284,7 +285,10 @@ InheritedStateScope::InheritedStateScope() : scope_(io::GetAccountScope()) {
 }
 
 InheritedStateScope::~InheritedStateScope() {
-  if (scope_ != nullptr) scope_->is_inheriting_ = was_inheriting_;
+  if (scope_ == nullptr) return;
+  scope_->is_inheriting_ = was_inheriting_;
+  scope_->accountant_.inheriting_end_ns_ = io::GetMonotonicNs() + kSecond;
+  --scope_->accountant_.inheriting_count_;
 }
 
 RerunScope::RerunScope() : scope_(io::GetAccountScope()) {

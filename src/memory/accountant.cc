@@ -137,6 +137,10 @@ void Accountant::RecordStateGrowth(int64_t start_ns) {
 
 bool Accountant::HasEarlierStateGrown() const { return io::GetMonotonicNs() < earlier_growth_end_ns_; }
 
+bool Accountant::IsInheritingState() const {
+  return inheriting_count_ > 0 || io::GetMonotonicNs() < inheriting_end_ns_;
+}
+
 void Accountant::SetEarlierState(int64_t bytes, int64_t cap_bytes) {
   earlier_state_cap_bytes_ = cap_bytes;
   if (bytes > earlier_state_bytes_.exchange(bytes) && shortage_handler_) shortage_handler_();

@@ -161,6 +161,8 @@ class Accountant {
   int64_t GetDisplacedStatementBytes() const { return displaced_statement_bytes_.Get(); }
   // Whether, in the last second, work of a higher maximum than the present one has left state behind.
   bool HasEarlierStateGrown() const;
+  // Whether an InheritedStateScope exists, or has ended in the last second.
+  bool IsInheritingState() const;
   // State that cannot wait for memory, and that only a maximum above the present one allows: `cap_bytes`.
   void SetEarlierState(int64_t bytes, int64_t cap_bytes);
   int64_t GetEarlierStateCapBytes() const { return earlier_state_cap_bytes_; }
@@ -280,6 +282,8 @@ class Accountant {
   std::atomic<int64_t> admission_cap_bytes_{kUnlimited};
   std::atomic<int64_t> maximum_lowered_ns_{-1};
   std::atomic<int64_t> earlier_growth_end_ns_{0};
+  std::atomic<int> inheriting_count_{0};
+  std::atomic<int64_t> inheriting_end_ns_{0};
   std::atomic<int64_t> admission_lowered_ns_{0};
   std::atomic<int64_t> configured_max_cap_bytes_{0};
   std::atomic<int64_t> earlier_state_bytes_{0};

@@ -41,6 +41,8 @@ class ResizeHost {
   virtual void ReleaseIdleMemory() = 0;
   // As control::AgentClient::SetUnits. The answer comes through Resizer::SetGrant.
   virtual void RequestUnits(int held_units, int requested_units, int required_units) = 0;
+  // See control::ComputeReport::state_units.
+  virtual void ReportStateUnits(int /*units*/) {}
   // As control::AgentClient::ReturnMemory.
   virtual void ReturnMemory(int units, int64_t held_bytes) = 0;
   // Runs read-only statements in a session of their own and discards the rows. Throws Error, also when

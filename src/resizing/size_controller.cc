@@ -29,6 +29,8 @@ constexpr int64_t kBlockedReleaseIntervalNs = 200 * kMillisecond;
 constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
 // Sessions that resume later make the size grow again.
 constexpr int64_t kResumptionHoldNs = 2 * kSecond;
+// For logins and statements beside the state that has been loaded.
+constexpr int64_t kStateRoomBytes = 2 * kMiB;
 // For each core. With a full bucket it stays within 10% of 5 s.
 constexpr double kToleratedBurstNs = 0.15 * kSecond;
 constexpr int64_t kMaxRepaymentNs = 300 * kMillisecond;
@@ -230,6 +232,19 @@ int SizeController::GetRequiredUnits() const {
              : 0;
 }
 
+int SizeController::GetStateUnits() const {
+  // A move whose destination has no room fails over instead.
+  const bool is_resuming =
+      loading_units_ == 0 && (accountant_.IsInheritingState() || GetNowNs() < resumption_end_ns_);
+  if (!is_loading_catalog_ && !is_resuming) return 0;
+  const int needed_units =
+      sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes() + kStateRoomBytes);
+  // New work in that time gets no more than the previous compute had.
+  const int units =
+      std::min(needed_units, is_loading_catalog_ ? limits_.GetCeilingUnits() : history_.GetStoredUnits());
+  return units > assignment_.min_units ? units : 0;
+}
+
 int SizeController::ChooseNextUnits() {
   // Running work keeps whatever size it uses.
   const int inherited_units = GetNowNs() < resumption_end_ns_ ? history_.GetStoredUnits() : loading_units_;
@@ -237,7 +252,7 @@ int SizeController::ChooseNextUnits() {
   const int waiting_units =
       std::max(sampler_.GetMemoryUnits(/*pool_bytes=*/0, accountant_.GetDemandBytes()), GetRequiredUnits());
   return std::max({std::min(std::max(target_units_, waiting_units), limits_.GetAdmissionUnits()),
-                   std::min(std::max(running_units, inherited_units), units_),
+                   std::min(std::max(running_units, inherited_units), units_), state_units_,
                    autoscaler::GetMemoryUnits(accountant_.GetEntitledCapBytes(), scale_)});
 }
 
@@ -246,6 +261,8 @@ void SizeController::MoveTowardTarget() {
   if (target_units_ < units_ && sampler_.GetMemoryUnits(/*pool_bytes=*/0, /*added_bytes=*/0) > target_units_)
     memory_monitor_.Purge();
   UpdateLimits();
+  if (const int units = GetStateUnits(); units != std::exchange(state_units_, units))
+    host_.ReportStateUnits(units);
   const int old_next_units = std::exchange(next_units_, ChooseNextUnits());
   memory_delay_ = next_units_ > target_units_ ? DescribeMemoryShortage(target_units_) : "";
   if (next_units_ != old_next_units) shrink_retry_.NotifyAll();
@@ -316,8 +333,8 @@ void SizeController::WaitForNextDecision(const ScheduleState& schedules) {
     const int64_t delay_us = *schedules.next_change_us - loop_.GetClock().GetWallTimeUs();
     schedule_deadline_ns = now_ns + std::min(delay_us, kMaxScheduleSleepNs / kMicrosecond) * kMicrosecond;
   }
-  const bool may_sleep = is_settled_ && units_ == target_units_ && last_release_ns_ > policy_.last_busy_ns &&
-                         grant_trimmer_.IsSettled();
+  const bool may_sleep = is_settled_ && state_units_ == 0 && units_ == target_units_ &&
+                         last_release_ns_ > policy_.last_busy_ns && grant_trimmer_.IsSettled();
   const int64_t interval_ns = last_sample_.inputs.is_idle && units_ <= target_units_ && !is_step_urgent_
                                   ? kIdleIntervalNs
                                   : kBusyIntervalNs;

@@ -85,6 +85,8 @@ class SizeController {
   void UpdateLimits();
   // See control::ComputeReport::required_units.
   int GetRequiredUnits() const;
+  // See control::ComputeReport::state_units.
+  int GetStateUnits() const;
   int ChooseNextUnits();
   void MoveTowardTarget();
   void StartScheduledPrewarms(const ScheduleState& schedules);
@@ -153,6 +155,7 @@ class SizeController {
   autoscaler::SizeLimits limits_;
   int requested_units_;
   int required_units_ = 0;  // As last reported.
+  int state_units_ = 0;     // Likewise.
   int granted_units_;
   int min_units_;  // With schedules.
   std::string reason_ = "initial size";

@@ -130,18 +130,23 @@ CatalogChange DecodeEntry(std::string_view key, transaction::RowView row,
 // Lets the size grow ahead of the entries, which are charged only when all have been decoded.
 class LoadPacer {
  public:
-  explicit LoadPacer(memory::Accountant& accountant) : accountant_(accountant) {}
+  LoadPacer(memory::Accountant& accountant, bool is_replica)
+      : accountant_(accountant), is_replica_(is_replica) {}
 
   void CountEntry(int64_t encoded_bytes) {
     // An estimate of the decoded size: a table's descriptor expands most, and long texts not at all.
     unchecked_bytes_ += 2 * encoded_bytes + std::min(16 * encoded_bytes, 64 * kKiB);
     if (unchecked_bytes_ < kMiB || !can_grow_) return;
-    // The database cannot serve without its catalog, so a full host does not stop the load.
-    can_grow_ = accountant_.WaitForRoom(std::exchange(unchecked_bytes_, 0), /*timeout_ns=*/5 * kSecond);
+    // A writer cannot serve without its catalog, so a full host does not stop its load.
+    can_grow_ = accountant_.WaitForRoom(std::exchange(unchecked_bytes_, 0),
+                                        /*timeout_ns=*/(is_replica_ ? 1 : 10) * kSecond);
+    if (!can_grow_ && is_replica_)
+      ThrowError(sqlstate::kOutOfMemory, "the catalog does not fit the replica's size");
   }
 
  private:
   memory::Accountant& accountant_;
+  const bool is_replica_;
   int64_t unchecked_bytes_ = 0;
   bool can_grow_ = true;
 };
@@ -176,7 +181,7 @@ std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine, memory::Acco
   transaction::Cursor cursor;
   cursor.Open(transaction, engine.GetCatalogTree(), {}, {.view = transaction::ReadView::kLatest});
   bool has_locale = false;
-  LoadPacer pacer(accountant);
+  LoadPacer pacer(accountant, engine.IsReplica());
   while (cursor.Next()) {
     pacer.CountEntry(std::ssize(cursor.GetRow().GetBytes()));
     changes.push_back(DecodeEntry(cursor.GetKey(), cursor.GetRow(), virtual_tables));

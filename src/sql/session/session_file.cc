@@ -58,14 +58,16 @@ void SessionReader::RestoreStatements(ActiveSession& session) {
   for (const StoredSession::StatementReference& reference : session_.statements) {
     ReadStatements(reference.index + 1);
     Statement& statement = statements_[reference.index];
+    if (reference.is_spilled) {
+      session.data.database.GetSpilledStatements().Add(session.data,
+                                                       RestoreUnanalyzedStatement(session, *statement.image));
+      session.data.unnamed_copy = UnnamedCopy::kOmitted;
+      statement = {};
+      continue;
+    }
     const std::shared_ptr<PreparedStatement> restored =
         statement.restored != nullptr ? statement.restored : RestoreStatement(session, *statement.image);
-    if (reference.is_spilled) {
-      statement = {};
-      session.data.unnamed_copy = UnnamedCopy::kOmitted;  // So that it is spilled again.
-    } else if (!restored->is_private) {
-      statement = {.restored = restored};
-    }
+    if (!restored->is_private) statement = {.restored = restored};
     AddRestoredStatement(session.data, reference.name, restored, reference.is_from_sql);
     io::YieldIfNeeded();
   }

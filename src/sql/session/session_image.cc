@@ -27,6 +27,18 @@ void RestoreAdvisoryLocks(ActiveSession& session, const SessionImage& image) {
   }
 }
 
+PreparedConstants AdoptConstants(const SessionImage::Statement& image, PreparedConstants constants) {
+  if (!constants.values.empty() && image.descriptor_field_count != CountDescriptorFields())
+    constants.definition_hash = kUnknownDefinitionHash;
+  return constants;
+}
+
+// Under another search path, an execution reads the enum literals again.
+std::string_view ChooseSearchPath(const ActiveSession& session, const SessionImage::Statement& image) {
+  if (image.search_path && !image.enum_constants.values.empty()) return *image.search_path;
+  return session.data.settings->search_path;
+}
+
 }  // namespace
 
 SessionImage::Statement CaptureStatement(const PreparedStatement& statement, bool includes_text) {
@@ -54,39 +66,36 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
   const auto is_same = [](const ResultColumn& column, const SessionImage::Column& expected) {
     return column.name == expected.name && column.type == Type(expected.type, expected.typmod);
   };
-  const auto adopt = [&](PreparedConstants constants) {
-    if (!constants.values.empty() && image.descriptor_field_count != CountDescriptorFields())
-      constants.definition_hash = kUnknownDefinitionHash;
-    return constants;
-  };
-  const std::string_view current_path = session.data.settings->search_path;
-  // Under another search path, an execution reads the enum literals again.
-  const std::string_view search_path =
-      image.search_path && !image.enum_constants.values.empty() ? *image.search_path : current_path;
   try {
     std::shared_ptr<PreparedStatement> shared = PrepareStatement(
         session, image.text, image.declared_types.empty() ? image.parameter_types : image.declared_types);
     const std::vector<SessionConstant>& enum_constants = image.enum_constants.values;
-    if (search_path == current_path && shared->parameter_types == image.parameter_types &&
+    if (ChooseSearchPath(session, image) == session.data.settings->search_path &&
+        shared->parameter_types == image.parameter_types &&
         (enum_constants.empty() || enum_constants == shared->enum_constants) &&
         std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
                    is_same)) {
       // One with constants is never shared.
       if (!shared->constants.values.empty() && !image.constants.values.empty())
-        shared->SetConstants(adopt(image.constants));
+        shared->SetConstants(AdoptConstants(image, image.constants));
       return shared;
     }
   } catch (const Error&) {
     // The schema has changed since the statement was prepared. Running it reports that.
   }
+  return RestoreUnanalyzedStatement(session, image);
+}
+
+std::shared_ptr<PreparedStatement> RestoreUnanalyzedStatement(ActiveSession& session,
+                                                              const SessionImage::Statement& image) {
   // Private only with constants, so that the sessions that shared it go on sharing it.
-  auto statement =
-      std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), image.text, search_path);
+  auto statement = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), image.text,
+                                                       ChooseSearchPath(session, image));
   statement->parameter_types = image.parameter_types;
   statement->declared_types = image.declared_types;
   statement->returns_rows = image.returns_rows;
-  statement->SetConstants(adopt(image.constants));
-  statement->SetEnumConstants(adopt(image.enum_constants));
+  statement->SetConstants(AdoptConstants(image, image.constants));
+  statement->SetEnumConstants(AdoptConstants(image, image.enum_constants));
   statement->kind = image.is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
   if (!image.is_query) statement->syntax = ParseStatements(statement->text, statement->arena)[0];
   for (const SessionImage::Column& column : image.columns) {

@@ -68,6 +68,9 @@ SessionImage CaptureSessionImage(const SessionData& session);
 SessionImage::Statement CaptureStatement(const PreparedStatement& statement, bool includes_text = true);
 std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
                                                     const SessionImage::Statement& image);
+// Keeps the image's description, and leaves analyzing the text to the first execution.
+std::shared_ptr<PreparedStatement> RestoreUnanalyzedStatement(ActiveSession& session,
+                                                              const SessionImage::Statement& image);
 // An empty `name` is that of the unnamed statement.
 void AddRestoredStatement(SessionData& session, std::string_view name,
                           std::shared_ptr<PreparedStatement> statement, bool is_from_sql);

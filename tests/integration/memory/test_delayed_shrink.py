@@ -282,3 +282,19 @@ def test_moved_listener_keeps_its_maximum(start_cluster, connect):
     received = []
     listener.add_notify_handler(lambda _: received.append(None))
     wait_until(lambda: listener.execute("SELECT 1") and len(received) == 10_000)
+
+
+def test_late_sessions_take_their_units_back_from_a_minimum(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--host-units", "10")
+    url = cluster.create_database("shop")
+    cluster.create_database("neighbor")
+    sessions = [connect(url) for _ in range(400)]
+    prepare_statements(sessions, total_mib=90)
+    cluster.resize_database("neighbor", 10, 10, wait=False)
+    cluster.signal_node("gateway-1", signal.SIGSTOP)
+    cluster.signal_compute("shop")
+    wait_until(lambda: cluster.get_database_status("neighbor")["units"] == 10)
+    cluster.signal_node("gateway-1", signal.SIGCONT)
+    wait_until(lambda: cluster.get_database_status("shop").get("session_count") == len(sessions))
+    for index, session in enumerate(sessions):
+        assert session.execute(f"EXECUTE p{index}").fetchone() == (index,)
