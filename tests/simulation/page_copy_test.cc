@@ -29,6 +29,21 @@ class PageCopyScript {
     VerifyCopies();
   }
 
+  void CatchUpWithDamagedFiles() {
+    const int64_t used_bytes = node_.disk.MeasureUsedBytes();
+    CrashNodes(cluster_, "A");
+    for (const auto& [path, content] : node_.disk.TakeSnapshot()) {
+      for (uint64_t offset = 4000; path.ends_with(".run") && offset + 12 * kKiB < content.size_bytes;
+           offset += 64 * kKiB)
+        node_.disk.FlipBit(path, offset);
+    }
+    // The damaged pages that do not change are repaired, and not copied.
+    WritePages(kPagesPerLeaf / 2, 7900);
+    node_.disk.SetCapacity(used_bytes * 115 / 100);
+    StartNodes(cluster_, "A");
+    VerifyCopies();
+  }
+
   // A page that was copied before the interruption changes during it.
   void InterruptPageCopy() {
     CrashNodes(cluster_, "A");
@@ -114,6 +129,12 @@ TEST(PageCopyTest, ACopyWhosePagesHaveAllChangedCatchesUpWithLittleFreeSpace) {
 
 TEST(PageCopyTest, ARebuildFitsTheDiskThatHeldTheCopy) {
   ExpectPasses([](uint64_t seed) { PageCopyScript(seed).CatchUpWithLittleSpace(/*is_wiped=*/true); }, 4);
+}
+
+// This is a known issue (see the README), so it is expected to fail.
+TEST(PageCopyTest, DamagedFilesStallAPageCopyWithLittleFreeSpace) {
+  const auto body = [](uint64_t seed) { PageCopyScript(seed).CatchUpWithDamagedFiles(); };
+  EXPECT_NE(FindFailure(4, body).find("node A catches up"), std::string::npos);
 }
 
 TEST(PageCopyTest, AnInterruptedPageCopyResumes) {

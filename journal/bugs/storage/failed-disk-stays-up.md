@@ -9,6 +9,8 @@ A node whose disk hung answered the controller's polls from memory. In both case
 
 **Rejected.** Exiting for a hung disk. A stall of a shared device, or a paused machine, would then restart every node.
 
+**Open,** by the independent test of this fix: a node with only slices writes no journal, so it stays up. `tests/known_issues/test_storage.py` expects that failure.
+
 **Cost.** None.
 
 **Tests.** `test_a_medium_error_is_not_taken_for_a_full_disk` and `NodeLimitsTest.ANodeCountsAsDownWhileItsDiskHangsButNotWhileItIsFull`.

@@ -20,6 +20,9 @@ Publishing made another gap reachable: a copy without any log was never checked 
 
 **Not done.** The progress is not stored, so a restarted node fetches the changed pages again, within the same space. A slice's fetch reclaims space in the same way, but starts again after a failure. A damaged run is freed only once all of its damaged entries are replaced, so its repair can wait for that much space.
 
+**Open,** by the independent test of this fix: with damage in many run files, a page copy on a nearly full disk still stalls. Folds fail until a checkpoint has stored the repaired pages, and the copy holds off checkpoints.
+`PageCopyTest.DamagedFilesStallAPageCopyWithLittleFreeSpace` expects that failure.
+
 **Cost.** The fetches pause for each publication, and while space is low for the folds.
 
 **Tests.** `PageCopyTest`, `SlicesTest.ACopyWhosePagesHaveAllChangedCatchesUpWithLittleFreeSpace`, and `CopyIntegrityTest.AnEmptyCopyWithPagesOfAnAbandonedHistoryIsRebuilt`.
