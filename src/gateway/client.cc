@@ -111,6 +111,9 @@ size_t Client::ContinueHandshake(std::string_view input) {
   do {
     std::string output;
     step = handshake_->Advance(input, output);
+    // Only before any authentication request does libpq go on to the next host of its URL.
+    if (may_only_cancel_ && !handshake_->GetSession().user_name.empty())
+      ThrowError(sqlstate::kCannotConnectNow, "the gateway is shutting down");
     stream_->Write(output);
   } while (step == Handshake::Step::kContinue);
 
@@ -137,7 +140,6 @@ size_t Client::ContinueHandshake(std::string_view input) {
       gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
     }
   } else if (step == Handshake::Step::kAuthenticated) {
-    if (may_only_cancel_) ThrowError(sqlstate::kCannotConnectNow, "the gateway is shutting down");
     gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
     stream_->SetReading(false);
     slot_.AssignToDatabase(handshake_->GetDatabaseId(), handshake_->GetSession().owner_name.empty());

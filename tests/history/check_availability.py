@@ -42,8 +42,9 @@ def _is_error_allowed(transaction: Transaction, fault: Fault, commit_timeout_sec
         is_refused = (transaction.sqlstate in QUORUM_SQLSTATES and not transaction.is_disconnected
                       and not transaction.is_lost_in_crash())
         # The session cannot continue without a change that its commit may save.
-        return ((is_refused or (transaction.sqlstate == "57P02" and transaction.changes_session))
-                and transaction.end >= fault.start + commit_timeout_seconds - 0.5)
+        is_ended = (transaction.sqlstate == "57P02" and transaction.changes_session
+                    and transaction.start <= fault.injected + commit_timeout_seconds + TIMEOUT_MARGIN_SECONDS)
+        return (is_refused or is_ended) and transaction.end >= fault.start + commit_timeout_seconds - 0.5
     if fault.impact == "compute-crash":
         return transaction.is_lost_in_crash() or (
             transaction.sqlstate in CRASH_SQLSTATES and transaction.workload in UNRESUMABLE_WORKLOADS) or (

@@ -248,6 +248,8 @@ def make_failure(sqlstate, start, end, error="failed", **fields):
     ("compute-crash", make_failure("08007", 11, 12, CRASH_MESSAGE, commit_request_time=None,
                                    has_failed_in_block=True), {"unexpected-error"}),
     ("quorum-loss", make_failure("57P02", 11, 21, changes_session=True, is_disconnected=True), set()),
+    ("quorum-loss", make_failure("57P02", 26, 26.1, changes_session=True, is_disconnected=True),
+     {"unexplained-error"}),
     ("quorum-loss", make_failure("57P02", 11, 21, is_disconnected=True), {"unexplained-error"}),
     ("compute-crash", make_failure("58000", 11, 12), {"unexplained-error"}),
     ("unavailability", make_failure(None, 11, 12), set()),

@@ -13,7 +13,7 @@ import pytest
 
 SESSION_COUNT = 3
 KEY_COUNT = 6
-SEEDS = range(*map(int, os.environ.get("TUSKER_SERIAL_SEEDS", "0:60").split(":")))
+SEEDS = range(*map(int, os.environ.get("TUSKER_SERIAL_SEEDS", "0:90").split(":")))
 CONFLICT_SQLSTATES = {"40001", "40P01"}
 SCHEMA = """
     create table parents (id int primary key, code int unique, v int, w int check (w < 9));

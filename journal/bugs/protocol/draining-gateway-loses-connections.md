@@ -6,5 +6,6 @@ Found by the independent test of the operator's tools.
 - **Cause.** The drain closed the listening socket. Linux resets the connections that it has assigned to it, and an application gateway has no peer that forwards cancel requests.
 - **Fix.** A socket filter drops new SYNs for 0.5 s, while the gateway accepts the rest, and then it closes the socket. An application gateway keeps listening, and refuses logins with 57P03.
 - **Rejected.** Accepting until the queue is empty only narrows the window. `net.ipv4.tcp_migrate_req` is the machine's setting.
-- **Cost.** A connection that meets the filter takes a second longer.
+  A tester found that a refusal after authentication kept libpq from the next host of its URL, so it now answers the startup packet.
+- **Cost.** A connection that meets the filter takes a second longer. asyncpg tries the next host only after a connection error, so not after that 57P03.
 - **Tests.** `test_draining_gateway_serves_the_connections_that_it_has_not_yet_accepted`, `test_draining_gateway_cancels_and_opens_no_session`.

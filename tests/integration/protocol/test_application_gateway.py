@@ -72,6 +72,8 @@ def test_draining_gateway_cancels_and_opens_no_session(cluster, database_url, tm
         connection = sessions.enter_context(contextlib.closing(psycopg.connect(url, autocommit=True)))
         gateway.process.send_signal(signal.SIGUSR1)
         wait_until(lambda: get_connection_error(url))
+        two_hosts_url = url.replace(f":{gateway.port}/", f":{gateway.port},127.0.0.1:{cluster.port}/")
+        assert not get_connection_error(two_hosts_url)
         sleep = executor.submit(connection.execute, "SELECT pg_sleep(20)")
         wait_until(lambda: connection.cancel() or sleep.done())
         assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
