@@ -205,8 +205,7 @@ def test_session_ends_if_saved_work_without_a_reply_has_changed_it(cluster, data
             wait_until(lambda: b"C\0\0\0\x08SET\0Z" in proxy.dropped_replies)
             pipeliner.send(INSERT)
     assert {text: client.receive() for text, client in clients.items()} == (
-        dict.fromkeys(changing_texts, "E(57P02) EOF")
-        | {text: "E(08007) Z(E)" if "BEGIN;" in text else "E(08007) Z(I)" for text in other_texts})
+        dict.fromkeys(changing_texts, "E(57P02) EOF") | dict.fromkeys(other_texts, "E(08007) Z(I)"))
     assert [binder.receive(), pipeliner.receive()] == ["E(57P02) EOF"] * 2
     assert query_value(url, "SELECT count(*) FROM items") == len(requests) + 2
 
