@@ -196,7 +196,7 @@ Failover::Liveness Failover::ProbeCompute(Probe& probe) {
   bool is_running = false;
   io::ForEachConcurrently(2, 2, [&](size_t index) {
     if (index == 0 && (is_new_address || !was_alive)) probe_link_server();
-    if (index == 1 && !writer.address.empty()) {
+    if (index == 1 && !writer.address.empty() && !compute.address.empty()) {
       is_running = FindVolumeWriter(nodes_, probe.assignment, kWriterQueryTimeoutNs,
                                     was_alive ? kHangTimeoutNs : kProbeTimeoutNs)
                        .address == compute.address;

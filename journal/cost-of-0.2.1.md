@@ -1,0 +1,23 @@
+# What the fixes of 0.2.1 cost
+
+0.2.0 (3571bf99) and 92f33fc9 ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores:
+
+```sh
+tusker up && tusker bench onsale --scale full --variant peak-only --data-mib 768 --peak-seconds 30
+```
+
+Every run exited with 0, so its answers passed the checks, and had no error. Each figure is the median, with the range.
+
+| At the peak | 0.2.0 | 92f33fc9 |
+| --- | --- | --- |
+| Transactions/s | 39,933 (39,911 to 39,970) | 39,952 (39,922 to 39,967) |
+| Commit p50, ms | 1.09 (1.06 to 1.12) | 1.34 (1.31 to 1.34) |
+| Read p50, ms | 0.27 (0.26 to 0.28) | 0.28 (0.28 to 0.29) |
+| p99, ms | 3.3 (3.2 to 3.3) | 3.6 (3.5 to 6.4) |
+| p99 of the worst window, ms | 7.0 (6.9 to 7.3) | 9.2 (7.8 to 12.8) |
+| CPU that the host took in that window, s | 0.03 (0.02 to 0.05) | 0.29 (0.11 to 0.41) |
+| Mean units | 21.2 (21.1 to 23.0) | 22.0 (21.5 to 22.0) |
+
+A commit takes about 0.25 ms longer. The worst window was also the more disturbed one in each run of 92f33fc9, so its difference may not be the code's.
+
+No single fix was timed. One candidate is the [`fstat` after each journal batch](bugs/storage/key-change-unlinks-live-journal.md): on recent Linux kernels, reading a file's times makes its next write update the inode.
