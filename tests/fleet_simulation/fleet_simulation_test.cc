@@ -44,6 +44,12 @@ TEST(FleetSimulationTest, EveryDatabaseServesAgainAfterRandomFaults) {
   }
 }
 
+TEST(FleetSimulationTest, AProbeWithoutAnAddressEnds) {
+  // In this schedule, the storage nodes forget a writer between two queries of one probe.
+  constexpr uint64_t kSeed = 7000667;
+  RunAndExpect([](uint64_t /*seed*/) { RunRandomFleetFaults(kSeed); }, 1);
+}
+
 TEST(FleetSimulationTest, SeedReplays) {
   const uint64_t seed_count = kIsSanitized ? 1 : 8;
   const auto first_results = RunAndExpect(RunRandomFleetFaults, seed_count);
