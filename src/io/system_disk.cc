@@ -151,19 +151,20 @@ class SystemFile final : public File {
   }
 
   absl::StatusOr<uint64_t> GetSize() override {
-    TUSKER_ASSIGN_OR_RETURN(const struct stat attributes, ReadAttributes());
-    return attributes.st_size;
+    TUSKER_ASSIGN_OR_RETURN(const struct statx attributes, ReadAttributes(STATX_SIZE));
+    return attributes.stx_size;
   }
 
   bool IsUnlinked() override {
-    const absl::StatusOr<struct stat> attributes = ReadAttributes();
-    return attributes.ok() && attributes->st_nlink == 0;
+    const absl::StatusOr<struct statx> attributes = ReadAttributes(STATX_NLINK);
+    return attributes.ok() && (attributes->stx_mask & STATX_NLINK) != 0 && attributes->stx_nlink == 0;
   }
 
  private:
-  absl::StatusOr<struct stat> ReadAttributes() const {
-    struct stat attributes;
-    const auto read_attributes = [&] { return fstat(descriptor_, &attributes); };
+  // Not fstat: from Linux 6.13 on, a query of the file's times makes its next write update the inode.
+  absl::StatusOr<struct statx> ReadAttributes(unsigned int mask) const {
+    struct statx attributes {};
+    const auto read_attributes = [&] { return statx(descriptor_, "", AT_EMPTY_PATH, mask, &attributes); };
     if (pool_ == BlockingPoolKind::kRemote) {
       TUSKER_RETURN_IF_ERROR(ConvertResult(CallBlocking(pool_, read_attributes), "stat", path_));
     } else if (read_attributes() != 0) {

@@ -27,7 +27,8 @@ That procedure was tested on 0.2.0 with all six nodes affected, and a database t
 **What the first fix lacked,** by the independent test of it: an idle node noticed nothing, a copy that a crash cut short passed for a shorter journal, and the checkpoint ignored the loss of retained log.
 A marker file now makes a start fail until the copy is durable. Renaming a finished copy instead lost both names in the simulator, whose renames are not atomic in a power loss.
 
-**Cost.** One `fstat` for each batch, and one for each live segment every 10 ms.
+**Cost.** One `statx` for each batch, and one for each live segment every 10 ms. It asks only for the link count. The first version used `fstat`, whose query of the file's times makes the next write update the inode.
+On Linux 7.3 and ext4, on a loaded machine, the median synchronous direct write of 4 KiB took 116, 141 and 202 µs without a check, 194, 173 and 238 µs with `fstat`, and 114, 126 and 158 µs with `statx`, in alternating runs of 2,000 writes.
 
 **Tests.** `FileLifetimeTest.AKeyChangeGivesNoSegmentTheNameOfOneThatIsBeingRemoved` and `AJournalThatAnotherProgramHasRemovedIsRestoredBeforeTheNextAcknowledgement`, and
 `test_commits_survive_the_removal_of_every_journal_segment`, `test_down_keeps_the_commits_in_unlinked_segments`.
