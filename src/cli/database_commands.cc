@@ -71,6 +71,9 @@ void PrintBackups(const json& database) { fmt::print(stderr, "backups: {}\n", De
 
 void AddImportFlags(CLI::App& command, ImportOptions& options) {
   command.add_option("--from", options.source_url, "The URL of the source, which is only read")->required();
+  command.add_option(
+      "--primary", options.primary_url,
+      "If the source is a standby: the URL of its primary, which is only asked where its log ends");
   command.add_option("--jobs", options.job_count, "Tables that are copied at once (4)")
       ->check(CLI::Range(1, 64));
   command.add_flag("--check", options.only_checks, "Only list what is not supported");

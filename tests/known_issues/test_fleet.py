@@ -17,46 +17,6 @@ from test_tokens import create_token, run_with_token
 from support.clients import run_psql
 from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
-from support.postgresql import PostgreSql
-
-
-@expect_known_issue("a standby cannot tell that the standby from which it streams is cut off")
-def test_an_import_from_a_cascading_standby_has_every_commit_or_fails(cluster):
-    with contextlib.ExitStack() as stack:
-        primary = stack.enter_context(contextlib.closing(PostgreSql()))
-        url = primary.create_database()
-        run_psql(url, "CREATE TABLE sale AS SELECT 1 AS id; ALTER SYSTEM SET wal_sender_timeout = '10s'")
-        sender = stack.enter_context(contextlib.closing(PostgreSql(primary)))
-        source = stack.enter_context(contextlib.closing(PostgreSql(sender)))
-        sender_url, source_url = (url.replace(f":{primary.port}/", f":{server.port}/")
-                                  for server in (sender, source))
-        run_psql(source_url, "ALTER SYSTEM SET wal_receiver_timeout = '6s'; SELECT pg_reload_conf()")
-        run_psql(sender_url, "ALTER SYSTEM SET primary_conninfo = ''; SELECT pg_reload_conf()")
-        wait_until(lambda: not query_value(sender_url, "SELECT count(*) FROM pg_stat_wal_receiver"))
-        wait_until(lambda: query_value(source_url, "SELECT count(*) FROM pg_stat_wal_receiver"))
-        run_psql(url, "INSERT INTO sale VALUES (2)")
-        name = cluster.make_database_name()
-        result = cluster.run("db", "import", name, "--from", source_url, check=False)
-    if result.returncode == 0:
-        row_count = query_value(result.stdout.strip(), "SELECT count(*) FROM sale")
-        cluster.drop_database(name)
-        check_known_issue(row_count == 1, "the copy lacks the primary's second row")
-
-
-@expect_known_issue("constraints are checked under the database's default time zone, not the writer's")
-def test_a_dump_restores_rows_that_were_written_in_another_time_zone(
-    cluster, database_name, database_url, reference_url, tmp_path
-):
-    run_psql(database_url, f"""
-        CREATE TABLE show (at timestamptz CHECK (extract(hour FROM at) = 22));
-        INSERT INTO show VALUES ('2027-01-01 22:00');
-        ALTER DATABASE {database_name} SET TimeZone = 'America/New_York'""")
-    cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
-    try:
-        run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
-    except RuntimeError as error:
-        check_known_issue("violates check constraint" in str(error), "the restore fails")
-        raise
 
 
 @expect_known_issue("etcd has the only copy of the usage that agents have reported")

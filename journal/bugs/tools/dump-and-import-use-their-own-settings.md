@@ -16,7 +16,7 @@ The dump now tries each routine's name and argument types in `pg_catalog`, and k
 The independent test of this fix broke that guard with a default argument, and found that the import had none. Now no definition before the rows gets the default path.
 The import creates each index under the empty path first, and fails if a second attempt under the source's gives another definition than the trial had. `PGPASSWORD` also lost to the password of a `PGSERVICE`, whose parameters are now resolved first.
 
-**What remains.** Rows that were written under another time zone than the database's default are still checked and indexed under the default. A source whose index has an SQL function that names an object without its schema still fails the import, with that error: PostgreSQL inlines it when it plans the read.
+**What remains.** A source whose index has an SQL function that names an object without its schema still fails the import, with that error: PostgreSQL inlines it when it plans the read.
 
 **Cost.** One more connection, and one statement for each routine, in a dump.
 

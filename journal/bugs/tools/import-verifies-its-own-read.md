@@ -11,7 +11,7 @@ A standby must have heard from its primary since the import began, and have repl
 
 **Rejected.** `SET LOCAL` in every transaction: `pg_dump` sets its own session's settings, which we cannot change. Comparing the backend's pid with the cancel key: that refuses a pool in session mode too.
 
-**What remains.** A standby cannot tell whether its sender is the primary or a standby that is cut off from it. Asking that sender would send the user's password to a host that the user did not name.
+**What remained** is in [import-from-cascading-standby.md](import-from-cascading-standby.md).
 
 **Cost.** One more scan of each table on the source. A short import from an idle standby waits up to 30 s for a keepalive.
 

@@ -7,6 +7,7 @@
 
 #include "admin/files.h"
 #include "cli/import/dump_filter.h"
+#include "cli/import/dump_verification.h"
 #include "cli/import/pg_dump.h"
 #include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
@@ -50,7 +51,7 @@ std::string ReadDatabaseStatements(bench::Connection& source) {
   return statements;
 }
 
-// `source` must have its initial settings. The loading session may be on a server with other defaults.
+// `source` is from OpenEvaluationSession. The loading session may be on a server with other defaults.
 DumpFilter::Insertions ReadEvaluationSettings(bench::Connection& source) {
   const bench::QueryResult rows = source.Execute(R"(
       SELECT name, format('SELECT pg_catalog.set_config(%L, %L, false);', name, current_setting(name, true))
@@ -109,6 +110,8 @@ class BypassingRole {
     }
   }
 
+  // Empty if the owner reads every row.
+  const std::string& GetName() const { return name_; }
   std::vector<std::string> MakeDumpArguments() const {
     return name_.empty() ? std::vector<std::string>() : std::vector{"--role=" + name_};
   }
@@ -118,6 +121,36 @@ class BypassingRole {
   std::string name_;
 };
 
+void SetTimeZone(bench::Connection& session, const std::string& zone) {
+  session.ExecuteUnnamed("SELECT pg_catalog.set_config('TimeZone', $1, false)", {zone});
+}
+
+// Any zone that reproduces the stored rows and indexes restores an equal database. Sets the first such among
+// the default, those of the roles and UTC, which many drivers set, or else the default.
+void ChooseTimeZone(bench::Connection& session, const std::string& reader_role) {
+  const bench::QueryResult zones = session.Execute(R"(
+      SELECT zone FROM (SELECT current_setting('TimeZone') UNION SELECT 'UTC'
+        UNION SELECT substr(item, strpos(item, '=') + 1) FROM pg_db_role_setting, unnest(setconfig) item
+        WHERE item ILIKE 'TimeZone=%') zones (zone)
+      ORDER BY zone <> current_setting('TimeZone'), zone)");
+  if (zones.GetRowCount() == 1) return;
+  for (int row = 0; row < zones.GetRowCount(); ++row) {
+    SetTimeZone(session, zones.GetText(row));
+    if (!FindIrreproducibleObject(session, reader_role).has_value()) return;
+  }
+  SetTimeZone(session, zones.GetText(0));
+}
+
+void RequireReproducibleObjects(bench::Connection& session, const std::string& reader_role) {
+  if (const std::optional<std::string> problem = FindIrreproducibleObject(session, reader_role)) {
+    throw std::runtime_error(
+        fmt::format("nothing was dumped, because a restore under the database's settings (time zone {}) "
+                    "would fail or differ: {}. "
+                    "Pass the application's --time-zone, repair the table, or pass --skip-verification",
+                    session.Execute("SHOW TimeZone").GetText(), *problem));
+  }
+}
+
 bool HasDataCommentInDefinition(const std::string& url) {
   std::string definitions;
   RunPgDump(url, {"--section=pre-data"}, [&](std::string_view output) { definitions += output; });
@@ -126,19 +159,20 @@ bool HasDataCommentInDefinition(const std::string& url) {
 
 }  // namespace
 
-void DumpDatabase(const std::string& url, const std::string& path) {
+void DumpDatabase(const std::string& url, const std::string& path, const DumpOptions& options) {
   if (std::filesystem::exists(path) &&
       !std::filesystem::is_regular_file(std::filesystem::symlink_status(path)))
     throw std::runtime_error(path + " is not a regular file");
   UnsetSettingVariables();
-  DumpFilter::Insertions insertions;
-  std::string statements;
-  {
-    bench::Connection unchanged_session(url);
-    unchanged_session.Execute(
-        "SET statement_timeout = 0; SET standard_conforming_strings = on; SET NAMES 'UTF8'");
-    insertions = ReadEvaluationSettings(unchanged_session);
+  const BypassingRole reader_role(url);
+  const std::unique_ptr<bench::Connection> evaluator = OpenEvaluationSession(url);
+  if (!options.time_zone.empty()) {
+    SetTimeZone(*evaluator, options.time_zone);
+  } else if (!options.skips_verification) {
+    ChooseTimeZone(*evaluator, reader_role.GetName());
   }
+  DumpFilter::Insertions insertions = ReadEvaluationSettings(*evaluator);
+  std::string statements;
   {
     const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
     if (HasOverloadOfBuiltInFunction(*source))
@@ -157,9 +191,10 @@ void DumpDatabase(const std::string& url, const std::string& path) {
     admin::ThrowOnError(file->Write(std::exchange(size_bytes, size_bytes + text.size()), text));
   };
   DumpFilter filter(insertions, write);
-  RunPgDump(url, BypassingRole(url).MakeDumpArguments(),
-            [&](std::string_view output) { filter.AddOutput(output); });
+  RunPgDump(url, reader_role.MakeDumpArguments(), [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
+  // This follows pg_dump, so that it covers the rows that were written after the choice of the zone.
+  if (!options.skips_verification) RequireReproducibleObjects(*evaluator, reader_role.GetName());
   write(statements);
   admin::ThrowOnError(file->Sync());
   std::filesystem::rename(partial_path, path);

@@ -9,6 +9,7 @@
 #include "cli/import/schema_dump.h"
 #include "cli/import/source_changes.h"
 #include "cli/import/source_checks.h"
+#include "cli/import/source_indexes.h"
 #include "cli/import/source_privileges.h"
 #include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
@@ -153,7 +154,9 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   const std::unique_ptr<Connection> source = OpenImportSession(options.source_url);
   const std::string snapshot = BeginSnapshot(*source);
   RequireReadableRelations(*source);
-  if (!options.allows_live_source) RequireReplayingStandby(*source);
+  const std::string primary_url =
+      options.allows_live_source ? ""
+                                 : FindPrimaryOfStandby(*source, options.source_url, options.primary_url);
   CheckSource(*source, problems);
   const std::vector<SchemaObject> restrictions = ReadRestrictions(*source);
   AppendTo(problems, ListEscalatingRoutines(*source));
@@ -197,6 +200,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   trial_settings["archive_retention_seconds"] = 0;
   std::string evaluation_settings;
   std::set<std::string> definitions;
+  std::set<std::string> index_names;
   do {
     const StagingDatabase trial(api, trial_settings);
     AppendTo(problems, ApplyDefaults(*OpenImportSession(trial.GetUrl()), defaults));
@@ -206,6 +210,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     AppendTo(problems, ListUnsupportedObjects(*target, schema));
     target->Execute("SET search_path = ''");
     definitions = ReadDefinitions(*target);
+    index_names = ListIndexNames(*target);
     AppendTo(problems, ApplyRestrictions(*target, restrictions));
   } while (RemovePlaceholderViews(schema, problems));
   if (!problems.empty()) {
@@ -216,6 +221,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     if (!options.skips_unsupported)
       throw std::runtime_error("nothing was imported; change the source, or pass --skip-unsupported");
   }
+  RequireReproducibleIndexes(options.source_url, index_names);
   if (options.only_checks) return std::nullopt;
 
   StagingDatabase staging(api, settings);
@@ -231,7 +237,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     target->Execute(evaluation_settings + "ANALYZE");
     RequireKnownFailures(ApplyDefaults(*target, defaults), problems);
     if (change_detector) {
-      RequireCurrentStandby(*source, options.source_url);
+      if (!primary_url.empty()) RequireCurrentStandby(options.source_url, primary_url);
       RequireUnchangedSource(*change_detector, source_schema);
     }
     fmt::print(stderr, "Imported {} rows of {} tables. The default isolation level is {}.\n",

@@ -7,6 +7,7 @@ namespace tusker::cli {
 
 struct ImportOptions {
   std::string source_url;
+  std::string primary_url;  // Optional, for a source that is a standby.
   int job_count = 4;
   bool only_checks = false;
   bool skips_unsupported = false;

@@ -95,6 +95,11 @@ std::string AddConnectionOption(const std::string& url, const std::string& optio
   return FormatConnectionString(parameters);
 }
 
+std::string ReplaceConnectionParameters(const std::string& url, ConnectionParameters replacements) {
+  replacements.merge(ParseConnectionString(url));
+  return FormatConnectionString(replacements);
+}
+
 void RunPgDump(const std::string& url, std::vector<std::string> arguments,
                absl::FunctionRef<void(std::string_view)> on_output) {
   std::string directory = std::filesystem::temp_directory_path() / "tusker-dump-XXXXXX";

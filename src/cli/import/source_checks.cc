@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/import/pg_dump.h"
 #include "cli/import/table_copy.h"
 
 namespace tusker::cli {
@@ -16,8 +17,9 @@ using bench::Connection;
 using std::chrono::steady_clock;
 
 constexpr int kProbeRoundCount = 10;
-// An idle primary sends a message every 30 s by default.
-constexpr auto kStandbyProgressTimeout = std::chrono::seconds(90);
+constexpr int kMaxSenderCount = 16;
+// An idle primary flushes the last part of its log within 15 s.
+constexpr auto kStandbyProgressTimeout = std::chrono::seconds(30);
 constexpr auto kStandbyPollInterval = std::chrono::milliseconds(100);
 
 [[noreturn]] void ThrowStandbyError(std::string_view reason) {
@@ -25,6 +27,65 @@ constexpr auto kStandbyPollInterval = std::chrono::milliseconds(100);
       "nothing was imported, because the source is a standby that may lack commits: {}. Import from "
       "the primary, or pass --allow-live-source for a rehearsal",
       reason));
+}
+
+bool IsStandby(Connection& server) {
+  return server.Execute("SELECT pg_is_in_recovery()::int").GetInteger() != 0;
+}
+
+void RequireReplayingStandby(Connection& source) {
+  const bench::QueryResult receiver =
+      source.Execute("SELECT status, pg_is_wal_replay_paused()::int FROM pg_stat_wal_receiver");
+  if (receiver.GetRowCount() == 0) ThrowStandbyError("it is not connected to its primary");
+  if (*receiver.GetText(0, 0) == '\0') ThrowStandbyError("its user needs pg_read_all_stats to show its lag");
+  if (receiver.GetInteger(0, 1) != 0) ThrowStandbyError("its replay is paused");
+}
+
+std::string FollowSenders(const std::string& url) {
+  std::string server_url = url;
+  std::string address;
+  try {
+    for (int sender_count = 0; sender_count <= kMaxSenderCount; ++sender_count) {
+      const std::unique_ptr<Connection> server = OpenImportSession(server_url);
+      if (!IsStandby(*server)) return server_url;
+      const bench::QueryResult sender = server->Execute(
+          "SELECT sender_host, sender_port FROM pg_stat_wal_receiver WHERE sender_host <> ''");
+      if (sender.GetRowCount() == 0)
+        ThrowStandbyError(fmt::format("its sender {} is not connected to a primary", address));
+      address = fmt::format("{}:{}", sender.GetText(0, 0), sender.GetText(0, 1));
+      server_url = ReplaceConnectionParameters(url, {{"host", sender.GetText(0, 0)},
+                                                     {"port", sender.GetText(0, 1)},
+                                                     {"hostaddr", ""},
+                                                     {"password", ""},
+                                                     {"target_session_attrs", "any"},
+                                                     {"connect_timeout", "10"}});
+    }
+  } catch (const bench::SqlError& error) {
+    throw std::runtime_error(fmt::format(
+        "nothing was imported, because the source is a standby, and only its primary knows whether it lacks "
+        "commits. "
+        "Pass --primary URL, or --allow-live-source for a rehearsal. Its sender {} cannot be asked: {}",
+        address, error.what()));
+  }
+  ThrowStandbyError("none of its senders is a primary");
+}
+
+// Returns the end of the primary's log. Log positions are comparable only on one timeline of one cluster.
+std::string ReadPrimaryLsn(Connection& standby, const std::string& primary_url) {
+  const std::unique_ptr<Connection> primary = OpenImportSession(primary_url);
+  if (IsStandby(*primary)) ThrowStandbyError("the server that should be its primary is a standby too");
+  const bench::QueryResult state = primary->Execute(R"(
+      SELECT system_identifier || ' ' || ('x' || left(pg_walfile_name(lsn), 8))::bit(32)::int, lsn
+      FROM pg_control_system(), pg_current_wal_lsn() lsn)");
+  const std::string timeline = standby
+                                   .Execute(R"(
+      SELECT system_identifier || ' ' || (SELECT greatest(received_tli, receive_start_tli) FROM pg_stat_wal_receiver)
+      FROM pg_control_system())")
+                                   .GetText();
+  if (timeline != state.GetText(0, 0))
+    ThrowStandbyError(fmt::format("its system identifier and timeline are {}, and the primary's are {}",
+                                  timeline, state.GetText(0, 0)));
+  return state.GetText(0, 1);
 }
 
 }  // namespace
@@ -57,37 +118,29 @@ void RequireReadableRelations(Connection& source) {
   }
 }
 
-void RequireReplayingStandby(Connection& source) {
-  if (source.Execute("SELECT pg_is_in_recovery()::int").GetInteger() == 0) return;
-  const bench::QueryResult receiver =
-      source.Execute("SELECT status, pg_is_wal_replay_paused()::int FROM pg_stat_wal_receiver");
-  if (receiver.GetRowCount() == 0) ThrowStandbyError("it is not connected to its primary");
-  if (*receiver.GetText(0, 0) == '\0') ThrowStandbyError("its user needs pg_read_all_stats to show its lag");
-  if (receiver.GetInteger(0, 1) != 0) ThrowStandbyError("its replay is paused");
+std::string FindPrimaryOfStandby(Connection& source, const std::string& url, std::string primary_url) {
+  if (!IsStandby(source)) return "";
+  RequireReplayingStandby(source);
+  if (primary_url.empty()) primary_url = FollowSenders(url);
+  ReadPrimaryLsn(source, primary_url);
+  return primary_url;
 }
 
-void RequireCurrentStandby(Connection& source, const std::string& url) {
-  if (source.Execute("SELECT pg_is_in_recovery()::int").GetInteger() == 0) return;
-  const std::string start_time = source.Execute("SELECT now()").GetText();
+void RequireCurrentStandby(const std::string& url, const std::string& primary_url) {
   const std::unique_ptr<Connection> monitor = OpenImportSession(url);
-  std::string primary_lsn;
+  RequireReplayingStandby(*monitor);
+  const std::string primary_lsn = ReadPrimaryLsn(*monitor, primary_url);
   std::string replayed_lsn;
   for (auto progress_time = steady_clock::now();; std::this_thread::sleep_for(kStandbyPollInterval)) {
+    const bench::QueryResult replay = monitor->ExecuteUnnamed(
+        "SELECT lsn, (lsn >= $1::pg_lsn)::int FROM pg_last_wal_replay_lsn() lsn", {primary_lsn});
+    if (replay.GetInteger(0, 1) != 0) return;
     RequireReplayingStandby(*monitor);
-    const bench::QueryResult receiver = monitor->ExecuteUnnamed(R"(
-        SELECT (SELECT latest_end_lsn FROM pg_stat_wal_receiver WHERE last_msg_receipt_time > $1),
-          pg_last_wal_replay_lsn())",
-                                                                {start_time});
-    if (primary_lsn.empty()) primary_lsn = receiver.GetText(0, 0);
-    if (std::exchange(replayed_lsn, receiver.GetText(0, 1)) != replayed_lsn)
+    if (std::exchange(replayed_lsn, replay.GetText(0, 0)) != replayed_lsn)
       progress_time = steady_clock::now();
-    if (!primary_lsn.empty() &&
-        monitor->ExecuteUnnamed("SELECT ($1::pg_lsn >= $2)::int", {replayed_lsn, primary_lsn}).GetInteger() !=
-            0)
-      return;
     if (steady_clock::now() - progress_time > kStandbyProgressTimeout)
-      ThrowStandbyError(primary_lsn.empty() ? "its primary is silent"
-                                            : "it does not replay what it has received");
+      ThrowStandbyError(
+          fmt::format("its replay stays at {}, and the primary's log ends at {}", replayed_lsn, primary_lsn));
   }
 }
 

@@ -16,11 +16,13 @@ void RequireDedicatedSessions(const std::string& url);
 // The user may read every row of every table, and every sequence. `source` is from OpenImportSession.
 void RequireReadableRelations(bench::Connection& source);
 
-// If `source` is a standby, it receives and replays log, and shows its lag.
-void RequireReplayingStandby(bench::Connection& source);
+// If `source`, which is connected to `url`, is a standby: it receives and replays the log of a primary that
+// answers. Returns the URL of that primary, or an empty string if `source` is no standby. A standby cannot
+// tell whether its sender is the primary, so without a `primary_url` each sender is asked in turn. The
+// senders get no password, except from the password file.
+std::string FindPrimaryOfStandby(bench::Connection& source, const std::string& url, std::string primary_url);
 
-// If `source` is a standby, waits until it has replayed what its sender had when the transaction of `source`
-// began.
-void RequireCurrentStandby(bench::Connection& source, const std::string& url);
+// Waits until the standby has replayed all that the primary has written.
+void RequireCurrentStandby(const std::string& url, const std::string& primary_url);
 
 }  // namespace tusker::cli

@@ -138,16 +138,23 @@ int64_t CopyTable(Connection& source, Connection& target, const std::string& tab
 
 }  // namespace
 
-std::unique_ptr<Connection> OpenImportSession(const std::string& url) {
+std::unique_ptr<Connection> OpenEvaluationSession(const std::string& url) {
   auto connection = std::make_unique<Connection>(url);
   // Older servers lack some of the timeouts.
   connection->Execute(R"(
       SET statement_timeout = 0; SET lock_timeout = 0;
       SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings
       WHERE name IN ('transaction_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout');
-      SET client_encoding = 'UTF8'; SET standard_conforming_strings = on; SET DateStyle = 'ISO, MDY';
-      SET IntervalStyle = postgres; SET TimeZone = 'UTC'; SET extra_float_digits = 3; SET bytea_output = hex;
-      SET row_security = off; SET check_function_bodies = off; SET client_min_messages = warning;
+      SET client_encoding = 'UTF8'; SET standard_conforming_strings = on; SET row_security = off;
+      SET client_min_messages = warning)");
+  return connection;
+}
+
+std::unique_ptr<Connection> OpenImportSession(const std::string& url) {
+  std::unique_ptr<Connection> connection = OpenEvaluationSession(url);
+  connection->Execute(R"(
+      SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; SET extra_float_digits = 3;
+      SET bytea_output = hex; SET check_function_bodies = off;
       SELECT pg_catalog.set_config('search_path', '', false))");
   return connection;
 }

@@ -14,6 +14,9 @@ inline constexpr char kUserRelations[] = R"(
     WHERE n.nspname !~ '^pg_' AND n.nspname <> 'information_schema' AND NOT EXISTS (
       SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))";
 
+// A session that no timeout ends and no policy restricts silently. It evaluates expressions under the
+// defaults of `url`.
+std::unique_ptr<bench::Connection> OpenEvaluationSession(const std::string& url);
 // A session in which both servers print values alike and exactly, and which no timeout ends.
 std::unique_ptr<bench::Connection> OpenImportSession(const std::string& url);
 

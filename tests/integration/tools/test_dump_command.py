@@ -20,8 +20,8 @@ def restore_dump(cluster, database_name, tmp_path):
     name = cluster.make_database_name()
     url = cluster.create_database(name)
 
-    def dump_and_restore():
-        cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
+    def dump_and_restore(*flags):
+        cluster.run("db", "dump", database_name, tmp_path / "dump.sql", *flags)
         run_psql(url, "", "-f", tmp_path / "dump.sql")
         return url
 
@@ -53,6 +53,43 @@ def test_constraints_and_indexes_are_restored_under_the_defaults(
     assert run_psql(database_url, query, "-At").count("\n") == 1
     for url in restored_url, reference_url:
         assert run_psql(url, query, "-At") == run_psql(database_url, query, "-At")
+
+
+def test_a_dump_restores_rows_that_were_written_before_the_default_time_zone_changed(
+    database_name, database_url, restore_dump, reference_url, tmp_path
+):
+    run_psql(database_url, f"""
+        CREATE TABLE show (at timestamptz CHECK (extract(hour FROM at) = 22));
+        INSERT INTO show VALUES ('2027-01-01 22:00');
+        ALTER DATABASE {database_name} SET TimeZone = 'America/New_York'""")
+    restored_url = restore_dump()
+    run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    for url in restored_url, reference_url:
+        assert run_psql(url, "TABLE show", "-At") == "2027-01-01 17:00:00-05\n"
+
+
+@pytest.mark.parametrize("definition", [
+    "ALTER TABLE show ADD CONSTRAINT by_day CHECK (at::date = '2027-01-01')",
+    "CREATE INDEX by_day ON show (get_day(at))",
+    "CREATE INDEX by_day ON show (at) WHERE get_day(at) = '2027-01-02'",
+    "ALTER TABLE show ADD CONSTRAINT by_day EXCLUDE (get_day(at) WITH =)",
+    "ALTER TABLE show ADD by_day date GENERATED ALWAYS AS (get_day(at)) STORED",
+])
+def test_a_dump_names_an_object_of_another_time_zone(
+    cluster, database_name, database_url, restore_dump, tmp_path, definition
+):
+    prefix = "SET TimeZone = 'America/New_York';"
+    run_psql(database_url, f"""{prefix}
+        CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE sql IMMUTABLE AS 'SELECT $1::date';
+        CREATE TABLE show (at timestamptz); INSERT INTO show VALUES ('2027-01-01 22:00'); {definition};
+        ALTER TABLE show ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY""")
+    result = cluster.run("db", "dump", database_name, tmp_path / "dump.sql", check=False)
+    assert result.returncode == 1 and "table show" in result.stderr and "by_day" in result.stderr
+    assert list(tmp_path.iterdir()) == []
+    cluster.run("db", "dump", database_name, tmp_path / "dump.sql", "--skip-verification")
+    url = restore_dump("--time-zone", "America/New_York")
+    assert run_psql(url, f"{prefix} SELECT * FROM tusker_check('show')", "-At") == ""
+    assert query_value(url, "SHOW TimeZone") == "UTC"
 
 
 def test_an_overload_does_not_replace_a_built_in_function(database_url, restore_dump):

@@ -146,3 +146,65 @@ def test_a_standby_that_lags_is_refused(run_import, sql, reason):
             run_psql(url, "INSERT INTO sale (price) VALUES (3)")
             for flags in [], ["--check"]:
                 check_refusal(run_import, standby_url, reason, *flags)
+
+
+def test_a_cascading_standby_is_compared_with_the_primary(run_import):
+    with contextlib.ExitStack() as stack:
+        primary = stack.enter_context(contextlib.closing(PostgreSql()))
+        url = primary.create_database()
+        run_psql(url, SALE_SCHEMA)
+        sender = stack.enter_context(contextlib.closing(PostgreSql(primary)))
+        source = stack.enter_context(contextlib.closing(PostgreSql(sender)))
+        sender_url, source_url = (url.replace(f":{primary.port}/", f":{server.port}/")
+                                  for server in (sender, source))
+        wait_until(lambda: query_value(source_url, "SELECT count(sender_host) FROM pg_stat_wal_receiver"))
+        assert run_import(source_url, "--check").returncode == 0
+        check_refusal(run_import, source_url, "is a standby too", "--primary", sender_url)
+
+        run_psql(sender_url, "ALTER SYSTEM SET primary_conninfo = ''; SELECT pg_reload_conf()")
+        wait_until(lambda: not query_value(sender_url, "SELECT count(*) FROM pg_stat_wal_receiver"))
+        run_psql(url, "INSERT INTO sale (price) VALUES (3)")
+        check_refusal(run_import, source_url, f"sender 127.0.0.1:{sender.port} is not connected")
+
+        # The sender gets neither the URL's password nor that of the environment.
+        run_psql(sender_url, f"""
+            ALTER SYSTEM SET primary_conninfo = 'host=127.0.0.1 port={primary.port} user=tusker'""")
+        run_psql(url, """
+            ALTER ROLE tusker PASSWORD 'secret';
+            DO $$BEGIN EXECUTE format('COPY (VALUES (%L), (%L)) TO %L', 'host replication all all trust',
+              'host all all all password', current_setting('hba_file')); END$$; SELECT pg_reload_conf()""")
+        run_psql(sender_url, "SELECT pg_reload_conf()")
+        wait_until(lambda: query_value(source_url, "SELECT count(*) FROM sale") == 3)
+        check_refusal(run_import, source_url + "?password=secret", "no password supplied")
+        result = run_import(source_url, "--primary", url + "?password=secret")
+        assert result.returncode == 0, result.stderr
+    assert query_value(result.stdout.strip(), "SELECT count(*) FROM sale") == 3
+
+
+DAY_SCHEMA = """
+    CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE sql IMMUTABLE AS 'SELECT $1::date';
+    CREATE TABLE closing (id int, at timestamptz, note text);
+    INSERT INTO closing VALUES (1, '2027-01-01 22:00-05', 'a'), (2, NULL, 'b'), (NULL, '2027-01-05', NULL);"""
+
+
+@pytest.mark.parametrize("definition", [
+    "(note text_pattern_ops, get_day(at) DESC) INCLUDE (id)",
+    "(id) WHERE get_day(at) = '2027-01-01'",
+    "(id) WHERE get_day(at) = '2027-01-02'",
+    "USING brin (get_day(at))",
+])
+def test_an_index_of_another_time_zone_is_named(run_import, reference_url, definition):
+    application_url = reference_url + "?options=-cTimeZone%3DAmerica/New_York"
+    run_psql(application_url, DAY_SCHEMA + f"CREATE INDEX by_day ON closing {definition}")
+    check_refusal(run_import, reference_url, "index public.by_day")
+    check_equal_copy(run_import, application_url, "SELECT id FROM closing WHERE get_day(at) = '2027-01-01'")
+
+
+def test_an_index_that_no_time_zone_changes_is_imported(run_import, reference_url):
+    run_psql(reference_url + "?options=-cTimeZone%3DAmerica/New_York", DAY_SCHEMA + """
+        CREATE FUNCTION get_end(timestamptz) RETURNS timestamptz LANGUAGE sql IMMUTABLE
+          AS $$SELECT $1 + interval '1 hour'$$;
+        CREATE FUNCTION get_document(text) RETURNS jsonb LANGUAGE sql IMMUTABLE AS 'SELECT to_jsonb($1)';
+        CREATE INDEX ON closing (id); CREATE INDEX ON closing (id, get_end(at));
+        CREATE INDEX ON closing USING brin (get_end(at)); CREATE INDEX ON closing (get_document(note))""")
+    check_equal_copy(run_import, reference_url, "SELECT count(*) FROM closing")

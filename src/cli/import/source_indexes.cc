@@ -1,0 +1,168 @@
+#include "cli/import/source_indexes.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include <optional>
+#include <vector>
+
+#include "cli/import/table_copy.h"
+
+namespace tusker::cli {
+namespace {
+
+using bench::Connection;
+
+struct RoutineIndex {
+  std::string name;
+  std::string plan_name;  // As EXPLAIN prints it.
+  std::string table;
+  std::string predicate;
+  std::vector<std::string> keys;
+
+  // The planner cannot match this condition with the predicate, so it does not take the rows from the index.
+  std::string FormatEvaluatedRows() const {
+    return fmt::format("ONLY {} WHERE CASE WHEN {} THEN true ELSE false END", table, predicate);
+  }
+};
+
+// The copy builds no other access method's index, except for an exclusion constraint.
+std::vector<RoutineIndex> ListRoutineIndexes(Connection& source) {
+  const bench::QueryResult rows = source.Execute(R"(
+      SELECT format('%I.%I', nspname, relname), quote_ident(relname), indrelid::regclass,
+        coalesce(pg_get_expr(indpred, indrelid), 'true'),
+        format('(%s)', pg_get_indexdef(indexrelid, number::int, false)) || coalesce((
+          SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation
+          WHERE oid = collation_oid), '')
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_namespace n ON n.oid = relnamespace
+        JOIN pg_am a ON a.oid = relam, unnest(indcollation::oid[]) WITH ORDINALITY keys (collation_oid, number)
+      WHERE indisvalid AND (indisexclusion OR amname IN ('btree', 'hash', 'brin')) AND EXISTS (
+        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
+          AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
+      ORDER BY 1, number)");
+  std::vector<RoutineIndex> indexes;
+  for (int row = 0; row < rows.GetRowCount(); ++row) {
+    if (indexes.empty() || indexes.back().name != rows.GetText(row, 0))
+      indexes.push_back(
+          {rows.GetText(row, 0), rows.GetText(row, 1), rows.GetText(row, 2), rows.GetText(row, 3)});
+    indexes.back().keys.emplace_back(rows.GetText(row, 4));
+  }
+  return indexes;
+}
+
+// Returns a query that looks up each distinct key in the index, and has a row if one finds other rows than
+// evaluation does. `null_flags` has a "1" for each key column that is null, and selects the keys.
+std::string FormatLookupQuery(const RoutineIndex& index, std::string_view null_flags) {
+  std::string columns;
+  std::string group_numbers;
+  std::string evaluated_conditions;
+  std::string lookup_conditions;
+  for (size_t column = 0; column < index.keys.size(); ++column) {
+    const std::string& key = index.keys[column];
+    const bool is_null = null_flags[column] == '1';
+    columns += fmt::format("{} AS key_{}, ", key, column);
+    group_numbers += fmt::format("{}{}", column == 0 ? "" : ", ", column + 1);
+    evaluated_conditions += fmt::format(" AND num_nulls({}) = {}", key, null_flags[column]);
+    lookup_conditions +=
+        fmt::format(" AND {} {}", key, is_null ? "IS NULL" : fmt::format("= tusker_keys.key_{}", column));
+  }
+  return fmt::format(R"(
+      SELECT FROM (SELECT {} sum(hashtext(ctid::text)) AS digest FROM {}{} GROUP BY {} OFFSET 0) tusker_keys
+      WHERE digest IS DISTINCT FROM (SELECT sum(hashtext(ctid::text)) FROM ONLY {} WHERE {}{}) LIMIT 1)",
+                     columns, index.FormatEvaluatedRows(), evaluated_conditions, group_numbers, index.table,
+                     index.predicate, lookup_conditions);
+}
+
+// Whether the plan of `query` scans the index, and leaves none of the scan's conditions to evaluation.
+bool IsAnsweredByIndex(Connection& source, const RoutineIndex& index, const std::string& query) {
+  const bench::QueryResult plan = source.Execute("EXPLAIN (COSTS OFF) " + query);
+  bool is_in_subplan = false;
+  bool has_scan = false;
+  for (int row = 0; row < plan.GetRowCount(); ++row) {
+    const std::string_view line = plan.GetText(row);
+    if (has_scan && line.find("Filter: ") != std::string_view::npos) return false;
+    is_in_subplan = is_in_subplan || line.ends_with("SubPlan 1");
+    has_scan = has_scan ||
+               (is_in_subplan && line.find(" using " + index.plan_name + " on ") != std::string_view::npos);
+  }
+  return has_scan;
+}
+
+// Returns nothing if lookups cannot show it, because the planner prefers another index or this one's operator
+// class has no equality.
+std::optional<bool> HasEvaluatedEntries(Connection& source, const RoutineIndex& index) {
+  const bench::QueryResult null_flags =
+      source.Execute(fmt::format("SELECT DISTINCT concat(num_nulls({})) FROM {}",
+                                 absl::StrJoin(index.keys, "), num_nulls("), index.FormatEvaluatedRows()));
+  for (int row = 0; row < null_flags.GetRowCount(); ++row) {
+    const std::string query = FormatLookupQuery(index, null_flags.GetText(row));
+    if (!IsAnsweredByIndex(source, index, query)) return std::nullopt;
+    if (source.Execute(query).GetRowCount() > 0) return false;
+  }
+  // A partial index can also have entries of rows that its predicate now excludes.
+  return source
+             .Execute(fmt::format(
+                 "SELECT ((SELECT count(*) FROM ONLY {} WHERE {}) = (SELECT count(*) FROM {}))::int",
+                 index.table, index.predicate, index.FormatEvaluatedRows()))
+             .GetInteger() != 0;
+}
+
+// Compares the keys and the predicate of each row in several time zones with those in the session's own.
+bool DependsOnTimeZone(Connection& source, const RoutineIndex& index) {
+  std::set<std::string> digests;
+  // The first two are 26 hours apart, so every date differs. The last restores the session's own zone.
+  for (const char* const zone : {"'Etc/GMT-14'", "'Etc/GMT+12'", "'Asia/Kathmandu'", "DEFAULT"}) {
+    // Unlike the text format, the binary format of a timestamp does not depend on the zone.
+    digests.emplace(
+        source
+            .Execute(fmt::format(
+                "SET TimeZone = {}; SELECT sum(hashtext(md5(record_send(ROW(ctid, {}))))) FROM {}", zone,
+                absl::StrJoin(index.keys, ", "), index.FormatEvaluatedRows()))
+            .GetText());
+  }
+  return digests.size() > 1;
+}
+
+}  // namespace
+
+std::set<std::string> ListIndexNames(Connection& connection) {
+  const bench::QueryResult rows = connection.Execute(R"(
+      SELECT format('%I.%I', nspname, relname)
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_namespace n ON n.oid = relnamespace)");
+  std::set<std::string> names;
+  for (int row = 0; row < rows.GetRowCount(); ++row) names.emplace(rows.GetText(row));
+  return names;
+}
+
+void RequireReproducibleIndexes(const std::string& url, const std::set<std::string>& index_names) {
+  const std::unique_ptr<Connection> source = OpenEvaluationSession(url);
+  // Waiting behind a schema change, which itself waits for BeginSnapshot's lock, would never end.
+  source->Execute(R"(
+      SET lock_timeout = '3s'; SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexscan = on;
+      SET enable_indexonlyscan = off; SELECT set_config(name, 'off', false) FROM pg_settings WHERE name = 'jit')");
+  source->Execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+  const bench::QueryResult zone =
+      source->Execute("SELECT setting, (source = 'client')::int FROM pg_settings WHERE name = 'TimeZone'");
+  const bool is_zone_in_url = zone.GetInteger(0, 1) != 0;
+  for (const RoutineIndex& index : ListRoutineIndexes(*source)) {
+    if (!index_names.contains(index.name)) continue;
+    std::string problem;
+    try {
+      const std::optional<bool> has_entries = HasEvaluatedEntries(*source, index);
+      if (has_entries.has_value() ? *has_entries : is_zone_in_url || !DependsOnTimeZone(*source, index))
+        continue;
+      problem = has_entries.has_value() ? "has other entries than its routine gives"
+                                        : "depends on the time zone, and may not have been written";
+    } catch (const bench::SqlError& error) {
+      throw std::runtime_error(fmt::format("nothing was imported, because index {} cannot be evaluated: {}",
+                                           index.name, error.what()));
+    }
+    throw std::runtime_error(fmt::format(
+        "nothing was imported, because index {} {} under the source's defaults (time zone {}). Add the "
+        "application's settings to the URL, as in ?options=-cTimeZone%3DEurope/Berlin, or run REINDEX on the "
+        "source if the routine has changed",
+        index.name, problem, zone.GetText(0, 0)));
+  }
+}
+
+}  // namespace tusker::cli
