@@ -164,10 +164,12 @@ void ComputeNode::ConnectToAgent() {
   handlers.on_storage_share = [this](int64_t limit_bytes) {
     if (ready_resizer_ != nullptr) buffer::GetSpaceLimit(*pool_).SetShare(limit_bytes);
   };
-  handlers.check_prewarm_sql = [this](const std::string& sql) {
+  handlers.check_prewarm_sql = [this](const control::CheckPrewarmSql& request) {
     absl::Status status;
-    io::RunOnFiber(background_loop_,
-                   [&] { status = CheckPrewarmScript(*database_, config_.assignment.owner_name, sql); });
+    io::RunOnFiber(background_loop_, [&] {
+      status =
+          CheckPrewarmScript(*database_, config_.assignment.owner_name, request.sql, request.is_restricted);
+    });
     return status;
   };
   handlers.probe_worker = [this] { return ProbeWorker(); };
@@ -365,8 +367,9 @@ void ComputeNode::ReleaseIdleMemory() {
   sql::Catalog::ReleaseThreadCache();
 }
 
-void ComputeNode::RunPrewarmSql(const std::string& sql, std::stop_token stop_token) {
-  RunPrewarmScript(*database_, config_.assignment.owner_name, sql, std::move(stop_token));
+void ComputeNode::RunPrewarmSql(const control::Schedule& schedule, std::stop_token stop_token) {
+  const auto prewarm = schedule.is_prewarm_restricted ? PrewarmNamedRelations : RunPrewarmScript;
+  prewarm(*database_, config_.assignment.owner_name, schedule.prewarm_sql, std::move(stop_token));
 }
 
 void ComputeNode::OnQuorumState(volume::QuorumState state) {

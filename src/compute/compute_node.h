@@ -70,7 +70,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   }
   void ReportStateUnits(int units) override { agent_->SetStateUnits(units); }
   void ReturnMemory(int units, int64_t held_bytes) override { agent_->ReturnMemory(units, held_bytes); }
-  void RunPrewarmSql(const std::string& sql, std::stop_token stop_token) override;
+  void RunPrewarmSql(const control::Schedule& schedule, std::stop_token stop_token) override;
 
   void OnQuorumState(volume::QuorumState state) override;
 

@@ -302,7 +302,7 @@ void AgentClient::OnMessage(rpc::Channel& channel, const rpc::Message& message) 
         channel, message, [this](const CheckPrewarmSql& request) -> absl::StatusOr<Acknowledgement> {
           if (report_.address.empty() || !handlers_.check_prewarm_sql)
             return absl::AbortedError("the compute does not serve");
-          TUSKER_RETURN_IF_ERROR(handlers_.check_prewarm_sql(request.sql));
+          TUSKER_RETURN_IF_ERROR(handlers_.check_prewarm_sql(request));
           return Acknowledgement();
         });
   } else if (message.type == ListSessions::kType || message.type == SignalSession::kType) {

@@ -39,7 +39,7 @@ class AgentClient {
     std::function<absl::StatusOr<std::string>(const std::string& address)> listen_for_reads;
     // These are called only after ReportServing, the first two on a fiber.
     std::function<absl::StatusOr<Handover>(const HandOverSessions&)> hand_over;
-    std::function<absl::Status(const std::string& sql)> check_prewarm_sql;
+    std::function<absl::Status(const CheckPrewarmSql&)> check_prewarm_sql;
     std::function<absl::StatusOr<std::string>(const std::string& address)> listen_for_replicas;
     std::function<int64_t()> probe_worker;      // Returns ComputeDescription::worker_stall_ns.
     std::function<ComputeStatus()> get_status;  // Also after ReportReplicaState.

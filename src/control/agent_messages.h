@@ -283,7 +283,8 @@ struct CheckPrewarmSql {
 
   DatabaseId database_id = 0;
   std::string sql;
-  TUSKER_FIELDS(database_id, sql)
+  bool is_restricted = false;  // See Schedule::is_prewarm_restricted.
+  TUSKER_FIELDS(database_id, sql, is_restricted)
 };
 
 struct LogLines {

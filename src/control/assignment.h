@@ -24,7 +24,9 @@ struct Schedule {
   int64_t end_time_us = 0;
   int units = 0;
   std::string prewarm_sql;  // Read-only statements whose pages are to be cached.
-  TUSKER_FIELDS(id, start_time_us, end_time_us, units, prewarm_sql)
+  // Its author may not read rows. The statements do not run, and the relations that they name are loaded.
+  bool is_prewarm_restricted = false;
+  TUSKER_FIELDS(id, start_time_us, end_time_us, units, prewarm_sql, is_prewarm_restricted)
 
   bool operator==(const Schedule&) const = default;
 };

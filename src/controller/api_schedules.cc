@@ -17,7 +17,8 @@ json DescribeSchedule(const control::Schedule& schedule) {
           {"start_time", FormatTime(schedule.start_time_us)},
           {"end_time", FormatTime(schedule.end_time_us)},
           {"units", schedule.units},
-          {"prewarm_sql", schedule.prewarm_sql}};
+          {"prewarm_sql", schedule.prewarm_sql},
+          {"is_prewarm_restricted", schedule.is_prewarm_restricted}};
 }
 
 json DescribePrewarm(const control::Schedule& schedule, const control::ComputeDescription& compute,
@@ -60,7 +61,8 @@ Api::Result Api::AddSchedule(const Call& call) {
                              .start_time_us = ParseTimeUs(call.body, "start_time"),
                              .end_time_us = ParseTimeUs(call.body, "end_time"),
                              .units = GetOptionalInteger(call.body, "units").value_or(0),
-                             .prewarm_sql = call.body.value("prewarm_sql", "")};
+                             .prewarm_sql = call.body.value("prewarm_sql", ""),
+                             .is_prewarm_restricted = call.token.scope != TokenScope::kAdmin};
   if (!call.is_applied) {
     TUSKER_ASSIGN_OR_RETURN(schedule.id, fleet_.AddSchedule(call.arguments[0], schedule, call.receipt));
   }

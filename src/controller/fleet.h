@@ -198,7 +198,7 @@ class Fleet {
   absl::Status UpdateReadyDatabase(const std::string& name, const Receipt& receipt, const Mutation& mutate);
   absl::Status StoreAndPublish(const DatabaseRecord& record, const Update& update);
   absl::Status CreateVolume(const control::Assignment& assignment);
-  absl::Status CheckPrewarmSql(const std::string& name, const std::string& sql);
+  absl::Status CheckPrewarmSql(const std::string& name, const control::Schedule& schedule);
   absl::Status PurgeLocked(control::DatabaseId id, const Receipt& receipt);
   bool DeleteCopy(const DatabaseRecord& record, const storage::Member& member);
   absl::Status DropLocked(control::DatabaseId id, bool purges, const Receipt& receipt);

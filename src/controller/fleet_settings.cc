@@ -89,11 +89,12 @@ absl::Status Fleet::ChangeSettings(const std::string& name, const DatabaseSettin
   });
 }
 
-absl::Status Fleet::CheckPrewarmSql(const std::string& name, const std::string& sql) {
+absl::Status Fleet::CheckPrewarmSql(const std::string& name, const control::Schedule& schedule) {
+  const std::string& sql = schedule.prewarm_sql;
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, GetReadyDatabase(name));
   const bool is_old_agent = nodes_.IsUp(record.host) && !nodes_.CanReconcile(record.host);
   if (sql.empty() || sql.size() > kMaxPrewarmBytes || is_old_agent) return absl::OkStatus();
-  const control::CheckPrewarmSql request{record.assignment.database_id, sql};
+  const control::CheckPrewarmSql request{record.assignment.database_id, sql, schedule.is_prewarm_restricted};
   absl::Status status = nodes_.CallAgent(record.host, request, kStorageCallTimeoutNs).status();
   if (status.ok() || absl::IsUnimplemented(status)) return absl::OkStatus();
   if (absl::IsInvalidArgument(status)) return status;
@@ -105,7 +106,7 @@ absl::StatusOr<uint64_t> Fleet::AddSchedule(const std::string& name, control::Sc
   if (schedule.end_time_us <= std::max(schedule.start_time_us, GetWallTimeUs())) {
     return absl::InvalidArgumentError("the schedule ends before it starts, or in the past");
   }
-  TUSKER_RETURN_IF_ERROR(CheckPrewarmSql(name, schedule.prewarm_sql));
+  TUSKER_RETURN_IF_ERROR(CheckPrewarmSql(name, schedule));
   TUSKER_RETURN_IF_ERROR(UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     control::Assignment& assignment = record.assignment;
     if (schedule.units < 1 || schedule.units > assignment.max_units) {

@@ -47,7 +47,7 @@ class ResizeHost {
   virtual void ReturnMemory(int units, int64_t held_bytes) = 0;
   // Runs read-only statements in a session of their own and discards the rows. Throws Error, also when
   // `stop_token` ends them.
-  virtual void RunPrewarmSql(const std::string& sql, std::stop_token stop_token) = 0;
+  virtual void RunPrewarmSql(const control::Schedule& schedule, std::stop_token stop_token) = 0;
 
  protected:
   ~ResizeHost() = default;

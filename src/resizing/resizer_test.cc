@@ -71,7 +71,7 @@ class ResizerTest : public testing::Test, public ResizeHost {
     resizer_->SetGrant(units, units < requested_units ? "the host is full" : "");
   }
   void ReturnMemory(int /*units*/, int64_t /*held_bytes*/) override {}
-  void RunPrewarmSql(const std::string& /*sql*/, std::stop_token /*stop_token*/) override {
+  void RunPrewarmSql(const control::Schedule& /*schedule*/, std::stop_token /*stop_token*/) override {
     ++prewarm_count_;
   }
 

@@ -292,10 +292,10 @@ void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
     if (schedule->prewarm_sql.empty() || prewarm_stop_sources_.contains(schedule->id)) continue;
     const std::stop_token stop_token = prewarm_stop_sources_[schedule->id].get_token();
     RecordPrewarmOutcome({schedule->id, "running"});
-    fibers_.Spawn(loop_, [this, id = schedule->id, sql = schedule->prewarm_sql, stop_token] {
+    fibers_.Spawn(loop_, [this, id = schedule->id, schedule = *schedule, stop_token] {
       const int64_t start_ns = GetNowNs();
       try {
-        host_.RunPrewarmSql(sql, stop_token);
+        host_.RunPrewarmSql(schedule, stop_token);
         if (stop_token.stop_requested()) return;
         RecordPrewarmOutcome({id, "succeeded"});
         LogInfo("prewarmed for schedule {} in {} ms", id, (GetNowNs() - start_ns) / kMillisecond);

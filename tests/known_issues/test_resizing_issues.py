@@ -1,8 +1,6 @@
 """The open bugs of resizing and memory, which the README lists."""
 
-import json
 import signal
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,27 +15,6 @@ pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="meas
 
 def connect(url):
     return psycopg.connect(url, autocommit=True)
-
-
-@expect_known_issue("a token below admin sees whether a prewarm statement has failed")
-def test_prewarm_outcome_does_not_depend_on_a_row(start_cluster, tmp_path):
-    cluster = start_cluster("--gateways", "1")
-    with connect(cluster.create_database("shop")) as connection:
-        connection.execute("CREATE TABLE voucher AS SELECT 7 AS code")
-    token = cluster.run("token", "create", "scheduler", "--scope", "resize").stdout.strip()
-    command = [cluster.bin_directory / "tusker", "--token", token, "--controller",
-               f"http://{cluster.get_node('controller-1')['address']}", "db"]
-    for guess in 6, 7:
-        (tmp_path / "prewarm.sql").write_text(f"SELECT 1 / (code - {guess}) FROM voucher")
-        subprocess.run([*command, "schedule", "shop", "--at=now", "--units=1", "--for=1h", "--prewarm-file",
-                        tmp_path / "prewarm.sql"], check=True, capture_output=True)
-
-    def list_outcomes():
-        output = subprocess.check_output([*command, "schedules", "shop", "--json"])
-        return {schedule["prewarm"] for schedule in json.loads(output)["schedules"]}
-
-    wait_until(lambda: not list_outcomes() & {"pending", "running", "unknown"})
-    check_known_issue(list_outcomes() == {"succeeded", "failed"}, "the outcomes show that the code is 7")
 
 
 @expect_known_issue("statements that cannot be undone deadlock on memory, although each fits alone")

@@ -18,8 +18,7 @@ Every `LocalSession` on a fiber has an `AccountScope`, and runs nothing once it 
 Showing the SQLSTATE: `RAISE ... USING ERRCODE` puts five characters of a row into it. Checking with `EXPLAIN`: it evaluates the arguments of `EXECUTE`, and
 the old test for "only reads" ran a query whose `FOR UPDATE` named no table.
 
-**Limit.** A token still sees whether a statement has failed, and how long the file runs. SQL that is written to make those depend on a row passes on a bit or a few for each schedule, and each
-schedule is in the audit log. Hiding the outcome would not close that, since the duration and the page counters remain.
+**Limit.** A token still saw whether a statement had failed, and how long the file ran. `prewarm-outcome-reveals-rows.md` has that fix.
 
 **Cost.** `ANALYZE`, `LOCK`, `NOTIFY` and advisory locks in a prewarm file are now errors. An error inside a `DO` or `CALL` appears when the file runs, and not at `db schedule`.
 

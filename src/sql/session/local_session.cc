@@ -109,6 +109,10 @@ bool LocalSession::SendCopyData(std::string_view data) {
   return true;
 }
 
+void LocalSession::RecordRelation(Oid relation_oid) {
+  if (std::ranges::count(relation_oids_, relation_oid) == 0) relation_oids_.push_back(relation_oid);
+}
+
 void LocalSession::WakeAfterLockWait() {
   const std::lock_guard lock(mutex_);
   has_lock_wait_ended_ = true;

@@ -46,6 +46,8 @@ class LocalSession final : private SessionClient {
   bool IsTerminated() const { return session_.GetTerminationError().has_value(); }
   // 'I', 'T' or 'E', as in ReadyForQuery.
   char GetTransactionStatus() const { return transaction_status_; }
+  // Those of SessionClient::RecordRelation, each once.
+  const std::vector<Oid>& GetRelationOids() const { return relation_oids_; }
 
  private:
   void OpenAccountScope(std::optional<memory::AccountScope>& scope);
@@ -70,6 +72,7 @@ class LocalSession final : private SessionClient {
   void DiscardOutput(size_t /*mark*/) override { current_ = {}; }
   Origin GetOrigin() const override { return Origin::kInternal; }
   Sandbox GetSandbox() const override { return sandbox_; }
+  void RecordRelation(Oid relation_oid) override;
   bool IsOutputFull() override { return false; }
   void WakeAfterLockWait() override;
   void WakeForTermination() override {}
@@ -81,6 +84,7 @@ class LocalSession final : private SessionClient {
   char transaction_status_ = 'I';
   LocalResult current_;
   std::vector<LocalResult> results_;
+  std::vector<Oid> relation_oids_;
 
   std::mutex mutex_;
   io::ConditionVariable lock_wait_ended_;

@@ -10,6 +10,7 @@
 #include "sql/session/database.h"
 #include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/replica_eligibility.h"
+#include "sql/session/sandbox.h"
 
 namespace tusker::sql {
 namespace {
@@ -40,6 +41,7 @@ class PlanSelector {
 
   // Returns null if the statement has to be planned.
   std::shared_ptr<const CachedPlan> FindPlan(const PreparedStatement& statement) {
+    if (!IsPlanningAllowed(session_)) return nullptr;
     ThreadStatementCache& thread_cache = session_.data.database.GetPlanCache().GetThreadCache();
     std::shared_ptr<const CachedPlan> last_plan = thread_cache.FindPlan(statement);
     if (last_plan != nullptr && last_plan->Matches(literals_) &&
@@ -144,6 +146,7 @@ std::shared_ptr<CachedPlan> BindAndPlan(ActiveSession& session, const ast::Query
     }
     LockRelations(scope.transaction, *bound);
     if (bind.context.catalog->GetVersion() != scope.catalog.GetVersion()) continue;
+    RequirePlanningAllowed(session, *bound);
     database.GetOutdatedIndexRebuilder().RecordCaller(*bound, *session.data.settings, bind.search_path);
     if (!bind_options.literals.empty())
       options.parameters =

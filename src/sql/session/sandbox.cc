@@ -1,5 +1,6 @@
 #include "sql/session/sandbox.h"
 
+#include "sql/binder/bound_statement.h"
 #include "sql/session/active_session.h"
 
 namespace tusker::sql {
@@ -15,8 +16,36 @@ void RequireNoSandbox(const ActiveSession& session, std::string_view action) {
 }
 
 void RequireEvaluationAllowed(const ActiveSession& session) {
-  if (session.data.client.GetSandbox() == SessionClient::Sandbox::kPlanOnly)
-    ThrowError(sqlstate::kQueryCanceled, "this session only plans its statements");
+  if (session.data.client.GetSandbox() >= SessionClient::Sandbox::kPlanOnly)
+    ThrowError(sqlstate::kQueryCanceled, "this session does not evaluate its statements");
+}
+
+bool IsPlanningAllowed(const ActiveSession& session) {
+  return session.data.client.GetSandbox() != SessionClient::Sandbox::kBindOnly;
+}
+
+void RequirePlanningAllowed(const ActiveSession& session, const BoundStatement& statement) {
+  if (IsPlanningAllowed(session)) return;
+  if (statement.has_modification || statement.has_row_locks)
+    RequireNoSandbox(session, "a statement that modifies or locks rows");
+  SessionClient& client = session.data.client;
+  for (const BoundRelation& relation : statement.relations) {
+    const Table& table = *relation.table;
+    if (table.kind != TableKind::kTable) continue;
+    client.RecordRelation(table.oid);
+    for (const Index& index : table.indexes) {
+      if (index.is_valid && index.tree_id != table.tree_id) client.RecordRelation(index.oid);
+    }
+  }
+  for (const BoundOutput& output : statement.query->outputs) {
+    const BoundExpression& call = *output.expression;
+    if (call.kind != ExpressionKind::kFunction || call.function->name != "tusker_prewarm") continue;
+    if (const BoundExpression& argument = *call.arguments.front();
+        (argument.kind == ExpressionKind::kConstant || argument.is_literal) &&
+        argument.type.oid == oid::kRegclass && !argument.value.IsNull())
+      client.RecordRelation(static_cast<Oid>(argument.value.GetInteger()));
+  }
+  RequireEvaluationAllowed(session);
 }
 
 void CheckSandboxedStatement(ActiveSession& session, const ast::Statement& statement) {

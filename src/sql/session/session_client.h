@@ -94,9 +94,12 @@ class SessionClient {
   virtual Origin GetOrigin() const { return Origin::kLogin; }
 
   // For SQL from someone who may neither change data nor disturb other sessions. No statement changes it.
-  // kPlanOnly also ends each statement with 57014 before it evaluates anything. See sandbox.h.
-  enum class Sandbox : uint8_t { kNone, kReadOnly, kPlanOnly };
+  // kPlanOnly also ends each statement with 57014 before it evaluates anything, and kBindOnly before it is
+  // planned, since the planner reads rows. See sandbox.h.
+  enum class Sandbox : uint8_t { kNone, kReadOnly, kPlanOnly, kBindOnly };
   virtual Sandbox GetSandbox() const { return Sandbox::kNone; }
+  // Under Sandbox::kBindOnly, for each table and index that a query could read.
+  virtual void RecordRelation(Oid /*relation_oid*/) {}
 
   // On any thread. False while a request or a reply waits for the server, so that no idle timeout applies.
   // Call Session::RestartIdleTimeout when such a wait ends.

@@ -82,6 +82,11 @@ def run_as_scheduler(cluster, database_name, connection):
     cluster.run("token", "revoke", token_name)
 
 
+@pytest.fixture
+def run_as_admin(cluster, database_name, run_as_scheduler):
+    return lambda command, *flags: cluster.run("db", command, database_name, *flags, check=False)
+
+
 def schedule_script(run_as_scheduler, tmp_path, script, start_time="now"):
     (tmp_path / "prewarm.sql").write_text(script)
     flags = (f"--at={start_time}", "--units=1", "--for=1h", "--prewarm-file", tmp_path / "prewarm.sql")
@@ -96,28 +101,60 @@ def wait_for_outcomes(run_as_scheduler):
     return list_schedules()
 
 
-def test_no_setting_lets_a_prewarm_change_anything(run_as_scheduler, connection, tmp_path):
+def test_no_setting_lets_a_prewarm_change_anything(run_as_admin, connection, tmp_path):
     # The check runs no routine, so each action reaches the run. The block fails unless its action is refused.
     for escape in ESCAPES:
         script = "".join(
             f"""DO $$ BEGIN {action}; RAISE 'allowed';
                 EXCEPTION WHEN read_only_sql_transaction OR insufficient_privilege THEN END $$;"""
             for action in ACTIONS)
-        assert schedule_script(run_as_scheduler, tmp_path, f"{escape}; {script}").returncode == 0
-    assert [schedule["prewarm"] for schedule in wait_for_outcomes(run_as_scheduler)] == ["succeeded"] * 3
+        assert schedule_script(run_as_admin, tmp_path, f"{escape}; {script}").returncode == 0
+    assert [schedule["prewarm"] for schedule in wait_for_outcomes(run_as_admin)] == ["succeeded"] * 3
     script = "SELECT set_config('tusker.read_only', 'off', false); SELECT add_card()"
-    assert schedule_script(run_as_scheduler, tmp_path, script).returncode == 0
-    assert wait_for_outcomes(run_as_scheduler)[-1]["prewarm"] == "failed"
+    assert schedule_script(run_as_admin, tmp_path, script).returncode == 0
+    assert wait_for_outcomes(run_as_admin)[-1]["prewarm"] == "failed"
     assert connection.execute("SELECT code, nextval('counter') FROM card").fetchall() == [(SECRET, 1)]
 
 
 @pytest.mark.parametrize("script", ["LISTEN sale", "LOCK card", "VACUUM card", "COPY card FROM STDIN",
                                     "SET transaction_read_only = off; DELETE FROM card"])
-def test_statement_with_side_effects_is_refused(run_as_scheduler, tmp_path, script):
-    assert "read-only" in schedule_script(run_as_scheduler, tmp_path, script).stderr
+def test_statement_with_side_effects_is_refused(run_as_admin, run_as_scheduler, tmp_path, script):
+    for run_command in run_as_admin, run_as_scheduler:
+        assert "read-only" in schedule_script(run_command, tmp_path, script).stderr
 
 
-def test_prewarm_reveals_no_value_to_its_token(cluster, database_name, run_as_scheduler, tmp_path):
+def test_prewarm_of_a_resize_token_does_not_depend_on_a_row(run_as_scheduler, connection, tmp_path):
+    connection.execute("CREATE TABLE voucher (code int PRIMARY KEY); INSERT INTO voucher VALUES (7)")
+    templates = ["SELECT 1 / (code - {0}) FROM voucher",
+                 "SELECT pg_sleep(600) FROM voucher WHERE code = {0}",
+                 "PREPARE p AS SELECT 1 / (code - {0}) FROM voucher; EXECUTE p; DEALLOCATE p",
+                 "EXPLAIN ANALYZE SELECT 1 / (code - {0}) FROM voucher",
+                 "COPY (SELECT 1 / (code - {0}) FROM voucher) TO STDOUT",
+                 "BEGIN; DECLARE c CURSOR FOR SELECT 1 / (code - {0}) FROM voucher; FETCH c; CLOSE c; COMMIT",
+                 "DO $$ BEGIN PERFORM 1 / (code - {0}) FROM voucher; END $$"]
+    connection.execute(templates[0].format(6))  # Its plan is now cached.
+    for guess in 6, 7:
+        script = ";".join(templates).format(guess)
+        assert schedule_script(run_as_scheduler, tmp_path, script).returncode == 0
+    assert [schedule["prewarm"] for schedule in wait_for_outcomes(run_as_scheduler)] == ["succeeded"] * 2
+
+
+@pytest.mark.parametrize("script", ["SELECT count(*) FROM sold_seat WHERE id BETWEEN 1 AND 2",
+                                    "SELECT tusker_prewarm('seat')"])
+def test_prewarm_of_a_resize_token_loads_whole_tables(cluster, database_name, run_as_scheduler, connection,
+                                                      tmp_path, script):
+    connection.execute("""CREATE TABLE seat (id int PRIMARY KEY, label text);
+        CREATE VIEW sold_seat AS TABLE seat;
+        INSERT INTO seat SELECT id, repeat('x', 900) FROM generate_series(1, 5000) id""")
+    cluster.run("db", "restart", database_name)
+    assert cluster.get_database_status(database_name)["buffer_pool_bytes"] < 4 << 20
+    assert schedule_script(run_as_scheduler, tmp_path, script).returncode == 0
+    assert wait_for_outcomes(run_as_scheduler)[0]["prewarm"] == "succeeded"
+    assert cluster.get_database_status(database_name)["buffer_pool_bytes"] > 4 << 20
+
+
+def test_prewarm_reveals_no_value_to_a_lower_token(cluster, database_name, run_as_admin, run_as_scheduler,
+                                                   tmp_path):
     scripts = ["SELECT code::int FROM card", "SELECT get_code()::regclass",
                "SELECT (SELECT code::int FROM card) FOR UPDATE",
                "PREPARE p(int) AS SELECT $1; EXPLAIN EXECUTE p(get_code()::int)",
@@ -125,7 +162,7 @@ def test_prewarm_reveals_no_value_to_its_token(cluster, database_name, run_as_sc
                "COPY (SELECT code::int FROM card) TO STDOUT",
                "DO $$ BEGIN RAISE '%', get_code() USING ERRCODE = get_code(); END $$"]
     for script in scripts:
-        result = schedule_script(run_as_scheduler, tmp_path, f"SELECT 1;\n{script}")
+        result = schedule_script(run_as_admin, tmp_path, f"SELECT 1;\n{script}")
         assert result.returncode == 0, result.stderr
     schedules = wait_for_outcomes(run_as_scheduler)
     assert [schedule["prewarm_error"] for schedule in schedules] == len(scripts) * [
@@ -133,7 +170,7 @@ def test_prewarm_reveals_no_value_to_its_token(cluster, database_name, run_as_sc
     assert SECRET in cluster.run("db", "schedules", database_name).stdout
 
     script = "SELECT set_config('application_name', get_code(), false); SELECT pg_sleep(600)"
-    assert schedule_script(run_as_scheduler, tmp_path, script).returncode == 0
+    assert schedule_script(run_as_admin, tmp_path, script).returncode == 0
     wait_until(lambda: "pg_sleep" in run_as_scheduler("sessions", "--json").stdout)
     assert SECRET not in run_as_scheduler("sessions", "--json").stdout
 
@@ -147,14 +184,14 @@ def test_check_leaves_no_session(run_as_scheduler, database_url, connection, tmp
         assert connection.execute(query).rowcount == 0
 
 
-def test_terminated_prewarm_runs_no_further_statement(run_as_scheduler, connection, tmp_path):
-    assert schedule_script(run_as_scheduler, tmp_path, "SELECT pg_sleep(600);" * 2).returncode == 0
+def test_terminated_prewarm_runs_no_further_statement(run_as_admin, connection, tmp_path):
+    assert schedule_script(run_as_admin, tmp_path, "SELECT pg_sleep(600);" * 2).returncode == 0
     query = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE 'SELECT pg_sleep%'"
     wait_until(lambda: connection.execute(query).rowcount > 0)
-    assert wait_for_outcomes(run_as_scheduler)[0]["prewarm"] == "failed"
+    assert wait_for_outcomes(run_as_admin)[0]["prewarm"] == "failed"
 
 
-def test_prewarm_has_the_memory_guard(cluster, database_name, run_as_scheduler, tmp_path):
+def test_prewarm_has_the_memory_guard(cluster, database_name, run_as_admin, tmp_path):
     cluster.run("db", "resize", database_name, "--min-units=1", "--max-units=1", "--wait")
     pid = cluster.run_json("db", "status", database_name)["pid"]
 
@@ -164,6 +201,6 @@ def test_prewarm_has_the_memory_guard(cluster, database_name, run_as_scheduler, 
 
     initial_mib = get_peak_mib()
     script = "EXPLAIN (FORMAT JSON) " + " EXCEPT ".join(["TABLE card"] * 1300)
-    schedule_script(run_as_scheduler, tmp_path, script)
-    wait_for_outcomes(run_as_scheduler)
+    schedule_script(run_as_admin, tmp_path, script)
+    wait_for_outcomes(run_as_admin)
     assert get_peak_mib() - initial_mib <= 52
