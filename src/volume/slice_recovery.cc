@@ -40,7 +40,8 @@ absl::Status PrepareSliceRecovery(const io::Environment& environment, const Quor
   CountRarePath("recovery_refused_for_slice");
   return absl::FailedPreconditionError(fmt::format(
       "volume {} cannot be recovered at LSN {}: no reachable copy of slice {} has a checkpoint that this log "
-      "continues; start the storage nodes that are down, or restore from the archive",
+      "continues; start the storage nodes that are down, free space on those that are full, or restore from "
+      "the archive",
       options.volume_id, opening.log.end_lsn, missing - copy_counts.begin()));
 }
 

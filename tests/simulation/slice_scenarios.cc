@@ -378,10 +378,11 @@ void DelayTheMarkerOfARecovery(uint64_t seed) {
 }
 
 // The slices restart after their promise, and then reach only F, which has the abandoned commits.
-void RestartSlicesDuringARecovery(uint64_t seed) {
+void RestartSlicesDuringARecovery(bool is_disk_full, bool is_unreadable, uint64_t seed) {
   RecoveryScript run(seed);
   Cluster& cluster = run.cluster;
   CrashNodes(cluster, kSliceNames);
+  for (const char name : kSliceNames) cluster.GetNode(name).disk.SetFull(is_disk_full);
   run.CommitAndRollBack("ABCDE");
   CrashNodes(cluster, "F");
   SeparateSlicesFromLog(cluster);
@@ -389,13 +390,18 @@ void RestartSlicesDuringARecovery(uint64_t seed) {
   Writer& successor = run.StartRecovery();
   if (successor.volume == nullptr) FailRun("the recovery did not open the volume");
   CrashNodes(cluster, kSliceNames);
+  for (const char name : kSliceNames) cluster.GetNode(name).disk.SetFull(false);
   const auto set_blocked = [&](HostId host, bool is_blocked) {
     cluster.GetNetwork().SetBlocked(cluster.GetNode('F').host, host, is_blocked);
     cluster.GetNetwork().SetBlocked(host, cluster.GetNode('F').host, is_blocked);
   };
   set_blocked(successor.host, true);
   for (const char name : kSliceNames) set_blocked(cluster.GetNode(name).host, false);
+  if (is_unreadable) {
+    for (const char name : kSliceNames) cluster.GetNode(name).disk.SetUnreadablePaths("/slices/");
+  }
   StartNodes(cluster, "FGHIJKL");
+  for (const char name : kSliceNames) cluster.GetNode(name).disk.SetUnreadablePaths("");
   cluster.GetScheduler().RunFor(3 * kSecond);
   cluster.GetNetwork().Heal();
   run.VerifyPage(successor, 'a');
@@ -457,7 +463,12 @@ std::vector<Scenario> ListSliceScenarios() {
       {"recover_behind_slice_checkpoints", "recover_without_checking_slices",
        RecoverBehindEverySliceCheckpoint},
       {"delay_recovery_marker_to_slices", "checkpoint_slices_during_recovery", DelayTheMarkerOfARecovery},
-      {"restart_slices_during_recovery", "forget_recovery_at_restart", RestartSlicesDuringARecovery},
+      {"restart_slices_during_recovery", "forget_recovery_at_restart",
+       std::bind_front(RestartSlicesDuringARecovery, /*is_disk_full=*/false, /*is_unreadable=*/false)},
+      {"restart_full_slices_during_recovery", "",
+       std::bind_front(RestartSlicesDuringARecovery, /*is_disk_full=*/true, /*is_unreadable=*/false)},
+      {"restart_unreadable_slices_during_recovery", "",
+       std::bind_front(RestartSlicesDuringARecovery, /*is_disk_full=*/false, /*is_unreadable=*/true)},
       {"damage_required_log_in_turn", "", DamageTheRequiredLogOfEveryMemberInTurn},
       {"merge_slice_runs_during_recovery", "ignore_unpublished_slice_redo", MergeRunsDuringARecovery},
       {"abandon_commits_in_slices", "serve_pages_in_any_epoch", AbandonCommitsThatSlicesHaveApplied}};

@@ -56,8 +56,7 @@ struct SlicedVolume {
 
   VolumeId volume_id = 0;
   uint64_t lineage_id = 0;
-  LogSummary known_log;      // The newest committed log that this node has heard of. It has a slice map.
-  History recovery_history;  // Of the latest PrepareSliceRecoveryRequest, if any.
+  LogSummary known_log;  // The newest committed log that this node has heard of. It has a slice map.
   bool is_purged = false;
 };
 

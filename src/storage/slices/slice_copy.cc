@@ -59,10 +59,12 @@ absl::Status WaitForAppliedLsn(NodeContext& context, const PageService& pages, L
   return absl::OkStatus();
 }
 
-SliceCopy::SliceCopy(SliceContext& context, std::shared_ptr<const SlicedVolume> volume, uint32_t slice_index)
+SliceCopy::SliceCopy(SliceContext& context, std::shared_ptr<const SlicedVolume> volume,
+                     std::shared_ptr<RecoveryPromise> promise, uint32_t slice_index)
     : context_(context),
       node_(context.node),
       volume_(std::move(volume)),
+      promise_(std::move(promise)),
       id_{volume_->volume_id, slice_index},
       slice_count_(volume_->GetMap().slices.size()),
       total_redo_bytes_(IsMutationEnabled("share_redo_memory_with_slices") ? node_.redo_bytes
@@ -189,6 +191,10 @@ absl::StatusOr<bool> SliceCopy::RunStep() {
   if (pages_ == nullptr || HasDivergedFrom(volume_->known_log.history)) {
     TUSKER_RETURN_IF_ERROR(OpenPages());
     return true;
+  }
+  if (IsComplete()) {
+    const absl::Status status = promise_->Allocate();
+    if (!IsRecoverableStoreError(status)) TUSKER_RETURN_IF_ERROR(status);
   }
   DamagedPages& damaged_pages = pages_->GetDamagedPages();
   const bool has_repaired =
@@ -410,6 +416,7 @@ absl::Status SliceCopy::Checkpoint() {
 }
 
 absl::Status SliceCopy::Publish(Lsn checkpoint_lsn, const Epoch& checkpoint_epoch) {
+  TUSKER_RETURN_IF_ERROR(promise_->Load());
   SliceRecord record{.lineage_id = record_.lineage_id,
                      .known_log = volume_->known_log,
                      .checkpoint_lsn = checkpoint_lsn,
@@ -421,7 +428,7 @@ absl::Status SliceCopy::Publish(Lsn checkpoint_lsn, const Epoch& checkpoint_epoc
   if (const auto& runs = record.root.runs; runs != nullptr && runs->max_lsn > checkpoint_lsn &&
                                            !IsMutationEnabled("ignore_unpublished_slice_redo"))
     record.max_fetched_lsn = std::max(record.max_fetched_lsn, runs->max_lsn);
-  if (const History& recovery = volume_->recovery_history;
+  if (const History& recovery = promise_->GetHistory();
       !recovery.empty() && recovery.back().epoch > volume_->known_log.GetLastEpoch() &&
       HoldsAbandonedCommits(checkpoint_epoch, checkpoint_lsn, record.max_fetched_lsn, recovery) &&
       !IsMutationEnabled("checkpoint_slices_during_recovery"))

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "storage/scheduling/memory_charge.h"
+#include "storage/slices/recovery_promise.h"
 #include "storage/slices/slice_context.h"
 #include "storage_protocol/slice_messages.h"
 
@@ -12,7 +13,8 @@ namespace tusker::storage {
 
 class SliceCopy {
  public:
-  SliceCopy(SliceContext& context, std::shared_ptr<const SlicedVolume> volume, uint32_t slice_index);
+  SliceCopy(SliceContext& context, std::shared_ptr<const SlicedVolume> volume,
+            std::shared_ptr<RecoveryPromise> promise, uint32_t slice_index);
 
   // Loads or builds the copy, checkpoints it and repairs it. Returns when the node stops, or once the copy
   // has deleted itself because the slice map no longer has it.
@@ -74,6 +76,7 @@ class SliceCopy {
   SliceContext& context_;
   NodeContext& node_;
   const std::shared_ptr<const SlicedVolume> volume_;
+  const std::shared_ptr<RecoveryPromise> promise_;
   const SliceId id_;
   const size_t slice_count_;
   std::atomic<int64_t>& total_redo_bytes_;

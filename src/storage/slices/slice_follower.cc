@@ -1,6 +1,7 @@
 #include "storage/slices/slice_follower.h"
 
-#include "common/fault_injection.h"
+#include "common/log.h"
+#include "common/status.h"
 #include "storage/slices/slice_log_service.h"
 #include "storage_protocol/slice_frame.h"
 
@@ -13,7 +14,10 @@ constexpr int64_t kBatchIntervalDivisor = 4;
 }  // namespace
 
 SliceFollower::SliceFollower(SliceContext& context, SlicedVolume volume)
-    : context_(context), node_(context.node), volume_(std::make_shared<SlicedVolume>(std::move(volume))) {}
+    : context_(context),
+      node_(context.node),
+      volume_(std::make_shared<SlicedVolume>(std::move(volume))),
+      promise_(std::make_shared<RecoveryPromise>(node_, volume_->volume_id)) {}
 
 void SliceFollower::Start(const std::vector<uint32_t>& stored_indexes, std::function<void()> on_end) {
   on_end_ = std::move(on_end);
@@ -34,7 +38,8 @@ void SliceFollower::StartAssignedCopies() {
 }
 
 void SliceFollower::StartCopy(uint32_t slice_index) {
-  const auto copy = copies_[slice_index] = std::make_shared<SliceCopy>(context_, volume_, slice_index);
+  const auto copy = copies_[slice_index] =
+      std::make_shared<SliceCopy>(context_, volume_, promise_, slice_index);
   node_.fibers.StartDeferred([this, self = shared_from_this(), copy, slice_index] {
     copy->Run();
     copies_.erase(slice_index);
@@ -42,12 +47,7 @@ void SliceFollower::StartCopy(uint32_t slice_index) {
     has_ended_ = copies_.empty();
     if (!has_ended_) return;
     request_made_.NotifyAll();
-    if (!volume_->recovery_history.empty() && !node_.fibers.IsStopping()) {
-      const std::lock_guard lock(recovery_file_mutex_);
-      // A file that stays names an epoch that later writers exceed.
-      node_.environment.disk.Remove(GetRecoveryPath(node_.options.data_directory, volume_->volume_id))
-          .IgnoreError();
-    }
+    if (!node_.fibers.IsStopping()) promise_->Remove();
     on_end_();
   });
 }
@@ -74,33 +74,17 @@ void SliceFollower::RequestReviews() {
   for (const auto& [index, copy] : copies_) copy->RequestReview();
 }
 
-absl::Status SliceFollower::SaveRecoveryHistory() {
-  const std::lock_guard lock(recovery_file_mutex_);
-  if (has_ended_ || IsMutationEnabled("forget_recovery_at_restart")) return absl::OkStatus();
-  return io::ReplaceFile(node_.environment.disk,
-                         GetRecoveryPath(node_.options.data_directory, volume_->volume_id),
-                         EncodeRecoveryHistory(volume_->volume_id, volume_->recovery_history));
-}
-
 SliceCheckpoints SliceFollower::PrepareRecovery(const History& history) {
   SliceCheckpoints checkpoints{.node_name = node_.options.name};
-  History& recovery = volume_->recovery_history;
-  if (history.empty() || (!recovery.empty() && recovery.back().epoch > history.back().epoch))
-    return checkpoints;
-  recovery = history;
-  const absl::Status status = SaveRecoveryHistory();
-  // A full disk must not prevent a recovery. Then the promise holds only until a restart, or the next
-  // attempt.
-  if (absl::IsResourceExhausted(status)) {
-    node_.fibers.Start([self = shared_from_this()] {
-      while (self->node_.fibers.Sleep(self->node_.options.journal.disk_full_retry_ns) &&
-             absl::IsResourceExhausted(self->SaveRecoveryHistory())) {
-      }
-    });
-  } else if (!status.ok()) {
+  if (history.empty()) return checkpoints;
+  // Without a durable promise, the opening must not rely on this node's copies.
+  if (const absl::Status status = promise_->Save(history); !status.ok()) {
+    LogWarning("volume {}: this node's slices do not count for the recovery: {}", volume_->volume_id,
+               GetStatusMessage(status));
+    if (!IsRecoverableStoreError(status)) node_.fail(status);
     return checkpoints;
   }
-  if (recovery.back().epoch > history.back().epoch) return checkpoints;
+  if (promise_->GetHistory().back().epoch > history.back().epoch) return checkpoints;
   for (const auto& [index, copy] : copies_) {
     if (const std::optional<Lsn> lsn = copy->FindCheckpointWithin(history))
       checkpoints.positions.push_back({index, *lsn});

@@ -30,7 +30,6 @@ class SliceFollower : public std::enable_shared_from_this<SliceFollower> {
   // One subscription serves the copies near the end of the log, so that those that lag do not delay them.
   enum class Subscription : uint8_t { kCurrent, kLagging };
 
-  absl::Status SaveRecoveryHistory();
   void StartAssignedCopies();
   void StartCopy(uint32_t slice_index);
   void FollowLog(Subscription subscription);
@@ -41,11 +40,11 @@ class SliceFollower : public std::enable_shared_from_this<SliceFollower> {
   SliceContext& context_;
   NodeContext& node_;
   const std::shared_ptr<SlicedVolume> volume_;
+  const std::shared_ptr<RecoveryPromise> promise_;
   absl::btree_map<uint32_t, std::shared_ptr<SliceCopy>> copies_;
   uint64_t current_mask_ = 0;  // The slices in the latest request of Subscription::kCurrent.
   std::function<void()> on_end_;
   bool has_ended_ = false;
-  Semaphore recovery_file_mutex_{1};
   io::ConditionVariable request_made_;  // By Subscription::kCurrent.
 };
 

@@ -9,11 +9,6 @@
 namespace tusker::storage {
 namespace {
 
-struct RecoveryRecord {
-  History history;
-  TUSKER_FIELDS(history)
-};
-
 std::string PrependChecksum(const std::string& payload, uint64_t seed) {
   std::string bytes;
   Append<uint32_t>(bytes, ComputeChecksum(payload, seed));
@@ -43,21 +38,6 @@ std::optional<SliceId> SliceId::ParseFileName(std::string_view name) {
 std::string SliceId::GetFileName() const { return fmt::format("{}-{}.slice", volume_id, slice_index); }
 
 VolumeId SliceId::GetStoreId() const { return HashBytes(GetFileName()); }
-
-std::string GetRecoveryPath(const std::string& data_directory, VolumeId volume_id) {
-  return fmt::format("{}/{}.recovery", GetSlicesDirectory(data_directory), volume_id);
-}
-
-std::string EncodeRecoveryHistory(VolumeId volume_id, const History& history) {
-  return PrependChecksum(Encode(RecoveryRecord{history}), volume_id);
-}
-
-std::optional<History> DecodeRecoveryHistory(VolumeId volume_id, std::string_view bytes) {
-  const std::optional<std::string_view> payload = VerifyChecksum(bytes, volume_id);
-  std::optional<RecoveryRecord> record =
-      payload.has_value() ? Decode<RecoveryRecord>(*payload) : std::nullopt;
-  return record.has_value() ? std::optional(std::move(record->history)) : std::nullopt;
-}
 
 std::string EncodeSliceRecord(const SliceId& id, SliceRecord record) {
   if (record.root.runs != nullptr) record.runs = *record.root.runs;

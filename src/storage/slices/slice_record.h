@@ -36,13 +36,6 @@ struct SliceRecord {
                 root, runs)
 };
 
-// slices/VOLUME_ID.recovery has a checksum, and then the history of the last recovery that the node's copies
-// of the volume have promised to follow.
-std::string GetRecoveryPath(const std::string& data_directory, VolumeId volume_id);
-std::string EncodeRecoveryHistory(VolumeId volume_id, const History& history);
-// Returns nothing for damage.
-std::optional<History> DecodeRecoveryHistory(VolumeId volume_id, std::string_view bytes);
-
 std::string EncodeSliceRecord(const SliceId& id, SliceRecord record);
 
 // Fails with kDataLoss for damage, and with kFailedPrecondition for the record of a later release.

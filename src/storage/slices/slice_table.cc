@@ -28,14 +28,6 @@ absl::StatusOr<RootsByStore> SliceTable::ReadRecords() {
       slices.volume = SlicedVolume{id->volume_id, record->lineage_id, std::move(record->known_log)};
     }
   }
-  for (auto& [volume_id, slices] : unstarted_slices_) {
-    const std::string path = GetRecoveryPath(context_.node.options.data_directory, volume_id);
-    const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
-    if (!slices.volume.has_value() || !std::ranges::binary_search(*names, name, std::less<>())) continue;
-    std::optional<History> history = DecodeRecoveryHistory(volume_id, io::ReadFile(disk, path).value_or(""));
-    if (!history.has_value()) LogError("{} is unreadable", path);
-    slices.volume->recovery_history = std::move(history).value_or(History());
-  }
   // The previous process may have ended between the renaming or removal of a record and its sync.
   TUSKER_RETURN_IF_ERROR(disk.SyncDirectory(directory));
   return roots;
