@@ -41,8 +41,8 @@ Agent::Agent(const io::Environment& environment, ProcessLauncher& launcher, Agen
 absl::Status Agent::Start() {
   const std::string usage_path = options_.data_directory + "/usage";
   TUSKER_RETURN_IF_ERROR(control::CheckFormatVersion(usage_path, environment_.disk));
-  usage_.emplace(environment_, pause_detector_, usage_path, options_.usage_report_seconds * kSecond,
-                 [this] { return controller_->GetChannel(); });
+  usage_.emplace(environment_, pause_detector_, options_.name, usage_path,
+                 options_.usage_report_seconds * kSecond, [this] { return controller_->GetChannel(); });
   TUSKER_RETURN_IF_ERROR(LoadAssignments());
 
   const auto on_message = std::bind_front(&Agent::HandleMessage, this);

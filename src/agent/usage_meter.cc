@@ -116,17 +116,24 @@ void UsageMeter::Advance(Counter& counter, Time now) {
   for (int64_t hour = start_us / kHourUs; hour * kHourUs < now.wall_us; ++hour) {
     const int64_t first_us = std::max(start_us, hour * kHourUs);
     const int64_t end_us = std::min(now.wall_us, (hour + 1) * kHourUs);
-    AddIncrease(
-        cursor.database_id, counter.generation,
-        {std::max(hour, first_open_hour_), counter.database_name, first_us, end_us,
-         increase * static_cast<double>(end_us - first_us) / static_cast<double>(now.wall_us - start_us)});
+    AddIncrease(counter, {std::max(hour, first_open_hour_), counter.database_name, first_us, end_us,
+                          increase * static_cast<double>(end_us - first_us) /
+                              static_cast<double>(now.wall_us - start_us)});
   }
 }
 
-void UsageMeter::AddIncrease(control::DatabaseId id, uint64_t generation, const Increase& increase) {
+void UsageMeter::AddIncrease(const Counter& counter, const Increase& increase) {
+  const control::DatabaseId id = counter.cursor.database_id;
+  const uint64_t generation = counter.generation;
   const control::UsageReport empty{id, increase.database_name, increase.hour, meter_id_};
-  totals_.try_emplace({meter_id_, increase.hour, id, increase.database_name}, empty)
-      .first->second.AddUnitSeconds(generation, increase.unit_seconds);
+  control::UsageReport& total =
+      totals_.try_emplace({meter_id_, increase.hour, id, increase.database_name}, empty).first->second;
+  if (total.compute_start_time_us != counter.cursor.start_time_us) {
+    total.compute_start_time_us = counter.cursor.start_time_us;
+    total.base_unit_seconds = total.unit_seconds;
+    total.base_replica_unit_seconds = total.replica_unit_seconds;
+  }
+  total.AddUnitSeconds(generation, increase.unit_seconds);
   UnconfirmedUsage& unconfirmed = unconfirmed_[id];
   if (unconfirmed.database_id != id || unconfirmed.generation != generation) unconfirmed = {id, generation};
   std::vector<Increase>& increases = unconfirmed.increases;
@@ -211,8 +218,12 @@ UsageMeter::State UsageMeter::TakeSnapshot(Time now) {
   return state;
 }
 
-void UsageMeter::ForgetClosedHours(const State& snapshot) {
-  totals_.erase(totals_.begin(), totals_.lower_bound({snapshot.meter_id, snapshot.first_open_hour, 0, ""}));
+std::vector<control::UsageReport> UsageMeter::ForgetClosedHours(const State& snapshot) {
+  const auto end = totals_.lower_bound({snapshot.meter_id, snapshot.first_open_hour, 0, ""});
+  std::vector<control::UsageReport> closed_totals;
+  for (auto entry = totals_.begin(); entry != end; entry = totals_.erase(entry))
+    closed_totals.push_back(std::move(entry->second));
+  return closed_totals;
 }
 
 }  // namespace tusker::agent

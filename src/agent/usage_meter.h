@@ -81,8 +81,8 @@ class UsageMeter {
   State GetState(Time now);
   // The same, and closes the hours before `now`. Save the result before reporting its totals.
   State TakeSnapshot(Time now);
-  // The controller has stored the totals of `snapshot`.
-  void ForgetClosedHours(const State& snapshot);
+  // The controller has stored the totals of `snapshot`. Returns those of its closed hours.
+  std::vector<control::UsageReport> ForgetClosedHours(const State& snapshot);
 
   // The result is complete if that is requested, or if the hour has changed.
   control::UsageProgress TakeProgress(Time now, bool is_complete);
@@ -107,7 +107,7 @@ class UsageMeter {
 
   void ReopenHoursIfClockWentBack(Time now);
   void Advance(Counter& counter, Time now);
-  void AddIncrease(control::DatabaseId id, uint64_t generation, const Increase& increase);
+  void AddIncrease(const Counter& counter, const Increase& increase);
 
   uint64_t meter_id_;
   const int64_t loaded_time_us_;

@@ -7,7 +7,6 @@
 namespace tusker::agent {
 namespace {
 
-constexpr size_t kMaxReportsPerCall = 4096;
 constexpr int64_t kCallTimeoutNs = 20 * kSecond;
 // Each report has the totals of every database, and a drain ends many computes a second.
 constexpr int64_t kMinReportIntervalNs = kSecond;
@@ -21,7 +20,7 @@ constexpr size_t kSavedCountersPerSecond = 200;
 }  // namespace
 
 UsageReporter::UsageReporter(const io::Environment& environment, const control::PauseDetector& pause_detector,
-                             std::string path, int64_t interval_ns,
+                             const std::string& host, std::string path, int64_t interval_ns,
                              std::function<std::shared_ptr<rpc::Channel>()> get_controller)
     : environment_(environment),
       pause_detector_(pause_detector),
@@ -29,6 +28,7 @@ UsageReporter::UsageReporter(const io::Environment& environment, const control::
       interval_ns_(interval_ns),
       get_controller_(std::move(get_controller)),
       meter_(LoadState()),
+      backup_(environment, host, path_ + "-backup"),
       last_report_ns_(environment.GetClock().GetMonotonicNs()) {}
 
 UsageMeter::Time UsageReporter::GetTime() {
@@ -142,13 +142,14 @@ absl::Status UsageReporter::SaveAndReport() {
     LogWarning("reporting usage without saving it: {}", GetStatusMessage(save_status));
   TUSKER_RETURN_IF_ERROR(progress_status);
   for (auto first = state.totals.begin(); first != state.totals.end();) {
-    const auto end = first + std::min<ptrdiff_t>(kMaxReportsPerCall, state.totals.end() - first);
+    const auto end =
+        first + std::min<ptrdiff_t>(control::kMaxUsageReportsPerCall, state.totals.end() - first);
     const std::shared_ptr<rpc::Channel> controller = get_controller_();
     if (controller == nullptr) return absl::UnavailableError("no controller is reachable");
     const control::ReportUsage request{{std::exchange(first, end), end}};
     TUSKER_RETURN_IF_ERROR(controller->Call(request, kCallTimeoutNs).status());
   }
-  meter_.ForgetClosedHours(state);
+  backup_.StartSynchronization(meter_.ForgetClosedHours(state), get_controller_());
   last_report_ns_ = now.monotonic_ns;
   return absl::OkStatus();
 }

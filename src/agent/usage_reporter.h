@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "agent/usage_backup.h"
 #include "agent/usage_meter.h"
 #include "control/pause_detector.h"
 #include "io/environment.h"
@@ -17,7 +18,7 @@ class UsageReporter {
  public:
   // `get_controller` returns null while no controller is reachable.
   UsageReporter(const io::Environment& environment, const control::PauseDetector& pause_detector,
-                std::string path, int64_t interval_ns,
+                const std::string& host, std::string path, int64_t interval_ns,
                 std::function<std::shared_ptr<rpc::Channel>()> get_controller);
 
   UsageMeter& GetMeter() { return meter_; }
@@ -58,6 +59,7 @@ class UsageReporter {
   const int64_t interval_ns_;
   const std::function<std::shared_ptr<rpc::Channel>()> get_controller_;
   UsageMeter meter_;
+  UsageBackup backup_;
   int64_t last_report_ns_;
   uint64_t request_count_ = 1;  // The saved totals may not have been acknowledged.
   uint64_t reported_request_count_ = 0;

@@ -131,7 +131,14 @@ struct UsageReport {
   uint64_t meter_id = 0;  // Random and nonzero. A meter's count never decreases.
   double unit_seconds = 0;
   double replica_unit_seconds = 0;  // The part of `unit_seconds` that replicas used.
-  TUSKER_FIELDS(database_id, database_name, hour, meter_id, unit_seconds, replica_unit_seconds)
+  // The start time of the last compute that has added to the totals, and the totals before it did. A meter
+  // that restarts from an outdated file has lost part of those, and the ledger then keeps the higher ones.
+  int64_t compute_start_time_us = 0;
+  double base_unit_seconds = 0;
+  double base_replica_unit_seconds = 0;
+  uint64_t stored_bytes = 0;  // The ledger's sample. Only in an agent's backup.
+  TUSKER_FIELDS(database_id, database_name, hour, meter_id, unit_seconds, replica_unit_seconds,
+                compute_start_time_us, base_unit_seconds, base_replica_unit_seconds, stored_bytes)
 
   // For the compute of `generation`, which may be the id of a replica. No total falls below zero.
   void AddUnitSeconds(uint64_t generation, double increase) {
@@ -170,6 +177,8 @@ struct UsageReply {
   std::vector<UsageEnd> ends;  // Of the rates whose generation has ended.
   TUSKER_FIELDS(unused, ends)
 };
+
+inline constexpr size_t kMaxUsageReportsPerCall = 4096;
 
 // Agent to controller. Succeeds once etcd has the reports. Repeating one is harmless, since the controller
 // keeps the maximum for each database, hour and meter.

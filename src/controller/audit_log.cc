@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <mutex>
+
 #include "common/status.h"
 #include "control/state_file.h"
 
@@ -12,7 +15,8 @@ namespace {
 constexpr char kKeyPrefix[] = "/tusker/audit/";
 constexpr char kSequenceKey[] = "/tusker/audit-sequence";
 // Old entries are removed when the log exceeds its limit by this fraction.
-constexpr uint64_t kTrimDivisor = 100;
+constexpr uint64_t kTrimDivisor = 200;
+constexpr size_t kMaxRemovalsPerTransaction = 128;  // etcd's default for --max-txn-ops.
 
 std::string FormatKey(uint64_t sequence, int64_t term) {
   return fmt::format("{}{:016x}-{:016x}", kKeyPrefix, sequence, term);
@@ -38,16 +42,49 @@ absl::StatusOr<uint64_t> AuditLog::AllocateSequence(int64_t term) {
   return ++last_sequence_;
 }
 
+// Makes room for one more entry.
+absl::Status AuditLog::RemoveExcessEntries(int64_t term) {
+  const std::lock_guard lock(removal_mutex_);
+  if (listed_term_ != term) {
+    keys_by_token_.clear();
+    TUSKER_ASSIGN_OR_RETURN(const auto stored_entries, etcd_.WithPolicy({}).ReadPrefix(kKeyPrefix));
+    for (const EtcdClient::Entry& stored : stored_entries) {
+      const auto entry = control::DecodeState<AuditEntry>(stored.value);
+      keys_by_token_[entry.ok() ? entry->token_name : ""].insert(stored.key);
+    }
+    listed_term_ = term;
+  }
+  uint64_t entry_count = 1;
+  for (const auto& [token_name, keys] : keys_by_token_) entry_count += keys.size();
+  if (entry_count <= max_entry_count_ + max_entry_count_ / kTrimDivisor) return absl::OkStatus();
+  while (entry_count > max_entry_count_ && !keys_by_token_.empty()) {
+    std::vector<EtcdClient::Change> removals;
+    for (; entry_count > max_entry_count_ && !keys_by_token_.empty() &&
+           removals.size() < kMaxRemovalsPerTransaction;
+         --entry_count) {
+      const auto largest = std::ranges::max_element(keys_by_token_, [](const auto& left, const auto& right) {
+        return left.second.size() != right.second.size() ? left.second.size() < right.second.size()
+                                                         : *left.second.begin() > *right.second.begin();
+      });
+      removals.push_back({std::move(largest->second.extract(largest->second.begin()).value())});
+      if (largest->second.empty()) keys_by_token_.erase(largest);
+    }
+    const absl::Status status = etcd_.ApplyIfUnchanged({election_.GetGuard()}, removals).status();
+    if (!status.ok()) listed_term_ = 0;
+    TUSKER_RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::string> AuditLog::BeginEntry(const AuditEntry& entry) {
   const int64_t term = election_.GetTerm();
   if (term == 0) return MakeNotLeaderError();
   const EtcdClient::Guard guard = election_.GetGuard();
   TUSKER_ASSIGN_OR_RETURN(const uint64_t sequence, AllocateSequence(term));
-  if (sequence > max_entry_count_ && sequence > trimmed_sequence_ + max_entry_count_ / kTrimDivisor) {
-    trimmed_sequence_ = sequence;
-    TUSKER_RETURN_IF_ERROR(etcd_.DeleteRange(kKeyPrefix, FormatKey(sequence + 1 - max_entry_count_, 0)));
-  }
+  // Before the write, which may need the space.
+  if (sequence > max_entry_count_) TUSKER_RETURN_IF_ERROR(RemoveExcessEntries(term));
   std::string key = FormatKey(sequence, term);
+  keys_by_token_[entry.token_name].insert(key);
   // The key's guard keeps a delayed attempt from overwriting the outcome.
   TUSKER_RETURN_IF_ERROR(etcd_
                              .ApplyIfUnchanged({guard, {key, 0}}, {{key, control::EncodeState(entry)},

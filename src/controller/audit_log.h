@@ -1,11 +1,14 @@
 // The record of the changes that were requested through the API. See journal/scoped-tokens.md.
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "common/codec.h"
 #include "controller/election.h"
+#include "io/sync.h"
 
 namespace tusker::controller {
 
@@ -21,7 +24,8 @@ struct AuditEntry {
   TUSKER_FIELDS(time_us, token_name, method, path, database_name, new_database_name, parameters, http_status)
 };
 
-// Keeps about the last `max_entry_count` entries in etcd. Every method parks.
+// Keeps about `max_entry_count` entries in etcd. A new one displaces the oldest entry of the token that has
+// the most, so that no token can remove the entries of one that has fewer. Every method parks.
 class AuditLog {
  public:
   AuditLog(const EtcdClient& etcd, const Election& election, uint64_t max_entry_count);
@@ -34,13 +38,16 @@ class AuditLog {
 
  private:
   absl::StatusOr<uint64_t> AllocateSequence(int64_t term);
+  absl::Status RemoveExcessEntries(int64_t term);
 
   EtcdClient etcd_;
   const Election& election_;
   const uint64_t max_entry_count_;
   int64_t loaded_term_ = 0;
   uint64_t last_sequence_ = 0;
-  uint64_t trimmed_sequence_ = 0;  // Of the entry that last removed old ones.
+  io::FiberMutex removal_mutex_;
+  int64_t listed_term_ = 0;  // In which the keys of earlier terms were added to `keys_by_token_`.
+  std::map<std::string, std::set<std::string>> keys_by_token_;  // No set is empty.
 };
 
 }  // namespace tusker::controller

@@ -55,6 +55,7 @@ absl::Status Controller::Start() {
                                auditor_.WaitForInventory(request.storage_nodes);
                                ResolveInterruptedHandovers(store_, nodes_, fleet_, request.name);
                              },
+                         .on_takeover = std::bind_front(&Failover::FenceEarlierAgent, &failover_),
                          .on_message = std::bind_front(&Controller::HandleMessage, this)}));
   TUSKER_ASSIGN_OR_RETURN(api_listener_, service::ServeHttp(environment_, options_.api_address,
                                                             std::bind_front(&Api::HandleRequest, &api_),
@@ -144,6 +145,10 @@ void Controller::HandleMessage(rpc::Channel& channel, const rpc::Message& messag
         TUSKER_RETURN_IF_ERROR(usage_.RecordUnitSeconds(request.reports));
         return control::UsageReply();
       });
+  rpc::AnswerCall<control::AddStoredBytes>(
+      channel, message, [this](const auto& request) { return usage_.AddStoredBytes(request.reports); });
+  rpc::AnswerCall<control::RestoreUsage>(channel, message,
+                                         std::bind_front(&UsageLedger::RestoreUsage, &usage_));
 }
 
 void Controller::RunWhileLeading(int64_t interval_ns, std::function<void()> work) {

@@ -11,6 +11,7 @@
 namespace tusker::controller {
 namespace {
 
+constexpr size_t kMaxConcurrentFencingCount = 64;
 constexpr int64_t kProbeTimeoutNs = 500 * kMillisecond;
 constexpr int64_t kWriterQueryTimeoutNs = 2 * kSecond;
 // A compute that has outlived its agent gets as long as the agent would give it.
@@ -298,6 +299,27 @@ absl::Status Failover::FinishFailover(const Probe& probe) {
     StartFencing(nodes_, store_.FindTentativeChange(id)->record.assignment);
   absl::Status refusal;  // The agent goes on trying, and reports the fault.
   return FinishHandover(store_, nodes_, id, {id, probe.compute.granted_units}, refusal);
+}
+
+absl::Status Failover::FenceEarlierAgent(const control::RegisterNode& request) {
+  const std::set served(request.serving_generations.begin(), request.serving_generations.end());
+  std::vector<control::DatabaseId> ids;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    // A change of an unaudited record could replace a newer one on the storage nodes.
+    if (record.state == DatabaseState::kReady && record.host == request.name && store_.IsAudited(id) &&
+        !served.contains({id, record.assignment.generation}))
+      ids.push_back(id);
+  }
+  absl::Status status;
+  io::ForEachConcurrently(ids.size(), kMaxConcurrentFencingCount, [&](size_t index) {
+    status.Update(fleet_.UpdateDatabase(ids[index], [&](DatabaseRecord& record) {
+      if (record.state != DatabaseState::kReady || record.host != request.name)
+        return absl::AbortedError("a database has left the host during the registration");
+      record.assignment.generation = fleet_.MakeGeneration(record);
+      return absl::OkStatus();
+    }));
+  });
+  return status;
 }
 
 absl::Status Failover::ConfirmGeneration(const control::ConfirmGeneration& request) {

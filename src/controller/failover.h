@@ -19,6 +19,9 @@ class Failover {
   // Both park. The first is called periodically.
   void MoveDatabasesOffDeadHosts();
   absl::Status ConfirmGeneration(const control::ConfirmGeneration& request);
+  // Parks. `request` takes the name of a silent agent, whose computes may still run. Raises the generation of
+  // each of that host's databases which the new agent does not serve already.
+  absl::Status FenceEarlierAgent(const control::RegisterNode& request);
 
   // Called periodically. Fails over sooner, each on a fiber of its own, the databases whose standbys have
   // lost their writers too.

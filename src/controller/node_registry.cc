@@ -34,6 +34,10 @@ void SendWithoutWaiting(rpc::Channel& channel, const Update& update) {
                     [](absl::StatusOr<std::string_view>) {});
 }
 
+absl::Status MakeAgentRunningError(const std::string& address) {
+  return absl::AlreadyExistsError("an agent of this name may be running at " + address);
+}
+
 bool HasAllCopiesAdmitted(const StateStore& store, const storage::NodeStatus& node) {
   const auto copy_count = std::ranges::count_if(store.GetDatabases(), [&](const auto& entry) {
     return FindMember(entry.second.assignment.members, node.name) != nullptr;
@@ -212,9 +216,13 @@ void NodeRegistry::HandleMessage(rpc::Channel& channel, const rpc::Message& mess
       const auto position = registering_names_.insert(request.name);
       const int64_t term = store_.GetTerm();
       handlers_.on_registration(request);
+      absl::Status status = TakeOverNameIfNeeded(request);
       // A deposed leader's state would undo what its successor has told the node.
-      absl::Status status = store_.GetElection().ConfirmLeadership();
+      if (status.ok()) status = store_.GetElection().ConfirmLeadership();
       if (status.ok()) status = term == store_.GetTerm() ? Register(shared, request) : MakeNotLeaderError();
+      if (const auto takeover = takeover_addresses_.find(request.name);
+          takeover != takeover_addresses_.end() && takeover->second == request.address)
+        takeover_addresses_.erase(takeover);
       registering_names_.erase(position);
       if (status.ok()) return shared->SetReading(true);
       LogWarning("cannot register {}: {}", request.name, GetStatusMessage(status));
@@ -284,18 +292,37 @@ void NodeRegistry::PublishComputeAddresses() {
   if (!update.routes.empty()) SendToGateways(update);
 }
 
+// Two agents of one name would run each database twice, under one generation.
+absl::Status NodeRegistry::TakeOverNameIfNeeded(const control::RegisterNode& request) {
+  {
+    // No registration of the earlier agent is then half done.
+    const std::lock_guard lock(store_.GetNodeMutex());
+    const NodeRecord* const stored = store_.FindNode(request.name);
+    if (stored == nullptr || stored->role != NodeRole::kAgent || request.role != NodeRole::kAgent ||
+        stored->address.empty() || stored->address == request.address)
+      return absl::OkStatus();
+    // A new leader may not have heard from the earlier one yet.
+    if (IsUp(request.name) || io::GetMonotonicNs() - leadership_start_ns_ < control::kHeartbeatTimeoutNs ||
+        !takeover_addresses_.emplace(request.name, request.address).second)
+      return MakeAgentRunningError(stored->address);
+    NodeState& state = states_[request.name];
+    state.is_answering = false;
+    if (const auto channel = std::exchange(state.channel, nullptr)) server_->CloseChannel(*channel);
+  }
+  return handlers_.on_takeover(request);
+}
+
 absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel,
                                     const control::RegisterNode& request) {
   const std::lock_guard lock(store_.GetNodeMutex());
   const NodeRecord* const stored = store_.FindNode(request.name);
   if (stored != nullptr && stored->role != request.role)
     return absl::AlreadyExistsError("another kind of node has this name");
-  // Two agents of one name would run each database twice, under one generation. A new leader may not have
-  // heard from the first yet.
-  if (stored != nullptr && request.role == NodeRole::kAgent && !stored->address.empty() &&
-      stored->address != request.address &&
-      (IsUp(request.name) || io::GetMonotonicNs() - leadership_start_ns_ < control::kHeartbeatTimeoutNs))
-    return absl::AlreadyExistsError("an agent of this name may be running at " + stored->address);
+  if (stored != nullptr && request.role == NodeRole::kAgent && !stored->address.empty()) {
+    const auto takeover = takeover_addresses_.find(request.name);
+    const std::string& address = takeover != takeover_addresses_.end() ? takeover->second : stored->address;
+    if (address != request.address) return MakeAgentRunningError(address);
+  }
   NodeRecord record = stored != nullptr ? *stored : NodeRecord{request.name, request.role};
   record.zone = request.zone;
   record.address = request.address;

@@ -22,6 +22,9 @@ class NodeRegistry {
   struct Handlers {
     // Runs on a fiber before the node is sent the state.
     std::function<void(const control::RegisterNode&)> on_registration;
+    // Runs on a fiber before an agent's name passes to another address. The earlier agent gets no further
+    // update. An error refuses the registration.
+    std::function<absl::Status(const control::RegisterNode&)> on_takeover;
     // Receives the messages that are not about registration.
     std::function<void(rpc::Channel&, const rpc::Message&)> on_message;
   };
@@ -138,6 +141,7 @@ class NodeRegistry {
   bool RunWhileAgentAnswers(const std::string& host, std::function<void()> work);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void RecordHeartbeat(const rpc::Channel& channel, const control::Heartbeat& heartbeat);
+  absl::Status TakeOverNameIfNeeded(const control::RegisterNode& request);
   absl::Status Register(const std::shared_ptr<rpc::Channel>& channel, const control::RegisterNode& request);
   void SendAssignments(rpc::Channel& channel, const std::string& host);
   control::Assignment MakeReplicaAssignment(const DatabaseRecord& record, const std::string& host) const;
@@ -163,6 +167,7 @@ class NodeRegistry {
   ReachabilityMonitor monitor_;
   std::map<std::string, int64_t> inherited_silence_starts_ns_;  // From the monitor, when the term began.
   std::multiset<std::string> registering_names_;
+  std::map<std::string, std::string> takeover_addresses_;  // By the name of an agent.
   int64_t leadership_start_ns_ = 0;
   // Every live agent has had time to register, and so to reveal the databases that etcd lacks.
   bool are_routes_complete_ = false;

@@ -103,7 +103,8 @@ absl::Status RollbackDetector::HandleMarker(const control::StateMarker& marker) 
   Record record = record_;
   TUSKER_ASSIGN_OR_RETURN(const std::vector<uint64_t> stored_digests, tokens_.ListTokenDigests());
   // Another agent's marker from the same gap may lack a token that was revoked in between.
-  if (found == record_.term_gaps.end()) record.lost_token_digests = marker.token_digests;
+  if (std::ranges::count(record.lost_periods, gap.start_time_us, &Period::start_time_us) == 0)
+    record.lost_token_digests = marker.token_digests;
   std::erase_if(record.lost_token_digests, [&](uint64_t digest) {
     return std::ranges::count(stored_digests, digest) > 0 ||
            std::ranges::count(marker.token_digests, digest) == 0;

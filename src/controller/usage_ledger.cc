@@ -12,13 +12,15 @@
 namespace tusker::controller {
 namespace {
 
-// An etcd value is at most 1.5 MiB, which is about 17,000 entries with the longest names.
+// An etcd value is at most 1.5 MiB, which is about 14,000 entries with the longest names.
 constexpr uint32_t kShardCount = 16;
 constexpr uint64_t kStorageMeterId = 0;
 constexpr int64_t kHoursPerRead = 24;
 // A UsageRecord without entries. The hours before it have been deleted, even if the retention was raised
 // later.
 constexpr char kFirstKeptHourKey[] = "/tusker/first-usage-hour";
+// A control::UsageBackupPosition for each host. A restore of etcd sets it back together with the usage.
+constexpr char kBackupPositionPrefix[] = "/tusker/usage-backup/";
 
 struct UsageRecord {
   int64_t hour = 0;
@@ -32,19 +34,90 @@ std::string GetKey(uint32_t shard, int64_t hour, uint64_t meter_id = 0) {
   return fmt::format("/tusker/usage/{:02}/{:010}/{:016x}", shard, hour, meter_id);
 }
 
+uint64_t ToMilliseconds(double seconds) { return static_cast<uint64_t>(std::llround(seconds * 1000)); }
+
+// Each total is the highest one before the last compute, plus the most that was reported of that compute.
+void MergeEntry(UsageEntry entry, UsageEntry& merged) {
+  // An older release's entry may include part of any compute's usage.
+  if (merged.compute_start_time_us != 0 && entry.compute_start_time_us >= merged.compute_start_time_us) {
+    const bool is_new_compute = entry.compute_start_time_us > merged.compute_start_time_us;
+    const auto raise_base = [&](uint64_t UsageEntry::*total, uint64_t UsageEntry::*base) {
+      const uint64_t stored_base = merged.*(is_new_compute ? total : base);
+      if (stored_base > entry.*base) entry.*total += stored_base - std::exchange(entry.*base, stored_base);
+    };
+    raise_base(&UsageEntry::unit_milliseconds, &UsageEntry::base_unit_milliseconds);
+    raise_base(&UsageEntry::replica_unit_milliseconds, &UsageEntry::base_replica_unit_milliseconds);
+  }
+  if (entry.compute_start_time_us >= merged.compute_start_time_us) {
+    merged.compute_start_time_us = entry.compute_start_time_us;
+    merged.base_unit_milliseconds = entry.base_unit_milliseconds;
+    merged.base_replica_unit_milliseconds = entry.base_replica_unit_milliseconds;
+  }
+  merged.stored_bytes = std::max(merged.stored_bytes, entry.stored_bytes);
+  merged.unit_milliseconds = std::max(merged.unit_milliseconds, entry.unit_milliseconds);
+  merged.replica_unit_milliseconds =
+      std::max(merged.replica_unit_milliseconds, entry.replica_unit_milliseconds);
+}
+
 }  // namespace
 
 absl::Status UsageLedger::RecordUnitSeconds(const std::vector<control::UsageReport>& reports) {
   EntriesByKey entries_by_key;
   for (const control::UsageReport& report : reports) {
-    entries_by_key[{GetShard(report.database_name), report.hour, report.meter_id}].push_back(
+    const uint32_t shard = GetShard(report.database_name);
+    entries_by_key[{shard, report.hour, report.meter_id}].push_back(
         {.database_id = report.database_id,
          .database_name = report.database_name,
-         .unit_milliseconds = static_cast<uint64_t>(std::llround(report.unit_seconds * 1000)),
-         .replica_unit_milliseconds =
-             static_cast<uint64_t>(std::llround(report.replica_unit_seconds * 1000))});
+         .unit_milliseconds = ToMilliseconds(report.unit_seconds),
+         .replica_unit_milliseconds = ToMilliseconds(report.replica_unit_seconds),
+         .compute_start_time_us = report.compute_start_time_us,
+         .base_unit_milliseconds = ToMilliseconds(report.base_unit_seconds),
+         .base_replica_unit_milliseconds = ToMilliseconds(report.base_replica_unit_seconds)});
+    if (report.stored_bytes != 0) {
+      entries_by_key[{shard, report.hour, kStorageMeterId}].push_back(
+          {report.database_id, report.database_name, report.stored_bytes});
+    }
   }
   return MergeEntries(entries_by_key);
+}
+
+absl::StatusOr<control::UsageReports> UsageLedger::AddStoredBytes(std::vector<control::UsageReport> reports) {
+  std::map<std::string, std::multimap<control::DatabaseId, control::UsageReport*>> reports_by_key;
+  for (control::UsageReport& report : reports) {
+    reports_by_key[GetKey(GetShard(report.database_name), report.hour, kStorageMeterId)].emplace(
+        report.database_id, &report);
+  }
+  for (const auto& [key, reports_by_id] : reports_by_key) {
+    TUSKER_ASSIGN_OR_RETURN(const auto stored, etcd_.ReadRange(key, ""));
+    if (stored.empty()) continue;
+    TUSKER_ASSIGN_OR_RETURN(const UsageRecord record, control::DecodeState<UsageRecord>(stored[0].value));
+    for (const UsageEntry& entry : record.entries) {
+      for (auto [first, end] = reports_by_id.equal_range(entry.database_id); first != end; ++first) {
+        if (first->second->database_name == entry.database_name)
+          first->second->stored_bytes = entry.stored_bytes;
+      }
+    }
+  }
+  return control::UsageReports{std::move(reports)};
+}
+
+absl::StatusOr<control::UsageBackupPosition> UsageLedger::RestoreUsage(const control::RestoreUsage& request) {
+  const std::string key = kBackupPositionPrefix + request.host;
+  TUSKER_ASSIGN_OR_RETURN(const auto stored, etcd_.ReadRange(key, ""));
+  control::UsageBackupPosition position;
+  if (!stored.empty()) {
+    TUSKER_ASSIGN_OR_RETURN(position, control::DecodeState<control::UsageBackupPosition>(stored[0].value));
+  }
+  position.retention_hours = retention_hours_;
+  if (position.sequence != request.previous_sequence) return position;
+  TUSKER_RETURN_IF_ERROR(RecordUnitSeconds(request.reports));
+  if (request.sequence <= position.sequence) return position;
+  position.sequence = request.sequence;
+  TUSKER_RETURN_IF_ERROR(etcd_
+                             .ApplyIfUnchanged({{key, stored.empty() ? 0 : stored[0].revision}},
+                                               {{key, control::EncodeState(position)}})
+                             .status());
+  return position;
 }
 
 absl::Status UsageLedger::RecordStoredBytes(const std::vector<UsageEntry>& entries) {
@@ -119,11 +192,7 @@ absl::Status UsageLedger::MergeIntoKey(const Key& key, const std::vector<UsageEn
     const auto [position, is_new] =
         indexes.emplace(std::pair(entry.database_id, entry.database_name), record.entries.size());
     if (is_new) record.entries.push_back(entry);
-    UsageEntry& merged = record.entries[position->second];
-    merged.stored_bytes = std::max(merged.stored_bytes, entry.stored_bytes);
-    merged.unit_milliseconds = std::max(merged.unit_milliseconds, entry.unit_milliseconds);
-    merged.replica_unit_milliseconds =
-        std::max(merged.replica_unit_milliseconds, entry.replica_unit_milliseconds);
+    MergeEntry(entry, record.entries[position->second]);
   }
   const std::string value = control::EncodeState(record);
   if (!stored.empty() && stored[0].value == value) return absl::OkStatus();

@@ -6,7 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "control/controller_messages.h"
+#include "control/usage_backup_messages.h"
 #include "controller/etcd_client.h"
 
 namespace tusker::controller {
@@ -20,7 +20,12 @@ struct UsageEntry {
   uint64_t stored_bytes = 0;  // The largest sample of one copy.
   uint64_t unit_milliseconds = 0;
   uint64_t replica_unit_milliseconds = 0;  // A part of `unit_milliseconds`.
-  TUSKER_FIELDS(database_id, database_name, stored_bytes, unit_milliseconds, replica_unit_milliseconds)
+  // See control::UsageReport.
+  int64_t compute_start_time_us = 0;
+  uint64_t base_unit_milliseconds = 0;
+  uint64_t base_replica_unit_milliseconds = 0;
+  TUSKER_FIELDS(database_id, database_name, stored_bytes, unit_milliseconds, replica_unit_milliseconds,
+                compute_start_time_us, base_unit_milliseconds, base_replica_unit_milliseconds)
 };
 
 // The hourly usage of each database, for billing. It is in etcd, under a key for each shard of names, hour
@@ -36,6 +41,9 @@ class UsageLedger {
   absl::Status RecordUnitSeconds(const std::vector<control::UsageReport>& reports);
   // Also deletes the hours that are past the retention period.
   absl::Status RecordStoredBytes(const std::vector<UsageEntry>& entries);
+
+  absl::StatusOr<control::UsageReports> AddStoredBytes(std::vector<control::UsageReport> reports);
+  absl::StatusOr<control::UsageBackupPosition> RestoreUsage(const control::RestoreUsage& request);
 
   // Visits the sum of all meters for each database and each hour from `first_hour` to before `end_hour`. The
   // hours of one name come in order. An empty `database_name` selects every database. Fails with

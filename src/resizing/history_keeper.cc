@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "common/checksum.h"
 #include "common/error.h"
 #include "common/log.h"
 
@@ -18,16 +19,18 @@ constexpr int64_t kResumptionPeriodNs = 300 * kSecond;
 
 }  // namespace
 
-HistoryKeeper::HistoryKeeper(io::EventLoop& loop, io::FiberGroup& fibers, buffer::BufferPool& pool, int units)
+HistoryKeeper::HistoryKeeper(io::EventLoop& loop, io::FiberGroup& fibers, buffer::BufferPool& pool,
+                             const control::Assignment& assignment, int units)
     : loop_(loop),
       fibers_(fibers),
       pool_(pool),
-      inherited_(LoadUsageTotals(pool).value_or(UsageTotals{})),
+      owner_{assignment.database_id, HashBytes(assignment.database_name)},
+      inherited_(LoadUsageTotals(pool, owner_).value_or(UsageTotals{})),
       start_ns_(loop.GetClock().GetMonotonicNs()),
       units_(units),
       last_resize_ns_(loop.GetClock().GetMonotonicNs()),
       saved_(inherited_),
-      is_save_requested_(inherited_.units != units) {
+      is_save_requested_(inherited_.units != units || LoadHistoryOwner(pool) != owner_) {
   const int64_t elapsed_us = std::max<int64_t>(loop.GetClock().GetWallTimeUs() - inherited_.time_us, 0);
   unit_seconds_ = inherited_.unit_seconds + static_cast<double>(inherited_.units * elapsed_us) / 1e6;
 }
@@ -93,7 +96,7 @@ void HistoryKeeper::StartFiber() {
 }
 
 void HistoryKeeper::LoadEvents() {
-  const std::vector<control::ResizeEvent> stored = LoadHistory(pool_);
+  const std::vector<control::ResizeEvent> stored = LoadHistory(pool_, owner_);
   const std::lock_guard lock(mutex_);
   const auto kept_count =
       static_cast<ptrdiff_t>(std::min(stored.size(), kMaxHistoryEventCount - events_.size()));
@@ -108,7 +111,7 @@ void HistoryKeeper::SaveNextEvent() {
     event = events_[events_.size() - unsaved_event_count_];
   }
   saved_ = GetTotals();
-  SaveHistory(pool_, saved_, event ? &*event : nullptr);
+  SaveHistory(pool_, owner_, saved_, event ? &*event : nullptr);
   if (event) --unsaved_event_count_;
 }
 

@@ -17,7 +17,8 @@ namespace tusker::resizing {
 class HistoryKeeper {
  public:
   // Reads the stored totals. The time since they were saved counts at the size that was saved with them.
-  HistoryKeeper(io::EventLoop& loop, io::FiberGroup& fibers, buffer::BufferPool& pool, int units);
+  HistoryKeeper(io::EventLoop& loop, io::FiberGroup& fibers, buffer::BufferPool& pool,
+                const control::Assignment& assignment, int units);
 
   // Loads the stored events.
   void Start();
@@ -42,6 +43,7 @@ class HistoryKeeper {
   io::EventLoop& loop_;
   io::FiberGroup& fibers_;
   buffer::BufferPool& pool_;
+  const HistoryOwner owner_;
   UsageTotals inherited_;  // What earlier processes have counted.
   const int64_t start_ns_;
 

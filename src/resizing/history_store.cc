@@ -30,8 +30,14 @@ struct Root {
   std::array<page::PageId, (kMaxHistoryEventCount + kSlotsPerPage - 1) / kSlotsPerPage> slot_pages{};
   uint64_t event_count = 0;
   UsageTotals totals;
+  HistoryOwner owner;
 };
-static_assert(sizeof(Root) == 128);
+static_assert(sizeof(Root) == 144);
+
+bool IsForeign(const Root& root, const HistoryOwner& owner) {
+  return root.owner.database_id != 0 && root.owner.database_id != owner.database_id &&
+         root.owner.name_hash != owner.name_hash;
+}
 
 size_t GetPageIndex(uint64_t event_number) { return event_number % kMaxHistoryEventCount / kSlotsPerPage; }
 
@@ -64,13 +70,19 @@ void AppendEvent(buffer::MiniTransaction& mini_transaction, Root& root, const co
 
 }  // namespace
 
-std::optional<UsageTotals> LoadUsageTotals(buffer::BufferPool& pool) {
+HistoryOwner LoadHistoryOwner(buffer::BufferPool& pool) { return ReadRoot(pool).owner; }
+
+std::optional<UsageTotals> LoadUsageTotals(buffer::BufferPool& pool, const HistoryOwner& owner) {
   const Root root = ReadRoot(pool);
+  // The copied catalog may need the source's size.
+  if (IsForeign(root, owner))
+    return UsageTotals{.resumable_units = std::max(root.totals.units, root.totals.resumable_units)};
   return root.format_version == kFormatVersion ? std::optional(root.totals) : std::nullopt;
 }
 
-std::vector<control::ResizeEvent> LoadHistory(buffer::BufferPool& pool) {
+std::vector<control::ResizeEvent> LoadHistory(buffer::BufferPool& pool, const HistoryOwner& owner) {
   const Root root = ReadRoot(pool);
+  if (IsForeign(root, owner)) return {};
   std::vector<control::ResizeEvent> events;
   for (uint64_t number = root.event_count - std::min(root.event_count, kMaxHistoryEventCount);
        number < root.event_count; ++number) {
@@ -80,11 +92,14 @@ std::vector<control::ResizeEvent> LoadHistory(buffer::BufferPool& pool) {
   return events;
 }
 
-void SaveHistory(buffer::BufferPool& pool, const UsageTotals& totals, const control::ResizeEvent* event) {
+void SaveHistory(buffer::BufferPool& pool, const HistoryOwner& owner, const UsageTotals& totals,
+                 const control::ResizeEvent* event) {
   auto root = ReadValue<Root>(pool, buffer::kResizeHistoryRootPage, page::kPageHeaderBytes);
   if (root.format_version > kFormatVersion)
     return;  // A later release wrote it, and may own pages through it.
   root.format_version = kFormatVersion;
+  if (IsForeign(root, owner)) root.event_count = 0;
+  root.owner = owner;
   root.totals = totals;
   buffer::MiniTransaction mini_transaction(pool);
   const buffer::LatchedPage root_page = mini_transaction.Latch(buffer::kResizeHistoryRootPage);

@@ -187,15 +187,15 @@ TEST_F(ResizerTest, HistoryAndUnitSecondsSurviveRestart) {
 
 TEST(HistoryStoreTest, KeepsLatestEventsAndTruncatesReasons) {
   buffer::TestPool test_pool(128);
-  EXPECT_FALSE(LoadUsageTotals(test_pool.GetPool()));
+  EXPECT_FALSE(LoadUsageTotals(test_pool.GetPool(), {}));
   for (int number = 0; number < 1300; ++number) {
     const control::ResizeEvent event{number, number, number + 1, std::string(number % 300, 'r')};
-    SaveHistory(test_pool.GetPool(), {.page_hits = number}, &event);
+    SaveHistory(test_pool.GetPool(), {}, {.page_hits = number}, &event);
   }
   test_pool.Flush();
   test_pool.Crash();
-  EXPECT_EQ(LoadUsageTotals(test_pool.GetPool()).value_or(UsageTotals{}).page_hits, 1299);
-  const std::vector<control::ResizeEvent> events = LoadHistory(test_pool.GetPool());
+  EXPECT_EQ(LoadUsageTotals(test_pool.GetPool(), {}).value_or(UsageTotals{}).page_hits, 1299);
+  const std::vector<control::ResizeEvent> events = LoadHistory(test_pool.GetPool(), {});
   ASSERT_EQ(events.size(), kMaxHistoryEventCount);
   for (int number = 1300 - kMaxHistoryEventCount; const control::ResizeEvent& event : events) {
     EXPECT_EQ(event.old_units, number);

@@ -53,7 +53,7 @@ SizeController::SizeController(io::EventLoop& loop, buffer::BufferPool& pool, Ac
       accountant_(accountant),
       host_(host),
       scale_{config.assignment.pool_bytes_per_unit},
-      history_(loop, fibers_, pool, config.initial_units),
+      history_(loop, fibers_, pool, config.assignment, config.initial_units),
       assignment_(config.assignment),
       memory_monitor_(accountant),
       grant_trimmer_(accountant, memory_monitor_, host),

@@ -7,7 +7,7 @@
 **Fix.** The agent reports after a save that has failed, or that has taken 5 s. The drain says when it waits for that report. The [detection of a rollback](../access/revoked-credentials-return.md) also records its period,
 and `tusker usage` names the hours.
 
-**What remains.** The lost usage itself is not recovered: there is no second copy of the closed hours.
+The lost usage itself [comes back from the agents](usage-has-one-copy.md).
 
 **Cost.** An agent that restarts from an older file can spread the same usage over the hours differently.
 

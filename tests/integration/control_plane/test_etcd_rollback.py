@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 
+import pytest
 from control_plane_support import create_with_row, list_databases, query_value, start_nodes, stop_nodes
 from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
 from test_tokens import create_token, run_with_token
@@ -31,12 +32,19 @@ def test_a_revoked_token_stays_revoked(start_cluster):
     assert run_with_token(cluster, new_token, "db", "list").returncode == 0
 
 
-def test_a_restore_after_an_empty_start_revokes_only_revoked_tokens(start_cluster):
+@pytest.mark.parametrize("is_agent_late", [False, True], ids=["prompt_agent", "late_agent"])
+def test_a_restore_after_an_empty_start_revokes_only_revoked_tokens(start_cluster, is_agent_late):
     cluster = start_cluster("--gateways", "1")
     tokens = {name: create_token(cluster, name, "--scope", "admin") for name in ("kept", "revoked")}
     save_snapshot(cluster)
     cluster.run("token", "revoke", "revoked")
+    if is_agent_late:
+        stop_nodes(cluster, "agent-1")
     replace_etcd(cluster, restores_snapshot=False)
+    if is_agent_late:
+        create_token(cluster, "early", "--scope", "read")
+        cluster.run("token", "revoke", "early")  # It raises the version.
+        start_nodes(cluster, "agent-1")
     wait_until(lambda: cluster.get_node("agent-1")["state"] == "up")
     create_token(cluster, "temporary", "--scope", "read")
     cluster.run("token", "revoke", "temporary")  # It returns once the agent has a new marker.

@@ -198,3 +198,56 @@ def test_a_second_agent_of_one_name_is_refused(start_cluster, tmp_path):
     with run_second_agent(cluster, tmp_path):
         pass
     assert list((tmp_path / "computes").iterdir()) == [] and query_value(url, "TABLE t") == 1
+
+
+def test_an_agent_that_takes_the_name_of_a_silent_one_fences_its_computes(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "shop")
+    first_status = cluster.get_database_status("shop")
+    agent_pid = cluster.get_node("agent-1")["pid"]
+    log_path = cluster.data_directory / "nodes/controller-1/log"
+
+    def find_successor():
+        status = cluster.get_database_status("shop")
+        return status["state"] == "ready" and status["pid"] != first_status["pid"] and status
+
+    with contextlib.ExitStack() as stack, run_second_agent(cluster, tmp_path):
+        os.kill(agent_pid, signal.SIGSTOP)
+        try:
+            status = wait_until(find_successor, 60)
+        finally:
+            os.kill(agent_pid, signal.SIGCONT)
+        stack.callback(os.kill, status["pid"], signal.SIGKILL)  # It outlives the second agent.
+        assert status["generation"] > first_status["generation"]
+        run_psql(url, "INSERT INTO t VALUES (2)")
+        refusal_count = log_path.read_text().count("cannot register agent-1")
+        wait_until(lambda: log_path.read_text().count("cannot register agent-1") > refusal_count + 2)
+        assert query_value(url, "SELECT count(*) FROM t") == 2
+        assert cluster.get_database_status("shop")["pid"] == status["pid"]
+
+
+def test_a_clone_has_its_own_resize_history(cluster, database_name):
+    def list_sizes(name):
+        return [event["new_units"] for event in cluster.run_json("db", "history", name)["history"]]
+
+    def restart_compute(name):
+        pid = cluster.get_database_status(name)["pid"]
+        cluster.run("db", "restart", name)
+        wait_until(lambda: (status := cluster.get_database_status(name))["state"] == "ready"
+                   and status["pid"] != pid)
+
+    cluster.resize_database(database_name, 7, 7)
+    cluster.resize_database(database_name, 1, 1)
+    url = cluster.run("db", "url", database_name).stdout.strip()
+    run_psql(url, "CREATE TABLE t (id int)")
+    restart_compute(database_name)
+    wait_until(lambda: 7 in list_sizes(database_name))  # So the volume has it.
+    name = cluster.make_database_name()
+    cluster.run("db", "clone", database_name, name, "--archive-retention", 0)
+    cluster.resize_database(name, 3, 3)
+    assert 7 not in list_sizes(name)
+    run_psql(cluster.run("db", "url", name).stdout.strip(), "INSERT INTO t VALUES (1)")
+    restart_compute(name)
+    wait_until(lambda: 3 in list_sizes(name))
+    assert 7 not in list_sizes(name)
+    cluster.drop_database(name)

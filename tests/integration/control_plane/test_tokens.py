@@ -92,6 +92,17 @@ def test_audit_log_keeps_latest_entries_across_controller_restart(start_cluster)
     assert [entry["parameters"]["max_units"] for entry in entries] == [5, 6, 7, 8]
 
 
+def test_a_token_cannot_displace_the_audit_entries_of_others(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--audit-entries=5")
+    cluster.create_database("shop")
+    token = create_token(cluster, "scheduler", "--scope", "resize")
+    for max_units in range(2, 10):
+        run_with_token(cluster, token, "db", "resize", "shop", f"--max-units={max_units}").check_returncode()
+    entries = cluster.run_json("audit")["entries"]
+    assert [entry["path"] for entry in entries[:2]] == ["/v1/databases", "/v1/tokens"]
+    assert [entry["parameters"]["max_units"] for entry in entries[2:]] == [7, 8, 9]
+
+
 def test_repeated_request_does_not_undo_later_token_change(start_cluster):
     cluster = start_cluster("--gateways", "1")
     address = cluster.get_node("controller-1")["address"]

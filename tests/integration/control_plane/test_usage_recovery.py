@@ -1,0 +1,56 @@
+"""Usage survives the loss of etcd's newer data, and that of an agent's newer file."""
+
+import time
+
+import pytest
+from test_fleet_reports import get_unit_seconds
+from test_fleet_restore import replace_etcd, save_snapshot
+from test_restore_clocks import set_clock_offset
+
+from support.cluster import wait_until
+
+FLAGS = ("--gateways", "1", "--node-flag", "agent:--usage-report-seconds=1")
+
+
+def get_hourly_usage(cluster):
+    result = cluster.run("usage", "shop", "--json", check=False)
+    return cluster.run_json("usage", "shop")["usage"] if result.returncode == 0 else []
+
+
+@pytest.mark.parametrize("restores_snapshot", [True, False])
+def test_a_closed_hour_survives_the_loss_of_etcd(start_cluster, tmp_path, restores_snapshot):
+    cluster = start_cluster(*FLAGS, "--node-flag", "controller:--inventory-seconds=1")
+    save_snapshot(cluster)
+    cluster.create_database("shop", 8, 8)
+    wait_until(lambda: any(row["unit_seconds"] and row["stored_bytes"] for row in get_hourly_usage(cluster)))
+    cluster.drop_database("shop")  # Nothing adds to its totals afterwards.
+    set_clock_offset(cluster, "agent-1", 3600, tmp_path)
+    directory = cluster.data_directory / "nodes/agent-1/data"
+    # The agent has closed the hour once its file no longer has the totals.
+    wait_until(lambda: b"shop" not in (directory / "usage").read_bytes())
+    wait_until(lambda: any(path.name.isdigit() for path in directory.glob("usage-backup/*")))
+    expected_rows = [row for row in get_hourly_usage(cluster) if row["unit_seconds"]]
+    assert expected_rows
+    for _ in range(2):
+        replace_etcd(cluster, restores_snapshot)
+        wait_until(lambda: get_hourly_usage(cluster) == expected_rows)
+
+
+def test_usage_is_billed_after_a_restart_from_an_older_usage_file(start_cluster):
+    cluster = start_cluster(*FLAGS)
+    usage_path = cluster.data_directory / "nodes/agent-1/data/usage"
+    old_contents = usage_path.read_bytes()  # As on a disk that takes no more writes.
+    cluster.create_database("shop", 64, 64)
+    wait_until(lambda: get_unit_seconds(cluster) > 200)
+    cluster.run("db", "resize", "shop", "--min-units=1", "--max-units=1", "--wait")
+    start_time = time.monotonic()
+    pid = cluster.get_database_status("shop")["pid"]
+    cluster.run("db", "restart", "shop")  # The counter of the first process is then gone.
+    wait_until(lambda: cluster.get_database_status("shop")["pid"] not in (pid, None))
+    cluster.run("node", "stop", "agent-1")
+    first_total = get_unit_seconds(cluster)
+    usage_path.write_bytes(old_contents)
+    cluster.run("node", "start", "agent-1")
+    wait_until(lambda: get_unit_seconds(cluster) > first_total + 4)
+    # At most the last two reports of the first process can have been missing from `first_total`.
+    assert get_unit_seconds(cluster) <= first_total + time.monotonic() - start_time + 2 * 64
