@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "control/state_file.h"
+#include "io/fiber.h"
 #include "io/parallel.h"
 
 namespace tusker::controller {
@@ -9,15 +10,31 @@ namespace {
 
 constexpr char kRecordKey[] = "/tusker/state-version";
 constexpr int64_t kCallTimeoutNs = 1500 * kMillisecond;
+constexpr int64_t kRegistrationPollIntervalNs = 50 * kMillisecond;
 constexpr size_t kMaxFiberCount = 256;
 constexpr size_t kMaxPeriodCount = 64;
 
 }  // namespace
 
 absl::Status RollbackDetector::WaitForFirstComparison() {
-  if (store_.IsLeader() && compared_term_ == store_.GetTerm()) return absl::OkStatus();
-  const std::lock_guard lock(mutex_);
-  return store_.IsLeader() && compared_term_ == store_.GetTerm() ? absl::OkStatus() : CompareMarkers();
+  while (true) {
+    if (HasUnaskedAgent()) {
+      const std::lock_guard lock(mutex_);
+      if (HasUnaskedAgent()) TUSKER_RETURN_IF_ERROR(CompareMarkers());
+    }
+    // Otherwise the only markers may be those of agents that etcd does not know, which have yet to register.
+    if (!compared_names_.empty() ||
+        io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() >= control::kHeartbeatTimeoutNs)
+      return absl::OkStatus();
+    io::SleepFor(kRegistrationPollIntervalNs);
+  }
+}
+
+bool RollbackDetector::HasUnaskedAgent() const {
+  return !store_.IsLeader() || compared_term_ != store_.GetTerm() ||
+         std::ranges::any_of(ListAgentNames(), [&](const std::string& name) {
+           return nodes_.IsUp(name) && !asked_names_.contains(name);
+         });
 }
 
 void RollbackDetector::SynchronizeIfNeeded() {
@@ -67,6 +84,7 @@ absl::Status RollbackDetector::CompareMarkers() {
     term_ = term;
     has_raised_version_ = false;
     compared_names_.clear();
+    asked_names_.clear();
   }
   std::vector<std::string> names = ListAgentNames();
   // At first, an agent that is up may not have registered yet.
@@ -74,6 +92,9 @@ absl::Status RollbackDetector::CompareMarkers() {
     return compared_names_.contains(name) ||
            (compared_term_ == term ? !nodes_.IsUp(name) : nodes_.WasSilentBeforeTerm(name));
   });
+  std::vector<std::string> up_names;
+  std::ranges::copy_if(names, std::back_inserter(up_names),
+                       [&](const auto& name) { return nodes_.IsUp(name); });
   std::vector<absl::StatusOr<control::StateMarker>> markers(names.size());
   io::ForEachConcurrently(names.size(), kMaxFiberCount, [&](size_t index) {
     markers[index] = nodes_.CallAgent(names[index], control::ExchangeStateMarker(), kCallTimeoutNs);
@@ -82,9 +103,11 @@ absl::Status RollbackDetector::CompareMarkers() {
     if (!markers[index].ok()) continue;
     TUSKER_RETURN_IF_ERROR(HandleMarker(*markers[index]));
     compared_names_.insert(names[index]);
+    asked_names_.insert(names[index]);
     needs_publication_ |= markers[index]->version_us != record_.version_us;
   }
   if (term != store_.GetTerm()) return MakeNotLeaderError();
+  asked_names_.insert(up_names.begin(), up_names.end());
   compared_term_ = term;
   return absl::OkStatus();
 }

@@ -26,7 +26,8 @@ class RollbackDetector {
                    TokenStore& tokens, const UsageLedger& usage)
       : clock_(clock), etcd_(etcd), store_(store), nodes_(nodes), tokens_(tokens), usage_(usage) {}
 
-  // Succeeds once this leader has asked every agent that etcd knows, and has acted on the answers.
+  // Succeeds once this leader has asked every agent that etcd knows or that has registered, and has acted on
+  // the answers.
   absl::Status WaitForFirstComparison();
   // Called periodically.
   void SynchronizeIfNeeded();
@@ -53,6 +54,7 @@ class RollbackDetector {
   // Returns the number of agents that have stored the new marker.
   absl::StatusOr<int> PublishMarker();
   std::vector<std::string> ListAgentNames() const;
+  bool HasUnaskedAgent() const;
 
   io::Clock& clock_;
   EtcdClient& etcd_;
@@ -70,6 +72,7 @@ class RollbackDetector {
   uint64_t published_change_count_ = 0;  // Of the ledger.
   // No other agent gets a marker, which would replace its evidence.
   std::set<std::string> compared_names_;
+  std::set<std::string> asked_names_;  // Also those that were up, and did not answer.
 };
 
 }  // namespace tusker::controller

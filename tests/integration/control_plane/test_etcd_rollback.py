@@ -53,6 +53,19 @@ def test_a_restore_after_an_empty_start_revokes_only_revoked_tokens(start_cluste
     assert run_with_token(cluster, tokens["kept"], "db", "list").returncode == 0
 
 
+def test_a_revoked_token_is_refused_before_the_agents_that_a_snapshot_lacks_register(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    token = create_token(cluster, "revoked", "--scope", "admin")
+    stop_nodes(cluster, "agent-1")
+    wait_until(lambda: cluster.run("node", "remove", "agent-1", check=False).returncode == 0)
+    save_snapshot(cluster)
+    start_nodes(cluster, "agent-1")
+    wait_until(lambda: cluster.get_node("agent-1")["state"] == "up")
+    cluster.run("token", "revoke", "revoked")
+    replace_etcd(cluster, restores_snapshot=True)
+    assert "missing or wrong" in run_with_token(cluster, token, "db", "list").stderr
+
+
 def test_a_revocation_is_not_confirmed_before_an_agent_has_it(start_cluster):
     cluster = start_cluster("--gateways", "1")
     token = create_token(cluster, "contractor", "--scope", "admin")
