@@ -38,8 +38,8 @@ not durable, and a later crash could still undo the transaction.
 
 ## Not covered
 
-A `PREPARE` of a new name, a new custom name from `SET LOCAL`, and `currval` are as of the last reply, also if the unanswered work was saved. The first two give an error when they are used. A mark for `currval` would
-be one more write in each autocommit `INSERT` with a serial key.
+A `PREPARE` of a new name, and a new custom name from `SET LOCAL`, are as of the last reply, also if the unanswered work was saved. They give an error when they are used.
+[`currval`](bugs/protocol/currval-names-previous-row.md) and [terminations](bugs/protocol/crash-forgets-termination.md) later got marks of their own kinds.
 
 ## Cost
 

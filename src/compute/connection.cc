@@ -272,7 +272,7 @@ void Connection::Run() {
   switch (work) {
     case Work::kHandOver:
     case Work::kDelete:
-      if (buffers.has_client_left) GetSession().ReleaseMark();
+      GetSession().ReleaseMark(GetMarkDelayNs());
       GetSession().Close();
       buffers.undo = nullptr;
       buffers.account.Clear();  // The accountant may be destroyed once the link has no connection.
@@ -367,7 +367,6 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   if (state_.IsStartingTransaction()) link_->GetTransactionQueueLocked().RecordStart();
   const State::Turn turn = state_.BeginTurn(GetConditionsLocked());
   buffers.lane = turn.lane;
-  buffers.has_client_left = state_.HasClientLeft();
   buffers.wait_event.store(io::WaitEvent::kNone, std::memory_order_relaxed);
   if (turn.failure != State::Failure::kNone) buffers.failure = turn.failure;
   if (turn.work == Work::kReplaceOutput) buffers.should_end_admission_wait = false;

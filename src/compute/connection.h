@@ -70,7 +70,6 @@ struct ConnectionBuffers {
   bool can_use_reserve = false;        // The request may run in Lane::kReserved.
   bool should_send_state = false;      // The gateway has asked for all of it before this turn.
   bool are_replies_confirmed = false;  // The gateway had every reply when this turn began.
-  bool has_client_left = false;        // See ReceiveCloseLocked.
   bool should_spill = false;           // The next turn only moves the result of a paused statement to a file.
   int64_t queue_time_ns = 0;  // Of the first request in `input`. Counted only under a statement_timeout.
   int64_t admission_deadline_ns = 0;
@@ -172,6 +171,7 @@ class Connection final : public ProtocolSession, public Job {
   void ReserveLargeOutput(size_t size_bytes) override;
   bool UsesReserve() const override { return buffers_->lane == Lane::kReserved; }
   void MarkRepliesComplete() override;
+  std::optional<size_t> FindDiscardableOffset() const override;
   void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) override;
   DiscardedMessages& FindDiscardedMessages() override;
   // Removes the replies that have left from the output, and puts the others back under its gate and undo.
@@ -229,6 +229,8 @@ class Connection final : public ProtocolSession, public Job {
   Result OpenOrRestore(Connection*& detached);
   // For a pgwire::ResumeSession.
   Result ResumeAfterCrash(std::string_view encoded_request);
+  // For Session::ReleaseMark: how long the gateway could still resume the ended session after a crash.
+  int64_t GetMarkDelayNs();
   // Adds the changes that the output so far reports to the buffers, if the gateway stores them.
   void CaptureStateChanges();
   // Sends nothing if `changes` is empty. A kData record must follow.

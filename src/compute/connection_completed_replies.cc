@@ -39,6 +39,11 @@ void Connection::MarkRepliesComplete() {
   link_->AddCompletedRepliesLocked(*this);
 }
 
+std::optional<size_t> Connection::FindDiscardableOffset() const {
+  if (buffers_->gate.HasCommit()) return std::nullopt;
+  return buffers_->early != nullptr ? buffers_->early->copied_bytes : 0;
+}
+
 bool Connection::TrySendCompletedRepliesLocked(OutputGate& held_replies) {
   if (state_.IsPeerClosed()) return true;
   CompletedReplies& early = *buffers_->early;

@@ -22,6 +22,13 @@ void Connection::CaptureStateChanges() {
   if (!new_changes.empty()) stored_changes = std::make_unique<std::string>(std::move(new_changes));
 }
 
+int64_t Connection::GetMarkDelayNs() {
+  const std::lock_guard lock(link_->GetLock());
+  if (state_.HasClientLeft()) return 0;
+  // A gateway that has lost its link may be paused for any time. Another one gets the FATAL error.
+  return state_.IsPeerClosed() ? io::kNoDeadline : transaction::SessionMarks::kRetentionNs;
+}
+
 void Connection::SendStateChangesLocked(std::string_view changes) {
   if (!changes.empty()) link_->SendLocked({pgwire::RecordKind::kSessionState, GetId(), 0, changes});
 }
@@ -46,7 +53,9 @@ Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request
   std::unique_lock lock(link_->GetLock());
   // A handover that has found every session idle takes no further input, so the transaction could not end.
   if (!link_->IsPausedLocked() || IsBetweenTransactions()) {
-    link_->SendLocked({pgwire::RecordKind::kCredit, GetId()});
+    // The first record makes the gateway forget the lost compute, so it must bring what those marks had.
+    if (!GetSession().IsCopyOutdated() || buffers_->output.empty())
+      link_->SendLocked({pgwire::RecordKind::kCredit, GetId()});
     return result;
   }
   lock.unlock();

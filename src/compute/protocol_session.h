@@ -93,6 +93,8 @@ class ProtocolSession : public ResultEncoder {
   void IdentifyRole(pgwire::OpenSession& request) const;
   // The client has asked for all output so far, and Process is about to run a further message.
   virtual void MarkRepliesComplete() {}
+  // Where the output after the last MarkRepliesComplete begins. Nothing if that reports a commit.
+  virtual std::optional<size_t> FindDiscardableOffset() const { return std::nullopt; }
   // Whether the messages may run without free memory, as those of transaction control do.
   virtual bool UsesReserve() const { return false; }
   // Storage for the state of a failed request, for which an idle session has no room. Null removes it.
@@ -129,6 +131,8 @@ class ProtocolSession : public ResultEncoder {
   void FailAnsweredBegin(Failure failure);
   // Of the statement that the failed message runs or prepares, if all of it is known.
   std::string_view GetFailedText(const Failure& failure) const;
+  // So that 58000 leaves the same session state, whether a write is refused or its reply is discarded.
+  void DiscardRefusedRequest();
   // Clears the output, and returns the number of requests that it answered. Sets `is_unanswered` if the
   // client also misses replies to the open request.
   size_t DiscardReplies(bool& is_unanswered);

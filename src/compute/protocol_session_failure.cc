@@ -5,6 +5,7 @@
 #include "common/process_metrics.h"
 #include "compute/catch_error.h"
 #include "compute/protocol_session.h"
+#include "compute/request_text.h"
 #include "compute/transaction_control.h"
 #include "memory/account.h"
 
@@ -88,7 +89,9 @@ void ProtocolSession::FailRequest(Failure failure) {
   if (failure.message.starts_with('P')) text = GetStatementText(session_, failure.message);
   if (failure.commit_point) {
     error = *output_error;
-    session_.AbandonOutput(*failure.commit_point);
+    session_.AbandonOutput(*failure.commit_point, failure.has_commit);
+  } else if (error.sqlstate == sqlstate::kSystemError) {
+    DiscardRefusedRequest();
   }
   if (skips_savepoint) session_.DropSavepoints();
   if (failure.follows_crash || loses_block || skips_savepoint)
@@ -154,6 +157,15 @@ std::string_view ProtocolSession::GetFailedText(const Failure& failure) const {
   if (message[0] == 'D' || message[0] == 'E') return GetTargetText(session_, message);
   return message[0] == 'Q' || message[0] == 'P' || message[0] == 'B' ? GetStatementText(session_, message)
                                                                      : "";
+}
+
+void ProtocolSession::DiscardRefusedRequest() {
+  const std::optional<size_t> offset = FindDiscardableOffset();
+  if (!offset || mode_ == Mode::kCopyIn) return;
+  for (std::string_view rest = std::string_view(*output_).substr(*offset); !rest.empty();) {
+    if (const char type = ConsumeMessage(rest)[0]; type == 'Z' || type == 'A') return;
+  }
+  if (session_.UndoRefusedRequest()) output_->resize(*offset);
 }
 
 size_t ProtocolSession::DiscardReplies(bool& is_unanswered) {

@@ -11,7 +11,6 @@
 #include "compute/unanswered_requests.h"
 #include "sql/session/database.h"
 #include "transaction/engine.h"
-#include "transaction/outcome/session_marks.h"
 
 namespace tusker::compute {
 namespace {
@@ -20,17 +19,6 @@ using Kind = UnansweredRequest::Kind;
 using Stage = sql::TransactionImage::Stage;
 
 enum class CommitOutcome : uint8_t { kUnknown, kCommitted, kAborted };
-
-// Whether the lost compute has saved work together with a change of the session that the gateway's copy
-// lacks. Nothing if that is not known.
-std::optional<bool> HasUnreportedChange(const sql::Session& session, uint64_t lost_compute_id,
-                                        const sql::TransactionImage& transaction) {
-  const std::optional<uint64_t> number = session.GetDatabase().GetEngine().GetSessionMarks().FindLastNumber(
-      lost_compute_id, session.GetProcessId());
-  if (!number) return std::nullopt;
-  const sql::ReportedMarks reported = transaction.reported_marks.value_or(sql::ReportedMarks());
-  return *number > (reported.compute_id == lost_compute_id ? reported.newest_number : 0);
-}
 
 // Of the COMMIT that followed the last reply in a block. `is_unmarked`: it has certainly saved nothing
 // together with a change of the session.
@@ -74,7 +62,8 @@ ProtocolSession::Result ProtocolSession::Resume(const pgwire::ResumeSession& req
   });
   if (!error) return MakeResult(0);
   output.clear();
-  return Terminate(MakeResumptionError(error->message), output);
+  return Terminate(error->sqlstate == sqlstate::kAdminShutdown ? *error : MakeResumptionError(error->message),
+                   output);
 }
 
 uint64_t ProtocolSession::AppendStateChanges(const sql::StateHolder& holder, std::string& changes) {
@@ -94,10 +83,8 @@ void ProtocolSession::AnswerLostRequests(const pgwire::ResumeSession& resumption
                                          sql::TransactionImage transaction) {
   const std::vector<UnansweredRequest> all_requests =
       ClassifyUnansweredRequests(session_, transaction, resumption.unanswered_input);
-  const std::optional<bool> has_unreported_change =
-      all_requests.empty() ? false : HasUnreportedChange(session_, resumption.lost_compute_id, transaction);
-  if (has_unreported_change.value_or(false))
-    ThrowError(sqlstate::kCrashShutdown, "a transaction that changes the session may have been committed");
+  const bool are_marks_known = session_.ApplyMarks(resumption.lost_compute_id, transaction,
+                                                   /*has_unanswered_request=*/!all_requests.empty());
   std::span<const UnansweredRequest> requests = all_requests;
   const auto take_request = [&]() -> auto& { return std::exchange(requests, requests.subspan(1)).front(); };
   if (resumption.unanswered_input.starts_with(pgwire::kAnsweredBeginType) &&
@@ -109,8 +96,7 @@ void ProtocolSession::AnswerLostRequests(const pgwire::ResumeSession& resumption
       !requests.empty() && (requests[0].kind == Kind::kCommit || requests[0].kind == Kind::kCommitAndChain);
   const CommitOutcome outcome =
       starts_with_commit && transaction.IsInBlock() && !resumption.has_request_failed
-          ? FindCommitOutcome(session_.GetDatabase().GetEngine(), transaction,
-                              has_unreported_change.has_value())
+          ? FindCommitOutcome(session_.GetDatabase().GetEngine(), transaction, are_marks_known)
           : CommitOutcome::kUnknown;
   // The COMMIT of an empty block has the same replies.
   if (outcome == CommitOutcome::kCommitted) transaction.stage = Stage::kBegun;
@@ -133,7 +119,7 @@ void ProtocolSession::AnswerLostRequests(const pgwire::ResumeSession& resumption
   // 40001 would tell the client that a later COMMIT of its pipeline has saved nothing.
   const bool may_have_committed = std::ranges::any_of(requests, &UnansweredRequest::may_commit) &&
                                   !IsMutationEnabled("deny_unknown_commit");
-  if (may_have_committed && !has_unreported_change) {
+  if (may_have_committed && !are_marks_known) {
     ThrowError(sqlstate::kCrashShutdown,
                "a request may have been committed, and there is no record of whether it changed the session");
   }

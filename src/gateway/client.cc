@@ -31,6 +31,14 @@ bool EndsInTransaction(std::string_view output) {
   return output.ends_with(std::string_view("Z\0\0\0\5T", 6));
 }
 
+// For the first record that answers the kOpen of a resumption.
+bool ContinuesSession(const pgwire::LinkRecord& record) {
+  if (record.kind != pgwire::RecordKind::kSessionState) return record.kind == pgwire::RecordKind::kCredit;
+  ByteReader changes(record.payload);
+  const std::optional<pgwire::StateChange> change = pgwire::ReadStateChange(changes);
+  return change && change->GetKind() == pgwire::StateKind::kReset;
+}
+
 }  // namespace
 
 Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Stream> stream)
@@ -453,8 +461,7 @@ void Client::ReleaseEnlargedBacklog() {
 
 void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (needs_verifier_) return HandleLoginReply(record);
-  if (has_lost_compute_ && record.kind == pgwire::RecordKind::kCredit)
-    ++gateway_.GetCounters().resumed_session_count;
+  if (has_lost_compute_ && ContinuesSession(record)) ++gateway_.GetCounters().resumed_session_count;
   if (IsOpening()) FinishOpening();
   if (record.kind == pgwire::RecordKind::kSessionState) return copy_.ApplyChanges(record.payload);
   if (record.kind == pgwire::RecordKind::kData) copy_.ConfirmChanges();

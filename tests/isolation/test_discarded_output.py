@@ -66,28 +66,20 @@ def test_failed_statements_leave_no_session_state(private_cluster, connect):
         assert execute(session, "select name from pg_prepared_statements") == [("kept",)]
 
 
-def get_state_after_failed_insert(session, expected_sqlstate):
-    assert execute(session, """
-        select pg_advisory_lock(7); prepare added as select 1; set application_name = 'changed';
-        insert into item select nextval('numbers') from pg_advisory_lock(8)""") == expected_sqlstate
-    return [list_advisory_keys(session), execute(session, "select name from pg_prepared_statements"),
-            execute(session, "select currval('numbers'), current_setting('application_name')")]
-
-
-def test_refused_write_keeps_the_session_state_that_postgresql_keeps(private_cluster, connect, reference_url):
-    """No reply is discarded, so the client has seen the earlier statements of the request succeed."""
-    schema = """create table item (id int primary key); create sequence numbers; select nextval('numbers');
-        set application_name = 'initial'"""
-    with psycopg.connect(reference_url, autocommit=True, prepare_threshold=None) as reference:
-        reference.execute(schema + "; insert into item values (2)")
-        expected_state = get_state_after_failed_insert(reference, "23505")
-    assert expected_state == [[(7,), (8,)], [("added",)], [(2, "initial")]]
+def test_refused_write_leaves_no_session_state(private_cluster, connect):
     writer, session = connect(), connect()
-    session.execute(schema)
+    session.execute("""create table item (id int primary key); create sequence numbers;
+        select nextval('numbers'); set application_name = 'initial'""")
     writer.execute("begin; insert into item values (0)")
     with pause_quorum(private_cluster):
         assert execute(writer, "commit") == "08007"
-        assert get_state_after_failed_insert(session, "58000") == expected_state
+        assert execute(session, """
+            select pg_advisory_lock(7); prepare added as select 1; set application_name = 'changed';
+            insert into item select nextval('numbers') from pg_advisory_lock(8)""") == "58000"
+        assert list_advisory_keys(session) == []
+        assert execute(session, "select name from pg_prepared_statements") == []
+        assert execute(session, "select currval('numbers'), current_setting('application_name')") == [
+            (1, "initial")]
 
 
 @pytest.mark.parametrize("statement, other_result", [

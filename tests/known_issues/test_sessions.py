@@ -8,19 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from control_plane_support import is_stopped, move_database, query_value, signal_all
-from fault_support import FaultShim, proxy_compute_links
+from control_plane_support import is_stopped, move_database, signal_all
 from test_notifications import pause_quorum
 from wire_client import SYNC, WireClient, make_bind, make_execute, make_parse, make_query
 
 from fault.test_replica_reads import Database
-from integration.protocol.test_session_resumption import lose_replies_in_crash
 from support.cluster import BIN_DIRECTORY, wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 from upgrade.installation import install_programs, replace_compute
 from upgrade.test_rolling_upgrade import DATABASE_NAME, OLD_DIRECTORY, MixedCluster
-
-INSERT = make_query("INSERT INTO item DEFAULT VALUES")
 
 
 @pytest.fixture
@@ -31,36 +27,6 @@ def shop(start_cluster):
     with psycopg.connect(url) as connection:
         connection.execute("CREATE TABLE item (id serial)")
     return cluster, url
-
-
-@expect_known_issue("currval is as of the last reply, also if the unanswered INSERT was saved")
-def test_currval_after_an_unknown_outcome_does_not_name_the_previous_row(shop, tmp_path):
-    cluster, url = shop
-    with (proxy_compute_links(cluster, "shop", FaultShim(tmp_path)) as proxy,
-          contextlib.closing(WireClient(url)) as client):
-        client.exchange(INSERT)
-        with lose_replies_in_crash(cluster, "shop", proxy, 1):
-            client.send(INSERT)
-        is_open = client.receive().endswith("Z(I)")
-        assert query_value(url, "SELECT max(id) FROM item") == 2
-        check_known_issue(is_open and "D(1)" in client.exchange(make_query("SELECT lastval()")),
-                          "lastval is 1, and row 2 is saved")
-
-
-@expect_known_issue("a refused write keeps its advisory lock, and a discarded reply does not")
-def test_58000_leaves_one_session_state(shop):
-    cluster, url = shop
-    with contextlib.ExitStack() as stack:
-        writer, reader, inserter = (stack.enter_context(contextlib.closing(WireClient(url)))
-                                    for _ in range(3))
-        writer.exchange(make_query("BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO item VALUES (0)"))
-        with pause_quorum(cluster):
-            assert writer.exchange(make_query("COMMIT")) == "E(08007) Z(I)"
-            assert reader.exchange(make_query("SELECT pg_advisory_lock(1)")) == "E(58000) Z(I)"
-            insert = make_query("INSERT INTO item SELECT 0 FROM pg_advisory_lock(2)")
-            assert inserter.exchange(insert) == "E(58000) Z(I)"
-        lock_count = query_value(url, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")
-        check_known_issue(lock_count == 1, "only one of the two sessions has its lock")
 
 
 @expect_known_issue("a BEGIN fails if its reply is discarded together with a later request's")
@@ -86,17 +52,6 @@ def test_missing_statement_opens_no_block_after_a_lost_preparation_of_begin(shop
         replies = {client.exchange(make_bind("", f"missing_{index}") + make_execute("") + SYNC)
                    for index in range(500)}
         check_known_issue("E(26000) Z(E)" in replies, "an autocommit request has left a failed block")
-
-
-@expect_known_issue("a crash forgets a pg_terminate_backend whose FATAL error has not reached the gateway")
-def test_terminated_session_does_not_resume(shop, tmp_path):
-    cluster, url = shop
-    with (proxy_compute_links(cluster, "shop", FaultShim(tmp_path)) as proxy,
-          contextlib.closing(WireClient(url)) as victim, contextlib.closing(WireClient(url)) as owner):
-        with lose_replies_in_crash(cluster, "shop", proxy, 1):
-            owner.send(make_query(f"SELECT pg_terminate_backend({victim.process_id})"))
-            wait_until(lambda: b"57P01" in proxy.dropped_replies)
-        check_known_issue(victim.exchange(make_query("ROLLBACK")).endswith("Z(I)"), "the session is open")
 
 
 @expect_known_issue("a long SET or cleanup statement can be canceled before all of it has arrived")

@@ -1,12 +1,12 @@
-# A write that fails at once with 58000 keeps the session's state
+# 58000 left two session states
 
-Found by the independent test of the core. The behavior is PostgreSQL's, and the manual was ambiguous.
+Found by the independent test of the core, and again by the review of the manual.
 
-**Symptom.** After `commit_timeout`, a query string took an advisory lock, replaced a prepared statement and called `nextval`. Its `INSERT` got 58000, and all three changes stayed.
-
-**Cause.** The volume's refusal is an ordinary statement error. Only a request whose replies are discarded restores the session.
-
-**Decision.** The state stays. The client has received the replies to the statements before the `INSERT`. Undoing them would release a lock that it was
-told it holds, and drop a statement that its driver has cached after `ParseComplete`. PostgreSQL keeps the same state after any error, also that of the failing statement.
-
-**Test.** `test_refused_write_keeps_the_session_state_that_postgresql_keeps` compares the state with PostgreSQL's after the same request has failed there.
+- **Symptom.** After `commit_timeout`, a query string took an advisory lock, prepared a statement and called `nextval`, and its `INSERT` got 58000. All three changes stayed. If the same request's reply was discarded, it got the
+  same code, and all three were undone. A client that retries stacks a lock that it never releases, or assumes one that it has lost.
+- **Cause.** The volume's refusal was an ordinary statement error.
+- **Fix.** A request that fails with 58000 and has changed one of those undoes them from the undo log of its unsent replies, and the error replaces those replies. Savepoints and held cursors stay, since nothing has read what is not durable.
+- **Rejected.** Keeping the state, as PostgreSQL does after any error, was the first decision. It is consistent with the replies, but a driver shows only the error. Keeping it for discarded replies too would give a client a lock that it
+  was never told of. A request that has committed or run a `RESET` keeps its replies and its state, because the client must learn of those.
+- **Cost.** A driver that gets no ParseComplete prepares its statement again.
+- **Tests.** `test_refused_write_leaves_the_session_like_a_discarded_reply`, `test_refused_write_leaves_no_session_state`.

@@ -71,11 +71,15 @@ class Session {
   // before they leave. May park.
   uint64_t AppendStateChanges(const StateHolder& holder, const RequestState& request, std::string& changes);
   // The gateway has every reply so far, so saved work needs no mark for the changes that they report.
-  void ConfirmReplies() { data_.has_unmarked_change = data_.has_unconfirmed_commit = false; }
-  // The client has gone, so no compute will resume the session.
-  void ReleaseMark();
+  void ConfirmReplies();
+  // The session has ended. See transaction::SessionMarks::Release.
+  void ReleaseMark(int64_t delay_ns = 0);
+  // After RestoreFromCopy: applies the marks of the lost compute that are newer than the copy. Throws if the
+  // session cannot continue. Returns false if those marks are not known.
+  bool ApplyMarks(uint64_t lost_compute_id, const TransactionImage& transaction, bool has_unanswered_request);
   // Makes the next AppendStateChanges append the whole state.
   void MarkCopyOutdated() { data_.is_copy_outdated = true; }
+  bool IsCopyOutdated() const { return data_.is_copy_outdated; }
   // Outside a statement and a transaction, and without a cursor. Save requires it.
   bool IsIdle() const { return data_.active == nullptr && !data_.activity.failed_block.is_open; }
   void Save(SessionWriter& writer) const;
@@ -132,7 +136,10 @@ class Session {
   void ForbidAbandoningOutput();
   // The output that the client has not sent yet has been discarded. Undoes its effects on the session and
   // aborts the transaction, so that nothing depends on the log above `commit_point`. Call HandleError first.
-  void AbandonOutput(uint64_t commit_point);
+  void AbandonOutput(uint64_t commit_point, bool has_commit);
+  // After HandleError with 58000, if the unsent output answers only the failed request: undoes what that has
+  // done to the session, as AbandonOutput would. Returns true if the output has to be discarded for that.
+  bool UndoRefusedRequest();
   // Before HandleError: the statements of the running query string that have not completed. Empty if it has
   // not been parsed.
   std::string_view GetUnfinishedScript() const;
@@ -198,7 +205,7 @@ class Session {
   void StartStatement(Portal& portal, uint64_t row_limit);
   void EndStatement();
   // Restores the state that a rollback does not, as it was when the client last got output.
-  void UndoUnreportedEffects();
+  void UndoUnreportedEffects(void (*undo)(SessionData&));
   const PreparedStatement* FindStatement(std::string_view name) const;
   const std::shared_ptr<PreparedStatement>& GetStatement(std::string_view name);
   Portal& GetPortal(std::string_view name);

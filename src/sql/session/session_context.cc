@@ -57,6 +57,18 @@ bool ReleaseSessionLock(ActiveSession& session, const transaction::AdvisoryLock&
   return true;
 }
 
+// A query without a modification or a volatile routine gives the value of nextval only to its client.
+void RecordSequenceUse(ActiveSession& session) {
+  if (session.data.may_save_sequence_value) return;
+  const Portal* portal = session.running_portal;
+  const BoundStatement* statement =
+      portal != nullptr && portal->plan != nullptr && portal->returns_rows && session.routine_call == nullptr
+          ? &portal->plan->plan.GetStatement()
+          : nullptr;
+  session.data.may_save_sequence_value =
+      statement == nullptr || statement->has_modification || CallsVolatileRoutine(*statement->query);
+}
+
 // A replica uses the writer's clock instead of `start_us`.
 int64_t MakeStartTimestamp(const ActiveSession& session, int64_t start_us) {
   return UnixUsToTimestamp(
@@ -204,26 +216,27 @@ SequencePosition SessionContext::ReadSequencePosition(const Table& sequence) {
 // Only nextval chooses the sequence of lastval.
 void SessionContext::SetCurrentSequenceValue(Oid sequence, int64_t value) {
   std::vector<SequenceValue>& values = session_.block.EditSequenceValues();
-  if (values.empty()) values.push_back({/*sequence=*/0, /*value=*/0});
-  const auto entry = std::ranges::find(values, sequence, &SequenceValue::sequence);
-  if (entry != values.end()) {
-    entry->value = value;
-  } else {
-    values.insert(values.begin(), {sequence, value});
-  }
+  if (values.empty()) values.emplace_back();
+  auto entry = std::ranges::find(values, sequence, &SequenceValue::sequence);
+  if (entry == values.end()) entry = values.emplace(values.begin());
+  *entry = {sequence, /*is_unconfirmed=*/true, value};
+  RecordSequenceUse(session_);
 }
 
 void SessionContext::RememberSequenceValue(Oid sequence, int64_t value) {
   std::vector<SequenceValue>& values = session_.block.EditSequenceValues();
   std::erase_if(values, [&](const SequenceValue& entry) { return entry.sequence == sequence; });
   values.reserve(values.size() + 1);
-  values.push_back({sequence, value});
+  values.push_back({sequence, /*is_unconfirmed=*/true, value});
+  RecordSequenceUse(session_);
 }
 
 int64_t SessionContext::GetCurrentSequenceValue(Oid sequence) {
   const Table& table = GetSequence(sequence, privilege::kUsage | privilege::kSelect);
   for (const SequenceValue& entry : session_.data.sequence_values) {
-    if (entry.sequence == sequence) return entry.value;
+    if (entry.sequence != sequence) continue;
+    session_.data.may_save_sequence_value |= entry.is_unconfirmed;
+    return entry.value;
   }
   ThrowError(sqlstate::kObjectNotInPrerequisiteState,
              "currval of sequence \"{}\" is not yet defined in this session", table.name);

@@ -75,8 +75,9 @@ struct Activity {
 
 // currval() of each sequence. The last entry is lastval(), and its sequence is 0 before the first nextval().
 struct SequenceValue {
-  Oid sequence;
-  int64_t value;
+  Oid sequence = 0;
+  bool is_unconfirmed = false;  // The gateway may not have this value. See Session::ConfirmReplies.
+  int64_t value = 0;
   TUSKER_FIELDS(sequence, value)
 };
 
@@ -131,6 +132,8 @@ struct SessionData {
   bool has_unmarked_change : 1 = false;  // A LastingChange that neither a mark nor a confirmed reply shows.
   bool has_unconfirmed_commit : 1 = false;
   bool has_stored_mark : 1 = false;
+  bool has_unconfirmed_sequence_value : 1 = false;
+  bool may_save_sequence_value : 1 = false;  // A write may contain one of those.
 };
 
 }  // namespace tusker::sql

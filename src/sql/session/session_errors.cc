@@ -8,6 +8,23 @@
 #include "sql/session/session_undo.h"
 
 namespace tusker::sql {
+namespace {
+
+// Those that are to outlast a discarded reply, because its commit may contain them. A value that the next
+// compute could issue again is undefined instead, and so is lastval.
+std::optional<std::vector<SequenceValue>> ListKeptSequenceValues(const SessionData& session,
+                                                                 uint64_t commit_point) {
+  const UndoEntry* entry = SessionUndo::FindInReplySegment(session, SequenceValuesChange{});
+  if (entry == nullptr || !session.may_save_sequence_value) return std::nullopt;
+  std::vector<SequenceValue> values = session.sequence_values;
+  if (std::get<SequenceValuesChange>(*entry).dependency_lsn <= commit_point) return values;
+  std::erase_if(values,
+                [](const SequenceValue& value) { return value.is_unconfirmed || value.sequence == 0; });
+  values.emplace_back();
+  return values;
+}
+
+}  // namespace
 
 std::string_view Session::HandleError(Error& error) {
   data_.has_read_data = true;
@@ -111,7 +128,7 @@ bool Session::CanAbandonOutput(bool has_commit) const {
          (!has_commit && SessionUndo::FindInReplySegment(data_, SessionReset{}) == nullptr);
 }
 
-void Session::AbandonOutput(uint64_t commit_point) {
+void Session::AbandonOutput(uint64_t commit_point, bool has_commit) {
   SettingsPointer reported_settings = data_.settings;
   if (ActiveSession* session = data_.active) {
     // The snapshot may be above `commit_point`, and the client does not know which savepoints exist.
@@ -122,21 +139,32 @@ void Session::AbandonOutput(uint64_t commit_point) {
   }
   if (const UndoEntry* report = SessionUndo::FindInReplySegment(data_, SettingsReport{}))
     reported_settings = std::get<SettingsReport>(*report).reported_settings;
-  UndoUnreportedEffects();
-  MarkCopyOutdated();
+  auto sequence_values = has_commit ? ListKeptSequenceValues(data_, commit_point) : std::nullopt;
+  UndoUnreportedEffects(SessionUndo::Apply);
+  if (sequence_values) data_.sequence_values = *std::move(sequence_values);
   ReportSettings(reported_settings.get());
   data_.engine_state.ResetDependencyLsn(commit_point);
   data_.has_read_data = data_.has_committed = false;
 }
 
-void Session::UndoUnreportedEffects() {
+bool Session::UndoRefusedRequest() {
+  // The client has to learn of a commit or a reset, and so of all that has preceded it.
+  if (data_.has_committed || SessionUndo::FindInReplySegment(data_, SessionReset{}) != nullptr ||
+      !SessionUndo::HasNontransactionalEffect(data_))
+    return false;
+  UndoUnreportedEffects(SessionUndo::UndoNontransactionalEffects);
+  return true;
+}
+
+void Session::UndoUnreportedEffects(void (*undo)(SessionData&)) {
   const io::InterruptionScope no_interruption;
   std::vector<std::string> begin_names;
   for (const NamedStatement* named : data_.statements.GetAll()) {
     if (IsBegin(named->statement->syntax)) begin_names.emplace_back(named->name);
   }
   data_.lost_statements.AddUnknown();
-  SessionUndo::Apply(data_);
+  undo(data_);
+  MarkCopyOutdated();
   for (const std::string& name : begin_names) RecordLostStatement(name, /*is_begin=*/true);
 }
 

@@ -140,6 +140,8 @@ bool HasOpenPortal(const ActiveSession& session, absl::FunctionRef<bool(const Po
 
 // Whether another compute could continue the session without a loss that its client would not notice.
 bool IsResumable(const SessionData& session) {
+  // The reply's ReportedMarks may already cover the mark of its termination.
+  if (session.activity.termination_reason != TerminationReason::kNone) return false;
   if (session.engine_state.HasSessionLocks() && !IsMutationEnabled("resume_lock_holder")) return false;
   if (session.is_listening && !IsMutationEnabled("resume_listener")) return false;
   // The next compute could not tell that the Execute of such a BEGIN has to leave a failed block, or that the
@@ -356,11 +358,6 @@ void Session::ReportRevertedSettings(const TransactionImage& transaction) {
         (reports_all || std::ranges::count(transaction.reported_setting_names, definition.name) > 0))
       data_.client.SendParameterStatus(definition.name, *data_.settings->Find(definition.name));
   }
-}
-
-void Session::ReleaseMark() {
-  if (data_.has_stored_mark) data_.database.GetEngine().GetSessionMarks().Release(GetProcessId());
-  data_.has_stored_mark = false;
 }
 
 void Session::ReopenBlock(const TransactionImage& transaction) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/units.h"
+#include "io/fiber.h"
 #include "page/page.h"
 #include "sql/functions/function.h"
 #include "sql/session/active_session.h"
@@ -14,6 +15,7 @@
 #include "sql/session/setting_definition.h"
 #include "sql/types/array.h"
 #include "transaction/engine.h"
+#include "transaction/outcome/session_marks.h"
 
 namespace tusker::sql {
 namespace {
@@ -156,7 +158,7 @@ Value GetBlockingPids(const FunctionCall& call, const Value* arguments) {
   return MakeArray(oid::kInt4, process_ids, call.arena);
 }
 
-Value SignalBackend(const FunctionCall& call, int64_t process_id, bool (Database::*signal)(uint32_t)) {
+Value SignalBackend(const FunctionCall& call, int64_t process_id, bool terminates) {
   ActiveSession& session = GetSession(call.context);
   RequireNoSandbox(session, "a function that signals a session");
   SettingsPointer settings;
@@ -165,7 +167,14 @@ Value SignalBackend(const FunctionCall& call, int64_t process_id, bool (Database
   if (settings != nullptr && !CanInspectSessionsOf(session, settings->session_role_oid))
     ThrowError(sqlstate::kInsufficientPrivilege,
                "permission denied to signal PID {}, which belongs to another role", process_id);
-  const bool is_found = settings != nullptr && (session.data.database.*signal)(process_id);
+  Database& database = session.data.database;
+  const bool is_found = settings != nullptr && (terminates ? database.TerminateSession(process_id)
+                                                           : database.CancelStatement(process_id));
+  if (is_found && terminates) {
+    const io::InterruptionScope no_interruption;
+    session.data.engine_state.RaiseDependencyLsn(
+        database.GetEngine().GetSessionMarks().TryWriteTermination(process_id));
+  }
   if (!is_found)
     session.SendWarning(sqlstate::kWarning, fmt::format("PID {} is not a Tusker session", process_id));
   session.context.CheckInterrupts();
@@ -173,11 +182,11 @@ Value SignalBackend(const FunctionCall& call, int64_t process_id, bool (Database
 }
 
 Value CancelBackend(const FunctionCall& call, const Value* arguments) {
-  return SignalBackend(call, arguments[0].GetInteger(), &Database::CancelStatement);
+  return SignalBackend(call, arguments[0].GetInteger(), /*terminates=*/false);
 }
 
 Value TerminateBackend(const FunctionCall& call, const Value* arguments) {
-  return SignalBackend(call, arguments[0].GetInteger(), &Database::TerminateSession);
+  return SignalBackend(call, arguments[0].GetInteger(), /*terminates=*/true);
 }
 
 Value TerminateBackendAndWait(const FunctionCall& call, const Value* arguments) {

@@ -12,6 +12,12 @@ bool IsUndoneBy(const UndoEntry& entry, UndoCause cause) {
   return std::visit([cause](const auto& change) { return change.IsUndoneBy(cause); }, entry);
 }
 
+bool IsNontransactional(const UndoEntry& entry) {
+  return std::holds_alternative<SessionLockChange>(entry) ||
+         std::holds_alternative<SequenceValuesChange>(entry) ||
+         std::holds_alternative<PreparedStatementsChange>(entry);
+}
+
 }  // namespace
 
 void SessionUndoDeleter::operator()(SessionUndo* undo) const { delete undo; }
@@ -139,6 +145,22 @@ void SessionUndo::Apply(SessionData& session) {
   SessionUndoPointer* slot = session.client.GetUndoSlot();
   if (slot != nullptr && *slot != nullptr)
     std::exchange(*slot, nullptr)->Undo(/*position=*/0, UndoCause::kDiscardedReply, session);
+}
+
+bool SessionUndo::HasNontransactionalEffect(const SessionData& session) {
+  const SessionUndoPointer* slot = session.client.GetUndoSlot();
+  return slot != nullptr && *slot != nullptr &&
+         std::ranges::any_of((*slot)->entries_, IsNontransactional, &EntryMap::value_type::second);
+}
+
+void SessionUndo::UndoNontransactionalEffects(SessionData& session) {
+  SessionUndo& undo = *GetReplySegment(session);
+  for (auto& [key, entry] : undo.entries_) {
+    if (IsNontransactional(entry))
+      std::visit([&](auto& change) { change.Undo(session, UndoCause::kDiscardedReply); }, entry);
+  }
+  std::erase_if(undo.entries_, [](const auto& pair) { return IsNontransactional(pair.second); });
+  undo.UpdateReservation();
 }
 
 }  // namespace tusker::sql

@@ -54,6 +54,10 @@ class SessionUndo {
   static void Merge(SessionUndoPointer& earlier, SessionUndoPointer later);
   // Undoes it. The session has no open transaction.
   static void Apply(SessionData& session);
+  // Of the entries that outlast a rollback: session-level locks, currval and prepared statements.
+  static bool HasNontransactionalEffect(const SessionData& session);
+  // Undoes only those, so the session may have a failed block with savepoints.
+  static void UndoNontransactionalEffects(SessionData& session);
 
  private:
   struct Key {

@@ -58,8 +58,10 @@ struct SessionSettingsChange {
 struct SequenceValuesChange {
   static bool IsUndoneBy(UndoCause cause) { return cause != UndoCause::kRollback; }
   void Undo(SessionData& session, UndoCause cause) const;
+  void Absorb(const SequenceValuesChange& later) { dependency_lsn = later.dependency_lsn; }
 
   absl::InlinedVector<SequenceValue, 3> values;
+  transaction::Lsn dependency_lsn = 0;  // Once it is durable, no compute issues the new values again.
 };
 
 // nextval, setval, or a read of the position.

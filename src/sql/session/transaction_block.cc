@@ -10,6 +10,7 @@
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/notifications/pending_notifications.h"
+#include "sql/session/session_marking.h"
 #include "sql/session/session_state_records.h"
 #include "sql/session/statement_rerun.h"
 #include "sql/table/table_writer.h"
@@ -171,12 +172,15 @@ void TransactionBlock::ReplaceSettings(SettingsPointer settings) {
 
 std::vector<SequenceValue>& TransactionBlock::EditSequenceValues() {
   std::vector<SequenceValue>& values = session_.data.sequence_values;
+  const transaction::Lsn lsn = session_.data.engine_state.GetDependencyLsn();
   for (SessionUndo* segment : {scope_ ? &GetUndo() : nullptr, SessionUndo::GetReplySegment(session_.data)}) {
-    if (UndoEntry* entry = segment != nullptr ? segment->Append(SequenceValuesChange{}) : nullptr) {
+    if (UndoEntry* entry =
+            segment != nullptr ? segment->Append(SequenceValuesChange{.dependency_lsn = lsn}) : nullptr) {
       const io::InterruptionScope no_interruption;
       std::get<SequenceValuesChange>(*entry).values.assign(values.begin(), values.end());
     }
   }
+  session_.data.has_unconfirmed_sequence_value = true;
   return values;
 }
 
@@ -380,10 +384,11 @@ void TransactionBlock::MarkSessionChange() {
   const bool saves_work = scope_ && (scope_->transaction.GetIdIfAssigned() != 0 ||
                                      (HasNotificationActions() && scope_->notifications->HasNotifications()));
   data.has_unconfirmed_commit |= saves_work;
-  if (!data.has_unmarked_change || !data.has_unconfirmed_commit || IsMutationEnabled("skip_session_mark"))
-    return;
+  if (!data.has_unconfirmed_commit) return;
   transaction::Engine& engine = data.database.GetEngine();
   if (data.client.GetUndoSlot() == nullptr || engine.GetSessionMarks().GetComputeId() == 0) return;
+  if (scope_ && scope_->transaction.GetIdIfAssigned() != 0) MarkSequenceValues(data);
+  if (!data.has_unmarked_change || IsMutationEnabled("skip_session_mark")) return;
   try {
     const transaction::Lsn lsn = engine.GetSessionMarks().Write(data.engine_state.GetSessionId());
     data.has_unmarked_change = false;

@@ -2,24 +2,31 @@
 
 #include "btree/cursor.h"
 #include "buffer/mini_transaction.h"
+#include "io/fiber.h"
 #include "transaction/root_page.h"
+#include "volume/volume.h"
 
 namespace tusker::transaction {
 namespace {
 
 // An entry for this id says that marks of its compute have expired. No session has it.
 constexpr uint32_t kExpirySessionId = 0;
-constexpr int64_t kReleasedIdBytes = 16;
+constexpr int64_t kReleasedIdBytes = 32;
 // More than one, so that the tree shrinks while marks are written.
 constexpr int kErasuresPerWrite = 2;
+// WriteAgain also erases marks, once in this many writes.
+constexpr uint64_t kErasureInterval = 64;
+
+using Kind = SessionMarks::Kind;
 
 // The ids of the releases without marks are odd.
 bool WritesMarks(uint64_t compute_id) { return compute_id != 0 && compute_id % 2 == 0; }
 
-std::string MakeKey(uint64_t compute_id, uint32_t session_id) {
+std::string MakeKey(uint64_t compute_id, uint32_t session_id, Kind kind = Kind::kChange) {
   std::string key;
   AppendBigEndian<uint64_t>(key, compute_id);
   AppendBigEndian<uint32_t>(key, session_id);
+  if (kind != Kind::kChange) key += static_cast<char>(kind);
   return key;
 }
 
@@ -41,41 +48,80 @@ btree::Tree SessionMarks::OpenTree() {
     mini_transaction.Commit();
     tree_ = tree;
   }
-  return {pool_, tree_};
+  return {pool_, tree_.load()};
 }
 
-Lsn SessionMarks::Write(uint32_t session_id) {
+Lsn SessionMarks::PutMark(const btree::Tree& tree, uint32_t session_id, Kind kind, std::string_view payload) {
+  std::string value;
+  Append<uint64_t>(value, ++newest_number_);
+  return tree.Put(MakeKey(compute_id_, session_id, kind), value.append(payload));
+}
+
+Lsn SessionMarks::Write(uint32_t session_id, Kind kind, std::string_view payload) {
   const std::lock_guard lock(write_mutex_);
   const btree::Tree tree = OpenTree();
   for (int index = 0; index < kErasuresPerWrite; ++index) {
     EraseReleasedMark(tree);
     EraseExpiredMark(tree);
   }
-  std::string value;
-  Append<uint64_t>(value, ++newest_number_);
-  return tree.Put(MakeKey(compute_id_, session_id), value);
+  return PutMark(tree, session_id, kind, payload);
 }
 
-void SessionMarks::Release(uint32_t session_id) {
+// No erasure can be under way for such a session, because its id is not released.
+Lsn SessionMarks::WriteAgain(uint32_t session_id, Kind kind, std::string_view payload) {
+  if (newest_number_ % kErasureInterval == 0) return Write(session_id, kind, payload);
+  return PutMark({pool_, tree_.load()}, session_id, kind, payload);
+}
+
+Lsn SessionMarks::TryWriteTermination(uint32_t session_id) {
+  volume::Volume& volume = pool_.GetVolume();
+  if (compute_id_ == 0 || volume.GetQuorumState() != volume::QuorumState::kAvailable || !volume.HasLogSpace())
+    return 0;
+  try {
+    const Lsn lsn = Write(session_id, Kind::kTermination);
+    Release(session_id, kRetentionNs);
+    volume.RequestFlush(lsn);
+    return lsn;
+  } catch (const Error&) {
+    return 0;  // Ending a session must also work without storage or memory.
+  }
+}
+
+void SessionMarks::Release(uint32_t session_id, int64_t delay_ns) {
   const std::lock_guard lock(released_mutex_);
-  if (released_ids_.insert(session_id).second) memory_.Add(kReleasedIdBytes);
+  if (released_ids_.erase(session_id) + release_times_ns_.erase(session_id) == 0)
+    memory_.Add(kReleasedIdBytes);
+  if (delay_ns == 0) {
+    released_ids_.insert(session_id);
+  } else {
+    release_times_ns_[session_id] =
+        delay_ns == io::kNoDeadline ? io::kNoDeadline : clock_.GetMonotonicNs() + delay_ns;
+  }
 }
 
 bool SessionMarks::Adopt(uint32_t session_id) {
   const std::lock_guard lock(released_mutex_);
-  if (released_ids_.erase(session_id) == 0) return false;
+  if (released_ids_.erase(session_id) + release_times_ns_.erase(session_id) == 0) return false;
   memory_.Add(-kReleasedIdBytes);
   return true;
 }
 
 void SessionMarks::EraseReleasedMark(const btree::Tree& tree) {
   std::unique_lock lock(released_mutex_);
+  if (const int64_t now_ns = clock_.GetMonotonicNs(); now_ns >= next_release_ns_) {
+    next_release_ns_ = now_ns + kRetentionNs;
+    absl::erase_if(release_times_ns_, [&](const auto& entry) {
+      return entry.second <= now_ns && released_ids_.insert(entry.first).second;
+    });
+    release_times_ns_.rehash(0);
+  }
   if (released_ids_.empty()) return;
   const uint32_t session_id = released_ids_.extract(released_ids_.begin()).value();
   if (released_ids_.empty()) released_ids_.rehash(0);
   memory_.Add(-kReleasedIdBytes);
   lock.unlock();
-  tree.Erase(MakeKey(compute_id_, session_id));
+  for (const Kind kind : {Kind::kChange, Kind::kSequenceValues, Kind::kTermination})
+    tree.Erase(MakeKey(compute_id_, session_id, kind));
 }
 
 void SessionMarks::EraseExpiredMark(const btree::Tree& tree) {
@@ -92,15 +138,16 @@ void SessionMarks::EraseExpiredMark(const btree::Tree& tree) {
   expiry_key_ = compute_id == compute_id_ ? MakeKey(compute_id, UINT32_MAX) : key;
 }
 
-std::optional<uint64_t> SessionMarks::FindLastNumber(uint64_t compute_id, uint32_t session_id) {
+std::optional<SessionMarks::Mark> SessionMarks::FindMark(uint64_t compute_id, uint32_t session_id,
+                                                         Kind kind) {
   if (!WritesMarks(compute_id)) return std::nullopt;
   const TreeId root_page = RootPage::Read(pool_).session_mark_tree;
-  if (root_page == 0) return 0;
+  if (root_page == 0) return Mark();
   const btree::Tree tree(pool_, root_page);
   std::string value;
-  if (tree.Get(MakeKey(compute_id, session_id), value) && value.size() == sizeof(uint64_t))
-    return Load<uint64_t>(value.data());
-  return tree.Get(MakeKey(compute_id, kExpirySessionId), value) ? std::nullopt : std::optional<uint64_t>(0);
+  if (tree.Get(MakeKey(compute_id, session_id, kind), value) && value.size() >= sizeof(uint64_t))
+    return Mark{Load<uint64_t>(value.data()), value.substr(sizeof(uint64_t))};
+  return tree.Get(MakeKey(compute_id, kExpirySessionId), value) ? std::nullopt : std::optional(Mark());
 }
 
 }  // namespace tusker::transaction

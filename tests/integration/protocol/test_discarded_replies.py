@@ -93,6 +93,40 @@ def test_session_ends_if_its_unconfirmed_commit_has_changed_it(cluster, connect)
         assert [client.receive() for client in changers] == ["E(57P02) EOF"] * len(texts)
 
 
+def test_currval_names_the_row_of_an_unconfirmed_commit_or_is_undefined(cluster, database_url, connect):
+    connect("CREATE TABLE ticket (id serial); CREATE SEQUENCE numbers")
+    reserved = connect("BEGIN; INSERT INTO ticket DEFAULT VALUES")
+    unreserved = connect("BEGIN; SELECT nextval('numbers')", INSERT)
+    with pause_quorum(cluster):
+        reserved.send(make_query("INSERT INTO ticket DEFAULT VALUES; COMMIT"))
+        unreserved.send(make_query("INSERT INTO item VALUES (setval('numbers', 9)); COMMIT"))
+        assert [reserved.receive(), unreserved.receive()] == ["E(08007) Z(I)"] * 2
+    wait_for_quorum(database_url)
+    assert "D(2|2)" in reserved.exchange(make_query("SELECT max(id), lastval() FROM ticket"))
+    for text in "SELECT lastval()", "SELECT currval('numbers')":
+        assert unreserved.exchange(make_query(text)).endswith("E(55000) Z(I)")
+
+
+def test_refused_write_leaves_the_session_like_a_discarded_reply(cluster, database_url, connect):
+    writer = connect("BEGIN; SELECT pg_advisory_xact_lock(1)", INSERT)
+    lock = "SELECT pg_advisory_lock(2)"
+    requests = [make_query("SELECT pg_advisory_lock(1)"),
+                make_query("INSERT INTO item SELECT 0 FROM pg_advisory_lock(2)"),
+                make_query(f"{lock}; {INSERT}"),
+                make_extended_query(lock) + make_extended_query(INSERT) + SYNC]
+    clients, pipeliner = [connect() for _ in requests], connect()
+    with pause_quorum(cluster):
+        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
+        wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
+        for client, request in zip(clients, requests):
+            assert client.exchange(request) == "E(58000) Z(I)"
+        # The lock of an earlier request stays.
+        pipeline = make_query("SELECT pg_advisory_lock(3)") + make_query(INSERT)
+        assert pipeliner.exchange(pipeline, count=2).endswith("C(SELECT 1) Z(I) E(58000) Z(I)")
+        query = "SELECT array_agg(pid) FROM pg_locks WHERE locktype = 'advisory'"
+        assert query_value(database_url, query) == [pipeliner.process_id]
+
+
 def test_reset_takes_effect_or_ends_its_session(cluster, connect):
     plain, temporary, pipelined = (connect("SET app.tenant = 1", text)
                                    for text in ("SELECT", "CREATE TEMP TABLE scratch ()", "SELECT"))

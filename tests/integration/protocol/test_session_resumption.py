@@ -210,6 +210,44 @@ def test_session_ends_if_saved_work_without_a_reply_has_changed_it(cluster, data
     assert query_value(url, "SELECT count(*) FROM items") == len(requests) + 2
 
 
+def test_currval_names_the_row_of_a_saved_request_without_a_reply(cluster, database, connect, shim):
+    name, url = database
+    texts = ["INSERT INTO {0} DEFAULT VALUES", "SELECT save('{0}', nextval('{0}_id_seq'))",
+             "SELECT nextval('{0}_id_seq'); INSERT INTO {0} VALUES (lastval())",
+             "BEGIN; INSERT INTO {0} VALUES (setval('{0}_id_seq', 2)); COMMIT"]
+    tables = [f"item_{index}" for index in range(len(texts))]
+    with proxy_compute_links(cluster, name, shim) as proxy:
+        connect(url, """CREATE SEQUENCE other START 7; CREATE FUNCTION save(name text, id bigint) RETURNS void
+            LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('INSERT INTO %I VALUES (%s)', name, id); END $$""")
+        clients = [connect(url, f"CREATE TABLE {table} (id serial); SELECT nextval('other')",
+                           f"INSERT INTO {table} DEFAULT VALUES") for table in tables]
+        with lose_replies_in_crash(cluster, name, proxy, len(texts)):
+            for client, text, table in zip(clients, texts, tables):
+                client.send(make_query(text.format(table)))
+    for client in clients:
+        assert "E(08007)" in client.receive()
+        client.exchange(make_query("ROLLBACK"))
+    crash_compute(cluster, name)
+    wait_for_sessions(url, *clients)
+    for index, (client, table) in enumerate(zip(clients, tables)):
+        query = f"SELECT max(id), currval('{table}_id_seq'), lastval(), currval('other') FROM {table}"
+        assert f"D(2|2|2|{7 + index})" in client.exchange(make_query(query))
+
+
+@pytest.mark.parametrize("uses_command", [False, True])
+def test_terminated_session_does_not_resume(cluster, database, connect, shim, uses_command):
+    name, url = database
+    with proxy_compute_links(cluster, name, shim) as proxy:
+        victim, owner = connect(url), connect(url)
+        with lose_replies_in_crash(cluster, name, proxy, 0 if uses_command else 1):
+            if uses_command:
+                cluster.run("db", "terminate", name, victim.process_id)
+            else:
+                owner.send(make_query(f"SELECT pg_terminate_backend({victim.process_id})"))
+            wait_until(lambda: b"57P01" in proxy.dropped_replies)
+    assert victim.exchange(make_query("ROLLBACK")) == "E(57P01) EOF"
+
+
 def test_answered_change_does_not_end_its_session(cluster, database, connect, shim):
     name, url = database
     with proxy_compute_links(cluster, name, shim) as proxy:

@@ -1,0 +1,11 @@
+# A crash revived a terminated session
+
+Found by reading the design of session resumption.
+
+- **Symptom.** `pg_terminate_backend` returned true, the compute crashed before the FATAL error had reached the victim's gateway, and the victim continued on the next compute.
+- **Cause.** The termination existed only in the compute's memory.
+- **Fix.** It writes a [session mark](../../session-marks.md), and the caller's reply waits for that. So does `tusker db terminate`, for up to a second. Every resumption looks for the mark, and ends with 57P01. The later replies of a
+  terminated session make it unresumable, since their mark number could hide the mark.
+- **Limit.** Without a write quorum or log space, no mark is written. Ending sessions is the way out of some of those states, so it must not wait.
+- **Cost.** A flush for the caller, and one lookup for each resumed session.
+- **Tests.** `test_terminated_session_does_not_resume`, `DelayedReleaseErasesEveryKindAfterItsDelay`.
