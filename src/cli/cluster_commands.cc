@@ -157,13 +157,15 @@ json GetLocalStatus(Context& context) {
   const LocalCluster cluster = context.OpenLocalCluster();
   json status = {{"nodes", json::array()}};
   std::map<std::string, json> reports;
-  std::map<std::string, std::string> etcd_states;  // By address.
+  std::map<std::string, std::string> states_by_address;  // Of the controllers and etcd members.
   try {
+    for (const auto& [url, answers] : context.GetApi().ProbeControllers())
+      states_by_address[GetUrlAddress(url)] = answers ? "up" : "down";
     const json reply = context.GetApi().Call("GET", "/v1/nodes", nullptr, 0);
     status.update(GetBackupStatus(reply));
     for (const json& report : reply.at("nodes")) reports[report.at("name")] = report;
     for (const json& member : reply.value("etcd_members", json::array()))
-      etcd_states[GetUrlAddress(member.at("url"))] = member.at("state");
+      states_by_address[GetUrlAddress(member.at("url"))] = member.at("state");
   } catch (const std::runtime_error& error) {
     status["controller_error"] = error.what();
   }
@@ -171,8 +173,9 @@ json GetLocalStatus(Context& context) {
     const int pid = cluster.GetPid(node);
     json entry = reports.contains(node.name) ? reports[node.name] : json::object();
     // A process that runs may hang.
-    const std::string running_state =
-        etcd_states.contains(node.address) ? etcd_states[node.address] : entry.value("state", "up");
+    const std::string running_state = states_by_address.contains(node.address)
+                                          ? states_by_address[node.address]
+                                          : entry.value("state", "up");
     entry.update({{"name", node.name},
                   {"role", node.role},
                   {"zone", node.zone},

@@ -62,7 +62,8 @@ Api::Result Api::ListNodes(const Call& call) {
       const control::Heartbeat& heartbeat = nodes_.GetLastHeartbeat(name);
       entry.update({{"budget_units", node.budget_units},
                     {"faulty_database_count", heartbeat.faults.size()},
-                    {"has_unreported_usage", nodes_.IsUp(name) && heartbeat.has_unreported_usage}});
+                    {"has_unreported_usage", nodes_.IsUp(name) ? heartbeat.has_unreported_usage
+                                                               : nodes_.IsFirstAnswerPending(name)}});
       if (nodes_.IsUnreachable(name)) entry["state"] = "unreachable";
     }
     if (const storage::NodeStatus* status = nodes_.FindStorageStatus(name);

@@ -112,6 +112,12 @@ int64_t NodeRegistry::GetSilenceNs(const std::string& name) const {
          std::max(leadership_start_ns_, entry == states_.end() ? 0 : entry->second.last_answer_ns);
 }
 
+bool NodeRegistry::IsFirstAnswerPending(const std::string& name) const {
+  const auto entry = states_.find(name);
+  return (entry == states_.end() || entry->second.last_answer_ns == 0) &&
+         GetSilenceNs(name) < control::kHeartbeatTimeoutNs;
+}
+
 bool NodeRegistry::WasSilentBeforeTerm(const std::string& name) const {
   const auto entry = states_.find(name);
   return inherited_silence_starts_ns_.contains(name) &&
@@ -478,6 +484,9 @@ absl::Status NodeRegistry::RemoveNode(const std::string& name, const Receipt& re
     return absl::FailedPreconditionError(fmt::format(
         "node \"{}\" is running, and would register itself again; drain it and stop it first", name));
   }
+  if (store_.FindNode(name) != nullptr && IsFirstAnswerPending(name))
+    return absl::UnavailableError(
+        fmt::format("the new leader does not know yet whether node \"{}\" is running", name));
   // A pending purge can archive the last commits only from the nodes that are up.
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.purge_request_time_us != 0 && IsUp(name) && record.ListUsedNodeNames().contains(name)) {

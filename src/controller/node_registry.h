@@ -39,6 +39,8 @@ class NodeRegistry {
   // The time since the node last answered, or since this controller began to lead.
   int64_t GetSilenceNs(const std::string& name) const;
   bool IsUp(const std::string& name) const;
+  // This controller has only just begun to lead, and the node, which may be running, has yet to answer it.
+  bool IsFirstAnswerPending(const std::string& name) const;
   // The node was silent already before this controller began to lead, and has not answered since.
   bool WasSilentBeforeTerm(const std::string& name) const;
   // The agent sends heartbeats, but at the address that it has registered it does not answer this controller,

@@ -96,6 +96,17 @@ def test_the_local_status_shows_a_node_that_hangs(start_cluster):
             os.kill(pid, signal.SIGCONT)
 
 
+def test_the_local_status_shows_a_standby_controller_that_hangs(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--controllers", "2")
+    leader_name = find_leader(cluster)["name"]
+    [standby] = [node for node in cluster.get_nodes("controller") if node["name"] != leader_name]
+    os.kill(standby["pid"], signal.SIGSTOP)
+    try:
+        assert cluster.get_node(standby["name"])["state"] == "down"
+    finally:
+        os.kill(standby["pid"], signal.SIGCONT)
+
+
 def test_a_host_that_cannot_save_its_usage_is_billed_and_drained(start_cluster):
     cluster = start_cluster(
         "--gateways", "1", "--compute-hosts", "2", "--node-flag", "agent:--usage-report-seconds=1")

@@ -3,6 +3,7 @@
 import select
 import signal
 import subprocess
+import time
 
 import psycopg
 import pytest
@@ -94,6 +95,16 @@ def test_a_node_is_not_forgotten_while_it_serves(start_cluster, name):
         run_psql(url, "SELECT 1")
         with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
             psycopg.connect(old_url)
+
+
+def test_a_new_leader_does_not_forget_a_node_that_has_yet_to_register(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    cluster.run("node", "stop", "controller-1")
+    cluster.run("node", "stop", "agent-1")  # To the new leader, it is like one that is slow to register.
+    start_time = time.monotonic()
+    cluster.run("node", "start", "controller-1")
+    cluster.run("node", "remove", "agent-1")
+    assert time.monotonic() - start_time >= 2.5  # The heartbeat timeout.
 
 
 def test_concurrent_starts_lose_no_process(start_cluster):
