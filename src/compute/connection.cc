@@ -5,6 +5,7 @@
 
 #include "compute/link.h"
 #include "compute/link_server.h"
+#include "compute/transaction_control.h"
 #include "io/fiber.h"
 
 namespace tusker::compute {
@@ -508,7 +509,7 @@ std::optional<size_t> Connection::ReserveInputWindow(memory::AccountScope& accou
   const auto admitted_bytes = static_cast<int64_t>(
       buffers.input.size() < kFirstWindowBytes ? std::min(message_bytes, kFirstWindowBytes) : message_bytes);
   const int64_t timeout_ns = GetSession().GetStatementTimeoutNs();
-  if (timeout_ns == 0) {
+  if (timeout_ns == 0 || PredictControlKind(GetSession(), buffers.input) >= ControlKind::kCleanup) {
     buffers.admission_deadline_ns = io::kNoDeadline;
   } else if (buffers.admission_deadline_ns == 0) {
     buffers.admission_deadline_ns = io::GetMonotonicNs() + timeout_ns - buffers.queue_time_ns;

@@ -250,6 +250,8 @@ class Connection final : public ProtocolSession, public Job {
   // Runs only transaction control, and fails the first other statement with `error`, if there is one.
   // The rest of the input waits for another turn. Returns nothing if none of that applies.
   std::optional<Result> ProcessUrgentInput(std::optional<Error> error);
+  // Whether the incomplete message at the start of the input may be a statement that must not be interrupted.
+  bool MayBeCleanup();
   // Gives the input that the turn has not consumed to a later turn.
   Result RequeueInput(Result result);
   // Fails the first message of the input, which may be incomplete.

@@ -98,6 +98,13 @@ void Connection::FinishRecallLocked() {
   link_->FinishRecallLocked({state_.GetRecallLane(), state_.HasSchedulingPriority(), has_long_message_});
 }
 
+bool Connection::MayBeCleanup() {
+  if (!IsBeforeStatement()) return false;
+  const std::optional<ControlKind> kind = PredictControlKind(GetSession(), buffers_->input);
+  // No more of a message arrives while it waits for admission, and that wait has to be interruptible.
+  return kind ? *kind >= ControlKind::kCleanup : buffers_->admission_deadline_ns == 0;
+}
+
 std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<Error> error) {
   ConnectionBuffers& buffers = *buffers_;
   bool has_progress = IsStatementPaused();
@@ -115,6 +122,7 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
     const bool is_complete = size_bytes <= buffers.input.size();
     // The rest of a short message is on its way, and may make it a BEGIN or a COMMIT.
     if (size_bytes == 0 || IsDiscardingMessage() || (!is_complete && size_bytes <= kBaseWindowBytes)) break;
+    if (!is_complete && MayBeCleanup()) break;
     const char type = buffers.input[0];
     // An earlier turn may have processed the request's Parse and Bind.
     const bool continues_request = !is_classified && IsOneOf(type, "DE");

@@ -131,6 +131,7 @@ class ProtocolSession : public ResultEncoder {
   void FailAnsweredBegin(Failure failure);
   // Of the statement that the failed message runs or prepares, if all of it is known.
   std::string_view GetFailedText(const Failure& failure) const;
+  ControlKind ClassifyFailedText(const Failure& failure) const;
   // So that 58000 leaves the same session state, whether a write is refused or its reply is discarded.
   void DiscardRefusedRequest();
   // Clears the output, and returns the number of requests that it answered. Sets `is_unanswered` if the

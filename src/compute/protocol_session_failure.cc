@@ -62,8 +62,7 @@ void ProtocolSession::FailRequest(Failure failure) {
   if (is_begin_answered_ && is_server_failure && !failure.commit_point && !failure.follows_crash &&
       !session_.GetTerminationError())
     return FailAnsweredBegin(std::move(failure));
-  const ControlKind kind =
-      is_server_failure ? ClassifyControlText(GetFailedText(failure)) : ControlKind::kNone;
+  const ControlKind kind = is_server_failure ? ClassifyFailedText(failure) : ControlKind::kNone;
   const bool is_rollback_to = StartsWithRollbackTo(GetFailedText(failure));
   // A driver may not raise the error of such a statement, and a savepoint lets it go on after any error.
   const bool loses_block = failure.commit_point ? session_.HasBlockWork() &&
@@ -157,6 +156,13 @@ std::string_view ProtocolSession::GetFailedText(const Failure& failure) const {
   if (message[0] == 'D' || message[0] == 'E') return GetTargetText(session_, message);
   return message[0] == 'Q' || message[0] == 'P' || message[0] == 'B' ? GetStatementText(session_, message)
                                                                      : "";
+}
+
+ControlKind ProtocolSession::ClassifyFailedText(const Failure& failure) const {
+  if (!IsDiscardingMessage() || failure.message.empty() || mode_ == Mode::kCopyIn)
+    return ClassifyControlText(GetFailedText(failure));
+  const ControlKind kind = PredictControlKind(session_, failure.message).value_or(ControlKind::kNone);
+  return kind >= ControlKind::kCleanup ? kind : ControlKind::kNone;
 }
 
 void ProtocolSession::DiscardRefusedRequest() {

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "common/units.h"
 #include "compute/request_text.h"
 #include "pgwire/message.h"
 
@@ -135,6 +136,29 @@ ControlKind GetControlKind(const sql::Session& session, std::string_view input) 
     return ControlKind::kNone;
   }
   return ClassifyControlText(GetStatementText(session, input.substr(0, size_bytes)));
+}
+
+std::optional<ControlKind> PredictControlKind(const sql::Session& session, std::string_view message) {
+  // Enough for the names in a Bind, and for a statement's first words.
+  constexpr size_t kMinDecisiveBytes = 160;
+  constexpr size_t kMaxExaminedBytes = 4 * kKiB;
+  if (!message.starts_with('Q') && !message.starts_with('P') && !message.starts_with('B'))
+    return ControlKind::kNone;
+  std::string_view text = GetStatementText(session, message);
+  const bool is_text_complete = message[0] == 'B' || text.data() + text.size() != message.data() + message.size();
+  if (is_text_complete && !text.empty()) return ClassifyControlText(text);
+  // The last token may be cut.
+  text = text.substr(0, kMaxExaminedBytes);
+  size_t complete_bytes = 0;
+  sql::Lexer lexer(text);
+  while (lexer.ReadToken().kind != sql::TokenKind::kInvalid && !lexer.GetRemainingText().empty())
+    complete_bytes = text.size() - lexer.GetRemainingText().size();
+  const std::string prefix(text.substr(0, complete_bytes));
+  for (const char* ending : {"", ")"}) {
+    if (const ControlKind kind = ClassifyControlText(prefix + ending); kind != ControlKind::kNone) return kind;
+  }
+  if (message.size() < kMinDecisiveBytes || (prefix.empty() && !is_text_complete)) return std::nullopt;
+  return ControlKind::kNone;
 }
 
 std::string_view GetTargetText(const sql::Session& session, std::string_view message) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -36,6 +37,10 @@ ControlKind ClassifyControlText(std::string_view text);
 // Of the Query, Parse or Bind message at the start of `input`, if it is complete.
 // `session` must not be running on another thread.
 ControlKind GetControlKind(const sql::Session& session, std::string_view input);
+
+// Likewise, by what has arrived of an incomplete message, although its rest may be ordinary work. Nothing if
+// that is too little to tell.
+std::optional<ControlKind> PredictControlKind(const sql::Session& session, std::string_view message);
 
 // Of the statement or portal that the Describe or Execute `message` names.
 std::string_view GetTargetText(const sql::Session& session, std::string_view message);

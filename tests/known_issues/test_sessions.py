@@ -54,25 +54,6 @@ def test_missing_statement_opens_no_block_after_a_lost_preparation_of_begin(shop
         check_known_issue("E(26000) Z(E)" in replies, "an autocommit request has left a failed block")
 
 
-@expect_known_issue("a long SET or cleanup statement can be canceled before all of it has arrived")
-def test_long_set_takes_effect_or_ends_its_session(database_url):
-    request = make_query(f"SET app.claims = '{'x' * 9000}'")
-
-    def cancel_between_parts():
-        with contextlib.closing(WireClient(database_url)) as client:
-            client.send(request[:3])
-            time.sleep(0.2)
-            client.connection.cancel()
-            client.send(request[3:100])
-            for _ in range(3):
-                time.sleep(0.2)
-                client.connection.cancel()
-            return client.exchange(request[100:])
-
-    check_known_issue(any(cancel_between_parts() == "E(57014) Z(I)" for _ in range(5)),
-                      "the session continues without the setting")
-
-
 @pytest.fixture
 def replicated(start_cluster):
     database = Database(start_cluster("--compute-hosts", "3"))
