@@ -125,6 +125,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   bool has_pending_reply = false;
   // Output is discarded as a whole, so a reply that must not fail shares it with no other request.
   bool ends_batch = false;
+  bool is_separate_begin = false;
   while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() && !ends_batch &&
          consumed_bytes < input.size()) {
     size_t size_bytes = 0;
@@ -132,9 +133,12 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       return Terminate(*error, output);
     }
     if (size_bytes == 0) break;
-    ends_batch = should_flush_ && !output.empty() && IsBetweenTransactions() &&
-                 IsLoneBegin(session_, input.substr(consumed_bytes));
-    if (ends_batch) break;
+    if (IsBetweenTransactions()) {
+      is_separate_begin = (!output.empty() || input[consumed_bytes] == 'P') &&
+                          StartsWithSeparateBegin(session_, input.substr(consumed_bytes));
+      ends_batch = is_separate_begin && should_flush_ && !output.empty();
+      if (ends_batch) break;
+    }
     const std::string_view message = input.substr(consumed_bytes, size_bytes);
     consumed_bytes += size_bytes;
     if (std::exchange(should_flush_, false)) {
@@ -142,7 +146,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       memory::AccountScope::MarkPendingReply();
       if (mode_ == Mode::kReady && !is_begin_answered_ && message[0] != 'S') MarkRepliesComplete();
     }
-    const bool ends_answered_request = message[0] == 'S' && output.empty();
+    const bool ends_answered_request = message[0] == 'S' && (output.empty() || is_separate_begin);
     RunMessage(message);
     ends_batch = ends_answered_request && !output.empty() && consumed_bytes < input.size();
     // A Parse that waits for a lock stays in the input, and runs again after the wait.

@@ -6,8 +6,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "compute/connection_state.h"
 #include "compute/discarded_messages.h"
@@ -112,6 +114,11 @@ class ProtocolSession : public ResultEncoder {
     kClosed,
   };
 
+  struct DiscardedReply {
+    char status;                // Of its ReadyForQuery.
+    std::string kept_messages;  // Empty unless the request has only run a BEGIN, which cannot fail.
+  };
+
   // Returns the size of the message at the start of `input`, or 0 if it is incomplete.
   static size_t FindMessage(std::string_view input);
   // Lets the messages of transaction control go on without free memory.
@@ -134,9 +141,11 @@ class ProtocolSession : public ResultEncoder {
   ControlKind ClassifyFailedText(const Failure& failure) const;
   // So that 58000 leaves the same session state, whether a write is refused or its reply is discarded.
   void DiscardRefusedRequest();
-  // Clears the output, and returns the number of requests that it answered. Sets `is_unanswered` if the
+  // Clears the output, and returns an entry for each request that it answered. Sets `is_unanswered` if the
   // client also misses replies to the open request.
-  size_t DiscardReplies(bool& is_unanswered);
+  std::vector<DiscardedReply> DiscardReplies(bool& is_unanswered);
+  // Answers those requests with `error`, except the ones that have only run a BEGIN.
+  void ReplaceReplies(std::span<const DiscardedReply> replies, const Error& error, bool has_open_request);
   // False for an error that the client's own statements have caused. After that, as in PostgreSQL, a skipped
   // BEGIN opens no block.
   bool IsServerFailure(const Error& error) const;

@@ -19,6 +19,25 @@ Error MakeUnknownStateError(const Error& cause) {
           fmt::format("The request failed with SQLSTATE {}: {}.", cause.sqlstate.GetCode(), cause.message));
 }
 
+// Whether `replies`, through a ReadyForQuery, answer a request that has only begun a block.
+bool AnswersOnlyBegin(std::string_view replies) {
+  using namespace std::string_view_literals;
+  int parse_count = 0;
+  int tag_count = 0;
+  while (replies[0] != 'Z') {
+    const std::string_view message = ConsumeMessage(replies);
+    const std::string_view body = message.substr(pgwire::kMessageHeaderBytes);
+    parse_count += message[0] == '1' ? 1 : 0;
+    if (message[0] == 'C' && (body == "BEGIN\0"sv || body == "START TRANSACTION\0"sv)) {
+      ++tag_count;
+    } else if (tag_count > 0 || "12nt"sv.find(message[0]) == std::string_view::npos) {
+      return false;
+    }
+  }
+  // A further Parse would have prepared a statement that is discarded.
+  return tag_count == 1 && parse_count <= 1 && replies.back() == 'T';
+}
+
 }  // namespace
 
 bool ProtocolSession::IsServerFailure(const Error& error) const {
@@ -52,7 +71,8 @@ void ProtocolSession::FailRequest(Failure failure) {
   bool is_unanswered = true;
   const bool was_ended_by_server =
       mode_ == Mode::kClosed && output_->find(std::string_view("\0C57P02\0", 8)) != std::string::npos;
-  const size_t answered_count = failure.commit_point ? DiscardReplies(is_unanswered) : 0;
+  const std::vector<DiscardedReply> replies =
+      failure.commit_point ? DiscardReplies(is_unanswered) : std::vector<DiscardedReply>();
   if (mode_ == Mode::kClosed) {
     Terminate(was_ended_by_server ? MakeUnknownStateError(error) : error, *output_);
     return;
@@ -111,11 +131,7 @@ void ProtocolSession::FailRequest(Failure failure) {
     return;
   }
 
-  for (size_t index = 0; index < answered_count; ++index) {
-    pgwire::AppendErrorMessage(*output_, pgwire::Severity::kError, error);
-    const char status = session_.BecomeReady();
-    pgwire::MessageWriter(*output_, 'Z').AddByte(status);
-  }
+  ReplaceReplies(replies, error, is_unanswered);
   if (is_unanswered) pgwire::AppendErrorMessage(*output_, pgwire::Severity::kError, error, text);
   should_flush_ = true;
   is_cycle_open_ = false;
@@ -174,8 +190,9 @@ void ProtocolSession::DiscardRefusedRequest() {
   if (session_.UndoRefusedRequest()) output_->resize(*offset);
 }
 
-size_t ProtocolSession::DiscardReplies(bool& is_unanswered) {
-  size_t answered_count = 0;
+std::vector<ProtocolSession::DiscardedReply> ProtocolSession::DiscardReplies(bool& is_unanswered) {
+  std::vector<DiscardedReply> replies;
+  const char* request_start = output_->data();
   bool ends_inside_request = false;
   for (std::string_view rest = *output_; !rest.empty();
        rest.remove_prefix(pgwire::GetMessageSize(rest, SIZE_MAX))) {
@@ -183,11 +200,37 @@ size_t ProtocolSession::DiscardReplies(bool& is_unanswered) {
     // A client that never learns of its COPY waits for the answer to that Sync.
     if (rest[0] == 'G' && mode_ == Mode::kCopyIn && has_ignored_sync_) ends_with_ready_ = true;
     ends_inside_request = rest[0] != 'Z';
-    answered_count += ends_inside_request ? 0 : 1;
+    if (ends_inside_request) continue;
+    const char* const request_end = rest.data() + pgwire::GetMessageSize(rest, SIZE_MAX);
+    const std::string_view messages(std::exchange(request_start, request_end), request_end);
+    replies.push_back({messages.back(), std::string(AnswersOnlyBegin(messages) ? messages : "")});
   }
   output_->clear();
   is_unanswered = ends_inside_request || is_cycle_open_;
-  return answered_count;
+  return replies;
+}
+
+void ProtocolSession::ReplaceReplies(std::span<const DiscardedReply> replies, const Error& error,
+                                     bool has_open_request) {
+  const bool has_begin =
+      std::ranges::any_of(replies, [](const auto& reply) { return !reply.kept_messages.empty(); });
+  for (const DiscardedReply& reply : replies) {
+    const bool is_last = &reply == &replies.back() && !has_open_request;
+    if (!reply.kept_messages.empty()) {
+      *output_ += reply.kept_messages;
+      if (!is_last) continue;
+      // The client has had no error in this block.
+      session_.MarkBlockLost(sql::LostBlock::kFailedByServer);
+      session_.BecomeReady();
+      return;
+    }
+    pgwire::AppendErrorMessage(*output_, pgwire::Severity::kError, error);
+    const char status = session_.BecomeReady();
+    pgwire::MessageWriter(*output_, 'Z')
+        .AddByte(is_last || !has_begin ? status
+                 : reply.status == 'I' ? 'I'
+                                       : 'E');
+  }
 }
 
 void ProtocolSession::StartClassifying(Failure& failure) {

@@ -145,7 +145,8 @@ std::optional<ControlKind> PredictControlKind(const sql::Session& session, std::
   if (!message.starts_with('Q') && !message.starts_with('P') && !message.starts_with('B'))
     return ControlKind::kNone;
   std::string_view text = GetStatementText(session, message);
-  const bool is_text_complete = message[0] == 'B' || text.data() + text.size() != message.data() + message.size();
+  const bool is_text_complete =
+      message[0] == 'B' || text.data() + text.size() != message.data() + message.size();
   if (is_text_complete && !text.empty()) return ClassifyControlText(text);
   // The last token may be cut.
   text = text.substr(0, kMaxExaminedBytes);
@@ -155,7 +156,8 @@ std::optional<ControlKind> PredictControlKind(const sql::Session& session, std::
     complete_bytes = text.size() - lexer.GetRemainingText().size();
   const std::string prefix(text.substr(0, complete_bytes));
   for (const char* ending : {"", ")"}) {
-    if (const ControlKind kind = ClassifyControlText(prefix + ending); kind != ControlKind::kNone) return kind;
+    if (const ControlKind kind = ClassifyControlText(prefix + ending); kind != ControlKind::kNone)
+      return kind;
   }
   if (message.size() < kMinDecisiveBytes || (prefix.empty() && !is_text_complete)) return std::nullopt;
   return ControlKind::kNone;
@@ -198,11 +200,15 @@ SavepointPrefix FindSavepointPrefix(std::string_view text) {
   return prefix;
 }
 
-bool IsLoneBegin(const sql::Session& session, std::string_view input) {
+bool StartsWithSeparateBegin(const sql::Session& session, std::string_view input) {
   constexpr size_t kMaxRequestBytes = 256;
-  if (input.size() > kMaxRequestBytes || GetControlKind(session, input) != ControlKind::kBegin) return false;
+  const bool is_named_parse = input.size() > pgwire::kMessageHeaderBytes && input[0] == 'P' &&
+                              input[pgwire::kMessageHeaderBytes] != '\0';
+  if ((input.size() > kMaxRequestBytes && !is_named_parse) ||
+      GetControlKind(session, input) != ControlKind::kBegin)
+    return false;
   std::string types;
-  while (!input.empty()) {
+  while (!input.empty() && !(is_named_parse && types.size() == 4)) {
     if (const char type = ConsumeMessage(input)[0]; type != 'D' && type != 'H') types += type;
   }
   return types == "Q" || types == "PBES" || types == "BES";

@@ -54,8 +54,9 @@ struct SavepointPrefix {
 };
 SavepointPrefix FindSavepointPrefix(std::string_view text);
 
-// Whether all of `input` is one complete request that only runs a BEGIN.
-bool IsLoneBegin(const sql::Session& session, std::string_view input);
+// Whether `input` starts with a complete request that only runs a BEGIN, and that needs output of its own. If
+// that were discarded, no later request would report its failed block, or its named statement would be lost.
+bool StartsWithSeparateBegin(const sql::Session& session, std::string_view input);
 
 // The first statement of the Query message at the start of `input`, if that is a BEGIN. The
 // message may be incomplete.

@@ -2,56 +2,19 @@
 
 import contextlib
 import os
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from control_plane_support import is_stopped, move_database, signal_all
-from test_notifications import pause_quorum
-from wire_client import SYNC, WireClient, make_bind, make_execute, make_parse, make_query
+from control_plane_support import move_database
+from wire_client import WireClient, make_query
 
 from fault.test_replica_reads import Database
 from support.cluster import BIN_DIRECTORY, wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 from upgrade.installation import install_programs, replace_compute
 from upgrade.test_rolling_upgrade import DATABASE_NAME, OLD_DIRECTORY, MixedCluster
-
-
-@pytest.fixture
-def shop(start_cluster):
-    """A cluster, and the URL of its database."""
-    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--commit-timeout-ms=2000")
-    url = cluster.create_database("shop")
-    with psycopg.connect(url) as connection:
-        connection.execute("CREATE TABLE item (id serial)")
-    return cluster, url
-
-
-@expect_known_issue("a BEGIN fails if its reply is discarded together with a later request's")
-def test_begin_in_the_middle_of_a_pipeline_does_not_fail(shop):
-    cluster, url = shop
-    with contextlib.closing(WireClient(url)) as client:
-        client.exchange(make_query("BEGIN; INSERT INTO item VALUES (0)"))
-        with pause_quorum(cluster):
-            replies = client.exchange(b"".join(map(make_query, ["COMMIT", "BEGIN", "SELECT 1"])), count=3)
-        check_known_issue(replies.count("E(08007)") == 3, replies)
-
-
-@expect_known_issue("the names of lost BEGIN statements are remembered approximately")
-def test_missing_statement_opens_no_block_after_a_lost_preparation_of_begin(shop):
-    cluster, url = shop
-    with contextlib.closing(WireClient(url)) as client:
-        pid = cluster.signal_compute("shop", signal.SIGSTOP)
-        wait_until(lambda: is_stopped(pid))
-        client.send(make_parse("begin", "BEGIN") + SYNC)
-        time.sleep(2)
-        signal_all([pid])
-        assert client.receive() == "E(40001) Z(I)"
-        replies = {client.exchange(make_bind("", f"missing_{index}") + make_execute("") + SYNC)
-                   for index in range(500)}
-        check_known_issue("E(26000) Z(E)" in replies, "an autocommit request has left a failed block")
 
 
 @pytest.fixture

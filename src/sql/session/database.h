@@ -15,6 +15,7 @@
 #include "memory/accountant.h"
 #include "sql/catalog/catalog.h"
 #include "sql/session/connection_limits.h"
+#include "sql/session/lost_begin_names.h"
 #include "sql/session/monitoring/statement_statistics.h"
 #include "sql/session/object_pool.h"
 #include "sql/session/plan_cache.h"
@@ -67,6 +68,7 @@ class Database {
 
   PlanCache& GetPlanCache() { return plan_cache_; }
   SettingsInterner& GetSettingsInterner() { return settings_interner_; }
+  LostBeginNames& GetLostBeginNames() { return lost_begin_names_; }
   StatementStatistics& GetStatementStatistics() { return statement_statistics_; }
   TimeoutService& GetTimeoutService() { return timeout_service_; }
   NotificationHub& GetNotificationHub() { return *notification_hub_; }
@@ -98,6 +100,7 @@ class Database {
   SpillSpace& spill_space_;
   PlanCache plan_cache_;
   SettingsInterner settings_interner_;
+  LostBeginNames lost_begin_names_{GetAccountant()};
   StatementStatistics statement_statistics_;
   const std::unique_ptr<ObjectPool<Workspace>> workspace_pool_;
   const std::unique_ptr<ObjectPool<ActiveSessionSlot>> active_session_pool_;

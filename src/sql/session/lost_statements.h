@@ -10,8 +10,8 @@
 
 namespace tusker::sql {
 
-// A Bloom filter, since an idle session has two bytes to spare. It is consulted only for a name that does not
-// exist, so a false positive costs a request that fails anyway a ROLLBACK. Session images store the bits.
+// A Bloom filter, since an idle session has two bytes to spare. LostBeginNames rules out its false positives.
+// Session images store the bits.
 struct LostStatements {
   static constexpr uint16_t kAnyStatementMask = 1;
   static constexpr uint16_t kUnnamedBeginMask = 2;
@@ -31,6 +31,7 @@ struct LostStatements {
   // For statements that the client would no longer have in any case.
   void RemoveUnnamed() { bits &= ~kUnnamedBeginMask; }
   void RemoveAllNamed() { bits &= kAnyStatementMask | kUnnamedBeginMask; }
+  bool HasNamedBegin() const { return (bits & ~(kAnyStatementMask | kUnnamedBeginMask)) != 0; }
   bool IsEmpty() const { return bits == 0; }
   bool MayBeBegin(std::string_view name) const { return (~bits & GetBeginMask(name)) == 0; }
 

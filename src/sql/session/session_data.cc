@@ -21,6 +21,7 @@ SessionData::~SessionData() {
     database.GetTimeoutService().MoveCheck(engine_state.GetSessionId(), activity.next_check_ns, 0);
   }
   statements.Clear(database.GetPlanCache());
+  database.GetLostBeginNames().RemoveAll(*this);
   database.ChargeSessions(-static_cast<int64_t>(charged_bytes), /*can_wait=*/false);
 }
 
@@ -51,6 +52,7 @@ void SessionData::AddStatement(std::string_view name, std::shared_ptr<PreparedSt
 void SessionData::RemoveStatement(std::string_view name) {
   SessionUndo::AppendToReplySegment(*this, PreparedStatementsChange(*this, name));
   statements.Remove(database.GetPlanCache(), name);
+  database.GetLostBeginNames().Remove(*this, name.substr(0, StatementTable::kMaxNameBytes));
 }
 
 void SessionData::RecordLastingChange() {
@@ -71,7 +73,7 @@ void SessionData::RemoveAllStatements() {
   for (const NamedStatement* named : statements.GetAll())
     SessionUndo::AppendToReplySegment(*this, PreparedStatementsChange(*this, named->name));
   statements.Clear(database.GetPlanCache());
-  lost_statements.RemoveAllNamed();
+  database.GetLostBeginNames().RemoveAll(*this);
 }
 
 void SessionData::Terminate(TerminationReason reason) {

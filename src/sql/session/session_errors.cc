@@ -188,12 +188,15 @@ void Session::RecordLostStatement(std::string_view name, bool is_begin) {
     if (FindStatement(name) != nullptr) MarkCopyOutdated();
     data_.statements.Remove(data_.database.GetPlanCache(), name);
   }
-  data_.lost_statements.Add(name.substr(0, StatementTable::kMaxNameBytes), is_begin);
+  name = name.substr(0, StatementTable::kMaxNameBytes);
+  is_begin && !name.empty() ? data_.database.GetLostBeginNames().Add(data_, name)
+                            : data_.lost_statements.Add(name, is_begin);
 }
 
 bool Session::IsLostBegin(std::string_view name) const {
-  return FindStatement(name) == nullptr &&
-         data_.lost_statements.MayBeBegin(name.substr(0, StatementTable::kMaxNameBytes));
+  if (FindStatement(name) != nullptr) return false;
+  if (name.empty()) return data_.lost_statements.MayBeBegin(name);
+  return data_.database.GetLostBeginNames().MayContain(data_, name.substr(0, StatementTable::kMaxNameBytes));
 }
 
 std::optional<Error> Session::GetTerminationError() const {

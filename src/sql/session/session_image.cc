@@ -119,6 +119,7 @@ SessionImage CaptureSessionImage(const SessionData& session) {
   SessionImage image{session.settings->GetResetValues(), session.settings->GetValues()};
   image.sequence_values = session.sequence_values;
   image.lost_statements = session.lost_statements;
+  image.lost_begin_hashes = session.database.GetLostBeginNames().FindHashes(session);
   transaction::Engine::VisitSessionLocks(
       session.engine_state, [&](const transaction::AdvisoryLock& lock, uint32_t hold_count) {
         image.advisory_locks.push_back({lock.key, lock.is_key_pair, lock.is_shared, hold_count});
@@ -134,6 +135,7 @@ void RestoreSessionImage(ActiveSession& session, const SessionImage& image) {
     AddRestoredStatement(data, statement.name, RestoreStatement(session, statement), statement.is_from_sql);
   data.sequence_values = image.sequence_values;
   data.lost_statements = image.lost_statements;
+  data.database.GetLostBeginNames().RestoreHashes(data, image.lost_begin_hashes);
   if (!image.advisory_locks.empty()) RestoreAdvisoryLocks(session, image);
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "sql/session/lost_begin_names.h"
 #include "sql/session/notifications/notification_hub.h"
 #include "sql/session/prepared_statement.h"
 #include "sql/session/session_data.h"
@@ -53,8 +54,9 @@ struct SessionImage {
   std::vector<std::string> channels;
   std::vector<Notification> undelivered_notifications;
   LostStatements lost_statements;
+  LostBeginNames::Hashes lost_begin_hashes;
   TUSKER_FIELDS(reset_settings, settings, statements, sequence_values, advisory_locks, backend_start_us,
-                channels, undelivered_notifications, lost_statements)
+                channels, undelivered_notifications, lost_statements, lost_begin_hashes)
 
   // True if no other session may run on the new compute before this one is restored: it could take one of the
   // locks, or send a notification that this one would miss.

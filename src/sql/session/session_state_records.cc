@@ -228,6 +228,7 @@ TransactionImage CaptureRequest(const SessionData& session, const RequestState& 
   if (request.lost_implicit_transaction == LostBlock::kOutcomeUnknown)
     image.flags |= TransactionImage::kMayHaveCommitted;
   image.failed_request = request.failed_request;
+  image.lost_begin_hashes = session.database.GetLostBeginNames().FindHashes(session);
   if (session.active != nullptr) image.reported_setting_names = ListReportedSettingNames(*session.active);
   if (image.stage != Stage::kNone) image.flags |= TransactionImage::kListsReportedSettings;
   if (session.has_stored_mark) {
@@ -346,6 +347,7 @@ TransactionImage Session::RestoreFromCopy(const StateHolder& holder, std::string
   image->sequence_values = std::move(sequence_values);
   image->backend_start_us = std::clamp<int64_t>(backend_start_us, 0, data_.activity.backend_start_us);
   image->lost_statements.bits = transaction.lost_statement_bits;
+  image->lost_begin_hashes = transaction.lost_begin_hashes;
   Restore(*image);
   return transaction;
 }

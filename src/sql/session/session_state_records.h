@@ -10,6 +10,7 @@
 #include "common/codec.h"
 #include "common/error.h"
 #include "sql/parser/ast_statement.h"
+#include "sql/session/lost_begin_names.h"
 #include "sql/session/session_data.h"
 
 namespace tusker::sql {
@@ -70,8 +71,9 @@ struct TransactionImage {
   std::vector<std::string> reported_setting_names;
   std::optional<ReportedMarks> reported_marks;  // Only for a session with a mark.
   std::optional<FailedRequestImage> failed_request;
+  LostBeginNames::Hashes lost_begin_hashes;
   TUSKER_FIELDS(stage, isolation_level, flags, id, lost_statement_bits, reported_setting_names,
-                reported_marks, failed_request)
+                reported_marks, failed_request, lost_begin_hashes)
 };
 
 // What the protocol layer adds to a TransactionImage.

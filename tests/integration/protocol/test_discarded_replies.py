@@ -6,7 +6,8 @@ import pytest
 from control_plane_support import query_value
 from test_notifications import pause_quorum
 from test_server_waits import pause_storage_nodes
-from wire_client import FLUSH, SYNC, WireClient, make_extended_query, make_query
+from wire_client import (FLUSH, SYNC, WireClient, make_bind, make_execute, make_extended_query, make_parse,
+                         make_query)
 
 from support.cluster import Cluster, wait_until
 
@@ -164,3 +165,18 @@ def test_begin_behind_a_discarded_reply_succeeds(cluster, connect):
             client.send(COMMIT + begin)
         assert [client.receive(count=2) for client in clients] == [
             "E(08007) Z(I) C(BEGIN) Z(T)", "E(08007) Z(I) 1 2 C(BEGIN) Z(T)"]
+
+
+def test_begin_in_the_middle_of_a_pipeline_does_not_fail(cluster, database_url, connect):
+    run_named_begin = make_bind("", "begin") + make_execute("") + SYNC
+    begins = {make_query("BEGIN"): "C(BEGIN)", make_extended_query("BEGIN") + SYNC: "1 2 C(BEGIN)",
+              make_parse("begin", "BEGIN") + run_named_begin: "1 2 C(BEGIN)"}
+    clients = [connect("BEGIN", INSERT) for _ in begins]
+    with pause_quorum(cluster):
+        for client, begin in zip(clients, begins):
+            client.send(COMMIT + begin + make_query(INSERT) + COMMIT)
+        for client, expected in zip(clients, begins.values()):
+            replies = client.receive(count=4)
+            assert replies.startswith(f"E(08007) Z(I) {expected} Z(T) E(") and replies.endswith("Z(I)")
+    wait_for_quorum(database_url)
+    assert clients[-1].exchange(run_named_begin) == "2 C(BEGIN) Z(T)"

@@ -314,6 +314,27 @@ def test_skipped_begin_leaves_a_failed_block_through_crashes(cluster, database, 
     assert query_value(url, "SELECT count(*) FROM items") == 0
 
 
+def test_only_the_name_of_a_lost_begin_opens_a_failed_block(cluster, database, connect):
+    name, url = database
+    client = connect(url)
+    pid = cluster.signal_compute(name, signal.SIGSTOP)
+    wait_until(lambda: is_stopped(pid))
+    client.send(make_parse("begin", "BEGIN") + SYNC + make_query("SELECT 1"))
+    time.sleep(0.3)
+    signal_all([pid])
+    assert client.receive(count=2) == "E(08007) Z(I) E(08007) Z(I)"
+
+    def execute(statement_name):
+        return client.exchange(make_bind("", statement_name) + make_execute("") + SYNC)
+
+    for interrupt in move_database, crash_compute:
+        interrupt(cluster, name)
+        wait_for_sessions(url, client)
+        assert {execute(f"missing_{index}") for index in range(500)} == {"E(26000) Z(I)"}
+        assert execute("begin") == "E(26000) Z(E)"
+        client.exchange(make_query("ROLLBACK"))
+
+
 def test_lock_waiter_whose_bind_was_answered_gets_40001(cluster, database, connect, connection):
     name, url = database
     connection.execute("SELECT pg_advisory_lock(1)")
