@@ -285,7 +285,9 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
     TUSKER_RETURN_IF_ERROR(fleet_.AdoptRecord(std::move(corrected)));
     return absl::AbortedError("the next round checks the corrected record");
   }
-  if (term == store_.GetTerm()) store_.MarkAudited(id);
+  if (term != store_.GetTerm()) return absl::OkStatus();
+  store_.MarkAudited(id);
+  nodes_.PublishWithheldReplicas(id);
   return absl::OkStatus();
 }
 

@@ -77,6 +77,7 @@ void NodeRegistry::HandleLeadershipChange() {
   }
   are_routes_complete_ = false;
   replica_hosts_.clear();
+  withheld_replica_ids_.clear();
   if (!store_.IsLeader()) return;
   // An address from an earlier term may be the only one, if the compute's agent has stopped since.
   std::erase_if(computes_, [&](const auto& entry) {
@@ -402,10 +403,17 @@ void NodeRegistry::PublishReplicas(control::DatabaseId id) {
     const std::string& host = replica->host;
     if (states_[host].retained_generations.contains(id)) continue;
     replica_hosts_[id].insert(host);
-    if (const auto& agent = states_[host].channel)
+    if (!store_.IsAudited(id)) {
+      withheld_replica_ids_.insert(id);
+    } else if (const auto& agent = states_[host].channel) {
       SendWithoutWaiting(*agent,
                          control::HostUpdate{.replica_assignments = {MakeReplicaAssignment(*record, host)}});
+    }
   }
+}
+
+void NodeRegistry::PublishWithheldReplicas(control::DatabaseId id) {
+  if (withheld_replica_ids_.erase(id) > 0) PublishReplicas(id);
 }
 
 void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& host) {
@@ -416,7 +424,12 @@ void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& hos
   for (const auto& [id, database] : store_.GetDatabases()) {
     if (database.state != DatabaseState::kReady || retained_generations.contains(id)) continue;
     if (database.FindReplica(host) != nullptr) {
-      update.replica_assignments.push_back(MakeReplicaAssignment(database, host));
+      if (store_.IsAudited(id)) {
+        update.replica_assignments.push_back(MakeReplicaAssignment(database, host));
+      } else {
+        update.retained_database_ids.push_back(id);
+        withheld_replica_ids_.insert(id);
+      }
       replica_hosts_[id].insert(host);
     }
     if (database.host != host || database.is_assignment_withheld) continue;

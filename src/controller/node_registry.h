@@ -70,6 +70,9 @@ class NodeRegistry {
   // Fails only if the database's agent has answered that it cannot apply the record.
   absl::Status PublishDatabase(control::DatabaseId id, const std::string& previous_host,
                                control::Handover handover = {});
+  // Call it when the database has been audited. Until then no host starts one of its replicas, which would be
+  // billed although the database may have been purged.
+  void PublishWithheldReplicas(control::DatabaseId id);
   // Tells a host, without waiting, that a database which it may expect does not come. A standby stays.
   void WithdrawAssignment(control::DatabaseId id, const std::string& host);
   control::Route MakeRoute(const DatabaseRecord& record) const;
@@ -175,6 +178,7 @@ class NodeRegistry {
   bool are_routes_complete_ = false;
   std::map<std::string, NodeState> states_;
   std::map<control::DatabaseId, std::set<std::string>> replica_hosts_;  // As last published.
+  std::set<control::DatabaseId> withheld_replica_ids_;
   std::map<control::DatabaseId, control::ComputeSummary> computes_;
 };
 

@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from test_fleet_reports import get_unit_seconds
+from test_fleet_reports import get_unit_seconds, wait_for_standby
 from test_fleet_restore import replace_etcd, save_snapshot
 from test_restore_clocks import set_clock_offset
 
@@ -54,3 +54,23 @@ def test_usage_is_billed_after_a_restart_from_an_older_usage_file(start_cluster)
     wait_until(lambda: get_unit_seconds(cluster) > first_total + 4)
     # At most the last two reports of the first process can have been missing from `first_total`.
     assert get_unit_seconds(cluster) <= first_total + time.monotonic() - start_time + 2 * 64
+
+
+def test_a_restore_of_etcd_starts_no_replica_of_a_purged_database(start_cluster):
+    def list_compute_directories(database):
+        return list(cluster.data_directory.glob(f"nodes/agent-*/data/computes/{database['id']}"))
+
+    cluster = start_cluster(*FLAGS, "--compute-hosts", "2")
+    cluster.run("db", "create", "shop", "--min-replicas", 1, "--archive-retention", 0)
+    wait_for_standby(cluster)
+    database = cluster.get_database_status("shop")
+    assert len(list_compute_directories(database)) == 2
+    save_snapshot(cluster)
+    cluster.drop_database("shop")
+    wait_until(lambda: not list_compute_directories(database))
+    wait_until(lambda: not cluster.run_json("db", "list")["databases"])
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: all(node["state"] == "up" for node in cluster.get_nodes("agent")))
+    cluster.run("db", "create", "other", "--min-replicas", 1)  # Both hosts apply their updates in order.
+    wait_until(lambda: len(list_compute_directories(cluster.get_database_status("other"))) == 2)
+    assert len(list_compute_directories(database)) == 1
