@@ -53,6 +53,7 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
   if (!input.empty() && !state_.IsPeerClosed()) {
     input_credit_bytes_ -= input.size();
     has_used_all_credit_ = input_credit_bytes_ == unsent_credit_bytes_;
+    TakeOverRoutedReadLocked();
     RecordArrivalLocked(input);
     if (ShouldReturnInputLocked()) {
       ReturnInputLocked(input);
@@ -237,6 +238,7 @@ void Connection::WakeForTermination() {
 
 void Connection::WakeForInterruption() {
   Wake([this] {
+    CancelRoutedReadLocked();
     state_.Interrupt(!state_.IsRunning() && !IsStatementPaused() && HasInputLocked());
     if (buffers_ != nullptr && buffers_->is_awaiting_admission) buffers_->failure = State::Failure::kCancel;
   });
@@ -605,6 +607,7 @@ void Connection::ReleaseLinkResources() {
   const std::lock_guard lock(link_->GetLock());
   ReleaseTransactionSlotLocked();
   SettleUncreditedInputLocked();
+  link_->GetRoutedReadsLocked().Remove(GetId());
 }
 
 void Connection::ReleaseTransactionSlotLocked() {

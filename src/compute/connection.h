@@ -109,6 +109,8 @@ class Connection final : public ProtocolSession, public Job {
   bool ReceiveRecalledLocked(std::string_view input);
   // Before ReceiveLocked, for a kUncreditedData record. Returns false if that exceeds the limits.
   bool ExtendCreditLocked(size_t input_bytes);
+  // Returns false if the record is not valid.
+  bool ReceiveRoutedReadLocked(std::string_view payload);
   // The gateway has no copy of the session.
   void ReceiveStateRequestLocked();
   // The client has gone, or else only the link, so that the gateway may resume the session elsewhere. Input
@@ -190,6 +192,9 @@ class Connection final : public ProtocolSession, public Job {
   // Of the request that waits for its first turn.
   WriteKind GetWriteKindLocked();
   void ClassifyRequestLocked(std::string_view input);
+  // For input that follows a routed read, which the replica has then given up.
+  void TakeOverRoutedReadLocked();
+  void CancelRoutedReadLocked();
   // Before `input` is stored or returned.
   void RecordArrivalLocked(std::string_view input);
   bool EndsTransactionLocked(std::string_view input);

@@ -14,6 +14,8 @@ std::optional<sql::SessionClient::Wait> Connection::FindWait() {
   const std::lock_guard change_lock(link_change_lock_);
   if (link_ == nullptr) return std::nullopt;
   const std::lock_guard lock(link_->GetLock());
+  if (const RoutedReads::Read* read = link_->GetRoutedReadsLocked().Find(GetId()))
+    return Wait{.routed_start_time_us = read->start_time_us, .routed_text = read->text};
   WaitEvent event = GetWaitEventLocked();
   if (event == WaitEvent::kWorkerQueue &&
       link_->GetServer().GetScheduler().GetCpuLimiter().GetLevel() <= BurstLevel::kReserve)

@@ -32,7 +32,8 @@ Link::Link(LinkServer& server, std::shared_ptr<LinkGrant> grant)
     : server_(server),
       grant_(std::move(grant)),
       transaction_queue_(std::in_place, server.GetTransactionGate()),
-      reservation_(server.GetAccountant(), memory::Consumer::kLinks) {}
+      reservation_(server.GetAccountant(), memory::Consumer::kLinks),
+      routed_reads_(server.GetAccountant()) {}
 
 void Link::Start(std::unique_ptr<io::Stream> stream) {
   io::EventLoop& loop = *io::EventLoop::GetCurrent();
@@ -120,6 +121,8 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
     connection.ReceiveStateRequestLocked();
     return true;
   }
+  if (record.kind == pgwire::RecordKind::kRoutedRead)
+    return connection.ReceiveRoutedReadLocked(record.payload);
   if (record.kind == pgwire::RecordKind::kReturnedData)
     return connection.ReceiveRecalledLocked(record.payload);
   // Beyond the limits of uncredited input, the session ends as if its client had gone.

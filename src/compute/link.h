@@ -17,6 +17,7 @@
 #include "compute/connection.h"
 #include "compute/job.h"
 #include "compute/link_grants.h"
+#include "compute/routed_reads.h"
 #include "compute/transaction_gate.h"
 #include "pgwire/link.h"
 #include "rpc/channel.h"
@@ -105,6 +106,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   int& GetUncreditedCountLocked() { return uncredited_count_; }
   int& GetOverdrawnLoginCountLocked() { return overdrawn_login_count_; }
   auto& GetDiscardedMessagesLocked() { return discarded_messages_; }
+  RoutedReads& GetRoutedReadsLocked() { return routed_reads_; }
   void HoldOutputLocked(Connection& connection);
   // Until it is removed, calls the running connection's TrySendCompletedRepliesLocked every few milliseconds.
   void AddCompletedRepliesLocked(Connection& connection);
@@ -228,6 +230,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   int overdrawn_login_count_ = 0;
   int64_t buffered_bytes_ = 0;
   memory::Reservation reservation_;
+  RoutedReads routed_reads_;
 };
 
 }  // namespace tusker::compute

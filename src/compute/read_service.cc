@@ -11,13 +11,20 @@ namespace {
 
 // Below the time for which the writer holds a snapshot.
 constexpr int64_t kReadTimeoutNs = 5 * kSecond;
-constexpr int64_t kDeadlineCheckIntervalNs = 250 * kMillisecond;
+constexpr int64_t kSampleIntervalNs = 10 * kMillisecond;
 // Frequent schema changes may take a fifth of the background thread's time.
 constexpr int64_t kIdleTimePerLoadTime = 4;
 // Sessions with other states are kept up to this number.
 constexpr size_t kMaxKeptSlotCount = 16;
 constexpr int64_t kSlotIdleTimeoutNs = 5 * kSecond;
 constexpr size_t kMaxIdleSlotCount = 64;
+
+// A read that could outlast kReadTimeoutNs goes to the writer while most of its statement_timeout is left.
+int64_t GetReadTimeoutNs(int64_t statement_timeout_ns) {
+  return statement_timeout_ns >= kReadTimeoutNs
+             ? std::min(kReadTimeoutNs, statement_timeout_ns / kTimeoutPerReplicaTime)
+             : kReadTimeoutNs;
+}
 
 }  // namespace
 
@@ -84,13 +91,19 @@ void ReadService::StartRead(Call call, const SnapshotPointer& snapshot) {
   slot.read->Prepare(std::exchange(call.state, {}), std::exchange(call.request, {}));
   slot.call = std::move(call);
   slot.snapshot = snapshot;
-  slot.deadline_ns = io::GetMonotonicNs() + kReadTimeoutNs;
+  slot.start_ns = slot.sample_ns = io::GetMonotonicNs();
+  slot.stall_ns = 0;
   session_snapshots_[slot.read->GetSessionId()] = snapshot.get();
   if (unsubmitted_reads_.IsEmpty()) environment_.loop.Defer([this] { SubmitReads(); });
   unsubmitted_reads_.Push(*slot.read);
   if (std::exchange(has_deadline_timer_, true)) return;
   environment_.loop.SpawnFiber([this] {
-    for (; HasRunningReads(); io::SleepFor(kDeadlineCheckIntervalNs)) InterruptExpiredReads();
+    for (; HasRunningReads(); io::SleepFor(kSampleIntervalNs)) {
+      for (Slot& running : slots_) {
+        if (running.snapshot != nullptr) SampleStall(running);
+      }
+      InterruptExpiredReads();
+    }
     has_deadline_timer_ = false;
   });
 }
@@ -120,6 +133,13 @@ void ReadService::SubmitReads() {
   });
 }
 
+void ReadService::SampleStall(Slot& slot) {
+  const int64_t now_ns = io::GetMonotonicNs();
+  const int64_t interval_ns = now_ns - std::exchange(slot.sample_ns, now_ns);
+  slot.stall_ns +=
+      slot.read->IsWaitingForPage() ? interval_ns : std::max<int64_t>(0, interval_ns - 2 * kSampleIntervalNs);
+}
+
 void ReadService::FinishRead(Slot& slot) {
   session_snapshots_[slot.read->GetSessionId()] = nullptr;
   const bool was_interrupted = std::exchange(slot.snapshot, nullptr)->is_revoked || is_loading_;
@@ -129,6 +149,11 @@ void ReadService::FinishRead(Slot& slot) {
   if (output.empty()) {
     return Refuse(call, was_interrupted ? absl::UnavailableError("the read was interrupted")
                                         : absl::FailedPreconditionError("the statement needs the writer"));
+  }
+  if (slot.read->HasTimedOut()) {
+    SampleStall(slot);
+    if (slot.stall_ns > slot.read->GetStatementTimeoutNs() / kTimeoutPerReplicaTime)
+      return Refuse(call, absl::UnavailableError("the replica has stalled"));
   }
   --call_count_;
   ++answered_count_;
@@ -199,8 +224,10 @@ void ReadService::DestroyDatabase() {
 void ReadService::InterruptExpiredReads() {
   const int64_t now_ns = io::GetMonotonicNs();
   for (const Slot& slot : slots_) {
-    if (slot.snapshot != nullptr && (slot.snapshot->is_revoked || is_loading_ || now_ns >= slot.deadline_ns ||
-                                     slot.call.channel->IsClosed()))
+    if (slot.snapshot != nullptr &&
+        (slot.snapshot->is_revoked || is_loading_ ||
+         now_ns - slot.start_ns >= GetReadTimeoutNs(slot.read->GetStatementTimeoutNs()) ||
+         slot.call.channel->IsClosed()))
       database_->TerminateSession(slot.read->GetSessionId());
   }
 }

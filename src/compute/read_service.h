@@ -51,13 +51,16 @@ class ReadService {
     std::unique_ptr<ReplicaRead> read;
     Call call;
     SnapshotPointer snapshot;  // Null while the slot is idle.
-    int64_t deadline_ns = 0;
+    int64_t start_ns = 0;
+    int64_t stall_ns = 0;   // For how long the read has waited for a page, or this process did not run.
+    int64_t sample_ns = 0;  // Of the last SampleStall.
   };
 
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   void StartRead(Call call, const SnapshotPointer& snapshot);
   Slot& AcquireSlot(std::string_view state);
   void SubmitReads();
+  static void SampleStall(Slot& slot);
   void FinishRead(Slot& slot);
   void Refuse(const Call& call, const absl::Status& reason);
   // Parks. Replaces the catalog, and everything that depends on it, by that of `snapshot`.

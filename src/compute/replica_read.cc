@@ -11,14 +11,14 @@ namespace {
 
 constexpr size_t kMaxOutputBytes = kMiB;
 
-// After a timeout, the writer would have no time left. It repeats a request with any other error.
-bool ContainsRepeatableError(std::string_view messages) {
+// Empty if `messages` have no error.
+std::string_view FindSqlState(std::string_view messages) {
   while (!messages.empty() && messages[0] != 'E')
     messages.remove_prefix(1 + pgwire::MessageReader(messages.substr(1)).ReadInt32());
-  if (messages.empty()) return false;
+  if (messages.empty()) return {};
   pgwire::MessageReader fields(messages.substr(pgwire::kMessageHeaderBytes));
   while (fields.ReadByte() != 'C') fields.ReadString();
-  return fields.ReadString() != sqlstate::kQueryCanceled.GetCode();
+  return fields.ReadString();
 }
 
 }  // namespace
@@ -67,15 +67,19 @@ ReplicaRead::~ReplicaRead() = default;
 
 void ReplicaRead::Prepare(std::string state, std::string request) {
   needs_new_session_ = !HasState(state);
+  has_timed_out_ = false;
+  statement_timeout_ns_ = 0;
   state_ = std::move(state);
   request_ = std::move(request);
 }
 
 void ReplicaRead::Run() {
+  io::SetWaitEventSlot(&wait_event_);
   if (CatchError([this] { RunRequest(); })) {
     session_.reset();
     output_.clear();
   }
+  io::SetWaitEventSlot(nullptr);
   std::function(on_finish_).operator()();  // A copy, because the call lets another thread destroy this job.
 }
 
@@ -86,6 +90,7 @@ void ReplicaRead::RunRequest() {
     session_ = std::make_unique<Session>(database_, id_);
     if (session_->Resume({.state = state_}, {}, part).status == TurnStatus::kClosed) sql::ThrowNeedsWriter();
   }
+  statement_timeout_ns_ = session_->GetSession().GetStatementTimeoutNs();
   const int64_t start_ns = io::GetMonotonicNs();
   for (std::string_view input = request_;; part.clear()) {
     ProtocolSession::Result result;
@@ -95,7 +100,10 @@ void ReplicaRead::RunRequest() {
     }
     input.remove_prefix(result.consumed_bytes);
     if (result.status == TurnStatus::kWaitingForLock) session_->WaitForMemory();
-    if (result.status == TurnStatus::kClosed || ContainsRepeatableError(part) ||
+    // After a timeout, the writer would have no time left. It repeats a request with any other error.
+    const std::string_view code = FindSqlState(part);
+    has_timed_out_ |= code == sqlstate::kQueryCanceled.GetCode();
+    if (result.status == TurnStatus::kClosed || (!code.empty() && !has_timed_out_) ||
         output_.size() + part.size() > kMaxOutputBytes || !output_reservation_.TryGrow(std::ssize(part)))
       sql::ThrowNeedsWriter();
     output_.empty() ? output_.swap(part) : void(output_ += part);

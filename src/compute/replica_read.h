@@ -1,14 +1,20 @@
 // Runs routed requests on a replica, one at a time, in a session that no client owns.
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "compute/job.h"
 #include "compute/protocol_session.h"
 #include "io/sync.h"
+#include "io/wait_event.h"
 #include "memory/account.h"
 
 namespace tusker::compute {
+
+// The writer has to run a read again that a replica gives up. So the replica's attempt counts as at most this
+// fraction of its statement_timeout.
+inline constexpr int64_t kTimeoutPerReplicaTime = 10;
 
 class ReplicaRead final : public Job {
  public:
@@ -24,6 +30,12 @@ class ReplicaRead final : public Job {
   void Run() override;
   // The replies through ReadyForQuery. Empty if the writer has to run the request.
   std::string TakeOutput();
+  // Whether those replies have the error of a statement_timeout.
+  bool HasTimedOut() const { return has_timed_out_; }
+
+  // Both may be called while it runs. Zero: none, or not known yet.
+  int64_t GetStatementTimeoutNs() const { return statement_timeout_ns_; }
+  bool IsWaitingForPage() const { return wait_event_ == io::WaitEvent::kPageRead; }
 
  private:
   class Session;
@@ -38,6 +50,9 @@ class ReplicaRead final : public Job {
   memory::Reservation output_reservation_;
   std::unique_ptr<Session> session_;
   bool needs_new_session_ = true;
+  bool has_timed_out_ = false;
+  std::atomic<int64_t> statement_timeout_ns_{0};
+  std::atomic<io::WaitEvent> wait_event_{io::WaitEvent::kNone};
   std::string state_;
   std::string request_;
   std::string output_;

@@ -62,6 +62,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
 Client::~Client() {
   if (database_name_) gateway_.GetStatePool().Release(*database_name_);
   if (shared_login_ != nullptr) gateway_.GetLoop().CancelTimer(shared_login_->timer);
+  if (routing_ != nullptr) gateway_.GetLoop().CancelTimer(routing_->report_timer);
   gateway_.GetLoop().CancelTimer(timer_);
   ReleaseEnlargedBacklog();
   gateway_.AddQueuedBytes(-std::ssize(queued_output_));
@@ -290,6 +291,7 @@ void Client::FinishOpening() {
   due_output_credit_bytes_ = 0;
   input_credit_bytes_ = link_->IsPaused() ? 0 : pgwire::kInitialInputCreditBytes;
   UpdateReading();
+  ReportReplicaRead();
   if (!has_unread_request_ && !link_->IsPaused()) SendPendingCancel();
 }
 
@@ -464,6 +466,7 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (has_lost_compute_ && ContinuesSession(record)) ++gateway_.GetCounters().resumed_session_count;
   if (IsOpening()) FinishOpening();
   if (record.kind == pgwire::RecordKind::kSessionState) return copy_.ApplyChanges(record.payload);
+  if (record.kind == pgwire::RecordKind::kCancel) return CancelReplicaRead(record.payload);
   if (record.kind == pgwire::RecordKind::kData) copy_.ConfirmChanges();
   if (record.kind == pgwire::RecordKind::kClose) {
     std::exchange(link_, nullptr)->RemoveClient(*this);

@@ -122,6 +122,10 @@ class Client final : private io::StreamHandler {
     return routing_ != nullptr && routing_->stage == Routing::Stage::kOnReplica && !is_closing_;
   }
   void FinishReplicaRead(std::string_view output, size_t request_bytes, std::string unnamed_statement_change);
+  // Tells the writer of the read that is on a replica, if that has run for long.
+  void ReportReplicaRead();
+  // For the payload of the writer's kCancel.
+  void CancelReplicaRead(std::string_view encoded_number);
   void ContinueOnWriter();
   // For each output of the writer. Returns true if it answers a request of the gateway's own.
   bool DiscardHiddenReply(std::string_view reply);
@@ -141,6 +145,10 @@ class Client final : private io::StreamHandler {
     std::string unnamed_statement_change;  // See ReadRequest. The writer has yet to get it.
     std::string unsent_input;              // In kUpdatingWriter.
     ReplicaRouter::WriterToken writer_token;
+    // These three describe the read that is on a replica.
+    int64_t start_ns = 0;
+    io::TimerId report_timer;
+    std::string reported_prefix;  // Of its request. Empty until `report_timer` has fired.
   };
 
   // A login that waits for SharedVerifiers.

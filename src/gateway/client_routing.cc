@@ -5,6 +5,12 @@
 #include "pgwire/message.h"
 
 namespace tusker::gateway {
+namespace {
+
+// A shorter read costs the writer nothing, and pg_stat_activity does not show it.
+constexpr int64_t kReportDelayNs = 20 * kMillisecond;
+
+}  // namespace
 
 bool Client::DivertInput(std::string_view input) {
   if (routing_ == nullptr) routing_ = std::make_unique<Routing>();
@@ -49,14 +55,36 @@ bool Client::TryReadOnReplica(std::string_view input) {
       });
   if (routing_->writer_token != nullptr) return false;
   routing_->stage = Routing::Stage::kOnReplica;
+  routing_->start_ns = gateway_.GetLoop().GetClock().GetMonotonicNs();
+  routing_->report_timer = gateway_.GetLoop().RunAfter(
+      kReportDelayNs, [this, prefix = std::string(input.substr(0, pgwire::RoutedRead::kMaxRequestBytes))] {
+        routing_->reported_prefix = prefix;
+        ReportReplicaRead();
+      });
   has_unread_request_ = false;
   return true;
+}
+
+void Client::ReportReplicaRead() {
+  if (!IsOnReplica() || routing_->reported_prefix.empty() || IsMoving() || !link_->AcceptsRoutedRead())
+    return;
+  const int64_t elapsed_ns = gateway_.GetLoop().GetClock().GetMonotonicNs() - routing_->start_ns;
+  link_->Send({pgwire::RecordKind::kRoutedRead, id_, 0,
+               Encode(pgwire::RoutedRead{routing_->read_number, elapsed_ns, routing_->reported_prefix})});
+}
+
+void Client::CancelReplicaRead(std::string_view encoded_number) {
+  if (IsOnReplica() && Decode<uint64_t>(encoded_number) == routing_->read_number) Cancel(cancel_secret_);
 }
 
 void Client::FinishReplicaRead(std::string_view output, size_t request_bytes,
                                std::string unnamed_statement_change) {
   routing_->stage = Routing::Stage::kIdle;
   routing_->answered_bytes = request_bytes;
+  gateway_.GetLoop().CancelTimer(std::exchange(routing_->report_timer, {}));
+  if (!std::exchange(routing_->reported_prefix, {}).empty() && link_ != nullptr && !is_resuming_ &&
+      link_->AcceptsRoutedRead())
+    link_->Send({pgwire::RecordKind::kRoutedRead, id_});
   if (!unnamed_statement_change.empty())
     routing_->unnamed_statement_change = std::move(unnamed_statement_change);
   has_unread_request_ = false;
@@ -69,6 +97,8 @@ void Client::FinishReplicaRead(std::string_view output, size_t request_bytes,
 
 void Client::ContinueOnWriter() {
   routing_->stage = Routing::Stage::kBoundForWriter;
+  gateway_.GetLoop().CancelTimer(std::exchange(routing_->report_timer, {}));
+  std::string().swap(routing_->reported_prefix);
   stream_->SetReading(false);  // Enabling it again redelivers the request.
   UpdateReading();
 }

@@ -32,6 +32,7 @@ class Link final : public std::enable_shared_from_this<Link> {
   // For pgwire::kAnsweredBeginType and RecordKind::kUncreditedData.
   bool HasVersion2() const { return channel_->GetPeerVersion() >= 2; }
   bool AcceptsRoutedParse() const { return channel_->GetPeerVersion() >= 5; }
+  bool AcceptsRoutedRead() const { return channel_->GetPeerVersion() >= 5; }
   bool AnswersResumption() const { return channel_->GetPeerVersion() >= 3; }
   // False if a pgwire::ResumeSession would make the compute close the link.
   bool AcceptsSessionState() const { return accepts_session_state_ && AnswersResumption(); }

@@ -122,10 +122,12 @@ enum class RecordKind : uint8_t {
   kData,         // Protocol bytes. From the compute, they end at the end of a message.
   kPartialData,  // From the compute: protocol bytes that end inside a message.
   kCredit,       // No payload.
-  kCancel,       // To the compute: an authenticated CancelRequest.
-  kClose,        // The session has ended, after the data before it. Not answered; later records are ignored.
-  kPause,        // For the whole link.
-  kHandOver,     // From the compute. With the kPartialData records since kPause, an OpenSession.
+  // To the compute: an authenticated CancelRequest. From it: pg_cancel_backend has reached the RoutedRead
+  // whose encoded number is the payload.
+  kCancel,
+  kClose,     // The session has ended, after the data before it. Not answered; later records are ignored.
+  kPause,     // For the whole link.
+  kHandOver,  // From the compute. With the kPartialData records since kPause, an OpenSession.
   // To a compute of protocol version 2: like kData, but free. It saves a long statement the round trip in
   // which it would ask for credit. The session's earlier requests must all have been answered.
   kUncreditedData,
@@ -137,6 +139,19 @@ enum class RecordKind : uint8_t {
   // whose payload is the encoded random id of its process. To such a compute: asks for a session's whole
   // state.
   kSessionState,
+  // To a compute of protocol version 5: a RoutedRead. It ends with one of these without a payload, or with
+  // the session's next input.
+  kRoutedRead,
+};
+
+// A request that has been running on a replica for a while.
+struct RoutedRead {
+  static constexpr size_t kMaxRequestBytes = 1200;
+
+  uint64_t number = 0;
+  int64_t elapsed_ns = 0;
+  std::string request_prefix;
+  TUSKER_FIELDS(number, elapsed_ns, request_prefix)
 };
 
 struct LinkRecord {
@@ -165,7 +180,7 @@ inline std::optional<LinkRecord> ReadRecord(ByteReader& batch) {
   record.session_id = batch.Read<uint32_t>();
   record.credit_bytes = batch.Read<uint32_t>();
   record.payload = batch.ReadBytes(batch.Read<uint32_t>());
-  if (record.kind > RecordKind::kSessionState) batch.Invalidate();
+  if (record.kind > RecordKind::kRoutedRead) batch.Invalidate();
   if (!batch.IsValid()) return std::nullopt;
   return record;
 }

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from control_plane_support import read_metric, signal_all
 
 from support.cluster import Cluster, wait_until
 
@@ -297,6 +298,68 @@ def test_a_read_that_times_out_does_not_run_again(database):
             database.reader.execute("select count(*) from accounts a, accounts b, accounts c", prepare=False)
 
     database.read_on_replica(read_slowly)
+
+
+ENDLESS_QUERY = "select count(*) from accounts, accounts b, accounts c, accounts d"
+
+
+def count_routed_reads(database, outcome):
+    return sum(read_metric(gateway, f"tusker_gateway_replica_{outcome}_total")
+               for gateway in database.cluster.get_nodes("gateway"))
+
+
+@pytest.mark.parametrize("prepare", [False, True])
+def test_the_writer_shows_and_cancels_a_read_on_a_replica(database, prepare):
+    pid = database.reader.info.backend_pid
+    query = ENDLESS_QUERY + " where %s"
+    activity_query = f"select state, query from pg_stat_activity where pid = {pid}"
+
+    def cancel_read():
+        database.read_on_replica(lambda: database.reader.execute(query, [False], prepare=prepare))
+        with ThreadPoolExecutor(1) as pool:
+            fallback_count = count_routed_reads(database, "fallbacks")
+            read = pool.submit(database.reader.execute, query, [True], prepare=prepare)
+            wait_until(lambda: database.writer.execute(activity_query).fetchone() == (
+                "active", query % "$1"))
+            is_on_replica = count_routed_reads(database, "fallbacks") == fallback_count
+            wait_until(lambda: database.writer.execute(f"select pg_cancel_backend({pid})") and read.done())
+        assert isinstance(read.exception(), psycopg.errors.QueryCanceled)
+        assert database.writer.execute(activity_query).fetchone()[0] == "idle"
+        return is_on_replica
+
+    wait_until(cancel_read, 20, "a read is canceled on its replica")
+
+
+def test_a_read_with_a_long_timeout_leaves_its_replica_while_the_writer_has_time(database):
+    database.reader.execute("set statement_timeout = '5001ms'")
+    database.query_replica("select 1")
+    start = time.monotonic()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        database.reader.execute(ENDLESS_QUERY, prepare=False)
+    assert 5 <= time.monotonic() - start < 10  # Two attempts of full length cannot be faster.
+
+
+def test_a_stalled_replica_does_not_make_a_read_time_out(database):
+    """The pause is longer than the timeout, and shorter than the gateway's wait for a ping."""
+    database.reader.execute("set statement_timeout = 200")
+
+    def read_beside_pauses():
+        pids = list(database.get_statement_counts())
+        with ThreadPoolExecutor(1) as pool:
+            before = count_routed_reads(database, "reads")
+            read = pool.submit(database.reader.execute, ENDLESS_QUERY, prepare=False)
+            time.sleep(0.05)
+            signal_all(pids, signal.SIGSTOP)
+            was_running = not read.done() and count_routed_reads(database, "reads") == before
+            time.sleep(0.2)
+            signal_all(pids, signal.SIGCONT)
+        assert isinstance(read.exception(), psycopg.errors.QueryCanceled)
+        # Only the writer's timeout says that the statement itself is too slow.
+        assert not was_running or count_routed_reads(database, "reads") == before
+
+    for _ in range(3):
+        database.query_replica("select 1")
+        read_beside_pauses()
 
 
 def test_a_replica_has_the_names_of_the_writer(database):

@@ -13,5 +13,5 @@ Found by the independent tests of replicas and of upgrades, and by the review of
 | An upgrade read a prepared statement's literals again. | The hash that detects DDL covers encoded descriptors, which had gained fields. | The image has the number of those fields. If it differs, the values are kept and the hash is replaced. |
 
 - **Cost.** An export scans 256 counters. DDL or another search path between a statement's last execution and an upgrade does not make it read its literals again.
-- **Remains.** `pg_cancel_backend` misses a read on a replica. A read that a replica gives up after 5 s has a new timeout on the writer.
+- **Fixed later.** [Cancels, activity and timeouts](replica-read-is-invisible.md).
 - **Tests.** Four in `tests/fault/test_replica_reads.py`, and `test_prepared_literal_keeps_its_value_through_an_upgrade`.

@@ -108,6 +108,9 @@ class SessionClient {
   struct Wait {
     io::WaitEvent event = io::WaitEvent::kNone;
     bool is_before_turn = false;  // A request waits for the session to be called.
+    // Of a read that runs on a replica. Zero if there is none.
+    int64_t routed_start_time_us = 0;
+    std::string routed_text;
   };
   // On any thread. Nothing if the client does not track its waits.
   virtual std::optional<Wait> FindWait() { return std::nullopt; }

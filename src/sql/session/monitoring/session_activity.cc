@@ -21,7 +21,11 @@ ActivityRow ReadActivity(SessionData& session) {
                   .statement_id = activity.statement_id,
                   .backend_start_us = activity.backend_start_us,
                   .state_change_us = activity.state_change_us};
-  if (session.active != nullptr) {
+  if (wait.routed_start_time_us != 0) {
+    row.state_change_us = row.transaction_start_us = row.statement_start_us = wait.routed_start_time_us;
+    row.statement_text = TruncateQuery(wait.routed_text);
+    row.statement_id = 0;
+  } else if (session.active != nullptr) {
     row.transaction_start_us = session.active->transaction_start_us.load(std::memory_order_relaxed);
     row.statement_start_us = session.active->statement_start_us;
     row.statement_text = TruncateQuery(session.active->statement_text);
