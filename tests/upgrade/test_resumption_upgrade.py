@@ -101,3 +101,17 @@ def test_prepared_literal_keeps_its_value_through_an_upgrade(tmp_path):
         connection.execute("CREATE INDEX ON event (starts_at)")
         connection.execute("EXECUTE add(3)")
         assert connection.execute("SELECT count(DISTINCT starts_at) FROM event").fetchone() == (2,)
+
+
+def test_prepared_nullif_keeps_its_type_through_an_upgrade(tmp_path):
+    install_programs(BIN_DIRECTORY, tmp_path)
+    replace_compute(OLD_DIRECTORY, tmp_path)
+    with (MixedCluster("--gateways", "1", "--compute-hosts", "2", bin_directory=tmp_path) as cluster,
+          psycopg.connect(cluster.url, autocommit=True) as connection):
+        connection.execute("""CREATE TABLE show AS SELECT timestamp '2027-03-01 20:00' AS starts_at;
+            PREPARE get_start AS SELECT NullIf(starts_at, timestamptz 'epoch') FROM show""")
+        expected = connection.execute("EXECUTE get_start").fetchall()
+        replace_compute(BIN_DIRECTORY, tmp_path)
+        for _ in range(2):
+            move_database(cluster, DATABASE_NAME)
+            assert connection.execute("EXECUTE get_start").fetchall() == expected

@@ -17,26 +17,28 @@
 #include "sql/parser/parser.h"
 
 namespace tusker::sql {
-namespace {
 
-// The deparser writes the keyword in upper case, and quotes an identifier of that spelling. Returns whether
-// `text` has changed.
-bool MarkWideningNullIfs(std::string& text) {
+bool MarkWideningNullIfs(std::string& text, bool ignores_case) {
   constexpr std::string_view kKeyword = "NULLIF";
-  if (text.find(kKeyword) == std::string::npos) return false;
+  if (!ignores_case && text.find(kKeyword) == std::string::npos) return false;
   std::string marked;
   size_t copied_bytes = 0;
   Lexer lexer(text);
   for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd; token = lexer.ReadToken()) {
-    if (token.kind != TokenKind::kWord || token.text != kKeyword) continue;
+    const bool is_keyword =
+        ignores_case ? absl::AsciiStrToUpper(std::string(token.text)) == kKeyword : token.text == kKeyword;
+    if (token.kind != TokenKind::kWord || !is_keyword) continue;
     const size_t offset = token.text.data() - text.data();
     marked.append(text, copied_bytes, offset - copied_bytes);
     if (!marked.ends_with(kWideningNullIfPrefix)) marked += kWideningNullIfPrefix;
     copied_bytes = offset;
   }
+  if (marked.empty()) return false;
   text = marked + text.substr(copied_bytes);
   return true;
 }
+
+namespace {
 
 // Finds the references `name.column` of a view that may have been `schema.name.column` of an enclosing
 // query's table, and that an inner item of the same name would capture.

@@ -22,4 +22,9 @@ inline constexpr std::string_view kUnknownSchemaName = "pg_unknown_schema";
 
 std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored);
 
+// Gives each NULLIF in `text` the semantics of version 0, and returns whether there is one. The deparser
+// writes the keyword in upper case, and quotes an identifier of that spelling. A client's text needs
+// `ignores_case`.
+bool MarkWideningNullIfs(std::string& text, bool ignores_case = false);
+
 }  // namespace tusker::sql

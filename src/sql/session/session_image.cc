@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/fiber.h"
+#include "sql/catalog/earlier_definitions.h"
 #include "sql/parser/parser.h"
 #include "sql/session/database.h"
 #include "sql/session/plan_validation.h"
@@ -39,6 +40,32 @@ std::string_view ChooseSearchPath(const ActiveSession& session, const SessionIma
   return session.data.settings->search_path;
 }
 
+// Returns null unless `text` still has the description of `image`.
+std::shared_ptr<PreparedStatement> TryPrepareAgain(ActiveSession& session, std::string_view text,
+                                                   const SessionImage::Statement& image) {
+  const auto is_same = [](const ResultColumn& column, const SessionImage::Column& expected) {
+    return column.name == expected.name && column.type == Type(expected.type, expected.typmod);
+  };
+  try {
+    std::shared_ptr<PreparedStatement> shared = PrepareStatement(
+        session, text, image.declared_types.empty() ? image.parameter_types : image.declared_types);
+    const std::vector<SessionConstant>& enum_constants = image.enum_constants.values;
+    if (ChooseSearchPath(session, image) == session.data.settings->search_path &&
+        shared->parameter_types == image.parameter_types &&
+        (enum_constants.empty() || enum_constants == shared->enum_constants) &&
+        std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
+                   is_same)) {
+      // One with constants is never shared.
+      if (!shared->constants.values.empty() && !image.constants.values.empty())
+        shared->SetConstants(AdoptConstants(image, image.constants));
+      return shared;
+    }
+  } catch (const Error&) {
+    // The schema has changed since the statement was prepared. Running it reports that.
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 SessionImage::Statement CaptureStatement(const PreparedStatement& statement, bool includes_text) {
@@ -63,25 +90,10 @@ SessionImage::Statement CaptureStatement(const PreparedStatement& statement, boo
 
 std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
                                                     const SessionImage::Statement& image) {
-  const auto is_same = [](const ResultColumn& column, const SessionImage::Column& expected) {
-    return column.name == expected.name && column.type == Type(expected.type, expected.typmod);
-  };
-  try {
-    std::shared_ptr<PreparedStatement> shared = PrepareStatement(
-        session, image.text, image.declared_types.empty() ? image.parameter_types : image.declared_types);
-    const std::vector<SessionConstant>& enum_constants = image.enum_constants.values;
-    if (ChooseSearchPath(session, image) == session.data.settings->search_path &&
-        shared->parameter_types == image.parameter_types &&
-        (enum_constants.empty() || enum_constants == shared->enum_constants) &&
-        std::equal(shared->columns.begin(), shared->columns.end(), image.columns.begin(), image.columns.end(),
-                   is_same)) {
-      // One with constants is never shared.
-      if (!shared->constants.values.empty() && !image.constants.values.empty())
-        shared->SetConstants(AdoptConstants(image, image.constants));
-      return shared;
-    }
-  } catch (const Error&) {
-    // The schema has changed since the statement was prepared. Running it reports that.
+  if (auto statement = TryPrepareAgain(session, image.text, image)) return statement;
+  // Release 0.1.0 may have prepared it, whose NULLIF has another type.
+  if (std::string text = image.text; MarkWideningNullIfs(text, /*ignores_case=*/true)) {
+    if (auto statement = TryPrepareAgain(session, text, image)) return statement;
   }
   return RestoreUnanalyzedStatement(session, image);
 }
