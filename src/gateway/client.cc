@@ -49,7 +49,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
       copy_(gateway.GetStatePool()),
       slot_(gateway.GetSlots(), id),
       id_(id),
-      may_only_cancel_(gateway.IsDraining() && gateway.IsOnApplicationHost()) {
+      may_only_cancel_(gateway.AwaitsCancelRequests()) {
   stream_->LimitReadSize(kMinReadBytes);
   stream_->SetHandler(this);
   // A burst of new connections must not delay the open sessions.
@@ -216,6 +216,11 @@ void Client::OfferMechanisms() {
 
 bool Client::IsMoving() const {
   return handshake_ == nullptr && !is_closing_ && (link_ == nullptr || is_resuming_ || link_->IsPaused());
+}
+
+bool Client::PollLongRequest() {
+  const bool is_waiting = handshake_ == nullptr && !is_closing_ && HasWaitingRequest();
+  return std::exchange(was_waiting_at_poll_, is_waiting) && is_waiting;
 }
 
 std::optional<IdBlock> Client::GetTokenBlock() const {
@@ -490,7 +495,10 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (record.payload.empty()) return;
   is_inside_message_ = record.kind == pgwire::RecordKind::kPartialData;
   tracker_.TrackOutput(record.payload);
-  if (tracker_.IsIdle() && TakeUncreditedFlag()) --link_->GetUncreditedCount();
+  if (tracker_.IsIdle()) {
+    if (TakeUncreditedFlag()) --link_->GetUncreditedCount();
+    was_waiting_at_poll_ = false;
+  }
   if (routing_ != nullptr && DiscardHiddenReply(record.payload)) return;
   QueueOutput(record.payload);
 }

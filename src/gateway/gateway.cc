@@ -118,14 +118,19 @@ absl::Status Gateway::LoadDatabaseUrls() {
   return absl::OkStatus();
 }
 
-absl::Status Gateway::Start() {
-  TUSKER_RETURN_IF_ERROR(LoadCertificate());
-  TUSKER_RETURN_IF_ERROR(IsOnApplicationHost() ? LoadDatabaseUrls() : JoinCluster());
+absl::Status Gateway::Listen() {
   // Application gateways cannot forward cancel requests to each other, so each has a port of its own.
   TUSKER_ASSIGN_OR_RETURN(listener_, environment_.network.Listen(
                                          GetLoop(), options_.client_address,
                                          {.share_port = !IsOnApplicationHost(), .allows_stalled_peers = true},
                                          std::bind_front(&Gateway::AcceptClient, this)));
+  return absl::OkStatus();
+}
+
+absl::Status Gateway::Start() {
+  TUSKER_RETURN_IF_ERROR(LoadCertificate());
+  TUSKER_RETURN_IF_ERROR(IsOnApplicationHost() ? LoadDatabaseUrls() : JoinCluster());
+  TUSKER_RETURN_IF_ERROR(Listen());
   LogInfo("serving {} databases on {}", databases_.size(), options_.client_address);
   return absl::OkStatus();
 }
@@ -146,19 +151,39 @@ absl::Status Gateway::LoadCertificate() {
 void Gateway::Drain() {
   LogInfo("draining {} connections", clients_.size());
   if (std::exchange(is_draining_, true)) return;
-  // No peer could forward the cancel requests of an application gateway's sessions.
-  if (IsOnApplicationHost() || listener_ == nullptr) return ExitIfDrained();
+  if (listener_ == nullptr) return ExitIfDrained();
+  GetLoop().SpawnFiber([this] { ControlDrainingListener(); });
+}
+
+// Some drivers try the next host of their URL only if the port is closed. But no peer could forward the
+// cancel requests of an application gateway's sessions, so its port is open while one of them has a long
+// request.
+void Gateway::ControlDrainingListener() {
+  constexpr int64_t kPollIntervalNs = 100 * kMillisecond;
   // Long enough for the TCP handshakes in progress, and less than the time after which a client repeats one.
   constexpr int64_t kListenerCloseDelayNs = 500 * kMillisecond;
-  listener_->IgnoreNewConnections();
-  GetLoop().RunAfter(kListenerCloseDelayNs, [this] {
-    listener_.reset();
-    ExitIfDrained();
-  });
+  for (int64_t close_time_ns = io::kNoDeadline; listener_ != nullptr || IsOnApplicationHost();
+       io::SleepFor(kPollIntervalNs)) {
+    awaits_cancel_requests_ = IsOnApplicationHost() && std::ranges::count_if(clients_, [](const auto& entry) {
+                                                         return entry.second->PollLongRequest();
+                                                       }) > 0;
+    const bool is_closing = close_time_ns != io::kNoDeadline;
+    if (is_closing && (awaits_cancel_requests_ || io::GetMonotonicNs() >= close_time_ns)) {
+      listener_.reset();
+      close_time_ns = io::kNoDeadline;
+      ExitIfDrained();
+    }
+    if (awaits_cancel_requests_ && listener_ == nullptr) {
+      Listen().IgnoreError();  // A new gateway may have taken the port.
+    } else if (!awaits_cancel_requests_ && listener_ != nullptr && !is_closing) {
+      listener_->IgnoreNewConnections();
+      close_time_ns = io::GetMonotonicNs() + kListenerCloseDelayNs;
+    }
+  }
 }
 
 void Gateway::ExitIfDrained() const {
-  if (is_draining_ && clients_.empty() && (listener_ == nullptr || IsOnApplicationHost())) std::_Exit(0);
+  if (is_draining_ && clients_.empty() && listener_ == nullptr) std::_Exit(0);
 }
 
 std::vector<service::Sample> Gateway::CollectMetrics() const {

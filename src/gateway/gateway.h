@@ -68,7 +68,8 @@ class Gateway {
   std::vector<service::Sample> CollectMetrics() const;
 
   const GatewayOptions& GetOptions() const { return options_; }
-  bool IsDraining() const { return is_draining_; }
+  // It drains, and its port is open for nothing else.
+  bool AwaitsCancelRequests() const { return awaits_cancel_requests_; }
   bool IsOnApplicationHost() const { return !options_.database_urls_path.empty(); }
   // It belongs to the cluster, and has no connection to a controller.
   bool MayMissRoutes() const { return controller_ != nullptr && controller_->GetChannel() == nullptr; }
@@ -113,6 +114,9 @@ class Gateway {
   void PollRouteWaiters();
   // Parks until the routes are known.
   absl::Status JoinCluster();
+  absl::Status Listen();
+  // Parks for as long as the port may have to be open.
+  void ControlDrainingListener();
   void ExitIfDrained() const;
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
@@ -158,6 +162,7 @@ class Gateway {
   bool is_eviction_scheduled_ = false;
   int cancel_fiber_count_ = 0;
   bool is_draining_ = false;
+  bool awaits_cancel_requests_ = false;
   Counters counters_;
 };
 

@@ -1,5 +1,6 @@
 """A gateway on an application's host, which has database URLs instead of the cluster key."""
 
+import asyncio
 import base64
 import contextlib
 import hashlib
@@ -11,6 +12,7 @@ import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import asyncpg
 import psycopg
 import pytest
 from control_plane_support import is_stopped
@@ -73,10 +75,18 @@ def test_draining_gateway_cancels_and_opens_no_session(cluster, database_url, tm
         gateway.process.send_signal(signal.SIGUSR1)
         wait_until(lambda: get_connection_error(url))
         two_hosts_url = url.replace(f":{gateway.port}/", f":{gateway.port},127.0.0.1:{cluster.port}/")
-        assert not get_connection_error(two_hosts_url)
-        sleep = executor.submit(connection.execute, "SELECT pg_sleep(20)")
-        wait_until(lambda: connection.cancel() or sleep.done())
-        assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
+
+        async def connect_asyncpg():
+            await (await asyncpg.connect(two_hosts_url)).close()
+
+        for _ in range(2):
+            wait_until(lambda: "Connection refused" in get_connection_error(url))
+            asyncio.run(connect_asyncpg())
+            sleep = executor.submit(connection.execute, "SELECT pg_sleep(20)")
+            wait_until(lambda: "shutting down" in get_connection_error(url))
+            assert not get_connection_error(two_hosts_url)
+            connection.cancel()
+            assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
 
 
 def test_sessions_have_the_role_of_the_url(cluster, database_url, connection, tmp_path):
