@@ -29,6 +29,19 @@ bool HasValidChecksum(std::string_view key, std::string_view bytes) {
          Load<uint32_t>(bytes.data()) == ComputeObjectChecksum(key, bytes);
 }
 
+struct ObjectHeader {
+  uint32_t version = 0;
+  uint32_t content_bytes = 0;
+  uint32_t key_id = 0;
+};
+
+ObjectHeader ReadHeader(ByteReader& reader) {
+  reader.Read<uint32_t>();  // The checksum.
+  ObjectHeader header{reader.Read<uint32_t>(), reader.Read<uint32_t>()};
+  if (header.version == kEncryptedFormatVersion) header.key_id = reader.Read<uint32_t>();
+  return header;
+}
+
 }  // namespace
 
 std::string EncodeObject(std::string_view key, std::string_view contents, const DataKeys& data_keys) {
@@ -54,14 +67,11 @@ std::string EncodeObject(std::string_view key, std::string_view contents, const 
 absl::StatusOr<std::string> DecodeObject(std::string_view key, std::string_view bytes,
                                          const DataKeys& data_keys) {
   ByteReader reader(bytes);
-  reader.Read<uint32_t>();
-  const auto version = reader.Read<uint32_t>();
-  const auto content_bytes = reader.Read<uint32_t>();
+  const auto [version, content_bytes, key_id] = ReadHeader(reader);
   if (!reader.IsValid() || !HasValidChecksum(key, bytes)) return MakeObjectError(key, "damaged");
   if (version != kFormatVersion && version != kEncryptedFormatVersion)
     return MakeObjectError(key, fmt::format("of format {}, but this release reads formats {} and {}", version,
                                             kFormatVersion, kEncryptedFormatVersion));
-  const uint32_t key_id = version == kEncryptedFormatVersion ? reader.Read<uint32_t>() : 0;
   TUSKER_RETURN_IF_ERROR(data_keys.CheckKeyId(fmt::format("archive object {}", key), key_id));
   std::string buffer;
   const auto opened = data_keys.OpenEnvelope(key_id, HashBytes(key), reader.GetRemaining(), buffer);
@@ -108,6 +118,18 @@ absl::StatusOr<ObjectStore::Verification> ObjectStore::VerifyObject(const std::s
     const bool is_damaged = !HasValidChecksum(GetKey(name), *bytes);
     if (!is_damaged || attempt_count == kMaxReadAttemptCount) return Verification{is_damaged, bytes->size()};
   }
+}
+
+absl::StatusOr<size_t> ObjectStore::ReencryptObject(const std::string& name) const {
+  TUSKER_ASSIGN_OR_RETURN(const std::optional<std::string> bytes, backend_->FindBytes(GetKey(name)));
+  if (!bytes.has_value()) return 0;
+  ByteReader reader(*bytes);
+  if (HasValidChecksum(GetKey(name), *bytes) && ReadHeader(reader).key_id == data_keys_.GetCurrentId())
+    return bytes->size();
+  const absl::StatusOr<std::string> contents = ReadObject(name);
+  if (!absl::IsDataLoss(contents.status()))
+    TUSKER_RETURN_IF_ERROR(contents.ok() ? WriteObject(name, *contents) : contents.status());
+  return 2 * bytes->size();
 }
 
 ObjectStore OpenVolumeStore(std::shared_ptr<Backend> backend, uint64_t volume_id, const DataKeys& data_keys) {

@@ -36,6 +36,9 @@ class ObjectStore {
   }
   // Checks the checksum, which needs no key.
   absl::StatusOr<Verification> VerifyObject(const std::string& name) const;
+  // Writes the object again if it has another key than the current one. Returns the number of bytes read. An
+  // object that is missing or damaged stays so.
+  absl::StatusOr<size_t> ReencryptObject(const std::string& name) const;
   // No value if the object is missing or damaged.
   template <typename Struct>
   absl::StatusOr<std::optional<Struct>> FindStruct(const std::string& name) const {

@@ -173,6 +173,13 @@ std::optional<RecoveryMarker> RecoveryMarker::ParseName(const std::string& name)
   return CheckName(name, RecoveryMarker{ParseNumbers(name)[0]});
 }
 
+std::string KeyMarker::FormatName() const { return fmt::format("key-{}-{}-marker", key_id, names_hash); }
+
+std::optional<KeyMarker> KeyMarker::ParseName(const std::string& name) {
+  const auto numbers = ParseNumbers(name);
+  return CheckName(name, KeyMarker{numbers[0], numbers[1]});
+}
+
 std::string DamageMarker::FormatName() const { return fmt::format("damaged-{}-marker", object_name); }
 
 std::optional<DamageMarker> DamageMarker::ParseName(const std::string& name) {

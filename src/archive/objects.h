@@ -155,6 +155,16 @@ struct DamageMarker {
   static std::optional<DamageMarker> ParseName(const std::string& name);
 };
 
+// Is empty. In an archive that is no longer written, it shows that the log and pages objects whose names have
+// `names_hash` are encrypted with the key `key_id`.
+struct KeyMarker {
+  uint64_t key_id = 0;
+  uint64_t names_hash = 0;
+
+  std::string FormatName() const;
+  static std::optional<KeyMarker> ParseName(const std::string& name);
+};
+
 struct Manifest {
   uint64_t lineage_id = 0;
   uint32_t redo_version = 0;

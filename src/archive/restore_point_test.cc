@@ -80,6 +80,29 @@ class RestorePointTest : public testing::Test {
   const ObjectStore store_ = OpenVolumeStore(OpenBackend(io::GetSystemDisk(), {directory_}), 1);
 };
 
+TEST_F(RestorePointTest, AnImageExpiresAfterAnotherWithTheSameStart) {
+  const Position start = MakePosition(1);
+  std::vector<std::string> names;
+  for (const uint64_t nonce : {1, 2}) {
+    const std::string pages_name = PagesObject{start, nonce}.FormatName();
+    names = {ImageObject{start, start.lsn, static_cast<int64_t>(nonce) * kMinuteUs, nonce}.FormatName(),
+             pages_name};
+    WriteObject(pages_name, "");
+    WriteObject(names[0], Encode(Manifest{.object_names = {pages_name}}));
+  }
+  names.push_back(PagesObject{start, /*nonce=*/3}.FormatName());  // Of an image in progress.
+  WriteObject(names.back(), "");
+  io::RunOnFiber(thread_.GetLoop(), [&] {
+    const VolumeIndex index = VolumeIndex::Load(store_).value();
+    EXPECT_EQ(index.FindNextExpiryTimeUs(0), 2 * kMinuteUs);
+    EXPECT_EQ(index.RemoveObjectsBefore(store_, 2 * kMinuteUs - 1), absl::OkStatus());
+    EXPECT_EQ(VolumeIndex::Load(store_).value().GetNames(), index.GetNames());
+    EXPECT_EQ(index.RemoveObjectsBefore(store_, 2 * kMinuteUs), absl::OkStatus());
+    EXPECT_EQ(VolumeIndex::Load(store_).value().GetNames(), names);
+    EXPECT_EQ(VolumeIndex::Load(store_).value().FindNextExpiryTimeUs(0), std::nullopt);
+  });
+}
+
 TEST_F(RestorePointTest, EndsBeforeTheFirstLaterCommit) {
   WriteImage(MakePosition(0), 0, 0);
   WriteLog(MakePosition(0), {10, 20});

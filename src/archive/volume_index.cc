@@ -33,8 +33,10 @@ VolumeIndex::VolumeIndex(std::vector<std::string> names, bool includes_suspect_o
     if (damaged_names_.contains(name)) continue;
     if (const auto log = LogObject::ParseName(name)) {
       logs.push_back(*log);
+      start_ = std::min(start_.value_or(log->start), log->start);
       estimated_bytes_ += log->end.lsn - log->start.lsn;
-    } else if (PagesObject::ParseName(name).has_value()) {
+    } else if (const auto pages = PagesObject::ParseName(name)) {
+      start_ = std::min(start_.value_or(pages->start), pages->start);
       ++pages_object_count_;
       estimated_bytes_ += kEstimatedPagesObjectBytes;
     } else if (const auto image = ImageObject::ParseName(name)) {
@@ -186,23 +188,44 @@ absl::StatusOr<std::vector<VolumeIndex::TimeRange>> VolumeIndex::ListRestorableR
   return ranges;
 }
 
+std::optional<int64_t> VolumeIndex::FindNextExpiryTimeUs(int64_t time_us) const {
+  for (const ImageObject& image : images_) {
+    const bool has_predecessor = &image != images_.data() || start_.value_or(image.start) < image.start;
+    if (has_predecessor && GetImageTimeUs(image) > time_us) return GetImageTimeUs(image);
+  }
+  return std::nullopt;
+}
+
 absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t time_us) const {
   Position first_needed;
+  size_t first_needed_index = 0;
   for (const ImageObject& image : images_) {
     if (GetImageTimeUs(image) > time_us) break;
     if (FindLogEnd(image.start) < FindLogEnd(first_needed)) continue;
     TUSKER_ASSIGN_OR_RETURN(const bool is_whole, HasWholeImage(store, image));
-    if (is_whole) first_needed = image.start;
+    if (!is_whole || FindLogEnd(image.start).lsn < image.min_end_lsn) continue;
+    first_needed = image.start;
+    first_needed_index = &image - images_.data();
   }
+  // A change of keys in an idle volume gives two images one start. Only the earlier image itself tells its
+  // pages from those of an image in progress, so it is removed after them.
+  std::vector<ImageObject> replaced_images;
   std::set<std::string> used_names;
-  for (const ImageObject& image : images_) {
-    if (image.start < first_needed) {
+  for (size_t index = 0; index < images_.size(); ++index) {
+    const ImageObject& image = images_[index];
+    if (index >= first_needed_index) {
+      TUSKER_ASSIGN_OR_RETURN(const Manifest manifest, store.ReadStruct<Manifest>(image.FormatName()));
+      used_names.insert(manifest.object_names.begin(), manifest.object_names.end());
+    } else if (image.start == first_needed) {
+      replaced_images.push_back(image);
+    } else {
       TUSKER_RETURN_IF_ERROR(store.RemoveObject(image.FormatName()));
-      continue;
     }
-    TUSKER_ASSIGN_OR_RETURN(const Manifest manifest, store.ReadStruct<Manifest>(image.FormatName()));
-    used_names.insert(manifest.object_names.begin(), manifest.object_names.end());
   }
+  const auto is_superseded = [&](const PagesObject& pages) {
+    return pages.start < first_needed ||
+           std::ranges::count(replaced_images, pages.nonce, &ImageObject::nonce) > 0;
+  };
   for (const std::string& name : names_) {
     const std::string stem = name.substr(0, name.find('.'));  // An interrupted write leaves a suffix.
     const auto log = LogObject::ParseName(stem);
@@ -219,10 +242,12 @@ absl::Status VolumeIndex::RemoveObjectsBefore(const ObjectStore& store, int64_t 
         (damage.has_value() && !std::ranges::binary_search(names_, damage->object_name)) ||
         (abandonment.has_value() && abandonment->end < first_needed) ||
         (log.has_value() && log->end <= first_needed) || (gap.has_value() && HasImageAfter(gap->start)) ||
-        (pages.has_value() && pages->start < first_needed && !used_names.contains(name))) {
+        (pages.has_value() && is_superseded(*pages) && !used_names.contains(name))) {
       TUSKER_RETURN_IF_ERROR(store.RemoveObject(name));
     }
   }
+  for (const ImageObject& image : replaced_images)
+    TUSKER_RETURN_IF_ERROR(store.RemoveObject(image.FormatName()));
   return absl::OkStatus();
 }
 

@@ -68,6 +68,8 @@ class VolumeIndex {
   bool HasCommitBetween(int64_t start_time_us, int64_t end_time_us) const;
   // The times that can be restored. There are gaps between them. Parks.
   absl::StatusOr<std::vector<TimeRange>> ListRestorableRanges(const ObjectStore& store) const;
+  // The lowest time after `time_us` from which on RemoveObjectsBefore may remove further objects.
+  std::optional<int64_t> FindNextExpiryTimeUs(int64_t time_us) const;
   // Removes the objects that no restore to `time_us` or later needs. Parks.
   absl::Status RemoveObjectsBefore(const ObjectStore& store, int64_t time_us) const;
 
@@ -93,6 +95,7 @@ class VolumeIndex {
   std::optional<PurgeMarker> last_purge_marker_;
   std::map<Position, LogRun> runs_;              // By start.
   std::map<Position, int64_t> commit_times_us_;  // By the end of their log objects.
+  std::optional<Position> start_;                // The lowest of any log or pages object.
   Position end_;
   Position abandoned_end_;
 };

@@ -11,6 +11,7 @@ class ArchiveCatalog {
   ArchiveCatalog(io::Clock& clock, StateStore& store, const std::shared_ptr<archive::Backend>& backend)
       : clock_(clock), store_(store), backend_(backend), objects_(backend), reader_(clock, store, backend) {}
 
+  bool IsLoaded() const { return term_ == store_.GetTerm(); }
   bool HasEntry(control::DatabaseId id) const { return entries_.contains(id); }
   bool IsPurged(control::DatabaseId id) const { return HasEntry(id) && entries_.at(id).expiry_time_us != 0; }
   // The monotonic time at which SaveChanges last started or saved an entry.

@@ -25,9 +25,12 @@ constexpr char kProgressPayload[] = "tusker/progress";
 constexpr int64_t kMaxFailureNs = 15 * kSecond;
 constexpr int64_t kMaxEntryDelayUs = 3 * kSecond / kMicrosecond;
 
+bool HasVolume(const DatabaseRecord& record) {
+  return record.state == DatabaseState::kReady || record.state == DatabaseState::kDropped;
+}
+
 bool NeedsArchiver(const DatabaseRecord& record) {
-  const bool has_volume = record.state == DatabaseState::kReady || record.state == DatabaseState::kDropped;
-  return has_volume && record.archive_retention_seconds != 0;
+  return HasVolume(record) && record.archive_retention_seconds != 0;
 }
 
 absl::Status MakeNoArchiveError() {
@@ -66,6 +69,12 @@ ArchiveManager::Archiver ArchiveManager::ChooseArchiver(const control::Assignmen
     return previous;
   if (names.empty()) names.push_back(assignment.members[0].name);
   return {names[HashInteger(assignment.database_id) % names.size()], now_ns};
+}
+
+std::string ArchiveManager::ChooseReencryptingNode(const control::Assignment& assignment) const {
+  std::vector<storage::Member> members = assignment.members;
+  std::erase_if(members, [&](const storage::Member& member) { return !nodes_.IsUp(member.name); });
+  return members.empty() ? "" : members[HashInteger(assignment.database_id) % members.size()].name;
 }
 
 bool ArchiveManager::WaitsForEntry(const DatabaseRecord& record) const {
@@ -115,6 +124,10 @@ void ArchiveManager::AssignTasks() {
   std::map<control::DatabaseId, storage::ArchiveLag> lags;
   std::map<control::DatabaseId, Archiver> archivers;
   std::map<std::string, std::vector<storage::ArchiveTask>> tasks;
+  std::map<std::string, std::vector<storage::VolumeId>> stopped_ids;
+  const int64_t elapsed_ns = now_ns - std::exchange(lags_time_ns_, now_ns);
+  if (keeps_holds) lags_.clear();  // They are from an earlier term.
+  const int64_t confirmed_time_us = GetConfirmedTimeUs();
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state == DatabaseState::kCreating) entry_wait_times_ns[id] = std::nullopt;
     if (!IsEnabled()) continue;
@@ -122,6 +135,9 @@ void ArchiveManager::AssignTasks() {
     const bool is_audited = store_.IsAudited(id);
     if (!NeedsArchiver(record)) {
       if (!is_audited && record.state == DatabaseState::kReady) holds_.push_back({id});
+      // Until the catalog has been listed, any database may have objects.
+      if (HasVolume(record) && (catalog_.HasEntry(id) || !catalog_.IsLoaded()))
+        stopped_ids[ChooseReencryptingNode(record.assignment)].push_back(id);
       continue;
     }
     const storage::ClockSkew writer_skew = GetWriterSkew(record, archivers_[id].generation);
@@ -135,10 +151,11 @@ void ArchiveManager::AssignTasks() {
       holds_.push_back({id});
       continue;
     }
+    const storage::ArchiveLag lag = lags_.contains(id) ? lags_.at(id) : storage::ArchiveLag();
     tasks[archivers[id].node_name].push_back(
         {id, record.create_time_us,
          is_audited ? record.archive_retention_seconds : kUnlimitedRetentionSeconds, listing_versions_[id],
-         writer_skew});
+         writer_skew, lag.lag_ns > 0 ? lag.lag_ns + elapsed_ns : 0, lag.error});
   }
   archivers_ = std::move(archivers);
   entry_wait_times_ns_ = std::move(entry_wait_times_ns);
@@ -156,12 +173,14 @@ void ArchiveManager::AssignTasks() {
                                                      location_.s3,
                                                      std::move(holds_by_node[node.name]),
                                                      keeps_holds,
-                                                     std::move(idle_holds_by_node[node.name])};
+                                                     std::move(idle_holds_by_node[node.name]),
+                                                     confirmed_time_us,
+                                                     std::move(stopped_ids[node.name])};
     absl::StatusOr<storage::ArchiveReport> report;
     if (nodes_.IsUp(node.name)) report = nodes_.GetChannels().Call(node.address, request, kCallTimeoutNs);
     if (!report.ok()) {
       for (const storage::ArchiveTask& task : request.tasks) {
-        lags[task.volume_id].error = node.name + " does not answer";
+        lags[task.volume_id] = {task.volume_id, task.lag_ns, node.name + " does not answer"};
         holds_.push_back({task.volume_id});
       }
       return;

@@ -87,6 +87,8 @@ class ArchiveManager {
   std::map<std::string, std::vector<storage::LogHold>> GroupHoldsByNode(
       const std::vector<storage::LogHold>& holds) const;
   Archiver ChooseArchiver(const control::Assignment& assignment);
+  // For a database that is no longer archived. Empty if none of its nodes is up.
+  std::string ChooseReencryptingNode(const control::Assignment& assignment) const;
 
   const io::Environment environment_;
   StateStore& store_;
@@ -98,6 +100,7 @@ class ArchiveManager {
   absl::Status catalog_status_;
   std::map<control::DatabaseId, Archiver> archivers_;
   std::map<control::DatabaseId, storage::ArchiveLag> lags_;
+  int64_t lags_time_ns_ = 0;  // When they were requested.
   std::map<control::DatabaseId, uint64_t> listing_versions_;
   // When each database began to wait for its entry, or no time while it is being created.
   std::map<control::DatabaseId, std::optional<int64_t>> entry_wait_times_ns_;

@@ -54,7 +54,10 @@ struct ArchiveTask {
   int64_t retention_seconds = 0;
   uint64_t listing_version = 0;  // A change says that objects may be lost, and has the node list them again.
   ClockSkew writer_skew;         // Since the previous request.
-  TUSKER_FIELDS(volume_id, create_time_us, retention_seconds, listing_version, writer_skew)
+  // The last report of the volume's ArchiveLag, which a node that takes over continues.
+  int64_t lag_ns = 0;
+  std::string error;
+  TUSKER_FIELDS(volume_id, create_time_us, retention_seconds, listing_version, writer_skew, lag_ns, error)
 };
 
 struct ArchiveLag {
@@ -84,7 +87,12 @@ struct AssignArchiveTasksRequest {
   std::vector<LogHold> holds;  // They replace the node's holds, unless `keeps_holds`.
   bool keeps_holds = false;    // Set by a new leader, which has no reports yet.
   std::vector<LogHold> idle_holds;
-  TUSKER_FIELDS(archive_path, tasks, wall_time_us, s3, holds, keeps_holds, idle_holds)
+  // A wall-clock time that the controller and most storage nodes have passed, or zero.
+  int64_t confirmed_time_us = 0;
+  std::vector<VolumeId>
+      stopped_volume_ids;  // No longer archived. The node keeps their objects under its key.
+  TUSKER_FIELDS(archive_path, tasks, wall_time_us, s3, holds, keeps_holds, idle_holds, confirmed_time_us,
+                stopped_volume_ids)
 };
 
 }  // namespace tusker::storage

@@ -15,6 +15,7 @@ ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& reque
   if (request.wall_time_us != 0)
     resources_.controller_clock_offset_us =
         request.wall_time_us - resources_.context.fibers.GetNowNs() / kMicrosecond;
+  resources_.confirmed_time_us = request.confirmed_time_us;
   auto old_archivers = std::exchange(archivers_, {});
   const ArchiveLocation location{request.archive_path, request.s3};
   const bool is_same_location = std::exchange(task_location_, location) == location;
@@ -34,6 +35,9 @@ ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& reque
       handover_deadline_ns_ = resources_.context.fibers.GetNowNs() + kHandoverNs;
     archiver->Cancel();
   }
+  if (!is_same_location) reencrypters_.clear();
+  if (resources_.context.options.data_keys.GetCurrentId() != 0)
+    AssignStoppedVolumes(request.stopped_volume_ids, report);
   has_tasks_ = true;
   RetentionResources& retention = resources_.context.retention;
   if (!request.keeps_holds) {
@@ -47,6 +51,22 @@ ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& reque
   UpdateOwnHolds();
   if (!archivers_.empty()) StartPolling();
   return report;
+}
+
+void ArchiveService::AssignStoppedVolumes(const std::vector<VolumeId>& volume_ids, ArchiveReport& report) {
+  auto old_reencrypters = std::exchange(reencrypters_, {});
+  for (const VolumeId volume_id : volume_ids) {
+    auto& reencrypter = reencrypters_[volume_id] = std::move(old_reencrypters[volume_id]);
+    if (reencrypter == nullptr)
+      reencrypter = std::make_shared<ArchiveReencrypter>(resources_, GetBackend(task_location_), volume_id);
+    reencrypter->Advance();
+    if (!reencrypter->GetStatus().ok())
+      report.lags.push_back({.volume_id = volume_id, .error = GetStatusMessage(reencrypter->GetStatus())});
+  }
+  for (const auto& [volume_id, reencrypter] : old_reencrypters) {
+    if (reencrypter != nullptr && !reencrypter->IsComplete())
+      handover_deadline_ns_ = resources_.context.fibers.GetNowNs() + kHandoverNs;
+  }
 }
 
 std::shared_ptr<archive::Backend> ArchiveService::GetBackend(const ArchiveLocation& location) {
@@ -84,7 +104,8 @@ uint64_t ArchiveService::CountArchivesWithOldKey() const {
   const NodeContext& context = resources_.context;
   if (context.options.data_keys.GetCurrentId() == 0) return 0;
   const auto count =
-      std::ranges::count_if(archivers_, [](const auto& item) { return item.second->NeedsImageWithKey(); });
+      std::ranges::count_if(archivers_, [](const auto& item) { return item.second->NeedsImageWithKey(); }) +
+      std::ranges::count_if(reencrypters_, [](const auto& item) { return !item.second->IsComplete(); });
   const bool is_unknown = !has_tasks_ || context.fibers.GetNowNs() < handover_deadline_ns_;
   return std::max<uint64_t>(count, is_unknown ? 1 : 0);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/archiving/archive_reencrypter.h"
 #include "storage/archiving/volume_archiver.h"
 #include "storage/volume_table.h"
 #include "storage_protocol/seeding.h"
@@ -30,6 +31,7 @@ class ArchiveService {
 
   // The archivers share the backend of the latest location, with its connections.
   std::shared_ptr<archive::Backend> GetBackend(const ArchiveLocation& location);
+  void AssignStoppedVolumes(const std::vector<VolumeId>& volume_ids, ArchiveReport& report);
   // Also without a controller, this node retains the log that its own archivers need.
   void UpdateOwnHolds();
   void StartPolling();
@@ -43,6 +45,7 @@ class ArchiveService {
   ArchiveLocation backend_location_;
   std::shared_ptr<archive::Backend> backend_;
   absl::btree_map<VolumeId, std::shared_ptr<VolumeArchiver>> archivers_;
+  absl::btree_map<VolumeId, std::shared_ptr<ArchiveReencrypter>> reencrypters_;
   absl::btree_map<VolumeId, FirstImage> first_images_;
   VolumeId checked_volume_id_ = 0;
   int64_t next_check_ns_ = 0;

@@ -20,8 +20,6 @@ constexpr int64_t kMicrosecondsPerSecond = kSecond / kMicrosecond;
 // While a volume commits, its objects are listed at this interval, to find those that have been lost.
 constexpr int64_t kMinListingIntervalNs = 10 * kSecond;
 constexpr int64_t kListingIntervalNsPerObject = 5 * kMillisecond;
-// A controller repeats the task each second. After this long without, another node may have had it.
-constexpr int64_t kTaskSilenceNs = 3 * kSecond;
 // A restart must not postpone the scrub of a large archive by its whole interval.
 constexpr int64_t kMaxFirstScrubDelayNs = 3600 * kSecond;
 // A copy hears of a commit after the controller has reported the skew at its time, by less than this.
@@ -43,11 +41,14 @@ VolumeArchiver::VolumeArchiver(ArchiveResources& resources, std::shared_ptr<arch
           archive::OpenVolumeStore(std::move(backend), task.volume_id, resources.context.options.data_keys)),
       task_(task),
       log_reader_(context_),
-      needs_image_with_key_(GetKeyId() != 0) {}
+      needs_image_with_key_(GetKeyId() != 0),
+      inherited_error_(task.error) {
+  if (task.lag_ns > 0) unarchived_since_ns_ = context_.fibers.GetNowNs() - task.lag_ns;
+}
 
 void VolumeArchiver::SetTask(const ArchiveTask& task) {
   if (std::exchange(task_, task).listing_version != task.listing_version) needs_listing_ = true;
-  if (const auto image_time_us = std::exchange(new_image_time_us_, std::nullopt)) StartExpiry(*image_time_us);
+  StartExpiryIfDue();
   const int64_t now_ns = context_.fibers.GetNowNs();
   if (now_ns - std::exchange(task_time_ns_, now_ns) > kTaskSilenceNs && GetKeyId() != 0 && end_.has_value())
     is_key_unverified_ = needs_listing_ = true;
@@ -68,7 +69,9 @@ ArchiveLag VolumeArchiver::GetLag() const {
   const int64_t now_ns = context_.fibers.GetNowNs();
   return {task_.volume_id,
           now_ns - std::min(unarchived_since_ns_.value_or(now_ns), unrestorable_since_ns_.value_or(now_ns)),
-          GetStatusMessage(log_status_.ok() ? image_status_ : log_status_)};
+          log_status_.ok() && image_status_.ok()
+              ? inherited_error_
+              : GetStatusMessage(log_status_.ok() ? image_status_ : log_status_)};
 }
 
 void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
@@ -91,6 +94,7 @@ void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
   if (!has_other_work && committed <= end_.value_or(Position())) {
     unarchived_since_ns_.reset();
     log_status_ = absl::OkStatus();
+    inherited_error_.clear();
     return;
   }
   if (!has_other_work && end_.has_value() && committed.lsn < end_->lsn + kLogObjectBytes &&
@@ -103,6 +107,7 @@ void VolumeArchiver::Advance(const std::shared_ptr<VolumeCopy>& volume_copy) {
     if (std::exchange(log_status_, status).ok() && !status.ok())
       LogWarning("volume {} cannot be archived: {}", task_.volume_id, GetStatusMessage(status));
     is_running_ = false;
+    inherited_error_.clear();
     // A bulk load would outrun an archiver that waited for the next poll.
     if (status.ok() && !is_cancelled_ && GetCommittedEnd(volume_copy->GetStored()) > *end_ &&
         volume_copy->GetStored().GetPages().GetEndLsn() >= end_->lsn + kLogObjectBytes) {
@@ -146,6 +151,7 @@ void VolumeArchiver::ScheduleListing(const archive::VolumeIndex& index) {
   const int64_t now_ns = context_.fibers.GetNowNs();
   next_listing_ns_ = now_ns + kMinListingIntervalNs +
                      static_cast<int64_t>(index.GetObjectCount()) * kListingIntervalNsPerObject;
+  next_expiry_time_us_ = index.FindNextExpiryTimeUs(expired_time_us_);
   if (!next_scrub_ns_.has_value())
     next_scrub_ns_ = now_ns + std::min(kMaxFirstScrubDelayNs, GetScrubIntervalNs(index));
 }
@@ -457,19 +463,44 @@ absl::Status VolumeArchiver::PublishImage() {
   unrestorable_since_ns_.reset();
   if (image->object.start.lsn == 0) return absl::OkStatus();
   needs_listing_ = true;  // Its first pages may have been lost while the others were written.
-  new_image_time_us_ = image->object.time_us;
+  needs_expiry_ = true;
   return absl::OkStatus();
 }
 
-void VolumeArchiver::StartExpiry(int64_t image_time_us) {
-  resources_.image_tasks.Start([this, self = shared_from_this(), image_time_us,
-                                retention_us = task_.retention_seconds * kMicrosecondsPerSecond] {
-    image_status_ = CallWorker([&]() -> absl::Status {
-      TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(store_));
-      // This node's clock and the writer's must agree that an object has expired, since either may jump.
-      const int64_t now_us = std::min(image_time_us, index.FindCommitTimeUsBefore(index.GetEnd()));
-      return index.RemoveObjectsBefore(store_, now_us - retention_us);
-    });
+int64_t VolumeArchiver::GetRetentionStartUs(int64_t last_commit_time_us) const {
+  // Any clock may jump. So this node's must agree with the writer's or, in an idle volume, with both the
+  // other nodes' and its own monotonic one.
+  const int64_t monotonic_time_us =
+      resources_.initial_clock_offset_us + context_.fibers.GetNowNs() / kMicrosecond;
+  const int64_t witness_time_us =
+      std::max(last_commit_time_us, std::min(resources_.confirmed_time_us, monotonic_time_us));
+  return std::min(context_.environment.GetClock().GetWallTimeUs(), witness_time_us) -
+         task_.retention_seconds * kMicrosecondsPerSecond;
+}
+
+void VolumeArchiver::StartExpiryIfDue() {
+  const bool is_due = needs_expiry_ || GetRetentionStartUs(/*last_commit_time_us=*/0) >=
+                                           next_expiry_time_us_.value_or(INT64_MAX);
+  if (!is_due || context_.fibers.GetNowNs() < next_expiry_attempt_ns_) return;
+  needs_expiry_ = false;
+  next_expiry_attempt_ns_ = INT64_MAX;
+  resources_.image_tasks.Start([this, self = shared_from_this()] {
+    const auto remove_objects = [&]() -> absl::Status {
+      TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index,
+                              CallWorker([&] { return archive::VolumeIndex::Load(store_); }));
+      if (is_cancelled_ || context_.fibers.GetNowNs() - task_time_ns_ > kTaskSilenceNs) {
+        needs_expiry_ = true;  // The next task repeats this, with a current retention.
+        return absl::OkStatus();
+      }
+      const int64_t time_us = GetRetentionStartUs(index.FindCommitTimeUsBefore(index.GetEnd()));
+      TUSKER_RETURN_IF_ERROR(CallWorker([&] { return index.RemoveObjectsBefore(store_, time_us); }));
+      expired_time_us_ = time_us;
+      next_expiry_time_us_ = index.FindNextExpiryTimeUs(time_us);
+      return absl::OkStatus();
+    };
+    image_status_ = remove_objects();
+    next_expiry_attempt_ns_ = image_status_.ok() ? 0 : context_.fibers.GetNowNs() + kMinListingIntervalNs;
+    needs_expiry_ = needs_expiry_ || !image_status_.ok();
   });
 }
 

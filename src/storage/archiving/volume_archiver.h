@@ -9,6 +9,9 @@
 
 namespace tusker::storage {
 
+// A controller repeats each task every second. After this long without, another node may have had it.
+inline constexpr int64_t kTaskSilenceNs = 3 * kSecond;
+
 // What the archivers of a node share.
 struct ArchiveResources {
   NodeContext& context;
@@ -20,6 +23,10 @@ struct ArchiveResources {
   uint64_t new_gap_count = 0;
   // The controller's wall-clock time minus this node's monotonic time.
   std::optional<int64_t> controller_clock_offset_us;
+  int64_t confirmed_time_us = 0;  // Of the last AssignArchiveTasksRequest.
+  // This node's wall-clock time minus its monotonic time, at its start.
+  const int64_t initial_clock_offset_us =
+      context.environment.GetClock().GetWallTimeUs() - context.fibers.GetNowNs() / kMicrosecond;
 };
 
 class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
@@ -93,7 +100,9 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
                                 const FetchPagesReply& leaf);
   void RemovePages(const PendingImage& image);
   absl::Status PublishImage();
-  void StartExpiry(int64_t image_time_us);
+  // No restore to an earlier time is promised. `last_commit_time_us` is that of the archived log.
+  int64_t GetRetentionStartUs(int64_t last_commit_time_us) const;
+  void StartExpiryIfDue();
 
   ArchiveResources& resources_;
   NodeContext& context_;
@@ -115,9 +124,14 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   bool needs_listing_ = true;
   int64_t next_listing_ns_ = 0;
   std::optional<int64_t> next_scrub_ns_;
-  // Of an image that was published since the last task. Objects expire only with the next one, because a node
-  // that is cut off from the controllers may have an old retention.
-  std::optional<int64_t> new_image_time_us_;
+  // Objects expire only when a task arrives, because a node that is cut off from the controllers may have an
+  // old retention. They do so after a new image, and once the retention starts at `next_expiry_time_us_`.
+  bool needs_expiry_ = false;
+  std::optional<int64_t> next_expiry_time_us_;
+  int64_t expired_time_us_ = INT64_MIN;  // Where the retention started at the last expiry.
+  int64_t next_expiry_attempt_ns_ = 0;
+  // Of the previous archiver, until this one has tried.
+  std::string inherited_error_;
   bool is_checking_ = false;
   int64_t last_commit_time_us_ = 0;  // Of the log before `end_`.
   ClockSkew writer_skew_;            // Covers the log after `end_`.

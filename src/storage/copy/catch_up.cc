@@ -12,6 +12,7 @@ namespace {
 
 // After this many failures in a row, a copy gives up until its writer or a reader prompts it again.
 constexpr int kMaxFailureCount = 8;
+constexpr int kMaxHeldLogFailureCount = 3;  // In a row. The rebuild of the copy waits for these attempts.
 constexpr int kMaxBackoffShift = 4;
 constexpr int kMaxRoomBackoffShift = 7;
 constexpr int64_t kMaxFramesPerRead = 8;
@@ -320,6 +321,54 @@ class PageCopy {
   Semaphore survey_mutex_{1};
 };
 
+// The lowest LSN from which one of `sources` keeps log for the archive.
+Lsn FindHeldLogStart(const std::vector<Source>& sources) {
+  Lsn lsn = UINT64_MAX;
+  for (const Source& source : sources)
+    lsn = std::min(lsn, std::max(source.range.archived_lsn.value_or(UINT64_MAX), source.range.first_lsn));
+  return lsn;
+}
+
+// Before the copy skips to `end_lsn`, retains the skipped log that the archive lacks. Otherwise each rebuilt
+// copy would be one holder less. It gives up if no peer supplies that log, or the disk has no room for it.
+void CopyHeldLog(VolumeCopy& volume_copy, std::vector<Source> sources, Lsn end_lsn) {
+  NodeContext& context = volume_copy.GetContext();
+  StoredVolume& stored = volume_copy.GetStored();
+  RetainedLog& retained_log = stored.GetRetainedLog();
+  Lsn lsn = FindHeldLogStart(sources);
+  if (lsn >= end_lsn || lsn < stored.GetLog().GetEndLsn() || context.options.retention.max_bytes == 0) return;
+  // The controller may not have told a newcomer yet.
+  if (!context.retention.FindArchivedLsn(stored.GetId()).has_value())
+    context.retention.archived_lsns[stored.GetId()] = lsn;
+  if (const RetainedLog::Range range = retained_log.GetRange(); range.Contains(lsn)) lsn = range.end_lsn;
+  absl::Status status;
+  for (int failure_count = 0; status.ok() && failure_count < kMaxHeldLogFailureCount;) {
+    lsn = std::max(
+        {lsn, FindHeldLogStart(sources), context.retention.FindArchivedLsn(stored.GetId()).value_or(0)});
+    if (lsn >= end_lsn || !context.retention.has_room_for_holds || volume_copy.IsShuttingDown()) break;
+    std::string frame;
+    for (const Source& source : sources) {
+      if (frame.empty() && source.HasLogAt(lsn))
+        frame = FetchLog(volume_copy, source.peer, lsn, context.options.fetch_log_bytes);
+    }
+    if (frame.empty()) {
+      ++failure_count;
+      sources = FindSources(volume_copy, lsn);
+      continue;
+    }
+    failure_count = 0;
+    CountRarePath("held_log_fetched");
+    frame.resize(std::min<size_t>(frame.size(), end_lsn - lsn));
+    const int64_t frame_bytes = std::ssize(frame);
+    status =
+        retained_log.Append(std::exchange(lsn, lsn + frame_bytes), {SharedBytes::Take(std::move(frame))});
+    context.repair_rate.Pace(frame_bytes);
+    context.request_maintenance();
+  }
+  status.Update(retained_log.Sync());
+  if (!status.ok() && !IsRecoverableStoreError(status)) context.fail(status);
+}
+
 // Returns true if the log moved forward.
 bool CopyPages(VolumeCopy& volume_copy, std::vector<Source> sources) {
   StoredVolume& stored = volume_copy.GetStored();
@@ -336,6 +385,7 @@ bool CopyPages(VolumeCopy& volume_copy, std::vector<Source> sources) {
           stored.GetRecord().checkpoint.end_lsn, target.end_lsn);
   stored.RaiseCommitPoint(target.end_lsn);
   volume_copy.SetCopyingPages(true);
+  CopyHeldLog(volume_copy, sources, target.end_lsn);
   volume_copy.GetSpool().Start(target.end_lsn);
   absl::Status status = PageCopy(volume_copy, std::move(sources), target.end_lsn).Run();
   if (status.ok()) status = stored.SkipTo(target);
@@ -363,6 +413,7 @@ bool SkipReleasedLog(VolumeCopy& volume_copy, const Source& source) {
     return false;
   CountRarePath("released_log_skipped");
   volume_copy.SetCopyingPages(true);
+  CopyHeldLog(volume_copy, {source}, target.end_lsn);
   const absl::Status status = stored.SkipToReleased(target, source.range.stored_bytes.value_or(0));
   volume_copy.SetCopyingPages(false);
   volume_copy.Advance();

@@ -37,6 +37,13 @@ std::string GetLogFilePath(const std::string& directory, VolumeId volume_id, Lsn
 
 }  // namespace
 
+std::optional<Lsn> RetentionResources::FindArchivedLsn(VolumeId volume_id) const {
+  for (const auto* lsns : {&archived_lsns, &idle_archived_lsns}) {
+    if (const auto hold = lsns->find(volume_id); hold != lsns->end()) return hold->second;
+  }
+  return io::GetMonotonicNs() < startup_hold_deadline_ns ? std::optional<Lsn>(0) : std::nullopt;
+}
+
 absl::StatusOr<LogFilesByVolume> ListLogFiles(io::Disk& disk, const std::string& directory) {
   TUSKER_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(directory));
   LogFilesByVolume volumes;

@@ -42,6 +42,9 @@ struct RetentionResources {
   absl::btree_map<VolumeId, Lsn> idle_archived_lsns;  // Of volumes that had no unarchived log.
   int64_t startup_hold_deadline_ns = 0;
   bool has_room_for_holds = true;
+
+  // After which the volume keeps its log for the archive, if it does.
+  std::optional<Lsn> FindArchivedLsn(VolumeId volume_id) const;
 };
 
 struct LogFileInfo {

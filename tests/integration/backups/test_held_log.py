@@ -7,6 +7,7 @@ import pytest
 from control_plane_support import create_with_row, read_metric, start_nodes, stop_nodes
 from fault_support import FaultShim
 from test_archive import get_time, insert_and_archive, list_ranges, read_restored
+from test_restore_points import list_copy_states
 from test_s3_archive import FILLER_SQL
 
 from support.clients import run_psql
@@ -41,3 +42,44 @@ def test_no_gap_follows_the_loss_of_the_archiver_and_the_controller(start_cluste
     insert_and_archive(cluster, url, 4)
     assert len(list_ranges(cluster)) == 1
     assert read_restored(cluster, during_outage) == [1, 2, 3]
+
+
+def test_unarchived_log_survives_the_replacement_of_every_copy(start_cluster, tmp_path):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    create_with_row(cluster, "template")
+    # No copy of a clone has the log from LSN 0, so an empty one is rebuilt from pages.
+    url = cluster.run("db", "clone", "template", "source").stdout.strip()
+    insert_and_archive(cluster, url, 2)
+    directory.rename(tmp_path / "unmounted")
+    run_psql(url, "INSERT INTO t VALUES (3)")
+    unarchived_moment = get_time()
+    run_psql(url, "INSERT INTO t VALUES (4)")
+    for node in cluster.get_nodes("storage"):
+        cluster.run("node", "replace", node["name"])
+        wait_until(lambda: list_copy_states(cluster) == ["current"] * 6, 60)
+    (tmp_path / "unmounted").rename(directory)
+    insert_and_archive(cluster, url, 5)
+    assert read_restored(cluster, unarchived_moment) == [1, 2, 3]
+
+
+def test_the_lag_continues_when_another_node_takes_over(start_cluster, tmp_path):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    url = create_with_row(cluster, "source")
+    insert_and_archive(cluster, url, 2)
+    directory.rename(tmp_path / "unmounted")
+    run_psql(url, "INSERT INTO t VALUES (3)")
+    wait_until(lambda: cluster.get_database_status("source")["archive_lag_seconds"] >= 2)
+    first_name = cluster.get_database_status("source")["archive_node"]
+    stop_nodes(cluster, first_name)
+
+    def has_successor_failed():
+        status = cluster.get_database_status("source")
+        assert status["archive_lag_seconds"] >= 2
+        return status["archive_node"] != first_name and first_name not in status["archive_error"]
+
+    wait_until(has_successor_failed, 60)
+    (tmp_path / "unmounted").rename(directory)
+    wait_until(lambda: cluster.get_database_status("source")["archive_lag_seconds"] == 0, 60)
+    wait_until(lambda: "archive_error" not in cluster.get_database_status("source"))
