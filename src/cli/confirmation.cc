@@ -52,7 +52,7 @@ std::string DescribePurge(ApiClient& api, const std::string& reference) {
 // Returns an empty text if `retention_seconds` covers everything that can be restored.
 std::string DescribeDiscardedHistory(ApiClient& api, const std::string& name, int64_t retention_seconds) {
   const json archive = api.Call("GET", ApiClient::GetDatabasePath(name) + "/archive");
-  const json& ranges = archive.at("restorable");
+  const json& ranges = archive.at(archive.contains("restorable_by_id") ? "restorable_by_id" : "restorable");
   if (ranges.empty()) {
     return archive.contains("archive_error") ? "its extent is unknown: " + archive.value("archive_error", "")
                                              : "";

@@ -54,7 +54,7 @@ std::string FormatField(const std::string& name, const json& object) {
                           FormatField("state", replica));
     return text.empty() ? "-" : text;
   }
-  if (name == "restorable") {
+  if (name == "restorable" || name == "restorable_by_id") {
     std::string text;
     for (const json& range : value) {
       text += fmt::format("{}{} to {}", text.empty() ? "" : ", and after a gap ",

@@ -95,10 +95,18 @@ Api::Result Api::RenameDatabase(const Call& call) {
 }
 
 Api::Result Api::RecoverDatabase(const Call& call) {
-  TUSKER_RETURN_IF_ERROR(fleet_.StartRecovery(
-      call.arguments[0], GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1), call.receipt));
-  archives_.MarkRecoveries(/*timeout_ns=*/5 * kSecond);  // An archive that hangs must not prevent a recovery.
-  return json::object();
+  const auto announce_recovery = [&](const DatabaseRecord& record) {
+    const absl::Status status = archives_.AnnounceRecovery(record);
+    if (status.ok() || call.body.value("ignore_archive", false)) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "the recovery has not begun, because the archive cannot record it: {}. If the cluster were then "
+        "lost, a restore "
+        "to \"latest\" would have the commits that it abandons. Repair the archive, or pass --ignore-archive",
+        GetStatusMessage(status)));
+  };
+  return MakeEmptyReply(fleet_.StartRecovery(call.arguments[0],
+                                             GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1),
+                                             call.receipt, announce_recovery));
 }
 
 Api::Result Api::RebuildDatabase(const Call& call) {

@@ -15,6 +15,17 @@ constexpr int64_t kLastWriteDelayUs = 5 * kSecond / kMicrosecond;
 
 }  // namespace
 
+bool ArchiveCatalog::IsNameShared(const std::string& name, control::DatabaseId id) const {
+  const auto has_had_name = [&](const auto& item) {
+    return item.first != id && std::ranges::count(GetNameHistory(item.second), name, &NameInterval::name) > 0;
+  };
+  return std::ranges::any_of(store_.GetDatabases(), has_had_name) ||
+         std::ranges::any_of(store_.GetTombstones(), has_had_name) ||
+         std::ranges::any_of(entries_, [&](const auto& item) {
+           return item.first != id && item.second.database_name == name;
+         });
+}
+
 absl::Status ArchiveCatalog::SaveChanges(int64_t confirmed_time_us) {
   progress_time_ns_ = clock_.GetMonotonicNs();
   const bool is_listing_due = term_ != store_.GetTerm() || progress_time_ns_ >= next_listing_time_ns_;

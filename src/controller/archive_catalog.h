@@ -14,6 +14,8 @@ class ArchiveCatalog {
   bool IsLoaded() const { return term_ == store_.GetTerm(); }
   bool HasEntry(control::DatabaseId id) const { return entries_.contains(id); }
   bool IsPurged(control::DatabaseId id) const { return HasEntry(id) && entries_.at(id).expiry_time_us != 0; }
+  // Whether another database than `id` has or had the name.
+  bool IsNameShared(const std::string& name, control::DatabaseId id) const;
   // The monotonic time at which SaveChanges last started or saved an entry.
   int64_t GetProgressTimeNs() const { return progress_time_ns_; }
   // Those whose entry was absent when it was written, so that their other objects may be lost too.

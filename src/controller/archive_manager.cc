@@ -18,6 +18,7 @@ constexpr int64_t kMaxLagNs = 10 * kSecond;
 // Both are below the command line's timeouts for such requests.
 constexpr int64_t kDescriptionPollTimeoutNs = 8 * kSecond;
 constexpr int64_t kRestorePollTimeoutNs = 15 * kSecond;
+constexpr int64_t kRecoveryMarkerTimeoutNs = 8 * kSecond;
 // Nothing expires with it.
 constexpr int64_t kUnlimitedRetentionSeconds = INT32_MAX;
 constexpr char kProgressPayload[] = "tusker/progress";
@@ -31,6 +32,30 @@ bool HasVolume(const DatabaseRecord& record) {
 
 bool NeedsArchiver(const DatabaseRecord& record) {
   return HasVolume(record) && record.archive_retention_seconds != 0;
+}
+
+// `covers_creation` extends the first interval back, since a database's first image precedes its name.
+std::vector<archive::VolumeIndex::TimeRange> IntersectWithName(
+    const std::vector<archive::VolumeIndex::TimeRange>& ranges, const std::vector<NameInterval>& history,
+    const std::string& name, bool covers_creation) {
+  std::vector<archive::VolumeIndex::TimeRange> parts;
+  for (const NameInterval& interval : history) {
+    const int64_t start_time_us = covers_creation && &interval == history.data() ? 0 : interval.start_time_us;
+    for (archive::VolumeIndex::TimeRange range : ranges) {
+      range = {std::max(range.start_time_us, start_time_us),
+               std::min(range.end_time_us, interval.end_time_us - 1)};
+      if (interval.name == name && range.start_time_us <= range.end_time_us) parts.push_back(range);
+    }
+  }
+  return parts;
+}
+
+nlohmann::json FormatRanges(const std::vector<archive::VolumeIndex::TimeRange>& ranges) {
+  nlohmann::json items = nlohmann::json::array();
+  for (const auto& range : ranges)
+    items.push_back({{"start_time", archive::FormatTime(range.start_time_us)},
+                     {"end_time", archive::FormatTime(range.end_time_us)}});
+  return items;
 }
 
 absl::Status MakeNoArchiveError() {
@@ -263,7 +288,10 @@ absl::StatusOr<nlohmann::json> ArchiveManager::ReadDescription(
   if (const DatabaseRecord* record = store_.FindDatabase(id);
       record != nullptr && NeedsArchiver(*record) && !archivers_.contains(id))
     archivers_[id] = ChooseArchiver(record->assignment);
-  const auto ranges = ListRestorableRanges(backend, id);
+  const auto own_ranges = ListRestorableRanges(backend, id);
+  const auto ranges = own_ranges.ok() && name == reference.name
+                          ? ListRangesOfName(backend, name, id, *own_ranges)
+                          : own_ranges;
   absl::Status status = ranges.status();
   if (status.ok() && store_.FindDatabase(id) != nullptr) status = catalog_.CheckEntry(id);
   status.Update(catalog_status_);
@@ -275,38 +303,37 @@ absl::StatusOr<nlohmann::json> ArchiveManager::ReadDescription(
         {{"archive_node", archivers_.at(id).node_name}, {"archive_lag_seconds", lag.lag_ns / kSecond}});
   if (!lag.error.empty()) description["archive_error"] = lag.error;
   if (!ranges.ok()) return description;
-  for (const auto& range : *ranges) {
-    description["restorable"].push_back({{"start_time", archive::FormatTime(range.start_time_us)},
-                                         {"end_time", archive::FormatTime(range.end_time_us)}});
-  }
+  description["restorable"] = FormatRanges(*ranges);
+  if (FormatRanges(*own_ranges) != description["restorable"])
+    description["restorable_by_id"] = FormatRanges(*own_ranges);
   return description;
 }
 
-absl::StatusOr<std::vector<archive::VolumeIndex::TimeRange>> ArchiveManager::ListRestorableRanges(
+absl::StatusOr<ArchiveManager::TimeRanges> ArchiveManager::ListRestorableRanges(
     const std::shared_ptr<archive::Backend>& backend, control::DatabaseId id) {
   const archive::ObjectStore objects = archive::OpenVolumeStore(backend, id);
   TUSKER_ASSIGN_OR_RETURN(const archive::VolumeIndex index, archive::VolumeIndex::Load(objects));
   if (archivers_.contains(id)) TUSKER_RETURN_IF_ERROR(CheckObjects(id, objects, index).status());
-  TUSKER_ASSIGN_OR_RETURN(auto ranges, index.ListRestorableRanges(objects));
+  return index.ListRestorableRanges(objects);
+}
+
+absl::StatusOr<ArchiveManager::TimeRanges> ArchiveManager::ListRangesOfName(
+    const std::shared_ptr<archive::Backend>& backend, const std::string& name, control::DatabaseId id,
+    TimeRanges ranges) {
   const DatabaseRecord* const record = store_.FindDatabaseOrTombstone(id);
-  const DatabaseRecord* const replaced =
-      record != nullptr ? store_.FindDatabaseOrTombstone(record->replaced_id) : nullptr;
-  if (replaced == nullptr || record->name_history.empty()) return ranges;
-  const NameInterval first_interval = record->name_history.front();
-  const auto found =
-      std::ranges::find(replaced->name_history, first_interval.start_time_us, &NameInterval::end_time_us);
-  if (found == replaced->name_history.end() || first_interval.name != record->assignment.database_name)
-    return ranges;
-  const int64_t start_time_us = found == replaced->name_history.begin() ? 0 : found->start_time_us;
-  TUSKER_ASSIGN_OR_RETURN(auto earlier_ranges, ListRestorableRanges(backend, record->replaced_id));
-  for (archive::VolumeIndex::TimeRange& range : earlier_ranges)
-    range = {std::max(range.start_time_us, start_time_us),
-             std::min(range.end_time_us, first_interval.start_time_us - 1)};
-  // The copy's first image is older than the swap, until which the name meant the replaced database.
-  for (archive::VolumeIndex::TimeRange& range : ranges)
-    range.start_time_us = std::max(range.start_time_us, first_interval.start_time_us);
-  ranges.insert(ranges.begin(), earlier_ranges.begin(), earlier_ranges.end());
-  std::erase_if(ranges, [](const auto& range) { return range.start_time_us > range.end_time_us; });
+  // A name that no other database has had finds this one at any time.
+  if (record == nullptr || !catalog_.IsNameShared(name, id)) return ranges;
+  const std::vector<NameInterval> history = GetNameHistory(*record);
+  ranges =
+      IntersectWithName(ranges, history, name, record->replaced_id == 0 && record->is_name_history_complete);
+  const DatabaseRecord* const replaced = store_.FindDatabaseOrTombstone(record->replaced_id);
+  if (replaced == nullptr || history.empty() || history.front().name != name) return ranges;
+  const control::DatabaseId replaced_id = record->replaced_id;
+  TUSKER_ASSIGN_OR_RETURN(TimeRanges replaced_ranges, ListRestorableRanges(backend, replaced_id));
+  TUSKER_ASSIGN_OR_RETURN(const TimeRanges earlier_ranges,
+                          ListRangesOfName(backend, name, replaced_id, std::move(replaced_ranges)));
+  ranges.insert(ranges.end(), earlier_ranges.begin(), earlier_ranges.end());
+  std::ranges::sort(ranges, {}, &archive::VolumeIndex::TimeRange::start_time_us);
   return ranges;
 }
 
@@ -341,21 +368,34 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const RestoreRequest& reque
   }
 }
 
-void ArchiveManager::MarkRecoveries(int64_t timeout_ns) {
-  if (!IsEnabled()) return;
-  const auto finished = std::make_shared<io::Event>();
-  environment_.loop.SpawnFiber([this, finished] {
-    const std::lock_guard lock(recovery_mutex_);
-    std::erase_if(marked_recoveries_, [&](const auto& item) { return !store_.FindDatabase(item.first); });
-    std::vector<control::DatabaseId> ids;
-    for (const auto& [id, record] : store_.GetDatabases()) {
-      if (record.recovery_history.has_value() && NeedsArchiver(record)) ids.push_back(id);
-    }
-    // The next call tries again, and the archivers report an archive that fails.
-    for (const control::DatabaseId id : ids) MarkRecovery(id).IgnoreError();
-    finished->Set();
-  });
-  finished->WaitUntil(timeout_ns == io::kNoDeadline ? timeout_ns : io::GetMonotonicNs() + timeout_ns);
+absl::Status ArchiveManager::AnnounceRecovery(const DatabaseRecord& record) {
+  if (!IsEnabled() || !NeedsArchiver(record)) return absl::OkStatus();
+  struct Write {
+    absl::Status status = absl::DeadlineExceededError("the archive does not answer");
+    bool is_abandoned = false;
+    io::Event finished;
+  };
+  const auto write = std::make_shared<Write>();
+  environment_.loop.SpawnFiber(
+      [write, objects = archive::OpenVolumeStore(backend_, record.assignment.database_id),
+       name = archive::RecoveryMarker{environment_.random.GenerateUint64()}.FormatName()] {
+        write->status = objects.WriteObject(name, "");
+        write->finished.Set();
+        // A marker without a recovery only makes a restore ask for the time of the archive's end.
+        if (write->is_abandoned || !write->status.ok()) objects.RemoveObject(name).IgnoreError();
+      });
+  write->is_abandoned = !write->finished.WaitUntil(io::GetMonotonicNs() + kRecoveryMarkerTimeoutNs);
+  return write->status;
+}
+
+void ArchiveManager::MarkRecoveries() {
+  std::erase_if(marked_recoveries_, [&](const auto& item) { return !store_.FindDatabase(item.first); });
+  std::vector<control::DatabaseId> ids;
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.recovery_history.has_value() && NeedsArchiver(record)) ids.push_back(id);
+  }
+  // The next call tries again, and the archivers report an archive that fails.
+  for (const control::DatabaseId id : ids) MarkRecovery(id).IgnoreError();
 }
 
 absl::Status ArchiveManager::MarkRecovery(control::DatabaseId id) {

@@ -49,9 +49,11 @@ class ArchiveManager {
   void SaveCatalog();
   // For a dropped volume; see Fleet::ArchiveCheck. Marks the archive if that can restore the last commit.
   absl::Status PreparePurge(const DatabaseRecord& record);
-  // Records in the archive which forced recoveries are under way, and what the others have abandoned. Returns
-  // after `timeout_ns` at the latest.
-  void MarkRecoveries(int64_t timeout_ns);
+  // Records in the archive that a forced recovery is about to begin. Otherwise a restore after the loss of
+  // the cluster could not tell that the archive ends in abandoned commits. Has a timeout.
+  absl::Status AnnounceRecovery(const DatabaseRecord& record);
+  // Records in the archive which forced recoveries are under way, and what the others have abandoned.
+  void MarkRecoveries();
   // A `request_key` identifies the repetitions of one request. With one, both return MakeProgressError if
   // they take long, and a later call continues the work.
   absl::StatusOr<nlohmann::json> DescribeArchive(const std::string& name, const TokenRecord& token,
@@ -59,6 +61,7 @@ class ArchiveManager {
   absl::StatusOr<SeedPlan> PlanRestore(const RestoreRequest& request, const std::string& request_key);
 
  private:
+  using TimeRanges = std::vector<archive::VolumeIndex::TimeRange>;
   struct Archiver {
     std::string node_name;
     int64_t current_time_ns = 0;                // When its copy last was current.
@@ -74,9 +77,13 @@ class ArchiveManager {
   absl::Status MarkRecovery(control::DatabaseId id);
   absl::StatusOr<nlohmann::json> ReadDescription(const std::shared_ptr<archive::Backend>& backend,
                                                  const std::string& name, const TokenRecord& token);
-  // Those of the database, after those of the databases that it was restored in place of.
-  absl::StatusOr<std::vector<archive::VolumeIndex::TimeRange>> ListRestorableRanges(
-      const std::shared_ptr<archive::Backend>& backend, control::DatabaseId id);
+  absl::StatusOr<TimeRanges> ListRestorableRanges(const std::shared_ptr<archive::Backend>& backend,
+                                                  control::DatabaseId id);
+  // The parts of the database's own `ranges` that a restore of `name` finds, and the same of the databases
+  // that it was restored in place of.
+  absl::StatusOr<TimeRanges> ListRangesOfName(const std::shared_ptr<archive::Backend>& backend,
+                                              const std::string& name, control::DatabaseId id,
+                                              TimeRanges ranges);
   // Since the previous round, in which the writer had `previous_generation`.
   storage::ClockSkew GetWriterSkew(const DatabaseRecord& record, uint64_t previous_generation) const;
   std::string MakeJobKey(const std::string& request_key) const;
@@ -112,7 +119,6 @@ class ArchiveManager {
   ArchiveJobs<SeedPlan> restore_jobs_;
   // Of databases that have had a forced recovery: whether its outcome was known when the archive was marked.
   std::map<control::DatabaseId, bool> marked_recoveries_;
-  io::FiberMutex recovery_mutex_;
 };
 
 }  // namespace tusker::controller

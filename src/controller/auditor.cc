@@ -374,8 +374,12 @@ void Auditor::DeleteExpiredTombstones(const Inventory& inventory) {
   }
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, tombstone] : store_.GetTombstones()) {
+    // A node that has been removed can be added again, at any time.
+    const auto has_answered = [&](const std::string& name) {
+      return inventory.answering_names.contains(name);
+    };
     if (clock_.GetWallTimeUs() - tombstone.purge_time_us > kTombstoneRetentionUs &&
-        !inventory.volumes.contains(id))
+        !inventory.volumes.contains(id) && std::ranges::all_of(tombstone.absent_member_names, has_answered))
       ids.push_back(id);
   }
   const std::lock_guard lock(tombstone_mutex_);

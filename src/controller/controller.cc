@@ -109,7 +109,7 @@ absl::Status Controller::Start() {
     // An archive that hangs must not hold up the other purges, or hide those that wait for it.
     RunWhileLeading(1 * kSecond, [this] { PurgeDatabases(/*checks_archive=*/true); });
     RunWhileLeading(500 * kMillisecond, [this] { archives_.SaveCatalog(); });
-    RunWhileLeading(500 * kMillisecond, [this] { archives_.MarkRecoveries(io::kNoDeadline); });
+    RunWhileLeading(500 * kMillisecond, [this] { archives_.MarkRecoveries(); });
   }
   return absl::OkStatus();
 }

@@ -10,6 +10,12 @@ namespace {
 constexpr char kKeyPrefix[] = "/tusker/lead";
 constexpr char kLeaderKey[] = "/tusker/leader";
 constexpr char kPingKey[] = "/tusker/lead-ping";
+// Follows the name in a ping. Releases up to 0.2.0 send only their name.
+constexpr std::string_view kReleaseTag = " (protocol 5)";
+// Each standby leaves every such turn to the others, so that the leader soon sees the pings of an older one.
+constexpr uint64_t kSkippedPingInterval = 4;
+constexpr int64_t kStandbyDiscoveryNs = 2 * kSecond;
+constexpr int64_t kOldStandbyTimeoutNs = 10 * kSecond;
 // Ends the ping of a standby that reaches the nodes.
 constexpr std::string_view kConnectedSuffix = " reaches the nodes";
 // For how long a leader that has yielded leaves the key to the others.
@@ -50,6 +56,11 @@ absl::StatusOr<Election::Keys> Election::ReadKeys() {
   TUSKER_ASSIGN_OR_RETURN(const auto entries, etcd_.ReadPrefix(kKeyPrefix));
   Keys keys;
   for (const EtcdClient::Entry& entry : entries) (entry.key == kLeaderKey ? keys.leader : keys.ping) = entry;
+  if (const size_t tag_offset = keys.ping.value.find(kReleaseTag); tag_offset != std::string::npos) {
+    old_standby_ping_times_ns_.erase(keys.ping.value.substr(0, tag_offset));
+  } else if (keys.ping.revision != 0 && keys.ping.value != controller_name_) {
+    old_standby_ping_times_ns_[keys.ping.value] = io::GetMonotonicNs();
+  }
   return keys;
 }
 
@@ -90,9 +101,9 @@ absl::Status Election::TryToLead() {
   if (keys.leader.revision != 0) {
     if (keys.leader.lease_id != lease_id_ && !IsLeaderSilent(keys)) {
       // Without a ping, as when etcd is full, the lease still expires.
-      if (keys.ping.revision == 0) {
-        const std::string ping =
-            controller_name_ + std::string(handlers_.reaches_nodes() ? kConnectedSuffix : "");
+      if (keys.ping.revision == 0 && ++ping_turn_count_ % kSkippedPingInterval != 0) {
+        const std::string ping = controller_name_ + std::string(kReleaseTag) +
+                                 std::string(handlers_.reaches_nodes() ? kConnectedSuffix : "");
         etcd_.ApplyIfUnchanged({{kPingKey, 0}}, {{kPingKey, ping}}).IgnoreError();
       }
       const bool has_same_name = keys.leader.value == controller_name_;
@@ -126,6 +137,7 @@ absl::Status Election::TryToLead() {
   }
   TUSKER_RETURN_IF_ERROR(claim_status);
   term_ = revision;
+  term_start_ns_ = io::GetMonotonicNs();
   handlers_.on_change();
   return absl::OkStatus();
 }
@@ -134,6 +146,18 @@ void Election::StepDown(const absl::Status& reason) {
   if (std::exchange(term_, 0) == 0) return;
   LogWarning("no longer leading: {}", GetStatusMessage(reason));
   handlers_.on_change();
+}
+
+absl::Status Election::CheckStandbysAreUpgraded(std::string_view feature) {
+  io::SleepFor(std::max<int64_t>(term_start_ns_ + kStandbyDiscoveryNs - io::GetMonotonicNs(), 0));
+  TUSKER_RETURN_IF_ERROR(ConfirmLeadership());
+  for (const auto& [name, ping_time_ns] : old_standby_ping_times_ns_) {
+    if (io::GetMonotonicNs() - ping_time_ns > kOldStandbyTimeoutNs) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "{} is refused until the upgrade of controller {}, which runs an earlier release and may lead again",
+        feature, name));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Election::ConfirmLeadership() {

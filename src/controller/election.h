@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "controller/etcd_client.h"
@@ -38,6 +39,9 @@ class Election {
   absl::Status GetStandbyReason() const;
   // Succeeds only if etcd says, after this call began, that this controller leads.
   absl::Status ConfirmLeadership();
+  // Fails while a controller of 0.2.0 or earlier stands by. If it led again, it might discard or misapply
+  // `feature`. Parks.
+  absl::Status CheckStandbysAreUpgraded(std::string_view feature);
   void StepDown(const absl::Status& reason);
 
  private:
@@ -62,11 +66,15 @@ class Election {
   int64_t next_claim_time_ns_ = 0;
   absl::Status last_status_ = absl::UnavailableError("etcd has not answered yet");
 
+  int64_t term_start_ns_ = 0;
+  std::map<std::string, int64_t> old_standby_ping_times_ns_;  // By name.
+
   // What a standby has observed.
   Keys observed_;
   int64_t ping_time_ns_ = 0;    // When it first saw the current ping.
   int64_t answer_time_ns_ = 0;  // The leader was alive at or after this time.
   int unanswered_poll_count_ = 0;
+  uint64_t ping_turn_count_ = 0;
 };
 
 // The error of an operation that another controller, or this one later, can perform.

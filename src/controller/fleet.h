@@ -58,7 +58,7 @@ class Fleet {
     // If not zero, the database that has the name. The new one replaces it, and takes its settings and
     // password.
     control::DatabaseId replaced_id = 0;
-    std::optional<SeedingState> seeding;  // A restore in place does not store it.
+    std::optional<SeedingState> seeding;
   };
 
   Fleet(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, HostChooser& hosts,
@@ -79,7 +79,6 @@ class Fleet {
                                                           const Receipt& receipt);
   // The same for the record of an earlier leader. Returns false if another seeding has its name. Never parks.
   bool ResumeSeededDatabase(const control::Assignment& assignment);
-  // Does nothing for a seeding that cannot be resumed.
   absl::Status SaveSeedingState(control::DatabaseId id, const SeedingState& state);
   // Makes the database ready if `seeding_status` is OK. Otherwise no leader resumes it, unless `term` has
   // ended.
@@ -106,8 +105,10 @@ class Fleet {
                                        const Receipt& receipt);
   absl::Status RemoveSchedule(const std::string& name, uint64_t schedule_id, const Receipt& receipt);
 
-  // Lets a database that does not serve open once while assuming fewer nodes with old copies.
-  absl::Status StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt);
+  // Lets a database that does not serve open once while assuming fewer nodes with old copies. `announce`
+  // may park, and must succeed first.
+  absl::Status StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt,
+                             absl::FunctionRef<absl::Status(const DatabaseRecord&)> announce);
   // Removes the settings that are for one opening from the databases that now serve.
   void ClearOpeningSettings();
   // Fills in `recovery_history` for the recoveries that have ended.
@@ -182,6 +183,8 @@ class Fleet {
   void MeasureGracePeriod(const DatabaseRecord& record);
   // Opens the volume again if the checks keep asking for that.
   void RecordArchiveCheck(const DatabaseRecord& record, const absl::Status& status);
+  // Parks. A node that has just died still counts as up, so the chosen ones are asked.
+  absl::StatusOr<std::vector<storage::Member>> ChooseAnsweringMembers(control::DatabaseId id);
   // These four need the lock of the database's name.
   absl::StatusOr<control::Assignment> StoreNewRecord(const Creation& creation,
                                                      const control::Assignment& defaults,

@@ -10,6 +10,7 @@ namespace tusker::controller {
 namespace {
 
 constexpr int kMaxCreateAttemptCount = 4;
+constexpr int64_t kProbeTimeoutNs = kSecond;
 
 }  // namespace
 
@@ -21,6 +22,23 @@ absl::Status Fleet::CheckNameIsFree(const std::string& name) const {
   if (store_.FindLiveDatabase(name) == nullptr && !seeding_ids_.contains(name) && !is_awaited)
     return absl::OkStatus();
   return absl::AlreadyExistsError(fmt::format("database \"{}\" already exists", name));
+}
+
+absl::StatusOr<std::vector<storage::Member>> Fleet::ChooseAnsweringMembers(control::DatabaseId id) {
+  std::vector<Candidate> candidates = ScatterLoads(storage_loads_.ListCandidates(), id);
+  for (bool has_silent_member = true;;) {
+    TUSKER_ASSIGN_OR_RETURN(std::vector<storage::Member> members, ChooseMembers(candidates));
+    if (!std::exchange(has_silent_member, false) || candidates.size() == members.size()) return members;
+    io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
+      Candidate& candidate = *std::ranges::find(candidates, members[index].name,
+                                                [](const Candidate& each) { return each.node.name; });
+      if (!candidate.is_up) return;
+      candidate.is_up = nodes_.GetChannels()
+                            .Call(candidate.node.address, storage::NodeStatusRequest(), kProbeTimeoutNs)
+                            .ok();
+      has_silent_member = has_silent_member || !candidate.is_up;
+    });
+  }
 }
 
 absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creation,
@@ -41,8 +59,7 @@ absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creati
   assignment.database_id = creation.id;
   assignment.database_name = creation.name;
   assignment.generation = 1;
-  TUSKER_ASSIGN_OR_RETURN(assignment.members,
-                          ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(), creation.id)));
+  TUSKER_ASSIGN_OR_RETURN(assignment.members, ChooseAnsweringMembers(creation.id));
   TUSKER_ASSIGN_OR_RETURN(record.host, hosts_.ChooseHost(assignment));
   TUSKER_RETURN_IF_ERROR(hosts_.CheckSchedulesKeepRoom(record.host, assignment));
   TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {receipt}));
@@ -96,9 +113,6 @@ bool Fleet::ResumeSeededDatabase(const control::Assignment& assignment) {
 }
 
 absl::Status Fleet::SaveSeedingState(control::DatabaseId id, const SeedingState& state) {
-  if (const DatabaseRecord* const record = store_.FindDatabase(id);
-      record == nullptr || !record->IsResumableSeeding())
-    return absl::OkStatus();
   return UpdateDatabase(id, [&](DatabaseRecord& record) {
     if (!record.IsResumableSeeding()) return absl::AbortedError("the new database was dropped");
     record.seeding = state;

@@ -1,12 +1,14 @@
 // Fleet: forced recoveries, and the other settings that are for one opening.
 
 #include "common/log.h"
+#include "common/status.h"
 #include "controller/clone_plan.h"
 #include "controller/fleet.h"
 
 namespace tusker::controller {
 
-absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt) {
+absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_nodes, const Receipt& receipt,
+                                  absl::FunctionRef<absl::Status(const DatabaseRecord&)> announce) {
   return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
     if (max_rollback_nodes < 0 || max_rollback_nodes >= record.assignment.max_rollback_nodes) {
       return absl::InvalidArgumentError(
@@ -21,6 +23,7 @@ absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_node
                         : "a recovery cannot help, because the volume is open: " + stall +
                               "; if its commits are lost for good, run \"tusker db restart\" first");
     }
+    TUSKER_RETURN_IF_ERROR(announce(record));
     LogWarning("database {} may open with max_rollback_nodes {}", name, max_rollback_nodes);
     record.assignment.opening_max_rollback_nodes = max_rollback_nodes;
     record.recovery_history = storage::History();

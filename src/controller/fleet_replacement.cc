@@ -16,9 +16,15 @@ constexpr size_t kMaxConcurrentCheckCount = 64;
 absl::StatusOr<control::Assignment> Fleet::StoreReplacementRecord(const Creation& creation,
                                                                   const Receipt& receipt) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord replaced, GetReplacedDatabase(creation));
-  if (seeding_ids_.contains(creation.name))
+  // A new leader may not have resumed the earlier one yet.
+  if (seeding_ids_.contains(creation.name) ||
+      std::ranges::any_of(
+          FindDatabases({creation.name}, DatabaseState::kCreating), [&](const DatabaseRecord* other) {
+            return other->IsResumableSeeding() && other->seeding->replaced_id == creation.replaced_id;
+          }))
     return absl::AlreadyExistsError(
         fmt::format("database \"{}\" is already being restored in place", creation.name));
+  TUSKER_RETURN_IF_ERROR(store_.GetElection().CheckStandbysAreUpgraded("a restore in place"));
   // It reserves no more of the host's budget than the minimum, until it inherits the replaced one's share.
   DatabaseRecord record{.assignment = options_.defaults,
                         .host = replaced.host,
@@ -27,8 +33,8 @@ absl::StatusOr<control::Assignment> Fleet::StoreReplacementRecord(const Creation
   record.assignment.database_id = creation.id;
   record.assignment.database_name = creation.name;
   record.assignment.generation = 1;
-  TUSKER_ASSIGN_OR_RETURN(record.assignment.members,
-                          ChooseMembers(ScatterLoads(storage_loads_.ListCandidates(), creation.id)));
+  record.seeding = creation.seeding;
+  TUSKER_ASSIGN_OR_RETURN(record.assignment.members, ChooseAnsweringMembers(creation.id));
   TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {receipt}));
   store_.MarkAudited(creation.id);
   return record.assignment;
@@ -61,6 +67,7 @@ absl::Status Fleet::ReplaceDatabase(const Creation& creation) {
   // The settings are copied only now, because they may have changed during the restore.
   DatabaseRecord ready = *seeded;
   ready.state = DatabaseState::kReady;
+  ready.seeding.reset();
   ready.assignment = dropped.assignment;
   ready.assignment.database_id = creation.id;
   ready.assignment.generation = seeded->assignment.generation;

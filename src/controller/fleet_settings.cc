@@ -43,6 +43,10 @@ absl::Status Fleet::ApplySettings(const DatabaseSettings& settings, DatabaseReco
   if (record.archive_retention_seconds < 0)
     return absl::InvalidArgumentError("archive_retention_seconds is negative");
   control::Assignment& assignment = record.assignment;
+  if (settings.min_replicas > assignment.min_replicas || settings.storage_quota_mib > 0) {
+    TUSKER_RETURN_IF_ERROR(store_.GetElection().CheckStandbysAreUpgraded(
+        settings.storage_quota_mib > 0 ? "storage_quota_mib" : "min_replicas"));
+  }
   TUSKER_RETURN_IF_ERROR(ApplyReplicaSettings(settings, assignment));
   if (settings.storage_quota_mib) {
     if (*settings.storage_quota_mib < 0) return absl::InvalidArgumentError("storage_quota_mib is negative");

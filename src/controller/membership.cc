@@ -10,6 +10,7 @@ namespace tusker::controller {
 namespace {
 
 constexpr size_t kMaxConcurrentChangeCount = 32;
+constexpr size_t kMaxAbsentMemberCount = 12;  // The storage nodes' copy of a record has a limited size.
 constexpr int64_t kCallTimeoutNs = 2 * kSecond;
 // The nodes go on copying between attempts.
 constexpr int64_t kAttemptTimeoutNs = 15 * kSecond;
@@ -17,6 +18,17 @@ constexpr int64_t kPollIntervalNs = 100 * kMillisecond;
 
 bool HasCopies(const DatabaseRecord& record) {
   return record.state == DatabaseState::kReady || record.state == DatabaseState::kDropped;
+}
+
+void AdoptNextMembers(const NodeRegistry& nodes, DatabaseRecord& record) {
+  std::vector<std::string>& absent_names = record.absent_member_names;
+  for (const storage::Member& member : record.assignment.members) {
+    std::erase(absent_names, member.name);
+    if (FindMember(record.next_members, member.name) == nullptr && !nodes.IsUp(member.name))
+      absent_names.push_back(member.name);
+  }
+  while (absent_names.size() > kMaxAbsentMemberCount) absent_names.erase(absent_names.begin());
+  record.assignment.members = std::exchange(record.next_members, {});
 }
 
 }  // namespace
@@ -135,7 +147,7 @@ absl::Status Membership::AdvanceChange(control::DatabaseId id) {
   if (!request.members.empty() && IsCommitted(id, request.members)) {
     return update_if_unchanged([&](DatabaseRecord& record) {
       LogInfo("database {} has its new storage node", record.assignment.database_name);
-      record.assignment.members = std::exchange(record.next_members, {});
+      AdoptNextMembers(nodes_, record);
       return absl::OkStatus();
     });
   }
@@ -280,7 +292,7 @@ absl::Status Membership::ChangeWithoutWriter(control::DatabaseId id) {
   return fleet_.UpdateDatabase(id, [&](DatabaseRecord& record) {
     if (record.next_members != options.members) return absl::AbortedError("other members were chosen");
     LogInfo("database {} is rebuilt", record.assignment.database_name);
-    record.assignment.members = std::exchange(record.next_members, {});
+    AdoptNextMembers(nodes_, record);
     record.assignment.generation = fleet_.MakeGeneration(record);
     record.is_rebuilding = false;
     return absl::OkStatus();

@@ -40,7 +40,10 @@ struct SeedingState {
   uint64_t estimated_bytes = 0;
   storage::Lsn start_lsn = 0;  // Only valid with `end_lsn`.
   std::optional<storage::Lsn> end_lsn;
-  TUSKER_FIELDS(cloned_id, archive_end_lsn, estimated_bytes, start_lsn, end_lsn)
+  control::DatabaseId replaced_id = 0;  // For a restore in place.
+  bool was_source_recovering = false;   // The clone was planned after the source's `db recover` had begun.
+  TUSKER_FIELDS(cloned_id, archive_end_lsn, estimated_bytes, start_lsn, end_lsn, replaced_id,
+                was_source_recovering)
 };
 
 struct DatabaseRecord {
@@ -100,12 +103,16 @@ struct DatabaseRecord {
   // The schedules whose prewarm statements the storage nodes' copy of this record had no room for.
   std::vector<uint64_t> lost_prewarm_schedule_ids;
   std::optional<SeedingState> seeding;
+  // Storage nodes that were down when they ceased to be members, and so may return with a copy. The latest
+  // ones.
+  std::vector<std::string> absent_member_names;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
                 is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
-                undecided_host, read_replicas, recovery_history, lost_prewarm_schedule_ids, seeding)
+                undecided_host, read_replicas, recovery_history, lost_prewarm_schedule_ids, seeding,
+                absent_member_names)
 
   // The standby first.
   std::vector<const StandbyRecord*> ListReplicas() const {

@@ -43,7 +43,9 @@ struct Seeder::Copy {
 absl::Status Seeder::StartSeeding(Fleet::Creation creation, const SeedPlan& plan, const Receipt& receipt) {
   creation.seeding = {.cloned_id = plan.origin.members.empty() ? 0 : plan.origin.volume_id,
                       .archive_end_lsn = plan.origin.archive_end_lsn,
-                      .estimated_bytes = plan.estimated_bytes};
+                      .estimated_bytes = plan.estimated_bytes,
+                      .replaced_id = creation.replaced_id,
+                      .was_source_recovering = plan.settings.opening_max_rollback_nodes.has_value()};
   TUSKER_ASSIGN_OR_RETURN(const control::Assignment assignment,
                           fleet_.BeginSeededDatabase(creation, plan.settings, receipt));
   StartFiber(creation, assignment, plan);
@@ -55,7 +57,10 @@ void Seeder::ResumeSeedings() {
     // An unaudited record may be that of a backup, which predates the end of the creation.
     if (record.IsResumableSeeding() && store_.IsAudited(id) && !seedings_.contains(id) &&
         fleet_.ResumeSeededDatabase(record.assignment))
-      StartFiber({.id = id, .name = record.assignment.database_name, .seeding = record.seeding},
+      StartFiber({.id = id,
+                  .name = record.assignment.database_name,
+                  .replaced_id = record.seeding->replaced_id,
+                  .seeding = record.seeding},
                  record.assignment, {});
   }
 }
@@ -180,7 +185,7 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const See
     // That may replace log and pages that the copies have already read.
     if (const DatabaseRecord* source = store_.FindDatabase(state.cloned_id);
         source != nullptr && source->assignment.opening_max_rollback_nodes.has_value() &&
-        !plan.settings.opening_max_rollback_nodes.has_value()) {
+        !state.was_source_recovering) {
       return absl::FailedPreconditionError("\"db recover\" was run on the source; repeat the clone");
     }
     if (copies.size() < storage::kWriteQuorum) {

@@ -17,7 +17,7 @@ struct SeedPlan {
 
 // Creates databases whose storage nodes build their volumes from the contents of another. Such a database
 // stays in kCreating until four copies and the archive's first image are complete. It is purged if its
-// seeding fails, or if the leader changes during a restore in place.
+// seeding fails.
 class Seeder {
  public:
   // Of the slowest copy, in its current stage.

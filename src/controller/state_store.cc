@@ -248,6 +248,9 @@ absl::Status StateStore::CheckWritable() {
 absl::Status StateStore::DeleteDatabase(control::DatabaseId id) {
   if (!databases_.contains(id)) return absl::OkStatus();
   DatabaseRecord tombstone = databases_.at(id);
+  for (const storage::Member& member : tombstone.ListAllMembers()) {
+    if (FindNode(member.name) == nullptr) tombstone.absent_member_names.push_back(member.name);
+  }
   tombstone.assignment.schedules.clear();
   tombstone.assignment.members.clear();
   tombstone.next_members.clear();

@@ -163,6 +163,53 @@ def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
     assert query_value(cluster.run("db", "clone", "source", "target").stdout.strip(), "TABLE t") == 1
 
 
+def test_a_change_of_leader_beside_a_paused_node_leaves_no_partial_clone(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    create_with_row(cluster, "source")
+    call_leader = make_api_caller(cluster)
+    leader_pid, paused_pid = (cluster.get_node(name)["pid"] for name in ("controller-1", "storage-6"))
+    # Each call to a paused node takes seconds, which keeps the clone running.
+    signal_all([paused_pid], signal.SIGSTOP)
+    command = cluster.make_command("db", "clone", "source", "target")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stderr.readline().startswith("copying pages: ")
+        databases = call_leader("GET", "/v1/databases")["databases"]
+        [target] = [database for database in databases if database["name"] == "target"]
+        assert target["state"] == "creating"
+        signal_all([leader_pid])
+        start_nodes(cluster, "controller-1")
+        url, errors = process.communicate(timeout=120)
+    signal_all([paused_pid], signal.SIGCONT)
+    # The leader may have died before it had called the storage nodes.
+    if process.returncode == 0:
+        assert query_value(url.strip(), "TABLE t") == 1
+        verify_copies(cluster, "target")
+        cluster.drop_database("target")
+    else:
+        assert url == "" and "controller changed" in errors
+    wait_until(lambda: not any(str(int(target["id"], 16)) in path.name for path in list_page_files(cluster)))
+    wait_until(lambda: [row["name"] for row in cluster.run_json("db", "list")["databases"]] == ["source"])
+    assert query_value(cluster.run("db", "clone", "source", "target").stdout.strip(), "TABLE t") == 1
+
+
+def test_a_clone_of_a_recovering_source_survives_a_change_of_leader(start_cluster):
+    cluster = start_cluster("--gateways=1", "--no-archive", "--node-flag=storage:--repair-mib-per-second=1")
+    run_psql(create_with_row(cluster, "source"), FILLER_SQL)
+    cluster.run("db", "clone", "source", "first")  # The storage nodes then know the last commit.
+    pid = cluster.signal_compute("source", signal.SIGSTOP)
+    call_api(cluster, "POST", "/v1/databases/source/recover", {"max_rollback_nodes": 1})
+    reply = make_api_caller(cluster)("POST", "/v1/databases/source/clone", {"name": "target"})
+    cluster.signal_node("agent-1")
+    signal_all([pid])
+    wait_until(lambda: call_api(cluster, "GET", f"/v1/creations/{reply['id']}")["done_bytes"])
+    cluster.signal_node("controller-1")
+    start_nodes(cluster, "controller-1")
+    wait_until(lambda: "target" not in list_databases(cluster, "creating"), 60)
+    assert call_api(cluster, "GET", f"/v1/creations/{reply['id']}")["stage"] == "complete"
+    start_nodes(cluster, "agent-1")
+    assert query_value(reply["url"], "SELECT count(*) FROM filler") == 4000
+
+
 @pytest.mark.parametrize("action", [["clone", "source"], ["restore", "source", "--at", "latest", "--to"]])
 def test_a_new_database_survives_a_change_of_leader(start_cluster, action):
     cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=1")
@@ -177,6 +224,9 @@ def test_a_new_database_survives_a_change_of_leader(start_cluster, action):
     assert process.returncode == 0, errors
     assert query_value(url.strip(), "SELECT count(*) FROM filler") == 4000
     assert [database["name"] for database in cluster.run_json("db", "list")["databases"]].count("target") == 1
+    volume_id = str(int(cluster.get_database_status("target")["id"], 16))
+    cluster.drop_database("target")
+    wait_until(lambda: not any(volume_id in path.name for path in list_page_files(cluster)))
 
 
 @pytest.fixture

@@ -27,16 +27,21 @@ STORAGE_NAMES = [f"storage-{number}" for number in range(1, 7)]
 
 
 def run_etcdctl(*arguments):
-    subprocess.run(["etcdctl", *map(str, arguments)], check=True, capture_output=True, timeout=60)
+    command = ["etcdctl", *map(str, arguments)]
+    return subprocess.run(command, check=True, capture_output=True, text=True, timeout=60).stdout
+
+
+def call_etcd(cluster, *arguments):
+    root = cluster.data_directory
+    return run_etcdctl(
+        f"--endpoints=https://{cluster.get_node('etcd-1')['address']}",
+        *[f"--cacert={root}/etcd.crt", f"--cert={root}/etcd.crt", f"--key={root}/etcd.key"],
+        *arguments,
+    )
 
 
 def save_snapshot(cluster):
-    root = cluster.data_directory
-    run_etcdctl(
-        f"--endpoints=https://{cluster.get_node('etcd-1')['address']}",
-        *[f"--cacert={root}/etcd.crt", f"--cert={root}/etcd.crt", f"--key={root}/etcd.key"],
-        *["snapshot", "save", root / "fleet.snapshot"],
-    )
+    call_etcd(cluster, "snapshot", "save", cluster.data_directory / "fleet.snapshot")
 
 
 def restore_snapshot(cluster, member, peer_urls):

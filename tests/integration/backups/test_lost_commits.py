@@ -20,7 +20,8 @@ from control_plane_support import (
     stop_nodes,
 )
 from test_archive import IDS_SQL, get_restore_error, get_time, insert_and_archive, read_restored
-from test_fleet_restore import replace_etcd, save_snapshot
+from test_fleet_restore import call_etcd, replace_etcd, save_snapshot
+from test_restore_clocks import set_clock_offset
 from test_restore_points import insert_until_error, list_copy_states
 
 from support.clients import run_psql
@@ -129,8 +130,35 @@ def test_latest_knows_of_a_recovery_while_the_storage_nodes_are_down(start_clust
     wait_until(lambda: cluster.get_database_status("source")["state"] != "stalled", 60)
     insert_and_archive(cluster, url, 3)
     stop_nodes(cluster, "storage-1", "storage-2", *survivor_names)
-    wait_until(lambda: sum(node["state"] == "up" for node in cluster.get_nodes("storage")) == 6)
     assert read_restored(cluster, "latest") == [1, 3]
+
+
+def test_a_recovery_begins_only_once_the_archive_has_recorded_it(start_cluster, tmp_path):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    url = create_with_row(cluster, "source")
+    archive_a_commit_and_roll_back_its_copies(cluster, url)
+    directory.rename(tmp_path / "unmounted")
+    start_nodes(cluster, "storage-3", "storage-4", "storage-5", "storage-6", "agent-1")
+    command = ("db", "recover", "source", "--max-rollback-nodes", 1, "--accept-data-loss")
+    assert "the archive cannot record it" in cluster.run(*command, check=False).stderr
+    assert "may open with" not in (cluster.data_directory / "nodes/controller-1/log").read_text()
+    cluster.run(*command, "--ignore-archive")
+    assert query_value(url, IDS_SQL) == [1]
+
+
+def test_new_databases_avoid_storage_nodes_that_have_just_died(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12")
+    url = create_with_row(cluster, "source")
+    moment = insert_and_archive(cluster, url, 2)
+    member_names = cluster.get_database_status("source")["storage_nodes"]
+    # These have the lowest load. The controller counts them as up until their polls time out.
+    pids = [node["pid"] for node in cluster.get_nodes("storage") if node["name"] not in member_names]
+    signal_all(pids)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        creation = executor.submit(cluster.run, "db", "create", "other")
+        assert read_restored(cluster, moment) == [1]
+        creation.result()
 
 
 def test_a_step_of_the_wall_clock_ends_no_grace_period_or_retention(start_cluster, tmp_path):
@@ -157,6 +185,35 @@ def test_a_step_of_the_wall_clock_ends_no_grace_period_or_retention(start_cluste
     cluster.run("db", "undrop", "shop")
     assert query_value(url, IDS_SQL) == [1]
     assert read_restored(cluster, "latest") == [1]
+
+
+def count_tombstones(cluster):
+    return len(call_etcd(cluster, "get", "--prefix", "--keys-only", "/tusker/tombstones/").split())
+
+
+def test_a_purged_copy_is_deleted_on_a_removed_node_that_returns_after_a_week(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--no-archive", "--node-flag=controller:--inventory-seconds=1")
+    for name in "purged", "replaced":
+        create_with_row(cluster, name)
+    cluster.run("up", "--storage-nodes", "9")
+    node = cluster.get_node("storage-6")
+    wait_until(lambda: read_metric(node, "tusker_storage_volumes") == 2)
+    stop_nodes(cluster, "storage-6")
+    wait_until(lambda: cluster.get_node("storage-6")["state"] != "up")
+    cluster.drop_database("purged")
+    cluster.run("node", "drain", "storage-6")
+    wait_until(lambda: "storage-6" not in cluster.get_database_status("replaced")["storage_nodes"], 60)
+    make_api_caller(cluster)("DELETE", "/v1/nodes/storage-6")
+    cluster.drop_database("replaced")
+    create_with_row(cluster, "witness")
+    cluster.drop_database("witness")
+    wait_until(lambda: count_tombstones(cluster) == 3)
+    set_clock_offset(cluster, "controller-1", 8 * 24 * 3600, tmp_path)
+    wait_until(lambda: count_tombstones(cluster) < 3)
+    start_nodes(cluster, "storage-6")
+    make_api_caller(cluster)("POST", "/v1/nodes", {key: node[key] for key in ("name", "zone", "address")})
+    wait_until(lambda: read_metric(node, "tusker_storage_volumes") == 0)
+    wait_until(lambda: count_tombstones(cluster) == 0)
 
 
 def test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database(start_cluster):

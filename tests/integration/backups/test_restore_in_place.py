@@ -92,23 +92,26 @@ def test_a_restore_has_the_commits_that_were_acknowledged_during_the_swap(start_
     assert read_restored(cluster, after_swap) == [1]
 
 
-def test_a_failover_changes_nothing_and_an_interrupted_command_goes_on(start_cluster, tmp_path):
+def test_a_restore_survives_a_change_of_leader_and_an_interrupted_command(start_cluster, tmp_path):
     cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path, "--controllers", "2",
                             "--node-flag=storage:--repair-mib-per-second=1")
     url = create_with_row(cluster, "source")
     run_psql(url, FILLER_SQL)
-    old_id = cluster.get_database_status("source")["id"]
+    first_id = cluster.get_database_status("source")["id"]
     moment = get_time()
     run_psql(url, "INSERT INTO t VALUES (2)")
     command = cluster.make_command(*make_arguments(moment))
 
     leader_name = find_leader(cluster)["name"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        wait_until(lambda: list_databases(cluster, "creating"), 60)
+        next(line for line in process.stderr if "of about" in line)
+        assert list_databases(cluster, "creating")
         cluster.signal_node(leader_name)
-        assert "the leading controller changed" in process.communicate()[1] and process.returncode == 1
-    assert query_value(url, IDS_SQL) == [1, 2]
-    wait_until(lambda: not list_databases(cluster, "creating"))
+        assert f"source.{first_id}" in process.communicate()[1] and process.returncode == 0
+    assert query_value(url, IDS_SQL) == [1]
+    assert not list_databases(cluster, "creating")
+    old_id = cluster.get_database_status("source")["id"]
+    run_psql(url, "INSERT INTO t VALUES (3)")
 
     with subprocess.Popen(command) as process:
         wait_until(lambda: list_databases(cluster, "creating"), 60)
@@ -118,4 +121,5 @@ def test_a_failover_changes_nothing_and_an_interrupted_command_goes_on(start_clu
     cluster.run("down")
     cluster.run("up")
     assert query_value(new_url, IDS_SQL) == [1]
-    assert list_databases(cluster, "dropped")["source"]["id"] == old_id
+    databases = cluster.run_json("db", "list")["databases"]
+    assert {database["id"] for database in databases if "drop_time" in database} == {first_id, old_id}

@@ -1,0 +1,34 @@
+"""New features beside a controller of an earlier release, which may lead again."""
+
+from control_plane_support import find_leader
+
+from support.cluster import BIN_DIRECTORY, wait_until
+from upgrade import test_rolling_upgrade
+from upgrade.test_rolling_upgrade import DATABASE_NAME, OLD_DIRECTORY, MixedCluster
+
+pytestmark = test_rolling_upgrade.pytestmark
+
+
+def test_a_feature_is_refused_until_every_controller_is_upgraded(tmp_path):
+    flags = ("--gateways", "1", "--controllers", "3", "--compute-hosts", "2", "--archive-dir", tmp_path)
+    with MixedCluster(*flags) as cluster:
+        cluster.bin_directory = BIN_DIRECTORY
+        for name in ("agent-1", "agent-2"):
+            cluster.restart_node(name)
+        for name in ("controller-1", "controller-2", "controller-3"):
+            cluster.run("node", "stop", name)
+        cluster.start_node("controller-1", BIN_DIRECTORY)
+        wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+        cluster.start_node("controller-2", BIN_DIRECTORY)
+        cluster.start_node("controller-3", OLD_DIRECTORY)
+        assert find_leader(cluster)["name"] == "controller-1"
+        commands = [("resize", DATABASE_NAME, "--min-replicas", 1),
+                    ("restore", DATABASE_NAME, "--at", "latest", "--in-place")]
+        for command in commands[::-1]:
+            assert "upgrade of controller controller-3" in cluster.run("db", *command, check=False).stderr
+        cluster.run("db", "resize", DATABASE_NAME, "--max-units", 8)
+
+        cluster.run("node", "stop", "controller-3")
+        cluster.start_node("controller-3", BIN_DIRECTORY)
+        wait_until(lambda: cluster.run("db", *commands[0], check=False).returncode == 0)
+        assert cluster.get_database_status(DATABASE_NAME)["min_replicas"] == 1
