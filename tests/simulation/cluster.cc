@@ -33,8 +33,9 @@ Cluster& Cluster::Start(uint64_t seed, const ClusterOptions& options) {
 void Cluster::CreateVolume(storage::VolumeId volume_id) {
   volume_ids_.push_back(volume_id);
   const storage::CreateVolumeRequest request{volume_id, "simulation", GetMembers("ABCDEF")};
-  for (const storage::Member& member : request.members) {
+  for (const storage::Member& member : request.members)
     RequireProgress("a new node starts", [&] { return GetNode(member).server != nullptr; });
+  for (const storage::Member& member : request.members) {
     RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
       TUSKER_CHECK(channels.Call(member.address, request, kSecond).ok());
     });

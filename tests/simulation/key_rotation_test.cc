@@ -95,7 +95,13 @@ TEST(KeyRotationTest, AnEmptyNodeGetsNoDataUntilItHasTheKeyOfItsPeers) {
     for (const bool has_key : {false, true}) {
       CrashNodes(cluster, "A");
       node.disk.Wipe();
+      // With the higher seeds, only the writer reaches the node at first.
+      for (const Node& peer : cluster.GetNodes())
+        cluster.GetNetwork().SetBlocked(node.host, peer.host, seed >= 4);
       StartNodes(cluster, "A");
+      CommitPages(cluster, writer, 1, 3, 'a');
+      cluster.GetScheduler().RunFor(2 * kSecond);
+      cluster.GetNetwork().Heal();
       CommitPages(cluster, writer, 1, 3, 'a');
       cluster.GetScheduler().RunFor(2 * kSecond);
       const uint64_t received_count =
@@ -104,7 +110,7 @@ TEST(KeyRotationTest, AnEmptyNodeGetsNoDataUntilItHasTheKeyOfItsPeers) {
     }
     cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
   };
-  EXPECT_EQ(FindFailure(4, body), "");
+  EXPECT_EQ(FindFailure(8, body), "");
 }
 
 }  // namespace

@@ -37,7 +37,8 @@ absl::Status KeyGuard::CheckKey(const std::vector<Member>& members) {
   if (status.ok()) return status;
   CountRarePath("data_refused_without_key");
   if (std::exchange(refusal_, status) != status) LogError("{}", std::string(status.message()));
-  refusal_deadline_ns_ = context_.fibers.GetNowNs() + context_.options.peer_timeout_ns;
+  refusal_deadline_ns_ =
+      std::max(refusal_deadline_ns_, context_.fibers.GetNowNs() + context_.options.retry_delay_ns);
   return status;
 }
 
@@ -61,11 +62,16 @@ absl::Status KeyGuard::CompareWithPeers(const std::vector<Member>& members) {
   while (survey->pending_count > 0 && survey->readable_count < kMajorityCount &&
          std::ssize(survey->missing_key_ids) < kMajorityCount)
     survey->changed.Wait();
-  if (std::ssize(survey->missing_key_ids) <= survey->readable_count) {
-    // If no peer has answered, the next call asks again.
-    has_passed_ = survey->readable_count > 0;
-    return absl::OkStatus();
+  const int64_t reply_count = survey->readable_count + std::ssize(survey->missing_key_ids);
+  if (reply_count < kMajorityCount) {
+    return absl::UnavailableError(
+        fmt::format("node {} takes no data until {} peers have named their data keys", context_.options.name,
+                    kMajorityCount));
   }
+  has_passed_ = std::ssize(survey->missing_key_ids) <= survey->readable_count;
+  if (has_passed_) return absl::OkStatus();
+  // Only a restart with another key file ends this refusal, so the peers are rarely asked again.
+  refusal_deadline_ns_ = context_.fibers.GetNowNs() + context_.options.peer_timeout_ns;
   return absl::UnavailableError(fmt::format(
       "node {} takes no data: its peers encrypt with key {}, but its --data-key-file lacks that key",
       context_.options.name, survey->missing_key_ids.front()));

@@ -14,8 +14,9 @@ class KeyGuard {
   KeyGuard(NodeContext& context, const VolumeTable& volumes) : context_(context), volumes_(volumes) {}
 
   // Call it before taking data of a volume with `members`. Fails with kUnavailable if this node has no log
-  // yet, and most of the members that answer encrypt with a key that it lacks. A node with log is not
-  // checked: its start has verified the keys of its files, and it gets a new key in a rolling restart. Parks.
+  // yet, and fewer than three other members answer, or most of those encrypt with a key that it lacks. A node
+  // with log is not checked: its start has verified the keys of its files, and it gets a new key in a rolling
+  // restart. Parks.
   absl::Status CheckKey(const std::vector<Member>& members);
 
  private:
