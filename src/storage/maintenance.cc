@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/fault_injection.h"
+#include "storage/pages/space_reclamation.h"
 
 namespace tusker::storage {
 namespace {
@@ -28,6 +29,7 @@ void Maintenance::RequestReview() {
         context_.options.retry_delay_ns * (1 + std::ssize(volume_copies_) / kVolumesPerDelay);
     if (!context_.fibers.Sleep(delay_ns)) return;
     is_review_scheduled_ = false;
+    if (context_.journal->IsDiskFull()) RequestDiskSpace();
     ReclaimRedoMemory();
     ReclaimJournalSpace();
     StartTrimmingRetainedLogs();
@@ -78,7 +80,9 @@ void Maintenance::ReclaimJournalSpace() {
 
   const JournalOptions& options = context_.options.journal;
   context_.is_journal_over_target = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
-  if (oldest_batch_number > journal.FindLastBatchBeyond(options.target_bytes * 3 / 4)) return;
+  if (oldest_batch_number > journal.FindLastBatchBeyond(options.target_bytes * 3 / 4) ||
+      journal.IsDiskFull() || context_.reserve.IsLent())
+    return;
 
   // What no checkpoint can release raises the limit. Otherwise each copy would cause the next one. After a
   // restart every volume has a tail that is not known to be committed, until its writer returns.
@@ -113,24 +117,43 @@ void Maintenance::StartTrimmingRetainedLogs() {
   if (std::exchange(is_trimming_, true)) return;
   context_.fibers.Start([this] {
     UpdateRoomForHolds();
-    while (const std::shared_ptr<VolumeCopy> volume_copy = FindLargestRetainedLog())
-      volume_copy->GetStored().GetRetainedLog().RemoveOldestFile(0);
+    while (context_.retention.file_bytes > context_.options.retention.max_bytes &&
+           RemoveRetainedLogFile(/*keeps_unarchived_log=*/false)) {
+    }
     is_trimming_ = false;
   });
 }
 
+void Maintenance::RequestDiskSpace() {
+  if (std::exchange(is_reclaiming_disk_space_, true)) return;
+  context_.fibers.Start([this] {
+    const uint64_t low_space_bytes = ComputeLowSpaceBytes(context_.options.runs, 0);
+    while (context_.reserve.GetFreeBytes() < low_space_bytes &&
+           RemoveRetainedLogFile(/*keeps_unarchived_log=*/true)) {
+    }
+    context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns);
+    is_reclaiming_disk_space_ = false;
+  });
+}
+
+void Maintenance::FoldReplacedPages() {
+  VisitVolumeCopies([](VolumeCopy& volume_copy) { volume_copy.FoldReplacedPages(); });
+}
+
 // The largest log gives way, so that a bulk load does not displace the log of its neighbors.
-std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog() const {
-  if (context_.retention.file_bytes <= context_.options.retention.max_bytes) return nullptr;
+bool Maintenance::RemoveRetainedLogFile(bool keeps_unarchived_log) {
   std::shared_ptr<VolumeCopy> largest;
   int64_t largest_bytes = 0;
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
     const RetainedLog& log = volume_copy->GetStored().GetRetainedLog();
-    if (log.GetFileBytes() <= largest_bytes || !log.CanRemoveOldestFile(0)) continue;
+    if (log.GetFileBytes() <= largest_bytes || !log.CanRemoveOldestFile(0) ||
+        (keeps_unarchived_log && log.IsOldestFileUnarchived()))
+      continue;
     largest = volume_copy;
     largest_bytes = log.GetFileBytes();
   }
-  return largest;
+  if (largest != nullptr) largest->GetStored().GetRetainedLog().RemoveOldestFile(0);
+  return largest != nullptr;
 }
 
 void Maintenance::UpdateRoomForHolds() {

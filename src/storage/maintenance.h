@@ -21,6 +21,8 @@ class Maintenance {
   // See NodeContext.
   void RequestReview();
   void RecordActivity();
+  void RequestDiskSpace();
+  void FoldReplacedPages();
 
   // Parks.
   void ScrubVolumes(absl::FunctionRef<bool(VolumeId)> is_selected);
@@ -30,8 +32,8 @@ class Maintenance {
   void ReclaimJournalSpace();
   // Removes the files of retained log that exceed the node's limit.
   void StartTrimmingRetainedLogs();
-  // Returns null if no file needs to be removed.
-  std::shared_ptr<VolumeCopy> FindLargestRetainedLog() const;
+  // Returns false if no volume can spare one. Parks.
+  bool RemoveRetainedLogFile(bool keeps_unarchived_log);
   void RemoveExpiredLogFiles();
   // Log that the archive lacks never takes the space that commits need. Parks.
   void UpdateRoomForHolds();
@@ -46,6 +48,7 @@ class Maintenance {
   bool is_review_scheduled_ = true;  // Holds reviews off until Start, which follows the recovery.
   bool is_sweeping_ = false;
   bool is_trimming_ = false;
+  bool is_reclaiming_disk_space_ = false;
   int64_t last_copied_bytes_ = 0;
 };
 

@@ -59,8 +59,8 @@ struct NodeContext {
                                options.retention,  options.data_directory,
                                options.data_keys,  old_key_paths};
   BlockCache cache{options.page_cache_bytes};
-  StoreResources store_resources{environment.disk, fibers, cache, options,
-                                 GetPagesDirectory(options.data_directory)};
+  StoreResources store_resources{
+      environment.disk, fibers, cache, options, GetPagesDirectory(options.data_directory), &reserve};
   RunResources run_resources{store_resources, background_workers, environment.random,
                              [this](const absl::Status& error) {
                                fibers.StartOn(environment.loop, [this, error] { fail(error); });
@@ -87,6 +87,7 @@ struct NodeContext {
   CheckpointQueue small_checkpoint_slots{options.max_concurrent_small_checkpoints};
   Semaphore fetch_slots{options.max_concurrent_fetches};
   Semaphore image_store_slots{options.max_concurrent_fetches};
+  Semaphore low_space_mutex{1};  // While space is low, page copies store their replies in turn.
   HelperFibers fetch_helpers{options.max_concurrent_tasks};
   // Tasks wait for those of other kinds, so each kind has a queue. A commit may need a gap to be closed,
   // which therefore does not wait behind rebuilds.
@@ -110,6 +111,10 @@ struct NodeContext {
 
   // Has the node review its memory and its journal soon.
   std::function<void()> request_maintenance;
+  // Has the node remove retained log that the archive does not need, while space is low.
+  std::function<void()> request_disk_space;
+  // While space is low, frees the pages that earlier page copies have replaced. Parks.
+  std::function<void()> fold_replaced_pages;
   // Has the node look for idle volumes from now on.
   std::function<void()> note_activity;
   // Has a volume fetch its damaged pages.

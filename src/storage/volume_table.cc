@@ -104,9 +104,10 @@ void VolumeTable::StartVolumes(uint64_t salt, RecoveredJournal recovered, Replay
   }
   context_.journal = std::make_unique<Journal>(
       context_.environment.disk, context_.fibers, options.journal, directory, salt, std::move(recovered),
-      Journal::Callbacks{.on_new_segment = context_.request_maintenance,
+      Journal::Callbacks{.on_space_change = context_.request_maintenance,
                          .on_failure = context_.fail,
-                         .remove_file = std::bind_front(&SpaceReclaimer::RemoveFile, &context_.reclaimer)},
+                         .remove_file = std::bind_front(&SpaceReclaimer::RemoveFile, &context_.reclaimer),
+                         .is_space_reserved = [this] { return context_.reserve.IsLent(); }},
       options.data_keys);
   // Even a node without volumes needs a newer batch before it can release those segments.
   if (has_old_key)

@@ -90,29 +90,74 @@ TEST(CopyIntegrityTest, AnEmptyCopyWithPagesOfAnAbandonedHistoryIsRebuilt) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
-// This is a known issue (see the README), so it is expected to fail.
-TEST(CopyIntegrityTest, AnUnreadableFirstBlockOfASpareSegmentEmptiesTheNode) {
+// Each segment's path and last header, by the number of its first batch. That is zero if it is unused.
+std::multimap<uint64_t, std::pair<std::string, storage::BatchHeader>> ListSegments(const Node& node) {
+  std::multimap<uint64_t, std::pair<std::string, storage::BatchHeader>> segments;
+  for (const auto& [path, content] : node.disk.TakeSnapshot()) {
+    if (!path.ends_with(".segment") || content.size_bytes == 0) continue;
+    const auto read_header = [&content = content](uint64_t offset) {
+      std::string bytes = content.ReadBytes(offset, storage::kBatchAlignment);
+      bytes.resize(storage::kBatchAlignment);
+      return Load<storage::BatchHeader>(bytes.data());
+    };
+    storage::BatchHeader header = read_header(0);
+    for (uint64_t offset = 0;
+         read_header(offset += storage::GetBatchBytes(header.payload_bytes)).number == header.number + 1;)
+      header = read_header(offset);
+    segments.insert({read_header(0).number, {path, header}});
+  }
+  return segments;
+}
+
+Cluster& StartClusterWithReadErrors(uint64_t seed) {
+  ClusterOptions options = MakeSmallClusterOptions();
+  options.has_read_errors = true;
+  return Cluster::Start(seed, options);
+}
+
+TEST(CopyIntegrityTest, AnUnreadableFirstBlockOfASpareSegmentIsNoDamage) {
   const auto body = [](uint64_t seed) {
-    ClusterOptions options = MakeSmallClusterOptions();
-    options.has_read_errors = true;
-    Cluster& cluster = Cluster::Start(seed, options);
+    Cluster& cluster = StartClusterWithReadErrors(seed);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
-    CommitPages(cluster, writer, 1, 8, 'a');
+    for (uint64_t round = 0; round <= seed; ++round) CommitPages(cluster, writer, 1, 8, 'a');
     cluster.GetScheduler().RunFor(kSecond);
-    cluster.CrashWriter(writer);
     CrashNodes(cluster, "A");
     Node& node = cluster.GetNode('A');
-    const SimulatedDisk::Snapshot files = node.disk.TakeSnapshot();
-    const auto unused = std::ranges::find_if(files, [](const auto& file) {
-      return file.first.ends_with(".segment") && file.second.ReadBytes(0, 8) == std::string(8, '\0');
-    });
-    if (unused == files.end()) FailRun("node A has no unused segment");
-    node.disk.FlipBit(unused->first, 0);
+    const auto segments = ListSegments(node);
+    const auto first_live =
+        std::prev(segments.upper_bound(segments.rbegin()->second.second.first_live_number));
+    if (first_live == segments.begin()) FailRun("node A has no spare segment");
+    for (auto spare = segments.begin(); spare != first_live; ++spare)
+      node.disk.FlipBit(spare->second.first, 0);
     StartNodes(cluster, "A");
     if (Cluster::GetStatus(node)->trust == storage::Trust::kEmpty)
       FailRun("a spare segment has emptied node A");
+    for (int round = 0; round < 20; ++round) CommitPages(cluster, writer, 1, 8, 'b');
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
   };
-  EXPECT_TRUE(absl::StrContains(FindFailure(1, body), "a spare segment has emptied node A"));
+  EXPECT_EQ(FindFailure(16, body), "");
+}
+
+// Batches of changing sizes also start a segment after one that had room for its own size.
+TEST(CopyIntegrityTest, AnUnreadableFirstBatchOfTheLastSegmentIsDamage) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = StartClusterWithReadErrors(seed);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    for (int round = 0; round < 12; ++round) CommitPages(cluster, writer, 1, 1, 'a');
+    const uint64_t earlier_number = ListSegments(node).rbegin()->first;
+    while (ListSegments(node).rbegin()->first == earlier_number) {
+      if (writer.volume->GetCommitPoint() == writer.volume->GetAppendedLsn())
+        AppendPages(writer, 1, cluster.GetGenerator().DrawFrom<size_t>({1, 1, 16}), 'a');
+      cluster.GetScheduler().RunFor(10 * kMicrosecond);
+    }
+    CrashNodes(cluster, "A");
+    node.disk.FlipBit(ListSegments(node).rbegin()->second.first, 0);
+    StartNodes(cluster, "A");
+    if (Cluster::GetStatus(node)->trust != storage::Trust::kEmpty)
+      ReportViolation("node A has lost a durable batch unnoticed");
+  };
+  EXPECT_EQ(FindFailure(32, body), "");
 }
 
 TEST(CopyIntegrityTest, ARecoveryThatLosesNothingRebuildsNoCopy) {
@@ -223,13 +268,13 @@ TEST(CopyIntegrityTest, AComparisonDoesNotExcuseACopyThatIsBeingRebuilt) {
     Node& node = cluster.GetNode('A');
     CrashNodes(cluster, "A");
     node.disk.Wipe();
-    for (const char name : std::string_view("BCDEF"))
-      cluster.GetNetwork().SetBlocked(node.host, cluster.GetNode(name).host, true);
     cluster.GetScheduler().RunFor(kSecond);
     StartNodes(cluster, "A");
     // The idle writer's connection may be half-open. The simulated network has no TCP keepalive to reset it.
     cluster.GetNetwork().ResetConnections(writer.host, node.host);
     cluster.RequireProgress("the copy exists", [&] { return Cluster::GetStatus(node).has_value(); });
+    for (const char name : std::string_view("BCDEF"))
+      cluster.GetNetwork().SetBlocked(node.host, cluster.GetNode(name).host, true);
     cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
       const absl::Status status =
           storage::CompareCopies(channels, writer.options.members, kVolumeId).status();
@@ -351,7 +396,7 @@ void FailJournalRead(uint64_t block_index, bool is_last_block) {
 }
 
 TEST(CopyIntegrityTest, AnUnreadableJournalBatchIsDamage) {
-  constexpr uint64_t kBlockCount = 56;
+  constexpr uint64_t kBlockCount = 72;
   EXPECT_EQ(
       FindFailure(kBlockCount, [](uint64_t index) { FailJournalRead(index, index == kBlockCount - 1); }), "");
 }

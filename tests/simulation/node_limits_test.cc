@@ -357,8 +357,7 @@ TEST(NodeLimitsTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
   EXPECT_EQ(FindFailure(8, body), "");
 }
 
-// With several volumes this is a known issue (see the README), so that case is expected to fail.
-TEST(NodeLimitsTest, ADropFreesAFullNodeOnlyIfNoOtherVolumeTakesTheReserve) {
+TEST(NodeLimitsTest, ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace) {
   const auto body = [](size_t volume_count, uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.reserve_bytes = 256 * kKiB;
@@ -385,7 +384,37 @@ TEST(NodeLimitsTest, ADropFreesAFullNodeOnlyIfNoOtherVolumeTakesTheReserve) {
     cluster.VerifyCopies(*writers[0], cluster.GetMembers("ABCDEF"));
   };
   EXPECT_EQ(FindFailure(4, std::bind_front(body, 1)), "");
-  EXPECT_NE(FindFailure(64, std::bind_front(body, 4)).find("node A catches up"), std::string::npos);
+  EXPECT_EQ(FindFailure(16, std::bind_front(body, 4)), "");
+}
+
+// Too few pages of each volume change for an ordinary fold, and each page copy has only one step.
+TEST(NodeLimitsTest, ManySmallCopiesCatchUpWithLittleFreeSpace) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    options.node.max_delta_bytes = 8000;
+    options.node.reserve_bytes = 128 * kKiB;
+    options.writer.log_buffer_limit_bytes = 16 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, 32);
+    const auto write_pages = [&](size_t page_count, size_t byte_count) {
+      for (Writer* writer : writers)
+        CommitPages(cluster, *writer, 1, page_count, kIncompressible, byte_count);
+      cluster.GetScheduler().RunFor(kSecond);
+    };
+    write_pages(15, 8000);
+    Node& node = cluster.GetNode('A');
+    CrashNodes(cluster, "A");
+    write_pages(4, 7900);
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes() * 115 / 100);
+    StartNodes(cluster, "A");
+    for (Writer* writer : writers) {
+      CommitPages(cluster, *writer, 20, 1, 'b');
+      cluster.RequireCatchUp(*writer, node);
+    }
+    for (Writer* writer : writers) cluster.VerifyCopies(*writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(8, body), "");
 }
 
 TEST(NodeLimitsTest, ANodeCountsAsDownWhileItsDiskHangsButNotWhileItIsFull) {

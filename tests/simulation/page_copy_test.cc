@@ -45,7 +45,7 @@ class PageCopyScript {
   }
 
   // A page that was copied before the interruption changes during it.
-  void InterruptPageCopy() {
+  void InterruptPageCopy(bool restarts) {
     CrashNodes(cluster_, "A");
     node_.disk.Wipe();
     StartNodes(cluster_, "A");
@@ -57,10 +57,15 @@ class PageCopyScript {
     cluster_.RequireProgress("the copy is abandoned",
                              [] { return GetRarePathCount("page_copy_abandoned") > 0; });
     WritePages(1, 7000);
+    const uint64_t earlier_count = restarts ? GetFetchedCount() : 0;
+    if (restarts) {
+      CrashNodes(cluster_, "A");
+      StartNodes(cluster_, "A");
+    }
     SetPeersBlocked(false);
     VerifyCopies();
-    if (GetFetchedCount() > page_count * 5 / 4)
-      FailRun("{} of {} pages were fetched", GetFetchedCount(), page_count);
+    if (const uint64_t count = earlier_count + GetFetchedCount(); count > page_count * 5 / 4)
+      FailRun("{} of {} pages were fetched", count, page_count);
   }
 
   void RepairEveryPageOnAFullDisk() {
@@ -131,14 +136,16 @@ TEST(PageCopyTest, ARebuildFitsTheDiskThatHeldTheCopy) {
   ExpectPasses([](uint64_t seed) { PageCopyScript(seed).CatchUpWithLittleSpace(/*is_wiped=*/true); }, 4);
 }
 
-// This is a known issue (see the README), so it is expected to fail.
-TEST(PageCopyTest, DamagedFilesStallAPageCopyWithLittleFreeSpace) {
-  const auto body = [](uint64_t seed) { PageCopyScript(seed).CatchUpWithDamagedFiles(); };
-  EXPECT_NE(FindFailure(4, body).find("node A catches up"), std::string::npos);
+TEST(PageCopyTest, ACopyWithDamagedFilesCatchesUpWithLittleFreeSpace) {
+  ExpectPasses([](uint64_t seed) { PageCopyScript(seed).CatchUpWithDamagedFiles(); }, 4);
+}
+
+TEST(PageCopyTest, APageCopyResumesAfterARestart) {
+  ExpectPasses([](uint64_t seed) { PageCopyScript(seed).InterruptPageCopy(/*restarts=*/true); }, 4);
 }
 
 TEST(PageCopyTest, AnInterruptedPageCopyResumes) {
-  ExpectPasses([](uint64_t seed) { PageCopyScript(seed).InterruptPageCopy(); }, 4);
+  ExpectPasses([](uint64_t seed) { PageCopyScript(seed).InterruptPageCopy(/*restarts=*/false); }, 4);
 }
 
 TEST(PageCopyTest, ARepairStaysWithinTheRedoMemoryWhileCheckpointsFail) {

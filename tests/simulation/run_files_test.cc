@@ -16,7 +16,7 @@ constexpr bool kIsSanitized = false;
 #endif
 
 constexpr std::string_view kAllNames = "ABCDEF";
-constexpr uint64_t kStepCount = 480;
+constexpr uint64_t kStepCount = 540;
 
 class RunFileScript {
  public:

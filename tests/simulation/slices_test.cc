@@ -21,9 +21,9 @@ struct SlicedVolume {
 };
 
 // The slices are on the new nodes G to L.
-SlicedVolume OpenSlicedVolume(Cluster& cluster) {
+SlicedVolume OpenSlicedVolume(Cluster& cluster, size_t slice_count = 2) {
   for (const int zone : {0, 0, 1, 1, 2, 2}) cluster.AddNode(fmt::format("zone-{}", zone));
-  SliceController& controller = *new SliceController(cluster, 2, "GHIJKL");
+  SliceController& controller = *new SliceController(cluster, slice_count, "GHIJKL");
   Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
   CommitPages(cluster, writer, 1, 40, 'a');
   controller.AllowChanges();
@@ -94,6 +94,39 @@ TEST(SlicesTest, ACopyWhosePagesHaveAllChangedCatchesUpWithLittleFreeSpace) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
+// Too few pages of each slice change for an ordinary fold, and each fetch has only one reply.
+TEST(SlicesTest, ManySmallCopiesCatchUpWithLittleFreeSpace) {
+  constexpr uint32_t kSliceCount = 24;
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    options.node.max_delta_bytes = 8000;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const SlicedVolume volume = OpenSlicedVolume(cluster, kSliceCount);
+    const auto write_pages = [&](size_t page_count, size_t byte_count) {
+      page::Lsn lsn = 0;
+      for (uint32_t index = 1; index < kSliceCount; ++index)
+        lsn = CommitPages(cluster, volume.writer, index * storage::kPagesPerStripe, page_count,
+                          kIncompressible, byte_count);
+      cluster.GetScheduler().RunFor(kSecond);
+      return lsn;
+    };
+    write_pages(12, 8000);
+    Node& node = cluster.GetNode('G');
+    CrashNodes(cluster, "G");
+    const page::Lsn lsn = write_pages(4, 7900);
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes() * 120 / 100);
+    StartNodes(cluster, "G");
+    for (uint32_t index = 0; index < kSliceCount; ++index) {
+      cluster.RequireProgress("node G has the new pages", [&] {
+        return storage::FindCopyReport(volume.controller.GetStatus(), "G", index).checkpoint_lsn >= lsn;
+      });
+    }
+    cluster.VerifyCopies(volume.writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 TEST(SlicesTest, TheLogIsLimitedWhileASliceCopyLags) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
@@ -135,6 +168,89 @@ TEST(SlicesTest, ACopyWhoseDiskHangsDuringItsFetchDoesNotHoldTheLog) {
                             [&] { return volume.controller.GetStatus().required_lsn >= lsn; });
   };
   EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(SlicesTest, ACopyThatMakesNoProgressDoesNotLimitTheLog) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.catch_up_log_bytes_per_second = 256 * kKiB;
+    options.writer.send_window_bytes = 64 * kMiB;  // No log member counts as lagging for its distance alone.
+    options.max_disk_latency_ns = 50 * kMicrosecond;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenSlicedVolume(cluster).writer;
+    cluster.GetNode('G').disk.SetFull(true);
+    const auto count_throttlings = [&] {
+      const int64_t earlier_count = GetRarePathCount("log_throttled");
+      for (int round = 0; round < 300; ++round) {
+        CommitPages(cluster, writer, 1, 4, 'b');
+        cluster.GetScheduler().RunFor(2 * kMillisecond);
+      }
+      return GetRarePathCount("log_throttled") - earlier_count;
+    };
+    if (count_throttlings() == 0) FailRun("node G never lagged");
+    cluster.GetScheduler().RunFor(2 * kSecond);
+    if (const int64_t count = count_throttlings(); count > 0)
+      FailRun("the log was throttled {} times", count);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(SlicesTest, ANodeWithOnlySlicesCountsAsDownWhileItsDiskHangsButNotWhileItIsFull) {
+  const auto body = [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    Writer& writer = OpenSlicedVolume(cluster).writer;
+    Node& node = cluster.GetNode('G');
+    const bool is_hung = seed % 2 == 0;
+    is_hung ? node.disk.SetMaxLatency(1'000'000 * kSecond) : node.disk.SetFull(true);
+    CommitPages(cluster, writer, 1, 100, 'b');
+    absl::Status status;
+    for (int second = 0; second < 35; ++second) {
+      cluster.GetScheduler().RunFor(kSecond);
+      cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+        status = channels.Call(node.member.address, storage::NodeStatusRequest(), kSecond).status();
+      });
+    }
+    if (status.ok() == is_hung) FailRun("the poll gives {}", status.ToString());
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+// Node A has the only intact copy of the last chunk, and repairs an earlier chunk of the same file.
+TEST(SlicesTest, ARepairOfRequiredLogKeepsTheRestOfItsFile) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.file_bytes = kMiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const SlicedVolume volume = OpenSlicedVolume(cluster);
+    cluster.GetScheduler().RunFor(kSecond);
+    CrashNodes(cluster, "GHIJKL");
+    if (seed % 2 == 0) {  // The damaged chunk is then the first of its file.
+      CrashNodes(cluster, "A");
+      StartNodes(cluster, "A");
+    }
+    page::Lsn lsn = 0;
+    for (int round = 0; round < 3; ++round) {
+      lsn = CommitPages(cluster, volume.writer, 1, 4, 'b');
+      cluster.GetScheduler().RunFor(kSecond);
+    }
+    for (const char name : std::string_view("ABCDEF")) {
+      SimulatedDisk& disk = cluster.GetNode(name).disk;
+      const auto [path, content] = *disk.ListDurableFiles("/data/retained/").rbegin();
+      // Each round has written one chunk of one block.
+      disk.FlipBit(std::string(path), content->size_bytes - (name == 'A' ? 12 : 4) * kKiB + 100);
+    }
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      if (!channels.Call(cluster.GetNode('A').member.address, storage::ScrubRequest{kVolumeId}, kSecond).ok())
+        FailRun("the scrub did not start");
+    });
+    cluster.GetScheduler().RunFor(kSecond);
+    if (GetRarePathCount("required_log_repaired") == 0) FailRun("no log was repaired");
+    CrashNodes(cluster, "A");
+    StartNodes(cluster, "AGHIJKL");
+    cluster.RequireProgress("the slices get the log",
+                            [&] { return volume.controller.GetStatus().required_lsn >= lsn; });
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
 }
 
 }  // namespace

@@ -9,8 +9,9 @@ A node whose disk hung answered the controller's polls from memory. In both case
 
 **Rejected.** Exiting for a hung disk. A stall of a shared device, or a paused machine, would then restart every node.
 
-**Open,** by the independent test of this fix: a node with only slices writes no journal, so it stays up. `tests/known_issues/test_storage.py` expects that failure.
+**Slices.** The independent test of this fix found that a node with only slices writes no journal, and so stayed up. While a slice's checkpoint or fetch has lasted over 2 s, each poll of the controller now
+starts an empty batch. A timeout on those steps themselves was rejected: a fetch can rightly take hours.
 
-**Cost.** None.
+**Cost.** One journal write of 4 KiB for each poll, while a slice is that busy.
 
-**Tests.** `test_a_medium_error_is_not_taken_for_a_full_disk` and `NodeLimitsTest.ANodeCountsAsDownWhileItsDiskHangsButNotWhileItIsFull`.
+**Tests.** `test_a_medium_error_is_not_taken_for_a_full_disk`, `SlicesTest.ANodeWithOnlySlicesCountsAsDownWhileItsDiskHangsButNotWhileItIsFull` and `NodeLimitsTest.ANodeCountsAsDownWhileItsDiskHangsButNotWhileItIsFull`.

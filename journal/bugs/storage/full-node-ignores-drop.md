@@ -12,11 +12,25 @@ checkpoint. The page map and the journal get the space for that from a reserve f
 
 **Cost.** 16 MiB on each node that has a volume above 32 MiB.
 
-**Open.** Other volumes can take the released reserve first, and the node then needs other free space. The simulator shows it with four volumes, and not with one. Keeping their checkpoints and
-catch-ups back while the reserve is lent did not help. By the code, their records that are queued in the shared journal take it too. The journal would have to write only the freeing volume's records, and prewrite
-no segment, until that volume has punched its first holes. That was not built. `ADropFreesAFullNodeOnlyIfNoOtherVolumeTakesTheReserve` expects the failure.
-
-An untested design: `DiskReserve` lends to one volume, with an expiry that each freed leaf renews. Meanwhile the journal takes only that volume's records and those of volume 0, and page copies and checkpoints
-fail at once, the borrower's too. They must not wait, since they hold the store's mutex, which punching holes needs. Another volume's `kNothing` record must not pass its earlier records.
-
 **Test.** `NodeLimitsTest.ANodeThatOneTableHasFilledRecoversAfterItsDrop`.
+
+## With several volumes
+
+**Found by** the simulator, with four volumes.
+
+| Cause | Fix |
+| --- | --- |
+| The other volumes' checkpoints, merges and page copies took the released reserve. | The reserve is lent to one volume until its folds have made room. Meanwhile the others' run files are refused, no segment is prewritten, and nothing is copied forward. What is left of a loan is taken back. |
+| So did their records in the journal's queue. | A full journal takes no further frames, nor does one without a spare segment during a loan. A volume with unflushed frames waits while the queue holds half of the reserve. |
+| A checkpoint that waited for a full journal never failed, so nothing looked for freed pages. | A full journal starts that search too, and the loan precedes the store's mutex. |
+| The copy then replayed the dropped table's log, and filled the disk again. | After it has stored freed pages ahead of its log, it copies pages. |
+| Half of the disk was retained log, which a volume dropped only when its own append failed. | A full node removes all that is neither required nor unarchived. |
+
+The freed pages are now also requested as of the copy's own last commit at least, because an image hides the redo that the copy has stored.
+
+**Failed attempts.** Only keeping the other checkpoints and catch-ups back did not help. The last two causes each showed only once the others were fixed. A journal that writes only the borrower's records was rejected:
+the borrower's checkpoint can wait for a slot that another holds, which waits for the journal.
+
+**Cost.** During a loan, the other volumes on that node do not checkpoint.
+
+**Test.** `NodeLimitsTest.ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace`. It also passed once with 400 seeds.

@@ -8,7 +8,7 @@
 The journal then skips the numbers that may be hidden and starts a new segment. So a second crash still finds the damage, and a block that becomes readable again cannot
 pass for a new batch.
 
-**Cost.** A bad first block of a spare segment makes the node's copies empty, although it may hide nothing.
+**Cost.** A bad first block of a spare segment made the node's copies empty, [until batches announced the end of a segment](spare-segment-empties-node.md).
 
 **Tests.** `CopyIntegrityTest.AnUnreadableJournalBatchIsDamage`, and `SimulationTest.ReadErrorsBreakNoPromise`, which runs random faults on disks that fail the reads of damaged blocks.
 

@@ -18,11 +18,22 @@ Publishing made another gap reachable: a copy without any log was never checked 
 
 **Rejected.** Storing the stripes in order, so that a rebuild writes base files at once. Sixteen stripes would take 64 MiB for each volume, and a returning copy would not gain.
 
-**Not done.** The progress is not stored, so a restarted node fetches the changed pages again, within the same space. A slice's fetch reclaims space in the same way, but starts again after a failure. A damaged run is freed only once all of its damaged entries are replaced, so its repair can wait for that much space.
-
-**Open,** by the independent test of this fix: with damage in many run files, a page copy on a nearly full disk still stalls. Folds fail until a checkpoint has stored the repaired pages, and the copy holds off checkpoints.
-`PageCopyTest.DamagedFilesStallAPageCopyWithLittleFreeSpace` expects that failure.
+**Not done.** A slice's fetch reclaims space in the same way, but starts again after a failure. A damaged run is freed only once all of its damaged entries are replaced, so its repair can wait for that much space.
 
 **Cost.** The fetches pause for each publication, and while space is low for the folds.
 
 **Tests.** `PageCopyTest`, `SlicesTest.ACopyWhosePagesHaveAllChangedCatchesUpWithLittleFreeSpace`, and `CopyIntegrityTest.AnEmptyCopyWithPagesOfAnAbandonedHistoryIsRebuilt`.
+
+## Three gaps of that fix
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| The independent test of this fix | With damage in many run files, folds failed until a checkpoint had stored the repaired pages, and the page copy held off checkpoints. | The page copy stores them itself. |
+| The independent test of the core, with 10 databases or 64 slices | Only the store that was fetching reclaimed space, and only before a step. So each finished copy kept both versions of its pages. | Every store remembers that it has replaced pages, also after a start, and folds them when space is low. |
+| A review of the manual | The progress was only in memory. | It is in the volume's record. After a start it also counts as committed log for a forced opening, and as the LSN that a repair must reach. |
+
+Folding the finished copies was not enough: in the simulator, 32 page copies that ran at once took the room that any fold needed. While space is low they now store their replies in turn, and fold after each.
+
+**Cost.** While space is low, a node stores one reply of pages at a time.
+
+**Tests.** `PageCopyTest.ACopyWithDamagedFilesCatchesUpWithLittleFreeSpace`, `PageCopyTest.APageCopyResumesAfterARestart`, and `ManySmallCopiesCatchUpWithLittleFreeSpace` of `NodeLimitsTest` and `SlicesTest`.

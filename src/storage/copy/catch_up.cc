@@ -1,5 +1,6 @@
 #include "storage/copy/catch_up.h"
 
+#include "absl/cleanup/cleanup.h"
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
@@ -80,10 +81,10 @@ bool NeedsLog(VolumeCopy& volume_copy) {
          volume_copy.GetGapEnd() > volume_copy.GetStored().GetLog().GetEndLsn();
 }
 
-// Returns false if the gap has closed meanwhile.
+// Returns false if the gap has closed meanwhile, or must be closed with pages.
 bool WaitForRoom(VolumeCopy& volume_copy) {
   NodeContext& context = volume_copy.GetContext();
-  for (int wait_count = 0; NeedsLog(volume_copy); ++wait_count) {
+  for (int wait_count = 0; NeedsLog(volume_copy) && !volume_copy.NeedsPageCopy(); ++wait_count) {
     if (volume_copy.HasRoomForFrames()) return true;
     context.request_maintenance();
     // Thousands of volumes can wait for memory at once.
@@ -223,6 +224,7 @@ class PageCopy {
       if (end_page_id > first_page_id && !volume_copy_.IsShuttingDown()) {
         TUSKER_RETURN_IF_ERROR(stored.PublishPages());
         stored.GetPageCopyProgress().Record(end_page_id, target_lsn_);
+        stored.SaveRecord();
       }
       TUSKER_RETURN_IF_ERROR(status);
       full_disk_count = 0;
@@ -232,7 +234,7 @@ class PageCopy {
  private:
   absl::Status CopyNextStep(bool was_disk_full) {
     StoredVolume& stored = volume_copy_.GetStored();
-    if (was_disk_full || stored.IsSpaceLow()) TUSKER_RETURN_IF_ERROR(stored.ReclaimSpace());
+    if (was_disk_full || stored.IsSpaceLow()) TUSKER_RETURN_IF_ERROR(ReclaimSpace());
     // The stripes that are in progress at the step's end take as much again.
     const uint64_t step_bytes = std::min(kMaxStepBytes, context_.reserve.GetFreeBytes() / kStepSpaceDivisor);
     const auto fiber_count = static_cast<int>(
@@ -246,6 +248,29 @@ class PageCopy {
       return true;
     });
     return status_;
+  }
+
+  // A fold fails until the store has the replacements of its damaged pages, and no checkpoint stores them
+  // during a page copy.
+  absl::Status ReclaimSpace() {
+    StoredVolume& stored = volume_copy_.GetStored();
+    PageService& pages = stored.GetPages();
+    const DamagedPages& damaged_pages = pages.GetDamagedPages();
+    context_.request_disk_space();
+    context_.fold_replaced_pages();
+    while (true) {
+      TUSKER_RETURN_IF_ERROR(stored.ReclaimSpace());
+      if (!stored.IsSpaceLow()) return absl::OkStatus();
+      const int64_t deadline_ns = context_.fibers.GetNowNs() + context_.options.peer_timeout_ns;
+      while (damaged_pages.GetDamagedCount() > 0 && damaged_pages.GetMemoryBytes() == 0 &&
+             context_.fibers.GetNowNs() < deadline_ns &&
+             context_.fibers.Sleep(context_.options.retry_delay_ns)) {
+      }
+      if (damaged_pages.GetMemoryBytes() == 0) return absl::OkStatus();
+      CountRarePath("page_copy_stores_repairs");
+      context_.reserve.Release();
+      TUSKER_RETURN_IF_ERROR(context_.background_workers.Call([&] { return pages.StoreReplacements(); }));
+    }
   }
 
   void CopyNextStripe() {
@@ -296,10 +321,14 @@ class PageCopy {
   void StoreImages(const std::vector<PageImage>& images) {
     if (has_store_failed_) return;
     step_byte_count_ += images.size() * page::kPageBytes;
-    PageService& pages = volume_copy_.GetStored().GetPages();
-    std::unique_lock lock(context_.image_store_slots);
-    const absl::Status status =
-        context_.background_workers.Call([&] { return pages.StorePeerImages(images, target_lsn_); });
+    StoredVolume& stored = volume_copy_.GetStored();
+    // The copies of several volumes would otherwise take the space that their folds need.
+    const bool is_space_low = !images.empty() && stored.IsSpaceLow();
+    std::unique_lock lock(is_space_low ? context_.low_space_mutex : context_.image_store_slots);
+    if (is_space_low) context_.fold_replaced_pages();
+    absl::Status status = context_.background_workers.Call(
+        [&] { return stored.GetPages().StorePeerImages(images, target_lsn_); });
+    if (is_space_low && status.ok()) status = stored.ReclaimSpace();
     lock.unlock();
     has_store_failed_ = has_store_failed_ || !status.ok();
     if (!status.ok() && (status_.ok() || IsRecoverableStoreError(status_))) status_ = status;
@@ -390,6 +419,7 @@ bool CopyPages(VolumeCopy& volume_copy, std::vector<Source> sources) {
   absl::Status status = PageCopy(volume_copy, std::move(sources), target.end_lsn).Run();
   if (status.ok()) status = stored.SkipTo(target);
   volume_copy.SetCopyingPages(false);
+  stored.MarkPagesReplaced();
   if (!status.ok()) volume_copy.GetSpool().Stop();
   if (!status.ok() && !IsRecoverableStoreError(status)) volume_copy.GetContext().fail(status);
   volume_copy.RecordActivity();
@@ -443,7 +473,7 @@ bool FillGap(VolumeCopy& volume_copy) {
   }
   bool has_log_source = false;
   for (const Source& source : sources) {
-    if (!source.HasLogAt(end_lsn)) continue;
+    if (!source.HasLogAt(end_lsn) || volume_copy.NeedsPageCopy()) continue;
     has_log_source = true;
     const bool has_progressed = ExtendLog(volume_copy, [&](Lsn lsn, int64_t max_bytes) {
       return FetchLog(volume_copy, source.peer, lsn, max_bytes);
@@ -458,6 +488,7 @@ bool FillGap(VolumeCopy& volume_copy) {
     volume_copy.HandleFullDisk();
     return false;
   }
+  volume_copy.SetNeedsPageCopy(false);
   return !sources.empty() && CopyPages(volume_copy, std::move(sources));
 }
 
@@ -465,8 +496,10 @@ bool FillGap(VolumeCopy& volume_copy) {
 absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
   StoredVolume& stored = volume_copy.GetStored();
   NodeContext& context = volume_copy.GetContext();
-  FetchPagesRequest request{.min_lsn = source.range.committed.end_lsn,
-                            .changed_after_lsn = stored.GetRecord().checkpoint.end_lsn};
+  // An image hides the redo that this copy has stored.
+  FetchPagesRequest request{
+      .min_lsn = std::max(source.range.committed.end_lsn, stored.GetPages().GetEndLsn()),
+      .changed_after_lsn = stored.GetRecord().checkpoint.end_lsn};
   // Each leaf of the map takes up to two new slots until the next publication.
   const int64_t leaves_per_publication =
       std::max<int64_t>(1, context.options.reserve_bytes / (8 * page::kPageBytes));
@@ -485,12 +518,54 @@ absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
       context.repair_rate.Pace(images->size() * page::kPageBytes);
     }
     if (freed_pages.empty()) continue;
-    if (leaf_count == 0) context.reserve.Release();
+    volume_copy.SetNeedsPageCopy(request.min_lsn > stored.GetLog().GetEndLsn());
     TUSKER_RETURN_IF_ERROR(context.background_workers.Call(
         [&] { return stored.GetPages().StorePeerImages(freed_pages, request.min_lsn); }));
-    if (++leaf_count % leaves_per_publication == 0) TUSKER_RETURN_IF_ERROR(stored.PublishPages());
+    if (++leaf_count % leaves_per_publication != 0) continue;
+    TUSKER_RETURN_IF_ERROR(stored.PublishPages());
+    if (!context.reserve.HasFreeSpace(1)) TUSKER_RETURN_IF_ERROR(stored.ReclaimSpace());
   }
   return leaf_count == 0 ? absl::OkStatus() : stored.PublishPages();
+}
+
+// Runs `body` with the disk reserve and the store's writer role. The loan comes first, because the holder of
+// that role may be waiting for the journal.
+absl::Status RunWithReserve(VolumeCopy& volume_copy, absl::FunctionRef<absl::Status()> body) {
+  NodeContext& context = volume_copy.GetContext();
+  while (!context.reserve.TryLend(volume_copy.GetStored().GetId())) {
+    if (!context.fibers.Sleep(context.options.journal.disk_full_retry_ns))
+      return absl::CancelledError("the node is stopping");
+  }
+  const absl::Cleanup end_loan = [&] {
+    context.reserve.EndLoan();
+    context.request_maintenance();
+  };
+  const std::lock_guard store_lock(volume_copy.GetStored().GetStoreMutex());
+  TUSKER_RETURN_IF_ERROR(volume_copy.GetStored().GetPages().CheckRunning());
+  return body();
+}
+
+// The other volumes go on as soon as there is room. They may fill it before the folds have ended.
+absl::Status FreePages(VolumeCopy& volume_copy, const Source& source) {
+  StoredVolume& stored = volume_copy.GetStored();
+  NodeContext& context = volume_copy.GetContext();
+  bool has_room = false;
+  const auto reclaim_space = [&] {
+    absl::Status status = stored.ReclaimSpace();
+    has_room = !stored.IsSpaceLow();
+    return status;
+  };
+  TUSKER_RETURN_IF_ERROR(RunWithReserve(volume_copy, [&] {
+    const absl::Status status = StoreFreedPages(volume_copy, source);
+    return status.ok() || IsRecoverableStoreError(status) ? reclaim_space() : status;
+  }));
+  while (has_room) {
+    while (stored.GetPages().GetStore().IsMerging() && context.fibers.Sleep(context.options.retry_delay_ns)) {
+    }
+    if (!context.fibers.Sleep(context.options.peer_timeout_ns) || !stored.IsSpaceLow()) break;
+    TUSKER_RETURN_IF_ERROR(RunWithReserve(volume_copy, reclaim_space));
+  }
+  return absl::OkStatus();
 }
 
 // Repairs the start of `range`, as much as one reply covers. Returns false if no peer has its first page.
@@ -592,20 +667,21 @@ void SpoolLog(VolumeCopy& volume_copy) {
 void FetchFreedPages(VolumeCopy& volume_copy) {
   StoredVolume& stored = volume_copy.GetStored();
   NodeContext& context = volume_copy.GetContext();
-  const std::vector<Source> sources = FindSources(volume_copy, stored.GetRecord().checkpoint.end_lsn);
-  const auto smaller = std::ranges::find_if(sources, [&](const Source& source) {
-    return source.range.stored_bytes.has_value() &&
-           *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
-  });
-  if (smaller != sources.end() && stored.HasWholePages() && volume_copy.IsAttached() &&
-      !volume_copy.IsShuttingDown()) {
+  // While the journal is full, no failing checkpoint starts this again.
+  do {
+    const std::vector<Source> sources = FindSources(volume_copy, stored.GetRecord().checkpoint.end_lsn);
+    const auto smaller = std::ranges::find_if(sources, [&](const Source& source) {
+      return source.range.stored_bytes.has_value() &&
+             *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
+    });
+    if (smaller == sources.end() || !stored.HasWholePages() || !volume_copy.IsAttached() ||
+        volume_copy.IsShuttingDown())
+      continue;
     CountRarePath("freed_pages_fetched");
-    std::unique_lock store_lock(stored.GetStoreMutex());
-    const absl::Status status = StoreFreedPages(volume_copy, *smaller);
-    store_lock.unlock();
+    const absl::Status status = FreePages(volume_copy, *smaller);
     if (!status.ok() && !IsRecoverableStoreError(status)) context.fail(status);
-  }
-  context.fibers.Sleep(context.options.peer_timeout_ns);
+  } while (context.fibers.Sleep(context.options.peer_timeout_ns) && context.journal->IsDiskFull() &&
+           !volume_copy.IsShuttingDown());
 }
 
 void FetchCommitPoint(VolumeCopy& volume_copy) {

@@ -1,30 +1,37 @@
 // What the unfinished page copies of a volume have published, so that the next one fetches only the rest.
 #pragma once
 
-#include <map>
+#include <algorithm>
+#include <vector>
 
+#include "common/codec.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::storage {
 
-class PageCopyProgress {
- public:
+struct PageCopyProgress {
   // The store has every page below `end_page_id` as of `lsn` or later.
+  struct Range {
+    uint64_t end_page_id = kPageIdLimit;
+    Lsn lsn = 0;
+    TUSKER_FIELDS(end_page_id, lsn)
+  };
+
   void Record(uint64_t end_page_id, Lsn lsn) {
-    lsns_by_end_.erase(lsns_by_end_.begin(), lsns_by_end_.upper_bound(end_page_id));
-    lsns_by_end_[end_page_id] = lsn;
+    std::erase_if(ranges, [&](const Range& range) { return range.end_page_id <= end_page_id; });
+    ranges.insert(ranges.begin(), {end_page_id, lsn});
   }
 
-  // Returns the end of a range of pages from `page_id` on, and their LSN, which is zero if they were not
-  // copied.
-  std::pair<uint64_t, Lsn> Find(uint64_t page_id) const {
-    const auto position = lsns_by_end_.upper_bound(page_id);
-    if (position == lsns_by_end_.end()) return {kPageIdLimit, 0};
-    return *position;
+  // Returns the range that has `page_id`. Its LSN is zero if it was not copied.
+  Range Find(uint64_t page_id) const {
+    const auto range = std::ranges::upper_bound(ranges, page_id, {}, &Range::end_page_id);
+    return range != ranges.end() ? *range : Range();
   }
 
- private:
-  std::map<uint64_t, Lsn> lsns_by_end_;
+  Lsn GetMaxLsn() const { return ranges.empty() ? 0 : std::ranges::max(ranges, {}, &Range::lsn).lsn; }
+
+  std::vector<Range> ranges;  // Ascending.
+  TUSKER_FIELDS(ranges)
 };
 
 }  // namespace tusker::storage

@@ -30,6 +30,7 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
                                                                    : replayed.record_batch_number) {
   if (record_.required_log.has_value()) retained_log_.RequireFrom(GetRequiredLsn());
   if (!HasWholePages()) pages_->DisablePages();
+  pages_->GetDamagedPages().RaiseStoredLsn(record_.page_copy_progress.GetMaxLsn());
   for (auto& [start_lsn, replayed_frame] : replayed.frames) {
     if (start_lsn != log_.GetEndLsn() ||
         replayed_frame.record.previous_epoch != GetEpochAt(log_.GetHistory(), start_lsn)) {
@@ -64,7 +65,7 @@ Lsn StoredVolume::FindHighestCommittedLsn() {
     }
   }
   if (record_.root.runs != nullptr) lsn = std::max(lsn, record_.root.runs->max_lsn);
-  return std::max(lsn, known_commit_point_);
+  return std::max({lsn, known_commit_point_, record_.page_copy_progress.GetMaxLsn()});
 }
 
 absl::StatusOr<std::vector<SharedBytes>> StoredVolume::ReadLog(Lsn start_lsn, Lsn end_lsn, size_t max_bytes) {
@@ -247,9 +248,10 @@ void StoredVolume::ReleaseIdleResources() { pages_->GetStore().Unload(); }
 
 absl::Status StoredVolume::Checkpoint() {
   if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
+  if (context_.reserve.IsLent()) return absl::ResourceExhaustedError("a volume is freeing its pages");
   WorkerPool& workers = context_.background_workers;
   // An image that is built from this redo would hide a newer one from a peer.
-  if (pages_->GetEndLsn() > record_.checkpoint.end_lsn) page_copy_progress_ = {};
+  if (pages_->GetEndLsn() > record_.checkpoint.end_lsn) record_.page_copy_progress = {};
   const Lsn frozen_lsn =
       HasWholePages() ? workers.Call([&] { return pages_->FreezeRedo(); }) : pages_->GetEndLsn();
   const Lsn lsn = std::max(record_.checkpoint.end_lsn, log_.FindFrameBoundary(frozen_lsn));
@@ -307,7 +309,7 @@ absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
   // Only the whole pages cover the skipped log, so they must stay until the slices have passed it.
   if (record_.required_log.has_value() && HasWholePages()) record_.required_log = RequiredLog{summary};
   if (absl::Status status = Publish(summary); !status.ok()) return status;
-  page_copy_progress_ = {};
+  record_.page_copy_progress = {};
   pages_->SkipTo(summary.end_lsn);
   log_.Reset(record_.checkpoint);
   RaiseCommitPoint(summary.end_lsn);
@@ -403,8 +405,11 @@ bool StoredVolume::IsSpaceLow() const {
 }
 
 absl::Status StoredVolume::ReclaimSpace() {
-  return ReclaimStoreSpace(context_, *pages_, ComputeLowSpaceBytes(context_.options.runs, GetStoredBytes()),
-                           [this] { return PublishPages(); });
+  TUSKER_ASSIGN_OR_RETURN(
+      may_have_replaced_pages_,
+      ReclaimStoreSpace(context_, *pages_, ComputeLowSpaceBytes(context_.options.runs, GetStoredBytes()),
+                        [this] { return PublishPages(); }));
+  return absl::OkStatus();
 }
 
 absl::Status StoredVolume::VerifyMap() {

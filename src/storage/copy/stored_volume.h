@@ -4,7 +4,6 @@
 
 #include <functional>
 
-#include "storage/copy/page_copy_progress.h"
 #include "storage/log/frame_log.h"
 #include "storage/pages/page_service.h"
 
@@ -93,13 +92,18 @@ class StoredVolume {
   // Writes the record and the pending frames to the journal again, which releases their old copies.
   void CopyForward();
 
-  PageCopyProgress& GetPageCopyProgress() { return page_copy_progress_; }
+  // The next record stores it.
+  PageCopyProgress& GetPageCopyProgress() { return record_.page_copy_progress; }
 
   bool HoldsIdleResources() const { return pages_->GetStore().IsLoaded(); }
   void ReleaseIdleResources();
 
   // True if the disk has room for the folds of only a few partitions. Parks.
   bool IsSpaceLow() const;
+
+  // True if ReclaimSpace may free something: after a start, a page copy, or a call that has left merges.
+  bool MayHaveReplacedPages() const { return may_have_replaced_pages_; }
+  void MarkPagesReplaced() { may_have_replaced_pages_ = true; }
 
   // Grants the page store's writer role, which the calls below need. They park.
   Semaphore& GetStoreMutex() { return store_mutex_; }
@@ -148,9 +152,9 @@ class StoredVolume {
   FrameLog log_;
   RetainedLog retained_log_;
   const std::shared_ptr<PageService> pages_;  // Shared with the reads in progress.
-  PageCopyProgress page_copy_progress_;
   Lsn known_commit_point_;
   bool has_unreadable_log_ = false;
+  bool may_have_replaced_pages_ = true;
   bool is_deleted_ = false;
   bool are_page_files_deleted_ = false;
   Semaphore store_mutex_{1};

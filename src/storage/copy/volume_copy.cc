@@ -252,6 +252,11 @@ bool VolumeCopy::HasRoomForFrames() const {
   const FrameLog& log = stored_.GetLog();
   const auto unflushed_bytes = static_cast<int64_t>(log.GetEndLsn() - log.GetFlushedLsn());
   if (unflushed_bytes >= kMaxUnflushedBatches * options.journal.max_batch_bytes) return false;
+  // On a full disk, the reserve must suffice for the queued records and those of a volume that frees pages.
+  const Journal& journal = *context_.journal;
+  if (journal.IsDiskFull() || (context_.reserve.IsLent() && !journal.HasPrewrittenSpare()) ||
+      (unflushed_bytes > 0 && journal.GetQueuedBytes() > options.reserve_bytes / 2))
+    return false;
   if (stored_.GetRedoBytes() < GetRedoLimitBytes() && !is_waiting_for_journal_ && !IsPinningJournal())
     return true;
   return stored_.GetCheckpointableBytes() == 0 && unflushed_bytes == 0 && IsNextFrameRequired();
@@ -329,6 +334,7 @@ void VolumeCopy::Advance() {
   spool_.ReleaseReplayedLog();
   if (spool_.HasFullChunk()) StartBackgroundTask(context_.spool_tasks, is_spooling_, SpoolLog);
   if (HasDamagedPages()) StartRepair();
+  if (context_.journal->IsDiskFull()) StartFreeingPages();
   if (needs_scrub_ && IsAttached()) StartScrub();
   if (IsCheckpointDue()) StartCheckpoint();
   StartSliceMonitor();
@@ -510,6 +516,23 @@ void VolumeCopy::HandlePublication() {
 
 void VolumeCopy::HandleFullDisk() {
   is_out_of_space_ = true;
+  context_.request_disk_space();
+  StartFreeingPages();
+}
+
+void VolumeCopy::FoldReplacedPages() {
+  if (!stored_.MayHaveReplacedPages() || is_copying_pages_ || lacks_page_file_ || !stored_.HasWholePages() ||
+      context_.reserve.IsLent() || context_.journal->IsDiskFull() || !stored_.IsSpaceLow())
+    return;
+  // The holder may be a page copy that waits for the caller.
+  const std::unique_lock store_lock(stored_.GetStoreMutex(), std::try_to_lock);
+  if (!store_lock.owns_lock() || IsShuttingDown()) return;
+  const absl::Status status = stored_.ReclaimSpace();
+  if (!status.ok() && !IsRecoverableStoreError(status)) return context_.fail(status);
+  context_.note_activity();
+}
+
+void VolumeCopy::StartFreeingPages() {
   if (std::cmp_greater(stored_.GetStoredBytes(), context_.options.reserve_bytes))
     StartBackgroundTask(context_.freed_page_tasks, is_fetching_freed_pages_, FetchFreedPages);
 }
@@ -524,6 +547,7 @@ void VolumeCopy::RunCheckpoint() {
     const bool has_repairs = stored_.GetPages().GetDamagedPages().GetMemoryBytes() > 0;
     status = stored_.Checkpoint();
     slots.Release();
+    if (absl::IsResourceExhausted(status)) context_.fold_replaced_pages();
     // Repaired pages take the space of a second copy until their partitions are folded.
     if (has_repairs && (status.ok() || IsRecoverableStoreError(status)) &&
         (absl::IsResourceExhausted(status) || (is_repairing_ && stored_.IsSpaceLow()))) {

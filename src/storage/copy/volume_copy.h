@@ -39,6 +39,11 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   // True if appends wait for a checkpoint that the full disk refuses.
   bool IsWaitingForDiskSpace() const { return is_out_of_space_ && !HasRoomForFrames(); }
   bool IsOutOfSpace() const { return is_out_of_space_; }
+  // While space is low, frees the earlier versions of the pages that a page copy has stored. Parks.
+  void FoldReplacedPages();
+  // It has stored pages as freed whose earlier redo is in the gap, and would fill the disk again.
+  bool NeedsPageCopy() const { return needs_page_copy_; }
+  void SetNeedsPageCopy(bool needs_page_copy) { needs_page_copy_ = needs_page_copy; }
   // One of these follows each checkpoint or page copy that has succeeded, or that the disk has refused. The
   // first parks.
   void HandlePublication();
@@ -136,6 +141,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool IsCheckpointUrgent() const;
   void RunCheckpoint();
   void ChooseCheckpointThreshold();
+  void StartFreeingPages();
 
   NodeContext& context_;
   StoredVolume stored_;
@@ -170,6 +176,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   int64_t checkpoint_threshold_bytes_ = 0;
   int64_t checkpoint_deadline_ns_ = io::kNoDeadline;
   bool was_active_ = false;
+  bool needs_page_copy_ = false;
   bool is_out_of_space_ = false;  // The disk refused the latest checkpoint or page copy.
   bool is_copying_pages_ = false;
   bool is_catching_up_ = false;

@@ -33,7 +33,8 @@ Journal::Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& optio
       callbacks_(std::move(callbacks)),
       keys_(std::move(keys)),
       live_segments_(recovered.live_segments.begin(), recovered.live_segments.end()),
-      offset_(recovered.needs_new_segment ? options.segment_bytes : recovered.end_offset),
+      offset_(recovered.end_offset),
+      needs_new_segment_(recovered.needs_new_segment),
       last_header_(recovered.last_header),
       first_live_number_(std::max<uint64_t>(1, recovered.last_header.first_live_number)) {
   for (const auto* segments : {&recovered.live_segments, &recovered.free_segments}) {
@@ -81,21 +82,36 @@ void Journal::WriteQueuedRecords() {
   std::vector<QueuedRecord> records;
   while (!queue_.empty()) {
     TakeFairBatch(records);
-    const BatchHeader header = EncodeBatch(records);
     batch_start_time_ns_ = fibers_.GetNowNs();
-    if (!WriteBatch(header)) return;
+    if (last_header_.continues_segment != 0 && NeedsNextSegment(GetBatchBytes(CountPayloadBytes(records)))) {
+      CountRarePath("journal_segment_ended_early");
+      std::vector<QueuedRecord> empty_batch;
+      empty_batch.push_back({RecordType::kNothing, 0});
+      if (!WriteBatch(empty_batch, /*ends_segment=*/true)) return;
+    }
+    if (!WriteBatch(records, /*ends_segment=*/false)) return;
     batch_start_time_ns_.reset();
-    last_header_ = header;
-    ++batch_count_;
     for (QueuedRecord& record : records) {
       queued_bytes_ -= record.GetBytes();
-      if (record.on_durable) record.on_durable(header.number);
+      if (record.on_durable) record.on_durable(last_header_.number);
     }
     records.clear();
     RecycleSegments();
     StartPrewriteIfNeeded();
+    if (queue_.empty()) StartNextSegmentIfIdle();
   }
   is_writing_ = false;
+}
+
+// While the last batch does not continue its segment, a read error in any spare may hide the next one.
+void Journal::StartNextSegmentIfIdle() {
+  if (last_header_.continues_segment == 0 && HasPrewrittenSpare() &&
+      std::cmp_greater(options_.segment_bytes, kBatchAlignment))
+    Append(RecordType::kNothing, 0, {});
+}
+
+void Journal::ProbeDisk() {
+  if (!is_writing_) Append(RecordType::kNothing, 0, {});
 }
 
 bool Journal::IsStalled() const {
@@ -133,14 +149,19 @@ void Journal::TakeFairBatch(std::vector<QueuedRecord>& records) {
   queue_.swap(remaining);
 }
 
+uint32_t Journal::CountPayloadBytes(const std::vector<QueuedRecord>& records) const {
+  uint32_t byte_count = DataKeys::GetTrailerBytes(keys_.GetCurrentId());
+  for (const QueuedRecord& record : records) byte_count += record.GetBytes();
+  return byte_count;
+}
+
 BatchHeader Journal::EncodeBatch(const std::vector<QueuedRecord>& records) {
   BatchHeader header;
   header.number = last_header_.number + 1;
   header.first_live_number = first_live_number_;
   header.previous_checksum = last_header_.header_checksum;
   header.key_id = keys_.GetCurrentId();
-  header.payload_bytes = DataKeys::GetTrailerBytes(header.key_id);
-  for (const QueuedRecord& record : records) header.payload_bytes += record.GetBytes();
+  header.payload_bytes = CountPayloadBytes(records);
   const size_t batch_bytes = GetBatchBytes(header.payload_bytes);
   if (buffer_.size() < batch_bytes) buffer_ = io::AlignedBuffer(std::bit_ceil(batch_bytes));
 
@@ -153,16 +174,16 @@ BatchHeader Journal::EncodeBatch(const std::vector<QueuedRecord>& records) {
     position = std::copy(record.tail.view.begin(), record.tail.view.end(), position);
   }
   keys_.SealEnvelope(header.number, payload, position - payload);
-  SealBatch(buffer_.data(), header, salt_);
   return header;
 }
 
-bool Journal::WriteBatch(const BatchHeader& header) {
-  const std::string_view batch(buffer_.data(), GetBatchBytes(header.payload_bytes));
+bool Journal::WriteBatch(const std::vector<QueuedRecord>& records, bool ends_segment) {
+  BatchHeader header = EncodeBatch(records);
+  const size_t batch_bytes = GetBatchBytes(header.payload_bytes);
   while (!fibers_.IsStopping()) {
     const int64_t start_ns = fibers_.GetNowNs();
     write_start_time_ns_ = start_ns;
-    const absl::Status status = TryWriteBatch(batch);
+    const absl::Status status = TryWriteBatch(header, ends_segment);
     write_start_time_ns_.reset();
     const int64_t elapsed_ns = fibers_.GetNowNs() - start_ns;
     previous_write_ns_ = start_ns - last_write_end_ns_ < kMillisecond ? last_write_ns_ : 0;
@@ -170,13 +191,18 @@ bool Journal::WriteBatch(const BatchHeader& header) {
     last_write_end_ns_ = start_ns + elapsed_ns;
     spare_rate_.RecordJournalWrite(header.payload_bytes, elapsed_ns);
     if (elapsed_ns > kSlowWriteNs) {
-      LogWarning("a journal write of {} bytes at offset {} took {} ms", batch.size(), offset_,
+      LogWarning("a journal write of {} bytes at offset {} took {} ms", batch_bytes, offset_,
                  elapsed_ns / kMillisecond);
     }
     if (status.ok()) {
-      if (std::exchange(is_disk_full_, false)) LogInfo("the journal accepts writes again");
-      offset_ += batch.size();
-      written_bytes_ += batch.size();
+      if (std::exchange(is_disk_full_, false)) {
+        LogInfo("the journal accepts writes again");
+        callbacks_.on_space_change();
+      }
+      last_header_ = header;
+      ++batch_count_;
+      offset_ += batch_bytes;
+      written_bytes_ += batch_bytes;
       SegmentFile& segment = live_segments_.back();
       segment.last_batch_number = header.number;
       segment.size_bytes = std::max(segment.size_bytes, offset_);
@@ -190,24 +216,34 @@ bool Journal::WriteBatch(const BatchHeader& header) {
     CountRarePath("journal_disk_full");
     if (!std::exchange(is_disk_full_, true)) {
       LogWarning("acknowledgements are suspended: {}", status.ToString());
+      callbacks_.on_space_change();
     }
     fibers_.Sleep(options_.disk_full_retry_ns);
   }
   return false;
 }
 
-absl::Status Journal::TryWriteBatch(std::string_view batch) {
+bool Journal::NeedsNextSegment(size_t batch_bytes) const {
+  if (live_segments_.empty() || needs_new_segment_) return true;
   // A batch that is larger than a segment extends an unused one.
-  const bool is_full = offset_ > 0 && static_cast<int64_t>(offset_ + batch.size()) > options_.segment_bytes;
+  if (offset_ == 0) return false;
   // Extending a file costs a second flush, of its metadata, so a prewritten spare is used as soon as it
   // exists.
-  const bool has_faster_spare =
-      offset_ > 0 && !live_segments_.empty() && !IsPrewritten(live_segments_.back()) && HasPrewrittenSpare();
-  if (live_segments_.empty() || is_full || has_faster_spare) {
-    if (absl::Status status = OpenNextSegment(); !status.ok()) return status;
-  }
+  return std::cmp_greater(offset_ + batch_bytes, options_.segment_bytes) ||
+         (last_header_.continues_segment == 0 && HasPrewrittenSpare());
+}
+
+absl::Status Journal::TryWriteBatch(BatchHeader& header, bool ends_segment) {
+  const size_t batch_bytes = GetBatchBytes(header.payload_bytes);
+  if (!ends_segment && NeedsNextSegment(batch_bytes)) TUSKER_RETURN_IF_ERROR(OpenNextSegment());
+  // A next batch that does not fit costs a second write, so there must be room for a larger one than this.
+  const size_t next_batch_bytes = batch_bytes / kBatchAlignment * 3 / 2 * kBatchAlignment;
+  header.continues_segment =
+      !ends_segment && IsPrewritten(live_segments_.back()) &&
+      std::cmp_less_equal(offset_ + batch_bytes + next_batch_bytes, options_.segment_bytes);
+  SealBatch(buffer_.data(), header, salt_);
   io::File& file = *live_segments_.back().file;
-  TUSKER_RETURN_IF_ERROR(file.WriteDurably(offset_, batch));
+  TUSKER_RETURN_IF_ERROR(file.WriteDurably(offset_, {buffer_.data(), batch_bytes}));
   // There can be dozens of older segments, so a busy journal does not check them for each batch.
   if (fibers_.GetNowNs() < next_check_ns_ && !is_restoration_due_ && !file.IsUnlinked())
     return absl::OkStatus();
@@ -273,7 +309,8 @@ absl::Status Journal::OpenNextSegment() {
   segment.last_batch_number = last_header_.number;
   live_segments_.push_back(std::move(segment));
   offset_ = 0;
-  callbacks_.on_new_segment();
+  needs_new_segment_ = false;
+  callbacks_.on_space_change();
   return absl::OkStatus();
 }
 
@@ -330,7 +367,9 @@ void Journal::AddFreeSegment(const SegmentFile& segment) {
 
 // The number of spares grows with the journal's use, so that a busy node has seconds of reserve.
 void Journal::StartPrewriteIfNeeded() {
-  if (is_prewriting_ || static_cast<int64_t>(batch_count_) < options_.prewrite_after_batch_count) return;
+  if (is_prewriting_ || (callbacks_.is_space_reserved && callbacks_.is_space_reserved()) ||
+      static_cast<int64_t>(batch_count_) < options_.prewrite_after_batch_count)
+    return;
   const int64_t used_count =
       (static_cast<int64_t>(written_bytes_) + options_.segment_bytes * 3 / 4) / options_.segment_bytes;
   const int64_t spare_count = IsPrewritten(live_segments_.back()) ? std::min(used_count, kMaxSpareCount) : 1;
@@ -342,6 +381,7 @@ void Journal::StartPrewriteIfNeeded() {
     const absl::Status status = PrewriteSegment(segment);
     if (status.ok()) {
       AddFreeSegment(segment);
+      if (!is_writing_) StartNextSegmentIfIdle();
     } else if (absl::IsResourceExhausted(status)) {
       RemoveSegment(segment);
       fibers_.Sleep(10 * options_.disk_full_retry_ns);

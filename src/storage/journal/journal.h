@@ -24,10 +24,11 @@ class Journal {
   // Receives the number of the batch that holds the record.
   using DurableCallback = absl::AnyInvocable<void(uint64_t batch_number)>;
   struct Callbacks {
-    std::function<void()> on_new_segment;
+    std::function<void()> on_space_change;  // A segment has been opened, or IsDiskFull has changed.
     std::function<void(const absl::Status&)> on_failure;  // The journal has stopped for good.
     // Optional. Removes a segment's file, instead of the disk.
     std::function<absl::Status(const std::string& path, uint64_t size_bytes)> remove_file;
+    std::function<bool()> is_space_reserved;  // Optional. While it is true, no segment is prewritten.
   };
 
   Journal(io::Disk& disk, FiberScope& fibers, const JournalOptions& options, std::string directory,
@@ -38,6 +39,8 @@ class Journal {
   void Append(RecordType type, VolumeId volume_id, std::string head, SharedBytes tail = {},
               DurableCallback on_durable = nullptr);
 
+  // Starts a write unless one is pending, so that IsHung shows a disk that hangs. Never parks.
+  void ProbeDisk();
   // Has the next batch restore the live segments that another program has removed. Never parks.
   void CheckSegments();
 
@@ -58,6 +61,7 @@ class Journal {
   // For any thread.
   SpareRateLimiter& GetSpareRateLimiter() { return spare_rate_; }
   bool IsDiskFull() const { return is_disk_full_; }
+  bool HasPrewrittenSpare() const { return !free_segments_.empty() && IsPrewritten(free_segments_.back()); }
   // The disk has left the current batch unfinished for longer than a working one takes.
   bool IsStalled() const;
   // One write has been in progress for so long that the disk counts as failed. A full disk does not.
@@ -76,10 +80,14 @@ class Journal {
 
   void WriteQueuedRecords();
   void TakeFairBatch(std::vector<QueuedRecord>& records);
+  uint32_t CountPayloadBytes(const std::vector<QueuedRecord>& records) const;
+  // Fills `buffer_`, except for the header.
   BatchHeader EncodeBatch(const std::vector<QueuedRecord>& records);
   // Retries while the disk is full. Returns false if the journal has stopped.
-  bool WriteBatch(const BatchHeader& header);
-  absl::Status TryWriteBatch(std::string_view batch);
+  bool WriteBatch(const std::vector<QueuedRecord>& records, bool ends_segment);
+  absl::Status TryWriteBatch(BatchHeader& header, bool ends_segment);
+  bool NeedsNextSegment(size_t batch_bytes) const;
+  void StartNextSegmentIfIdle();
   // Returns a free segment, or a new one that has no file yet. Only `prefers_prewritten` takes a prewritten
   // one.
   SegmentFile TakeSegment(bool prefers_prewritten);
@@ -98,7 +106,6 @@ class Journal {
   bool IsPrewritten(const SegmentFile& segment) const {
     return static_cast<int64_t>(segment.size_bytes) >= options_.segment_bytes;
   }
-  bool HasPrewrittenSpare() const { return !free_segments_.empty() && IsPrewritten(free_segments_.back()); }
   void AddFreeSegment(const SegmentFile& segment);
 
   io::Disk& disk_;
@@ -121,6 +128,7 @@ class Journal {
   std::deque<SegmentFile> free_segments_;  // Prewritten ones are at the back.
 
   uint64_t offset_;
+  bool needs_new_segment_;
   // Above that of every file since the start, so that no pending removal has the name of a new file.
   uint64_t next_file_number_ = 1;
   BatchHeader last_header_;

@@ -31,7 +31,8 @@ struct BatchHeader {
   uint64_t first_live_number = 0;  // Recovery needs no earlier batch.
   uint32_t previous_checksum = 0;  // The header checksum of batch `number` - 1.
   uint32_t payload_checksum = 0;
-  uint32_t reserved = 0;
+  // If it is 1, the next batch follows in the same segment. Otherwise it may also start any other one.
+  uint32_t continues_segment = 0;
   uint32_t header_checksum = 0;
 };
 static_assert(sizeof(BatchHeader) == 48);

@@ -219,7 +219,7 @@ size_t FindReplayStart(std::vector<Candidate>& candidates, SegmentReader& reader
 }
 
 // No later batch exposes the loss of the final ones. They would follow the last readable batch, or start a
-// segment that looks unused.
+// segment that looks unused, unless that batch rules it out.
 void CheckForHiddenBatches(std::vector<Candidate>& candidates, SegmentReader& reader,
                            RecoveredJournal& journal) {
   const uint64_t last_number = journal.last_header.number;
@@ -228,7 +228,9 @@ void CheckForHiddenBatches(std::vector<Candidate>& candidates, SegmentReader& re
   for (Candidate& candidate : candidates) {
     const SegmentFile& segment = candidate.segment;
     max_batch_count += segment.size_bytes / kBatchAlignment + 1;
-    if (segment.last_batch_number != 0 && segment.last_batch_number != last_number) continue;
+    if (segment.last_batch_number != 0 ? segment.last_batch_number != last_number
+                                       : journal.last_header.continues_segment != 0)
+      continue;
     if (reader.MayHideBatch(candidate, segment.last_batch_number != 0 ? journal.end_offset : 0, last_number))
       may_hide_batches = true;
   }
@@ -238,6 +240,7 @@ void CheckForHiddenBatches(std::vector<Candidate>& candidates, SegmentReader& re
   // The hidden numbers are not used again. The gap also shows the damage to a recovery that comes before
   // every volume has recorded it.
   journal.last_header.number += max_batch_count;
+  journal.last_header.continues_segment = 0;
 }
 
 // The checksum of `batch` is valid, so a failure is no damage.

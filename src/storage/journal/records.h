@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "storage/copy/page_copy_progress.h"
 #include "storage/journal/journal.h"
 #include "storage/runs/run_root.h"
 #include "storage_protocol/messages.h"
@@ -84,8 +85,9 @@ struct VolumeRecord {
   // Of the last forced opening that is known to have abandoned nothing of this copy.
   Epoch checked_epoch;
   std::optional<RequiredLog> required_log;  // Of a sliced volume.
+  PageCopyProgress page_copy_progress;      // It describes `root`. A release that skips it also drops it.
   TUSKER_FIELDS(identity, promised_epoch, is_empty, checkpoint, root, catalog_entry, is_root_current,
-                checked_epoch, required_log)
+                checked_epoch, required_log, page_copy_progress)
 };
 
 // The record, and then `root.runs` if it is set. A reader of format 2 refuses those bytes, whereas it would

@@ -246,6 +246,29 @@ absl::Status RetainedLog::Replace(Lsn start_lsn, const SharedBytes& entries) {
   TUSKER_RETURN_IF_ERROR(CloseOutput());
   output_offset_.reset();
   written_start_lsn_ = UINT64_MAX;
+  TUSKER_RETURN_IF_ERROR(MoveChunksAfter(start_lsn, start_lsn + entries.view.size()));
+  return WriteChunkFile(start_lsn, entries);
+}
+
+// From the last chunk on, so that no new file hides one that has not been moved yet.
+absl::Status RetainedLog::MoveChunksAfter(Lsn start_lsn, Lsn end_lsn) {
+  const auto next_file = std::ranges::upper_bound(files_, start_lsn, {}, &File::start_lsn);
+  if (next_file == files_.begin()) return absl::OkStatus();
+  const Lsn limit_lsn = next_file != files_.end() ? next_file->start_lsn : UINT64_MAX;
+  File file = *std::prev(next_file);
+  IndexChunks(file);
+  for (auto chunk = file.chunks->rbegin();
+       chunk != file.chunks->rend() && chunk->header.GetEndLsn() > end_lsn; ++chunk) {
+    const Lsn lsn = std::max(end_lsn, chunk->header.start_lsn);
+    if (lsn >= limit_lsn) continue;
+    if (std::optional<std::string> entries = ReadChunks(file, lsn, 0))
+      TUSKER_RETURN_IF_ERROR(WriteChunkFile(lsn, SharedBytes::Take(*std::move(entries))));
+  }
+  // The stop may have made intact chunks look damaged.
+  return resources_.fibers.IsStopping() ? absl::CancelledError("the node is stopping") : absl::OkStatus();
+}
+
+absl::Status RetainedLog::WriteChunkFile(Lsn start_lsn, const SharedBytes& entries) {
   const io::AlignedBuffer bytes = resources_.workers.Call(
       [&] { return EncodeLogChunk(volume_id_, start_lsn, std::span(&entries, 1), resources_.keys); });
   auto position = std::ranges::lower_bound(files_, start_lsn, {}, &File::start_lsn);
@@ -254,16 +277,22 @@ absl::Status RetainedLog::Replace(Lsn start_lsn, const SharedBytes& entries) {
     position = files_.erase(position);
   }
   const std::string path = GetPath(start_lsn);
-  TUSKER_ASSIGN_OR_RETURN(const std::unique_ptr<io::File> output,
+  TUSKER_ASSIGN_OR_RETURN(std::unique_ptr<io::File> output,
                           resources_.disk.Open(path, {.create = true, .exclusive = true, .direct = true}));
-  File& file =
-      *files_.insert(position, {{start_lsn, bytes.size()}, io::GetMonotonicNs(), std::vector<Chunk>()});
+  absl::Status status = output->Write(0, {bytes.data(), bytes.size()});
+  if (status.ok()) status = SyncNamedFile(*output, path);
+  output = nullptr;
+  if (!status.ok()) {
+    // An incomplete file would hide the chunks of the one before it.
+    if (const absl::Status removal = resources_.disk.Remove(path); !absl::IsNotFound(removal))
+      removal_status_.Update(removal);
+    return status;
+  }
+  files_.insert(position, {{start_lsn, bytes.size()},
+                           io::GetMonotonicNs(),
+                           std::vector<Chunk>{{Load<LogChunkHeader>(bytes.data())}}});
   AddFileBytes(std::ssize(bytes));
-  TUSKER_RETURN_IF_ERROR(output->Write(0, {bytes.data(), bytes.size()}));
-  TUSKER_RETURN_IF_ERROR(SyncNamedFile(*output, path));
-  TUSKER_RETURN_IF_ERROR(resources_.disk.SyncDirectory(resources_.directory));
-  file.chunks->push_back({Load<LogChunkHeader>(bytes.data())});
-  return absl::OkStatus();
+  return resources_.disk.SyncDirectory(resources_.directory);
 }
 
 absl::Status RetainedLog::WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames) {
@@ -347,8 +376,7 @@ absl::Status RetainedLog::Sync() {
   return absl::OkStatus();
 }
 
-bool RetainedLog::IsOldestFileHeld() const {
-  if (!resources_.has_room_for_holds) return false;
+bool RetainedLog::IsOldestFileUnarchived() const {
   if (io::GetMonotonicNs() < resources_.startup_hold_deadline_ns) return true;
   const auto hold = resources_.archived_lsns.find(volume_id_);
   if (hold != resources_.archived_lsns.end()) return MayOldestFileExceed(hold->second);

@@ -84,8 +84,9 @@ class RetainedLog {
   // Writes consecutive committed frames as one chunk, except for the part that this boot has written. If they
   // do not touch the retained range, they replace it. Fails with kResourceExhausted on a full disk.
   absl::Status Append(Lsn start_lsn, std::vector<SharedBytes> frames);
-  // Durably writes committed entries as a file of their own, which hides the log of the file before it from
-  // `start_lsn` on. No Append may be waiting for its Sync.
+  // Durably writes committed entries as a file of their own, which hides the file before it from
+  // `start_lsn` on. So each later intact chunk of that one gets a file too. No Append may be waiting for its
+  // Sync.
   absl::Status Replace(Lsn start_lsn, const SharedBytes& entries);
   // Makes the appended log durable, and closes its file.
   absl::Status Sync();
@@ -101,6 +102,8 @@ class RetainedLog {
   // Keeps the log after `lsn` in any case. A lower LSN than that of an earlier call has no effect.
   void RequireFrom(Lsn lsn) { required_lsn_ = std::max(lsn, required_lsn_.value_or(0)); }
   bool CanRemoveOldestFile(int64_t min_age_ns) const;
+  // True if the archive may still need it. Requires a file.
+  bool IsOldestFileUnarchived() const;
   // Returns false unless CanRemoveOldestFile.
   bool RemoveOldestFile(int64_t min_age_ns);
   // Removes every file durably, and makes later appends do nothing. After an error the node must stop: a
@@ -121,7 +124,7 @@ class RetainedLog {
 
   std::string GetPath(Lsn start_lsn) const;
   bool MayOldestFileExceed(Lsn lsn) const;
-  bool IsOldestFileHeld() const;
+  bool IsOldestFileHeld() const { return resources_.has_room_for_holds && IsOldestFileUnarchived(); }
   void AddFileBytes(int64_t byte_count);
 
   // Returns true once `parse` has accepted `byte_count` bytes at `offset` of `file`. On a worker.
@@ -133,6 +136,9 @@ class RetainedLog {
   void IndexChunks(File& file);
   std::optional<std::string> ReadChunks(File& file, Lsn start_lsn, size_t max_bytes);
   absl::Status WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames);
+  absl::Status WriteChunkFile(Lsn start_lsn, const SharedBytes& entries);
+  // Writes the readable log after `end_lsn` of the file that has `start_lsn` to new files.
+  absl::Status MoveChunksAfter(Lsn start_lsn, Lsn end_lsn);
   absl::Status StartFile(Lsn start_lsn);
   absl::Status CloseOutput();
   // Makes the next chunk start a file at `start_lsn`, and removes the files that are in its way.

@@ -264,6 +264,17 @@ absl::Status PageService::StorePeerImages(std::span<const PageImage> images, Lsn
   return StoreUpdates(updates, CachePolicy::kNoFill, [](int64_t, double) {});
 }
 
+absl::Status PageService::StoreReplacements() {
+  TUSKER_RETURN_IF_ERROR(CheckRunning());
+  std::vector<PageUpdate> updates;
+  for (const page::PageId page_id : damaged_pages_.ListReplacedPages(0, 0, kMapFanout)) {
+    if (!updates.empty() && page_id / kMapFanout != updates.front().page_id / kMapFanout) break;
+    if (BlockPointer image = damaged_pages_.GetState(page_id).replacement)
+      updates.push_back({.page_id = page_id, .base = std::move(image), .is_repair = true});
+  }
+  return StoreUpdates(updates, CachePolicy::kNoFill, [](int64_t, double) {});
+}
+
 absl::Status PageService::StoreUpdates(std::span<const PageUpdate> updates, CachePolicy policy,
                                        WriteCallback on_written) {
   if (updates.empty()) return absl::OkStatus();

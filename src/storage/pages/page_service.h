@@ -66,6 +66,8 @@ class PageService final : public std::enable_shared_from_this<PageService>, publ
   absl::Status StoreFrozenRedo(const CheckpointPacer& pacer);
   // Stores committed images from a peer, all in one leaf of the map and as new as `min_lsn`.
   absl::Status StorePeerImages(std::span<const PageImage> images, Lsn min_lsn);
+  // Stores the first replacements of damaged pages, without any redo.
+  absl::Status StoreReplacements();
   // Frees the index of a deleted volume.
   void DropRedo() { index_.Reset(end_lsn_); }
 

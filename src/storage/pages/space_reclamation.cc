@@ -17,19 +17,21 @@ uint64_t ComputeLowSpaceBytes(const RunOptions& options, uint64_t stored_bytes) 
                                             stored_bytes / options.partitions_per_doubling);
 }
 
-absl::Status ReclaimStoreSpace(NodeContext& context, PageService& pages, uint64_t low_space_bytes,
-                               absl::FunctionRef<absl::Status()> publish) {
+absl::StatusOr<bool> ReclaimStoreSpace(NodeContext& context, PageService& pages, uint64_t low_space_bytes,
+                                       absl::FunctionRef<absl::Status()> publish) {
   CountRarePath("space_reclaimed");
   PageStore& store = pages.GetStore();
+  const std::atomic<uint64_t>& failure_count = context.run_resources.counters.failed_merge_count;
+  const uint64_t earlier_failure_count = failure_count;
   store.SetSpaceLow(true);
   const absl::Cleanup end_reclaiming = [&] { store.SetSpaceLow(false); };
   while (store.IsMerging() || store.HasSupersededFiles()) {
     TUSKER_RETURN_IF_ERROR(pages.CheckRunning());
     if (store.HasSupersededFiles()) TUSKER_RETURN_IF_ERROR(publish());
-    if (context.reserve.GetFreeBytes() >= low_space_bytes) break;
+    if (context.reserve.GetFreeBytes() >= low_space_bytes) return true;
     context.fibers.Sleep(context.options.retry_delay_ns / 4);
   }
-  return absl::OkStatus();
+  return failure_count != earlier_failure_count;
 }
 
 }  // namespace tusker::storage

@@ -9,8 +9,8 @@ namespace tusker::storage {
 uint64_t ComputeLowSpaceBytes(const RunOptions& options, uint64_t stored_bytes);
 
 // Merges while the disk has less than `low_space_bytes` free and that frees more, and calls `publish` for
-// each result. Needs the store's writer role. Parks.
-absl::Status ReclaimStoreSpace(NodeContext& context, PageService& pages, uint64_t low_space_bytes,
-                               absl::FunctionRef<absl::Status()> publish);
+// each result. Returns false if no such merge is left. Needs the store's writer role. Parks.
+absl::StatusOr<bool> ReclaimStoreSpace(NodeContext& context, PageService& pages, uint64_t low_space_bytes,
+                                       absl::FunctionRef<absl::Status()> publish);
 
 }  // namespace tusker::storage

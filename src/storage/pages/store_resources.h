@@ -5,6 +5,7 @@
 #include "io/disk.h"
 #include "storage/journal/records.h"
 #include "storage/pages/block_cache.h"
+#include "storage/scheduling/disk_reserve.h"
 
 namespace tusker::storage {
 
@@ -26,6 +27,7 @@ struct StoreResources {
   BlockCache& cache;
   const StorageNodeOptions& options;
   std::string directory;
+  const DiskReserve* reserve = nullptr;  // Optional.
   std::atomic<uint64_t> read_bytes{0};
   std::atomic<uint64_t> read_count{0};
   std::atomic<uint64_t> written_bytes{0};

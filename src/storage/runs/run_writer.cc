@@ -123,6 +123,8 @@ absl::Status RunWriter::AppendBytes(std::string_view bytes) {
 }
 
 absl::Status RunWriter::WriteBuffer() {
+  if (resources_.reserve != nullptr)
+    TUSKER_RETURN_IF_ERROR(resources_.reserve->CheckWrite(volume_.volume_id, buffered_bytes_));
   if (file_ == nullptr) {
     TUSKER_ASSIGN_OR_RETURN(file_, resources_.disk.Open(volume_.GetFilePath(record_),
                                                         {.create = true, .exclusive = true, .direct = true}));

@@ -1,7 +1,9 @@
 // A file that only takes space. Freeing pages takes some, for the page map and the journal, so a node whose
-// disk is full gives this up for that purpose. Log thread only.
+// disk is full gives this up for that purpose. Log thread only, except for IsLent and CheckWrite.
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <string>
 #include <utility>
@@ -9,10 +11,11 @@
 #include "io/disk.h"
 #include "storage/options.h"
 #include "storage/scheduling/semaphore.h"
+#include "storage_protocol/types.h"
 
 namespace tusker::storage {
 
-// Every call parks.
+// Every call but IsLent parks.
 class DiskReserve {
  public:
   DiskReserve(io::Disk& disk, const StorageNodeOptions& options) : disk_(disk), options_(options) {}
@@ -30,9 +33,7 @@ class DiskReserve {
   // Does nothing while the disk has little room.
   void Allocate() {
     const std::lock_guard lock(mutex_);
-    if (is_allocated_ || !HasFreeSpace(2)) return;
-    const auto file = disk_.Open(GetPath(), {.create = true});
-    is_allocated_ = file.ok() && (*file)->Allocate(0, options_.reserve_bytes).ok();
+    if (!is_allocated_ && !IsLent() && HasFreeSpace(2)) AllocateFile(options_.reserve_bytes);
   }
 
   void Release() {
@@ -41,13 +42,54 @@ class DiskReserve {
     is_allocated_ = false;
   }
 
+  // Releases the reserve for one volume: until EndLoan, the others must not take space. Returns false if
+  // another has it.
+  bool TryLend(VolumeId volume_id) {
+    if (IsLent()) return false;
+    borrower_id_ = volume_id;
+    if (const auto file = disk_.Open(GetPath(), {.read_only = true}); file.ok())
+      lent_bytes_ = (*file)->GetSize().value_or(0);
+    Release();
+    return true;
+  }
+
+  // Takes back as much of the loan as is free, before the other volumes can.
+  void EndLoan() {
+    const std::lock_guard lock(mutex_);
+    const uint64_t free_bytes = GetFreeBytes();
+    if (const uint64_t byte_count = std::min(lent_bytes_.exchange(0), free_bytes); byte_count > 0)
+      AllocateFile(byte_count);
+    borrower_id_ = 0;
+  }
+
+  bool IsLent() const { return borrower_id_ != 0; }
+  // For a write of pages. Fails like a full disk while the reserve is lent to another volume, or if the write
+  // would leave the journal too little of the loan to publish it. Parks only for the borrower.
+  absl::Status CheckWrite(VolumeId volume_id, uint64_t byte_count) const {
+    const VolumeId borrower_id = borrower_id_;
+    if (borrower_id == 0 ||
+        (borrower_id == volume_id && GetFreeBytes() >= byte_count + lent_bytes_ / kJournalShareDivisor))
+      return absl::OkStatus();
+    return absl::ResourceExhaustedError("the free disk space is reserved for the freeing of pages");
+  }
+
  private:
+  static constexpr uint64_t kJournalShareDivisor = 8;
+
+  void AllocateFile(uint64_t byte_count) {
+    const auto file = disk_.Open(GetPath(), {.create = true});
+    is_allocated_ = file.ok() && (*file)->Allocate(0, byte_count).ok() &&
+                    std::cmp_equal(byte_count, options_.reserve_bytes);
+  }
+
   std::string GetPath() const { return options_.data_directory + "/reserve"; }
 
   io::Disk& disk_;
   const StorageNodeOptions& options_;
   Semaphore mutex_{1};  // Keeps the removal from overtaking an allocation.
   bool is_allocated_ = false;
+  std::atomic<VolumeId> borrower_id_{0};
+  std::atomic<uint64_t> lent_bytes_{0};
 };
 
 }  // namespace tusker::storage

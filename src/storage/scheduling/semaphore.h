@@ -6,7 +6,7 @@
 
 namespace tusker::storage {
 
-// Grants permits to the fibers of one loop, in order of arrival. Satisfies BasicLockable, for
+// Grants permits to the fibers of one loop, in order of arrival. Satisfies Lockable, for
 // std::lock_guard.
 class Semaphore {
  public:
@@ -14,6 +14,11 @@ class Semaphore {
 
   void lock() {
     if (--permit_count_ < 0) released_.Wait();
+  }
+  bool try_lock() {
+    if (permit_count_ <= 0) return false;
+    --permit_count_;
+    return true;
   }
   void unlock() {
     if (++permit_count_ <= 0) released_.NotifyOne();

@@ -351,7 +351,8 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,
                                                  rpc::Channel& /*channel*/) {
-  context_.journal->CheckSegments();  // An idle node has no timer of its own.
+  context_.journal->CheckSegments();                         // An idle node has no timer of its own.
+  if (slices_.HasSlowStep()) context_.journal->ProbeDisk();  // Slices do not write the journal.
   // The controller then counts the node as down, and replaces it unless the disk returns.
   if (context_.journal->IsHung())
     return absl::UnavailableError("the node's disk does not complete its writes");

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <mutex>
+#include <set>
 
 #include "absl/container/btree_map.h"
 #include "storage/node_context.h"
@@ -10,6 +11,9 @@
 #include "storage/slices/slice_record.h"
 
 namespace tusker::storage {
+
+// Of peer_timeout_ns. A copy without progress for this long neither holds the log nor limits its rate.
+inline constexpr int64_t kSliceProgressTimeoutFactor = 15;
 
 // The page services of the copies that are complete. Thread-safe.
 class SlicePageServices {
@@ -48,6 +52,7 @@ struct SliceContext {
   // Each fetch has many requests in flight. With few at a time, the first copies are complete early.
   Semaphore fetch_slots{2};
   bool has_journal_batches = false;
+  std::multiset<int64_t> step_start_times_ns;  // Of the copies' steps that are in progress.
 };
 
 // Log thread only.

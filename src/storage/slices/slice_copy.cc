@@ -26,7 +26,6 @@ constexpr int64_t kCheckpointAgeFactor = 2;
 // Of peer_timeout_ns.
 constexpr int64_t kReviewIntervalDivisor = 4;
 constexpr int64_t kLsnWaitDivisor = 8;
-constexpr int64_t kHoldTimeoutFactor = 15;
 constexpr int64_t kMinLsnPollIntervalNs = 250 * kMicrosecond;
 
 bool HoldsAbandonedCommits(const Epoch& epoch, Lsn lsn, Lsn max_fetched_lsn, const History& history) {
@@ -89,8 +88,8 @@ absl::StatusOr<std::shared_ptr<PageService>> SliceCopy::GetUsablePages() const {
 
 SliceCopyReport SliceCopy::MakeReport() const {
   // A copy whose disk hangs must not make the log members keep their log for ever.
-  const bool is_progressing =
-      node_.fibers.GetNowNs() - progress_time_ns_ < kHoldTimeoutFactor * node_.options.peer_timeout_ns;
+  const bool is_progressing = node_.fibers.GetNowNs() - progress_time_ns_ <
+                              kSliceProgressTimeoutFactor * node_.options.peer_timeout_ns;
   SliceCopyReport report{.slice_index = id_.slice_index,
                          .held_lsn = is_progressing ? held_lsn_ : 0,
                          .fetched_bytes = fetched_bytes_};
@@ -188,6 +187,8 @@ void SliceCopy::Run() {
 }
 
 absl::StatusOr<bool> SliceCopy::RunStep() {
+  const auto start_time = context_.step_start_times_ns.insert(node_.fibers.GetNowNs());
+  const absl::Cleanup end_step = [&] { context_.step_start_times_ns.erase(start_time); };
   if (pages_ == nullptr || HasDivergedFrom(volume_->known_log.history)) {
     TUSKER_RETURN_IF_ERROR(OpenPages());
     return true;
@@ -204,6 +205,11 @@ absl::StatusOr<bool> SliceCopy::RunStep() {
       });
   if (has_repaired) node_.background_workers.Run([&] { ReportLostPages(*pages_, 0); });
   const std::lock_guard store_lock(store_mutex_);
+  // Another copy may need the space, long after this one's fetch.
+  if (has_replaced_pages_ && IsComplete()) {
+    const absl::Status status = ReclaimSpaceIfLow();
+    if (!IsRecoverableStoreError(status)) TUSKER_RETURN_IF_ERROR(status);
+  }
   if (needs_pages_ || !IsComplete()) {
     TUSKER_RETURN_IF_ERROR(FetchPages());
   } else if (IsCheckpointDue()) {
@@ -323,8 +329,11 @@ absl::Status SliceCopy::ReclaimSpaceIfLow() {
       ComputeReservedBytes(*space) +
       ComputeLowSpaceBytes(node_.options.runs, record_.root.block_count * page::kPageBytes);
   if (space->free_bytes >= low_space_bytes) return absl::OkStatus();
-  return ReclaimStoreSpace(node_, *pages_, low_space_bytes,
-                           [this] { return Publish(record_.checkpoint_lsn, record_.checkpoint_epoch); });
+  const auto publish = [this] { return Publish(record_.checkpoint_lsn, record_.checkpoint_epoch); };
+  TUSKER_ASSIGN_OR_RETURN(const bool may_free_more,
+                          ReclaimStoreSpace(node_, *pages_, low_space_bytes, publish));
+  has_replaced_pages_ = may_free_more || is_fetching_pages_;
+  return absl::OkStatus();
 }
 
 // A start refuses page files without an intact journal batch. With two, one may be damaged.
@@ -375,6 +384,7 @@ absl::Status SliceCopy::FetchPages() {
       const std::lock_guard lock(reclamation_mutex);
       TUSKER_RETURN_IF_ERROR(ReclaimSpaceIfLow());
     }
+    has_replaced_pages_ = true;
     RaiseMaxFetchedLsn(images);
     fetched_bytes_ += images.size() * page::kPageBytes;
     node_.counters.fetched_page_count += images.size();

@@ -90,6 +90,7 @@ class SliceCopy {
   std::optional<int64_t> frozen_frame_bytes_;  // Of a checkpoint that has not stored its redo yet.
 
   bool needs_pages_ = false;
+  bool has_replaced_pages_ = true;    // By a fetch, or in an earlier boot. Folds may free their space.
   bool is_record_uncertain_ = false;  // The file may have a later checkpoint than `record_`.
   bool is_fetching_pages_ = false;
   Lsn held_lsn_ = 0;

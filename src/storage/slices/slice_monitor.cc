@@ -1,6 +1,7 @@
 #include "storage/slices/slice_monitor.h"
 
 #include "common/fault_injection.h"
+#include "storage/slices/slice_context.h"
 #include "storage_protocol/slice_rules.h"
 
 namespace tusker::storage {
@@ -43,16 +44,29 @@ void SliceMonitor::PollNodes() {
     if (std::exchange(nodes_[node.name].is_poll_pending, true)) continue;
     context_.fibers.Start([self = shared_from_this(), node, request] {
       absl::StatusOr<SliceNodeReport> report = self->context_.slice_log_peers.Call(node.address, *request);
-      NodeState& state = self->nodes_[node.name] = {.epoch = request->committed.GetLastEpoch()};
+      NodeState& state = self->nodes_[node.name];
+      state.epoch = request->committed.GetLastEpoch();
+      state.is_poll_pending = state.has_lagging_copy = false;
+      state.report.reset();
       if (!report.ok() || report->node_name != node.name) return;
-      const Lsn max_lag_bytes = self->context_.options.redo_memory_bytes / kMaxLagDivisor;
-      state.has_lagging_copy = std::ranges::any_of(report->copies, [&](const SliceCopyReport& copy) {
-        return copy.held_lsn != 0 ||
-               (copy.applied_lsn != 0 && copy.applied_lsn + max_lag_bytes < request->committed.end_lsn);
-      });
+      self->UpdateLag(state, *report, request->committed.end_lsn);
       state.report = *std::move(report);
     });
   }
+}
+
+void SliceMonitor::UpdateLag(NodeState& state, const SliceNodeReport& report, Lsn committed_lsn) const {
+  const StorageNodeOptions& options = context_.options;
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  Lsn lsn_sum = 0;
+  for (const SliceCopyReport& copy : report.copies) {
+    if (copy.held_lsn != 0) state.has_lagging_copy = true;  // The node applies the timeout to those.
+    if (copy.applied_lsn + options.redo_memory_bytes / kMaxLagDivisor < committed_lsn)
+      lsn_sum += copy.applied_lsn;
+  }
+  if (std::exchange(state.lagging_lsn_sum, lsn_sum) != lsn_sum) state.progress_time_ns = now_ns;
+  if (lsn_sum != 0 && now_ns - state.progress_time_ns < kSliceProgressTimeoutFactor * options.peer_timeout_ns)
+    state.has_lagging_copy = true;
 }
 
 void SliceMonitor::ReleasePeriodically() {

@@ -18,7 +18,8 @@ class SliceMonitor : public std::enable_shared_from_this<SliceMonitor> {
   void ReleasePeriodically();
 
   SliceStatus GetStatus();
-  // True while a node that answers has a copy that is fetching pages, or is far behind the log.
+  // True while a node that answers has a copy that is fetching pages, or is far behind the log and applies
+  // some. A lower rate would not help one that is stuck.
   bool HasLaggingCopy() const;
   // Zero until a slice map has committed.
   size_t GetSliceCount();
@@ -33,10 +34,13 @@ class SliceMonitor : public std::enable_shared_from_this<SliceMonitor> {
     Epoch epoch;                            // The last of the log against which the node checked its copies.
     bool is_poll_pending = false;
     bool has_lagging_copy = false;
+    Lsn lagging_lsn_sum = 0;       // Of the copies that are far behind.
+    int64_t progress_time_ns = 0;  // When that sum last changed.
   };
 
   void UpdateCommittedLog();
   void PollNodes();
+  void UpdateLag(NodeState& state, const SliceNodeReport& report, Lsn committed_lsn) const;
   bool SleepForPollInterval();
 
   NodeContext& context_;
