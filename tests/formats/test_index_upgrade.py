@@ -59,7 +59,7 @@ def test_indexes_keep_their_callers_settings() -> None:
             condition = "get_day(visited_at) <= '2020-01-08' AND get_day(visited_at) = '2020-01-08'"
             check_kept_index(connection, "early_visit", condition, 7)
             check_kept_index(connection, "account", "get_key(login) = 'émile'", 500)
-            check_index_with_nested_collation(connection, "buyer", "get_name_key")
+            check_kept_index(connection, "buyer", "get_name_key(login) = 'émile'", 500)
             check_index_with_nested_collation(connection, "seller", "get_variable_key")
             check_unverifiable_index(connection)
 

@@ -103,7 +103,7 @@ def test_earlier_indexes_on_routines_are_rebuilt() -> None:
     expected_rows = {
         "SELECT id FROM account WHERE normalize_login(login) = 'Émile'": [(1,)],
         "SELECT count(*) FROM seat WHERE get_rank(id) > 0 AND get_rank(id) < 3": [(1,)],
-        "SELECT id FROM buyer WHERE fold_name(login) = 'Émile'": [(1,)],
+        "SELECT id FROM buyer WHERE fold_name(login) = 'émile'": [(1,)],
     }
     with Cluster(ports=reserve_ports(), archive=ROUTINE_INDEXES_ARCHIVE) as cluster:
         url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()

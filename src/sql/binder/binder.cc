@@ -1,6 +1,7 @@
 #include "sql/binder/binder.h"
 
 #include "io/fiber.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
@@ -117,7 +118,7 @@ std::unique_ptr<BoundStatement> MakeExpressionStatement(const Table* table, cons
   if (table == nullptr) return statement;
   for (const Column& column : table->columns) {
     statement->AddColumn(statement->arena.Copy(column.name), column.GetType());
-    statement->columns.back().has_ascii_collation = column.collation_oid != 0;
+    statement->columns.back().has_ascii_collation = column.collation_oid != 0 || IsNameType(column.type_oid);
   }
   return statement;
 }

@@ -28,8 +28,8 @@ struct BindContext {
   NameBindings* bindings = nullptr;
   const Table* defined_view = nullptr;  // The view whose own query is being bound, if any.
   // For the keys of an index that an earlier release built: parameters, variables and their fields have the
-  // default collation, and NULLIF widens its first argument. It passes on to the routines that are called, at
-  // any depth.
+  // default collation, a cast to name has "C", and NULLIF widens its first argument. It passes on to the
+  // routines that are called, at any depth.
   bool ignores_routine_collations = false;
 };
 
@@ -52,6 +52,8 @@ struct BindOptions {
   std::span<const SessionConstant> enum_constants;
   // If binding throws, this receives the relations that it has resolved, unless null.
   std::vector<BoundRelation>* relations_on_error = nullptr;
+  // The result is not executed, so of the privileges it needs only USAGE on schemas.
+  bool is_for_description = false;
 };
 
 // Binds SELECT, VALUES, INSERT, UPDATE or DELETE.

@@ -1,6 +1,7 @@
 #include "sql/binder/binder_part.h"
 
 #include "io/fiber.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/binder/variables.h"
 #include "sql/catalog/privileges.h"
@@ -52,6 +53,7 @@ ColumnId BinderPart::AddColumn(std::string_view name, Type type, ColumnRole role
   }
   const ColumnId id = statement_.AddColumn(name, type);
   statement_.columns[id].from = from;
+  statement_.columns[id].has_ascii_collation = IsNameType(type.oid);
   origins_.push_back({.depth = scope_->depth, .role = role});
   return id;
 }
@@ -65,6 +67,7 @@ void BinderPart::RequirePrivileges(const Table& table, PrivilegeMask privileges)
   const PrivilegeChecker checker(*context_.catalog, context_.functions);
   const bool is_stored = binder_.IsBindingDefinition() ||
                          (options_.variables != nullptr && options_.variables->is_standard_body);
+  if (options_.is_for_description) privileges = 0;
   is_stored ? checker.RequireAllOnTable(table, privileges) : checker.RequireAll(table, privileges);
 }
 

@@ -273,14 +273,14 @@ BoundSetCall CallBinder::AddSetCallColumns(const ResolvedCall& call, ColumnRole 
   }
   const RowShape fields = function.routine != nullptr ? function.routine->result_fields : RowShape();
   for (size_t index = 0; index < fields.size(); ++index) {
-    statement_.columns[bound.first_column + index].has_ascii_collation =
+    statement_.columns[bound.first_column + index].has_ascii_collation |=
         fields[index].has_ascii_collation && !context_.ignores_routine_collations;
     origins_[bound.first_column + index].record_shape =
         binder_.routines.MakeRecordShape(fields[index].GetNestedFields());
   }
   if (fields.empty() && function.output_columns.size() <= 1)
     statement_.columns[bound.first_column].has_ascii_collation =
-        HasAsciiCollation(statement_, call.arguments);
+        HasAsciiResult(statement_, statement_.columns[bound.first_column].type.oid, call.arguments);
   bound.column_count = static_cast<uint32_t>(statement_.columns.size() - bound.first_column);
   return bound;
 }

@@ -10,17 +10,25 @@
 namespace tusker::sql {
 namespace {
 
+bool HasCollatableOperand(std::span<BoundExpression* const> operands) {
+  return std::ranges::any_of(operands,
+                             [](const BoundExpression* each) { return IsCollatable(each->type.oid); });
+}
+
+// Whether `operand` has "C" from its column, its subquery or its type, and not from its arguments.
+bool HasOwnAsciiCollation(const BoundStatement& statement, const BoundExpression& operand) {
+  if (operand.kind == ExpressionKind::kColumn) return statement.columns[operand.index].has_ascii_collation;
+  if (operand.subquery != nullptr)
+    return HasAsciiCollation(statement, {&operand.subquery->outputs[0].expression, 1});
+  return IsNameType(operand.type.oid) && !HasCollatableOperand(operand.arguments);
+}
+
 CollationKind DeriveCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands) {
   io::CheckStackDepth();
   CollationKind result = CollationKind::kDefault;
   for (const BoundExpression* operand : operands) {
     if (!IsCollatable(operand->type.oid) && operand->type.oid != oid::kUnknown) continue;
-    const bool is_implicit_ascii =
-        operand->type.oid == oid::kName ||
-        (operand->kind == ExpressionKind::kColumn && statement.columns[operand->index].has_ascii_collation) ||
-        (operand->subquery != nullptr &&
-         HasAsciiCollation(statement, {&operand->subquery->outputs[0].expression, 1}));
-    if (is_implicit_ascii) result = std::max(result, CollationKind::kImplicitAscii);
+    if (HasOwnAsciiCollation(statement, *operand)) result = std::max(result, CollationKind::kImplicitAscii);
     result = std::max(result, operand->collate_clause != CollationKind::kDefault
                                   ? operand->collate_clause
                                   : DeriveCollation(statement, operand->arguments));
@@ -29,6 +37,8 @@ CollationKind DeriveCollation(const BoundStatement& statement, std::span<BoundEx
 }
 
 }  // namespace
+
+bool IsNameType(Oid type) { return type == oid::kName || GetElementType(type) == oid::kName; }
 
 CollationKind ResolveCollateClause(std::string_view name, Oid type) {
   if (type != oid::kUnknown && !IsCollatable(type))
@@ -41,6 +51,11 @@ CollationKind ResolveCollateClause(std::string_view name, Oid type) {
 bool HasAsciiCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands) {
   const CollationKind kind = DeriveCollation(statement, operands);
   return kind == CollationKind::kImplicitAscii || kind == CollationKind::kExplicitAscii;
+}
+
+bool HasAsciiResult(const BoundStatement& statement, Oid result_type,
+                    std::span<BoundExpression* const> arguments) {
+  return HasCollatableOperand(arguments) ? HasAsciiCollation(statement, arguments) : IsNameType(result_type);
 }
 
 const Function* ApplyCollation(const BoundStatement& statement, const Function* function,

@@ -4,11 +4,18 @@
 
 namespace tusker::sql {
 
+// Whether `type` is name or its array. Their own collation is "C".
+bool IsNameType(Oid type);
+
 // For COLLATE `name` on a value of `type`. Throws 42804 or 42704.
 CollationKind ResolveCollateClause(std::string_view name, Oid type);
 
 // Whether an operation on `operands` has a collation such as "C", by PostgreSQL's rules of derivation.
 bool HasAsciiCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands);
+
+// The same for the result of a call.
+bool HasAsciiResult(const BoundStatement& statement, Oid result_type,
+                    std::span<BoundExpression* const> arguments);
 
 // Returns `function`, or its variant for the collation of `operands`.
 const Function* ApplyCollation(const BoundStatement& statement, const Function* function,

@@ -64,7 +64,7 @@ BoundFrom* FromBinder::MakeTableItem(const Table& table, std::string_view alias)
   item->table = &table;
   for (const Column& column : table.columns) {
     ColumnOrigin& origin = origins_[AddColumn(column.name, column.GetType(), ColumnRole::kInput, item)];
-    statement_.columns.back().has_ascii_collation = column.collation_oid != 0;
+    statement_.columns.back().has_ascii_collation |= column.collation_oid != 0;
     origin.table_oid = table.oid;
     origin.column_number = static_cast<int16_t>(++item->column_count);
   }

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "sql/binder/collation.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/types/format.h"
@@ -191,6 +192,9 @@ BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type tar
   }
   BoundExpression* result = MakeNode(Kind::kCast, target, {expression});
   result->is_explicit = is_explicit;
+  if (target.oid == oid::kName && context_.ignores_routine_collations && is_explicit &&
+      !HasAsciiCollation(statement_, {&result, 1}))
+    result->collate_clause = CollationKind::kImplicitAscii;
   return result;
 }
 

@@ -1,5 +1,7 @@
 #include "sql/catalog/catalog_transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -55,6 +57,29 @@ void CatalogTransaction::PinListedSnapshot() {
       transaction_.Get(transaction_.GetEngine().GetCatalogTree(), "", row);
     }
   }
+}
+
+void CatalogTransaction::RunSystemScan(absl::FunctionRef<void()> scan) {
+  if (pinned_ != nullptr || !changes_.empty() || !transaction_.UsesOneSnapshot() ||
+      catalog_.GetEngine().IsReplica())
+    return scan();
+  if (scanned_ == nullptr || scanned_->snapshot_lsn != transaction_.GetSnapshotLsn())
+    scanned_ = BuildScannedVersion();
+  scanned_->is_in_use = true;
+  const absl::Cleanup end_scan = [this] { scanned_->is_in_use = false; };
+  scan();
+}
+
+std::unique_ptr<CatalogTransaction::ScannedVersion> CatalogTransaction::BuildScannedVersion() {
+  auto version = std::make_unique<ScannedVersion>(
+      ScannedVersion{transaction_.GetSnapshotLsn(), {catalog_.GetAccountant(), memory::Consumer::kCatalog}});
+  const Catalog::CommittedVersion latest = FindBaseVersion();
+  version->snapshot = latest.snapshot;
+  if (latest.commit_lsn > version->snapshot_lsn) {
+    version->snapshot = UpgradeDefinitions(*latest.snapshot->Apply(
+        ListChangesToSnapshot(transaction_, catalog_.GetVirtualTables(), version->reservation)));
+  }
+  return version;
 }
 
 void CatalogTransaction::CompareWithPinned(const Table& table) {
@@ -131,7 +156,7 @@ SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) 
 
 void CatalogTransaction::PutTable(Table table) {
   if (table.kind == TableKind::kSequence) catalog_.GetVirtualTables().DefineSequenceRelation(table);
-  table.semantics_version = kSemanticsVersion;
+  table.semantics_version = ChooseSemanticsVersion(GetBoundSnapshot(), table);
   const Oid oid = table.oid;
   const bool replaces_last = changes_.size() > marked_count_ &&
                              changes_.back().kind == CatalogChange::Kind::kTable &&
@@ -142,7 +167,7 @@ void CatalogTransaction::PutTable(Table table) {
   const auto replaced = changes_.end() - 2;
   reservation_.Shrink(static_cast<const Table*>(replaced->object.get())->EstimateMemoryBytes());
   changes_.erase(replaced);
-  applied_count_ = std::min(applied_count_, changes_.size() - 1);
+  applied_count_ = std::min<size_t>(applied_count_, changes_.size() - 1);
 }
 
 void CatalogTransaction::PutSchema(Schema schema) {
@@ -156,7 +181,7 @@ void CatalogTransaction::PutEnum(EnumType type) {
 }
 
 void CatalogTransaction::PutRoutine(Routine routine) {
-  routine.semantics_version = kSemanticsVersion;
+  routine.semantics_version = ChooseSemanticsVersion(GetBoundSnapshot(), routine);
   const Oid oid = routine.oid;
   reservation_.Grow(routine.EstimateMemoryBytes());
   Record({CatalogChange::Kind::kRoutine, oid, "", std::make_shared<Routine>(std::move(routine))});

@@ -61,8 +61,12 @@ class CatalogTransaction {
   void PinListedSnapshot();
   // The version that the system tables and the catalog functions show.
   const std::shared_ptr<const CatalogSnapshot>& GetListedSnapshot() {
-    return pinned_ != nullptr ? pinned_ : GetSnapshot();
+    if (pinned_ != nullptr) return pinned_;
+    return scanned_ != nullptr && scanned_->is_in_use ? scanned_->snapshot : GetSnapshot();
   }
+  // Runs `scan`, which produces the rows of a system table. Under snapshot isolation, GetListedSnapshot
+  // meanwhile returns the version of the row snapshot, unless the transaction has changed the catalog.
+  void RunSystemScan(absl::FunctionRef<void()> scan);
   // Throws 40001 if the rows of `table` would not match the pinned version.
   void RequireAsListed(const Table& table) {
     if (pinned_ != nullptr && table.kind != TableKind::kVirtual) CompareWithPinned(table);
@@ -109,7 +113,17 @@ class CatalogTransaction {
   std::unique_ptr<Attachment> attachment;
 
  private:
+  struct ScannedVersion {
+    uint64_t snapshot_lsn = 0;
+    memory::Reservation reservation;
+    std::shared_ptr<const CatalogSnapshot> snapshot;
+    bool is_in_use = false;
+  };
+
   const Catalog::CommittedVersion& FindBaseVersion();
+  std::unique_ptr<ScannedVersion> BuildScannedVersion();
+  // The last result of GetSnapshot, whose descriptors stay valid.
+  const CatalogSnapshot& GetBoundSnapshot() { return snapshot_ != nullptr ? *snapshot_ : *GetSnapshot(); }
   void CompareWithPinned(const Table& table);
   void Record(CatalogChange change);
 
@@ -119,10 +133,11 @@ class CatalogTransaction {
   std::vector<CatalogChange> changes_;
   std::shared_ptr<const CatalogSnapshot> snapshot_;
   std::shared_ptr<const CatalogSnapshot> pinned_;
+  std::unique_ptr<ScannedVersion> scanned_;
   uint64_t pinned_snapshot_lsn_ = 0;
-  uint64_t base_version_ = 0;        // The committed version under snapshot_.
-  mutable size_t marked_count_ = 0;  // No rollback stops between later changes, so they can be merged.
-  size_t applied_count_ = 0;         // How many of changes_ snapshot_ includes.
+  uint64_t base_version_ = 0;          // The committed version under snapshot_.
+  mutable uint32_t marked_count_ = 0;  // No rollback stops between later changes, so they can be merged.
+  uint32_t applied_count_ = 0;         // How many of changes_ snapshot_ includes.
 };
 
 }  // namespace tusker::sql

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,6 +16,7 @@
 #include "sql/parser/deparser.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/parser.h"
+#include "sql/types/character_locale.h"
 
 namespace tusker::sql {
 
@@ -141,64 +143,204 @@ bool MarkUnknownSchemas(const CatalogSnapshot& catalog, ViewDefinition& view) {
   return !references.empty();
 }
 
-// Whether `text` may call an earlier release's routine whose string body has NULLIF, directly or not. That
-// body has the current meaning now. Judges by the names alone.
-bool MayReachChangedNullIf(const CatalogSnapshot& catalog, const std::string& text) {
-  std::vector<std::string> bodies = {absl::AsciiStrToLower(text)};
+// In a database of 0.1.0, all collations are the same.
+bool HasCollations() { return GetCharacterLocale() != CharacterLocale::kAscii; }
+
+// Whether `node` is of type name, and now takes the collation of an argument.
+bool DerivesNameCollation(const CatalogSnapshot& catalog, const ast::Expression& node) {
+  using Kind = ast::ExpressionKind;
+  if (node.kind != Kind::kCast && node.kind != Kind::kCall) return false;
+  if (std::ranges::all_of(node.arguments,
+                          [](const ast::Expression* argument) {
+                            return argument->kind == Kind::kString || argument->kind == Kind::kNull;
+                          }) &&
+      (node.kind == Kind::kCast || node.arguments.empty()))
+    return false;
+  if (node.kind == Kind::kCast) {
+    const ast::QualifiedName& type = node.type->name;
+    return type.name == "name" && (type.schema.empty() || type.schema == "pg_catalog");
+  }
+  if (node.names.size() == 1 || node.names.front() == "pg_catalog") return node.names.back() == "name";
+  std::vector<const Routine*> routines =
+      FindRoutines(catalog, node.names[node.names.size() - 2], node.names.back(), {});
+  std::erase_if(routines, [&](const Routine* routine) {
+    return !node.text.empty() && node.text != std::to_string(routine->oid);
+  });
+  return !routines.empty() && std::ranges::all_of(routines, [](const Routine* routine) {
+    return routine->result_type.oid == oid::kName && !routine->returns_set;
+  });
+}
+
+enum class TextForm : uint8_t { kExpression, kQueries };
+
+// Returns `text` with COLLATE "C" after each such node that has no COLLATE, or nothing if there is none.
+std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, const std::string& text,
+                                             TextForm form) {
+  const auto may_be_called = [&](const auto& entry) {
+    return entry.second->result_type.oid == oid::kName && text.find(entry.second->name) != std::string::npos;
+  };
+  if (text.find("::name") == std::string::npos && text.find(".name") == std::string::npos &&
+      text.find("name(") == std::string::npos && text.find("\"name\"") == std::string::npos &&
+      (text.find('(') == std::string::npos ||
+       std::none_of(catalog.GetRoutines().begin(), catalog.GetRoutines().end(), may_be_called)))
+    return std::nullopt;
+  memory::Arena arena;
+  std::set<const ast::Expression*> skipped_nodes;
+  std::vector<ast::Expression*> nodes;
+  SyntaxWalker walker;
+  walker.visit_item = [&](ast::FromItem& item) {
+    skipped_nodes.insert(item.calls.begin(), item.calls.end());
+  };
+  walker.visit_expression = [&](ast::Expression& node) {
+    if (node.kind == ast::ExpressionKind::kCollate) skipped_nodes.insert(node.arguments[0]);
+    if (!skipped_nodes.contains(&node) && DerivesNameCollation(catalog, node)) nodes.push_back(&node);
+  };
+  ast::Expression* expression = nullptr;
+  std::vector<ast::Query*> queries;
+  try {
+    if (form == TextForm::kExpression) {
+      walker.Walk(expression = ParseExpression(text, arena));
+    } else {
+      for (const ast::Statement* statement : ParseStatements(text, arena)) {
+        if (statement->kind != ast::StatementKind::kQuery) return std::nullopt;
+        walker.Walk(*queries.emplace_back(statement->As<ast::QueryStatement>().query));
+      }
+    }
+  } catch (const Error&) {
+    return std::nullopt;  // Each use of the definition reports this.
+  }
+  if (nodes.empty()) return std::nullopt;
+  for (ast::Expression* node : nodes) {
+    ast::Expression collated{.kind = ast::ExpressionKind::kCollate,
+                             .arguments = arena.NewArray<ast::Expression*>(1),
+                             .names = arena.NewArray<std::string_view>(1)};
+    collated.arguments[0] = arena.New<ast::Expression>(*node);
+    collated.names[0] = "C";
+    *node = collated;
+  }
+  if (expression != nullptr) return DeparseExpression(*expression);
+  std::string result;
+  for (const ast::Query* query : queries) result += (result.empty() ? "" : ";\n ") + DeparseQuery(*query);
+  return result;
+}
+
+using TextVisitor = absl::FunctionRef<void(std::string& text, TextForm form)>;
+
+void VisitTexts(Table& table, TextVisitor visit) {
+  if (table.view.has_value()) visit(table.view->query, TextForm::kQueries);
+  for (Column& column : table.columns) {
+    visit(column.default_expression, TextForm::kExpression);
+    visit(column.generation_expression, TextForm::kExpression);
+  }
+  for (Constraint& constraint : table.constraints) visit(constraint.check_expression, TextForm::kExpression);
+  for (Trigger& trigger : table.triggers) visit(trigger.condition, TextForm::kExpression);
+  for (Index& index : table.indexes) {
+    visit(index.predicate, TextForm::kExpression);
+    for (IndexKey& key : index.keys) visit(key.expression, TextForm::kExpression);
+  }
+  for (Policy& policy : table.policies) {
+    visit(policy.using_query, TextForm::kQueries);
+    visit(policy.check_query, TextForm::kQueries);
+  }
+}
+
+void VisitTexts(Routine& routine, TextVisitor visit) {
+  if (routine.body_form != RoutineBodyForm::kString) visit(routine.body, TextForm::kQueries);
+  for (RoutineParameter& parameter : routine.parameters)
+    visit(parameter.default_expression, TextForm::kExpression);
+}
+
+// `body` is in lower case.
+bool MayCastToName(const std::string& body) {
+  Lexer lexer(body);
+  std::string_view previous;
+  for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd; token = lexer.ReadToken()) {
+    const bool is_name = token.text == "name" || token.text == "\"name\"";
+    if ((is_name && (previous == ":" || previous == "as")) || (previous == "name" && token.text == "("))
+      return true;
+    if (token.text != "pg_catalog" && token.text != ".") previous = token.text;
+  }
+  return false;
+}
+
+// Whether an index that was built under `semantics_version` may call a routine, directly or not, whose string
+// body has another meaning now. Judges by the names alone.
+bool MayReachChangedBody(const CatalogSnapshot& catalog, const Index& index, uint32_t semantics_version) {
+  if (!CallsRoutine(catalog, index)) return false;
+  std::vector<std::string> bodies = {absl::AsciiStrToLower(index.predicate)};
+  for (const IndexKey& key : index.keys) bodies.push_back(absl::AsciiStrToLower(key.expression));
   std::set<Oid> visited_oids;
-  for (size_t index = 0; index < bodies.size(); ++index) {
+  for (size_t position = 0; position < bodies.size(); ++position) {
     for (const auto& [oid, routine] : catalog.GetRoutines()) {
-      if (bodies[index].find(absl::AsciiStrToLower(routine->name)) == std::string::npos ||
+      if (bodies[position].find(absl::AsciiStrToLower(routine->name)) == std::string::npos ||
           !visited_oids.insert(oid).second)
         continue;
-      bodies.push_back(absl::AsciiStrToLower(routine->body));
-      if (routine->body_form == RoutineBodyForm::kString && bodies.back().find("nullif") != std::string::npos)
+      const std::string& body = bodies.emplace_back(absl::AsciiStrToLower(routine->body));
+      if (routine->body_form == RoutineBodyForm::kString &&
+          ((semantics_version == 0 && body.find("nullif") != std::string::npos) ||
+           (HasCollations() && MayCastToName(body))))
         return true;
     }
   }
   return false;
 }
 
-// These return whether a text has changed.
-bool UpgradeTexts(const CatalogSnapshot& catalog, Table& table) {
+// These return whether the object has changed.
+template <typename Object>
+bool UpgradeTexts(const CatalogSnapshot& catalog, Object& object) {
   bool has_changed = false;
-  if (table.view.has_value()) {
-    try {
-      has_changed |= MarkUnknownSchemas(catalog, *table.view);
-    } catch (const Error& error) {
-      // Each use of the view reports this too. It must not keep the database from opening.
-      LogWarning("could not parse the definition of view {}: {}", table.name, error.message);
+  VisitTexts(object, [&](std::string& text, TextForm form) {
+    if (object.semantics_version == 0) has_changed |= MarkWideningNullIfs(text);
+    if (!HasCollations()) return;
+    if (std::optional<std::string> collated = AddNameCollations(catalog, text, form)) {
+      text = std::move(*collated);
+      has_changed = true;
     }
-    has_changed |= MarkWideningNullIfs(table.view->query);
+  });
+  return has_changed;
+}
+
+bool UpgradeObject(const CatalogSnapshot& catalog, Routine& routine) {
+  return UpgradeTexts(catalog, routine);
+}
+
+bool UpgradeObject(const CatalogSnapshot& catalog, Table& table) {
+  bool has_changed = false;
+  try {
+    has_changed = table.semantics_version == 0 && table.view && MarkUnknownSchemas(catalog, *table.view);
+  } catch (const Error& error) {
+    // Each use of the view reports this too. It must not keep the database from opening.
+    LogWarning("could not parse the definition of view {}: {}", table.name, error.message);
   }
-  for (Column& column : table.columns) {
-    has_changed |= MarkWideningNullIfs(column.default_expression);
-    has_changed |= MarkWideningNullIfs(column.generation_expression);
-  }
-  for (Constraint& constraint : table.constraints)
-    has_changed |= MarkWideningNullIfs(constraint.check_expression);
-  for (Trigger& trigger : table.triggers) has_changed |= MarkWideningNullIfs(trigger.condition);
+  has_changed |= UpgradeTexts(catalog, table);
   for (Index& index : table.indexes) {
-    has_changed |= MarkWideningNullIfs(index.predicate);
-    for (IndexKey& key : index.keys) has_changed |= MarkWideningNullIfs(key.expression);
-    const auto may_have_changed = [&](const std::string& text) {
-      return CallsRoutine(catalog, text) && MayReachChangedNullIf(catalog, text);
-    };
-    if (may_have_changed(index.predicate) ||
-        std::ranges::any_of(index.keys, may_have_changed, &IndexKey::expression))
+    if (MayReachChangedBody(catalog, index, table.semantics_version))
       has_changed |= std::exchange(index.has_current_functions, false);
   }
   return has_changed;
 }
 
-bool UpgradeTexts(const CatalogSnapshot& /*catalog*/, Routine& routine) {
-  bool has_changed = routine.body_form != RoutineBodyForm::kString && MarkWideningNullIfs(routine.body);
-  for (RoutineParameter& parameter : routine.parameters)
-    has_changed |= MarkWideningNullIfs(parameter.default_expression);
-  return has_changed;
+template <typename Object>
+bool HasNameCollationToAdd(const CatalogSnapshot& catalog, Object& object) {
+  bool is_found = false;
+  VisitTexts(object, [&](const std::string& text, TextForm form) {
+    is_found = is_found || (HasCollations() && AddNameCollations(catalog, text, form).has_value());
+  });
+  return is_found;
 }
 
 }  // namespace
+
+uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Table& table) {
+  const bool has_changed_index = std::ranges::any_of(table.indexes, [&](const Index& index) {
+    return MayReachChangedBody(catalog, index, /*semantics_version=*/1);
+  });
+  return has_changed_index || HasNameCollationToAdd(catalog, table) ? 2 : 1;
+}
+
+uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine) {
+  return HasNameCollationToAdd(catalog, routine) ? 2 : 1;
+}
 
 std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored) {
   std::vector<CatalogChange> changes;
@@ -210,7 +352,7 @@ std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot&
     }
     if (object.semantics_version == kSemanticsVersion) return;
     const auto copy = std::make_shared<Object>(object);
-    if (UpgradeTexts(stored, *copy)) changes.push_back({.kind = kind, .oid = object.oid, .object = copy});
+    if (UpgradeObject(stored, *copy)) changes.push_back({.kind = kind, .oid = object.oid, .object = copy});
   };
   for (const auto& [oid, table] : stored.GetTables()) upgrade(CatalogChange::Kind::kTable, *table);
   for (const auto& [oid, routine] : stored.GetRoutines()) upgrade(CatalogChange::Kind::kRoutine, *routine);

@@ -14,7 +14,13 @@
 namespace tusker::sql {
 
 // 0: c96bea4 and earlier. NULLIF widens its first argument, and a view may have lost its columns' schemas.
-inline constexpr uint32_t kSemanticsVersion = 1;
+// 1: 0.2.0. Every value of type name has the collation "C", whatever its input has.
+inline constexpr uint32_t kSemanticsVersion = 2;
+
+// The version to store: the lowest under which the object's texts have their current meaning, so that an
+// earlier release refuses only what it would misread.
+uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Table& table);
+uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine);
 
 // Qualifies a view's column whose schema was not stored, and which could belong to either of two tables. The
 // binder refuses such a view, and a restore of its dump fails instead of choosing a table.

@@ -112,6 +112,15 @@ std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes,
   ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry of unknown kind {}", static_cast<int>(kind));
 }
 
+// Without its object.
+CatalogChange DecodeEntryKey(std::string_view key) {
+  ByteReader reader(key);
+  CatalogChange change{.kind = static_cast<Kind>(reader.Read<uint8_t>())};
+  change.oid = reader.ReadBigEndian<Oid>();
+  change.setting_name = reader.GetRemaining();
+  return change;
+}
+
 CatalogChange DecodeEntry(std::string_view key, transaction::RowView row,
                           const VirtualTableRegistry& virtual_tables) {
   if (row.GetColumnCount() < 2 ||
@@ -119,10 +128,7 @@ CatalogChange DecodeEntry(std::string_view key, transaction::RowView row,
     ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry whose format version is not {} or {}",
                kFormatVersion, kGuardedFormatVersion);
   }
-  ByteReader reader(key);
-  CatalogChange change{.kind = static_cast<Kind>(reader.Read<uint8_t>())};
-  change.oid = reader.ReadBigEndian<Oid>();
-  change.setting_name = reader.GetRemaining();
+  CatalogChange change = DecodeEntryKey(key);
   if (!row.IsNull(1)) change.object = DecodeObject(change.kind, row.GetColumn(1), virtual_tables);
   return change;
 }
@@ -169,6 +175,33 @@ void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChan
   }
   if (GetCharacterLocale() == CharacterLocale::kUnicode) row.AddColumn(GetCharacterLocaleName());
   transaction.Put(tree, key, row.Finish());
+}
+
+std::vector<CatalogChange> ListChangesToSnapshot(transaction::Transaction& transaction,
+                                                 const VirtualTableRegistry& virtual_tables,
+                                                 memory::Reservation& reservation) {
+  constexpr size_t kDecodedBytesPerByte = 8;
+  const CatalogSnapshot initial(virtual_tables);
+  // All are removed first, because one may have taken another's name.
+  std::vector<CatalogChange> changes;
+  std::vector<CatalogChange> additions;
+  transaction.VisitChangedEntries(
+      transaction.GetEngine().GetCatalogTree(), {},
+      [&](std::string_view key, const transaction::RowView* row) {
+        reservation.Grow(
+            static_cast<int64_t>(4 * sizeof(CatalogChange) +
+                                 (row != nullptr ? kDecodedBytesPerByte * row->GetBytes().size() : 0)));
+        const CatalogChange& removal = changes.emplace_back(DecodeEntryKey(key));
+        if (row != nullptr) {
+          additions.push_back(DecodeEntry(key, *row, virtual_tables));
+        } else if (const Schema* schema = initial.FindSchema(removal.oid);
+                   schema && removal.kind == Kind::kSchema) {
+          additions.push_back({Kind::kSchema, removal.oid, "", std::make_shared<Schema>(*schema)});
+        }
+        return true;
+      });
+  std::ranges::move(additions, std::back_inserter(changes));
+  return changes;
 }
 
 std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine, memory::Accountant& accountant,

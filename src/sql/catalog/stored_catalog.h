@@ -18,4 +18,10 @@ void StoreCatalogChange(transaction::Transaction& transaction, const CatalogChan
 std::vector<CatalogChange> LoadCatalog(transaction::Engine& engine, memory::Accountant& accountant,
                                        const VirtualTableRegistry& virtual_tables);
 
+// Returns the changes that take back the commits after the current statement's snapshot, and charges them to
+// `reservation`. They apply to any version since that snapshot.
+std::vector<CatalogChange> ListChangesToSnapshot(transaction::Transaction& transaction,
+                                                 const VirtualTableRegistry& virtual_tables,
+                                                 memory::Reservation& reservation);
+
 }  // namespace tusker::sql

@@ -1,0 +1,21 @@
+-- A value of type name has the collation of its input, and "C" only without one.
+CREATE TABLE person (label text, code text COLLATE "C", login name, aliases name[]);
+INSERT INTO person VALUES ('É', 'É', 'É', '{É}');
+CREATE FUNCTION to_name(text) RETURNS name LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+SELECT lower(label::name), lower(name(label)), lower(code::name), lower(login), lower(login::text) FROM person;
+SELECT lower('É'::name), lower('É'::text::name), lower(to_name(label)), lower(to_name(code)) FROM person;
+SELECT lower(coalesce(label::name)), lower(coalesce(label::name, login)), lower(label::name || 'É') FROM person;
+SELECT lower(CASE WHEN true THEN label::name END), lower(label::name COLLATE "C") FROM person;
+SELECT label::name ~* 'é', label::name ILIKE 'é', login ~* 'é' FROM person;
+SELECT lower(aliases[1]), lower((ARRAY[label::name])[1]), lower(each) FROM person, unnest(aliases) each;
+SELECT lower((SELECT label::name FROM person)), lower((SELECT login FROM person));
+SELECT lower(a), lower(b) FROM (SELECT label::name, login FROM person GROUP BY 1, 2) renamed (a, b);
+WITH renamed AS (SELECT label::name AS a FROM person UNION SELECT label::name FROM person) SELECT lower(a) FROM renamed;
+SELECT lower(first_value(label::name) OVER ()), lower(first_value(login) OVER ()) FROM person;
+CREATE FUNCTION fold_case(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
+CREATE FUNCTION fold_name(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT fold_case($1::name)';
+SELECT fold_name(label), fold_name(code) FROM person;
+CREATE VIEW renamed AS SELECT label::name AS a, login FROM person;
+SELECT lower(a), lower(login) FROM renamed;
+ALTER TABLE person ADD folded text GENERATED ALWAYS AS (lower(label::name) || lower(login)) STORED;
+SELECT folded FROM person;
