@@ -39,8 +39,10 @@ void RegisterSystemTable(Catalog& catalog, Oid schema_oid, const TableLayout& la
                          SystemProducer::Function produce) {
   const auto produce_rows = [produce, oid = layout.oid](ExecutionContext& context, VirtualRowSink& sink) {
     if (produce == nullptr) return;
-    SystemScan scan(context, *context.functions.GetCatalogSnapshot().FindTable(oid), sink);
-    produce(scan);
+    context.catalog.RunSystemScan([&] {
+      SystemScan scan(context, *context.functions.GetCatalogSnapshot().FindTable(oid), sink);
+      produce(scan);
+    });
   };
   catalog.RegisterVirtualTable({layout.name, layout.columns, produce_rows, schema_oid, layout.oid});
 }
