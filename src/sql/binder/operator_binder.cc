@@ -38,6 +38,15 @@ void CheckSubqueryWidth(const BoundQuery& query, size_t expected_count, int loca
           query.visible_count > expected_count ? "many" : "few");
 }
 
+// `converted` is an operand of `operand_type` in the type of `comparison`. A date need not fit in a
+// timestamp.
+BoundExpression* AllowLateDates(const Function& comparison, Oid operand_type, BoundExpression* converted) {
+  if (comparison.comparison != Comparison::kNone && converted->type.oid != operand_type &&
+      (operand_type == oid::kDate || GetElementType(operand_type) == oid::kDate))
+    converted->function = &GetSaturatingDateConversion();
+  return converted;
+}
+
 }  // namespace
 
 bool HaveCrossTypeOperators(Oid left, Oid right) {
@@ -96,11 +105,8 @@ BoundExpression* OperatorBinder::MakeOperator(std::string_view name, BoundExpres
     if (operand->kind == Kind::kRow) {
       for (BoundExpression*& field : operand->arguments) field = binder_.types.AcceptAnyType(field);
     }
-    BoundExpression* converted = binder_.types.AcceptAnyType(binder_.types.Convert(operand, type));
-    if (operand->type.oid == oid::kDate && converted != operand &&
-        resolved.function->comparison != Comparison::kNone)
-      converted->function = &GetSaturatingDateConversion();
-    return converted;
+    return AllowLateDates(*resolved.function, operand->type.oid,
+                          binder_.types.AcceptAnyType(binder_.types.Convert(operand, type)));
   };
   BoundExpression* result =
       left == nullptr
@@ -331,7 +337,9 @@ BoundExpression* OperatorBinder::BindInList(const ast::Expression& syntax) {
     const ResolvedFunction equality = FindPredicate("=", operand->type.oid, common, syntax.location);
     for (BoundExpression*& item : constants)
       item = binder_.types.Convert(binder_.types.Convert(item, common), equality.argument_types[1]);
-    constants.insert(constants.begin(), binder_.types.Convert(operand, equality.argument_types[0]));
+    constants.insert(constants.begin(),
+                     AllowLateDates(*equality.function, operand->type.oid,
+                                    binder_.types.Convert(operand, equality.argument_types[0])));
     BoundExpression* list = MakeExpression(arena_, Kind::kInList, oid::kBool, constants);
     list->function = equality.function;
     terms.push_back(MakeNot(list, syntax.is_negated));
@@ -357,11 +365,14 @@ BoundExpression* OperatorBinder::BindArrayComparison(const ast::Expression& synt
       ThrowAt(syntax.location, sqlstate::kUndefinedObject, "could not find array type for data type {}",
               GetTypeName(expected));
     }
-    array = binder_.types.Convert(array, GetArrayType(expected));
+    array = AllowLateDates(*resolved.function, array->type.oid,
+                           binder_.types.Convert(array, GetArrayType(expected)));
   }
   BoundExpression* result =
       MakeNode(syntax.kind == Syntax::kAnyArray ? Kind::kAnyArray : Kind::kAllArray, oid::kBool,
-               {binder_.types.Convert(operand, resolved.argument_types[0]), array});
+               {AllowLateDates(*resolved.function, operand->type.oid,
+                               binder_.types.Convert(operand, resolved.argument_types[0])),
+                array});
   result->function = resolved.function;
   return result;
 }
@@ -385,6 +396,7 @@ BoundExpression* OperatorBinder::BindSubqueryComparison(const ast::Expression& s
   }
   std::vector<const Function*> functions;
   std::vector<Type> output_types;
+  std::vector<Oid> written_types;
   for (size_t index = 0; index < operands.size(); ++index) {
     const ResolvedFunction resolved = FindOperator(
         name, operands[index]->type.oid, query->outputs[index].expression->type.oid, syntax.location);
@@ -392,7 +404,9 @@ BoundExpression* OperatorBinder::BindSubqueryComparison(const ast::Expression& s
       ThrowAt(syntax.location, sqlstate::kDatatypeMismatch,
               "row comparison operator must yield type boolean");
     }
-    operands[index] = binder_.types.Convert(operands[index], resolved.argument_types[0]);
+    operands[index] = AllowLateDates(*resolved.function, operands[index]->type.oid,
+                                     binder_.types.Convert(operands[index], resolved.argument_types[0]));
+    written_types.push_back(query->outputs[index].expression->type.oid);
     output_types.emplace_back(resolved.argument_types[1]);
     functions.push_back(ApplyCollation(statement_, resolved.function,
                                        std::array{operands[index], query->outputs[index].expression}));
@@ -400,6 +414,8 @@ BoundExpression* OperatorBinder::BindSubqueryComparison(const ast::Expression& s
   BoundExpression* result =
       MakeExpression(arena_, is_any ? Kind::kAnySubquery : Kind::kAllSubquery, oid::kBool, operands);
   result->subquery = binder_.queries.ConvertOutputs(query, output_types);
+  for (size_t index = 0; index < operands.size(); ++index)
+    AllowLateDates(*functions[index], written_types[index], result->subquery->outputs[index].expression);
   state_.subquery_syntax.emplace_back(result->subquery, syntax.query);
   result->function = functions[0];
   result->functions = CopyArray(functions).data();

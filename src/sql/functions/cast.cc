@@ -95,8 +95,7 @@ uint8_t ConvertIntegerToChar(int64_t value) {
 }
 
 Value ConvertCharToBpchar(const FunctionCall& call, Value value) {
-  static constexpr char kNul = 0;
-  return value.GetInteger() == 0 ? Value::FromBytes({&kNul, 1}) : ConvertThroughText(call, value);
+  return value.GetInteger() == 0 ? Value::FromBytes(kEmptyCharByte) : ConvertThroughText(call, value);
 }
 
 std::string ConvertInetToText(Value value) {
@@ -291,14 +290,24 @@ std::optional<Conversion> FindConversion(Oid source, Oid target) {
   return FindStringConversion(source, target);
 }
 
-Value ConvertDateSaturating(const FunctionCall& call, const Value* arguments) {
+Value SaturateDate(const FunctionCall& call, int64_t date, Oid target) {
   constexpr int64_t kTimestampEndDate = 106'751'983;  // 294277-01-01.
-  const int64_t date = arguments[0].GetInteger();
   if (IsFiniteDate(date) && date >= kTimestampEndDate) return Value::FromInteger(INT64_MAX - 1);
   const int64_t timestamp = ConvertDateToTimestamp(date);
-  return Value::FromInteger(call.result_type.oid == kTimestamp
-                                ? timestamp
-                                : ConvertLocalToUtc(timestamp, call.context.GetTimeZone()));
+  return Value::FromInteger(target == kTimestamp ? timestamp
+                                                 : ConvertLocalToUtc(timestamp, call.context.GetTimeZone()));
+}
+
+Value ConvertDateSaturating(const FunctionCall& call, const Value* arguments) {
+  if (!IsArrayType(call.result_type.oid))
+    return SaturateDate(call, arguments[0].GetInteger(), call.result_type.oid);
+  const Oid target = GetElementType(call.result_type.oid);
+  const ArrayView array(arguments[0]);
+  const std::span<Value> elements = array.GetElements(call.arena);
+  for (Value& element : elements) {
+    if (!element.IsNull()) element = SaturateDate(call, element.GetInteger(), target);
+  }
+  return MakeArray(target, elements, array.GetDimensions(), call.arena);
 }
 
 Value ConvertWithDefaultSettings(const FunctionCall& call, const Value* arguments) {

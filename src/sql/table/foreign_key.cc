@@ -64,7 +64,7 @@ ChildKeyRange GetChildKeyRange(const Table& child, const Constraint& constraint,
         std::ranges::find(constraint.columns, key.column_index) - constraint.columns.begin();
     if (!values[position].IsNull() && IgnoresChildPadding(child, constraint, parent, position)) {
       // The next byte of a child's key is its terminator or a space.
-      AppendTextPrefixKey(TrimPadding(values[position].GetBytes()), GetKeyOrder(key), prefix);
+      AppendTextPrefixKey(GetComparedBpchar(values[position].GetBytes()), GetKeyOrder(key), prefix);
       if (key.is_descending)
         return {prefix + static_cast<char>(~' '), transaction::GetPrefixUpperBound(prefix)};
       return {prefix, prefix + static_cast<char>(' ' + 1)};
@@ -136,7 +136,7 @@ bool HasKeyValues(const WriteProgram& child, const Constraint& constraint, const
     const int column = constraint.columns[position];
     Value value = child.DecodeColumn(row, column);
     if (!value.IsNull() && child.representations[column] == Representation::kPaddedText)
-      value = Value::FromBytes(TrimPadding(value.GetBytes()));
+      value = Value::FromBytes(GetComparedBpchar(value.GetBytes()));
     const Representation representation =
         GetRepresentation(parent.columns[constraint.referenced_columns[position]].type_oid);
     if (value.IsNull() != values[position].IsNull() ||
@@ -393,7 +393,7 @@ void ConvertToParentTypes(const Table& child, const Constraint& constraint, cons
   for (size_t position = 0; position < values.size(); ++position) {
     if (child.columns[constraint.columns[position]].type_oid == oid::kBpchar && !values[position].IsNull() &&
         parent.columns[constraint.referenced_columns[position]].type_oid != oid::kBpchar)
-      values[position] = Value::FromBytes(TrimPadding(values[position].GetBytes()));
+      values[position] = Value::FromBytes(GetComparedBpchar(values[position].GetBytes()));
   }
 }
 

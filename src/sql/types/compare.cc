@@ -33,7 +33,7 @@ int CompareNonIntegerValues(Representation representation, Value left, Value rig
     case Representation::kBytes:
       return left.GetBytes().compare(right.GetBytes());
     case Representation::kPaddedText:
-      return TrimPadding(left.GetBytes()).compare(TrimPadding(right.GetBytes()));
+      return GetComparedBpchar(left.GetBytes()).compare(GetComparedBpchar(right.GetBytes()));
     case Representation::kInterval: {
       const Int128 difference = GetIntervalSpanUs(GetInterval(left)) - GetIntervalSpanUs(GetInterval(right));
       return (difference > 0) - (difference < 0);
@@ -59,7 +59,7 @@ uint64_t HashNonIntegerValue(Representation representation, Value value) {
     case Representation::kBytes:
       return HashBytes(value.GetBytes());
     case Representation::kPaddedText:
-      return HashBytes(TrimPadding(value.GetBytes()));
+      return HashBytes(GetComparedBpchar(value.GetBytes()));
     default:
       return HashBytes(EncodeKey(representation, value));
   }

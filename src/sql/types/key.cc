@@ -120,7 +120,7 @@ void AppendPayload(Representation representation, Value value, std::string& outp
     case Representation::kText:
       return AppendTerminated(value.GetBytes(), output);
     case Representation::kPaddedText:
-      return AppendTerminated(TrimPadding(value.GetBytes()), output);
+      return AppendTerminated(GetComparedBpchar(value.GetBytes()), output);
     case Representation::kBytes:
       return AppendEscaped(value.GetBytes(), output);
     case Representation::kInterval: {

@@ -23,7 +23,7 @@ constexpr int GetHexDigitValue(char byte) {
 // The length in bytes of the character that starts with `first_byte`.
 constexpr size_t GetCharacterSize(char first_byte) {
   const auto byte = static_cast<uint8_t>(first_byte);
-  if (byte < 0xc0) return 1;
+  if (byte < 0xc0 || byte == 0xff) return 1;
   if (byte < 0xe0) return 2;
   return byte < 0xf0 ? 3 : 4;
 }
@@ -34,15 +34,23 @@ constexpr std::string_view TrimSpace(std::string_view text) {
   return text;
 }
 
-// An empty "char" converts to a bpchar that starts with a NUL byte, as in PostgreSQL. That byte is padding,
-// which is not printed. No other string has one, and keys rely on that.
+// An empty "char" converts to a bpchar of one byte that is not printed. PostgreSQL's is NUL, which would end
+// a key. Release 0.2.0 stored NUL, and keyed it as padding.
+inline constexpr std::string_view kEmptyCharByte = "\xff";
+
 constexpr std::string_view GetBpcharText(std::string_view bytes) {
-  return bytes.starts_with('\0') ? bytes.substr(0, 0) : bytes;
+  return bytes.starts_with('\0') || bytes.starts_with(kEmptyCharByte) ? bytes.substr(0, 0) : bytes;
 }
 
 // Removes the trailing blanks of a char(n).
 constexpr std::string_view TrimPadding(std::string_view text) {
   return GetBpcharText(text.substr(0, text.find_last_not_of(' ') + 1));
+}
+
+// What comparisons, hashes and keys use for a char(n). That of an empty "char" equals no text. No key fits
+// directly above that of '', so it sorts before U+0002.
+constexpr std::string_view GetComparedBpchar(std::string_view text) {
+  return text.starts_with(kEmptyCharByte) ? "\x01\xff" : TrimPadding(text);
 }
 
 bool EqualsIgnoringCase(std::string_view left, std::string_view right);

@@ -15,3 +15,15 @@ SET enable_seqscan = off;
 SELECT name, number FROM attribute WHERE identity = ''::"char"::bpchar AND name = 'n7';
 SELECT identity, number, note FROM attribute WHERE name = 'n7';
 SELECT identity, count(*) FROM attribute GROUP BY identity;
+-- It equals no other value.
+SELECT code, unpadded = '', padded = '', unpadded > '', unpadded < 'a', padded = unpadded FROM flag ORDER BY code;
+SELECT unpadded = chr(1)::bpchar, unpadded IN ('', 'a'), padded::char(2) = padded FROM flag ORDER BY code;
+INSERT INTO flag VALUES ('b', '', '');
+SELECT code FROM flag WHERE padded = '';
+SELECT code FROM flag ORDER BY padded;
+SELECT count(DISTINCT unpadded) FROM flag;
+SELECT count(*) FROM attribute WHERE identity = '';
+CREATE TABLE flag_use (padded char(3) REFERENCES flag);
+INSERT INTO flag_use VALUES (''::"char");
+DELETE FROM flag WHERE code = '';
+DELETE FROM flag WHERE code = 'b';

@@ -1,0 +1,28 @@
+-- A date after the last timestamp compares with timestamps in every form of comparison.
+CREATE TABLE show (id int, day date, starts_at timestamp, announced_at timestamptz);
+INSERT INTO show SELECT n, date '2027-01-01' + n, date '2027-01-01' + n, date '2027-01-01' + n FROM generate_series(1, 2000) n;
+INSERT INTO show VALUES (0, '300000-01-01', 'infinity', 'infinity');
+CREATE INDEX ON show (starts_at);
+CREATE INDEX ON show (announced_at);
+CREATE INDEX ON show (day);
+ANALYZE show;
+SELECT date '300000-01-01' IN (timestamp 'epoch', timestamp 'infinity', NULL::timestamp);
+SELECT id FROM show WHERE day IN (timestamp '2027-01-02', timestamp 'infinity');
+SELECT count(*) FROM show WHERE day NOT IN (timestamptz '2027-01-02', timestamptz 'infinity');
+SELECT count(*) FROM show WHERE day = ANY (ARRAY[timestamp '2027-01-02']);
+SELECT count(*) FROM show WHERE day > ALL (ARRAY[timestamptz '2027-01-02']);
+SELECT id FROM show WHERE starts_at = ANY (ARRAY[date '2027-01-02', date '300000-01-01', NULL]);
+SELECT count(*) FROM show WHERE announced_at < ALL (ARRAY[date '300000-01-01']);
+SELECT count(*) FROM show WHERE day IN (SELECT starts_at FROM show);
+SELECT count(*) FROM show WHERE starts_at NOT IN (SELECT day FROM show);
+SELECT count(*) FROM show WHERE (id, starts_at) IN (SELECT id, day FROM show ORDER BY id);
+SELECT id FROM show WHERE starts_at > date '300000-01-01';
+SELECT id FROM show WHERE announced_at >= date '300000-01-01';
+SELECT id FROM show WHERE starts_at = date '300000-01-01';
+SELECT count(*) FROM show WHERE starts_at BETWEEN date '2032-06-01' AND date '300000-01-01';
+SELECT id FROM show WHERE day > timestamp '294276-12-31';
+SELECT id FROM show WHERE day > timestamptz '294276-12-01';
+SELECT other.id FROM show JOIN show other ON other.starts_at > show.day WHERE show.id = 0;
+SELECT id FROM show WHERE starts_at > $1::date /* bind: 300000-01-01 */;
+SELECT id FROM show WHERE starts_at = date '300000-01-01'::timestamp;
+SELECT timestamp 'epoch' IN (date '300000-01-01', date 'epoch');
