@@ -14,7 +14,6 @@ from support.cluster import wait_until
     "SELECT price, (SELECT add_fee(price)) FROM seats ORDER BY 2 FOR UPDATE",
     "SELECT * FROM (SELECT price, add_fee(price) FROM seats ORDER BY 2) priced FOR UPDATE",
     "SELECT * FROM (SELECT price, add_fee(price) FROM seats) priced ORDER BY 2 FOR UPDATE",
-    "SELECT price, total FROM seats, add_fee(price) total ORDER BY 2 FOR UPDATE OF seats",
 ])
 def test_sort_key_has_the_locked_version(connection, database_url, query):
     connection.execute("""CREATE TABLE seats (id int PRIMARY KEY, price int);

@@ -354,6 +354,9 @@ class GroupBuilder {
     if (context_.planned_subqueries.contains(&query) || IsVolatile(test)) return false;
     JoinItem item{.type = is_negated ? JoinType::kAnti : JoinType::kSemi,
                   .group = std::make_unique<JoinGroup>()};
+    ColumnSet outer_columns;
+    outer_columns.AddColumnsOf(test);
+    const bool is_correlated_in = !is_exists && GetOuterColumns(context_, query).Intersects(group.columns);
     if (is_exists) {
       if (!HasOnlyFromAndWhere(query) || query.has_row_locks || query.has_locking_clause ||
           !GetOuterColumns(context_, query).Intersects(group.columns) || !IgnoreLimit(query)) {
@@ -368,6 +371,9 @@ class GroupBuilder {
       }
     }
     AddNestedGroup(group, std::move(item));
+    JoinItem& added = group.items.back();
+    if (is_correlated_in || added.outer_columns.Intersects(outer_columns))
+      added.reevaluated_columns = outer_columns;
     return true;
   }
 
@@ -527,11 +533,7 @@ RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
         {table->from, table->key_column, GetLockMode(table->from->lock_strength), table->from->lock_wait});
   }
   ColumnSet join_columns;
-  for (const JoinItem& item : group.items) {
-    join_columns.Add(item.outer_columns);
-    if (item.type == JoinType::kSemi) continue;
-    for (const BoundExpression* condition : item.conditions) join_columns.AddColumnsOf(*condition);
-  }
+  for (const JoinItem& item : group.items) join_columns.Add(item.reevaluated_columns);
   for (LockTarget& target : targets) {
     target.is_joined_by_version = join_columns.Contains(target.from->version_column.value_or(kNoColumn));
     for (size_t index = 0; index < target.from->column_count; ++index) {

@@ -27,6 +27,9 @@ struct JoinItem {
   // Any other item has `group`.
   std::unique_ptr<JoinGroup> group;
   ExpressionList conditions;
+  // Of a subquery that PostgreSQL does not turn into a join, and so evaluates again for a changed row: the
+  // outer columns that its result depends on.
+  ColumnSet reevaluated_columns;
 };
 
 struct JoinGroup {
