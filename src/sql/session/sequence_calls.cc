@@ -149,15 +149,20 @@ std::optional<SequenceCalls::RestorePoint> SequenceCalls::SetPosition(CatalogTra
   DiscardPendingCalls(transaction);
   const bool is_permanent = set_count_ < permanent_set_count_;
   RestorePoint previous{};
+  bool is_refused = false;
   transaction.GetEngine().UpdateSequenceState(
       transaction.GetSession(), options.counter_id,
       [&](std::optional<SequenceState> state, uint64_t change_count) {
         const SequenceState current = state.value_or(SequenceState{options.restart_value, false});
         previous = {{current.last_value, current.is_called}, change_count - own_change_count_};
-        if (is_permanent && IsBefore(position, previous.position, options.increment))
-          return std::optional(current);
-        return std::optional(SequenceState{position.last_value, position.is_called});
+        is_refused = is_permanent && IsBefore(position, previous.position, options.increment);
+        return is_refused ? std::nullopt
+                          : std::optional(SequenceState{position.last_value, position.is_called});
       });
+  if (is_refused) {
+    transaction.ThrowSerializationFailure(
+        "The statement could not be run again, because its setval would issue values of a sequence twice.");
+  }
   ++own_change_count_;
   AppendCall({.kind = Kind::kSet, .position = position, .previous_position = previous.position},
              options.increment);

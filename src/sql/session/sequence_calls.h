@@ -36,7 +36,8 @@ class SequenceCalls {
   SequencePosition ReadPosition(CatalogTransaction& catalog, const Table& sequence);
   // These two may throw RerunStatement.
   int64_t DrawValue(CatalogTransaction& catalog, const Table& sequence);
-  // Returns nothing if the call takes the place of a permanent one. It then never sets the sequence back.
+  // Returns nothing if the call takes the place of a permanent one. It then throws 40001 instead of setting
+  // the sequence back.
   std::optional<RestorePoint> SetPosition(CatalogTransaction& catalog, const Table& sequence,
                                           SequencePosition position);
 
