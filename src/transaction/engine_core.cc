@@ -22,6 +22,7 @@ EngineCore::EngineCore(Engine& owner, buffer::BufferPool& buffer_pool, volume::V
       undo_logs(pool),
       reader(pool, transactions, undo_logs),
       writer(pool, transactions, undo_logs),
+      dead_ranges(accountant, transaction_memory),
       garbage(pool, undo_logs, writer),
       retired_trees(transactions, transaction_memory),
       sequences(pool, status_log, transaction_memory),

@@ -24,6 +24,18 @@ constexpr Scenario kScenarios[] = {
     {"DescendingBookingsAfterDelete", kBookings,
      "BEGIN; DELETE FROM t;"
      "INSERT INTO t SELECT int4range(n * 10, n * 10 + 5) FROM generate_series({0}, 1, -1) n; COMMIT"},
+    {"DescendingBookingsWithLongKeys",
+     "CREATE EXTENSION IF NOT EXISTS btree_gist;"
+     "CREATE TABLE t (hall text, minutes int4range, EXCLUDE USING gist (hall WITH =, minutes WITH &&));"
+     "INSERT INTO t SELECT repeat('h', 150), int4range(n, n + 1) FROM generate_series(1, {0}) n",
+     "BEGIN; DELETE FROM t;"
+     "INSERT INTO t SELECT repeat('h', 150), int4range(n, n + 1) FROM generate_series({0}, 1, -1) n; COMMIT"},
+    {"DescendingBookingsOfAlternatingHalls",
+     "CREATE EXTENSION IF NOT EXISTS btree_gist;"
+     "CREATE TABLE t (hall int, minutes int4range, EXCLUDE USING gist (hall WITH =, minutes WITH &&));"
+     "INSERT INTO t SELECT n % 6, int4range(n, n + 1) FROM generate_series(1, 3 * {0}) n",
+     "BEGIN; DELETE FROM t;"
+     "INSERT INTO t SELECT n % 6, int4range(n, n + 1) FROM generate_series(3 * {0}, 1, -1) n; COMMIT"},
     {"LookupsByCtid", "CREATE TABLE t AS SELECT generate_series(1, {0}) AS id",
      "BEGIN; DO $$DECLARE version tid; BEGIN FOR version IN SELECT ctid FROM t LOOP "
      "DELETE FROM t WHERE ctid = version; END LOOP; END$$; COMMIT"},

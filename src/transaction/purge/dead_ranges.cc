@@ -9,11 +9,8 @@
 namespace tusker::transaction {
 namespace {
 
-// These bound the cache at about 200 KiB.
-constexpr size_t kMaxRangesPerSlot = 4;
 constexpr size_t kMaxExtentCount = 8;
-constexpr size_t kMaxKeyBytes = 128;
-
+constexpr int64_t kCapDivisor = 64;
 constexpr uint32_t kMinRunEntryCount = 3 * DeadRanges::kReportInterval;
 // Inserts take the slot's lock while it has a range, so one that no scan uses is dropped.
 constexpr uint32_t kMaxUnusedInsertCount = 100'000;
@@ -24,21 +21,30 @@ Snapshot GetLater(const Snapshot& left, const Snapshot& right) {
 
 }  // namespace
 
+DeadRanges::Window DeadRanges::FindWindow(Slot& slot, TreeId tree, std::string_view key) {
+  Window window;
+  for (auto entry = slot.ranges.upper_bound(std::pair(tree, key));
+       window.size() < kWindowRangeCount && entry != slot.ranges.begin() && (--entry)->first.first == tree;)
+    window.push_back(entry);
+  return window;
+}
+
 std::optional<std::string> DeadRanges::Advance(TreeId tree, std::string_view key, const Snapshot& snapshot,
                                                DeadRun& run) {
   Slot& slot = GetSlot(tree);
-  if (key.size() > kMaxKeyBytes || (!slot.has_ranges.load() && run.entry_count < kMinRunEntryCount))
-    return {};
+  if (!slot.has_ranges.load() && run.entry_count < kMinRunEntryCount) return {};
   const std::lock_guard lock(slot.lock);
-  for (Range& range : slot.ranges) {
-    if (range.version == run.range_version && key > range.extents.back().upper) Extend(slot, range, key, run);
+  const Window window = FindWindow(slot, tree, key);
+  for (const RangeMap::iterator entry : window) {
+    const Range& range = entry->second;
+    if (range.version == run.range_version && key > range.extents.back().upper) Extend(slot, entry, key, run);
   }
   const Extent* longest_extent = nullptr;
   bool is_in_range = false;
-  for (Range& range : slot.ranges) {
-    if (range.tree != tree || key < range.lower || key > range.extents.back().upper) continue;
-    is_in_range = true;
-    range.unused_insert_count = 0;
+  for (const RangeMap::iterator entry : window) {
+    Range& range = entry->second;
+    if (key > range.extents.back().upper) continue;
+    is_in_range = range.is_used = true;
     // An extension starts at the upper bound, which the run must therefore read during this version.
     if (longest_extent == nullptr && key < range.extents.back().upper) run.range_version = range.version;
     for (const Extent& extent : range.extents) {
@@ -55,7 +61,13 @@ std::optional<std::string> DeadRanges::Advance(TreeId tree, std::string_view key
   }
   CountRarePath("transaction.dead_range_skipped");
   longest_extent->AddTo(run);
-  return longest_extent->upper;
+  std::string bound = longest_extent->upper;
+  // A later scan extends the predecessor over it, so that no run stays split into many ranges.
+  if (++run.jump_count >= kWindowRangeCount && window.size() > 1) {
+    EraseRange(slot, *std::ranges::min_element(
+                         window, {}, [](RangeMap::iterator entry) { return entry->second.entry_count; }));
+  }
+  return bound;
 }
 
 std::optional<std::string> DeadRanges::Retreat(TreeId tree, std::string_view key, const Snapshot& snapshot,
@@ -63,14 +75,16 @@ std::optional<std::string> DeadRanges::Retreat(TreeId tree, std::string_view key
   Slot& slot = GetSlot(tree);
   if (!slot.has_ranges.load()) return {};
   const std::lock_guard lock(slot.lock);
-  for (Range& range : slot.ranges) {
-    if (range.tree != tree || key <= range.lower) continue;
+  const Window window = FindWindow(slot, tree, key);
+  for (auto entry = window.rbegin(); entry != window.rend(); ++entry) {
+    auto& [start, range] = **entry;
+    if (key == start.second) continue;
     for (const Extent& extent : range.extents) {
       if (!extent.IsDeadFor(snapshot, run)) break;
       if (extent.upper < key) continue;
-      range.unused_insert_count = 0;
+      range.is_used = true;
       extent.AddTo(run);
-      return range.lower;
+      return start.second;
     }
   }
   return {};
@@ -80,8 +94,7 @@ void DeadRanges::RemoveOwnDeletes(TransactionId owner) {
   for (Slot& slot : slots_) {
     if (!slot.has_ranges.load()) continue;
     const std::lock_guard lock(slot.lock);
-    std::erase_if(slot.ranges, [&](const Range& range) { return range.extents.back().owner == owner; });
-    slot.has_ranges.store(!slot.ranges.empty());
+    EraseRanges(slot, [&](const Range& range) { return range.extents.back().owner == owner; });
   }
 }
 
@@ -91,14 +104,17 @@ void DeadRanges::Extent::AddTo(DeadRun& run) const {
 }
 
 // The run has read every entry from the range's end to `key` during the range's current version.
-void DeadRanges::Extend(Slot& slot, Range& range, std::string_view key, const DeadRun& run) {
+void DeadRanges::Extend(Slot& slot, RangeMap::iterator entry, std::string_view key, const DeadRun& run) {
+  Range& range = entry->second;
   TransactionId owner = range.extents.back().owner;
   if (owner != 0 && owner != run.reader) return;
   if (run.has_own_delete) owner = run.reader;
   const bool is_limited = range.insert_limit && *range.insert_limit < key;
   Extent extent{std::string(is_limited ? *range.insert_limit : key),
                 GetLater(run.oldest_reader, range.extents.back().oldest_reader), owner};
-  if (range.extents.size() == kMaxExtentCount) {
+  if (range.extents.back().owner != 0) {
+    range.extents.pop_back();  // Its only reader has seen the longer one.
+  } else if (range.extents.size() == kMaxExtentCount) {
     // Thinning at a position that varies like a binary counter keeps extents of exponentially growing age.
     const size_t age =
         std::min<size_t>(std::countr_zero(range.entry_count / kReportInterval), kMaxExtentCount - 2);
@@ -110,45 +126,95 @@ void DeadRanges::Extend(Slot& slot, Range& range, std::string_view key, const De
     range.insert_limit.reset();
     range.version = ++slot.last_version;
   }
+  UpdateCharge(entry);
 }
 
 void DeadRanges::AddRange(Slot& slot, TreeId tree, std::string_view key, DeadRun& run) {
-  if (slot.ranges.size() == kMaxRangesPerSlot) {
-    slot.ranges.erase(std::min_element(
-        slot.ranges.begin(), slot.ranges.end(),
-        [](const Range& left, const Range& right) { return left.entry_count < right.entry_count; }));
-  }
-  run.range_version = ++slot.last_version;
+  if (slot.ranges.size() >= kWindowRangeCount && total_bytes_ > accountant_.GetCapBytes() / kCapDivisor)
+    EvictSmallRanges(slot);
   // `key` itself may have been inserted again since the scan read it, so the range starts just above it.
   const std::string lower = std::string(key) + '\0';
-  slot.ranges.push_back({.tree = tree, .lower = lower, .extents = {{lower}}, .version = run.range_version});
+  const auto [entry, is_new] = slot.ranges.try_emplace({tree, lower}, Range{.extents = {{lower}}});
+  if (!is_new) return;
+  run.range_version = entry->second.version = ++slot.last_version;
+  UpdateCharge(entry);
   slot.has_ranges.store(true);
+}
+
+// Erases the smaller half.
+void DeadRanges::EvictSmallRanges(Slot& slot) {
+  std::vector<uint64_t> entry_counts;
+  for (const auto& [start, range] : slot.ranges) entry_counts.push_back(range.entry_count);
+  size_t remaining_count = entry_counts.size() / 2;
+  const auto median = entry_counts.begin() + static_cast<ptrdiff_t>(remaining_count);
+  std::ranges::nth_element(entry_counts, median);
+  EraseRanges(slot, [&](const Range& range) {
+    if (range.entry_count > *median || (range.entry_count == *median && remaining_count == 0)) return false;
+    if (remaining_count > 0) --remaining_count;
+    return true;
+  });
+}
+
+DeadRanges::RangeMap::iterator DeadRanges::EraseRange(Slot& slot, RangeMap::iterator entry) {
+  // These enter the windows of keys whose inserts they have not learned of.
+  auto earlier = entry;
+  for (size_t count = 0; count < kWindowRangeCount && earlier != slot.ranges.begin() &&
+                         (--earlier)->first.first == entry->first.first;
+       ++count) {
+    earlier->second.version = ++slot.last_version;
+    earlier->second.insert_limit.reset();
+  }
+  Charge(-entry->second.charged_bytes);
+  const auto next = slot.ranges.erase(entry);
+  if (slot.ranges.empty()) slot.has_ranges.store(false);
+  return next;
+}
+
+void DeadRanges::EraseRanges(Slot& slot, absl::FunctionRef<bool(Range&)> should_erase) {
+  for (auto entry = slot.ranges.begin(); entry != slot.ranges.end();)
+    entry = should_erase(entry->second) ? EraseRange(slot, entry) : std::next(entry);
+}
+
+void DeadRanges::UpdateCharge(RangeMap::iterator entry) {
+  Range& range = entry->second;
+  size_t bytes = 2 * sizeof *entry + entry->first.second.size() + range.extents.capacity() * sizeof(Extent) +
+                 (range.insert_limit ? range.insert_limit->size() : 0);
+  for (const Extent& extent : range.extents) bytes += extent.upper.size();
+  Charge(static_cast<int64_t>(bytes) - range.charged_bytes);
+  range.charged_bytes = static_cast<int64_t>(bytes);
+}
+
+void DeadRanges::Charge(int64_t bytes) {
+  if (bytes == 0) return;
+  total_bytes_ += bytes;
+  memory_.Add(bytes);
 }
 
 void DeadRanges::ShrinkRanges(Slot& slot, TreeId tree, std::string_view first_key,
                               std::string_view last_key) {
   const std::lock_guard lock(slot.lock);
-  for (Range& range : slot.ranges) {
-    ++range.unused_insert_count;
-    if (range.tree != tree || last_key < range.lower) continue;
-    // A prefix of the key is a valid bound too.
-    const std::string_view key =
-        std::max<std::string_view>(first_key.substr(0, kMaxKeyBytes + 1), range.lower);
-    if (key >= range.extents.back().upper) {
-      if (!range.insert_limit || key < *range.insert_limit) range.insert_limit = key;
+  const Window window = FindWindow(slot, tree, first_key);
+  const auto end = slot.ranges.upper_bound(std::pair(tree, last_key));
+  for (auto entry = window.empty() ? slot.ranges.upper_bound(std::pair(tree, first_key)) : window.back();
+       entry != end; ++entry) {
+    Range& range = entry->second;
+    const std::string_view key = std::max<std::string_view>(first_key, entry->first.second);
+    if (key < range.extents.back().upper) {
+      while (range.extents.size() > 1 && range.extents[range.extents.size() - 2].upper >= key)
+        range.extents.pop_back();
+      range.extents.back().upper = key;
+      range.insert_limit.reset();
+      range.version = ++slot.last_version;
+    } else if (!range.insert_limit || key < *range.insert_limit) {
+      range.insert_limit = key;
+    } else {
       continue;
     }
-    while (range.extents.size() > 1 && range.extents[range.extents.size() - 2].upper >= key)
-      range.extents.pop_back();
-    range.extents.back().upper = key;
-    range.insert_limit.reset();
-    range.version = ++slot.last_version;
+    UpdateCharge(entry);
   }
-  if (std::erase_if(slot.ranges, [](const Range& range) {
-        return range.unused_insert_count > kMaxUnusedInsertCount;
-      }) != 0) {
-    slot.has_ranges.store(!slot.ranges.empty());
-  }
+  if (++slot.insert_count < kMaxUnusedInsertCount) return;
+  slot.insert_count = 0;
+  EraseRanges(slot, [](Range& range) { return !std::exchange(range.is_used, false); });
 }
 
 }  // namespace tusker::transaction

@@ -8,6 +8,14 @@ namespace {
 
 using DeadRangesTest = EngineFixture;
 
+class DeadRangesCacheTest : public testing::Test {
+ protected:
+  static constexpr int64_t kCapBytes = 256 * kMiB;
+
+  memory::Accountant accountant_{kCapBytes};
+  ShardedReservation memory_{accountant_, memory::Consumer::kTransactions};
+};
+
 TEST_F(DeadRangesTest, ScansOfQueueAgreeWithModelAtEverySnapshot) {
   using Model = std::map<std::string, std::string>;
   std::mt19937_64 random(1);
@@ -37,8 +45,8 @@ TEST_F(DeadRangesTest, ScansOfQueueAgreeWithModelAtEverySnapshot) {
   }
 }
 
-TEST(DeadRangesCacheTest, InsertDuringScanLimitsTheRange) {
-  DeadRanges ranges;
+TEST_F(DeadRangesCacheTest, InsertDuringScanLimitsTheRange) {
+  DeadRanges ranges(accountant_, memory_);
   const Snapshot snapshot{10, 10};
   DeadRun run{.entry_count = 1000};
   EXPECT_EQ(ranges.Advance(1, "b", snapshot, run), std::nullopt);
@@ -52,8 +60,8 @@ TEST(DeadRangesCacheTest, InsertDuringScanLimitsTheRange) {
   EXPECT_EQ(ranges.Advance(1, "c", snapshot, later_run), std::nullopt);
 }
 
-TEST(DeadRangesCacheTest, KeyThatIsInsertedBetweenItsReadAndItsReportStaysOutside) {
-  DeadRanges ranges;
+TEST_F(DeadRangesCacheTest, KeyThatIsInsertedBetweenItsReadAndItsReportStaysOutside) {
+  DeadRanges ranges(accountant_, memory_);
   const Snapshot snapshot{10, 10};
   DeadRun run{.entry_count = 1000};
   ranges.Advance(1, "b", snapshot, run);
@@ -66,9 +74,21 @@ TEST(DeadRangesCacheTest, KeyThatIsInsertedBetweenItsReadAndItsReportStaysOutsid
   EXPECT_EQ(ranges.Advance(1, "c", snapshot, later_run), "m");
 }
 
+TEST_F(DeadRangesCacheTest, ManyRangesStayWithinTheirShareOfTheCap) {
+  DeadRanges ranges(accountant_, memory_);
+  const int64_t initial_bytes = accountant_.GetUsedBytes();
+  for (int number = 0; number < 100'000; ++number) {
+    DeadRun run{.entry_count = 1000};
+    ranges.Advance(1, MakeNumberKey(2 * number), {10, 10}, run);
+    ranges.Advance(1, MakeNumberKey(2 * number + 1), {10, 10}, run);
+  }
+  EXPECT_GT(accountant_.GetUsedBytes() - initial_bytes, kCapBytes / 256);
+  EXPECT_LT(accountant_.GetUsedBytes() - initial_bytes, kCapBytes / 60);
+}
+
 // Interleaves the steps of several scans with inserts and deletes. A scan reads an entry in one step and
 // reports it in the next, and an insert is written in one step and noted in the next.
-TEST(DeadRangesCacheTest, NoInterleavingHidesALiveKey) {
+TEST_F(DeadRangesCacheTest, NoInterleavingHidesALiveKey) {
   constexpr int kKeyCount = 24;
   enum class State : uint8_t { kDead, kWritten, kLive };
   struct Scan {
@@ -79,7 +99,7 @@ TEST(DeadRangesCacheTest, NoInterleavingHidesALiveKey) {
   int jump_count = 0;
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     std::mt19937_64 random(seed);
-    DeadRanges ranges;
+    DeadRanges ranges(accountant_, memory_);
     std::array<State, kKeyCount> states{};
     std::array<Scan, 3> scans;
     for (int step = 0; step < 2000; ++step) {
