@@ -9,7 +9,7 @@ namespace tusker::transaction {
 
 TransactionId Transaction::FindActiveWriter(
     TreeId tree, KeyRange range,
-    absl::FunctionRef<bool(std::string_view key, const RowView* row)> is_relevant) {
+    absl::FunctionRef<bool(std::string_view key, const RowView* row)> is_relevant, bool must_be_committing) {
   ScopedSnapshot latest_snapshot(core_.snapshots);
   const Visibility visibility = GetVisibility(ReadView::kLatest, latest_snapshot);
   btree::Cursor cursor(btree::Tree(core_.pool, tree));
@@ -34,7 +34,9 @@ TransactionId Transaction::FindActiveWriter(
     buffer::OverflowReference overflow = entry.overflow;
     VersionTrail trail;
     core_.reader.Resolve(visibility, value, overflow, trail);
-    if (trail.active_writer == 0) continue;
+    if (trail.active_writer == 0 ||
+        (must_be_committing && !core_.committing_writers.Contains(trail.active_writer)))
+      continue;
     value.assign(entry.value);
     if (!entry.overflow.IsEmpty()) {
       // A rollback frees an uncommitted overflow value at any time, unless the leaf is latched.
@@ -48,6 +50,16 @@ TransactionId Transaction::FindActiveWriter(
     if (is_relevant(entry.key, is_live ? &row : nullptr)) return trail.active_writer;
   }
   return 0;
+}
+
+void Transaction::SetCommitting(bool is_committing) {
+  if (is_committing == is_committing_) return;
+  is_committing_ = is_committing;
+  is_committing ? core_.committing_writers.Add(id_) : core_.committing_writers.Remove(id_);
+}
+
+std::optional<uint64_t> Transaction::FindExclusiveCommitPeriod() const {
+  return core_.committing_writers.FindExclusivePeriod();
 }
 
 void Transaction::WaitForWriter(TransactionId writer) {

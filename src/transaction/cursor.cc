@@ -90,7 +90,7 @@ void Cursor::RecordRead() {
   }
   const bool is_protected =
       options_.view == ReadView::kLatest && options_.protection == ReadProtection::kOwnEntry;
-  read_set.AddRange(tree_, range, options_.columns, entry_count_,
+  read_set.AddRange(transaction_->core_, tree_, range, options_.columns, entry_count_,
                     is_protected ? ReadScope::kProtected : options_.scope);
   if (!is_suspended) return;
   // The record joins those of earlier statements, as do those of the current one, which a rerun would keep.

@@ -197,6 +197,20 @@ std::deque<LockDescription> Engine::ListLocks() {
   return descriptions;
 }
 
+std::map<uint32_t, SessionHorizon> Engine::ListSessionHorizons() {
+  std::map<uint32_t, SessionHorizon> horizons;
+  for (const auto& [session_id, next_id] : core_->snapshots.ListSessionSnapshots()) {
+    TransactionId& oldest_id = horizons[session_id].snapshot_id;
+    if (oldest_id == 0 || next_id < oldest_id) oldest_id = next_id;
+  }
+  std::deque<LockDescription> locks;
+  core_->locks.ListLocks(locks, [](const LockRequest& request) {
+    return request.wait == nullptr && request.head->name.kind == LockKind::kTransaction;
+  });
+  for (const LockDescription& lock : locks) horizons[lock.session_id].transaction_id = lock.key;
+  return horizons;
+}
+
 std::vector<uint32_t> Engine::ListAwaitedLockHolders(bool includes_transaction_locks) {
   return core_->locks.ListAwaitedHolders(includes_transaction_locks);
 }

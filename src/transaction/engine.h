@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -84,6 +85,12 @@ struct LockDescription {
   uint32_t session_id;
   bool is_granted;
   bool is_session_level;
+};
+
+// What keeps a session's transaction from letting old versions be removed. Zero: it has none.
+struct SessionHorizon {
+  TransactionId transaction_id = 0;
+  TransactionId snapshot_id = 0;  // The next transaction id when its oldest snapshot was taken.
 };
 
 struct TreeEstimate {
@@ -181,6 +188,8 @@ class Engine {
 
   // Row locks are listed only while they are in memory.
   std::deque<LockDescription> ListLocks();
+  // By session id. Never parks.
+  std::map<uint32_t, SessionHorizon> ListSessionHorizons();
   // The ids of the sessions that hold a lock for which another one waits. Allocates only its result.
   std::vector<uint32_t> ListAwaitedLockHolders(bool includes_transaction_locks);
   std::vector<uint32_t> GetBlockingSessionIds(uint32_t session_id);

@@ -14,6 +14,7 @@
 #include "transaction/lock/spilled_stamps.h"
 #include "transaction/lock/table_locks.h"
 #include "transaction/outcome/commit_sequencer.h"
+#include "transaction/outcome/committing_writers.h"
 #include "transaction/outcome/session_marks.h"
 #include "transaction/outcome/status_log.h"
 #include "transaction/purge/dead_ranges.h"
@@ -62,6 +63,7 @@ struct EngineCore {
   StatusLog status_log;
   SessionMarks session_marks;
   CommitSequencer sequencer;
+  CommittingWriters committing_writers;
   UndoLogs undo_logs;
   VersionReader reader;
   VersionWriter writer;
@@ -77,6 +79,7 @@ struct EngineCore {
   RollbackWorker rollback_worker;
   PurgeWorker purge_worker;
   io::FiberGroup background_fibers;
+  std::atomic<int64_t> merged_read_bytes{0};  // Of all MergedReads.
   alignas(64) std::atomic<int> parked_waiter_count{0};
   std::array<ShardStatistics, kShardCount> statistics;
 };

@@ -82,8 +82,9 @@ void Transaction::BeginStatement(Statement& statement, const StatementOptions& o
   has_taken_snapshot_ |= options.needs_snapshot;
   const bool is_shared = UsesOneSnapshot() && has_taken_snapshot_;
   statement.snapshot_ = is_shared ? &snapshot_ : &statement.private_snapshot_;
-  if (!statement.snapshot_->IsRegistered())
-    core_.snapshots.Take(*statement.snapshot_, GetSession().GetDependencyLsn());
+  if (statement.snapshot_->IsRegistered()) return;
+  statement.snapshot_->session_id = GetSession().GetSessionId();
+  core_.snapshots.Take(*statement.snapshot_, GetSession().GetDependencyLsn());
 }
 
 void Transaction::ResumeStatement(Statement& statement) {

@@ -152,9 +152,6 @@ class Transaction {
   // Call it between statements.
   Savepoint CreateSavepoint();
   bool HasCreatedSavepoint() const { return has_savepoint_; }
-  // Whether an undo may have brought back an entry that this transaction had written and then deleted. Others
-  // saw it as deleted meanwhile.
-  bool HasRestoredOwnEntry() const { return has_restored_own_entry_; }
   // Undoes later writes and releases later locks. The savepoint stays valid. If it throws, Commit will throw
   // too, unless a later rollback to this savepoint or an earlier one succeeds.
   void RollbackToSavepoint(const Savepoint& savepoint);
@@ -187,10 +184,17 @@ class Transaction {
                            absl::FunctionRef<bool(std::string_view key, const RowView* row)> visit);
   // Returns another unfinished transaction that has written an entry in `range` which `is_relevant` accepts,
   // or 0.
-  // `row` is the uncommitted version, or null for a deletion.
+  // `row` is the uncommitted version, or null for a deletion. With `must_be_committing`, only writers count
+  // that have called SetCommitting.
   TransactionId FindActiveWriter(
       TreeId tree, KeyRange range,
-      absl::FunctionRef<bool(std::string_view key, const RowView* row)> is_relevant);
+      absl::FunctionRef<bool(std::string_view key, const RowView* row)> is_relevant,
+      bool must_be_committing = false);
+  // Declares whether the transaction, which has written, is in the last checks before its commit or past
+  // them.
+  void SetCommitting(bool is_committing);
+  // If a committing transaction gets the same number twice, no other has been committing meanwhile.
+  std::optional<uint64_t> FindExclusiveCommitPeriod() const;
   void WaitForWriter(TransactionId writer);
   // Advances the snapshot to include `writer`, which has committed, or throws 40001. For a table that
   // `writer` has truncated or rewritten.
@@ -414,8 +418,8 @@ class Transaction {
   bool has_write_lock_ : 1 = false;
   bool has_undone_reported_write_ : 1 = false;  // Only at kSerializable.
   bool has_own_dead_ranges_ : 1 = false;
-  bool has_restored_own_entry_ : 1 = false;
   bool has_validated_reads_ : 1 = false;
+  bool is_committing_ : 1 = false;
   bool is_finished_ : 1 = false;
 };
 

@@ -37,14 +37,12 @@ void Transaction::UndoWrites(uint32_t first_command, bool were_reported) {
     }
     // A successful insert has told the client that the key was free, and from now on nothing keeps it so.
     if (were_reported && !record.Has(UndoRecord::kCoversRange) && record.tree != kGarbageTree)
-      read_set_.AddKey(record.tree, record.key, /*columns=*/0);
-    const VersionHeader& previous = record.previous_header;
-    has_restored_own_entry_ |= record.Has(UndoRecord::kDeletes) && previous.writer == id_ &&
-                               (previous.Has(VersionHeader::kHasPrevious) || previous.link < first_command);
+      read_set_.AddKey(core_, record.tree, record.key, /*columns=*/0);
     std::optional<std::string> last_key;
     const absl::Cleanup record_range = [&] {
       if (were_reported && last_key)
-        read_set_.AddRange(record.tree, {record.key, *last_key + '\0'}, /*columns=*/0, /*entry_count=*/0);
+        read_set_.AddRange(core_, record.tree, {record.key, *last_key + '\0'}, /*columns=*/0,
+                           /*entry_count=*/0);
     };
     if (spills_locks) locks_.SpillImplicitLock(record);
     core_.writer.UndoActive(last_undo_record_, record, last_key,
@@ -119,6 +117,8 @@ void Transaction::Finish(Lsn commit_lsn) {
   early_reply_ = {};
   while (open_statements_ != nullptr) EndStatement(*open_statements_);
   increments_.reset();
+  SetCommitting(false);
+  read_set_.ReleaseMergedReads();
   RemoveOwnDeadRanges();
   locks_.ReleaseAll(commit_lsn);
   core_.snapshots.Release(snapshot_);

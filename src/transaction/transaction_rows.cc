@@ -74,7 +74,7 @@ void Transaction::RecordKeyRead(TreeId tree, std::string_view key, ColumnMask co
   Statement& statement = GetStatement();
   statement.attempt_.has_read = true;
   AddSaturating(statement.attempt_.read_count, 1);
-  if (statement.snapshot_ == &snapshot_) read_set_.AddKey(tree, key, columns, scope);
+  if (statement.snapshot_ == &snapshot_) read_set_.AddKey(core_, tree, key, columns, scope);
 }
 
 // Returns whether a read of the latest committed state has to enter the read set.
@@ -89,7 +89,7 @@ bool Transaction::PrepareLatestRead(ReadProtection protection) {
 void Transaction::RecordLatestRead(TreeId tree, std::string_view key, ColumnMask columns,
                                    ReadProtection protection, ReadScope scope) {
   if (GetStatement().snapshot_ == &snapshot_ && PrepareLatestRead(protection))
-    read_set_.AddKey(tree, key, columns, scope);
+    read_set_.AddKey(core_, tree, key, columns, scope);
 }
 
 bool Transaction::Get(TreeId tree, std::string_view key, RowBuffer& row, const ReadOptions& options) {
@@ -124,7 +124,7 @@ bool Transaction::PrepareToReport(TreeId tree, std::string_view key) {
   RowBuffer row;
   VersionTrail trail;
   if (has_advanced && !FindVersion(tree, key, {&snapshot_, id_}, /*columns=*/0, row, trail)) return false;
-  read_set_.AddKey(tree, key, /*columns=*/0);
+  read_set_.AddKey(core_, tree, key, /*columns=*/0);
   return true;
 }
 

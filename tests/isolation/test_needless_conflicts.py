@@ -1,5 +1,6 @@
-"""Neither an undone bulk insert nor the stamp of a session's own lock causes 40001."""
+"""No 40001 comes from an undone bulk insert, the stamp of a session's own lock, or merged reads."""
 
+import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -39,3 +40,18 @@ def test_lock_that_only_one_session_takes_causes_no_conflict(connection, databas
                 assert not any(call.done() for call in calls)
         finally:
             stop_event.set()
+
+
+@pytest.mark.parametrize("level", ["repeatable read", "serializable"])
+@pytest.mark.parametrize("changed_id", [None, 2, 2000, 3998])
+def test_many_lookups_conflict_only_with_their_rows(connection, database_url, level, changed_id):
+    connection.execute("""CREATE TABLE seat (id int PRIMARY KEY, price int);
+        INSERT INTO seat SELECT generate_series(1, 4000), 0""")
+    lookups = [f"SELECT price FROM seat WHERE id = {2 * number}" for number in range(2000)]
+    increment = "UPDATE event SET sold = sold + 1 WHERE id = 1"
+    with psycopg.connect(database_url, autocommit=True) as reader:
+        reader.execute("; ".join([f"BEGIN ISOLATION LEVEL {level}", *lookups]))
+        connection.execute("UPDATE seat SET price = 1 WHERE id %% 2 = 1 OR id = %s", [changed_id])
+        connection.execute(increment)
+        with pytest.raises(psycopg.errors.SerializationFailure) if changed_id else contextlib.nullcontext():
+            reader.execute(f"{increment}; COMMIT")

@@ -68,13 +68,22 @@ bool Database::TerminateSession(uint32_t process_id) {
 
 std::optional<OpenTransaction> Database::FindOldestTransaction() {
   std::optional<OpenTransaction> oldest;
+  std::pair<uint64_t, int64_t> oldest_rank;
+  const auto horizons = catalog_.GetEngine().ListSessionHorizons();
   const std::lock_guard lock(mutex_);
   for (const auto& [process_id, session] : sessions_) {
     const std::lock_guard activity_lock(session.data->activity.lock);
     if (session.data->active == nullptr) continue;
     const int64_t start_time_us = session.data->active->transaction_start_us.load(std::memory_order_relaxed);
-    if (start_time_us != 0 && (!oldest || start_time_us < oldest->start_time_us))
-      oldest = {process_id, start_time_us};
+    const auto horizon = horizons.find(process_id);
+    const auto [own_id, snapshot_id] =
+        horizon != horizons.end() ? horizon->second : transaction::SessionHorizon();
+    const std::pair rank(
+        std::min(own_id != 0 ? own_id : UINT64_MAX, snapshot_id != 0 ? snapshot_id : UINT64_MAX),
+        start_time_us);
+    if (start_time_us == 0 || (oldest && rank >= oldest_rank)) continue;
+    oldest = {process_id, start_time_us};
+    oldest_rank = rank;
   }
   return oldest;
 }

@@ -58,7 +58,8 @@ class Database {
   bool CancelStatement(uint32_t process_id);
   bool TerminateSession(uint32_t process_id);
 
-  // Visits every session. Never parks.
+  // The one that retains the oldest versions, or else the one that began first. Visits every session. Never
+  // parks.
   std::optional<OpenTransaction> FindOldestTransaction();
 
   // Frees the pooled objects that active sessions would reuse.

@@ -27,6 +27,7 @@ ActiveSession& GetSession(FunctionContext& context) {
 Value MakeText(std::string_view text) { return Value::FromBytes(text); }
 Value MakeTextOrNull(std::string_view text) { return text.empty() ? Value::Null() : MakeText(text); }
 Value MakeInteger(int64_t integer) { return Value::FromInteger(integer); }
+Value MakeXidOrNull(uint64_t id) { return id == 0 ? Value::Null() : MakeInteger(static_cast<uint32_t>(id)); }
 Value MakeTimestampOrNull(int64_t unix_us) {
   return unix_us == 0 ? Value::Null() : MakeInteger(UnixUsToTimestamp(unix_us));
 }
@@ -36,6 +37,7 @@ void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
   const auto cached_texts = database.GetPlanCache().ListTexts(kMaxQueryTextBytes + 1);
   std::vector<uint32_t> process_ids = database.ListProcessIds();
   std::sort(process_ids.begin(), process_ids.end());
+  auto horizons = context.transaction.GetEngine().ListSessionHorizons();
   for (const uint32_t process_id : process_ids) {
     context.functions.CheckInterrupts();
     ActivityRow row;
@@ -68,8 +70,8 @@ void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
                  MakeTextOrNull(wait.type),
                  MakeTextOrNull(wait.name),
                  MakeText(GetStateName(row.state)),
-                 Value::Null(),
-                 Value::Null(),
+                 MakeXidOrNull(horizons[process_id].transaction_id),
+                 MakeXidOrNull(horizons[process_id].snapshot_id),
                  Value::Null(),
                  MakeText(row.statement_text),
                  MakeText("client backend")});

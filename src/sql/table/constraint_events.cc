@@ -1,7 +1,6 @@
 #include "sql/table/constraint_events.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/btree_map.h>
 
 #include <algorithm>
 #include <vector>
@@ -142,6 +141,11 @@ class EventHandler {
     if (constraint_ != nullptr) Check(/*is_at_commit=*/true);
   }
 
+  // For kKeyWritten. See CheckKeyAtCommit.
+  transaction::TransactionId RunLastKeyCheck() {
+    return constraint_ != nullptr ? CheckKeyAtCommit(context_, *child_, *constraint_, event_.key) : 0;
+  }
+
  private:
   // Returns false if the constraint has been dropped or retyped.
   bool Resolve(TableLockMode mode) {
@@ -176,10 +180,9 @@ class EventHandler {
     if (event_.kind == Kind::kKeyWritten) {
       // Nobody waits for the entry of a deferrable constraint, so only its last check is protected.
       CheckDeferrableKey(context_, *child_, *constraint_, event_.key,
-                         constraint_->is_deferrable && !is_at_commit
-                             ? transaction::ReadProtection::kNone
-                             : transaction::ReadProtection::kOwnEntry);
-      if (!is_at_commit) AdvancePastRemovedDuplicates(context_, *child_, *constraint_, event_.key);
+                         constraint_->is_deferrable ? transaction::ReadProtection::kNone
+                                                    : transaction::ReadProtection::kOwnEntry);
+      AdvancePastRemovedDuplicates(context_, *child_, *constraint_, event_.key);
       return;
     }
     if (HasNullKey()) return RequireNoChildren();
@@ -315,21 +318,27 @@ TriggerRunner& ConstraintEventQueue::GetTriggerRunner(ExecutionContext& context)
   return *triggers_;
 }
 
-// Foreign keys come first, because they may wait for a row. Nothing waits while the locks of the keys are
-// held.
+// Foreign keys come first, because they may wait for a row. A committing transaction waits for no lock.
 void CheckDeferredConstraints(ExecutionContext& context) {
+  transaction::Transaction& transaction = context.transaction;
   DeferredConstraints& deferred = GetDeferredConstraints(context);
-  absl::btree_map<Oid, Oid> key_table_oids;  // By constraint.
+  transaction.SetCommitting(false);  // In a rerun.
+  bool has_keys = false;
   deferred.VisitEvents([&](const ConstraintEvent& event) {
     if (event.kind != Kind::kKeyWritten) return EventHandler(context, event).CheckAtCommit();
-    key_table_oids.emplace(event.constraint_oid, event.table_oid);
+    has_keys = true;
   });
-  if (key_table_oids.empty()) return;
-  for (const auto& [constraint_oid, table_oid] : key_table_oids)
-    LockDeferrableKey(context, table_oid, constraint_oid);
-  deferred.VisitEvents([&](const ConstraintEvent& event) {
-    if (event.kind == Kind::kKeyWritten) EventHandler(context, event).CheckAtCommit();
-  });
+  while (has_keys) {
+    transaction.SetCommitting(true);
+    transaction::TransactionId older_writer = 0;
+    deferred.VisitEvents([&](const ConstraintEvent& event) {
+      if (event.kind == Kind::kKeyWritten && older_writer == 0)
+        older_writer = EventHandler(context, event).RunLastKeyCheck();
+    });
+    if (older_writer == 0) return;
+    transaction.SetCommitting(false);
+    transaction.WaitForWriter(older_writer);
+  }
 }
 
 // The events stay queued: a rollback to a savepoint may undo what satisfies them now.

@@ -1,5 +1,7 @@
 #include "sql/table/deferrable_key.h"
 
+#include "common/units.h"
+#include "io/fiber.h"
 #include "sql/expression/execution_context.h"
 #include "sql/table/exclusion.h"
 #include "sql/table/violations.h"
@@ -48,17 +50,43 @@ bool TryCheckUniqueKey(ExecutionContext& context, const WriteProgram& program, c
   return true;
 }
 
+transaction::TransactionId FindCommittingWriter(ExecutionContext& context, const Table& table,
+                                                const Constraint& constraint, std::string_view key) {
+  const WriteProgram& program = WriteProgram::Get(context, table);
+  const IndexProgram& index = program.GetIndexProgram(constraint.index_oid);
+  if (constraint.kind == ConstraintKind::kExclusion)
+    return ExclusionChecker(context, program, index).FindCommittingWriter(key);
+  const std::string upper_key = transaction::GetPrefixUpperBound(key);
+  const transaction::TransactionId writer = context.transaction.FindActiveWriter(
+      index.index->tree_id, {key, upper_key}, [](auto, auto* entry) { return entry != nullptr; },
+      /*must_be_committing=*/true);
+  if (writer == 0) return 0;
+  // This transaction may have erased its own entry since.
+  transaction::Cursor cursor;
+  cursor.Open(context.transaction, index.index->tree_id, {key, upper_key},
+              MakeLatestRead(ReadProtection::kOwnEntry));
+  return cursor.Next() ? writer : 0;
+}
+
 }  // namespace
 
-void LockDeferrableKey(ExecutionContext& context, Oid table_oid, Oid constraint_oid) {
-  using transaction::TableLockMode;
-  const std::shared_ptr<const CatalogSnapshot> catalog = context.catalog.GetSnapshot();
-  const Table* table = catalog->FindTable(table_oid);
-  const Constraint* constraint = table != nullptr ? table->FindConstraint(constraint_oid) : nullptr;
-  const bool is_shared =
-      constraint != nullptr && !constraint->is_deferrable && !context.transaction.HasRestoredOwnEntry();
-  context.transaction.LockTable(constraint_oid,
-                                is_shared ? TableLockMode::kRowExclusive : TableLockMode::kExclusive);
+transaction::TransactionId CheckKeyAtCommit(ExecutionContext& context, const Table& table,
+                                            const Constraint& constraint, std::string_view key) {
+  transaction::Transaction& transaction = context.transaction;
+  const std::optional<uint64_t> period = transaction.FindExclusiveCommitPeriod();
+  if (period) {
+    CheckDeferrableKey(context, table, constraint, key, ReadProtection::kOwnEntry);
+    if (period == transaction.FindExclusiveCommitPeriod()) return 0;
+  }
+  while (const transaction::TransactionId writer = FindCommittingWriter(context, table, constraint, key)) {
+    if (writer < transaction.GetIdIfAssigned()) return writer;
+    // The younger one commits, or sees this one and waits for its end. So a wait for a lock could deadlock.
+    io::SleepFor(kMillisecond);
+    transaction.CheckInterruption();
+  }
+  // This finds a writer that has committed during the search.
+  CheckDeferrableKey(context, table, constraint, key, ReadProtection::kOwnEntry);
+  return 0;
 }
 
 void AdvancePastRemovedDuplicates(ExecutionContext& context, const Table& table, const Constraint& constraint,

@@ -142,14 +142,15 @@ void ExclusionChecker::ExtendPastChangedNeighbors() {
   } while (is_neighbor_changing());
 }
 
-transaction::TransactionId ExclusionChecker::FindActiveWriter() {
+transaction::TransactionId ExclusionChecker::FindActiveWriter(bool must_be_committing) {
   if (conflict_key_.empty()) ExtendPastChangedNeighbors();
   return context_.transaction.FindActiveWriter(
       index_.index->tree_id, {lower_key_, upper_key_},
       [&](std::string_view key, const transaction::RowView* entry) {
         return key == conflict_key_ ||
                (entry != nullptr && DecodeKeys(*entry, other_keys_) && DoKeysConflict());
-      });
+      },
+      must_be_committing);
 }
 
 std::optional<Error> ExclusionChecker::WaitAndFindConflict(const IndexEntry& entry) {
@@ -176,15 +177,29 @@ std::optional<Error> ExclusionChecker::InsertEntry(const IndexEntry& entry) {
   }
 }
 
-void ExclusionChecker::CheckStoredEntries(std::string_view index_key) {
+transaction::TransactionId ExclusionChecker::FindCommittingWriter(std::string_view index_key) {
   transaction::Cursor cursor;
   cursor.Open(context_.transaction, index_.index->tree_id,
               {index_key, transaction::GetPrefixUpperBound(index_key)}, read_options_);
   while (cursor.Next()) {
-    while (std::optional<Error> violation = FindConflict(cursor.GetKey(), cursor.GetRow())) {
-      if (context_.transaction.PrepareToReport(index_.index->tree_id, conflict_key_))
-        throw std::move(*violation);
-    }
+    RequireNoConflict(cursor.GetKey(), cursor.GetRow());
+    if (const transaction::TransactionId writer = FindActiveWriter(/*must_be_committing=*/true))
+      return writer;
+  }
+  return 0;
+}
+
+void ExclusionChecker::CheckStoredEntries(std::string_view index_key) {
+  transaction::Cursor cursor;
+  cursor.Open(context_.transaction, index_.index->tree_id,
+              {index_key, transaction::GetPrefixUpperBound(index_key)}, read_options_);
+  while (cursor.Next()) RequireNoConflict(cursor.GetKey(), cursor.GetRow());
+}
+
+void ExclusionChecker::RequireNoConflict(std::string_view key, transaction::RowView entry) {
+  while (std::optional<Error> violation = FindConflict(key, entry)) {
+    if (context_.transaction.PrepareToReport(index_.index->tree_id, conflict_key_))
+      throw std::move(*violation);
   }
 }
 

@@ -32,11 +32,14 @@ class ExclusionChecker {
   void RecordCheckOfOwnEntry(std::string_view key);
   // Throws for a conflict of an entry that starts with `index_key`.
   void CheckStoredEntries(std::string_view index_key);
+  // Does that, and returns a committing transaction that adds a conflict, or 0.
+  transaction::TransactionId FindCommittingWriter(std::string_view index_key);
 
  private:
   // Returns false if the entry cannot conflict with any other.
   bool DecodeKeys(transaction::RowView entry, std::vector<Value>& keys) const;
   bool DoKeysConflict() const;
+  void RequireNoConflict(std::string_view key, transaction::RowView entry);
   // Calls `should_stop` for the other entries that conflict with this one, until it returns true.
   void VisitConflicts(std::string_view key, transaction::RowView entry,
                       const transaction::ReadOptions& options,
@@ -45,7 +48,7 @@ class ExclusionChecker {
   void ExtendPastChangedNeighbors();
   // After FindConflict: an unfinished transaction that adds a conflict, or removes the one that was found. Or
   // 0.
-  transaction::TransactionId FindActiveWriter();
+  transaction::TransactionId FindActiveWriter(bool must_be_committing = false);
 
   ExecutionContext& context_;
   const WriteProgram& program_;

@@ -16,7 +16,7 @@ std::string GetUpperBound(const RecordedRead& read) {
 }
 
 auto GetExtent(const RecordedRead& read) {
-  return std::tie(read.tree, read.lower, read.upper, read.is_single_key);
+  return std::tie(read.tree, read.lower, read.upper, read.is_single_key, read.is_merged);
 }
 
 // `first` does not start after `second`.
@@ -30,7 +30,8 @@ RecordedRead MergeReads(const RecordedRead& first, const RecordedRead& second) {
           std::move(upper),
           first.columns | second.columns,
           /*is_single_key=*/false,
-          std::max(first.scope, second.scope)};
+          std::max(first.scope, second.scope),
+          /*is_merged=*/true};
 }
 
 void MergeRepeatedReads(std::vector<RecordedRead>& reads) {
@@ -48,7 +49,8 @@ void MergeRepeatedReads(std::vector<RecordedRead>& reads) {
 
 }  // namespace
 
-void CoarsenReads(std::vector<RecordedRead>& reads, size_t header_bytes, size_t target_bytes) {
+void CoarsenReads(std::vector<RecordedRead>& reads, size_t header_bytes, size_t target_bytes,
+                  absl::FunctionRef<void(const RecordedRead&)> save) {
   while (true) {
     std::ranges::sort(reads, {}, GetExtent);
     MergeRepeatedReads(reads);
@@ -66,8 +68,12 @@ void CoarsenReads(std::vector<RecordedRead>& reads, size_t header_bytes, size_t 
     }
     if (total_bytes <= target_bytes || largest.empty()) return;
     // The next iteration removes one of each pair as a repetition.
-    for (size_t index = 0; index + 1 < largest.size(); index += 2)
+    for (size_t index = 0; index + 1 < largest.size(); index += 2) {
+      for (const RecordedRead& read : largest.subspan(index, 2)) {
+        if (!read.is_merged) save(read);
+      }
       largest[index] = largest[index + 1] = MergeReads(largest[index], largest[index + 1]);
+    }
   }
 }
 

@@ -74,6 +74,12 @@ class ReadSet::ChangeDetector {
     return false;
   }
 
+  bool HasReadChanged(const Record& read) {
+    return IsRetired(read.header.tree) || HasLockBeenReleased(read) ||
+           (read.header.is_single_key ? HasKeyChanged(read.header, read.range.lower)
+                                      : HasRangeChanged(read.header, read.range));
+  }
+
  private:
   // The entry's value is in new_value_.
   bool HasEntryChanged(buffer::OverflowReference new_overflow, const RecordHeader& read) {
@@ -105,54 +111,71 @@ class ReadSet::ChangeDetector {
   std::string new_value_;
 };
 
-void ReadSet::AddKey(TreeId tree, std::string_view key, ColumnMask columns, ReadScope scope) {
-  Add(tree, {key, {}}, columns, scope, /*is_single_key=*/true, 1);
+void ReadSet::AddKey(EngineCore& core, TreeId tree, std::string_view key, ColumnMask columns,
+                     ReadScope scope) {
+  Add(core, tree, {key, {}}, columns, scope, /*is_single_key=*/true, 1);
 }
 
-void ReadSet::AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count,
-                       ReadScope scope) {
-  Add(tree, range, columns, scope, /*is_single_key=*/false, entry_count);
+void ReadSet::AddRange(EngineCore& core, TreeId tree, KeyRange range, ColumnMask columns,
+                       uint64_t entry_count, ReadScope scope) {
+  Add(core, tree, range, columns, scope, /*is_single_key=*/false, entry_count);
 }
 
-void ReadSet::Add(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope, bool is_single_key,
-                  uint64_t entry_count) {
+void ReadSet::Add(EngineCore& core, TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope,
+                  bool is_single_key, uint64_t entry_count) {
   const size_t record_bytes = sizeof(RecordHeader) + range.lower.size() + range.upper.size();
   current_.is_exceeded |= has_entry_limit_ && current_.entry_count + entry_count > kMaxEntryCount;
+  if (merged_reads_ == nullptr && bytes_.size() + record_bytes > kMaxBytes / 2)
+    merged_reads_ = std::make_unique<MergedReads>(core);
   if (!current_.is_exceeded && bytes_.size() + record_bytes > kMaxBytes) CoarsenStatementRecords();
   current_.is_exceeded |= bytes_.size() + record_bytes > kMaxBytes;
   if (current_.is_exceeded) return;
-  AppendRecord(tree, range, columns, scope, is_single_key);
+  AppendRecord(MakeRecord(tree, range, columns, scope, is_single_key, /*is_merged=*/false));
   current_.entry_count = std::min<uint64_t>(current_.entry_count + entry_count, UINT32_MAX);
 }
 
-void ReadSet::AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope,
-                           bool is_single_key) {
-  has_protected_read_ |= scope == ReadScope::kProtected;
-  const size_t offset = bytes_.size();
-  const size_t end_offset = offset + sizeof(RecordHeader) + range.lower.size() + range.upper.size();
-  bytes_.resize(end_offset);
-  char* position = bytes_.data() + offset;
-  Store<RecordHeader>(position,
-                      {columns, tree, static_cast<uint16_t>(range.lower.size()), static_cast<uint16_t>(scope),
-                       static_cast<uint16_t>(range.upper.size()), is_single_key});
-  position = std::copy(range.lower.begin(), range.lower.end(), position + sizeof(RecordHeader));
+ReadSet::Record ReadSet::MakeRecord(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope,
+                                    bool is_single_key, bool is_merged) {
+  return {{columns, tree, static_cast<uint16_t>(range.lower.size()), static_cast<uint16_t>(scope),
+           static_cast<uint16_t>(range.upper.size()), is_merged, is_single_key},
+          range};
+}
+
+void ReadSet::Record::WriteTo(char* position) const {
+  Store<RecordHeader>(position, header);
+  position = std::copy(range.lower.begin(), range.lower.end(), position + sizeof header);
   std::copy(range.upper.begin(), range.upper.end(), position);
-  current_.byte_count = end_offset;
+}
+
+void ReadSet::AppendRecord(const Record& record) {
+  has_protected_read_ |= record.header.GetScope() == ReadScope::kProtected;
+  const size_t offset = bytes_.size();
+  bytes_.resize(offset + record.GetBytes());
+  record.WriteTo(bytes_.data() + offset);
+  current_.byte_count = bytes_.size();
 }
 
 void ReadSet::CoarsenStatementRecords() {
-  if (current_.is_exceeded) return;
+  if (current_.is_exceeded || merged_reads_ == nullptr) return;
   const io::InterruptionScope no_interruption;  // The end of a statement must not throw.
   std::vector<RecordedRead> reads;
   for (size_t offset = earlier_.byte_count; offset < current_.byte_count;) {
     const auto [header, range] = ReadRecord(offset);
     reads.push_back({header.tree, std::string(range.lower), std::string(range.upper), header.columns,
-                     header.is_single_key != 0, header.GetScope()});
+                     header.is_single_key != 0, header.GetScope(), header.is_merged != 0});
   }
-  CoarsenReads(reads, sizeof(RecordHeader), (current_.byte_count - earlier_.byte_count) / 2);
+  const auto make_record = [](const RecordedRead& read) {
+    return MakeRecord(read.tree, {read.lower, read.upper}, read.columns, read.scope, read.is_single_key,
+                      read.is_merged);
+  };
+  CoarsenReads(reads, sizeof(RecordHeader), (current_.byte_count - earlier_.byte_count) / 2,
+               [&](const RecordedRead& read) {
+                 const Record record = make_record(read);
+                 if (char* position = merged_reads_->AllocateRecord(record.GetBytes()))
+                   record.WriteTo(position);
+               });
   bytes_.resize(current_.byte_count = earlier_.byte_count);
-  for (const RecordedRead& read : reads)
-    AppendRecord(read.tree, {read.lower, read.upper}, read.columns, read.scope, read.is_single_key);
+  for (const RecordedRead& read : reads) AppendRecord(make_record(read));
 }
 
 // Records can be merged only up to a boundary that a rerun may return to, so each leaves room for later ones.
@@ -167,14 +190,15 @@ void ReadSet::EndOutermostStatement() {
   earlier_ = current_;
 }
 
-ReadSet::Record ReadSet::ReadRecord(size_t& offset) const {
-  const auto header = Load<RecordHeader>(bytes_.data() + offset);
-  const char* lower = bytes_.data() + offset + sizeof header;
+ReadSet::Record ReadSet::ReadRecord(const char* bytes, size_t& offset) {
+  const auto header = Load<RecordHeader>(bytes + offset);
+  const char* lower = bytes + offset + sizeof header;
   offset += sizeof header + header.lower_bytes + header.upper_bytes;
   return {header, {{lower, header.lower_bytes}, {lower + header.lower_bytes, header.upper_bytes}}};
 }
 
 void ReadSet::EndProtections() {
+  has_ended_protections_ = true;
   if (!std::exchange(has_protected_read_, false)) return;
   for (size_t offset = 0; offset < bytes_.size();) {
     char* position = bytes_.data() + offset;
@@ -200,13 +224,27 @@ bool ReadSet::HasStatementReadOnly(TreeId tree, std::string_view key) const {
 bool ReadSet::AreReadsUnchanged(const Comparison& comparison, size_t offset, const Extent& end) const {
   if (end.is_exceeded) return comparison.new_snapshot.lsn == comparison.old_snapshot.lsn;
   ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
+  bool has_changed_merged_range = false;
   while (offset < end.byte_count) {
     const Record read = ReadRecord(offset);
-    if (read.header.GetScope() == ReadScope::kProtected) continue;
-    if (detector.IsRetired(read.header.tree) || detector.HasLockBeenReleased(read) ||
-        (read.header.is_single_key ? detector.HasKeyChanged(read.header, read.range.lower)
-                                   : detector.HasRangeChanged(read.header, read.range))) {
-      return false;
+    if (read.header.GetScope() == ReadScope::kProtected ||
+        (read.header.is_merged && has_changed_merged_range) || !detector.HasReadChanged(read))
+      continue;
+    if (!read.header.is_merged || !HasAllMergedReads()) return false;
+    has_changed_merged_range = true;
+  }
+  return !has_changed_merged_range || AreMergedReadsUnchanged(comparison);
+}
+
+bool ReadSet::AreMergedReadsUnchanged(const Comparison& comparison) const {
+  CountRarePath("transaction.merged_reads_compared");
+  ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
+  for (const std::string& block : merged_reads_->GetBlocks()) {
+    for (size_t offset = 0; offset < block.size(); detector.CountStep()) {
+      const Record read = ReadRecord(block.data(), offset);
+      if ((read.header.GetScope() != ReadScope::kProtected || has_ended_protections_) &&
+          detector.HasReadChanged(read))
+        return false;
     }
   }
   return true;
@@ -216,12 +254,15 @@ std::optional<bool> ReadSet::AreReadsUnchangedByWrites(const Comparison& compari
                                                        std::span<const UndoPointer> undo_chains,
                                                        uint64_t max_record_count) const {
   ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
+  const auto get_result = [&](const Record& changed_read) {
+    return changed_read.header.is_merged && HasAllMergedReads() ? std::nullopt : std::optional(false);
+  };
   std::vector<Record> reads;
   for (size_t offset = 0; offset < earlier_.byte_count;) {
     const Record read = ReadRecord(offset);
     if (read.header.GetScope() == ReadScope::kProtected) continue;
     reads.push_back(read);
-    if (detector.IsRetired(read.header.tree) || detector.HasLockBeenReleased(read)) return false;
+    if (detector.IsRetired(read.header.tree) || detector.HasLockBeenReleased(read)) return get_result(read);
   }
   const auto has_changed = [&](const Record& read, const UndoRecord& write) {
     const auto& [header, range] = read;
@@ -241,7 +282,7 @@ std::optional<bool> ReadSet::AreReadsUnchangedByWrites(const Comparison& compari
       if (max_record_count-- == 0) return std::nullopt;
       const UndoRecord write = comparison.core.undo_logs.Read(pointer, record_buffer);
       for (const Record& read : reads) {
-        if (read.header.tree == write.tree && has_changed(read, write)) return false;
+        if (read.header.tree == write.tree && has_changed(read, write)) return get_result(read);
       }
       pointer = write.previous_record;
       detector.CountStep();

@@ -4,10 +4,12 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
 
+#include "transaction/snapshot/merged_reads.h"
 #include "transaction/snapshot/snapshot.h"
 
 namespace tusker::transaction {
@@ -15,8 +17,9 @@ namespace tusker::transaction {
 struct EngineCore;
 class SessionState;
 
-// To stay within kMaxBytes, it replaces neighboring records by a range that covers them. Past kMaxEntryCount,
-// or if the records cannot be merged further, it stops recording and counts as changed.
+// To stay within kMaxBytes, it replaces neighboring records by a range that covers them, and keeps them in
+// MergedReads. Past kMaxEntryCount, or if the records cannot be merged further, it stops recording and counts
+// as changed.
 class ReadSet {
  public:
   static constexpr size_t kMaxBytes = 16384;
@@ -42,9 +45,10 @@ class ReadSet {
   // From now on, a key that was deleted and inserted again, or the reverse, counts as changed.
   void RequireStableKeys() { requires_stable_keys_ = true; }
 
-  void AddKey(TreeId tree, std::string_view key, ColumnMask columns, ReadScope scope = ReadScope::kColumns);
+  void AddKey(EngineCore& core, TreeId tree, std::string_view key, ColumnMask columns,
+              ReadScope scope = ReadScope::kColumns);
   // `entry_count` is how many entries the range had, visible or not.
-  void AddRange(TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count,
+  void AddRange(EngineCore& core, TreeId tree, KeyRange range, ColumnMask columns, uint64_t entry_count,
                 ReadScope scope = ReadScope::kColumns);
   // Gives the reads with ReadScope::kProtected the scope kColumns.
   void EndProtections();
@@ -56,6 +60,8 @@ class ReadSet {
   // Likewise. No result of GetEarlierExtent is in use.
   void EndOutermostStatement();
   void DiscardStatement();
+  // At the end of the transaction.
+  void ReleaseMergedReads() { merged_reads_.reset(); }
   // A nested statement restores the boundary that it has moved with StartStatement.
   Extent GetEarlierExtent() const { return earlier_; }
   void SetEarlierExtent(Extent extent) { earlier_ = extent; }
@@ -72,7 +78,7 @@ class ReadSet {
     return AreReadsUnchanged(comparison, earlier_.byte_count, current_);
   }
   // Compares only the entries that some commits have written, which are given by their last undo records.
-  // Returns nothing if they have more than `max_record_count` records.
+  // Returns nothing if they have more than `max_record_count` records, or have changed a merged range.
   std::optional<bool> AreReadsUnchangedByWrites(const Comparison& comparison,
                                                 std::span<const uint64_t> undo_chains,
                                                 uint64_t max_record_count) const;
@@ -80,7 +86,7 @@ class ReadSet {
   size_t GetHeapBytes() const { return bytes_.capacity() > kInlineBytes ? bytes_.capacity() : 0; }
 
  private:
-  static constexpr size_t kInlineBytes = 48;
+  static constexpr size_t kInlineBytes = 40;
 
   // Followed by the bytes of the bounds.
   struct RecordHeader {
@@ -88,7 +94,8 @@ class ReadSet {
     TreeId tree;
     uint16_t lower_bytes : 14;
     uint16_t scope : 2;
-    uint16_t upper_bytes : 15;
+    uint16_t upper_bytes : 14;
+    uint16_t is_merged : 1;
     uint16_t is_single_key : 1;
 
     ReadScope GetScope() const { return static_cast<ReadScope>(scope); }
@@ -97,25 +104,35 @@ class ReadSet {
   struct Record {
     RecordHeader header;
     KeyRange range;
+
+    size_t GetBytes() const { return sizeof header + range.lower.size() + range.upper.size(); }
+    void WriteTo(char* position) const;
   };
 
   class ChangeDetector;
 
-  void Add(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope, bool is_single_key,
-           uint64_t entry_count);
+  void Add(EngineCore& core, TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope,
+           bool is_single_key, uint64_t entry_count);
   // Reduces the current statement's records to half their size, or to one for each tree.
   void CoarsenStatementRecords();
-  void AppendRecord(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope, bool is_single_key);
+  void AppendRecord(const Record& record);
+  bool HasAllMergedReads() const { return merged_reads_ != nullptr && merged_reads_->IsComplete(); }
+  bool AreMergedReadsUnchanged(const Comparison& comparison) const;
   bool AreReadsUnchanged(const Comparison& comparison, size_t offset, const Extent& end) const;
   // Moves `offset` past the record.
-  Record ReadRecord(size_t& offset) const;
+  static Record ReadRecord(const char* bytes, size_t& offset);
+  Record ReadRecord(size_t& offset) const { return ReadRecord(bytes_.data(), offset); }
+  static Record MakeRecord(TreeId tree, KeyRange range, ColumnMask columns, ReadScope scope,
+                           bool is_single_key, bool is_merged);
 
   absl::InlinedVector<char, kInlineBytes> bytes_;
+  std::unique_ptr<MergedReads> merged_reads_;  // Also has those of statements that were rerun.
   Extent earlier_;
   Extent current_;  // Includes earlier_.
   bool has_entry_limit_ = true;
   bool requires_stable_keys_ = false;
   bool has_protected_read_ = false;
+  bool has_ended_protections_ = false;  // The protected ones among the merged reads then count.
 };
 
 }  // namespace tusker::transaction

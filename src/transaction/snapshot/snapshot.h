@@ -20,7 +20,9 @@ struct RegisteredSnapshot : Snapshot {
 
   RegisteredSnapshot* previous = nullptr;
   RegisteredSnapshot* next = nullptr;
-  int32_t shard_index = -1;
+  uint32_t session_id = 0;       // If it is that of a session's transaction or statement.
+  uint16_t unused_id_count = 0;  // The ids below id_limit that had not been assigned when it was taken.
+  int8_t shard_index = -1;
   bool is_at_commit_point = false;  // As of when it was taken, so that no later snapshot has a lower LSN.
 };
 

@@ -16,7 +16,9 @@ void SnapshotRegistry::Take(RegisteredSnapshot& snapshot, Lsn min_lsn) {
     const Lsn commit_point = volume_.GetCommitPoint();
     snapshot.lsn = std::max(commit_point, min_lsn);
     snapshot.is_at_commit_point = snapshot.lsn == commit_point;
+    const TransactionId next_id = transactions_.GetNextId();
     snapshot.id_limit = transactions_.GetIdCeiling();
+    snapshot.unused_id_count = std::min<TransactionId>(snapshot.id_limit - next_id, UINT16_MAX);
     if (was_registered) Unlink(snapshot);
     LinkBefore(snapshot, shards_[shard_index].head, shard_index);
   }
@@ -28,6 +30,7 @@ void SnapshotRegistry::Copy(RegisteredSnapshot& snapshot, RegisteredSnapshot& so
   // In the source's shard, so that Collect cannot miss both.
   const std::lock_guard lock(shards_[source.shard_index].lock);
   static_cast<Snapshot&>(snapshot) = source;
+  snapshot.unused_id_count = source.unused_id_count;
   snapshot.is_at_commit_point = source.is_at_commit_point;
   LinkBefore(snapshot, &source, source.shard_index);
 }
@@ -36,7 +39,8 @@ void SnapshotRegistry::Copy(RegisteredSnapshot& snapshot, RegisteredSnapshot& so
 void SnapshotRegistry::LinkBefore(RegisteredSnapshot& snapshot, RegisteredSnapshot* position,
                                   size_t shard_index) {
   Shard& shard = shards_[shard_index];
-  snapshot.shard_index = shard_index;
+  static_assert(kShardCount <= INT8_MAX);
+  snapshot.shard_index = static_cast<int8_t>(shard_index);
   snapshot.next = position;
   snapshot.previous = position != nullptr ? position->previous : nullptr;
   (snapshot.previous != nullptr ? snapshot.previous->next : shard.head) = &snapshot;
@@ -75,6 +79,18 @@ Snapshot SnapshotRegistry::FindHorizon() {
     }
   }
   return horizon;
+}
+
+std::vector<std::pair<uint32_t, TransactionId>> SnapshotRegistry::ListSessionSnapshots() {
+  std::vector<std::pair<uint32_t, TransactionId>> snapshots;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.lock);
+    for (const RegisteredSnapshot* snapshot = shard.head; snapshot != nullptr; snapshot = snapshot->next) {
+      if (snapshot->session_id != 0)
+        snapshots.emplace_back(snapshot->session_id, snapshot->id_limit - snapshot->unused_id_count);
+    }
+  }
+  return snapshots;
 }
 
 std::vector<Snapshot> SnapshotRegistry::Collect() {

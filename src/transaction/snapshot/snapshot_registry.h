@@ -13,8 +13,7 @@
 
 namespace tusker::transaction {
 
-// The snapshots in use. Thread-safe. Never parks, and everything but Collect and FindHorizon takes constant
-// time.
+// The snapshots in use. Thread-safe. Never parks, and taking and releasing one take constant time.
 class SnapshotRegistry {
  public:
   SnapshotRegistry(const volume::Volume& volume, const TransactionTable& transactions,
@@ -35,6 +34,8 @@ class SnapshotRegistry {
   std::vector<Snapshot> Collect();
   // The front of Collect's result. It visits only the oldest snapshots, however many there are.
   Snapshot FindHorizon();
+  // Of each snapshot that has a session: its id, and the next transaction id when the snapshot was taken.
+  std::vector<std::pair<uint32_t, TransactionId>> ListSessionSnapshots();
   // Notifies the purge signal whenever a snapshot below `lsn` is released.
   void SetWakeLimit(Lsn lsn) {
     if (wake_limit_lsn_.load() != lsn) wake_limit_lsn_.store(lsn);

@@ -1,0 +1,20 @@
+"""pg_stat_activity shows which session retains old versions."""
+
+import psycopg
+
+
+def test_backend_xmin_and_xid_name_the_oldest_sessions(connection, database_url):
+    connection.execute("CREATE TABLE seat (id int)")
+    with (psycopg.connect(database_url, autocommit=True) as idle,
+          psycopg.connect(database_url) as reader, psycopg.connect(database_url) as writer):
+        idle.execute("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE seat")
+        reader.execute("TABLE seat")
+        connection.execute("INSERT INTO seat VALUES (1)")
+        writer_id = int(writer.execute("SELECT pg_current_xact_id()::text").fetchone()[0])
+        query = """SELECT backend_xid::text::int8, backend_xmin::text::int8
+            FROM pg_stat_activity WHERE pid = %s"""
+        idle_row, reader_row, writer_row = (connection.execute(query, [each.info.backend_pid]).fetchone()
+                                            for each in (idle, reader, writer))
+    assert idle_row == (None, None)
+    assert reader_row[0] is None and writer_row[0] == writer_id
+    assert reader_row[1] < writer_row[1] <= writer_id
