@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import time
 from pathlib import Path
 
 import psycopg
@@ -124,3 +125,20 @@ def test_advisory_locks_are_released_oldest_first_in_linear_time(cluster, databa
     assert connection.execute(f"SELECT bool_and(pg_advisory_unlock(key)) {keys}").fetchone() == (True,)
     assert read_cpu_seconds(pid) - start_seconds < MAX_CPU_SECONDS
     assert connection.execute("SELECT FROM pg_locks WHERE locktype = 'advisory'").rowcount == 0
+
+
+def test_timeout_does_not_wait_for_a_password_hash(connection):
+    """The bound is relative to a hash's own time, so it follows the machine's load."""
+    connection.execute("CREATE EXTENSION pgcrypto")
+    query = "SELECT crypt('secret', gen_salt('bf', 13))"
+    start_time = time.monotonic()
+    password_hash = connection.execute(query).fetchone()[0]
+    hash_seconds = time.monotonic() - start_time
+    connection.execute("SET statement_timeout = 10")
+    start_time = time.monotonic()
+    for _ in range(10):
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(query)
+    assert time.monotonic() - start_time < 5 * hash_seconds
+    connection.execute("RESET statement_timeout")
+    assert connection.execute("SELECT crypt('secret', %s)", [password_hash]).fetchone()[0] == password_hash

@@ -104,8 +104,11 @@ Text Repeat(const FunctionCall& call, Text text, int64_t count) {
   const size_t size = text.size() * std::max<int64_t>(count, 0);
   CheckValueSize(size);
   char* bytes = call.arena.Allocate(size);
-  for (size_t offset = 0; offset < size; offset += text.size())
+  InterruptionCounter interruption;
+  for (size_t offset = 0; offset < size; offset += text.size()) {
     std::memcpy(bytes + offset, text.data(), text.size());
+    interruption.AddSteps(text.size());
+  }
   return {bytes, size};
 }
 

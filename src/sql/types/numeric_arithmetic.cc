@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 
 #include "common/error.h"
@@ -220,8 +221,16 @@ Value ComputeIntegerPower(Value base, int64_t exponent, memory::Arena& arena) {
     numerator *= ComputePowerOfTen(scale);
     return MakeNumeric(DivideRounded(numerator, denominator, Rounding::kHalfAwayFromZero), scale, arena);
   }
-  mpf_class real = ConvertToReal(base, GetPrecisionBits(static_cast<int>(magnitude) + scale));
-  mpf_pow_ui(real.get_mpf_t(), real.get_mpf_t(), count);
+  const mp_bitcnt_t bits = GetPrecisionBits(static_cast<int>(magnitude) + scale);
+  const mpf_class factor = ConvertToReal(base, bits);
+  mpf_class real(factor, bits);
+  // Unlike mpf_pow_ui, this can be interrupted.
+  InterruptionCounter interruption;
+  for (uint64_t bit = std::bit_floor(static_cast<uint64_t>(count)) / 2; bit != 0; bit /= 2) {
+    interruption.AddSteps(bits);
+    real *= real;
+    if ((count & bit) != 0) real *= factor;
+  }
   if (exponent < 0) real = 1 / real;
   return ConvertFromReal(real, scale, arena);
 }

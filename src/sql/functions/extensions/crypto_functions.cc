@@ -3,10 +3,14 @@
 
 #include <cstdlib>
 #include <memory>
+#include <mutex>
 
 #include "common/error.h"
+#include "common/units.h"
+#include "io/blocking.h"
 #include "io/fiber.h"
 #include "io/random.h"
+#include "io/sync.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
 #include "sql/functions/digest.h"
@@ -18,8 +22,12 @@ namespace {
 using namespace oid;
 using Text = std::string_view;
 
-// libcrypt cannot be interrupted, and each step of the cost doubles the time for which it holds a worker.
+// libcrypt cannot be interrupted, so a canceled hash runs to its end. Each step of the cost doubles its time.
 constexpr int kMaxBlowfishCost = 13;
+// A higher cost would hold a worker for over 10 ms.
+constexpr int kMaxInlineBlowfishCost = 7;
+constexpr int64_t kInterruptionIntervalNs = 5 * kMillisecond;
+constexpr int64_t kMaxQueuedIntervalNs = 100 * kMillisecond;
 
 DigestAlgorithm ParseAlgorithm(Text name) {
   constexpr Text kNames[] = {"md5",    "sha1",   "sha224",
@@ -65,18 +73,71 @@ std::string GenerateSalt(Text method, std::optional<int64_t> optional_cost) {
   return salt;
 }
 
+// Empty if libcrypt refuses the arguments.
+std::string RunCrypt(const std::string& phrase, const std::string& setting) {
+  const auto state = std::make_unique<crypt_data>();
+  const char* hash = crypt_rn(phrase.c_str(), setting.c_str(), state.get(), sizeof *state);
+  return hash != nullptr ? hash : "";
+}
+
+// Each worker has one hash running at a time, canceled ones included, as if it computed them itself.
+struct HashSlot {
+  std::mutex mutex;
+  io::ConditionVariable freed;
+  bool is_taken = false;  // Guarded by mutex.
+};
+
+TUSKER_THREAD_LOCAL_ACCESSOR std::shared_ptr<HashSlot> GetHashSlot() {
+  thread_local const auto slot = std::make_shared<HashSlot>();
+  return slot;
+}
+
+std::string RunCryptInterruptibly(FunctionContext& context, const std::string& phrase,
+                                  const std::string& setting) {
+  struct Job {
+    std::string hash;
+    io::Event done;
+  };
+  const std::shared_ptr<HashSlot> slot = GetHashSlot();
+  std::unique_lock lock(slot->mutex);
+  for (int64_t wait_ns = kInterruptionIntervalNs; slot->is_taken;
+       wait_ns = std::min(2 * wait_ns, kMaxQueuedIntervalNs)) {
+    slot->freed.WaitUntil(lock, io::GetMonotonicNs() + wait_ns);
+    lock.unlock();
+    context.CheckInterrupts();
+    lock.lock();
+  }
+  slot->is_taken = true;
+  lock.unlock();
+  const auto job = std::make_shared<Job>();
+  io::StartBlocking(
+      [job, slot, phrase, setting] {
+        job->hash = RunCrypt(phrase, setting);
+        {
+          const std::lock_guard slot_lock(slot->mutex);
+          slot->is_taken = false;
+        }
+        slot->freed.NotifyOne();
+        job->done.Set();
+      },
+      io::BlockingPoolKind::kRemote);
+  while (!job->done.WaitUntil(io::GetMonotonicNs() + kInterruptionIntervalNs)) context.CheckInterrupts();
+  return job->hash;
+}
+
 std::string HashPassword(const FunctionCall& call, Text password, Text salt) {
   const std::string setting(salt);
   const bool is_blowfish = salt.starts_with("$2a$");
   if (!is_blowfish && !salt.starts_with("$1$")) ThrowNotSupported("crypt with a method other than bf or md5");
-  if (is_blowfish && std::strtol(setting.c_str() + 4, nullptr, 10) > kMaxBlowfishCost)
+  const int64_t cost = is_blowfish ? std::strtol(setting.c_str() + 4, nullptr, 10) : 0;
+  if (cost > kMaxBlowfishCost)
     ThrowError(sqlstate::kProgramLimitExceeded, "the cost of a Blowfish hash is limited to {}",
                kMaxBlowfishCost);
   // Blowfish uses only 72 bytes, and libcrypt refuses very long passwords.
   const std::string phrase(password.substr(0, is_blowfish ? 72 : Text::npos));
-  const auto state = std::make_unique<crypt_data>();
-  const char* hash = crypt_rn(phrase.c_str(), setting.c_str(), state.get(), sizeof *state);
-  if (hash == nullptr)
+  std::string hash = cost > kMaxInlineBlowfishCost ? RunCryptInterruptibly(call.context, phrase, setting)
+                                                   : RunCrypt(phrase, setting);
+  if (hash.empty())
     ThrowError(sqlstate::kInvalidParameterValue, "invalid salt, or a password of more than {} bytes",
                CRYPT_MAX_PASSPHRASE_SIZE - 1);
   io::Yield();
