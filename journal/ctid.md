@@ -31,3 +31,13 @@ The first layout had the version before the key, to sort updated rows last as Po
 Refusing the binary format broke asyncpg programs on tables with integer keys. A binary value is now a handle: 46 bits of a salted hash, which a bounded table of the process turns back into the full value on input. So every
 comparison sees full values. An expired handle fails, unless it equals one of the at most 50,000 kept ones, which has a probability below 10^-9. The table belongs to the process and not the session, because a pool
 reads and writes on different connections. It does not move with the sessions, and queries with a `tid` stay on the writer.
+
+## Why a handle expires
+
+0.2.0's binary value did not, because it named a row and not a version. We looked for 48 bits that name a version without a table, and found none.
+
+| Option | Result |
+| --- | --- |
+| Find an expired handle's row by hashing every row | A stale handle matches a wrong one of 20 million rows with probability 3 * 10^-7, so a job of a million deletes probably removes a wrong row. |
+| The version's undo link | The rows of a bulk insert have none, and purge reuses the addresses. |
+| Store every handle | A `SELECT ctid` of a binary driver would write as much as it reads, and nothing tells when a handle may go. |

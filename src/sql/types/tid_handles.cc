@@ -21,6 +21,7 @@ class HandleTable {
     const std::lock_guard lock(mutex_);
     for (;; hash = HashInteger(hash + 1)) {
       const uint64_t handle = uint64_t{2} << 46 | hash >> 18;
+      if (!IsTidHandle(handle)) continue;
       if (const std::string* known = Find(handle); known != nullptr && *known != value) continue;
       if (current_bytes_ >= kMaxGenerationBytes) {
         previous_ = std::exchange(current_, {});

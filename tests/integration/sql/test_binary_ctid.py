@@ -30,7 +30,8 @@ def test_binary_ctid_names_one_version(connection, database_url, key):
             assert await writer.execute("UPDATE seat SET buyer = 'a' WHERE ctid = $1", ctids[0]) == expected
         delete = "DELETE FROM seat USING unnest($1::tid[]) version WHERE ctid = version"
         assert await writer.execute(delete, ctids) == "DELETE 19999"
-        assert await writer.fetchval("SELECT $1::tid", (4294967295, 7)) == (4294967295, 7)
+        for address in [(4294967295, 7), (2147483648, 0), (3000000000, 291), (3000000000, 65535)]:
+            assert await writer.fetchval("SELECT $1::tid", address) == address
 
     run_with_two_connections(database_url, claim_seats)
 
