@@ -325,11 +325,11 @@ std::optional<RoutineBinder::ResolvedCall> RoutineBinder::ResolveCall(const ast:
   statement_.routine_calls.push_back({signature->oid, syntax.location});
   if (const Routine& routine = *candidates[0].routine; routine.language == RoutineLanguage::kNative) {
     // Other routines are authorized when they are compiled. All roles share a table's WriteProgram, so its
-    // expressions are authorized only when they are defined.
+    // writers authorize its expressions.
     const bool is_shared = binder_.IsBindingDefinition() &&
                            (scope_->clause == Clause::kCheck || scope_->clause == Clause::kGenerated ||
                             scope_->clause == Clause::kIndexKey || scope_->clause == Clause::kIndexPredicate);
-    if (context_.bindings == nullptr && !is_shared) {
+    if (context_.bindings == nullptr && !is_shared && !options_.is_for_description) {
       const PrivilegeChecker checker(*context_.catalog, context_.functions);
       const bool needs_schema_usage = !binder_.IsBindingDefinition();
       if (needs_schema_usage || checker.GetPrivileges(SecuredKind::kRoutine, routine.oid) == 0)

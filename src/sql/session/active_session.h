@@ -75,7 +75,8 @@ struct ActiveSession {
   // The statement that has started and not ended.
   Portal* running_portal = nullptr;
   RoutineCall* routine_call = nullptr;  // The innermost one that it is running.
-  uint64_t sent_row_count = 0;
+  uint64_t sent_row_count : 63 = 0;
+  bool may_have_set_password : 1 = false;  // Through a routine, so the slow log must not show its text.
   uint32_t last_statement_id = 0;
   uint32_t row_limit : 31 = 0;              // Of its Execute message. Zero: none.
   bool is_statement_time_used : 1 = false;  // The next statement needs a new statement_start_us.

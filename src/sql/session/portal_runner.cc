@@ -218,7 +218,7 @@ Progress SendRows(ActiveSession& session, Portal& portal, size_t output_mark) {
     ForbidCursorRerun(*cursor);
     DetachFetch(portal);
   }
-  if (portal.returns_rows && portal.counts_rows) portal.row_count = session.sent_row_count;
+  if (portal.returns_rows && portal.counts_rows) portal.row_count = uint64_t{session.sent_row_count};
   portal.state = Portal::State::kDone;
   return Progress::kDone;
 }

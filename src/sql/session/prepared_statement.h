@@ -88,8 +88,9 @@ class PreparedStatement {
   Kind kind = Kind::kEmpty;
   const uint32_t id;  // Unique in the process, and not zero.
   bool returns_rows = false;
-  bool uses_template = false;  // kQuery without $n: it runs the plans of the template of its text.
-  bool is_private = false;     // Belongs to one session, and may keep constants that depend on it.
+  bool uses_template = false;     // kQuery without $n: it runs the plans of the template of its text.
+  bool is_private = false;        // Belongs to one session, and may keep constants that depend on it.
+  bool may_set_password = false;  // Of a compiled routine.
   memory::Reservation reservation;
   const std::string text;
   const std::string search_path;

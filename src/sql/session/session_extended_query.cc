@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "sql/binder/bind_error.h"
+#include "sql/parser/long_identifiers.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
@@ -99,6 +100,7 @@ Progress Session::Parse(std::string_view name, std::string_view text, std::span<
   if (statement == nullptr) return Progress::kWaitingForLock;
   if (statement->kind != PreparedStatement::Kind::kEmpty)
     RequireUsableTransaction(session, statement->syntax);
+  ReportLongIdentifiers(text, [&](const Error& notice) { session.SendNotice(notice); });
   if (name.empty()) {
     data_.unnamed_statement = std::move(statement);
     data_.unnamed_copy = UnnamedCopy::kParsed;

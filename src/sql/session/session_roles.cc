@@ -15,6 +15,11 @@ bool HasValidPassword(const Role& role) {
   return !role.password_verifier.empty() && role.password_expiry.value_or(INT64_MAX) > now;
 }
 
+void SwitchRole(ActiveSession& session, std::string_view role_name, Oid role_oid, bool is_local) {
+  session.block.ChangeSettings(
+      [&](const Settings& settings) { return settings.WithRole(role_name, role_oid); }, is_local);
+}
+
 }  // namespace
 
 std::string FindLoginVerifier(Database& database, std::string_view role_name) {
@@ -76,18 +81,23 @@ void SetCurrentRole(ActiveSession& session, std::string_view role_name, bool is_
   SwitchRole(session, role_name, *role_oid, is_local);
 }
 
-void SwitchRole(ActiveSession& session, std::string_view role_name, Oid role_oid, bool is_local) {
-  session.block.ChangeSettings(
-      [&](const Settings& settings) { return settings.WithRole(role_name, role_oid); }, is_local);
+void SetOwnerRights(ActiveSession& session, bool has_rights) {
+  session.block.ChangeSettings([&](const Settings& settings) { return settings.WithOwnerRights(has_rights); },
+                               /*is_local=*/true);
 }
 
-std::string_view RedactPasswords(std::string_view statement_text) {
+bool MaySetPassword(std::string_view statement_text) {
   const auto contains = [&](std::string_view lower_word) {
     return !std::ranges::search(statement_text, lower_word, {}, absl::ascii_tolower).empty();
   };
-  const bool may_set_password = contains("password") && (contains("create") || contains("alter")) &&
-                                (contains("role") || contains("user") || contains("group"));
-  return may_set_password ? "<a statement that may contain a password>" : statement_text;
+  return contains("password") && (contains("create") || contains("alter")) &&
+         (contains("role") || contains("user") || contains("group"));
+}
+
+std::string_view RedactPasswords(const ActiveSession& session) {
+  return session.may_have_set_password || MaySetPassword(session.statement_text)
+             ? "<a statement that may contain a password>"
+             : session.statement_text;
 }
 
 bool CanInspectSessionsOf(ActiveSession& session, Oid role_oid) {

@@ -31,12 +31,14 @@ bool CanSetRole(const CatalogSnapshot& catalog, Oid session_role_oid, Oid role_o
 // one.
 void SetCurrentRole(ActiveSession& session, std::string_view role_name, bool is_local);
 
-// The same without the check.
-void SwitchRole(ActiveSession& session, std::string_view role_name, Oid role_oid, bool is_local);
+// For a SECURITY DEFINER routine or a referential action. See Settings::WithOwnerRights.
+void SetOwnerRights(ActiveSession& session, bool has_rights);
 
-// Returns `statement_text`, or a placeholder if it may set a role's password. That includes a DO block and a
-// routine's body, in which the password can be anywhere.
-std::string_view RedactPasswords(std::string_view statement_text);
+// Returns the running statement's text, or a placeholder if it may set a role's password. That includes a DO
+// block and a routine's body, in which the password can be anywhere.
+std::string_view RedactPasswords(const ActiveSession& session);
+// Whether the text of a statement or of a routine may create or alter a role with a password.
+bool MaySetPassword(std::string_view statement_text);
 
 // Whether the current role may see the statements of a session of `role_oid`, and cancel or terminate it.
 bool CanInspectSessionsOf(ActiveSession& session, Oid role_oid);

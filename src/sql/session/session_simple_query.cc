@@ -1,4 +1,5 @@
 // Session: the simple query protocol.
+#include "sql/parser/long_identifiers.h"
 #include "sql/parser/parser.h"
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
@@ -41,6 +42,7 @@ Progress Session::RunQuery(std::string_view text) {
   session.unnamed_portal.reset();
   Script& script = session.script.emplace();
   ValidateUtf8(text);
+  ReportLongIdentifiers(text, [&](const Error& notice) { session.SendNotice(notice); });
   std::optional<MessageInterruption> interruption(std::in_place, data_);
   script.text = text.size() <= kMaxUnchargedBytes ? script.short_text.assign(text)
                                                   : script.GetArena(accountant).Copy(text);

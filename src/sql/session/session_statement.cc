@@ -60,7 +60,7 @@ void RecordStatistics(ActiveSession& session, const Portal& portal) {
   if (!database.GetCatalog().HasStatementStatistics()) return;
   const int64_t duration_us = io::GetSystemClock().GetWallTimeUs() - session.statement_start_us;
   database.GetStatementStatistics().Record(portal.text, std::max<int64_t>(duration_us, 0),
-                                           portal.row_count.value_or(session.sent_row_count));
+                                           portal.row_count.value_or(uint64_t{session.sent_row_count}));
 }
 
 Progress Session::Resume() {
@@ -123,9 +123,10 @@ void Session::EndStatement() {
     if (duration_ns >= threshold_ns) {
       LogInfo("slow statement: pid={} duration_ms={:.3f} statement={:?}", GetProcessId(),
               static_cast<double>(duration_ns) / kMillisecond,
-              RedactPasswords(session.statement_text).substr(0, kMaxLoggedTextBytes));
+              RedactPasswords(session).substr(0, kMaxLoggedTextBytes));
     }
   }
+  session.may_have_set_password = false;
   {
     const std::lock_guard lock(data_.activity.lock);
     session.statement_text = {};

@@ -21,6 +21,7 @@
 namespace tusker::sql {
 namespace {
 
+constexpr std::string_view kOwnerRightsName = "has_owner_rights";
 constexpr size_t kMaxTotalBytes = size_t{256} << 10;
 
 size_t MeasureValues(const SettingValues& values) {
@@ -89,6 +90,7 @@ Settings::Settings(SettingValues reset_values, SettingValues values)
                          : kOwnerRoleOid;
   role_oid =
       Find("role") == "none" ? session_role_oid : FindRoleOid(reset_values_, "role").value_or(kPublicRoleOid);
+  if (FindValue(reset_values_, kOwnerRightsName)) role_oid = kOwnerRoleOid;
   temporary_schema = Find("temporary_schema").value_or("");
   ExtendSearchPath();
   extra_float_digits = std::stoi(std::string(*Find("extra_float_digits")));
@@ -135,6 +137,10 @@ SettingsPointer Settings::WithRole(std::string_view name, Oid oid) const {
   PutValue(reset_values, "role", name == "none" ? "" : name);
   PutRoleOid(reset_values, "role", oid);
   return std::make_shared<Settings>(std::move(reset_values), values_);
+}
+
+SettingsPointer Settings::WithOwnerRights(bool has_rights) const {
+  return WithResetValue(kOwnerRightsName, has_rights ? "on" : "");
 }
 
 void Settings::IdentifyRoles(SettingValues& reset_values, absl::FunctionRef<Oid(std::string_view)> find_oid) {

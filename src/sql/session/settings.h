@@ -45,6 +45,8 @@ class Settings {
   SettingsPointer WithResetValue(std::string_view name, std::string_view value) const;
   // The name "none" means the role that has logged in, whatever `oid` is.
   SettingsPointer WithRole(std::string_view name, Oid oid) const;
+  // Makes the database's owner the current role, or ends that. The setting `role` keeps its value.
+  SettingsPointer WithOwnerRights(bool has_rights) const;
 
   // Records the OID of each role that `reset_values` has only by name: at a login, and for a session from a
   // compute of an older release.

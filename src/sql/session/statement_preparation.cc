@@ -61,9 +61,11 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
   std::unique_ptr<BoundStatement> bound;
   std::vector<BoundRelation> relations;
   try {
-    bound = BindQuery(
-        *query, bind.context,
-        {.allows_parameters = true, .parameter_types = declared_types, .relations_on_error = &relations});
+    bound = BindQuery(*query, bind.context,
+                      {.allows_parameters = true,
+                       .parameter_types = declared_types,
+                       .relations_on_error = &relations,
+                       .is_for_description = true});
   } catch (const Error& error) {
     if (IsDefinitionError(error)) source.table_locks = ListTableLocks(relations);
     throw;

@@ -84,13 +84,15 @@ void RowWriter::CompleteRow(std::span<Value> row, const TriggerEvent* update) {
   arena_.Reset();
   EvaluationState state = MakeState(row);
   for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
-    if (update == nullptr || IsAssigned(*program_, *update, generated.column_index))
-      row[generated.column_index] = generated.expression->Evaluate(state);
+    if (update != nullptr && !IsAssigned(*program_, *update, generated.column_index)) continue;
+    generated.calls.RequireExecution(*context_);
+    row[generated.column_index] = generated.expression->Evaluate(state);
   }
   if (policy_check_) policy_check_(update != nullptr);
   for (const int column : program_->not_null_columns) {
     if (row[column].IsNull()) ThrowNotNullViolation(*context_, program_->table, column, row);
   }
+  program_->check_calls.RequireExecution(*context_);
   for (const WriteProgram::Check& check : program_->checks) {
     const Value result = check.expression->Evaluate(state);
     if (!result.IsNull() && !result.GetBool()) {
@@ -150,6 +152,17 @@ void RowWriter::PrefetchForInsert(buffer::BufferPool& pool, std::span<const Valu
     PrefetchParent(pool, *context_, *foreign_key, row);
 }
 
+// Sets entry_ for a row that is being written. Returns false if it has none.
+bool RowWriter::EncodeNewEntry(const IndexProgram& index, EvaluationState& state,
+                               std::string_view table_key) {
+  if (index.index->is_unbuilt) return false;
+  index.predicate_calls.RequireExecution(*context_);
+  if (index.predicate != nullptr && !index.predicate->Evaluate(state).IsTrue()) return false;
+  index.key_calls.RequireExecution(*context_);
+  program_->EncodeUnfilteredEntry(index, state, table_key, entry_);
+  return true;
+}
+
 // Inserts row_ under key_, and its index entries. Stops at an index that has a duplicate, and returns it.
 const IndexProgram* RowWriter::InsertEntries(std::span<const Value> row) {
   if (!context_->transaction.Insert(program_->table.tree_id, key_, row_)) {
@@ -158,7 +171,7 @@ const IndexProgram* RowWriter::InsertEntries(std::span<const Value> row) {
   }
   EvaluationState state = MakeState(row);
   for (const IndexProgram& index : program_->secondary_indexes) {
-    if (program_->EncodeEntry(index, state, key_, entry_) && !InsertEntry(index, entry_)) return &index;
+    if (EncodeNewEntry(index, state, key_) && !InsertEntry(index, entry_)) return &index;
   }
   return nullptr;
 }
@@ -280,7 +293,7 @@ void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
   EvaluationState state = MakeState(row);
   for (const IndexProgram& index : program_->secondary_indexes) {
     ++tree_index;
-    if (index.index->is_ready && program_->EncodeEntry(index, state, key_, entry_))
+    if (index.index->is_ready && EncodeNewEntry(index, state, key_))
       loader_->Add(tree_index, entry_.key, entry_.row, row_number);
   }
   CheckInsertedRow(row);
@@ -354,7 +367,7 @@ bool RowWriter::FindConflict(const IndexProgram& index, std::span<const Value> r
   EvaluationState state = MakeState(row);
   if (index.HasExclusionCheck()) {
     ExclusionChecker checker(*context_, *program_, index);
-    if (!program_->EncodeEntry(index, state, {}, entry_)) return false;
+    if (!EncodeNewEntry(index, state, {})) return false;
     do {
       if (!checker.WaitAndFindConflict(entry_)) return false;
     } while (transaction.AdvanceToLatestVersion(index.index->tree_id, checker.GetConflictKey()));
@@ -364,7 +377,7 @@ bool RowWriter::FindConflict(const IndexProgram& index, std::span<const Value> r
                       {.view = ReadView::kCurrent});
     return true;
   }
-  if (!program_->EncodeEntry(index, state, key_, entry_) || !entry_.must_be_unique ||
+  if (!EncodeNewEntry(index, state, key_) || !entry_.must_be_unique ||
       !transaction.FindDuplicate(index.index->tree_id, entry_.key, &found_row_)) {
     return false;
   }
@@ -536,7 +549,7 @@ void RowWriter::UpdateEntry(const IndexProgram& index, std::string_view old_key,
   const bool has_reverse_tree = index.index->reverse_tree_id != 0;
   if (has_reverse_tree) EraseRecordedEntry(index, old_key);
   const bool had_entry = !has_reverse_tree && EncodeStoredEntry(index, old_key, old_values_);
-  const bool has_entry = program_->EncodeEntry(index, new_state, key_, entry_);
+  const bool has_entry = EncodeNewEntry(index, new_state, key_);
   if (had_entry && has_entry && old_entry_.key == entry_.key &&
       old_entry_.row.GetBytes() == entry_.row.GetBytes()) {
     return;

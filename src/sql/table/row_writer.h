@@ -61,6 +61,7 @@ class RowWriter {
   void PrefetchOldEntry(buffer::BufferPool& pool, const IndexProgram& index, std::string_view key);
   void PrepareKey(std::span<const Value> row);
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
+  bool EncodeNewEntry(const IndexProgram& index, EvaluationState& state, std::string_view table_key);
   const IndexProgram* InsertEntries(std::span<const Value> row);
   enum class EntryChange : uint8_t { kAdd, kReplaceIfChanged, kErase };
   void PrepareOutdatedIndexes(EntryChange change);

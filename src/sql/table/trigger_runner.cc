@@ -86,8 +86,9 @@ TriggerRunner::TriggerRunner(ExecutionContext& context)
       update_arena_(context.accountant, memory::Consumer::kOperators) {}
 
 bool TriggerRunner::IsConditionTrue(const WriteProgram& program, const TriggerCall& call) {
-  const CompiledExpression* condition =
-      program.trigger_conditions[&call.trigger - call.table.triggers.data()];
+  const size_t trigger_index = &call.trigger - call.table.triggers.data();
+  const CompiledExpression* condition = program.trigger_conditions[trigger_index];
+  program.trigger_calls[trigger_index].RequireExecution(context_);
   const Value rows[] = {call.old_row, call.new_row};
   EvaluationState state{context_.functions, &scratch_arena_, nullptr, rows};
   return condition == nullptr || condition->Evaluate(state).IsTrue();

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "sql/binder/routine_uses.h"
 #include "sql/catalog/outdated_indexes.h"
+#include "sql/catalog/privileges.h"
 #include "sql/expression/execution_context.h"
 
 namespace tusker::sql {
@@ -39,6 +40,18 @@ std::string EncodeCalledSignatures(const BoundStatement& statement, const Catalo
 
 BindContext MakeStoredExpressionContext(ExecutionContext& context) {
   return {context.catalog.GetSnapshot(), {}, context.functions};
+}
+
+void ExtensionCalls::CheckPrivileges(ExecutionContext& context) const {
+  if (context.functions.IsOwnerCurrent()) return;
+  const std::shared_ptr<const CatalogSnapshot> catalog = context.catalog.GetSnapshot();
+  const PrivilegeChecker checker(*catalog, context.functions);
+  for (const Oid oid : routine_oids) {
+    // A stored expression needs no USAGE on the function's schema.
+    const Routine* routine = catalog->FindRoutine(oid);
+    if (routine != nullptr && checker.GetPrivileges(SecuredKind::kRoutine, oid) == 0)
+      checker.RequireExecution(*routine);
+  }
 }
 
 bool IndexProgram::IsKeyConstrained(std::span<const Value> row) const {
@@ -76,6 +89,7 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
     GeneratedColumn& generated = generated_columns.emplace_back(GeneratedColumn{index});
     generated.expression =
         Compile(column.generation_expression, request, bind_context, &generated.input_columns);
+    generated.calls = TakeExtensionCalls(*bind_context.catalog);
   }
   for (const Constraint& constraint : table.constraints) {
     if (constraint.kind == ConstraintKind::kForeignKey) foreign_keys.push_back(&constraint);
@@ -83,6 +97,7 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
     checks.push_back(
         {&constraint, Compile(constraint.check_expression, {ExpressionUsage::kCheck}, bind_context)});
   }
+  check_calls = TakeExtensionCalls(*bind_context.catalog);
   std::sort(checks.begin(), checks.end(), [](const Check& left, const Check& right) {
     return left.constraint->name < right.constraint->name;
   });
@@ -91,10 +106,13 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
   secondary_indexes = std::span(indexes).subspan(primary_index == nullptr ? 0 : 1);
   for (const Trigger& trigger : table.triggers) {
     const CompiledExpression*& condition = trigger_conditions.emplace_back();
-    if (trigger.condition.empty()) continue;
-    condition = CompileExpression(*BindExpression(trigger.condition, TriggerRowVariables(table).MakeRequest(),
-                                                  bind_context, *statement_),
-                                  statement_->arena);
+    if (!trigger.condition.empty()) {
+      condition =
+          CompileExpression(*BindExpression(trigger.condition, TriggerRowVariables(table).MakeRequest(),
+                                            bind_context, *statement_),
+                            statement_->arena);
+    }
+    trigger_calls.push_back(TakeExtensionCalls(*bind_context.catalog));
   }
   called_signatures_ = EncodeCalledSignatures(*statement_, *bind_context.catalog);
   statement_->catalog = nullptr;  // The snapshot owns the table, which owns this program.
@@ -106,6 +124,16 @@ const CompiledExpression* WriteProgram::Compile(std::string_view text, Expressio
   const BoundExpression* bound = BindExpression(text, request, context, *statement_);
   if (input_columns != nullptr) VisitColumns(*bound, [&](ColumnId id) { input_columns->push_back(id); });
   return CompileExpression(*bound, statement_->arena);
+}
+
+ExtensionCalls WriteProgram::TakeExtensionCalls(const CatalogSnapshot& catalog) {
+  ExtensionCalls calls;
+  for (; taken_call_count_ < statement_->routine_calls.size(); ++taken_call_count_) {
+    const Routine* routine = catalog.FindRoutine(statement_->routine_calls[taken_call_count_].routine_oid);
+    if (routine != nullptr && routine->language == RoutineLanguage::kNative)
+      calls.routine_oids.push_back(routine->oid);
+  }
+  return calls;
 }
 
 IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context) {
@@ -129,6 +157,7 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context)
     }
     program.keys.push_back({expression, GetRepresentation(key.type_oid), GetKeyOrder(key)});
   }
+  program.key_calls = TakeExtensionCalls(*context.catalog);
   const size_t call_count_after_keys = statement_->routine_calls.size();
   if (!index.predicate.empty()) {
     program.predicate =
@@ -136,6 +165,7 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context)
     program.input_columns.insert(program.input_columns.end(), program.predicate_columns.begin(),
                                  program.predicate_columns.end());
   }
+  program.predicate_calls = TakeExtensionCalls(*context.catalog);
   program.calls_routines = statement_->routine_calls.size() > earlier_call_count;
   program.does_only_predicate_call_routines =
       program.calls_routines && call_count_after_keys == earlier_call_count;

@@ -19,6 +19,18 @@ namespace tusker::sql {
 // Stored expressions name every object with its schema, so they bind without a search path.
 BindContext MakeStoredExpressionContext(ExecutionContext& context);
 
+// The functions of extensions that some expressions call. All roles share a WriteProgram, so each writer
+// checks them. Other routines check their callers themselves.
+struct ExtensionCalls {
+  // Throws 42501 unless the current role may execute them all.
+  void RequireExecution(ExecutionContext& context) const {
+    if (!routine_oids.empty()) CheckPrivileges(context);
+  }
+  void CheckPrivileges(ExecutionContext& context) const;
+
+  std::vector<Oid> routine_oids;
+};
+
 struct IndexProgram {
   struct Key {
     const CompiledExpression* expression;
@@ -37,6 +49,8 @@ struct IndexProgram {
   bool does_only_predicate_call_routines = false;
   bool has_outdated_unique_keys = false;       // See unique_index_upgrade.h.
   const Constraint* deferrable_key = nullptr;  // See deferrable_key.h.
+  ExtensionCalls key_calls;
+  ExtensionCalls predicate_calls;
 
   // See exclusion.h.
   bool HasExclusionCheck() const { return index->IsExclusion() && !index->is_unique; }
@@ -62,6 +76,7 @@ class WriteProgram : public DerivedState::Base {
     int column_index;
     const CompiledExpression* expression = nullptr;
     std::vector<int> input_columns;
+    ExtensionCalls calls;
   };
 
   // Valid for as long as `table`, which must not change afterwards.
@@ -101,6 +116,7 @@ class WriteProgram : public DerivedState::Base {
   std::vector<Representation> representations;  // By column.
   std::vector<int> not_null_columns;
   std::vector<Check> checks;  // Ordered by name, as PostgreSQL evaluates them.
+  ExtensionCalls check_calls;
   std::vector<GeneratedColumn> generated_columns;
   std::vector<IndexProgram> indexes;  // Parallel to Table::indexes.
   const IndexProgram* primary_index = nullptr;
@@ -108,17 +124,21 @@ class WriteProgram : public DerivedState::Base {
   std::vector<const Constraint*> foreign_keys;
   // Parallel to Table::triggers. Null without WHEN. The parameters are OLD and NEW.
   std::vector<const CompiledExpression*> trigger_conditions;
+  std::vector<ExtensionCalls> trigger_calls;  // Likewise.
   std::vector<int> trigger_assigned_columns;  // Every column, if the table has a trigger.
 
  private:
   const CompiledExpression* Compile(std::string_view text, ExpressionRequest request,
                                     const BindContext& context, std::vector<int>* input_columns = nullptr);
+  // Those that have been bound since the last call.
+  ExtensionCalls TakeExtensionCalls(const CatalogSnapshot& catalog);
   IndexProgram CompileIndex(const Index& index, BindContext context);
 
   // Whether binding the expressions against `catalog` would give the same result.
   bool IsCurrent(const CatalogSnapshot& catalog) const;
 
   std::unique_ptr<BoundStatement> statement_;
+  size_t taken_call_count_ = 0;
   std::string called_signatures_;  // See EncodeCalledSignatures.
   DerivedState alternative_;       // The program for other signatures.
 };

@@ -123,6 +123,25 @@ def test_slow_statement_log_has_no_password(cluster, database_name, connection):
     assert log.count("may contain a password") == 3
 
 
+def test_slow_statement_log_has_no_password_that_a_routine_sets(cluster, database_name, connection):
+    connection.execute("""
+        CREATE FUNCTION add_login(login text, secret text) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+          ASSERT login <> ''; EXECUTE format('CREATE USER %I PASSWORD %L', login, secret); END$$;
+        CREATE TABLE request (command text, secret text);
+        CREATE FUNCTION run_request() RETURNS trigger LANGUAGE plpgsql AS
+          $$BEGIN EXECUTE format('%s app PASSWORD %L', new.command, new.secret); RETURN NULL; END$$;
+        CREATE TRIGGER t BEFORE INSERT ON request FOR EACH ROW EXECUTE FUNCTION run_request()""")
+    connection.execute("SET log_min_duration_statement = 0")
+    connection.execute("SELECT add_login('app', 'hunter1')")
+    for login in ["app", ""]:
+        with pytest.raises(psycopg.Error):
+            connection.execute(f"SELECT add_login('{login}', 'hunter2')")
+    connection.execute("INSERT INTO request VALUES ('ALTER ROLE', 'hunter3')")
+    connection.execute("SELECT 'last statement'")
+    wait_until(lambda: "last statement" in cluster.run("db", "logs", database_name).stdout)
+    assert "hunter" not in cluster.run("db", "logs", database_name).stdout
+
+
 @pytest.mark.parametrize("statement", [
     "SELECT uuid_nil()",
     "TABLE nil_view",
@@ -148,12 +167,39 @@ def test_extension_function_needs_execute(database_url, connection, statement):
         app.execute(statement, prepare=True)
 
 
+@pytest.mark.parametrize("definition", [
+    "ALTER TABLE ticket ADD CHECK (id <> uuid_nil())",
+    "ALTER TABLE ticket ADD is_nil bool GENERATED ALWAYS AS (id = uuid_nil()) STORED",
+    "CREATE UNIQUE INDEX ON ticket (id, (id = uuid_nil()))",
+    "CREATE INDEX ON ticket (id) WHERE id <> uuid_nil()",
+    "CREATE TRIGGER t BEFORE INSERT OR UPDATE ON ticket FOR EACH ROW WHEN (new.id = uuid_nil()) "
+    "EXECUTE FUNCTION skip()",
+], ids=["check", "generated", "index_key", "index_predicate", "trigger"])
+def test_write_needs_execute_on_extension_functions_of_its_table(database_url, connection, definition):
+    connection.execute(f"""CREATE EXTENSION "uuid-ossp"; CREATE TABLE ticket (id uuid);
+        CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'; {definition};
+        CREATE USER app PASSWORD 'p'; GRANT ALL ON ticket TO app""")
+    writes = ["INSERT INTO ticket VALUES (gen_random_uuid()) ON CONFLICT DO NOTHING",
+              "INSERT INTO ticket SELECT gen_random_uuid() FROM generate_series(1, 1000)",
+              "UPDATE ticket SET id = gen_random_uuid()"]
+    with connect_as(database_url, "app") as app:
+        for write in writes:
+            app.execute(write, prepare=True)
+        connection.execute("REVOKE ALL ON FUNCTION uuid_nil FROM PUBLIC")
+        for write in writes:
+            connection.execute(write)
+            with pytest.raises(psycopg.errors.InsufficientPrivilege, match="function uuid_nil"):
+                app.execute(write, prepare=True)
+        app.execute("DELETE FROM ticket")
+        connection.execute("GRANT EXECUTE ON FUNCTION uuid_nil TO app")
+        app.execute(writes[0], prepare=True)
+
+
 def test_stored_calls_of_extension_functions_need_no_schema_usage(database_url, connection):
     connection.execute("""CREATE SCHEMA extensions; CREATE EXTENSION "uuid-ossp" SCHEMA extensions;
         CREATE TABLE ticket (id uuid DEFAULT extensions.uuid_generate_v4());
         CREATE INDEX ON ticket (id) WHERE id <> extensions.uuid_nil();
         CREATE VIEW new_id AS SELECT extensions.uuid_generate_v4();
-        REVOKE ALL ON FUNCTION extensions.uuid_nil FROM PUBLIC;
         CREATE USER app PASSWORD 'p'; GRANT ALL ON ticket, new_id TO app""")
     with connect_as(database_url, "app") as app:
         app.execute("INSERT INTO ticket DEFAULT VALUES; INSERT INTO ticket TABLE new_id")
@@ -169,3 +215,37 @@ def test_revoking_on_built_in_objects_is_refused(database_url):
             with pytest.raises(psycopg.errors.FeatureNotSupported, match="cannot be revoked"):
                 owner.execute(f"REVOKE ALL ON {objects} FROM PUBLIC")
             owner.execute(f"GRANT ALL ON {objects} TO CURRENT_USER")
+
+
+def test_owner_rights_leave_the_role_setting(database_url, connection):
+    connection.execute("""CREATE ROLE anon; CREATE USER app PASSWORD 'p' IN ROLE anon;
+        CREATE FUNCTION get_roles() RETURNS text[] LANGUAGE sql SECURITY DEFINER
+          AS $$SELECT ARRAY[current_setting('role'), current_user::text]$$;
+        CREATE TABLE hall (id int PRIMARY KEY); INSERT INTO hall VALUES (1); GRANT ALL ON hall TO anon;
+        CREATE TABLE seat (id int REFERENCES hall ON DELETE SET NULL, last_role text);
+        CREATE FUNCTION note_role() RETURNS trigger LANGUAGE plpgsql
+          AS $$BEGIN new.last_role := current_setting('role'); RETURN new; END$$;
+        CREATE TRIGGER t BEFORE UPDATE ON seat FOR EACH ROW EXECUTE FUNCTION note_role();
+        INSERT INTO seat VALUES (1)""")
+    owner = connection.info.user
+    with connect_as(database_url, "app") as app:
+        assert app.execute("SELECT get_roles(), current_user").fetchone() == (["none", owner], "app")
+        app.execute("SET ROLE anon; DELETE FROM hall")
+        assert app.execute("SELECT get_roles(), current_user").fetchone() == (["anon", owner], "anon")
+    assert connection.execute("SELECT last_role FROM seat").fetchone() == ("anon",)
+
+
+def test_statement_needs_privileges_only_when_it_runs(database_url, connection):
+    connection.execute("""CREATE ROLE tenant; CREATE USER app PASSWORD 'p' NOINHERIT IN ROLE tenant;
+        CREATE TABLE seat AS SELECT 1 AS id; GRANT SELECT ON seat TO tenant""")
+    with connect_as(database_url, "app") as app:
+        assert app.pgconn.prepare(b"by_parse", b"TABLE seat").status == psycopg.pq.ExecStatus.COMMAND_OK
+        app.execute("PREPARE by_sql AS TABLE seat")
+        for name in ["by_parse", "by_sql"]:
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                app.execute(f"EXECUTE {name}")
+            app.execute("SET ROLE tenant")
+            assert app.execute(f"EXECUTE {name}").fetchall() == [(1,)]
+            app.execute("RESET ROLE")
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                app.execute(f"EXECUTE {name}")

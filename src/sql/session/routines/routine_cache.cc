@@ -1,10 +1,12 @@
 #include "sql/session/routines/routine_cache.h"
 
 #include "sql/catalog/privileges.h"
+#include "sql/parser/long_identifiers.h"
 #include "sql/parser/parser.h"
 #include "sql/session/database.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/routines/routine_call.h"
+#include "sql/session/session_roles.h"
 
 namespace tusker::sql {
 namespace {
@@ -84,6 +86,7 @@ std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, 
   if (call.trigger_table == nullptr && !are_settings_applied)
     PrivilegeChecker(*bind.context.catalog, session.context).RequireExecution(*routine);
   entry = std::make_shared<PreparedStatement>(session.data.database.GetAccountant(), routine->name, "");
+  entry->may_set_password = MaySetPassword(routine->body);
   const bool includes_body =
       are_settings_applied || (routine->settings.empty() && !routine->is_security_definer);
   entry->program = &plpgsql::CompileRoutine(*routine, call, bind.context, entry->arena, includes_body);
@@ -101,6 +104,7 @@ std::shared_ptr<PreparedStatement> AcquireProgram(ActiveSession& session, Oid ro
   while (true) {
     std::shared_ptr<PreparedStatement> entry =
         FindOrCompileProgram(session, routine_oid, call, key_buffer, are_settings_applied);
+    session.may_have_set_password |= entry->may_set_password;
     const plpgsql::Program& program = *entry->program;
     for (const Oid oid : program.dependency_oids)
       scope.transaction.LockTable(oid, transaction::TableLockMode::kAccessShare);
@@ -123,6 +127,10 @@ RoutineStatements PrepareRoutineStatements(ActiveSession& session, const plpgsql
                                            std::string& key_buffer) {
   PlanCache& cache = session.data.database.GetPlanCache();
   const std::string_view search_path = session.data.settings->search_path;
+  if (request.is_dynamic) {
+    ReportLongIdentifiers(request.text, [&](const Error& notice) { session.SendNotice(notice); });
+    session.may_have_set_password |= MaySetPassword(request.text);
+  }
   // Dynamic text without USING has its values in the text, so it is unlikely to occur again.
   const bool is_shareable = request.text.size() <= PlanCache::kMaxSharedTextBytes &&
                             (!request.is_dynamic || !request.values.empty());

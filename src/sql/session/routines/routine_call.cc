@@ -105,7 +105,7 @@ Value RoutineCall::Run(const plpgsql::Program& program, const plpgsql::Invocatio
   const size_t first_name_index = program.settings.empty() ? 0 : block.EditRoutineSettingNames().size();
   const uint32_t caller_version = GetContext().session_version;
   try {
-    if (switches_role) SwitchRole(session_, initial_settings_->owner_name, kOwnerRoleOid, /*is_local=*/true);
+    if (switches_role) SetOwnerRights(session_, true);
     for (const auto& [name, value] : program.settings) {
       session_.context.SetSetting(name, value, /*is_local=*/true);
       block.EditRoutineSettingNames().push_back(ToLowerCase(name));
@@ -115,8 +115,7 @@ Value RoutineCall::Run(const plpgsql::Program& program, const plpgsql::Invocatio
     if (!has_own_settings) return result;
     const bool has_body_changed_session = GetContext().session_version != body_version;
     RestoreOwnSettings(program, first_name_index);
-    if (switches_role)
-      SwitchRole(session_, *initial_settings_->Find("role"), initial_settings_->role_oid, /*is_local=*/true);
+    if (switches_role) SetOwnerRights(session_, false);
     if (!has_body_changed_session) GetContext().session_version = caller_version;
     return result;
   } catch (...) {

@@ -66,8 +66,8 @@ RowGenerator* SessionContext::OpenRoutine(const FunctionCall& call, const Value*
 void SessionContext::RunAsOwner(bool runs_routines, absl::FunctionRef<void()> action) {
   const SettingsPointer initial = session_.data.settings;
   const bool switches_role = !IsOwnerCurrent();
-  const auto apply = [&](std::string_view role_name, Oid role_oid, std::string_view ignores_force) {
-    if (switches_role) SwitchRole(session_, role_name, role_oid, /*is_local=*/true);
+  const auto apply = [&](bool has_owner_rights, std::string_view ignores_force) {
+    if (switches_role) SetOwnerRights(session_, has_owner_rights);
     if (!runs_routines) return;
     session_.block.ChangeSettings(
         [&](const Settings& settings) {
@@ -77,9 +77,9 @@ void SessionContext::RunAsOwner(bool runs_routines, absl::FunctionRef<void()> ac
   };
   const auto restore_role = [&] {
     const io::InterruptionScope no_interruption;
-    apply(*initial->Find("role"), initial->role_oid, initial->Find(kIgnoresForceSettingName).value_or(""));
+    apply(/*has_owner_rights=*/false, initial->Find(kIgnoresForceSettingName).value_or(""));
   };
-  apply(initial->owner_name, kOwnerRoleOid, "on");
+  apply(/*has_owner_rights=*/true, "on");
   try {
     action();
   } catch (...) {

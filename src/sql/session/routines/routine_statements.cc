@@ -1,5 +1,6 @@
 #include "sql/session/routines/routine_statements.h"
 
+#include "sql/parser/long_identifiers.h"
 #include "sql/plpgsql/compiler.h"
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
@@ -12,6 +13,7 @@ void RunAnonymousBlock(ActiveSession& session, const ast::DoStatement& statement
                        bool allows_transaction_control) {
   if (statement.language != "plpgsql")
     ThrowNotSupported(fmt::format("DO in language \"{}\"", statement.language));
+  ReportLongIdentifiers(statement.body, [&](const Error& notice) { session.SendNotice(notice); });
   memory::Arena arena(session.data.database.GetAccountant(), memory::Consumer::kParser);
   const plpgsql::Program& program =
       plpgsql::CompileAnonymousBlock(statement.body, SessionBindContext(session).context, arena);
