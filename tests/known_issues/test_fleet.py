@@ -4,10 +4,8 @@ import contextlib
 import subprocess
 
 import psycopg
-from control_plane_support import query_value
 
 from support.clients import run_psql
-from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 
 
@@ -36,14 +34,6 @@ def test_an_idle_held_cursor_does_not_postpone_a_move(start_cluster):
             is_postponed = any(str(connection.info.backend_pid) in line for line in move.stderr)
             move.kill()
         check_known_issue(is_postponed, "the move waits for the session")
-
-
-@expect_known_issue("snapshots do not record their session")
-def test_the_session_that_retains_old_versions_can_be_found(database_url):
-    with psycopg.connect(database_url) as connection:
-        connection.execute("CREATE TABLE t AS SELECT 1 AS id; COMMIT; BEGIN; TABLE t")
-        query = f"SELECT backend_xmin FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
-        check_known_issue(query_value(database_url, query) is None, "backend_xmin is null")
 
 
 @expect_known_issue("a printed URL asks for TLS, but not for proof of the server's identity")

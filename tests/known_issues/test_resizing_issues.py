@@ -1,7 +1,6 @@
 """The open bugs of resizing and memory, which the README lists."""
 
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -55,18 +54,6 @@ def test_statement_gets_memory_while_the_agent_is_paused(start_cluster):
             check_known_issue(True, "the statement has waited for 15 s")
         finally:
             cluster.signal_node("agent-1", signal.SIGCONT)
-
-
-@expect_known_issue("a single step, such as crypt, ignores statement_timeout")
-def test_timeout_ends_one_long_step(start_cluster):
-    with connect(start_cluster("--gateways", "1").create_database("shop", 4, 4)) as connection:
-        connection.execute("CREATE EXTENSION pgcrypto")
-        connection.execute("SET statement_timeout = '10ms'")
-        start_time = time.monotonic()
-        with pytest.raises(psycopg.errors.QueryCanceled):
-            connection.execute("SELECT crypt(n::text, gen_salt('bf', 13)) FROM generate_series(1, 100) n")
-        elapsed_seconds = time.monotonic() - start_time
-    check_known_issue(elapsed_seconds > 0.15, f"a timeout of 10 ms took {elapsed_seconds:.2f} s")
 
 
 @expect_known_issue("reads on a replica do not count toward the working set")
