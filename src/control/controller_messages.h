@@ -272,8 +272,9 @@ struct Route {
   std::string compute_address;  // Only while the agent is down.
   uint64_t login_version = 0;   // See Assignment.
   std::vector<std::string> replica_agent_addresses;
+  bool is_unaudited = false;  // The record may be from a snapshot of etcd.
   TUSKER_FIELDS(database_id, database_name, owner_name, verifier, agent_address, generation, compute_address,
-                login_version, replica_agent_addresses)
+                login_version, replica_agent_addresses, is_unaudited)
 };
 
 // The top bits of a session id are the index of its gateway.

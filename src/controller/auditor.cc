@@ -250,7 +250,10 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
   storage::Votes votes;
   uint64_t promised_generation = 0;
   for (const Copy& copy : copies) {
-    if (copy.status.catalog_entry.version > record->version) return absl::AbortedError("the record is old");
+    if (copy.status.catalog_entry.version > record->version) {
+      store_.SetAuditError(id, {"its storage nodes have a newer record"});
+      return absl::AbortedError("the record is old");
+    }
     promised_generation = std::max(promised_generation, copy.status.promised_epoch.generation);
     if (storage::FindMember(members, copy.node.name) != nullptr) votes.push_back({1, copy.status.trust, 1});
   }
@@ -263,8 +266,18 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
       record->state == DatabaseState::kCreating && answer_count > members.size() - storage::kReadQuorum;
   if (!is_unused &&
       storage::FindSufficientValue({members}, votes,
-                                   control::MakeVolumeProbe(record->assignment).max_rollback_nodes) == 0)
-    return absl::UnavailableError("too few storage nodes report their promises");
+                                   control::MakeVolumeProbe(record->assignment).max_rollback_nodes) == 0) {
+    std::string error = "too few storage nodes have confirmed its record";
+    for (const storage::Member& member : members) {
+      if (std::ranges::any_of(copies, [&](const Copy& copy) { return copy.node.name == member.name; }))
+        continue;
+      error +=
+          fmt::format("; {} {}", member.name,
+                      answering_names.contains(member.name) ? "does not know the volume" : "does not answer");
+    }
+    store_.SetAuditError(id, {error, answer_count >= storage::kReadQuorum});
+    return absl::UnavailableError(error);
+  }
 
   if (const TentativeChange* change = store_.FindTentativeChange(id);
       change != nullptr && promised_generation >= change->record.assignment.generation)
@@ -285,9 +298,7 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
     TUSKER_RETURN_IF_ERROR(fleet_.AdoptRecord(std::move(corrected)));
     return absl::AbortedError("the next round checks the corrected record");
   }
-  if (term != store_.GetTerm()) return absl::OkStatus();
-  store_.MarkAudited(id);
-  nodes_.PublishWithheldReplicas(id);
+  if (term == store_.GetTerm()) store_.MarkAudited(id);
   return absl::OkStatus();
 }
 

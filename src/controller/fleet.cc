@@ -115,9 +115,14 @@ control::ComputeDescription Fleet::DescribeCompute(const DatabaseRecord& record,
   const control::DescribeCompute request{.database_id = record.assignment.database_id,
                                          .includes_history = includes_history,
                                          .includes_space_usage = true};
-  if (auto description = nodes_.CallAgent(record.host, request, kDescribeTimeoutNs); description.ok())
-    return *std::move(description);
-  return {.waiting_for = fmt::format("the agent of host {} does not answer", record.host)};
+  auto description = nodes_.CallAgent(record.host, request, kDescribeTimeoutNs);
+  if (!description.ok())
+    return {.waiting_for = fmt::format("the agent of host {} does not answer", record.host)};
+  // The agent may lack the assignment until the audit.
+  if (const std::string error = store_.GetAuditError(request.database_id).message;
+      !error.empty() && description->pid == 0)
+    description->waiting_for += ", but " + error;
+  return *std::move(description);
 }
 
 bool Fleet::IsMoveUnsettled(const DatabaseRecord& record) const {
@@ -150,7 +155,13 @@ absl::Status Fleet::UpdateReadyDatabase(const std::string& name, const Receipt& 
                                         const Mutation& mutate) {
   const auto lock = LockName(name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, GetReadyDatabase(name));
-  return UpdateLocked(record.assignment.database_id, {receipt}, mutate);
+  const control::DatabaseId id = record.assignment.database_id;
+  return UpdateLocked(id, {receipt}, [&](DatabaseRecord& changed) {
+    TUSKER_RETURN_IF_ERROR(mutate(changed));
+    // The rest of the record, which may be from a snapshot, would be published with the change.
+    const bool is_repair = changed.assignment.opening_max_rollback_nodes.has_value();
+    return is_repair || store_.IsAudited(id) ? absl::OkStatus() : MakeUnauditedError();
+  });
 }
 
 absl::Status Fleet::UpdateDatabase(control::DatabaseId id, const Mutation& mutate,
@@ -280,8 +291,11 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
 
 void Fleet::RaiseVersion(DatabaseRecord& record) const {
   // A change to what may be an old backup must not outrank the changes that followed the backup.
-  record.version = std::max<uint64_t>(record.version + 1,
-                                      store_.IsAudited(record.assignment.database_id) ? GetWallTimeUs() : 0);
+  // A purge is final, and is accepted only for a record that is known to be the right one.
+  const bool is_final = record.purge_request_time_us != 0 ||
+                        (record.state == DatabaseState::kPurging && !record.is_abandoned_creation);
+  record.version = std::max<uint64_t>(
+      record.version + 1, is_final || store_.IsAudited(record.assignment.database_id) ? GetWallTimeUs() : 0);
 }
 
 absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& update) {

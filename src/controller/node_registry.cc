@@ -77,7 +77,7 @@ void NodeRegistry::HandleLeadershipChange() {
   }
   are_routes_complete_ = false;
   replica_hosts_.clear();
-  withheld_replica_ids_.clear();
+  unaudited_ids_.clear();
   if (!store_.IsLeader()) return;
   // An address from an earlier term may be the only one, if the compute's agent has stopped since.
   std::erase_if(computes_, [&](const auto& entry) {
@@ -403,17 +403,37 @@ void NodeRegistry::PublishReplicas(control::DatabaseId id) {
     const std::string& host = replica->host;
     if (states_[host].retained_generations.contains(id)) continue;
     replica_hosts_[id].insert(host);
-    if (!store_.IsAudited(id)) {
-      withheld_replica_ids_.insert(id);
-    } else if (const auto& agent = states_[host].channel) {
+    if (const auto& agent = states_[host].channel; agent != nullptr && CheckIsAudited(id)) {
       SendWithoutWaiting(*agent,
                          control::HostUpdate{.replica_assignments = {MakeReplicaAssignment(*record, host)}});
     }
   }
 }
 
-void NodeRegistry::PublishWithheldReplicas(control::DatabaseId id) {
-  if (withheld_replica_ids_.erase(id) > 0) PublishReplicas(id);
+bool NodeRegistry::CheckIsAudited(control::DatabaseId id) {
+  if (!store_.IsAudited(id)) unaudited_ids_.insert(id);
+  return store_.IsAudited(id);
+}
+
+void NodeRegistry::PublishAuditedRecords() {
+  control::RouteUpdate update = MakeRouteUpdate(false);
+  for (const control::DatabaseId id : std::exchange(unaudited_ids_, {})) {
+    const DatabaseRecord* const record = store_.FindDatabase(id);
+    if (record == nullptr || record->state != DatabaseState::kReady || !CheckIsAudited(id)) continue;
+    // Such an update would undo a handover that its agent has committed, or stop a newer compute.
+    if (store_.FindTentativeChange(id) != nullptr || std::ranges::any_of(states_, [&](const auto& entry) {
+          return entry.second.retained_generations.contains(id);
+        })) {
+      unaudited_ids_.insert(id);
+      continue;
+    }
+    update.routes.push_back(MakeRoute(*record));
+    if (const auto& agent = states_[record->host].channel;
+        agent != nullptr && !record->is_assignment_withheld)
+      SendWithoutWaiting(*agent, control::HostUpdate{.assignments = {record->assignment}});
+    PublishReplicas(id);
+  }
+  if (!update.routes.empty()) SendToGateways(update);
 }
 
 void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& host) {
@@ -424,15 +444,21 @@ void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& hos
   for (const auto& [id, database] : store_.GetDatabases()) {
     if (database.state != DatabaseState::kReady || retained_generations.contains(id)) continue;
     if (database.FindReplica(host) != nullptr) {
-      if (store_.IsAudited(id)) {
+      if (CheckIsAudited(id)) {
         update.replica_assignments.push_back(MakeReplicaAssignment(database, host));
       } else {
         update.retained_database_ids.push_back(id);
-        withheld_replica_ids_.insert(id);
       }
       replica_hosts_[id].insert(host);
     }
     if (database.host != host || database.is_assignment_withheld) continue;
+    // A volume that is under repair has too few copies for an audit. An older agent would skip the retained
+    // id.
+    if (!database.is_rebuilding && !database.assignment.opening_max_rollback_nodes && CanReconcile(host) &&
+        !CheckIsAudited(id)) {
+      update.retained_database_ids.push_back(id);
+      continue;
+    }
     update.assignments.push_back(database.assignment);
     update_bytes += Encode(database.assignment).size();
     if (update_bytes < kMaxUpdateBytes) continue;
@@ -532,7 +558,7 @@ void NodeRegistry::SendToGateways(const control::RouteUpdate& update) {
   }
 }
 
-control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) const {
+control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) {
   const control::Assignment& assignment = record.assignment;
   const NodeRecord* const host = store_.FindNode(record.host);
   const control::ComputeSummary compute = GetComputeSummary(assignment.database_id);
@@ -549,10 +575,11 @@ control::Route NodeRegistry::MakeRoute(const DatabaseRecord& record) const {
           assignment.generation,
           !IsUp(record.host) && compute.generation == assignment.generation ? compute.address : "",
           assignment.login_version,
-          std::move(replica_agent_addresses)};
+          std::move(replica_agent_addresses),
+          !CheckIsAudited(assignment.database_id)};
 }
 
-control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) const {
+control::RouteUpdate NodeRegistry::MakeRouteUpdate(bool includes_all_routes) {
   control::RouteUpdate update{.is_complete =
                                   includes_all_routes && are_routes_complete_ && HasStorageNodes()};
   for (const auto& [name, node] : store_.GetNodes()) {

@@ -70,12 +70,12 @@ class NodeRegistry {
   // Fails only if the database's agent has answered that it cannot apply the record.
   absl::Status PublishDatabase(control::DatabaseId id, const std::string& previous_host,
                                control::Handover handover = {});
-  // Call it when the database has been audited. Until then no host starts one of its replicas, which would be
-  // billed although the database may have been purged.
-  void PublishWithheldReplicas(control::DatabaseId id);
+  // An unaudited record may be from a snapshot, and would bring back a password or a dropped database. So its
+  // hosts keep what they have. This sends the records that have been audited since, without waiting.
+  void PublishAuditedRecords();
   // Tells a host, without waiting, that a database which it may expect does not come. A standby stays.
   void WithdrawAssignment(control::DatabaseId id, const std::string& host);
-  control::Route MakeRoute(const DatabaseRecord& record) const;
+  control::Route MakeRoute(const DatabaseRecord& record);
   // Copies the record to its storage nodes, and parks until a write quorum has it or a timeout has passed.
   // Returns how many have it by then.
   size_t SaveCatalogEntry(const DatabaseRecord& record);
@@ -157,8 +157,10 @@ class NodeRegistry {
   int64_t GetGatewaySilenceNs(const NodeState& gateway, const NodeRecord& host) const;
   void SetComputeSummary(const control::ComputeSummary& summary);
   NodeState* FindState(const rpc::Channel& channel);
-  control::RouteUpdate MakeRouteUpdate(bool includes_all_routes) const;
+  control::RouteUpdate MakeRouteUpdate(bool includes_all_routes);
   bool HasStorageNodes() const;
+  // If not, PublishAuditedRecords sends the record later.
+  bool CheckIsAudited(control::DatabaseId id);
   // False if the record is missing, or predates the compute that serves under `generation`.
   bool HasRecord(control::DatabaseId id, uint64_t generation) const;
   void SendToGateways(const control::RouteUpdate& update);
@@ -178,7 +180,7 @@ class NodeRegistry {
   bool are_routes_complete_ = false;
   std::map<std::string, NodeState> states_;
   std::map<control::DatabaseId, std::set<std::string>> replica_hosts_;  // As last published.
-  std::set<control::DatabaseId> withheld_replica_ids_;
+  std::set<control::DatabaseId> unaudited_ids_;  // Of the records that a node has yet to get as audited.
   std::map<control::DatabaseId, control::ComputeSummary> computes_;
 };
 

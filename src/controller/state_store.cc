@@ -48,6 +48,7 @@ absl::Status StateStore::LoadRecords() {
   tentative_changes_.clear();
   live_database_ids_.clear();
   audited_ids_.clear();
+  audit_errors_.clear();
   nodes_.clear();
   key_revisions_.clear();
   receipt_lease_id_ = 0;  // A restored etcd lacks it.
@@ -260,6 +261,7 @@ absl::Status StateStore::DeleteDatabase(control::DatabaseId id) {
   if (const DatabaseRecord* record = FindDatabase(id)) UnindexDatabase(*record);
   databases_.erase(id);
   audited_ids_.erase(id);
+  audit_errors_.erase(id);
   tombstones_[id] = std::move(tombstone);
   return absl::OkStatus();
 }

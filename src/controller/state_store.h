@@ -44,7 +44,21 @@ class StateStore {
   // Whether this leader knows that the record is not that of an old backup. Until then it confirms no
   // generation, and neither moves nor purges the database by itself.
   bool IsAudited(control::DatabaseId id) const { return audited_ids_.contains(id); }
-  void MarkAudited(control::DatabaseId id) { audited_ids_.insert(id); }
+  void MarkAudited(control::DatabaseId id) {
+    audited_ids_.insert(id);
+    audit_errors_.erase(id);
+  }
+  struct AuditError {
+    std::string message;
+    bool has_read_quorum = false;  // That many members have answered, and none has a newer record.
+  };
+  // Of the last audit of an unaudited database, or an empty one.
+  AuditError GetAuditError(control::DatabaseId id) const {
+    return audit_errors_.contains(id) ? audit_errors_.at(id) : AuditError();
+  }
+  void SetAuditError(control::DatabaseId id, AuditError error) {
+    if (!IsAudited(id)) audit_errors_[id] = std::move(error);
+  }
   void ForgetAudit(control::DatabaseId id) { audited_ids_.erase(id); }
 
   // Fails if the record starts to use a node that is removed, or is being removed.
@@ -108,6 +122,7 @@ class StateStore {
   std::set<std::pair<std::string, control::DatabaseId>> name_holders_;
   std::vector<std::set<control::DatabaseId>*> change_watchers_;
   std::set<control::DatabaseId> audited_ids_;
+  std::map<control::DatabaseId, AuditError> audit_errors_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<std::string, int64_t> key_revisions_;
 };

@@ -378,6 +378,14 @@ void Gateway::ApplyRoutes(const control::RouteUpdate& update) {
 }
 
 void Gateway::ApplyRoute(const control::Route& route) {
+  // It brings back no password, and takes no other database's name.
+  if (route.is_unaudited) {
+    const auto holder = database_ids_.find(route.database_name);
+    const auto known = databases_.find(route.database_id);
+    if ((holder != database_ids_.end() && holder->second != route.database_id) ||
+        (known != databases_.end() && route.login_version < known->second->GetRoute().login_version))
+      return;
+  }
   std::shared_ptr<Database>& database = databases_[route.database_id];
   if (database == nullptr) database = std::make_shared<Database>(*this, route);
   // A restored etcd, or a leader that has yet to decide a handover, can have an older generation than the

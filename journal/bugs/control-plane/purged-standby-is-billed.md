@@ -4,7 +4,7 @@
 
 **Cause.** The snapshot's record started the database's standby again. The writer waits for its volume and is not billed, but a replica counts from its start.
 
-**Fix.** A leader sends no replica's assignment for a record that it has not audited. A replica that runs already is kept.
+**Fix.** A leader sends no replica's assignment for a record that it has not audited. A replica that runs already is kept. [Writers](../access/unaudited-record-is-published.md) had the same bug.
 
 **Cost.** After a change of leader, a replica that is not running waits until enough of its database's storage nodes have answered.
 

@@ -59,8 +59,8 @@ def restore_snapshot(cluster, member, peer_urls):
     subprocess.run([program, *arguments], cwd=cluster.data_directory, check=True, timeout=60)
 
 
-def replace_etcd(cluster, restores_snapshot):
-    """Follows docs/backups.md. Without the snapshot, etcd starts empty."""
+def replace_etcd(cluster, restores_snapshot, environment=None):
+    """Follows docs/backups.md. Without the snapshot, etcd starts empty. `environment` is the controller's."""
     members = cluster.get_nodes("etcd")
     peer_urls = {
         member["name"]: f"https://127.0.0.1:{int(member['address'].split(':')[1]) + 1}" for member in members
@@ -70,7 +70,8 @@ def replace_etcd(cluster, restores_snapshot):
         shutil.rmtree(member["data_dir"])
         if restores_snapshot:
             restore_snapshot(cluster, member, peer_urls)
-    start_nodes(cluster, *ETCD_NAMES, "controller-1")
+    start_nodes(cluster, *ETCD_NAMES)
+    subprocess.run(cluster.make_command("node", "start", "controller-1"), env=environment, check=True)
 
 
 def describe_fleet(cluster):

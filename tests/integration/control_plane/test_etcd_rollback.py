@@ -1,12 +1,17 @@
 """What a restore of etcd, or its loss, must not undo or hide."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
+import time
 
+import psycopg
 import pytest
 from control_plane_support import create_with_row, list_databases, query_value, start_nodes, stop_nodes
+from fault_support import FaultShim, Proxy
+from test_fleet_reports import make_request_sender
 from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
 from test_tokens import create_token, run_with_token
 
@@ -149,3 +154,37 @@ def test_a_revoked_token_keeps_its_key(start_cluster):
     assert b"contractor" in subprocess.run(command, check=True, capture_output=True).stdout
     assert cluster.run_json("token", "list")["tokens"] == []
     assert "no token has that name" in cluster.run("token", "revoke", "contractor", check=False).stderr
+
+
+def test_a_snapshot_undoes_nothing_while_the_controller_reaches_no_storage_node(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    old_urls = {name: create_with_row(cluster, name) for name in ("shop", "reused", "dropped")}
+    dropped_id = cluster.get_database_status("dropped")["id"]
+    save_snapshot(cluster)
+    urls = [cluster.run("db", "password", "shop").stdout.strip()]
+    cluster.run("db", "drop", "reused")
+    urls.append(create_with_row(cluster, "reused"))
+    cluster.run("db", "drop", "dropped")
+    send_request = make_request_sender(cluster)
+    shim = FaultShim(tmp_path)
+    with contextlib.ExitStack() as stack:
+        proxies = [stack.enter_context(Proxy(node["address"])) for node in cluster.get_nodes("storage")]
+        for proxy in proxies:
+            shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+            proxy.is_open.clear()
+        replace_etcd(cluster, restores_snapshot=True, environment=shim.get_environment())
+        wait_until(lambda: all(cluster.get_node(name)["state"] == "up" for name in ("agent-1", "gateway-1")))
+        wait_until(lambda: "controller_error" not in cluster.run_json("status"))
+        assert send_request("PATCH", "/v1/databases/shop", {"max_units": 3}) == 503
+        for query in "", "?purge=true":  # The snapshot has another database of that name.
+            assert send_request("DELETE", "/v1/databases/reused" + query) == 503
+        for _ in range(10):
+            assert [query_value(url, "TABLE t") for url in urls] == [1, 1]
+            with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+                psycopg.connect(old_urls["shop"])
+            assert not (cluster.data_directory / "nodes/agent-1/data/computes" / dropped_id).exists()
+            time.sleep(0.3)
+        for proxy in proxies:
+            proxy.is_open.set()
+        wait_until(lambda: send_request("PATCH", "/v1/databases/shop", {"max_units": 3}) == 200)
+        wait_until(lambda: query_value(urls[0], "SELECT max_units FROM tusker_status") == 3)

@@ -73,4 +73,4 @@ def test_a_restore_of_etcd_starts_no_replica_of_a_purged_database(start_cluster)
     wait_until(lambda: all(node["state"] == "up" for node in cluster.get_nodes("agent")))
     cluster.run("db", "create", "other", "--min-replicas", 1)  # Both hosts apply their updates in order.
     wait_until(lambda: len(list_compute_directories(cluster.get_database_status("other"))) == 2)
-    assert len(list_compute_directories(database)) == 1
+    assert list_compute_directories(database) == []
