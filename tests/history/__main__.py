@@ -23,7 +23,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="seconds for which the database may be unavailable between rounds")
     run = commands.add_parser("run", help="start a local cluster, inject faults, record and check")
     run.add_argument("--faults", nargs="*", choices=ALL_FAULT_WEIGHTS, default=list(FAULT_WEIGHTS),
-                     metavar="NAME", help="default: all but those of replicas; without names, only resizes")
+                     metavar="NAME",
+                     help="default: all but those of replicas and the archive; without names, only resizes")
     run.add_argument("--restores", type=int, default=0,
                      help="after each round, restore so many random moments of it from the archive")
     run.add_argument("--keep-going", action="store_true", help="continue after a violation")
@@ -47,7 +48,8 @@ def parse_arguments() -> argparse.Namespace:
 def make_workload_options(arguments: argparse.Namespace, urls: list[str]) -> WorkloadOptions:
     return WorkloadOptions(urls, arguments.seed, process_count=arguments.processes,
                            client_count=arguments.clients, transactions_per_second=arguments.rate,
-                           onsale_rate=arguments.onsale_rate, onsale_session_count=arguments.onsale_sessions)
+                           onsale_rate=arguments.onsale_rate, onsale_session_count=arguments.onsale_sessions,
+                           has_bookings=True)
 
 
 def record_history(arguments: argparse.Namespace) -> int:

@@ -1,5 +1,6 @@
 """Runs rounds of load and faults on a private local cluster, and checks each while the next one runs."""
 
+import contextlib
 import dataclasses
 import functools
 import multiprocessing
@@ -11,13 +12,14 @@ from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from history.check_restores import record_restores
 from history.checker import Report, check_round
-from history.nemesis import (RECOVERY_TIMEOUT_SECONDS, REPLICA_FAULT_WEIGHTS, STANDBY_FAULT_WEIGHTS, Nemesis,
-                             Resizer)
+from history.faulty_archive import FaultyArchive, start_faulty_archive
+from history.nemesis import (ARCHIVE_FAULT_WEIGHTS, RECOVERY_TIMEOUT_SECONDS, REPLICA_FAULT_WEIGHTS,
+                             STANDBY_FAULT_WEIGHTS, Nemesis, Resizer)
 from history.recorder import Recorder
 from history.records import Round
 from history.resource_monitor import ResourceMonitor
+from history.restorer import Restorer
 from history.workload import WorkloadOptions
 from support.cluster import CRASH_PATTERN, Cluster
 
@@ -44,8 +46,15 @@ class CampaignOptions:
 class Campaign:
     """Keeps the directory of a round only if it has a violation, and then adds the cluster's logs to it."""
 
-    def __init__(self, cluster: Cluster, workload: WorkloadOptions, options: CampaignOptions) -> None:
-        url = cluster.create_database(DATABASE_NAME)
+    def __init__(self, cluster: Cluster, workload: WorkloadOptions, options: CampaignOptions,
+                 archive: FaultyArchive | None = None) -> None:
+        if archive:
+            # No copy of a clone has the log from LSN 0, so a replaced one is rebuilt from pages.
+            cluster.create_database("template")
+            url = cluster.run("db", "clone", "template", DATABASE_NAME).stdout.strip()
+            cluster.drop_database("template")
+        else:
+            url = cluster.create_database(DATABASE_NAME)
         if options.has_read_replicas():
             cluster.run("db", "resize", DATABASE_NAME, "--min-replicas=2")
             read_only_url = cluster.run("db", "url", DATABASE_NAME, "--read-only").stdout.strip()
@@ -55,9 +64,10 @@ class Campaign:
         self.total = Report()
         self._cluster = cluster
         self._url = url
+        self._archive = archive
         self._has_onsale = workload.onsale_rate > 0
         self._options = options
-        self._nemesis = Nemesis(cluster, DATABASE_NAME, url, options.max_hold_seconds)
+        self._nemesis = Nemesis(cluster, DATABASE_NAME, url, options.max_hold_seconds, archive)
         has_moves = any(name.startswith("move_database") for name in options.fault_names)
         workload = dataclasses.replace(workload, urls=[url], has_idle_intervals=has_moves)
         self._recorder = Recorder(workload, options.output_directory, RECOVERY_TIMEOUT_SECONDS)
@@ -97,7 +107,11 @@ class Campaign:
         result = self._cluster.run("db", "verify", DATABASE_NAME, check=False)
         if result.returncode != 0:
             record.verify_error = (result.stdout + result.stderr)[-2000:]
-        record_restores(self._cluster, DATABASE_NAME, record, self._options.restores_per_round)
+        restorer = Restorer(self._cluster, DATABASE_NAME, record)
+        restorer.restore_random_moments(self._options.restores_per_round)
+        if self._archive:
+            restorer.restore_in_new_cluster(self._archive)
+            restorer.restore_in_place(self._url)
 
     def _copy_logs(self, round_directory: Path) -> list[str]:
         """Copies what was logged since the previous round, and returns the reports of crashes in it."""
@@ -138,11 +152,16 @@ def run_campaign(workload: WorkloadOptions, options: CampaignOptions) -> Report:
     node_flags = [f"controller:--commit-timeout-ms={round(options.commit_timeout_seconds * 1000)}",
                   *(f"storage:{flag}" for flag in STORAGE_FLAGS)]
     host_count = "3" if options.has_read_replicas() else "2"
-    with (tempfile.TemporaryDirectory(prefix="tusker-archive-") as archive_directory,
-          Cluster("--compute-hosts", host_count, "--gateways", host_count, "--storage-nodes", "9",
-                  *(["--archive-dir", archive_directory] if options.restores_per_round > 0
-                    else ["--no-archive"]),
-                  *(f"--node-flag={flag}" for flag in node_flags)) as cluster):
-        campaign = Campaign(cluster, workload, options)
+    with contextlib.ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="tusker-archive-"))
+        archive = None
+        archive_flags = ["--archive-dir", directory] if options.restores_per_round > 0 else ["--no-archive"]
+        if ARCHIVE_FAULT_WEIGHTS.keys() & options.fault_names:
+            archive = stack.enter_context(start_faulty_archive(Path(directory), workload.seed))
+            archive_flags = archive.get_flags()
+        cluster = stack.enter_context(Cluster(
+            "--compute-hosts", host_count, "--gateways", host_count, "--storage-nodes", "9", *archive_flags,
+            *(f"--node-flag={flag}" for flag in node_flags)))
+        campaign = Campaign(cluster, workload, options, archive)
         campaign.run()
     return campaign.total

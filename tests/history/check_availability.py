@@ -11,7 +11,7 @@ MAX_STALL_SECONDS = 5
 TIMEOUT_MARGIN_SECONDS = 3
 
 CONFLICT_SQLSTATES = {"40001", "40P01"}
-CONFLICTING_WORKLOADS = {"list", "transfer", "recheck", "toggle", "ddl", "escrow-upgrade"}
+CONFLICTING_WORKLOADS = {"list", "transfer", "recheck", "toggle", "ddl", "escrow-upgrade", "booking"}
 QUORUM_SQLSTATES = {"58000", "08007"}
 # None is a connection that closed without a message.
 CRASH_SQLSTATES = {"57P02", None}

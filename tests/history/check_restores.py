@@ -1,35 +1,11 @@
-"""Restores the database to random moments of a round, and checks each against the round's history."""
+"""Checks each restored state against the history of its round."""
 
-import datetime
-import random
 from collections.abc import Iterator
 
-from history import check_state, schema
+from history import check_state
+from history.check_bookings import check_stored_bookings
 from history.check_lists import ListChecker
-from history.records import DatabaseState, Restore, Round, Statement, Transaction, Violation
-from history.session import run_with_retries
-from support.cluster import Cluster
-
-RESTORED_NAME = "restored"
-READ_TIMEOUT_SECONDS = 60
-
-
-def record_restores(cluster: Cluster, database_name: str, record: Round, restore_count: int) -> None:
-    generator = random.Random(f"restores {record.seed} {record.number}")
-    for _ in range(restore_count):
-        restore = Restore(generator.uniform(record.start, record.end))
-        record.restores.append(restore)
-        moment = datetime.datetime.fromtimestamp(restore.time + record.wall_clock_offset, datetime.UTC)
-        result = cluster.run("db", "restore", database_name, "--at", moment.isoformat(),
-                             "--to", RESTORED_NAME, "--min-units=8", "--max-units=8",
-                             "--archive-retention=0", check=False)
-        if result.returncode != 0:
-            restore.error = f"{moment.isoformat()}: {result.stderr[-2000:]}"
-            continue
-        restore.state = run_with_retries([result.stdout.strip()],
-                                         lambda session: schema.read_state(session, record.number, []),
-                                         READ_TIMEOUT_SECONDS)
-        cluster.drop_database(RESTORED_NAME)
+from history.records import DatabaseState, Round, Statement, Transaction, Violation
 
 
 def _check_contents(record: Round, committed_ids: set[int], time: float,
@@ -55,6 +31,7 @@ def _check_contents(record: Round, committed_ids: set[int], time: float,
     if receipts:
         yield Violation("unwritten-element", f"nobody inserted receipts {list(receipts)[:10]}")
     yield from check_state.check_balances(record, included_ids, state)
+    yield from check_stored_bookings(record, included_ids, state)
     yield from check_state.check_final_state(record, state)
 
 
@@ -71,7 +48,8 @@ def check_restores(record: Round, committed_ids: set[int], final_state: Database
     readers: list[Transaction] = []
     for restore in record.restores:
         if restore.state is None:
-            yield Violation("restore-failure", str(restore.error))
+            if not restore.may_fail:
+                yield Violation("restore-failure", str(restore.error))
             continue
         for violation in _check_contents(record, committed_ids, restore.time, restore.state):
             yield Violation(f"restore-{violation.kind}", f"at {restore.time}: {violation.description}")

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from history import check_state
 from history.check_availability import check_availability, check_errors, check_read_durability, get_stalls
+from history.check_bookings import check_bookings
 from history.check_counters import check_counters
 from history.check_lists import ListChecker
 from history.check_notifications import check_notifications
@@ -37,6 +38,7 @@ def find_violations(record: Round) -> tuple[list[Violation], set[int]]:
     violations += check_state.check_xact_statuses(record.transactions, committed_ids, state)
     violations += check_state.check_bank(record, committed_ids, state)
     violations += check_counters(record, committed_ids, state)
+    violations += check_bookings(record, committed_ids, state)
     violations += check_notifications(record, committed_ids)
     violations += check_state.check_final_state(record, state)
     violations += check_restores(record, committed_ids, state)
@@ -84,12 +86,13 @@ def _count_events(record: Round, committed_ids: set[int], report: Report) -> Non
     for transaction in record.transactions:
         counts["transactions"] += transaction.workload != "connect"
         counts["notifications"] += len(transaction.notifications)
+        counts["refused bookings"] += transaction.booking_refusal_time is not None
         if transaction.is_writer():
             counts[f"{transaction.outcome} writers"] += 1
             if transaction.outcome == "unknown" and transaction.id in committed_ids:
                 counts["unknown writers that committed"] += 1
         if (transaction.counter_reading or transaction.escrow_reading or transaction.presence_readings[1:]
-                or transaction.session_states or transaction.message_digests):
+                or transaction.session_states or transaction.message_digests or transaction.booking_reading):
             counts[f"{transaction.workload} readings"] += 1
         if transaction.error:
             fallback = "connect" if transaction.workload == "connect" else "disconnect"

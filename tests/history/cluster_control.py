@@ -124,9 +124,12 @@ class ClusterControl:
 
     def is_trusted(self, name: str) -> bool:
         """Asks the storage node itself, because the controller's view may predate the fault."""
+        return self.has_metric(name, "tusker_storage_trusted_volumes 1")
+
+    def has_metric(self, name: str, sample: str) -> bool:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             with opener.open(f"http://{self.nodes[name]['metrics_address']}/metrics", timeout=5) as response:
-                return b"\ntusker_storage_trusted_volumes 1\n" in response.read()
+                return f"\n{sample}\n".encode() in response.read()
         except OSError:
             return False

@@ -5,13 +5,14 @@ import random
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
 from history.cluster_control import COMPUTE, STANDBY, ClusterControl
+from history.faulty_archive import FaultyArchive
 from history.records import Fault, Impact, Round, SizeSample
 from history.schema import INDEX_DEFINITIONS, commit_probe, load_bulk_rows
 from history.session import Session, run_with_retries
@@ -42,13 +43,17 @@ STANDBY_FAULT_WEIGHTS = {
 }
 # A run with any of these has two replicas, and clients of the read-only URL.
 REPLICA_FAULT_WEIGHTS = {"stop_serving_replicas": 4, "stop_writer_of_serving_replicas": 4}
-ALL_FAULT_WEIGHTS = FAULT_WEIGHTS | STANDBY_FAULT_WEIGHTS | REPLICA_FAULT_WEIGHTS
+# A run with any of these has a FaultyArchive.
+ARCHIVE_FAULT_WEIGHTS = {"replace_storage_without_archive": 3, "crash_without_archive": 3, "rotate_key": 3}
+ALL_FAULT_WEIGHTS = FAULT_WEIGHTS | STANDBY_FAULT_WEIGHTS | REPLICA_FAULT_WEIGHTS | ARCHIVE_FAULT_WEIGHTS
 
 
 class Nemesis:
     """Injects one fault at a time, and waits until the cluster has fully recovered from it."""
 
-    def __init__(self, cluster: Cluster, database_name: str, url: str, max_hold_seconds: float) -> None:
+    def __init__(self, cluster: Cluster, database_name: str, url: str, max_hold_seconds: float,
+                 archive: FaultyArchive | None = None) -> None:
+        self._archive = archive
         self._control = ClusterControl(cluster, database_name)
         self._url = url
         self._max_hold_seconds = max_hold_seconds
@@ -259,6 +264,24 @@ class Nemesis:
         self._set_impact("none")
         self._kill_or_pause(self._choose("storage", 1, 2))
         self._load_bulk_rows(self._random.randrange(10**9))
+
+    @contextlib.contextmanager
+    def _stop_archive(self) -> Iterator[None]:
+        assert self._archive
+        self._control.actions.append((time.monotonic(), "stop the archive"))
+        self._archive.is_down = True
+        try:
+            self._hold(0.5, 5)
+            yield
+        finally:
+            self._archive.is_down = False
+
+    def replace_storage_without_archive(self) -> None:
+        """Afterwards, no node that had the unarchived log at first has its disk."""
+        self._set_impact("none")
+        with self._stop_archive():
+            for name in self._choose("storage", 6, 6):
+                self._control.run("node", "replace", name)
 
     # Faults with specified errors.
 
@@ -475,6 +498,27 @@ class Nemesis:
             control.resume_all()
             control.run("up")
             control.try_refresh()
+
+    def crash_without_archive(self) -> None:
+        """The successors of the writer, the archiving node and the leader start during the outage."""
+        control = self._control
+        with self._stop_archive():
+            control.kill([COMPUTE, control.database_status["archive_node"], *control.get_names("controller")])
+            control.run("up")
+            self._wait_for_commit()
+            self._hold(0, 8)
+
+    def rotate_key(self) -> None:
+        """Follows docs/encryption.md, and kills all storage nodes while they replace their files."""
+        assert self._archive
+        control = self._control
+        self._archive.replace_key()
+        control.kill(control.get_names("controller", "spare-storage"))
+        self.restart_storage_in_turn()
+        self._set_impact("unavailability")
+        self._hold(1, 5)
+        control.refresh()
+        control.kill([COMPUTE, *control.get_names("storage")])
 
     def roll_back_all_storage(self) -> None:
         """Loses commits by breaking the assumptions. It tests the checker, and is not in FAULT_WEIGHTS."""

@@ -14,6 +14,7 @@ from pathlib import Path
 import psycopg
 
 from history import schema
+from history.booking_workload import BOOKING_CLIENT_COUNT, BookingClient
 from history.counter_workload import (COUNTER_CLIENT_COUNT, DECLARED_COUNTER_CLIENT_COUNT, CounterClient,
                                       DeclaredCounterClient)
 from history.error_workload import ERROR_CLIENT_COUNT, ErrorClient
@@ -38,7 +39,8 @@ def _run_clients(options: WorkloadOptions, round_number: int, process_index: int
                     *[DeclaredCounterClient] * DECLARED_COUNTER_CLIENT_COUNT,
                     *[RoutineClient] * ROUTINE_CLIENT_COUNT, ListenerClient, TemporaryTableClient,
                     *[LongMessageClient] * LONG_MESSAGE_CLIENT_COUNT,
-                    *[ReplicaClient] * (REPLICA_CLIENT_COUNT if options.read_only_url else 0)]
+                    *[ReplicaClient] * (REPLICA_CLIENT_COUNT if options.read_only_url else 0),
+                    *[BookingClient] * (BOOKING_CLIENT_COUNT if options.has_bookings else 0)]
 
     def run_client(index: int) -> None:
         with gzip.open(get_history_path(round_directory, index), "wt", compresslevel=1) as output:
@@ -64,8 +66,10 @@ class Recorder:
         output_directory.mkdir(parents=True, exist_ok=True)
         if any(output_directory.glob("round-*")):
             raise FileExistsError(f"output_directory {output_directory} already holds a history")
-        run_with_retries(options.urls, lambda session: schema.create_tables(session, options.account_count),
-                         recovery_timeout_seconds)
+        run_with_retries(
+            options.urls,
+            lambda session: schema.create_tables(session, options.account_count, options.has_bookings),
+            recovery_timeout_seconds)
 
     def record_round(self, run_faults: Callable[[Round], None], onsale_seconds: float = 60,
                      finish_record: Callable[[Round], None] = lambda _: None) -> tuple[Path, bool]:

@@ -16,12 +16,15 @@ Outcome = Literal["acknowledged", "refused", "unknown"]
 #   unavailability:   any delay or connection error.
 Impact = Literal["none", "quorum-loss", "compute-crash", "unavailability"]
 
+Booking = tuple[int, int, int, int]  # Tenant, hall, and the start and the exclusive end of a range.
+
 ACCOUNTS_PER_BRANCH = 20
 TICKET_QUOTA = 5
 ESCROW_LIMIT = 12
 # Of the additional clients. The checks of availability require progress of the main ones.
 SIDE_WORKLOADS = ("counter", "sale", "unlock", "recheck", "toggle", "ddl", "session", "escrow",
-                  "escrow-upgrade", "declared-counter", "routine", "listen", "temporary", "long-message")
+                  "escrow-upgrade", "declared-counter", "routine", "listen", "temporary", "long-message",
+                  "booking")
 
 
 @dataclass(slots=True)
@@ -80,6 +83,11 @@ class Transaction:
     notifications: list[tuple[float, int]] = field(default_factory=list)  # Time and the sender's id.
     invisible_receipt_ids: list[int] = field(default_factory=list)  # Of those senders, in the next query.
     message_digests: tuple[str, str] | None = None  # Of a long parameter: the client's and the database's.
+    booking: Booking | None = None  # Its insert succeeded, unless `booking_refusal_time`.
+    booking_refusal_time: float | None = None  # Of the error of the exclusion constraint.
+    # The tenant, a hall, and the ids of all bookings that it saw there.
+    booking_reading: tuple[int, int, list[int]] | None = None
+    has_written_for_other_tenant: bool = False
 
     def get_appends(self) -> list[tuple[int, int]]:
         """Returns the appends that a commit would save."""
@@ -113,6 +121,7 @@ class DatabaseState:
     corrupt_row_count: int = 0
     xact_statuses: list[tuple[int, str | None]] = field(default_factory=list)
     digests: dict[str, str] = field(default_factory=dict)  # By table and round, earlier rounds included.
+    bookings: list[tuple[int, ...]] = field(default_factory=list)  # Transaction id, and its Booking.
 
 
 @dataclass(slots=True)
@@ -122,6 +131,7 @@ class Restore:
     time: float
     state: DatabaseState | None = None
     error: str | None = None
+    may_fail: bool = False  # A fault interrupted it, and its failure has changed nothing.
 
 
 @dataclass(slots=True)
@@ -233,7 +243,7 @@ def read_round(round_directory: Path) -> Round:
     fields["size_samples"] = [SizeSample(**sample) for sample in fields["size_samples"]]
     fields["resource_samples"] = [ResourceSample(**sample) for sample in fields["resource_samples"]]
     fields["restores"] = [
-        Restore(restore["time"], restore["state"] and DatabaseState(**restore["state"]), restore["error"])
+        Restore(**restore | {"state": restore["state"] and DatabaseState(**restore["state"])})
         for restore in fields.get("restores", [])]
     fields["transactions"] = read_transactions(round_directory)
     return Round(**fields)

@@ -37,7 +37,7 @@ TABLES = f"""
     drop table if exists history_lists, history_accounts, history_receipts, history_probes,
                          history_counters, history_tickets, history_locks, history_table_lock,
                          history_items, history_children, history_escrow, history_shares,
-                         history_declared_counters, history_messages, history_bulk;
+                         history_declared_counters, history_messages, history_bulk, history_bookings;
     drop role if exists {ROLE_NAME};
     create table history_lists (key bigint primary key, indexed_key bigint not null,
                                 elements bigint[] not null, last_element bigint not null, padding text);
@@ -69,6 +69,15 @@ TABLES = f"""
     create table history_bulk (id int primary key, salt int not null, padding text);
     create table history_probes (id int primary key, probe_count bigint not null);
     insert into history_probes values (1, 0)
+"""
+BOOKINGS_TABLE = f"""
+    create extension if not exists btree_gist;
+    create table history_bookings (id bigint primary key, tenant int not null, hall bigint not null,
+                                   during int4range not null,
+                                   exclude using gist (hall with =, during with &&));
+    alter table history_bookings enable row level security;
+    create policy own_bookings on history_bookings using (tenant = current_setting('history.tenant')::int);
+    grant select, insert on history_bookings to {ROLE_NAME}
 """
 # history_append overwrites a list with what it has read plus one element. An exception undoes its first
 # attempt, with that attempt's receipt and notification. Nobody else has the id of that receipt.
@@ -110,9 +119,11 @@ def get_application_name(round_number: int) -> str:
     return f"history-round-{round_number}"
 
 
-def create_tables(session: Session, account_count: int) -> None:
+def create_tables(session: Session, account_count: int, has_bookings: bool) -> None:
     """Account `id` is in branch `id % branch_count`, so each account of a branch is on another page."""
     session.execute("; ".join([TABLES, ROUTINES, *INDEX_DEFINITIONS.values()]))
+    if has_bookings:
+        session.execute(BOOKINGS_TABLE)
     for table in ("history_escrow", "history_declared_counters"):
         _require_in_plan(session, f"update {table} set value = value + 1 where key = 1 and value < 9",
                          "Row Lock: INCREMENT")
@@ -185,6 +196,9 @@ def read_state(session: Session, round_number: int, xids: list[int]) -> Database
                                      "select key, value from history_declared_counters union all "
                                      "select event, count(*) from history_tickets group by event")
     [(state.escrow_value,)] = session.execute("select value from history_escrow")
+    if session.execute("select 1 from pg_class where relname = 'history_bookings'"):
+        state.bookings = session.execute("select id, tenant, hall, lower(during), upper(during) "
+                                         f"from history_bookings where id {in_round}")
     load_sizes = [count for count, in session.execute("select count(*) from history_bulk group by salt")]
     if load_sizes not in ([], [BULK_ROW_COUNT]):
         state.corrupt_row_count += sum(load_sizes)

@@ -459,3 +459,22 @@ def test_a_restore_must_be_the_prefix_of_its_moment(time, lists, expected_kind):
                         restores=[Restore(time, make_round([], lists).final_state)])
     kinds = get_violation_kinds(record)
     assert expected_kind in kinds if expected_kind else not kinds
+
+
+@pytest.mark.parametrize("expected, fields", [
+    (set(), dict(booking=(1, 7, 5, 9), has_receipt=True, booking_reading=(0, 7, [1]))),
+    (set(), dict(booking=(1, 7, 4, 9), booking_refusal_time=2, booking_reading=(1, 7, []),
+                 outcome="refused")),
+    ({"double-booking"}, dict(booking=(1, 7, 4, 9), has_receipt=True)),
+    ({"false-conflict"}, dict(booking=(1, 7, 5, 9), booking_refusal_time=2, outcome="refused")),
+    ({"wrong-bookings"}, dict(booking=(1, 7, 5, 9))),
+    ({"policy-bypass"}, dict(booking_reading=(1, 7, [1]))),
+    ({"policy-bypass"}, dict(has_written_for_other_tenant=True)),
+    ({"stale-read"}, dict(booking_reading=(0, 7, []))),
+    ({"dirty-read"}, dict(booking_reading=(0, 7, [1, 9]))),
+])
+def test_bookings_must_obey_their_policy_and_constraint(expected, fields):
+    transactions = [T(booking=(0, 7, 0, 5), has_receipt=True), T(start=2, end=3, **fields)]
+    record = make_round(transactions, receipt_ids=[1, 2] if transactions[1].has_receipt else [1])
+    record.final_state.bookings = [(each.id, *each.booking) for each in transactions if each.has_receipt]
+    assert get_violation_kinds(record) == expected

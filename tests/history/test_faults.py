@@ -51,6 +51,18 @@ def test_reads_on_replicas_under_faults(tmp_path):
     assert set(report.fault_counts) == set(REPLICA_FAULT_WEIGHTS)
 
 
+@pytest.mark.heavy
+def test_restores_from_a_faulty_encrypted_archive_beside_bookings(tmp_path):
+    fault_names = ["replace_storage_without_archive", "lose_quorum_briefly", "rotate_key",
+                   "crash_without_archive"]
+    workload = dataclasses.replace(make_workload_options(), account_count=4000, has_bookings=True)
+    report = run_campaign(workload, CampaignOptions(
+        tmp_path, None, fault_names, commit_timeout_seconds=3, max_hold_seconds=1, restores_per_round=3))
+    assert not report.violation_counts, report.examples
+    assert set(report.fault_counts) == set(fault_names) and report.counts["restores"] == 6
+    assert report.counts["booking readings"] > report.counts["refused bookings"] > 0
+
+
 def test_resizes_under_load(tmp_path):
     report = run_campaign(make_workload_options(), CampaignOptions(tmp_path, 8, [], round_seconds=4))
     assert not report.violation_counts, report.examples

@@ -58,6 +58,7 @@ class WorkloadOptions:
     has_idle_intervals: bool = False
     onsale_rate: float = 0  # Of `tusker bench onsale` on the same database. 0 runs none.
     onsale_session_count: int = 500
+    has_bookings: bool = False  # Adds clients of a table with a policy and an exclusion constraint.
     read_only_url: str | None = None  # If set, further clients read through it.
 
 

@@ -9,11 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from control_plane_support import create_with_row, query_value, read_metric, start_nodes, stop_nodes
 from fault_support import FaultShim
-from s3_server import ACCESS_KEY_ID, BUCKET, MINIO_PATH, SECRET_ACCESS_KEY, FaultProxy, S3Server
 from test_archive import get_time, insert_and_archive, list_ranges, read_restored
 
 from support.clients import run_psql
 from support.cluster import BIN_DIRECTORY, wait_until
+from support.s3_server import ACCESS_KEY_ID, BUCKET, MINIO_PATH, SECRET_ACCESS_KEY, FaultProxy, S3Server
 
 # 13 MB that LZ4 cannot compress, so that a log object needs a multipart upload.
 FILLER_SQL = ("CREATE TABLE filler AS SELECT " + " || ".join(f"md5(n || '-{index}')" for index in range(20))

@@ -10,13 +10,13 @@ import time
 
 import pytest
 from control_plane_support import create_with_row, find_leader, list_databases, query_value, start_nodes
-from s3_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, FaultProxy
 from test_archive import IDS_SQL, format_time, get_time, insert_and_archive, list_ranges, read_restored
 from test_restore_clocks import set_clock_offset
 from test_s3_archive import make_flags, s3, set_aws_variables  # noqa: F401
 
 from support.clients import run_psql
 from support.cluster import wait_until
+from support.s3_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, FaultProxy
 
 
 @pytest.fixture

@@ -15,6 +15,9 @@ import subprocess
 import threading
 import time
 import urllib.parse
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
 
 from support.cluster import REPOSITORY, wait_until
 from support.ports import PortBlock
@@ -23,9 +26,12 @@ MINIO_PATH = REPOSITORY / "build/clients/minio/bin/minio"
 BUCKET = "backups"
 ACCESS_KEY_ID, SECRET_ACCESS_KEY = "test-user", "test/secret+key"
 
+Reply = tuple[int, list[tuple[str, str]], bytes]
+Faults = Sequence[str | None] | Callable[[str, str, int], str | None]
+
 
 class S3Server:
-    def __init__(self, directory):
+    def __init__(self, directory: Path) -> None:
         self._ports = PortBlock()
         self.address = f"127.0.0.1:{self._ports.first_port}"
         self.endpoint = f"https://{self.address}"
@@ -38,30 +44,31 @@ class S3Server:
                        "MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "HOME": str(directory),
                        "PATH": os.environ["PATH"]}
         command = [MINIO_PATH, "server", "--quiet", "--address", self.address, "--certs-dir", directory]
-        self._process = subprocess.Popen([*command, directory / "data"], env=environment)
+        self._process = subprocess.Popen([*map(str, command), directory / "data"], env=environment)
         try:
             wait_until(self._create_bucket, 120)
         except BaseException:
             self.close()
             raise
 
-    def _create_bucket(self):
+    def _create_bucket(self) -> bool:
         with contextlib.suppress(OSError):
             return self.send_signed("PUT", f"/{BUCKET}")[0] == 200
+        return False
 
-    def close(self):
+    def close(self) -> None:
         self._process.kill()
         self._process.wait()
         self._ports.release()
 
-    def send_request(self, method, target, body, headers):
+    def send_request(self, method: str, target: str, body: bytes, headers: Any) -> Reply:
         connection = http.client.HTTPSConnection(self.address, context=self._tls_context, timeout=60)
         with contextlib.closing(connection):
             connection.request(method, target, body, headers)
             response = connection.getresponse()
             return response.status, response.getheaders(), response.read()
 
-    def send_signed(self, method, path, body=b"", service="s3"):
+    def send_signed(self, method: str, path: str, body: bytes = b"", service: str = "s3") -> Reply:
         timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
         body_hash = hashlib.sha256(body).hexdigest()
         headers = {"content-type": "application/x-www-form-urlencoded", "host": self.address,
@@ -77,22 +84,24 @@ class S3Server:
                                     f"SignedHeaders={header_names}, Signature={digest.hex()}")
         return self.send_request(method, path, body, headers)
 
-    def create_temporary_credentials(self):
+    def create_temporary_credentials(self) -> list[str]:
         body = self.send_signed("POST", "/", b"Action=AssumeRole&Version=2011-06-15", "sts")[2].decode()
-        return [re.search(f"<{name}>(.*)</{name}>", body)[1]
+        return [re.findall(f"<{name}>(.*)</{name}>", body)[0]
                 for name in ("AccessKeyId", "SecretAccessKey", "SessionToken")]
 
 
 class FaultHandler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
+    server: "FaultProxy"
 
-    def forward_request(self):
+    def forward_request(self) -> None:
+        headers: list[tuple[str, Any]]
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = self.server.choose_fault(self.command, self.path)
         if fault == "100 Continue":
             self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         if fault == "delayed":
-            self.server.delayed_requests.append((self.command, self.path, body, self.headers))
+            self.server.delay_request(self.command, self.path, body, self.headers)
         if self.command == "PUT" and self.server.requires_checksum and "Content-MD5" not in self.headers:
             status, headers, body = 400, [("Content-Length", 0)], b""
         elif fault in ("delayed", "507"):
@@ -113,7 +122,7 @@ class FaultHandler(http.server.BaseHTTPRequestHandler):
             return
         self.send_response_only(status)
         for name, value in headers:
-            self.send_header(*(("Content-Length", len(body)) if value == "chunked" else (name, value)))
+            self.send_header(*(("Content-Length", str(len(body))) if value == "chunked" else (name, value)))
         self.end_headers()
         if self.command != "HEAD":
             self.wfile.write(body[:len(body) // 2] if fault == "truncation" else body)
@@ -131,16 +140,16 @@ class FaultProxy(http.server.ThreadingHTTPServer):
     requires_checksum = False  # As a bucket with Object Lock.
     hides_missing_keys = False  # As a policy that allows s3:ListBucket only for a prefix.
 
-    def __init__(self, s3, faults):
+    def __init__(self, s3: S3Server, faults: Faults) -> None:
         super().__init__(("127.0.0.1", 0), FaultHandler)
         self.s3, self.faults = s3, faults
         self.endpoint = f"http://127.0.0.1:{self.server_port}"
-        self.attempt_counts = collections.Counter()
-        self.delayed_requests = []  # Their clients have got the status 504.
+        self.attempt_counts: collections.Counter[tuple[str, str]] = collections.Counter()
+        self.delayed_requests: list[tuple[str, str, bytes, Any]] = []  # Their clients got the status 504.
         self._lock = threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def choose_fault(self, method, target):
+    def choose_fault(self, method: str, target: str) -> str | None:
         with self._lock:
             attempt_index, faults = self.attempt_counts[method, target], self.faults
             self.attempt_counts[method, target] += 1
@@ -150,13 +159,19 @@ class FaultProxy(http.server.ThreadingHTTPServer):
         # S3 reports an error with the status 200 only for a multipart upload.
         return "200 with an error" if fault == "503" and method == "POST" else fault
 
-    def deliver_delayed_requests(self):
-        while self.delayed_requests:
-            self.s3.send_request(*self.delayed_requests.pop(0))
+    def delay_request(self, method: str, target: str, body: bytes, headers: Any) -> None:
+        with self._lock:
+            self.delayed_requests.append((method, target, body, headers))
 
-    def shutdown_request(self, request):
+    def deliver_delayed_requests(self) -> None:
+        with self._lock:
+            requests, self.delayed_requests[:] = self.delayed_requests[:], []
+        for request in requests:
+            self.s3.send_request(*request)
+
+    def shutdown_request(self, request: Any) -> None:
         request.close()  # The default sends FIN first, which would replace the reset.
 
-    def close(self):
+    def close(self) -> None:
         self.shutdown()
         self.server_close()
