@@ -121,24 +121,26 @@ class BypassingRole {
   std::string name_;
 };
 
-void SetTimeZone(bench::Connection& session, const std::string& zone) {
-  session.ExecuteUnnamed("SELECT pg_catalog.set_config('TimeZone', $1, false)", {zone});
+// An empty `zone` is the default.
+std::unique_ptr<bench::Connection> OpenSessionInTimeZone(const std::string& url, const std::string& zone) {
+  std::unique_ptr<bench::Connection> session = OpenEvaluationSession(url);
+  if (!zone.empty()) session->ExecuteUnnamed("SELECT pg_catalog.set_config('TimeZone', $1, false)", {zone});
+  return session;
 }
 
-// Any zone that reproduces the stored rows and indexes restores an equal database. Sets the first such among
-// the default, those of the roles and UTC, which many drivers set, or else the default.
-void ChooseTimeZone(bench::Connection& session, const std::string& reader_role) {
-  const bench::QueryResult zones = session.Execute(R"(
+// Any zone that reproduces the stored rows and indexes restores an equal database. Returns the first such
+// among the default, those of the roles and UTC, which many drivers set, or else the default.
+std::string ChooseTimeZone(const std::string& url, const std::string& reader_role) {
+  const bench::QueryResult zones = OpenEvaluationSession(url)->Execute(R"(
       SELECT zone FROM (SELECT current_setting('TimeZone') UNION SELECT 'UTC'
         UNION SELECT substr(item, strpos(item, '=') + 1) FROM pg_db_role_setting, unnest(setconfig) item
         WHERE item ILIKE 'TimeZone=%') zones (zone)
       ORDER BY zone <> current_setting('TimeZone'), zone)");
-  if (zones.GetRowCount() == 1) return;
-  for (int row = 0; row < zones.GetRowCount(); ++row) {
-    SetTimeZone(session, zones.GetText(row));
-    if (!FindIrreproducibleObject(session, reader_role).has_value()) return;
+  for (int row = 0; zones.GetRowCount() > 1 && row < zones.GetRowCount(); ++row) {
+    if (!FindIrreproducibleObject(*OpenSessionInTimeZone(url, zones.GetText(row)), reader_role).has_value())
+      return zones.GetText(row);
   }
-  SetTimeZone(session, zones.GetText(0));
+  return zones.GetText(0);
 }
 
 void RequireReproducibleObjects(bench::Connection& session, const std::string& reader_role) {
@@ -165,13 +167,11 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
     throw std::runtime_error(path + " is not a regular file");
   UnsetSettingVariables();
   const BypassingRole reader_role(url);
-  const std::unique_ptr<bench::Connection> evaluator = OpenEvaluationSession(url);
-  if (!options.time_zone.empty()) {
-    SetTimeZone(*evaluator, options.time_zone);
-  } else if (!options.skips_verification) {
-    ChooseTimeZone(*evaluator, reader_role.GetName());
-  }
-  DumpFilter::Insertions insertions = ReadEvaluationSettings(*evaluator);
+  // The sessions take turns, since the database may have a connection limit.
+  std::string time_zone = options.time_zone;
+  if (time_zone.empty() && !options.skips_verification)
+    time_zone = ChooseTimeZone(url, reader_role.GetName());
+  DumpFilter::Insertions insertions = ReadEvaluationSettings(*OpenSessionInTimeZone(url, time_zone));
   std::string statements;
   {
     const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
@@ -194,7 +194,8 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
   RunPgDump(url, reader_role.MakeDumpArguments(), [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
   // This follows pg_dump, so that it covers the rows that were written after the choice of the zone.
-  if (!options.skips_verification) RequireReproducibleObjects(*evaluator, reader_role.GetName());
+  if (!options.skips_verification)
+    RequireReproducibleObjects(*OpenSessionInTimeZone(url, time_zone), reader_role.GetName());
   write(statements);
   admin::ThrowOnError(file->Sync());
   std::filesystem::rename(partial_path, path);
