@@ -12,6 +12,7 @@ import socket
 import ssl
 import struct
 import subprocess
+import sys
 import threading
 import time
 import urllib.parse
@@ -168,6 +169,10 @@ class FaultProxy(http.server.ThreadingHTTPServer):
             requests, self.delayed_requests[:] = self.delayed_requests[:], []
         for request in requests:
             self.s3.send_request(*request)
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        if not isinstance(sys.exc_info()[1], ConnectionError):  # A client may be killed at any time.
+            super().handle_error(request, client_address)
 
     def shutdown_request(self, request: Any) -> None:
         request.close()  # The default sends FIN first, which would replace the reset.
