@@ -248,7 +248,7 @@ void ProtocolSession::HandleMessage(char type, MessageReader body) {
     }
     case 'P':
     case pgwire::kRoutedParseType:
-      return HandleParse(body, /*takes_locks=*/type == 'P');
+      return HandleParse(body, /*is_routed=*/type != 'P');
     case 'B':
       return HandleBind(body);
     case 'D':
@@ -308,14 +308,15 @@ void ProtocolSession::HandleCopyMessage(char type, MessageReader body) {
   }
 }
 
-void ProtocolSession::HandleParse(MessageReader& body, bool takes_locks) {
+void ProtocolSession::HandleParse(MessageReader& body, bool is_routed) {
   const std::string_view name = body.ReadString();
   const std::string_view text = body.ReadString();
   absl::InlinedVector<sql::Oid, 16> parameter_types(body.ReadUint16());
   for (sql::Oid& type : parameter_types) type = body.ReadInt32();
-  body.ExpectEnd();
-  const sql::Progress progress = session_.Parse(name, text, parameter_types, takes_locks);
+  if (!is_routed || !name.empty()) body.ExpectEnd();
+  const sql::Progress progress = session_.Parse(name, text, parameter_types, /*takes_locks=*/!is_routed);
   if (progress != sql::Progress::kDone) return HandleProgress(progress);
+  if (!body.GetRemaining().empty()) session_.AdoptUnnamedDescription(body.GetRemaining());
   SendEmptyMessage('1');
 }
 

@@ -164,7 +164,7 @@ class ProtocolSession : public ResultEncoder {
   // For all of the text of a request.
   void RecordIfReset(std::string_view text);
   void HandleCopyMessage(char type, pgwire::MessageReader body);
-  void HandleParse(pgwire::MessageReader& body, bool takes_locks);
+  void HandleParse(pgwire::MessageReader& body, bool is_routed);
   void HandleBind(pgwire::MessageReader& body);
   void HandleDescribe(pgwire::MessageReader& body);
   void HandleClose(pgwire::MessageReader& body);

@@ -74,6 +74,7 @@ void ReadService::HandleMessage(rpc::Channel& channel, const rpc::Message& messa
     return Refuse(call, absl::UnavailableError("the replica is at its CPU limit"));
   call.state = read->state;
   call.request = read->request;
+  call.describes_statement = read->describes_statement;
   importer_.Import([this, waiting_call = std::move(call)](const SnapshotPointer& snapshot) mutable {
     StartRead(std::move(waiting_call), snapshot);
   });
@@ -88,7 +89,8 @@ void ReadService::StartRead(Call call, const SnapshotPointer& snapshot) {
     return Refuse(call, absl::UnavailableError("the replica is loading the catalog"));
   }
   Slot& slot = AcquireSlot(call.state);
-  slot.read->Prepare(std::exchange(call.state, {}), std::exchange(call.request, {}));
+  slot.read->Prepare(std::exchange(call.state, {}), std::exchange(call.request, {}),
+                     call.describes_statement);
   slot.call = std::move(call);
   slot.snapshot = snapshot;
   slot.start_ns = slot.sample_ns = io::GetMonotonicNs();

@@ -45,6 +45,7 @@ class ReadService {
     uint32_t id = 0;
     std::string state;
     std::string request;
+    bool describes_statement = false;
   };
   // Its index plus one is the id of its session. Session 0 loads the catalog.
   struct Slot {

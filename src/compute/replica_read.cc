@@ -65,7 +65,8 @@ ReplicaRead::ReplicaRead(sql::Database& database, pgwire::SessionId id, std::fun
 
 ReplicaRead::~ReplicaRead() = default;
 
-void ReplicaRead::Prepare(std::string state, std::string request) {
+void ReplicaRead::Prepare(std::string state, std::string request, bool describes_statement) {
+  describes_statement_ = describes_statement;
   needs_new_session_ = !HasState(state);
   has_timed_out_ = false;
   statement_timeout_ns_ = 0;
@@ -109,8 +110,13 @@ void ReplicaRead::RunRequest() {
     output_.empty() ? output_.swap(part) : void(output_ += part);
     if (result.status != TurnStatus::kNeedsInput) continue;
     if (!input.empty() || !session_->IsBetweenTransactions()) sql::ThrowNeedsWriter();
-    return;
+    break;
   }
+  if (!describes_statement_) return;
+  part.clear();
+  pgwire::MessageWriter(part, pgwire::kRoutedParseType)
+      .AddBytes(session_->GetSession().EncodeUnnamedDescription());
+  output_.insert(0, part);
 }
 
 std::string ReplicaRead::TakeOutput() {

@@ -26,7 +26,7 @@ class ReplicaRead final : public Job {
   // Whether its session can be reused for `state`.
   bool HasState(std::string_view state) const { return session_ != nullptr && state_ == state; }
   // The arguments are those of control::RunRead.
-  void Prepare(std::string state, std::string request);
+  void Prepare(std::string state, std::string request, bool describes_statement);
   void Run() override;
   // The replies through ReadyForQuery. Empty if the writer has to run the request.
   std::string TakeOutput();
@@ -50,6 +50,7 @@ class ReplicaRead final : public Job {
   memory::Reservation output_reservation_;
   std::unique_ptr<Session> session_;
   bool needs_new_session_ = true;
+  bool describes_statement_ = false;
   bool has_timed_out_ = false;
   std::atomic<int64_t> statement_timeout_ns_{0};
   std::atomic<io::WaitEvent> wait_event_{io::WaitEvent::kNone};

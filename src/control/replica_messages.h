@@ -64,7 +64,9 @@ struct RunRead {
   std::string_view state;  // The session's settings and the statements that it binds: pgwire/session_state.h.
   std::string_view request;      // A Query message, or messages through a Sync.
   bool prefers_replica = false;  // Otherwise it is refused while the writer can still grow.
-  TUSKER_FIELDS(database_id, state, request, prefers_replica)
+  // The reply then begins with a pgwire::kRoutedParseType message: the unnamed statement's description.
+  bool describes_statement = false;
+  TUSKER_FIELDS(database_id, state, request, prefers_replica, describes_statement)
 };
 
 }  // namespace tusker::control

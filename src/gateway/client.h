@@ -145,6 +145,7 @@ class Client final : private io::StreamHandler {
     uint64_t read_number = 0;
     size_t answered_bytes = 0;             // At the start of the stream's input.
     std::string unnamed_statement_change;  // See ReadRequest. The writer has yet to get it.
+    std::string unnamed_description;       // From the replica that has run that Parse.
     std::string unsent_input;              // In kUpdatingWriter.
     ReplicaRouter::WriterToken writer_token;
     // These three describe the read that is on a replica.

@@ -18,8 +18,14 @@ bool Client::DivertInput(std::string_view input) {
   if (routing.stage == Routing::Stage::kIdle && TryReadOnReplica(input)) return true;
   if (routing.stage != Routing::Stage::kOnReplica && !routing.unnamed_statement_change.empty()) {
     std::string change = std::exchange(routing.unnamed_statement_change, {});
+    const std::string description = std::exchange(routing.unnamed_description, {});
     if (!ReplacesUnnamedStatement(input)) {
-      if (change[0] == 'P' && link_->AcceptsRoutedParse()) change[0] = pgwire::kRoutedParseType;
+      if (change[0] == 'P' && link_->AcceptsRoutedParse()) {
+        const std::string parse = std::exchange(change, {});
+        pgwire::MessageWriter(change, pgwire::kRoutedParseType)
+            .AddBytes(std::string_view(parse).substr(pgwire::kMessageHeaderBytes))
+            .AddBytes(description);
+      }
       pgwire::MessageWriter(change, 'S').AddBytes({});
       routing.unsent_input = std::move(change);
       routing.stage = Routing::Stage::kUpdatingWriter;
@@ -85,8 +91,13 @@ void Client::FinishReplicaRead(std::string_view output, size_t request_bytes,
   if (!std::exchange(routing_->reported_prefix, {}).empty() && link_ != nullptr && !is_resuming_ &&
       link_->AcceptsRoutedRead())
     link_->Send({pgwire::RecordKind::kRoutedRead, id_});
-  if (!unnamed_statement_change.empty())
+  // A replica of an earlier release sends no description.
+  const std::string_view description =
+      output.starts_with(pgwire::kRoutedParseType) ? MessageScanner().ScanNext(output)->arrived_body : "";
+  if (!unnamed_statement_change.empty()) {
     routing_->unnamed_statement_change = std::move(unnamed_statement_change);
+    routing_->unnamed_description = description;
+  }
   has_unread_request_ = false;
   SendQueuedOutput();
   stream_->Write(output);

@@ -106,7 +106,8 @@ ReplicaRouter::WriterToken ReplicaRouter::StartRead(std::string_view input, cons
     on_reply(std::nullopt);
   };
   chosen->channel->StartCall(control::RunRead::kType,
-                             Encode(control::RunRead{database_id_, request.state, input, prefers_replica}),
+                             Encode(control::RunRead{database_id_, request.state, input, prefers_replica,
+                                                     request.unnamed_statement_change.starts_with('P')}),
                              kCallTimeoutNs, std::move(handle_reply));
   return nullptr;
 }

@@ -49,7 +49,8 @@ inline constexpr int kMaxUncreditedSessionCount = 16;
 inline constexpr char kAnsweredBeginType = 'b';
 
 // The type of a frontend message with the body of a Parse, for computes of protocol version 5. A replica has
-// run that Parse, so the writer takes no lock for it, and cannot make the session's next request wait.
+// run that Parse, so the writer takes no lock for it, and cannot make the session's next request wait. The
+// replica's description of the statement may follow that body.
 inline constexpr char kRoutedParseType = 'r';
 
 // Positive as an int32, unique in its database, and shown to the client as its backend process id.

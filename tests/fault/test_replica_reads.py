@@ -403,6 +403,20 @@ def test_the_writer_gets_the_unnamed_statement_that_a_replica_has_parsed(databas
         assert connection.exec_prepared(b"", [b"41"]).get_value(0, 0) == b"42"
 
 
+@pytest.mark.parametrize("change, expected_sqlstate", [
+    ("alter price type real", b"0A000"), ("add note text", b"0A000"),
+    ("alter row_number type numeric(3, 1)", None), ("alter row_number type float4", b"40001")])
+def test_an_unnamed_statement_keeps_the_description_that_a_replica_gave(database, change, expected_sqlstate):
+    connection = database.reader.pgconn
+    database.writer.execute("create table seat as select 5 as price, 7 as row_number")
+    columns = b"*" if "add" in change else b"price"
+    query = b"select " + columns + b" from seat where row_number = $1"
+    database.read_on_replica(lambda: connection.exec_params(query, [b"7"]))
+    database.writer.execute(f"alter table seat {change}")
+    result = connection.exec_prepared(b"", [b"7"])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == expected_sqlstate
+
+
 def test_a_read_on_a_replica_can_be_canceled(database):
     with ThreadPoolExecutor(1) as pool:
         future = pool.submit(database.reader.execute,

@@ -96,6 +96,10 @@ class Session {
   // arguments.
   Progress Parse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types,
                  bool takes_locks = true);
+  // On a replica: the types and columns of the unnamed statement, or an empty string.
+  std::string EncodeUnnamedDescription() const;
+  // On the writer, after the same Parse: gives the statement the description that the client has been told.
+  void AdoptUnnamedDescription(std::string_view description);
   void Bind(const BindRequest& request);
   // Valid until the next call.
   std::span<const Oid> GetParameterTypes(std::string_view statement_name);
