@@ -667,8 +667,8 @@ ConnectionBuffers& Connection::GetBuffersLocked() {
 void Connection::ReleaseBuffersIfEmptyLocked() {
   if (buffers_ == nullptr) return;
   if (buffers_->arrived.empty() && buffers_->input.empty() && buffers_->output.empty() &&
-      buffers_->undo == nullptr && buffers_->account.IsEmpty() && buffers_->large_pause_start_ns == 0 &&
-      !ContinuesReservedRequest()) {
+      buffers_->state_changes == nullptr && buffers_->undo == nullptr && buffers_->account.IsEmpty() &&
+      buffers_->large_pause_start_ns == 0 && !ContinuesReservedRequest()) {
     if (const int64_t deadline_ns = std::exchange(buffers_->queue_deadline_ns, 0)) {
       link_->GetRequestDeadlinesLocked()[GetId()] = deadline_ns;
       is_deadline_in_link_ = true;

@@ -74,7 +74,9 @@ void ProtocolSession::FailRequest(Failure failure) {
   const std::vector<DiscardedReply> replies =
       failure.commit_point ? DiscardReplies(is_unanswered) : std::vector<DiscardedReply>();
   if (mode_ == Mode::kClosed) {
-    Terminate(was_ended_by_server ? MakeUnknownStateError(error) : error, *output_);
+    Terminate(
+        was_ended_by_server ? MakeUnknownStateError(error) : session_.GetTerminationError().value_or(error),
+        *output_);
     return;
   }
   const bool is_request_open = is_unanswered || was_skipping;

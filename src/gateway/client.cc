@@ -498,6 +498,8 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (tracker_.IsIdle()) {
     if (TakeUncreditedFlag()) --link_->GetUncreditedCount();
     was_waiting_at_poll_ = false;
+    // A resumption that meets a move answers the request before its cancellation can be sent.
+    has_pending_cancel_ &= has_unread_request_;
   }
   if (routing_ != nullptr && DiscardHiddenReply(record.payload)) return;
   QueueOutput(record.payload);

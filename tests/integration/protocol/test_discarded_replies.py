@@ -128,6 +128,14 @@ def test_refused_write_leaves_the_session_like_a_discarded_reply(cluster, databa
         assert query_value(database_url, query) == [pipeliner.process_id]
 
 
+def test_terminated_session_is_told_why_although_its_reply_is_discarded(cluster, connect):
+    writer, victim = connect("BEGIN; SELECT pg_advisory_xact_lock(1)", INSERT), connect()
+    with pause_quorum(cluster):
+        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
+        query = make_query("SELECT pg_advisory_xact_lock(1), pg_terminate_backend(pg_backend_pid())")
+        assert victim.exchange(query) == "E(57P01) EOF"
+
+
 def test_reset_takes_effect_or_ends_its_session(cluster, connect):
     plain, temporary, pipelined = (connect("SET app.tenant = 1", text)
                                    for text in ("SELECT", "CREATE TEMP TABLE scratch ()", "SELECT"))
