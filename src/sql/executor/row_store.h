@@ -44,6 +44,7 @@ class RowStore {
   // Appends one record.
   void AppendParts(std::span<const std::string_view> parts);
   uint64_t GetRecordCount() const { return record_count_; }
+  int64_t GetTotalBytes() const { return total_bytes_; }
   void Clear();
 
   // For an owner that spills only to free memory. A disk that is short or fails is no error for these.

@@ -47,6 +47,10 @@ class StoredRows {
   void Append(const Value* row);
   // The result is valid until the next call.
   const Value* Read(uint64_t index);
+  // The same for rows in their stored form.
+  void AppendRecord(std::string_view record) { store_.Append(record); }
+  std::string_view ReadRecord(uint64_t index) { return reader_.Read(index); }
+  int64_t GetTotalBytes() const { return store_.GetTotalBytes(); }
   // Frees their memory, as far as the disk has room.
   void TrySpill();
 

@@ -80,8 +80,9 @@ class Session {
   // Makes the next AppendStateChanges append the whole state.
   void MarkCopyOutdated() { data_.is_copy_outdated = true; }
   bool IsCopyOutdated() const { return data_.is_copy_outdated; }
-  // Outside a statement and a transaction, and without a cursor. Save requires it.
-  bool IsIdle() const { return data_.active == nullptr && !data_.activity.failed_block.is_open; }
+  // Outside a statement and a transaction, and with at most kMaxMovedCursorBytes in cursors. Save requires
+  // it.
+  bool IsIdle() const;
   void Save(SessionWriter& writer) const;
   // Rolls back and releases all locks. Afterwards no other thread calls the client. Not during a lock wait:
   // end that with Database::TerminateSession first.

@@ -2,6 +2,7 @@
 
 #include "io/fiber.h"
 #include "sql/session/active_session.h"
+#include "sql/session/cursor_file.h"
 #include "sql/session/database.h"
 #include "sql/session/session.h"
 #include "sql/session/spilled_statements.h"
@@ -29,6 +30,7 @@ void SessionWriter::Write(const SessionData& session) {
   for (const NamedStatement* named : session.statements.GetAll())
     add_statement(named->name, named->statement, named->is_from_sql);
   stored.total_statement_count = statement_count_;
+  stored.cursor_count = CountCursors(session);
   stored.total_batch_count = batch_indexes_.size();
   stored.notification_cap_bytes = session.database.GetNotificationHub().GetQueueCapBytes(session);
 
@@ -38,6 +40,7 @@ void SessionWriter::Write(const SessionData& session) {
   if (session.IsUnnamedSpilled()) file_.Append(Encode(session.database.GetSpilledStatements().Read(session)));
   for (const PreparedStatement* statement : new_statements)
     file_.Append(Encode(CaptureStatement(*statement)));
+  WriteCursors(session, file_);
 }
 
 const SessionImage& SessionReader::BeginSession() {
@@ -82,13 +85,27 @@ void SessionReader::RestoreNotifications(SessionData& session) {
   hub_.InheritQueueCap(session, session_.notification_cap_bytes);
 }
 
-void SessionReader::FinishSession() { ReadStatements(session_.total_statement_count); }
+void SessionReader::RestoreCursors(ActiveSession& session) {
+  ReadStatements(session_.total_statement_count);
+  for (; session_.cursor_count > 0; --session_.cursor_count) ReadCursor(session, file_);
+}
+
+void SessionReader::FinishSession() {
+  ReadStatements(session_.total_statement_count);
+  for (; session_.cursor_count > 0; --session_.cursor_count) SkipCursor(file_);
+}
+
+bool Session::IsIdle() const {
+  if (data_.active == nullptr) return !data_.activity.failed_block.is_open;
+  return data_.activity.state == ActivityState::kIdle && CanWriteCursors(data_);
+}
 
 void Session::Save(SessionWriter& writer) const { writer.Write(data_); }
 
 void Session::Load(const SessionImage& image, SessionReader& reader) {
   Restore(image, reader.GetLastSettings());
   reader.RestoreStatements(Activate());
+  reader.RestoreCursors(Activate());
   Sync();
   BecomeReady();
   reader.RestoreNotifications(data_);

@@ -29,7 +29,7 @@ class SessionWriter {
 };
 
 // The first record of a session. It is followed by the batches and then the statements that no earlier
-// session has. Indexes count the file's records of each kind.
+// session has, and by its cursors. Indexes count the file's records of each kind.
 struct StoredSession {
   struct StatementReference {
     std::string name;  // Empty for the unnamed one.
@@ -50,7 +50,9 @@ struct StoredSession {
   uint32_t total_statement_count = 0;  // In the file, up to the end of this session.
   uint32_t total_batch_count = 0;
   int64_t notification_cap_bytes = 0;  // See NotificationHub::GetQueueCapBytes.
-  TUSKER_FIELDS(image, statements, batches, total_statement_count, total_batch_count, notification_cap_bytes)
+  uint32_t cursor_count = 0;
+  TUSKER_FIELDS(image, statements, batches, total_statement_count, total_batch_count, notification_cap_bytes,
+                cursor_count)
 };
 
 class SessionReader {
@@ -60,6 +62,7 @@ class SessionReader {
   // Call FinishSession before the next one, also if the session could not be restored.
   const SessionImage& BeginSession();
   void RestoreStatements(ActiveSession& session);
+  void RestoreCursors(ActiveSession& session);
   void RestoreNotifications(SessionData& session);
   void FinishSession();
   // Of the last call of RestoreStatements, or null.

@@ -127,7 +127,7 @@ void AddRestoredStatement(SessionData& session, std::string_view name,
 }
 
 SessionImage CaptureSessionImage(const SessionData& session) {
-  TUSKER_CHECK(session.active == nullptr);
+  TUSKER_CHECK(session.activity.state == ActivityState::kIdle);
   SessionImage image{session.settings->GetResetValues(), session.settings->GetValues()};
   image.sequence_values = session.sequence_values;
   image.lost_statements = session.lost_statements;

@@ -104,6 +104,34 @@ def test_idle_session_keeps_its_state_through_crashes_and_moves(cluster, databas
         assert "E(57014) Z(I)" in sleep.result()
 
 
+def test_held_cursors_follow_a_move(cluster, database, url, connect):
+    name, _ = database
+    query = "SELECT n, repeat(md5(n::text), n % 50) AS body, NULL::date FROM generate_series(1, 5000) n"
+    declarations = [f"DECLARE forward CURSOR WITH HOLD FOR {query}", "MOVE 4000 forward",
+                    f"BEGIN; DECLARE both_ways BINARY SCROLL CURSOR WITH HOLD FOR {query}; COMMIT",
+                    "MOVE 3 both_ways", "DECLARE nothing CURSOR WITH HOLD FOR SELECT FROM items",
+                    "PREPARE kept AS SELECT 1"]
+    request = b"".join(map(make_query, [
+        "FETCH 2 forward", "FETCH ABSOLUTE 4999 forward", "FETCH PRIOR forward", "FETCH ALL nothing",
+        "SELECT name, statement, is_holdable, is_binary, is_scrollable FROM pg_cursors ORDER BY 1",
+        "BEGIN; EXECUTE kept; ROLLBACK"])) + make_execute("forward") + SYNC
+
+    def read_cursors(client):
+        client.send(make_query("FETCH BACKWARD ALL both_ways; FETCH ALL both_ways") + request)
+        return list(client.read_messages("Z", 8))
+
+    expected = read_cursors(connect(url, *declarations))
+    moved, preparer = connect(url, *declarations), connect(url, declarations[0])
+    # As asyncpg prepares a statement. Its table lock must not stay.
+    preparer.exchange(make_parse("list", "TABLE items") + FLUSH, "1")
+    connect(url, "SET lock_timeout = '20s'; TRUNCATE items")
+    for _ in range(2):
+        move_database(cluster, name)
+    assert read_cursors(moved) == expected
+    crash_compute(cluster, name)
+    assert preparer.receive() == "E(57P02) EOF"
+
+
 def test_open_transactions_get_40001(cluster, database, url, connect):
     name, database_url = database
     work = "SET app.tenant = 2; INSERT INTO items VALUES (1); SAVEPOINT inner_work"
