@@ -8,12 +8,16 @@
 #include "io/fiber.h"
 #include "io/random.h"
 #include "sql/session/session_file.h"
+#include "transaction/engine.h"
+#include "transaction/outcome/session_marks.h"
+#include "volume/volume.h"
 
 namespace tusker::compute {
 namespace {
 
 constexpr size_t kTokenRandomBytes = 11;  // The token then needs no allocation.
 constexpr int64_t kEntryBytes = 160;
+constexpr int64_t kRemovalTimeoutNs = kSecond;
 constexpr int64_t kSweepIntervalNs = 100 * kMillisecond;
 // How long the load waits for memory at the maximum size, before and after a session has failed to load.
 constexpr int64_t kFirstLoadStallNs = 2 * kSecond;
@@ -81,7 +85,12 @@ std::shared_ptr<const ReservedIdBlock> DetachedSessions::FindIdBlock(pgwire::Ses
 bool DetachedSessions::RemoveLoadedFile() {
   const std::lock_guard lock(file_mutex_);
   try {
-    if (has_loaded_file_) buffer::RemoveRecordFile(pool_, buffer::kSavedSessionsRootPage);
+    if (!has_loaded_file_) return true;
+    buffer::RemoveRecordFile(pool_, buffer::kSavedSessionsRootPage);
+    // Otherwise a successor could load the sessions again, with locks that they have since released. Reads
+    // must not need a write quorum, so the wait is short.
+    volume::Volume& volume = pool_.GetVolume();
+    volume.WaitForCommitPoint(volume.GetAppendedLsn(), io::GetMonotonicNs() + kRemovalTimeoutNs);
   } catch (const Error& error) {
     LogError("cannot remove the saved sessions: {}", error.message);
     return false;
@@ -117,7 +126,12 @@ void DetachedSessions::EndExpiredSessionsPeriodically() {
       if (!is_sweeping) entries_.rehash(0);
     }
     while (!expired_connections.empty() && !RemoveLoadedFile()) io::SleepFor(kSweepIntervalNs);
-    for (Connection* connection : expired_connections) connection->DeleteDetached();
+    for (Connection* connection : expired_connections) {
+      // However late its gateway is, the mark of its termination has to prevent a resumption from the copy.
+      if (connection->GetSession().GetTerminationError())
+        database_.GetEngine().GetSessionMarks().Release(connection->GetId(), io::kNoDeadline);
+      connection->DeleteDetached();
+    }
   }
 }
 

@@ -321,7 +321,7 @@ void Client::SendKeyData() {
 void Client::HandleLinkLoss(const Error& error) {
   const bool was_opening = IsOpening();
   const IdBlock id_block = std::exchange(link_, nullptr)->GetIdBlock();
-  is_resumption_queued_ = false;
+  is_resumption_queued_ = is_token_refused_ = false;
   if (error.sqlstate != sqlstate::kCrashShutdown || ++lost_link_count_ > kMaxLostLinkCount)
     return Fail(error);
   if (!was_opening) {
@@ -336,6 +336,12 @@ void Client::HandleLinkLoss(const Error& error) {
     PauseInput();
   }
   ReconnectToDatabase();
+}
+
+bool Client::RefusesReplaceableToken(const pgwire::LinkRecord& record) const {
+  // An unanswered request may have run on a compute that took the token, and whose marks are not known.
+  return is_resuming_ && !has_lost_compute_ && record.kind != pgwire::RecordKind::kCredit &&
+         GetTokenBlock() && tracker_.IsIdle() && link_->GetComputeId() != compute_id_ && CanResumeFromCopy();
 }
 
 bool Client::CanResumeFromCopy() const {
@@ -468,6 +474,15 @@ void Client::ReleaseEnlargedBacklog() {
 
 void Client::HandleRecord(const pgwire::LinkRecord& record) {
   if (needs_verifier_) return HandleLoginReply(record);
+  if (is_token_refused_ || RefusesReplaceableToken(record)) {
+    is_token_refused_ = record.kind != pgwire::RecordKind::kClose;
+    if (is_token_refused_) return;
+    std::exchange(link_, nullptr)->RemoveClient(*this);
+    ++gateway_.GetCounters().interrupted_session_count;
+    has_lost_compute_ = true;
+    std::string().swap(handover_);
+    return ReconnectToDatabase();
+  }
   if (has_lost_compute_ && ContinuesSession(record)) ++gateway_.GetCounters().resumed_session_count;
   if (IsOpening()) FinishOpening();
   if (record.kind == pgwire::RecordKind::kSessionState) return copy_.ApplyChanges(record.payload);

@@ -104,6 +104,8 @@ class Client final : private io::StreamHandler {
   void ContinueOnNextCompute();
   // May end the client.
   void ReconnectToDatabase();
+  // Whether `record` says that the compute no longer has the moved session, which the copy can then replace.
+  bool RefusesReplaceableToken(const pgwire::LinkRecord& record) const;
   bool CanResumeFromCopy() const;
   // The most that the payload of a kOpen may have.
   size_t GetMaxOpenBytes() const;
@@ -198,6 +200,7 @@ class Client final : private io::StreamHandler {
   bool needs_verifier_ = false;
   bool is_resuming_ = false;
   bool has_lost_compute_ = false;
+  bool is_token_refused_ = false;  // Until the kClose that follows.
   bool is_resumption_queued_ = false;
   bool has_enlarged_backlog_ = false;
   bool has_unread_request_ = false;  // It has arrived during a move, while the session was idle.

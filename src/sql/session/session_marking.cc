@@ -49,17 +49,21 @@ void Session::ReleaseMark(int64_t delay_ns) {
 
 bool Session::ApplyMarks(uint64_t lost_compute_id, const TransactionImage& transaction,
                          bool has_unanswered_request) {
+  if (lost_compute_id == 0) return !has_unanswered_request;  // A replica only borrows the state.
+  SessionMarks& marks = data_.database.GetEngine().GetSessionMarks();
   const ReportedMarks reported = transaction.reported_marks.value_or(ReportedMarks());
   bool are_marks_known = true;
   const auto find_new_payload = [&](SessionMarks::Kind kind) -> std::optional<std::string> {
-    std::optional<SessionMarks::Mark> mark =
-        data_.database.GetEngine().GetSessionMarks().FindMark(lost_compute_id, GetProcessId(), kind);
+    std::optional<SessionMarks::Mark> mark = marks.FindMark(lost_compute_id, GetProcessId(), kind);
     are_marks_known &= mark.has_value() || kind == SessionMarks::Kind::kTermination;
     if (!mark || mark->number <= (reported.compute_id == lost_compute_id ? reported.newest_number : 0))
       return std::nullopt;
     return std::move(mark->payload);
   };
-  if (find_new_payload(SessionMarks::Kind::kTermination))
+  // It may also have been terminated here, while it waited for its gateway after a move.
+  const auto own_termination =
+      marks.FindMark(marks.GetComputeId(), GetProcessId(), SessionMarks::Kind::kTermination);
+  if (find_new_payload(SessionMarks::Kind::kTermination) || (own_termination && own_termination->number > 0))
     throw transaction::MakeInterruptionError(transaction::Interruption::kTerminate);
   if (!has_unanswered_request) return true;
   if (find_new_payload(SessionMarks::Kind::kChange))

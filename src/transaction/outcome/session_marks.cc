@@ -69,7 +69,7 @@ Lsn SessionMarks::Write(uint32_t session_id, Kind kind, std::string_view payload
 
 // No erasure can be under way for such a session, because its id is not released.
 Lsn SessionMarks::WriteAgain(uint32_t session_id, Kind kind, std::string_view payload) {
-  if (newest_number_ % kErasureInterval == 0) return Write(session_id, kind, payload);
+  if (tree_ == 0 || newest_number_ % kErasureInterval == 0) return Write(session_id, kind, payload);
   return PutMark({pool_, tree_.load()}, session_id, kind, payload);
 }
 

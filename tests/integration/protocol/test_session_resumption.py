@@ -12,7 +12,7 @@ from fault_support import FaultShim, proxy_compute_links
 from wire_client import (FLUSH, SYNC, WireClient, make_bind, make_describe, make_execute, make_extended_query,
                          make_message, make_parse, make_query)
 
-from integration.protocol.test_application_gateway import ApplicationGateway
+from integration.protocol.test_application_gateway import ApplicationGateway, get_connection_error
 from support.cluster import Cluster, wait_until
 
 STATE_QUERY = make_query(
@@ -578,3 +578,22 @@ def test_application_gateway_resumes_after_its_login_has_timed_out(tmp_path):
             wait_until(lambda: query_value(database_url, "SELECT count(*) FROM pg_stat_activity "
                                            f"WHERE pid = {session.info.backend_pid}"))
             assert session.execute("SHOW app.tenant").fetchone() == ("7",)
+
+
+def test_moved_session_resumes_from_its_copy_if_the_compute_no_longer_has_it(start_cluster, connect, tmp_path):
+    """The crash stands for the 60 s after which a compute ends the sessions of a late gateway."""
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    database_url = cluster.create_database("shop")
+    gateway = ApplicationGateway(cluster, tmp_path / "urls")
+    with gateway.serve(database_url) as url:
+        plain, holder = connect(url, "SET app.tenant = 7"), connect(url, "SELECT pg_advisory_lock(1)")
+        cluster.run("node", "stop", "gateway-1")
+        move_database(cluster, "shop")
+        gateway.process.send_signal(signal.SIGSTOP)
+        cluster.run("node", "start", "gateway-1")
+        wait_until(lambda: not get_connection_error(database_url))
+        query_value(database_url, "SELECT pg_current_xact_id()")
+        crash_compute(cluster, "shop")
+        gateway.process.send_signal(signal.SIGCONT)
+        assert "D(7)" in plain.exchange(make_query("SHOW app.tenant"))
+        assert holder.receive() == "E(57P02) EOF"
