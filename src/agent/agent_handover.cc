@@ -160,7 +160,9 @@ absl::StatusOr<control::ComputeLocation> Agent::LocateCompute(const control::Loc
         "its password or name has changed, and this gateway has not been told yet");
   if (compute == nullptr || compute->report.address.empty()) {
     start_limiter_.Prioritize(request.database_id);
-    return absl::FailedPreconditionError(DescribeWait(request.database_id));
+    return absl::FailedPreconditionError(start_limiter_.IsWaiting(request.database_id)
+                                             ? control::LocateCompute::kQueuedMessage
+                                             : DescribeWait(request.database_id));
   }
   // The controller may be failing the database over for this agent's silence, and must first hear of its
   // return. Until a gateway has found a new compute, a successor can load the same sessions.

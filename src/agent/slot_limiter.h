@@ -23,6 +23,7 @@ class SlotLimiter {
   void Release(control::DatabaseId id);
 
   bool HasFreeSlot() const { return slot_timers_.size() < slot_count_; }
+  bool IsWaiting(control::DatabaseId id) const { return waiters_.contains(id); }
   size_t GetWaitingCount() const { return waiters_.size(); }
 
  private:

@@ -189,6 +189,8 @@ struct ComputeLocation {
 struct LocateCompute {
   static constexpr uint16_t kType = 156;
   using Reply = ComputeLocation;
+  // Of the call's kFailedPrecondition, if only other starts delay this one.
+  static constexpr const char* kQueuedMessage = "its host is starting other computes first";
 
   DatabaseId database_id = 0;
   std::optional<uint64_t> login_version;  // The call fails with kUnauthenticated if it is outdated.

@@ -153,12 +153,22 @@ void Database::StartConnecting() {
       if (was_paused && !status.ok() && !gateway_.IsOnApplicationHost()) {
         for (WaitingClient& waiting : waiting_clients_) waiting.deadline_ns = now_ns + kComputeWaitTimeoutNs;
       }
+      PostponeDeadlines(GetStatusMessage(status) == control::LocateCompute::kQueuedMessage
+                            ? now_ns
+                            : gateway_.FindDepartureTimeNs(route_.agent_address));
       ServeWaitingClients(status);
       if (waiting_clients_.empty()) break;
       io::SleepFor(kRetryDelayNs);
     }
     is_connecting_ = false;
   });
+}
+
+void Database::PostponeDeadlines(std::optional<int64_t> progress_ns) {
+  if (!progress_ns) return;
+  for (WaitingClient& waiting : waiting_clients_) {
+    waiting.deadline_ns = std::max(waiting.deadline_ns, *progress_ns + kComputeWaitTimeoutNs);
+  }
 }
 
 absl::Status Database::OpenLink() {

@@ -64,6 +64,8 @@ class Database : public std::enable_shared_from_this<Database> {
   void UpdateRouter();
   void AttachOrEnqueue(Client& client);
   void RefuseClient(Client& client, const absl::Status& reason) const;
+  // A wait behind the starts or failovers of other databases counts only from their last progress.
+  void PostponeDeadlines(std::optional<int64_t> progress_ns);
   void ServeWaitingClients(const absl::Status& last_attempt);
   // Keeps the links to a compute of `kept_generation`.
   void CloseLinks(const Error& error, std::optional<uint64_t> kept_generation = {});

@@ -391,9 +391,20 @@ void Gateway::ApplyRoute(const control::Route& route) {
   // A restored etcd, or a leader that has yet to decide a handover, can have an older generation than the
   // compute that serves.
   if (route.generation < database->GetRoute().generation && database->FindLinkedCompute()) return;
+  if (const std::string& old_address = database->GetRoute().agent_address;
+      old_address != route.agent_address) {
+    departure_times_ns_[old_address] = GetLoop().GetClock().GetMonotonicNs();
+    // A database that returns must not wait because of its own departure.
+    departure_times_ns_.erase(route.agent_address);
+  }
   ForgetName(database->GetRoute());
   database->SetRoute(route);
   database_ids_[route.database_name] = route.database_id;
+}
+
+std::optional<int64_t> Gateway::FindDepartureTimeNs(const std::string& agent_address) const {
+  const auto entry = departure_times_ns_.find(agent_address);
+  return entry != departure_times_ns_.end() ? std::optional(entry->second) : std::nullopt;
 }
 
 void Gateway::FollowRoute(const control::Route& route) {

@@ -96,6 +96,8 @@ class Gateway {
   void ConnectToDatabase(Client& client, control::DatabaseId database_id);
   // The compute's agent may stop before it has told the controller the address.
   void ReportLinkedCompute(control::DatabaseId database_id);
+  // When a database last left that host, as one after the other does in its failover.
+  std::optional<int64_t> FindDepartureTimeNs(const std::string& agent_address) const;
   // Applies and saves a route that an agent has supplied.
   void FollowRoute(const control::Route& route);
   // Delivers the request to the gateway that has the session, and then closes the connection that sent it.
@@ -146,8 +148,9 @@ class Gateway {
   uint32_t own_index_ = 0;
   absl::flat_hash_map<control::DatabaseId, std::shared_ptr<Database>> databases_;
   absl::flat_hash_map<std::string, control::DatabaseId> database_ids_;
-  std::set<control::DatabaseId> newly_linked_ids_;  // Since the last heartbeat.
-  std::deque<RouteWaiter> route_waiters_;           // PollRouteWaiters is scheduled while there are any.
+  absl::flat_hash_map<std::string, int64_t> departure_times_ns_;  // By the agent's address.
+  std::set<control::DatabaseId> newly_linked_ids_;                // Since the last heartbeat.
+  std::deque<RouteWaiter> route_waiters_;  // PollRouteWaiters is scheduled while there are any.
   bool are_routes_unsaved_ = false;
   bool is_saving_routes_ = false;
 

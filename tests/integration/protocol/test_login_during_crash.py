@@ -3,9 +3,15 @@
 import contextlib
 import select
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from control_plane_support import signal_all
+from test_application_gateway import get_connection_error
+from test_server_waits import pause_storage_nodes
+
+from support.cluster import wait_until
 
 
 def poll_until_status(login, expected_status):
@@ -32,3 +38,20 @@ def test_a_login_that_its_compute_did_not_answer_waits_for_the_next_one(cluster,
         signal_all([pid])
         poll_until_status(login, psycopg.pq.ConnStatus.OK)
         assert login.exec_(b"SELECT 7").get_value(0, 0) == b"7"
+
+
+def test_a_login_waits_while_other_starts_delay_its_compute(start_cluster):
+    """An agent starts 64 computes at a time. Without storage, each keeps its slot for 15 s."""
+    cluster = start_cluster("--gateways", "1")
+    names = [f"shop_{index}" for index in range(65)]
+    with ThreadPoolExecutor(len(names)) as executor:
+        urls = list(executor.map(cluster.create_database, names))
+        pids = [status["pid"] for status in executor.map(cluster.get_database_status, names)]
+        cluster.run("node", "stop", "agent-1")
+        signal_all(pids)
+        with pause_storage_nodes(cluster, 6):
+            cluster.run("node", "start", "agent-1")
+            logins = [executor.submit(get_connection_error, url) for url in urls]
+            wait_until(lambda: sum(login.done() for login in logins) >= 64)
+            time.sleep(2)
+        assert [login.result() for login in logins].count("") == 1
