@@ -151,7 +151,11 @@ size_t Client::ContinueHandshake(std::string_view input) {
   } else if (step == Handshake::Step::kAuthenticated) {
     gateway_.GetLoop().CancelTimer(std::exchange(timer_, {}));
     stream_->SetReading(false);
-    slot_.AssignToDatabase(handshake_->GetDatabaseId(), handshake_->GetSession().owner_name.empty());
+    const pgwire::OpenSession& session = handshake_->GetSession();
+    const auto name = std::ranges::find(session.parameters, "application_name",
+                                        &std::pair<std::string, std::string>::first);
+    slot_.AssignToDatabase(handshake_->GetDatabaseId(), session.owner_name.empty(),
+                           name != session.parameters.end() ? name->second : "");
     gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
   }
   return input_bytes - input.size();

@@ -1,7 +1,6 @@
 #include "gateway/connection_slots.h"
 
 #include "common/error.h"
-#include "pgwire/owner_reserve.h"
 
 namespace tusker::gateway {
 namespace {
@@ -24,6 +23,7 @@ ConnectionSlots::Slot::~Slot() {
   ++slots_.free_count_;
   SessionCounts& counts = slots_.session_counts_[*database_id_];
   counts.owner_count -= is_owner_;
+  if (reserve_name_) counts.reserve_users.Remove(*reserve_name_);
   if (--counts.total_count == 0) slots_.session_counts_.erase(*database_id_);
 }
 
@@ -44,26 +44,35 @@ std::shared_ptr<SharedVerifiers> ConnectionSlots::Slot::ChargeLoginQuery(control
   return nullptr;
 }
 
-bool ConnectionSlots::HasFreeSlot(SessionCounts counts, bool is_owner) const {
+bool ConnectionSlots::HasFreeSlot(const SessionCounts& counts, bool is_owner) const {
   constexpr size_t kReserveCount = pgwire::kOwnerReserveCount;
   // Other databases' sessions can reduce the share below what the database's roles already have.
-  if (is_owner && counts.owner_count < kReserveCount) return free_count_ > 0;
+  // The last slot is for an owner without a session, so that no single database can take it.
+  if (is_owner && counts.owner_count < kReserveCount)
+    return free_count_ > std::min<size_t>(counts.owner_count, 1);
   const size_t reserved_count = is_owner ? 0 : kReserveCount;
   return free_count_ > kReserveCount &&
          counts.total_count + reserved_count < kMaxSessionsPerFreeSlot * (free_count_ - reserved_count);
 }
 
-void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id, bool is_owner) {
+void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id, bool is_owner,
+                                             std::string_view application_name) {
   if (has_login_query_) slots_.login_query_buckets_.at(database_id).Refund(1, kFailedLoginQueriesPerSecond);
   const auto entry = slots_.session_counts_.find(database_id);
-  const SessionCounts counts = entry == slots_.session_counts_.end() ? SessionCounts() : entry->second;
-  if (!slots_.HasFreeSlot(counts, is_owner)) {
+  SessionCounts counts = entry == slots_.session_counts_.end() ? SessionCounts() : entry->second;
+  const pgwire::ReserveUsers::Name name = pgwire::ReserveUsers::MakeName(application_name);
+  if (!slots_.HasFreeSlot(counts, is_owner) &&
+      !(is_owner && slots_.free_count_ > 1 && counts.reserve_users.AdmitsFurtherName(name))) {
     ThrowError(
         sqlstate::kTooManyConnections,
         "too many connections: the database has {} on this gateway, which keeps its last {} for others",
         counts.total_count, slots_.free_count_);
   }
-  slots_.session_counts_[database_id] = {counts.total_count + 1, counts.owner_count + is_owner};
+  if (!slots_.HasFreeSlot(counts, /*is_owner=*/false) && counts.reserve_users.TryAdd(name))
+    reserve_name_ = name;
+  ++counts.total_count;
+  counts.owner_count += is_owner;
+  slots_.session_counts_[database_id] = std::move(counts);
   is_owner_ = is_owner;
   --slots_.free_count_;
   slots_.handshakes_.erase(handshake_);

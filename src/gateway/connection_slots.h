@@ -11,6 +11,7 @@
 #include "control/assignment.h"
 #include "gateway/shared_verifiers.h"
 #include "pgwire/link.h"
+#include "pgwire/owner_reserve.h"
 
 namespace tusker::gateway {
 
@@ -30,12 +31,14 @@ class ConnectionSlots {
     // failed.
     std::shared_ptr<SharedVerifiers> ChargeLoginQuery(control::DatabaseId database_id, int64_t now_ns);
     // Throws 53300 if the database has used its share, of which the last slots are reserved for its owner.
-    void AssignToDatabase(control::DatabaseId database_id, bool is_owner);
+    void AssignToDatabase(control::DatabaseId database_id, bool is_owner,
+                          std::string_view application_name = "");
 
    private:
     ConnectionSlots& slots_;
     const std::list<pgwire::SessionId>::iterator handshake_;  // Valid until there is a database.
     std::optional<control::DatabaseId> database_id_;
+    std::optional<pgwire::ReserveUsers::Name> reserve_name_;
     bool has_login_query_ = false;
     bool is_owner_ = false;
   };
@@ -50,9 +53,10 @@ class ConnectionSlots {
   struct SessionCounts {
     size_t total_count = 0;
     size_t owner_count = 0;
+    pgwire::ReserveUsers reserve_users;
   };
 
-  bool HasFreeSlot(SessionCounts counts, bool is_owner) const;
+  bool HasFreeSlot(const SessionCounts& counts, bool is_owner) const;
 
   const size_t max_session_count_;
   size_t free_count_;

@@ -35,9 +35,21 @@ TEST(ConnectionSlotsTest, RolesOfOtherDatabasesDoNotTakeTheReserve) {
   ConnectionSlots slots(90);
   std::deque<ConnectionSlots::Slot> sessions;
   for (control::DatabaseId id = 1; id < 20; ++id) OpenSessions(slots, sessions, id, /*is_owner=*/false);
-  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 3);
+  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 2);
   sessions.pop_back();
   EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 1);
+  EXPECT_EQ(OpenSessions(slots, sessions, 2, /*is_owner=*/true), 1);
+}
+
+TEST(ConnectionSlotsTest, AnApplicationWithTheOwnersLoginLeavesOneSlotForAnother) {
+  ConnectionSlots slots(90);
+  std::deque<ConnectionSlots::Slot> sessions;
+  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 80);
+  for (int round = 0; round < 2; ++round) {
+    ConnectionSlots::Slot slot(slots, 0);
+    slot.AssignToDatabase(1, /*is_owner=*/true, "psql");
+    EXPECT_THROW(ConnectionSlots::Slot(slots, 0).AssignToDatabase(1, /*is_owner=*/true, "psql"), Error);
+  }
 }
 
 TEST(ConnectionSlotsTest, OnlyFailedLoginsCountTowardTheLimitOfLoginQueries) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "pgwire/owner_reserve.h"
 #include "sql/catalog/catalog_snapshot.h"
 
 namespace tusker::sql {
@@ -14,13 +15,18 @@ class ConnectionLimits {
   static constexpr int64_t kMaxSessionCount = 100'000;
 
   // Throws 53300 if a further session of `role_oid` would exceed a CONNECTION LIMIT or kMaxSessionCount.
-  void CheckLogin(const CatalogSnapshot& catalog, Oid role_oid, std::string_view database_name) const;
+  // Returns whether it would use the owner's reserve of the database's limit.
+  bool CheckLogin(const CatalogSnapshot& catalog, Oid role_oid, std::string_view application_name,
+                  std::string_view database_name) const;
   void AddSession(Oid role_oid);
-  void RemoveSession(Oid role_oid);
+  void AddReserveUser(uint32_t process_id, std::string_view application_name);
+  void RemoveSession(uint32_t process_id, Oid role_oid);
 
  private:
   absl::flat_hash_map<Oid, int64_t> role_session_counts_;
   int64_t session_count_ = 0;
+  pgwire::ReserveUsers reserve_users_;
+  absl::flat_hash_map<uint32_t, pgwire::ReserveUsers::Name> reserve_names_;  // By process id.
 };
 
 }  // namespace tusker::sql

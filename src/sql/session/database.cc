@@ -101,19 +101,22 @@ void Database::AddSession(SessionData& session) {
   const Oid role_oid = session.settings->session_role_oid;
   const SessionClient::Origin origin = session.client.GetOrigin();
   const std::lock_guard lock(mutex_);
-  if (origin == SessionClient::Origin::kLogin) connection_limits_.CheckLogin(*catalog, role_oid, name_);
+  const std::string_view application_name = session.settings->Find("application_name").value_or("");
+  const bool uses_reserve = origin == SessionClient::Origin::kLogin &&
+                            connection_limits_.CheckLogin(*catalog, role_oid, application_name, name_);
   const auto [entry, is_new] =
       sessions_.emplace(session.engine_state.GetSessionId(), RegisteredSession{&session});
   if (!is_new) ThrowError(sqlstate::kTooManyConnections, "process id {} is in use", entry->first);
   if (origin != SessionClient::Origin::kInternal)
     connection_limits_.AddSession(entry->second.counted_role_oid.emplace(role_oid));
+  if (uses_reserve) connection_limits_.AddReserveUser(entry->first, application_name);
   ++session_count_;
 }
 
 void Database::RemoveSession(SessionData& session) {
   const std::lock_guard lock(mutex_);
   if (const auto role_oid = sessions_.extract(session.engine_state.GetSessionId()).mapped().counted_role_oid)
-    connection_limits_.RemoveSession(*role_oid);
+    connection_limits_.RemoveSession(session.engine_state.GetSessionId(), *role_oid);
   if (sessions_.size() < sessions_.capacity() / 8) sessions_.rehash(0);
   --session_count_;
 }

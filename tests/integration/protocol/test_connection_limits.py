@@ -73,6 +73,15 @@ def test_the_limit_of_a_database_leaves_a_reserve(database_name, database_url, c
     assert len(connect_until_refused(stack, database_url, "connections for database")) == 3
 
 
+def test_the_operator_can_log_in_beside_an_application_that_uses_the_owners_url(
+    database_name, database_url, connection, stack
+):
+    connection.execute(f"ALTER DATABASE {database_name} CONNECTION LIMIT 2")
+    for application_name in "shop", "psql":
+        url = psycopg.conninfo.make_conninfo(database_url, application_name=application_name)
+        assert connect_until_refused(stack, url, "connections for database")
+
+
 def test_a_limit_of_zero_survives_a_restart_and_admits_the_owner(
     cluster, database_name, database_url, connection
 ):
