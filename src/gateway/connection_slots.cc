@@ -6,10 +6,12 @@ namespace tusker::gateway {
 namespace {
 
 // Handshakes may use the free slots and this many more, so that a full gateway can say why it refuses.
-constexpr size_t kExtraHandshakeCount = 256;
+constexpr int64_t kExtraHandshakeCount = 256;
+// So that no tenant can lock another one out, an owner's first session may take one of those.
+constexpr int64_t kMaxExcessSessionCount = 64;
 // A fixed share would be too small for an on-sale or too large for 3,000 databases. With this ratio, one
 // database gets 8/9 of the slots, the next 8/9 of the rest, and so on.
-constexpr size_t kMaxSessionsPerFreeSlot = 8;
+constexpr int64_t kMaxSessionsPerFreeSlot = 8;
 // With the 20 shared queries, a compute gets at most 200 a second.
 constexpr int64_t kFailedLoginQueriesPerSecond = 180;
 
@@ -30,7 +32,7 @@ ConnectionSlots::Slot::~Slot() {
 std::shared_ptr<SharedVerifiers> ConnectionSlots::Slot::ChargeLoginQuery(control::DatabaseId database_id,
                                                                          int64_t now_ns) {
   // The burst covers every handshake that can be open at once, so valid logins alone never reach the limit.
-  const auto burst_count = static_cast<int64_t>(slots_.max_session_count_ + kExtraHandshakeCount);
+  const int64_t burst_count = slots_.max_session_count_ + kExtraHandshakeCount;
   const int64_t burst_ns = burst_count * kSecond / kFailedLoginQueriesPerSecond;
   TokenBucket& bucket = slots_.login_query_buckets_.try_emplace(database_id, burst_ns).first->second;
   if (bucket.GetReadyTimeNs() > now_ns) {
@@ -45,12 +47,11 @@ std::shared_ptr<SharedVerifiers> ConnectionSlots::Slot::ChargeLoginQuery(control
 }
 
 bool ConnectionSlots::HasFreeSlot(const SessionCounts& counts, bool is_owner) const {
-  constexpr size_t kReserveCount = pgwire::kOwnerReserveCount;
+  constexpr int64_t kReserveCount = pgwire::kOwnerReserveCount;
   // Other databases' sessions can reduce the share below what the database's roles already have.
-  // The last slot is for an owner without a session, so that no single database can take it.
-  if (is_owner && counts.owner_count < kReserveCount)
-    return free_count_ > std::min<size_t>(counts.owner_count, 1);
-  const size_t reserved_count = is_owner ? 0 : kReserveCount;
+  if (is_owner && counts.owner_count == 0) return free_count_ > -kMaxExcessSessionCount;
+  if (is_owner && counts.owner_count < kReserveCount) return free_count_ > 0;
+  const int64_t reserved_count = is_owner ? 0 : kReserveCount;
   return free_count_ > kReserveCount &&
          counts.total_count + reserved_count < kMaxSessionsPerFreeSlot * (free_count_ - reserved_count);
 }
@@ -62,11 +63,11 @@ void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id, bo
   SessionCounts counts = entry == slots_.session_counts_.end() ? SessionCounts() : entry->second;
   const pgwire::ReserveUsers::Name name = pgwire::ReserveUsers::MakeName(application_name);
   if (!slots_.HasFreeSlot(counts, is_owner) &&
-      !(is_owner && slots_.free_count_ > 1 && counts.reserve_users.AdmitsFurtherName(name))) {
+      !(is_owner && slots_.free_count_ > 0 && counts.reserve_users.AdmitsFurtherName(name))) {
     ThrowError(
         sqlstate::kTooManyConnections,
         "too many connections: the database has {} on this gateway, which keeps its last {} for others",
-        counts.total_count, slots_.free_count_);
+        counts.total_count, std::max<int64_t>(slots_.free_count_, 0));
   }
   if (!slots_.HasFreeSlot(counts, /*is_owner=*/false) && counts.reserve_users.TryAdd(name))
     reserve_name_ = name;
@@ -80,7 +81,7 @@ void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id, bo
 }
 
 std::optional<pgwire::SessionId> ConnectionSlots::FindHandshakeToEvict() const {
-  if (handshakes_.size() < free_count_ + kExtraHandshakeCount) return std::nullopt;
+  if (std::ssize(handshakes_) < free_count_ + kExtraHandshakeCount) return std::nullopt;
   return handshakes_.front();
 }
 

@@ -44,22 +44,22 @@ class ConnectionSlots {
   };
 
   explicit ConnectionSlots(size_t max_session_count)
-      : max_session_count_(max_session_count), free_count_(max_session_count) {}
+      : max_session_count_(static_cast<int64_t>(max_session_count)), free_count_(max_session_count_) {}
 
   // The oldest handshake, if it has to end to make room for a new connection.
   std::optional<pgwire::SessionId> FindHandshakeToEvict() const;
 
  private:
   struct SessionCounts {
-    size_t total_count = 0;
-    size_t owner_count = 0;
+    int64_t total_count = 0;
+    int64_t owner_count = 0;
     pgwire::ReserveUsers reserve_users;
   };
 
   bool HasFreeSlot(const SessionCounts& counts, bool is_owner) const;
 
-  const size_t max_session_count_;
-  size_t free_count_;
+  const int64_t max_session_count_;
+  int64_t free_count_;                       // May be negative.
   std::list<pgwire::SessionId> handshakes_;  // The oldest first.
   absl::flat_hash_map<control::DatabaseId, SessionCounts> session_counts_;
   absl::flat_hash_map<control::DatabaseId, TokenBucket> login_query_buckets_;

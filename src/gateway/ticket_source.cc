@@ -46,6 +46,8 @@ absl::StatusOr<pgwire::LinkTicket> LogIn(const std::string& url, const std::stri
     absl::StripAsciiWhitespace(&message);
     // libpq reports no SQLSTATE for a failed connection.
     const bool is_final = absl::StrContains(message, "password authentication failed") ||
+                          absl::StrContains(message, "not permitted to log in") ||
+                          absl::StrContains(message, "permission denied for database") ||
                           absl::StrContains(message, "does not exist") ||
                           absl::StrContains(message, "was dropped") ||
                           absl::StrContains(message, "session ended during a move") ||

@@ -15,6 +15,6 @@ and an exempt session would have been a way around the limit.
 | No exemption, like PostgreSQL's database owner | There is no superuser to undo `CONNECTION LIMIT 0`. |
 | Storing the database's limit as a setting | `RESET ALL` would remove it, and `pg_db_role_setting` would show it. It is a field beside the database's privileges. |
 
-**Limit.** The last three slots of a full gateway are shared by the owners of all its databases.
+**Fixed later.** [Applications and other tenants could take the reserve](application-takes-owner-reserve.md).
 
 **Tests.** `test_connection_limits.py`, `connection_slots_test.cc`.

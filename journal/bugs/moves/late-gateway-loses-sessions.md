@@ -9,4 +9,4 @@ Found by the review of the manual. The second load was found by reading, and not
 - **Rejected.** Keeping the sessions in the compute without a limit: those of a crashed gateway would count toward connection limits for good.
 - **Limit.** Sessions with state that no copy has still end, and so do those with an unanswered request.
 - **Cost.** One more flush in a move's pause.
-- **Test.** `test_moved_session_resumes_from_its_copy_if_the_compute_no_longer_has_it`.
+- **Test.** `test_moved_session_resumes_from_its_copy_if_the_compute_has_dropped_it`.

@@ -480,6 +480,7 @@ def test_roles_are_checked_again(cluster, database, connection, role_url, connec
     wait_for_sessions(database_url, client)
     connection.execute(change.format(name=name))
     crash_compute(cluster, name)
+    client.socket.settimeout(45)  # Any session ends after 60 s without a compute.
     assert client.receive() == "E(57P02) EOF"
 
 
@@ -580,7 +581,7 @@ def test_application_gateway_resumes_after_its_login_has_timed_out(tmp_path):
             assert session.execute("SHOW app.tenant").fetchone() == ("7",)
 
 
-def test_moved_session_resumes_from_its_copy_if_the_compute_no_longer_has_it(start_cluster, connect, tmp_path):
+def test_moved_session_resumes_from_its_copy_if_the_compute_has_dropped_it(start_cluster, connect, tmp_path):
     """The crash stands for the 60 s after which a compute ends the sessions of a late gateway."""
     cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
     database_url = cluster.create_database("shop")
