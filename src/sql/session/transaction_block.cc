@@ -303,11 +303,10 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
   const LostBlock loss = session_.data.lost_block;
   if (loss != LostBlock::kNone && statement.action == Action::kCommit &&
       (loss == LostBlock::kUnreported || !IsMutationEnabled("commit_lost_block_silently"))) {
-    if (!statement.is_chained) {
-      state_ = State::kImplicit;  // The error then ends the block.
-      savepoints_.clear();
-      session_.data.lost_block = LostBlock::kNone;
-    }
+    // The error then rolls back all of the transaction, and ends the block unless it is chained.
+    state_ = statement.is_chained ? State::kExplicit : State::kImplicit;
+    savepoints_.clear();
+    if (!statement.is_chained) session_.data.lost_block = LostBlock::kNone;
     throw MakeLostBlockError(loss);
   }
   session_.data.lost_block = LostBlock::kNone;

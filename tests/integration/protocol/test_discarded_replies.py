@@ -83,6 +83,19 @@ def test_commit_after_a_refused_rollback_to_is_an_error(cluster, connect):
             assert client.exchange(COMMIT) == "E(58000) Z(I)"
 
 
+def test_work_whose_chained_commit_got_58000_cannot_be_saved(cluster, database_url, connect):
+    client = connect("BEGIN", "INSERT INTO item VALUES (7)", "SAVEPOINT nested", INSERT)
+    writer = connect("BEGIN", INSERT)
+    with pause_quorum(cluster):
+        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
+        wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
+        assert client.exchange(make_query("ROLLBACK TO nested")) == "E(58000) Z(E)"
+    wait_for_quorum(database_url)
+    assert client.exchange(make_query("COMMIT AND CHAIN")) == "E(58000) Z(E)"
+    client.exchange(make_query("ROLLBACK TO nested") + COMMIT, count=2)
+    assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 7") == 0
+
+
 def test_session_ends_if_its_unconfirmed_commit_has_changed_it(cluster, connect):
     texts = ["SET app.tenant = 2", "SELECT pg_advisory_lock(1)", "LISTEN jobs"]
     changers = [connect("BEGIN", INSERT) for _ in texts]
