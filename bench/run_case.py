@@ -20,11 +20,14 @@ import time
 from pathlib import Path
 from typing import Any
 
+import time_breakdown
+
 DEFAULT_PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "build/release/bin"
 STALL_PATTERN = re.compile(
     r"stall: thread=(\D*)\S* wall_ms=(\d+) cpu_ms=(\d+) blocked=(\d+) preempted=(\d+) faults=(\d+)")
 PROFILE_SECONDS = 4
 THREAD_SAMPLE_SECONDS = (2, 8)
+BREAKDOWN_INTERVAL_SECONDS = 5
 TIMELINE_LINE_PATTERN = re.compile(r"\s*\d+ (\S+) ")
 
 
@@ -48,6 +51,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="list this many seconds with the highest p99")
     parser.add_argument("--threads", action="store_true",
                         help="list each kind of thread's CPU time, run queue time and wake-ups at the peak")
+    parser.add_argument("--breakdown", action="store_true",
+                        help="list the waits, the latencies of each node, and the machine's load at the peak")
     parser.add_argument("--output", type=Path, help="write the report to this JSON file")
     parser.add_argument("case", nargs="+", help="the arguments of `tusker bench`")
     return parser.parse_args()
@@ -163,6 +168,8 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
     profiler = None
     peak_second_count = 0
     thread_samples = []
+    breakdown_samples = []
+    metrics_addresses = time_breakdown.list_metrics_addresses(arguments.client, arguments.data_dir)
     with report_path.open("w") as report_file:
         client = subprocess.Popen(command, stdout=report_file, stderr=subprocess.PIPE, text=True,
                                   env=environment)
@@ -177,6 +184,9 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
             peak_second_count += match[1] == "peak"
             if arguments.threads and match[1] == "peak" and peak_second_count in THREAD_SAMPLE_SECONDS:
                 thread_samples.append(read_thread_times(arguments.data_dir))
+            is_sample_due = match[1] == "peak" and peak_second_count % BREAKDOWN_INTERVAL_SECONDS == 1
+            if arguments.breakdown and is_sample_due:
+                breakdown_samples.append(time_breakdown.take_sample(metrics_addresses))
             if peak_second_count == arguments.profile and profiler is None:
                 profiler = subprocess.Popen(
                     ["perf", "record", "-q", "-a", "-e", "cpu-clock", "-F", "1000", "-o", perf_path,
@@ -200,6 +210,8 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
     if len(thread_samples) == 2:
         first_second, last_second = THREAD_SAMPLE_SECONDS
         print_thread_times(thread_samples[0], thread_samples[1], last_second - first_second)
+    if len(breakdown_samples) >= 2:
+        time_breakdown.print_breakdown(breakdown_samples[0], breakdown_samples[-1])
     if profiler is not None:
         profiler.wait()
         print_profile(perf_path)
