@@ -1,5 +1,11 @@
-"""Open bugs of the control plane, of tokens, and of dumps and imports."""
+"""Open bugs of the control plane and of tokens."""
 
+from control_plane_support import start_nodes, stop_nodes
+from test_fleet_reports import get_unit_seconds
+from test_fleet_restore import replace_etcd, save_snapshot
+from test_tokens import create_token, run_with_token
+
+from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 
 
@@ -9,3 +15,28 @@ def test_a_printed_url_authenticates_the_server(start_cluster):
     url = cluster.run("db", "create", "shop").stdout
     assert "sslmode=" in url
     check_known_issue("verify" not in url and "channel_binding" not in url, "any certificate is accepted")
+
+
+@expect_known_issue("the agents that have stored a revocation need not be those that answer after a restore")
+def test_a_revoked_token_is_refused_while_the_agent_that_knows_it_is_down(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    token = create_token(cluster, "contractor", "--scope", "admin")
+    save_snapshot(cluster)
+    stop_nodes(cluster, "agent-2")
+    cluster.run("token", "revoke", "contractor")
+    stop_nodes(cluster, "agent-1", "controller-1")
+    start_nodes(cluster, "agent-2")
+    replace_etcd(cluster, restores_snapshot=True)
+    check_known_issue(run_with_token(cluster, token, "db", "list").returncode == 0, "the token is accepted")
+
+
+@expect_known_issue("only its host has a second copy of an hour's usage")
+def test_the_usage_of_a_host_that_is_gone_survives_a_restore_of_etcd(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "agent:--usage-report-seconds=1")
+    save_snapshot(cluster)
+    cluster.create_database("shop", 8, 8)
+    wait_until(lambda: get_unit_seconds(cluster))
+    cluster.run("node", "stop", "agent-1")
+    expected_total = get_unit_seconds(cluster)
+    replace_etcd(cluster, restores_snapshot=True)
+    check_known_issue(get_unit_seconds(cluster) < expected_total, "the usage of the stopped host is lost")
