@@ -69,12 +69,34 @@ def test_routine_keeps_its_enum_literal(connection):
 
 @expect_known_issue("a row from before a migration cannot be used whole in a call that cannot be rerun")
 def test_procedure_uses_its_row_after_a_concurrent_migration(connection, other):
-    connection.execute(f"{COUNTER}; CREATE TABLE seat (id int); INSERT INTO seat VALUES (1)")
+    connection.execute(f"{COUNTER}; CREATE TABLE seat (id int, note text); INSERT INTO seat VALUES (1)")
     other.execute("BEGIN; LOCK counter")
     block = """DO $$DECLARE item seat%ROWTYPE; BEGIN
         SELECT * INTO item FROM seat; COMMIT; PERFORM FROM counter; INSERT INTO seat SELECT item.*; END$$"""
-    outcome = run_after_lock_wait(connection, block, other, "ALTER TABLE seat ALTER id TYPE bigint; COMMIT")
+    outcome = run_after_lock_wait(connection, block, other, "ALTER TABLE seat DROP note; COMMIT")
     check_outcome(outcome, "DO", "0A000")
+
+
+@expect_known_issue("a binary ctid is a handle, which expires")
+def test_binary_ctid_outlasts_other_sessions_reads(connection, other):
+    connection.execute("CREATE TABLE seat AS SELECT generate_series(1, 60000) AS id")
+    first_row = connection.pgconn.exec_params(b"SELECT ctid FROM seat LIMIT 1", [], result_format=1)
+    ctid = first_row.get_value(0, 0)
+    other.pgconn.exec_params(b"SELECT ctid FROM seat OFFSET 1", [], result_format=1)
+    result = connection.pgconn.exec_params(b"DELETE FROM seat WHERE ctid = $1", [ctid], None, [1])
+    sqlstate = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+    check_outcome(sqlstate or result.command_status, b"DELETE 1", b"55000")
+
+
+@expect_known_issue("without memory for the exact reads, merged ranges cover keys that were not read")
+def test_lookups_beyond_memory_do_not_conflict_with_other_rows(start_cluster):
+    url = start_cluster("--gateways", "1").create_database("shop", 1, 1)
+    with psycopg.connect(url, autocommit=True) as reader, psycopg.connect(url, autocommit=True) as writer:
+        reader.execute(f"{COUNTER}; CREATE TABLE seat (code text PRIMARY KEY)")
+        reader.execute("""BEGIN; DO $$BEGIN FOR n IN 10000..29999 LOOP
+            PERFORM FROM seat WHERE code = rpad(n::text, 1000); END LOOP; END$$""")
+        writer.execute(f"INSERT INTO seat VALUES ('15000x'); {INCREMENT}")
+        check_outcome(get_outcome(reader, INCREMENT), "UPDATE 1", "40001")
 
 
 @expect_known_issue("past 1,024 transactions with spilled locks, a table's rows share one lock stamp")

@@ -21,3 +21,12 @@ and a dump cannot express it. Refusing writes would need a scan of each such tab
 **Not tried, only read.** An earlier log has no time for a `setval`, so a restore cannot place it. An earlier dump lacks the dependency of a trigger on the tables that it reads, and `pg_restore` chooses the order.
 
 **Tests.** The first three have expected failures in `tests/known_issues/test_sql.py`.
+
+## A narrower repair of generated columns
+
+We also worked through, but did not build, a repair of only those rows whose stored value equals the expression under the earlier rules and differs under the current ones. That would leave alone the values of a
+replaced routine, which PostgreSQL keeps too. It does not close the bug:
+
+- The binder has the earlier rules only for collations and `nullif`. The earlier `power`, `timezone` and regular expressions no longer exist, so their rows cannot be told from a user's.
+- A column does not record which release computed it. The table's semantics version does not either, because any schema change and every index upgrade of 0.2.0 has raised it. Every start would have to scan every such table.
+- The three failures in the table above remain, and queries read the old values until it ends.

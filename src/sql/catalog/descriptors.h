@@ -295,6 +295,8 @@ struct Table {
   // RequireCopiedRowsVisible in table_access.h.
   uint64_t copier_transaction_id = 0;
   uint32_t command_before_copy = 0;
+  // How often ALTER COLUMN ... TYPE has computed new values, since the catalog was loaded. Not stored.
+  uint32_t conversion_count = 0;
   // Only in the descriptor that functions see while its rows are converted or indexed. A write would be lost.
   bool is_being_converted = false;
   // Set for kVirtual and kSequence: a scan calls it and reads the rows that it adds.

@@ -189,6 +189,7 @@ void ColumnRetyper::Apply() {
                        (definition.columns[column_index].type_oid != table->columns[column_index].type_oid ||
                         has_new_collation(definition, column_index));
   }
+  if (changes_values) ++definition.conversion_count;
   // The rows still have the bytes of the columns that this statement has dropped, which USING may read.
   Table source = *table;
   source.columns = original_->columns;

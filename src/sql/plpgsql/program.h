@@ -49,6 +49,7 @@ struct TypeSource {
   TableReference reference = TableReference::kOid;
   uint32_t tree_id = 0;  // A rewrite or TRUNCATE replaces it. 0 for a view.
   int64_t dropped_column_count = 0;
+  uint32_t conversion_count = 0;
 };
 
 struct Variable {

@@ -132,7 +132,7 @@ const TypeSource* ProgramBuilder::MakeTypeSource(const Table& table, std::string
   return arena_.New<TypeSource>(
       TypeSource{table.oid, arena_.Copy(context_.catalog->FindSchema(table.schema_oid)->name),
                  arena_.Copy(table.name), arena_.Copy(column_name), reference, table.tree_id,
-                 std::ranges::count_if(table.columns, &Column::is_dropped)});
+                 std::ranges::count_if(table.columns, &Column::is_dropped), table.conversion_count});
 }
 
 // Only the binder can tell a variable from a column or an alias, so this lists every name that may be one.

@@ -191,6 +191,9 @@ size_t TableTypes::GetChangedColumnCount(Slot slot) const {
 
 TypedValue TableTypes::ExtendToCurrentFields(Slot slot, TypedValue row, size_t assigned_column_count) const {
   const Change* change = FindChange(slot);
+  if (change != nullptr && !row.value.IsNull() && HaveSameNames(row.fields, change->current_fields) &&
+      !HaveCompatibleColumns(row.fields, change->current_fields))
+    return WidenFields(slot, row, change->current_fields);
   if (change == nullptr || row.value.IsNull() || row.fields.size() >= change->current_fields.size()) {
     RequireCurrentFields(slot, row.fields);
     return row;
@@ -210,6 +213,23 @@ TypedValue TableTypes::ExtendToCurrentFields(Slot slot, TypedValue row, size_t a
     // A row that was assigned without an existing column need not be from the table.
     if (index < assigned_column_count && !values[index].IsNull()) ThrowOutdatedVariable(slot);
   }
+  return {PackRecord(fields, values.data(), arena), row.type, fields};
+}
+
+TypedValue TableTypes::WidenFields(Slot slot, TypedValue row, RowShape fields) const {
+  const TypeSource& source = *program_.variables[slot].source;
+  const std::shared_ptr<const CatalogSnapshot> catalog = functions_.GetCatalogTransaction().GetSnapshot();
+  const Table* table = FindCurrentTable(source, *catalog, functions_);
+  if (table == nullptr || table->kind != TableKind::kTable || table->oid != source.table_oid ||
+      table->conversion_count != source.conversion_count ||
+      std::ranges::count_if(table->columns, &Column::is_dropped) != source.dropped_column_count)
+    ThrowOutdatedVariable(slot);
+  memory::Arena& arena = host_.GetScratchArena();
+  const std::span<Value> values = arena.NewArray<Value>(fields.size());
+  std::ranges::copy(UnpackRecord(row.value, arena).values, values.begin());
+  for (size_t index = 0; index < fields.size(); ++index)
+    values[index] =
+        ConvertValue({values[index], row.fields[index].type}, fields[index].type.oid, functions_, arena);
   return {PackRecord(fields, values.data(), arena), row.type, fields};
 }
 

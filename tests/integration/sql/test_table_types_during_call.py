@@ -123,7 +123,16 @@ def test_earlier_row_fails_after_commit(run_during_migration, statement):
         run_during_migration(f"{DROP}, ADD tax int", "DO " + body)
 
 
+@pytest.mark.parametrize("statement", WHOLE_ROW_USES)
+def test_earlier_row_takes_wider_types(connection, run_during_migration, statement):
+    connection.execute("ALTER TABLE seats ADD PRIMARY KEY (price)")
+    body = make_body(f"seat := ROW(0, 80, 5); COMMIT; {statement}")
+    run_during_migration("ALTER TABLE seats ALTER price TYPE bigint USING price::bigint", "DO " + body)
+    assert connection.execute("TABLE seats ORDER BY 1").fetchall() == [(0, 80, 5), (0, 100, 5)]
+
+
 @pytest.mark.parametrize("migration", [migration for migration in MIGRATIONS if migration != ADD] + [
+    "ALTER TABLE seats ALTER price TYPE bigint USING price * 100",
     f"{RENAME}; {ADD}",
     f"{RETYPE}; {ADD}",
     f"ALTER TABLE seats DROP fee, ADD fee int; {ADD}",
