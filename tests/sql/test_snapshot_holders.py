@@ -1,4 +1,4 @@
-"""pg_stat_activity shows which session retains old versions."""
+"""Transaction ids, and the sessions that retain old versions."""
 
 import psycopg
 
@@ -18,3 +18,11 @@ def test_backend_xmin_and_xid_name_the_oldest_sessions(connection, database_url)
     assert idle_row == (None, None)
     assert reader_row[0] is None and writer_row[0] == writer_id
     assert reader_row[1] < writer_row[1] <= writer_id
+
+
+def test_xid8_without_a_signed_form_is_refused(connection):
+    def convert(number):
+        return connection.pgconn.exec_params(b"SELECT $1::xid8::text", [number.to_bytes(8, "big")], None, [1])
+
+    assert convert(2**63 - 1).get_value(0, 0) == str(2**63 - 1).encode()
+    assert convert(2**63).error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"0A000"

@@ -52,6 +52,12 @@ Value ParseSingleByte(std::string_view text) {
   return Value::FromInteger(text.empty() ? 0 : static_cast<uint8_t>(text[0]));
 }
 
+// It is compared and printed as a signed number.
+Value MakeXid8(int64_t bits) {
+  if (bits < 0) ThrowNotSupported("an xid8 of 2^63 or more");
+  return Value::FromInteger(bits);
+}
+
 Value ApplyStringTypmod(Type type, Value value, bool is_explicit, memory::Arena& arena) {
   const std::string_view text = value.GetBytes();
   const size_t max_length = std::max(type.typmod - kTypmodOffset, 0);
@@ -82,8 +88,9 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
     case oid::kOid:
     case oid::kXid:
     case oid::kCid:
-    case oid::kXid8:
       return Value::FromInteger(ParseInteger(type.oid, text));
+    case oid::kXid8:
+      return MakeXid8(ParseInteger(type.oid, text));
     case oid::kFloat4:
     case oid::kFloat8:
       return Value::FromFloat(ParseFloat(type.oid, text));
@@ -155,8 +162,9 @@ Value ParseFixedSizeBinary(Oid type, std::string_view bytes, memory::Arena& aren
     case oid::kInt4:
       return Value::FromInteger(LoadBigEndian<int32_t>(data));
     case oid::kInt8:
-    case oid::kXid8:
       return Value::FromInteger(LoadBigEndian<int64_t>(data));
+    case oid::kXid8:
+      return MakeXid8(LoadBigEndian<int64_t>(data));
     case oid::kFloat4:
       return Value::FromFloat(std::bit_cast<float>(LoadBigEndian<uint32_t>(data)));
     case oid::kFloat8:
