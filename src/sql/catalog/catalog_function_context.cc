@@ -14,10 +14,25 @@
 
 namespace tusker::sql {
 
+namespace {
+
+const CatalogSnapshot& RetainSnapshot(const std::shared_ptr<const CatalogSnapshot>& snapshot,
+                                      auto& retained) {
+  // The listed and the latest one alternate.
+  if (std::count(retained.end() - std::min<ptrdiff_t>(std::ssize(retained), 2), retained.end(), snapshot) ==
+      0)
+    retained.push_back(snapshot);
+  return *snapshot;
+}
+
+}  // namespace
+
 const CatalogSnapshot& CatalogFunctionContext::GetCatalogSnapshot() {
-  const std::shared_ptr<const CatalogSnapshot>& current = GetCatalogTransaction().GetListedSnapshot();
-  if (snapshots_.empty() || snapshots_.back() != current) snapshots_.push_back(current);
-  return *current;
+  return RetainSnapshot(GetCatalogTransaction().GetListedSnapshot(), snapshots_);
+}
+
+const CatalogSnapshot& CatalogFunctionContext::GetLatestCatalogSnapshot() {
+  return RetainSnapshot(GetCatalogTransaction().GetSnapshot(), snapshots_);
 }
 
 std::vector<Oid> CatalogFunctionContext::GetSearchPathOids() {
@@ -185,7 +200,8 @@ const Table& CatalogFunctionContext::GetSequence(Oid sequence, PrivilegeMask suf
   const Table* table = catalog.FindTable(sequence);
   if (table != nullptr && table->kind == TableKind::kSequence) {
     if (!IsOwnerCurrent())
-      PrivilegeChecker(catalog, *this).RequireSequenceAccess(*table, sufficient_privileges);
+      PrivilegeChecker(GetLatestCatalogSnapshot(), *this)
+          .RequireSequenceAccess(*table, sufficient_privileges);
     return *table;
   }
   const std::optional<RelationName> relation = FindRelationName(catalog, sequence);

@@ -42,6 +42,9 @@ class CatalogFunctionContext : public FunctionContext {
 
   // Valid until ReleaseSnapshots.
   const CatalogSnapshot& GetCatalogSnapshot();
+  // For privileges and memberships, whose loss applies at once, also where the catalogs show an older
+  // version.
+  const CatalogSnapshot& GetLatestCatalogSnapshot();
   // Call at the end of each statement if the context outlives it.
   void ReleaseSnapshots() { snapshots_.clear(); }
   std::vector<Oid> GetSearchPathOids();

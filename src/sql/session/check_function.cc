@@ -33,7 +33,7 @@ class ProblemGenerator final : public RowGenerator {
 
 RowGenerator* OpenProblems(const FunctionCall& call, const Value* arguments) {
   ActiveSession& session = static_cast<SessionContext&>(call.context).GetSession();
-  if (!PrivilegeChecker(session.context.GetCatalogSnapshot(), session.context).IsOwner())
+  if (!PrivilegeChecker(session.context.GetLatestCatalogSnapshot(), session.context).IsOwner())
     ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for function tusker_check");
   const std::vector<TableProblem> problems =
       CheckTable(session.block.GetScope().context, arguments[0].GetInteger());

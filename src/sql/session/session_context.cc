@@ -95,7 +95,7 @@ int64_t SessionContext::GetClockTimestamp() {
 
 void SessionContext::ResetStatementStatistics() {
   RequireNoSandbox(session_, "pg_stat_statements_reset()");
-  if (!PrivilegeChecker(GetCatalogSnapshot(), *this).IsOwner())
+  if (!PrivilegeChecker(GetLatestCatalogSnapshot(), *this).IsOwner())
     ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for function pg_stat_statements_reset");
   session_.data.database.GetStatementStatistics().Reset();
 }

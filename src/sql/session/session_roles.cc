@@ -103,7 +103,7 @@ std::string_view RedactPasswords(const ActiveSession& session) {
 bool CanInspectSessionsOf(ActiveSession& session, Oid role_oid) {
   return session.context.IsOwnerCurrent() ||
          (role_oid == session.data.settings->role_oid && role_oid != kPublicRoleOid) ||
-         PrivilegeChecker(session.context.GetCatalogSnapshot(), session.context).IsOwner();
+         PrivilegeChecker(session.context.GetLatestCatalogSnapshot(), session.context).IsOwner();
 }
 
 }  // namespace tusker::sql

@@ -13,7 +13,7 @@ namespace tusker::sql {
 namespace {
 
 const CatalogSnapshot& GetCatalog(const FunctionCall& call) {
-  return static_cast<CatalogFunctionContext&>(call.context).GetCatalogSnapshot();
+  return static_cast<CatalogFunctionContext&>(call.context).GetLatestCatalogSnapshot();
 }
 
 Oid GetRoleArgument(const FunctionCall& call, const Value* arguments, size_t index) {

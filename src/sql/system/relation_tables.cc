@@ -304,9 +304,8 @@ void ProduceSequenceList(SystemScan& scan) {
   scan.VisitTables([&](const Table& table) {
     if (!table.sequence.has_value()) return;
     const SequenceOptions& options = *table.sequence;
-    const SequencePosition position = PrivilegeChecker(scan.catalog, scan.context.functions).CanRead(table)
-                                          ? scan.context.functions.ReadSequencePosition(table)
-                                          : SequencePosition();
+    const SequencePosition position =
+        scan.checker.CanRead(table) ? scan.context.functions.ReadSequencePosition(table) : SequencePosition();
     scan.AddRow({{"schemaname", scan.GetSchemaName(table.schema_oid)},
                  {"sequencename", table.name},
                  {"sequenceowner", scan.owner_name},

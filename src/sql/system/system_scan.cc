@@ -10,7 +10,7 @@ SystemScan::SystemScan(ExecutionContext& execution_context, const Table& system_
     : context(execution_context),
       formatter(context.functions),
       catalog(formatter.GetCatalog()),
-      checker(catalog, context.functions),
+      checker(context.functions.GetLatestCatalogSnapshot(), context.functions),
       database_name(context.functions.GetDatabaseName()),
       owner_name(context.functions.GetOwnerName()),
       table_(system_table),

@@ -249,3 +249,17 @@ def test_statement_needs_privileges_only_when_it_runs(database_url, connection):
             app.execute("RESET ROLE")
             with pytest.raises(psycopg.errors.InsufficientPrivilege):
                 app.execute(f"EXECUTE {name}")
+
+
+@pytest.mark.parametrize("mode", ["READ ONLY", "READ WRITE"])
+def test_revocation_applies_to_a_block_that_has_listed_the_catalogs(database_url, connection, mode):
+    connection.execute("""CREATE ROLE staff; CREATE USER app PASSWORD 'p' IN ROLE staff;
+        CREATE TABLE seat AS SELECT 1 AS id; CREATE SEQUENCE number; SELECT nextval('number');
+        GRANT SELECT ON seat, number TO staff""")
+    query = """SELECT pg_has_role('staff', 'member'), has_table_privilege('seat', 'select'),
+        (SELECT last_value IS NOT NULL FROM pg_sequences) FROM pg_database LIMIT 1"""
+    with connect_as(database_url, "app") as app:
+        app.execute(f"BEGIN {mode}")
+        assert app.execute(query).fetchone() == (True, True, True)
+        connection.execute("REVOKE staff FROM app")
+        assert app.execute(query).fetchone() == (False, False, False)

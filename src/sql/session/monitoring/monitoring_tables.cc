@@ -80,7 +80,7 @@ void ProduceStatementRows(SystemScan& scan) {
     ThrowError(sqlstate::kObjectNotInPrerequisiteState,
                "statements are counted only after CREATE EXTENSION pg_stat_statements");
   // Entries do not record their role, so only the owner sees the texts.
-  const bool is_owner = PrivilegeChecker(scan.catalog, scan.context.functions).IsOwner();
+  const bool is_owner = scan.checker.IsOwner();
   const auto make_milliseconds = [](auto duration_us) {
     return Value::FromFloat(static_cast<double>(duration_us) / 1000);
   };
