@@ -77,6 +77,16 @@ def test_type_change_after_unnamed_parse(connection, database_url, old_type, new
     assert connection.execute("SELECT value::text FROM item").fetchall() == ([(value,)] if is_stored else [])
 
 
+def test_named_statement_keeps_its_types_beside_an_equal_unnamed_one(connection, database_url):
+    connection.execute("CREATE TABLE item (value int)")
+    with psycopg.connect(database_url) as writer:
+        for name in b"add", b"":
+            writer.pgconn.prepare(name, b"INSERT INTO item VALUES ($1)")
+        connection.execute("ALTER TABLE item ALTER value TYPE text")
+        results = [writer.pgconn.exec_prepared(name, [b"1"]) for name in (b"add", b"")]
+    assert [result.error_field(pq.DiagnosticField.SQLSTATE) for result in results] == [None, b"40001"]
+
+
 @pytest.mark.parametrize("new_type, expected_state", [("text", b"40001"), ("bigint", None)])
 @pytest.mark.parametrize("text", [
     b"EXPLAIN ANALYZE INSERT INTO item VALUES ($1)",

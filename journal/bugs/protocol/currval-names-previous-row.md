@@ -10,4 +10,6 @@ Found by the independent test of clients.
 - **Also needed.** The first record of a resumption made the gateway forget the lost compute's id, so a second crash lost the mark. That record now has the new values. Marks of sessions that end with a FATAL error are erased
   after two minutes, and a new session with the same id ignores them.
 - **Cost.** One write of a tree in each such commit, mostly without the marks' mutex, and the mark's number in that session's later replies. A block whose `INSERT` was answered before its `COMMIT` pays nothing.
+  With 200 pgbench clients and 200,000 such inserts at 32 units, alternately three times, the log grew from 104 to 127 bytes for each. The compute's CPU time for each was 36.2, 28.3 and 25.2 µs before,
+  and 24.7, 26.1 and 27.3 µs after, at a load average near 69 on 32 cores. So a difference of a few percent would not have shown.
 - **Tests.** `test_currval_names_the_row_of_a_saved_request_without_a_reply`, `test_currval_names_the_row_of_an_unconfirmed_commit_or_is_undefined`.

@@ -133,7 +133,7 @@ void RequireCurrentParameterTypes(ActiveSession& session, const PreparedStatemen
 }
 
 void RequireCurrentUtilityParameterTypes(ActiveSession& session, const Portal& portal) {
-  if (portal.prepared == nullptr || portal.prepared != session.data.unnamed_statement) return;
+  if (!portal.is_from_unnamed_statement) return;
   const PreparedStatement& statement = *portal.prepared;
   if (statement.declared_types.empty()) return;
   TransactionScope& scope = session.block.GetScope();

@@ -100,8 +100,9 @@ struct Portal {
   bool counts_rows : 1 = false;  // The command tag has the number of rows sent.
   bool is_holdable : 1 = false;
   bool is_scrollable : 1 = false;
-  bool is_declared : 1 = false;  // Made by DECLARE.
-  bool is_exhausted = false;     // produced_count is final.
+  bool is_declared : 1 = false;                // Made by DECLARE.
+  bool is_from_unnamed_statement : 1 = false;  // A named one may share `prepared` with it.
+  bool is_exhausted = false;                   // produced_count is final.
   bool is_fetching_backward : 1 = false;
   bool is_used_by_parse : 1 = false;  // See Session::LockTablesForParse.
   int text_offset = 0;                // Of `text` in the query string.

@@ -237,7 +237,7 @@ std::shared_ptr<const CachedPlan> AcquirePreparedPlan(ActiveSession& session, Pr
 std::shared_ptr<const CachedPlan> AcquirePortalPlan(ActiveSession& session, const Portal& portal) {
   std::shared_ptr<const CachedPlan> plan = AcquirePreparedPlan(session, *portal.prepared, portal.parameters);
   // Parse may hold no lock. A named statement keeps its types through a schema change, as in PostgreSQL.
-  if (portal.prepared == session.data.unnamed_statement)
+  if (portal.is_from_unnamed_statement)
     RequireCurrentParameterTypes(session, *portal.prepared, *plan, portal.parameters);
   return plan;
 }

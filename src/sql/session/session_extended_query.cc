@@ -193,6 +193,7 @@ void Session::Bind(const BindRequest& request) {
   portal.prepared = request.statement_name.empty()
                         ? statement
                         : data_.database.GetPlanCache().GetThreadCache().Localize(statement);
+  portal.is_from_unnamed_statement = request.statement_name.empty();
   portal.syntax = statement->syntax;
   portal.text = statement->text;
   portal.formats.assign(request.result_formats.codes.begin(), request.result_formats.codes.end());
