@@ -25,7 +25,9 @@ void SessionWriter::Write(const SessionData& session) {
     stored.statements.push_back({std::move(name), entry->second, is_from_sql});
   };
   if (session.IsUnnamedSpilled())
-    stored.statements.push_back({.index = statement_count_++, .is_spilled = true});
+    stored.statements.push_back({.index = statement_count_++,
+                                 .is_spilled = true,
+                                 .is_copied = session.unnamed_copy == UnnamedCopy::kCurrent});
   if (session.unnamed_statement != nullptr) add_statement("", session.unnamed_statement, false);
   for (const NamedStatement* named : session.statements.GetAll())
     add_statement(named->name, named->statement, named->is_from_sql);
@@ -64,7 +66,7 @@ void SessionReader::RestoreStatements(ActiveSession& session) {
     if (reference.is_spilled) {
       session.data.database.GetSpilledStatements().Add(session.data,
                                                        RestoreUnanalyzedStatement(session, *statement.image));
-      session.data.unnamed_copy = UnnamedCopy::kOmitted;
+      session.data.unnamed_copy = reference.is_copied ? UnnamedCopy::kCurrent : UnnamedCopy::kOmitted;
       statement = {};
       continue;
     }

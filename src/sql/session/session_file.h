@@ -36,7 +36,8 @@ struct StoredSession {
     uint32_t index = 0;
     bool is_from_sql = false;
     bool is_spilled = false;  // No other session refers to it.
-    TUSKER_FIELDS(name, index, is_from_sql, is_spilled)
+    bool is_copied = false;   // It is spilled, and the gateway's copy of the session has it.
+    TUSKER_FIELDS(name, index, is_from_sql, is_spilled, is_copied)
   };
   struct BatchReference {
     uint32_t index = 0;

@@ -109,7 +109,14 @@ std::shared_ptr<PreparedStatement> RestoreUnanalyzedStatement(ActiveSession& ses
   statement->SetConstants(AdoptConstants(image, image.constants));
   statement->SetEnumConstants(AdoptConstants(image, image.enum_constants));
   statement->kind = image.is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
-  if (!image.is_query) statement->syntax = ParseStatements(statement->text, statement->arena)[0];
+  if (!image.is_query) {
+    const auto statements = ParseStatements(statement->text, statement->arena);
+    if (statements.empty()) {
+      statement->kind = PreparedStatement::Kind::kEmpty;
+    } else {
+      statement->syntax = statements[0];
+    }
+  }
   for (const SessionImage::Column& column : image.columns) {
     statement->columns.push_back(
         {column.name, {column.type, column.typmod}, 0, 0, GetTypeLength(column.type)});
