@@ -69,6 +69,10 @@ void CacheMirror::Clear() {
   pool_.page_table.ClearLastWrittenLsns();
 }
 
+uint8_t CacheMirror::GetKeptFrequency(const Frame& frame) const {
+  return keeps_used_pages_ ? pool_.accesses.GetFrequency(frame.usage.load(std::memory_order_relaxed)) : 0;
+}
+
 void CacheMirror::MarkListed(const Frame& frame) {
   const size_t index = pool_.frames.GetIndex(frame);
   if (index >= sweep_.is_frame_listed.size()) sweep_.is_frame_listed.resize(index + 1);
@@ -94,7 +98,7 @@ bool CacheMirror::MirrorPage(RankedPage page, bool may_load) {
   PageUsage usage = pool_.accesses.MakeUsage(page.frequency, /*is_unused=*/false);
   usage.references =
       std::min<int>(page.frequency / AccessTracker::kMinHotFrequency, PageUsage::kMaxReferences);
-  frame->usage.store(usage, std::memory_order_relaxed);
+  if (page.frequency >= GetKeptFrequency(*frame)) frame->usage.store(usage, std::memory_order_relaxed);
   MarkListed(*frame);
   return is_missing;
 }
@@ -119,7 +123,8 @@ void CacheMirror::EvictUnlistedPages() {
   sweep_.is_frame_listed.resize(pool_.queues.GetBoundary());
   for (size_t index = 0; index < sweep_.is_frame_listed.size(); ++index) {
     Frame& frame = pool_.frames.GetFrame(index);
-    if (!sweep_.is_frame_listed[index] && frame.TryLatchResident()) pool_.allocator.FreeFrame(frame);
+    if (!sweep_.is_frame_listed[index] && GetKeptFrequency(frame) == 0 && frame.TryLatchResident())
+      pool_.allocator.FreeFrame(frame);
   }
 }
 

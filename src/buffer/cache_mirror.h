@@ -29,12 +29,15 @@ class CacheMirror final : public volume::ReplicaCache {
   bool MirrorPage(RankedPage page, bool may_load);
   // If frames were short, evicts the pages that the sweep has not listed.
   void FinishSweep();
+  // For a replica whose own reads have a working set, which the writer may not cache.
+  void SetKeepsUsedPages(bool keeps_used_pages) { keeps_used_pages_ = keeps_used_pages; }
   // Since the last Clear, a sweep has found nearly all of the pages that it could load in the cache.
   bool IsWarm() const { return is_warm_; }
 
  private:
   // Returns null if the page is missing or is being read.
   Frame* LatchCachedPage(page::PageId page_id);
+  uint8_t GetKeptFrequency(const Frame& frame) const;
   void MarkListed(const Frame& frame);
   void EvictUnlistedPages();
 
@@ -51,6 +54,7 @@ class CacheMirror final : public volume::ReplicaCache {
   uint8_t min_frequency_ = 0;          // Above zero if the pool is smaller than the writer's cache.
   bool is_sweep_interrupted_ = false;  // By Clear.
   bool is_warm_ = false;
+  bool keeps_used_pages_ = false;
 };
 
 }  // namespace tusker::buffer

@@ -235,8 +235,12 @@ absl::StatusOr<control::Handover> ComputeNode::HandOver(const control::HandOverS
 }
 
 void ComputeNode::AnswerReplicaCall(rpc::Channel& channel, const rpc::Message& message) {
-  if (message.type == control::ListCache::kType)
-    return AnswerStandbyCall(channel, message, *pool_, ready_resizer_->GetStatus().units);
+  if (message.type == control::ListCache::kType) {
+    return AnswerStandbyCall(channel, message, *pool_, [this](const control::CacheDemand& demand) {
+      ready_resizer_->AddReplicaDemand(demand.working_set_bytes, demand.max_growth_units);
+      return ready_resizer_->GetStatus().units;
+    });
+  }
   if (snapshot_exporter_ == nullptr) {
     snapshot_exporter_ = std::make_unique<transaction::SnapshotExporter>(*engine_, [this](page::Lsn lsn) {
       const sql::Catalog::CommittedVersion& version = catalog_->FindVersion(lsn);
@@ -258,6 +262,7 @@ void ComputeNode::RunAsStandby() {
         scheduler_.SetCpuCores(UnitScale::GetCpuCores(replica_sizer_->GetUnits()));
         // Only a worker's iteration updates the limiter's level.
         if (scheduler_.GetCpuLimiter().IsDraining()) scheduler_.GetFirstLoop().Post([] {});
+        return replica_sizer_->EstimateCacheDemand();
       });
   scheduler_.PaceLoop(volume_thread_.GetLoop(), /*max_mean_idle_ns=*/0);
   read_service_ = std::make_unique<ReadService>(
@@ -368,6 +373,7 @@ void ComputeNode::ReleaseIdleMemory() {
   scheduler_.ReleaseWorkerCaches(&sql::Catalog::ReleaseThreadCache);
   if (link_server_) link_server_->ReleaseIdleMemory();
   if (database_) database_->ReleaseIdleMemory();
+  volume_thread_.GetLoop().Post(&sql::Catalog::ReleaseThreadCache);  // It uses the catalog for replicas.
   sql::Catalog::ReleaseThreadCache();
 }
 

@@ -221,6 +221,10 @@ void ReadService::ReleaseSlotsWhenIdle() {
 void ReadService::DestroyDatabase() {
   database_.reset();
   catalog_.reset();
+  // Each thread that has used the catalog holds its last version.
+  node_.scheduler.ReleaseWorkerCaches(&sql::Catalog::ReleaseThreadCache);
+  environment_.loop.Post(&sql::Catalog::ReleaseThreadCache);
+  sql::Catalog::ReleaseThreadCache();
 }
 
 void ReadService::InterruptExpiredReads() {

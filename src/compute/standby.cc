@@ -22,9 +22,9 @@ constexpr int64_t kMaxStableEvictionsPerSecond = 2000;
 }  // namespace
 
 void AnswerStandbyCall(rpc::Channel& channel, const rpc::Message& message, buffer::BufferPool& pool,
-                       int units) {
-  rpc::AnswerCall<control::ListCache>(channel, message, [&pool, units](const control::ListCache& request) {
-    control::CacheListing listing{units, pool.GetStatistics().eviction_count};
+                       absl::FunctionRef<int(const control::CacheDemand&)> exchange_size) {
+  rpc::AnswerCall<control::ListCache>(channel, message, [&](const control::ListCache& request) {
+    control::CacheListing listing{exchange_size(request.demand), pool.GetStatistics().eviction_count};
     std::vector<buffer::RankedPage> pages;
     listing.next_frame_index =
         buffer::ListCachedPages(pool, request.first_frame_index, kFramesPerListing, pages);
@@ -41,7 +41,7 @@ bool ShouldShareLoad(const control::Assignment& assignment, int writer_units, bo
 
 Standby::Standby(const io::Environment& environment, const control::ComputeConfig& config,
                  volume::ReplicaVolume& volume, buffer::BufferPool& pool, control::AgentClient& agent,
-                 std::function<void(int)> follow_size)
+                 std::function<control::CacheDemand(int)> follow_size)
     : database_id_(config.assignment.database_id),
       volume_(volume),
       pool_(pool),
@@ -99,7 +99,8 @@ void Standby::MirrorCachePeriodically() {
     if (writer != nullptr && volume_.CanReadPages()) listing = writer->Call(request, kCallTimeoutNs);
     if (listing.ok()) writer_units_ = listing->units;
     is_sharing_load_ = ShouldShareLoad(assignment_, writer_units_, is_sharing_load_);
-    follow_size_(writer_units_);
+    request.demand = follow_size_(writer_units_);
+    mirror_.SetKeepsUsedPages(request.demand.working_set_bytes > 0);
     delay_ns = kListingIntervalNs;
     if (!listing.ok()) continue;
     const int64_t read_count = MirrorPages(*listing);

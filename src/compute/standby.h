@@ -1,6 +1,8 @@
 // A compute before its promotion: it follows the writer's log, cached pages and size.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <optional>
 
@@ -11,8 +13,9 @@
 namespace tusker::compute {
 
 // The writer's answer to the calls of a Standby. `pool` and `units` are the writer's.
+// `exchange_size` gets the replica's demand, and returns the writer's units.
 void AnswerStandbyCall(rpc::Channel& channel, const rpc::Message& message, buffer::BufferPool& pool,
-                       int units);
+                       absl::FunctionRef<int(const control::CacheDemand&)> exchange_size);
 
 // Belongs to the environment's loop, which is that of `volume` and `agent`, and lives as long.
 // Replicas start to take the ordinary URL's reads at three quarters of max_units. That shrinks the writer, so
@@ -21,10 +24,11 @@ bool ShouldShareLoad(const control::Assignment& assignment, int writer_units, bo
 
 class Standby {
  public:
-  // `pool` is on `volume`. `follow_size` is called periodically with the writer's units, and may park.
+  // `pool` is on `volume`. `follow_size` is called periodically with the writer's units. It may park, and
+  // returns what this replica's reads need.
   Standby(const io::Environment& environment, const control::ComputeConfig& config,
           volume::ReplicaVolume& volume, buffer::BufferPool& pool, control::AgentClient& agent,
-          std::function<void(int)> follow_size);
+          std::function<control::CacheDemand(int)> follow_size);
 
   void SetAssignment(const control::Assignment& assignment);
   const std::string& GetDatabaseName() const { return assignment_.database_name; }
@@ -51,7 +55,7 @@ class Standby {
   volume::ReplicaVolume& volume_;
   buffer::BufferPool& pool_;
   control::AgentClient& agent_;
-  const std::function<void(int)> follow_size_;
+  const std::function<control::CacheDemand(int)> follow_size_;
   buffer::CacheMirror mirror_;
   rpc::ChannelPool agents_;
   std::string writer_agent_address_;

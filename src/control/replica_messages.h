@@ -28,13 +28,21 @@ struct CacheListing {
   TUSKER_FIELDS(units, eviction_count, pages, next_frame_index)
 };
 
+// What a replica's own reads need. See autoscaler::Inputs.
+struct CacheDemand {
+  int64_t working_set_bytes = 0;
+  int max_growth_units = 0;
+  TUSKER_FIELDS(working_set_bytes, max_growth_units)
+};
+
 // Replica to writer, on the connection of the stream: the writer's size, and a part of its cache.
 struct ListCache {
   static constexpr uint16_t kType = 191;
   using Reply = CacheListing;
 
   uint64_t first_frame_index = 0;
-  TUSKER_FIELDS(first_frame_index)
+  CacheDemand demand;
+  TUSKER_FIELDS(first_frame_index, demand)
 };
 
 // Agent to controller: the writer has exited. Succeeds if the controller has begun to promote the standby,

@@ -14,6 +14,7 @@ using memory::Consumer;
 constexpr double kSaturatedBacklogFraction = 0.5;
 constexpr double kIdleCpuCores = 0.03;
 constexpr double kIdleMissesPerSecond = 20;
+constexpr double kMaxUnpredictedHitRatio = 0.003;
 constexpr int64_t kMaxReadLatencyNs = 10 * kMillisecond;
 constexpr double kLatencyRiseSeconds = 15;
 // Cached plans beyond this are dropped in a shrink, so they are no reason to stay large, unless they are
@@ -101,6 +102,10 @@ LoadSample LoadSampler::TakeSample(int64_t now_ns) {
     inputs.excess_miss_ratio =
         misses_per_second_ / accesses_per_second_ - curve.GetMissRatio(pool.limit_bytes);
   }
+  const double predicted_misses_per_second = curve.GetMissRatio(pool.limit_bytes) * accesses_per_second_;
+  sample.has_unpredicted_hits =
+      predicted_misses_per_second - 2 * misses_per_second_ >
+      std::max(kIdleMissesPerSecond, kMaxUnpredictedHitRatio * accesses_per_second_);
   // Other consumers may take from the pool only what the working set does not need.
   inputs.memory_units =
       GetMemoryUnits(std::min(sample.working_set_bytes, pool.limit_bytes), accountant_.GetDemandBytes());

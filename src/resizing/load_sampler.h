@@ -11,6 +11,8 @@ namespace tusker::resizing {
 struct LoadSample {
   autoscaler::Inputs inputs;  // Without the size and its bounds.
   int64_t working_set_bytes = 0;
+  // The pool hits far more often than the miss-ratio curve says that it can.
+  bool has_unpredicted_hits = false;
 };
 
 // Not thread-safe.

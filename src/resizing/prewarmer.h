@@ -18,6 +18,7 @@ class Prewarmer {
 
   // Fills unused frames from the list, at a lower priority than misses.
   void StartPrewarm();
+  bool IsLoading() const { return is_prewarm_requested_; }
   void CancelPrewarm() { is_prewarm_requested_ = false; }
   // Saves the list if enough pages have become hot since the last save, which was long enough ago.
   void SaveIfDue(int64_t now_ns, size_t max_page_count);

@@ -9,6 +9,7 @@ namespace {
 constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
 // A sweep that ended before the grant would count a pool of the old size as warm.
 constexpr int64_t kGrantTimeoutNs = 100 * kMillisecond;
+constexpr int64_t kSampleIntervalNs = 250 * kMillisecond;
 
 }  // namespace
 
@@ -20,9 +21,12 @@ ReplicaSizer::ReplicaSizer(buffer::BufferPool& pool, memory::Accountant& account
       scale_{config.assignment.pool_bytes_per_unit},
       memory_monitor_(accountant),
       grant_trimmer_(accountant, memory_monitor_, host),
+      sampler_(pool, accountant, host, scale_),
+      last_sample_ns_(io::GetMonotonicNs()),
       min_units_(config.assignment.min_units),
       requested_units_(config.initial_units) {
   ApplySize(config.initial_units);
+  sampler_.Reset(last_sample_ns_);
 }
 
 void ReplicaSizer::FollowWriter(int writer_units) {
@@ -39,6 +43,17 @@ void ReplicaSizer::FollowWriter(int writer_units) {
   memory_monitor_.Measure();
   if (accountant_.GetFreeBytes() < 0) accountant_.Reclaim(-accountant_.GetFreeBytes());
   grant_trimmer_.Review(now_ns, /*last_busy_ns=*/0, requested_units_ <= min_units_ ? units_ : 0);
+}
+
+control::CacheDemand ReplicaSizer::EstimateCacheDemand() {
+  if (const int64_t now_ns = io::GetMonotonicNs(); now_ns - last_sample_ns_ >= kSampleIntervalNs) {
+    last_sample_ns_ = now_ns;
+    const LoadSample sample = sampler_.TakeSample(now_ns);
+    // A larger writer would not help a replica that its own host keeps small.
+    cache_demand_ = {sample.working_set_bytes,
+                     units_ >= requested_units_ ? sample.inputs.max_cache_growth_units : 0};
+  }
+  return cache_demand_;
 }
 
 void ReplicaSizer::TryShrink(int units) {

@@ -1,7 +1,9 @@
 // Gives a replica the size of its writer, as far as the replica's own host grants it.
 #pragma once
 
+#include "control/replica_messages.h"
 #include "resizing/grant_trimmer.h"
+#include "resizing/load_sampler.h"
 
 namespace tusker::resizing {
 
@@ -14,6 +16,8 @@ class ReplicaSizer {
 
   // Call it periodically. Parks during a shrink, and briefly for a grant.
   void FollowWriter(int writer_units);
+  // Call it periodically. The writer counts the result toward its size.
+  control::CacheDemand EstimateCacheDemand();
   // Withdraws the request for a larger size, and returns the present one. Later grants are ignored.
   int Stop();
 
@@ -35,6 +39,9 @@ class ReplicaSizer {
   const UnitScale scale_;
   MemoryMonitor memory_monitor_;
   GrantTrimmer grant_trimmer_;
+  LoadSampler sampler_;
+  int64_t last_sample_ns_;
+  control::CacheDemand cache_demand_;
   int min_units_;
   int units_ = 0;
   int requested_units_;

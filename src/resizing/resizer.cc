@@ -64,6 +64,10 @@ void Resizer::SetLoadingCatalog(bool is_loading) {
       [&](SizeController::Mailbox& mailbox) { mailbox.is_loading_catalog = is_loading; });
 }
 
+void Resizer::AddReplicaDemand(int64_t working_set_bytes, int max_growth_units) {
+  if (working_set_bytes > 0) controller_->AddReplicaDemand({working_set_bytes, max_growth_units});
+}
+
 void Resizer::SaveHotPages(int64_t deadline_ns) { controller_->SaveHotPages(deadline_ns); }
 
 control::ComputeStatus Resizer::GetStatus() { return controller_->GetStatus(); }

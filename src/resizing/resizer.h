@@ -83,6 +83,8 @@ class Resizer {
   void SetLoadingUnits(int units);
   // Meanwhile the size may grow as far as the catalog needs, even above max_units, and no prewarm file runs.
   void SetLoadingCatalog(bool is_loading);
+  // Counts toward the working set for a short time. See control::CacheDemand.
+  void AddReplicaDemand(int64_t working_set_bytes, int max_growth_units);
   // Before a move. Parks until the current hot page list is in the log, or until the deadline.
   void SaveHotPages(int64_t deadline_ns);
   control::ComputeStatus GetStatus();

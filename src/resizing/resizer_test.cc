@@ -170,6 +170,27 @@ TEST_F(ResizerTest, PrewarmsFromStoredListAtStart) {
   EXPECT_TRUE(WaitUntil([&] { return pool_->IsCached(1000) && pool_->IsCached(2999); }));
 }
 
+TEST_F(ResizerTest, RestartKeepsHotSetWhoseReuseIsSlowerThanTheHold) {
+  constexpr page::PageId kPageCount = 12'000;
+  {
+    buffer::BufferPool previous_pool(volume_, accountant_, {.limit_bytes = 128 * kMiB});
+    ReadPages(previous_pool, 1000, kPageCount, 4);
+    size_t saved_count = 0;
+    SaveHotPages(previous_pool, kPageCount, saved_count);
+    volume_.WaitForCommitPoint(volume_.GetAppendedLsn(), io::kNoDeadline);
+  }
+  config_.assignment.hold_seconds = 2;
+  StartAt(8);
+  ASSERT_TRUE(WaitUntil([&] { return pool_->GetStatistics().resident_bytes >= 90 * kMiB; }));
+  for (page::PageId index = 0; index < kPageCount; index += 30) {
+    ReadPages(*pool_, 1000 + index, 30);
+    resizer_->NotifyActivity();
+    io::SleepFor(10 * kMillisecond);
+  }
+  EXPECT_EQ(resizer_->GetStatus().target_units, 8);
+  EXPECT_TRUE(WaitUntil([&] { return resizer_->GetStatus().units < 8; }));
+}
+
 TEST_F(ResizerTest, HistoryAndUnitSecondsSurviveRestart) {
   StartAt(1);
   SetBounds(8, 8);

@@ -27,6 +27,8 @@ constexpr int64_t kShrinkRetryIntervalNs = 100 * kMillisecond;
 constexpr int64_t kReleaseIntervalNs = 5 * kSecond;
 constexpr int64_t kBlockedReleaseIntervalNs = 200 * kMillisecond;
 constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
+// Several of the intervals in which a replica reports.
+constexpr int64_t kReplicaDemandLifetimeNs = kSecond;
 // Sessions that resume later make the size grow again.
 constexpr int64_t kResumptionHoldNs = 2 * kSecond;
 // For logins and statements beside the state that has been loaded.
@@ -59,6 +61,7 @@ SizeController::SizeController(io::EventLoop& loop, buffer::BufferPool& pool, Ac
       grant_trimmer_(accountant, memory_monitor_, host),
       sampler_(pool, accountant, host, scale_),
       prewarmer_(loop, fibers_, pool, accountant),
+      unestimated_units_(std::max(config.initial_units, config.handover.units)),
       units_(config.initial_units),
       target_units_(units_),
       next_units_(units_),
@@ -89,6 +92,19 @@ void SizeController::NotifyShortage() {
   if (has_shortage_.load(std::memory_order_relaxed) || has_shortage_.exchange(true)) return;
   const std::lock_guard lock(mutex_);
   wake_up_.NotifyAll();
+}
+
+void SizeController::AddReplicaDemand(const control::CacheDemand& demand) {
+  {
+    const std::lock_guard lock(mutex_);
+    const int64_t now_ns = GetNowNs();
+    if (demand.working_set_bytes < replica_demand_.working_set_bytes &&
+        now_ns - replica_demand_ns_ < kReplicaDemandLifetimeNs / 2)
+      return;
+    replica_demand_ = demand;
+    replica_demand_ns_ = now_ns;
+  }
+  if (autoscaler::GetCacheUnits(demand.working_set_bytes, scale_) > 1) NotifyActivity();
 }
 
 void SizeController::WakeFromSleep() {
@@ -184,6 +200,7 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   last_sample_ = sampler_.TakeSample(now_ns);
   accountant_.SetProtectedPoolBytes(
       std::min(last_sample_.working_set_bytes, scale_.GetPoolLimitBytes(units_)));
+  AddUnestimatedCacheDemand(now_ns, last_sample_);
   autoscaler::Inputs& inputs = last_sample_.inputs;
   inputs.units = units_;
   inputs.min_units = min_units_;
@@ -210,6 +227,26 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   // A maximum that is lowered between two peaks must not truncate the list.
   const int listed_units = std::max(assignment_.max_units, kMinExpectedUnits);
   prewarmer_.SaveIfDue(now_ns, scale_.GetPoolLimitBytes(listed_units) / page::kPageBytes);
+}
+
+void SizeController::AddUnestimatedCacheDemand(int64_t now_ns, LoadSample& sample) {
+  autoscaler::Inputs& inputs = sample.inputs;
+  // A new process has not seen the previous one's accesses, so it counts each first one as a miss at any
+  // size.
+  const int inherited_units = std::min(units_, unestimated_units_);
+  if (inherited_units > std::max(inputs.cache_units, min_units_) && !is_host_short_ &&
+      (sample.has_unpredicted_hits || prewarmer_.IsLoading())) {
+    inputs.cache_units = inherited_units;
+    inputs.is_idle = false;
+  }
+
+  const std::lock_guard lock(mutex_);
+  if (now_ns - replica_demand_ns_ >= kReplicaDemandLifetimeNs) return;
+  sample.working_set_bytes = std::max(sample.working_set_bytes, replica_demand_.working_set_bytes);
+  const int replica_units = autoscaler::GetCacheUnits(replica_demand_.working_set_bytes, scale_);
+  inputs.cache_units = std::max(inputs.cache_units, replica_units);
+  inputs.max_cache_growth_units = std::max(inputs.max_cache_growth_units, replica_demand_.max_growth_units);
+  inputs.is_idle &= replica_units == 1;
 }
 
 void SizeController::UpdateLimits() {
@@ -458,6 +495,7 @@ void SizeController::ApplySize(int units) {
   LogDebug("resized from {} to {} units: {}", units_, units, reason);
   history_.AddEvent(units_, units, reason);
   const bool is_growth = units > std::exchange(units_, units);
+  if (!is_growth) unestimated_units_ = 0;
   // A reader of the status must never see a cap below what the process may already use.
   if (is_growth) PublishStatus();
   host_.SetCpuCores(UnitScale::GetCpuCores(units));

@@ -11,6 +11,7 @@
 
 #include "autoscaler/policy.h"
 #include "autoscaler/size_limits.h"
+#include "control/replica_messages.h"
 #include "io/sync.h"
 #include "resizing/grant_trimmer.h"
 #include "resizing/history_keeper.h"
@@ -68,6 +69,8 @@ class SizeController {
     if (is_sleeping_.load(std::memory_order_relaxed)) WakeFromSleep();
   }
 
+  void AddReplicaDemand(const control::CacheDemand& demand);
+
   void SaveHotPages(int64_t deadline_ns) {
     io::RunOnFiber(loop_, [&] { prewarmer_.SaveNow(deadline_ns); });
   }
@@ -82,6 +85,9 @@ class SizeController {
   void RunDecisions();
   void ReadMailbox();
   void RunAutoscaler(int64_t now_ns, const ScheduleState& schedules);
+  // Raises the sample's demand for cache by what the pool's own estimate does not show. The database is then
+  // not idle, because it would sleep through the end of that demand.
+  void AddUnestimatedCacheDemand(int64_t now_ns, LoadSample& sample);
   void UpdateLimits();
   // See control::ComputeReport::required_units.
   int GetRequiredUnits() const;
@@ -123,6 +129,9 @@ class SizeController {
   io::ConditionVariable wake_up_;
   Mailbox mailbox_;        // Guarded by mutex_.
   bool has_mail_ = false;  // Guarded by mutex_.
+  // The largest that a replica has reported recently, and when. Guarded by mutex_.
+  control::CacheDemand replica_demand_;
+  int64_t replica_demand_ns_ = 0;
   std::atomic<bool> has_shortage_{false};
   alignas(64) std::atomic<bool> is_sleeping_{false};
   static constexpr int kMaxRequestCount = 256;
@@ -149,6 +158,8 @@ class SizeController {
   std::map<uint64_t, std::stop_source> prewarm_stop_sources_;     // By the id of an active schedule.
   std::map<uint64_t, control::PrewarmOutcome> prewarm_outcomes_;  // Likewise. Guarded by status_mutex_.
 
+  // The previous compute's size, whose cache may be in use. Zero after the first shrink.
+  int unestimated_units_;
   int units_;
   int target_units_;  // The policy's choice.
   int next_units_;    // The size being moved to: the target, or more while running work needs the memory.

@@ -78,7 +78,8 @@ control::AgentClient::Handlers SimulatedCompute::MakeAgentHandlers() {
   handlers.listen_for_replicas = [this](const std::string& address) {
     if (!pool_) pool_.emplace(*volume_, accountant_, kPoolOptions);
     return volume_->ListenForReplicas(address, [this](rpc::Channel& channel, const rpc::Message& message) {
-      compute::AnswerStandbyCall(channel, message, *pool_, config_.initial_units);
+      compute::AnswerStandbyCall(channel, message, *pool_,
+                                 [this](const auto&) { return config_.initial_units; });
     });
   };
   return handlers;
@@ -89,7 +90,8 @@ void SimulatedCompute::RunAsStandby() {
       environment_, volume::QuorumVolumeOptions{.volume_id = config_.assignment.database_id,
                                                 .cluster_key = config_.cluster_key});
   pool_.emplace(*replica_volume_, accountant_, kPoolOptions);
-  standby_.emplace(environment_, config_, *replica_volume_, *pool_, *agent_, [](int) {});
+  standby_.emplace(environment_, config_, *replica_volume_, *pool_, *agent_,
+                   [](int) { return control::CacheDemand(); });
   promoted_.Wait();
   standby_->StopFollowing();
 }
