@@ -216,12 +216,15 @@ absl::StatusOr<control::ComputeDescription> Agent::DescribeCompute(const control
                          !compute->config.assignment.replica &&
                          !pending_updates_.contains(request.database_id);
   const uint64_t stored_login_version = is_stored ? compute->config.assignment.login_version : 0;
+  const bool is_load_stalled = compute != nullptr && compute->is_load_stalled;
   control::ComputeDescription description{.waiting_for = DescribeWait(request.database_id)};
   if (compute != nullptr && compute->channel != nullptr) {
     description = std::shared_ptr(compute->channel)
                       ->Call(request, kCallTimeoutNs)
                       .value_or(control::ComputeDescription{pid, "its compute does not answer"});
   }
+  if (is_load_stalled && description.waiting_for == control::kLoadingCatalog)
+    description.waiting_for = control::kNoRoomForCatalog;
   description.is_outdated = is_outdated;
   description.stored_login_version = stored_login_version;
   return description;

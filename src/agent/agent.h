@@ -59,7 +59,7 @@ class Agent {
     control::ComputeReport report;
     int64_t earliest_start_ns = 0;
     uint64_t handover_id = 0;      // Not zero while the controller can still commit the last handover.
-    bool is_load_stalled = false;  // It has no room to load the sessions.
+    bool is_load_stalled = false;  // It has no room to load the catalog or the sessions.
     int64_t shrink_request_ns = 0;
 
     bool has_served = false;
@@ -177,6 +177,9 @@ class Agent {
   void UpdateReservation(const control::Assignment& assignment);
   void ScheduleDistribution();
   void DistributeGrants();
+  std::string GetLedgerDirectory() const { return options_.data_directory + "/budget"; }
+  // Starts writing the ledger if it has changed.
+  void UpdateLedger();
   std::string DescribeShortage(const HostBudget::Share& share) const;
   void HandleCpuSlotRequest(rpc::Channel& channel, const control::CpuSlotRequest& request);
   void ReviewBudgetPeriodically();
@@ -221,6 +224,8 @@ class Agent {
   HostBudget budget_;  // Has a share for each of `computes_`.
   // Nothing is granted before this time, while running computes report what they hold.
   int64_t first_grant_ns_ = 0;
+  std::optional<control::HostLedger> published_ledger_;  // Without its version.
+  bool is_publishing_ledger_ = false;
   std::set<control::DatabaseId> unanswered_ids_;
   uint64_t delayed_request_count_ = 0;
   bool is_distribution_scheduled_ = false;

@@ -245,6 +245,7 @@ absl::Status Agent::ConfigureStart(Compute& compute) {
   start_config.cluster_key = options_.cluster_key;
   start_config.agent_address = options_.address;
   start_config.zone = options_.zone;
+  start_config.ledger_directory = GetLedgerDirectory();
   TUSKER_RETURN_IF_ERROR(WriteStartConfig(environment_.disk, start_config));
   compute.config.handover = {};
   return absl::OkStatus();

@@ -29,6 +29,7 @@ bool IsPositive(Resources resources) { return resources.units > 0 || resources.b
 
 void Agent::UpdateReservation(const control::Assignment& assignment) {
   budget_.SetReservation(assignment, environment_.GetClock().GetWallTimeUs());
+  ScheduleDistribution();
 }
 
 // It visits every database, so the reports of one iteration of the loop share a call.
@@ -57,6 +58,23 @@ void Agent::DistributeGrants() {
     unreported_ids_.insert(id);
     if (share.HasUnmetRequest() && shortage_start_ns_ == 0) shortage_began_.NotifyAll();
   }
+  UpdateLedger();
+}
+
+void Agent::UpdateLedger() {
+  if (io::GetMonotonicNs() < first_grant_ns_ || is_publishing_ledger_) return;
+  control::HostLedger ledger = budget_.MakeLedger();
+  if (ledger == published_ledger_) return;
+  published_ledger_ = ledger;
+  ledger.version = environment_.random.GenerateUint64();
+  is_publishing_ledger_ = true;
+  loop_.SpawnFiber([this, ledger = std::move(ledger)] {
+    const bool is_published =
+        control::PublishHostLedger(environment_.disk, GetLedgerDirectory(), ledger).ok();
+    is_publishing_ledger_ = false;
+    if (is_published) return UpdateLedger();
+    published_ledger_.reset();
+  });
 }
 
 std::string Agent::DescribeShortage(const HostBudget::Share& share) const {

@@ -23,6 +23,8 @@ constexpr int64_t kExitTimeoutNs = 10 * kSecond;
 constexpr int64_t kOpeningTimeoutNs = 1500 * kMillisecond;
 // The neighbors have this long to shrink for the sessions of a move.
 constexpr int64_t kLoadTimeoutNs = 3 * kSecond;
+// And this long for a catalog, which may be loaded while all other computes of the host start too.
+constexpr int64_t kCatalogTimeoutNs = 10 * kSecond;
 constexpr int kMaxStartAttemptCount = 3;
 // For writing one small file. A disk that hangs returns no error.
 constexpr int64_t kWriteTimeoutNs = 5 * kSecond;
@@ -115,9 +117,13 @@ bool Agent::CheckCompute(control::DatabaseId id, int pid) {
 }
 
 void Agent::DetectStalledLoad(Compute& compute) {
-  if (!compute.is_load_stalled && compute.report.waiting_for == control::kLoadingSessions &&
-      io::GetMonotonicNs() - compute.start_time_ns > kLoadTimeoutNs &&
-      budget_.GetShare(compute.config.assignment.database_id).HasUnmetRequest()) {
+  const int64_t elapsed_ns = io::GetMonotonicNs() - compute.start_time_ns;
+  const std::string& waiting_for = compute.report.waiting_for;
+  if (compute.is_load_stalled || waiting_for.empty()) return;
+  const HostBudget::Share& share = budget_.GetShare(compute.config.assignment.database_id);
+  if ((waiting_for == control::kLoadingSessions && elapsed_ns > kLoadTimeoutNs && share.HasUnmetRequest()) ||
+      (waiting_for == control::kLoadingCatalog && elapsed_ns > kCatalogTimeoutNs &&
+       share.held_units < share.state_units)) {
     compute.is_load_stalled = true;
     controller_->SendHeartbeatSoon();
   }
@@ -152,12 +158,16 @@ std::optional<control::ComputeFault> Agent::FindFault(const Compute& compute) {
   if (compute.kill_time_ns && io::GetMonotonicNs() - *compute.kill_time_ns > kExitTimeoutNs)
     return make_fault(Kind::kCannotRun, "its compute hangs, and has not exited after SIGKILL");
   if (compute.is_load_stalled) {
-    control::ComputeFault fault = make_fault(Kind::kCannotRun, "its host has no room for its sessions");
+    control::ComputeFault fault =
+        make_fault(Kind::kCannotRun, compute.report.waiting_for == control::kLoadingCatalog
+                                         ? control::kNoRoomForCatalog
+                                         : "its host has no room for its sessions");
     fault.required_units = compute.report.requested_units;
     return fault;
   }
   const bool is_opening_stalled = !compute.config.assignment.replica && !compute.report.waiting_for.empty() &&
                                   compute.report.waiting_for != control::kLoadingSessions &&
+                                  compute.report.waiting_for != control::kLoadingCatalog &&
                                   io::GetMonotonicNs() - compute.start_time_ns > kOpeningTimeoutNs;
   if (compute.report.lacks_quorum || compute.is_restart_blocked || is_opening_stalled)
     return make_fault(Kind::kNoQuorum, "its compute has no write quorum");

@@ -40,11 +40,11 @@ int64_t Share::GetBytes() const {
 
 int64_t Share::GetBytesAt(int units) const {
   const int64_t cap_bytes = scale.GetMemoryCapBytes(units);
-  return units > min_units || units <= scheduled_units ? cap_bytes : std::min(GetBytes(), cap_bytes);
+  return units > min_units || units <= GetFirmUnits() ? cap_bytes : std::min(GetBytes(), cap_bytes);
 }
 
 int64_t Share::GetCommittedBytes() const {
-  return std::max(GetBytes(), scheduled_units > 0 ? scale.GetMemoryCapBytes(scheduled_units) : 0);
+  return std::max(GetBytes(), GetFirmUnits() > 0 ? scale.GetMemoryCapBytes(GetFirmUnits()) : 0);
 }
 
 void HostBudget::SetRequest(DatabaseId id, const Request& request, int64_t now_ns) {
@@ -75,7 +75,8 @@ void HostBudget::SetReservation(const control::Assignment& assignment, int64_t n
   Share& share = shares_[assignment.database_id];
   share.scale = {assignment.pool_bytes_per_unit};
   share.min_units = assignment.min_units;
-  share.scheduled_units = control::GetScheduledUnits(assignment, now_us, now_us);
+  share.scheduled_units = share.assigned_schedule_units =
+      control::GetScheduledUnits(assignment, now_us, now_us);
 }
 
 void HostBudget::ReserveRequirement(int64_t now_ns) {
@@ -116,6 +117,32 @@ void HostBudget::ReserveRequirement(int64_t now_ns) {
   if (chosen != nullptr) chosen->priority_units = chosen->required_units;
 }
 
+// A schedule waits for the memory of sessions, also while a crash has them between two computes.
+void HostBudget::YieldSchedules() {
+  const auto get_firm = [](const Share& share) {
+    const int units = std::max(share.GetFirmUnits(), 1);
+    return Resources{units - 1,
+                     share.GetFirmUnits() > 0 ? share.scale.GetMemoryCapBytes(units) : kInitialMemoryBytes};
+  };
+  Resources excess{-budget_.units, -budget_.bytes};
+  bool has_state = false;
+  for (auto& [id, share] : shares_) {
+    share.scheduled_units = share.assigned_schedule_units;
+    excess.units += get_firm(share).units;
+    excess.bytes += get_firm(share).bytes;
+    has_state |= share.state_units > share.scheduled_units;
+  }
+  if (!has_state) return;
+  for (auto& [id, share] : shares_) {
+    while ((excess.units > 0 || excess.bytes > 0) && share.scheduled_units > std::max(share.state_units, 1)) {
+      const int64_t old_bytes = get_firm(share).bytes;
+      --share.scheduled_units;
+      --excess.units;
+      excess.bytes -= old_bytes - get_firm(share).bytes;
+    }
+  }
+}
+
 void HostBudget::YieldMinimums() {
   int excess_units = -budget_.units;
   bool has_firm_units = false;
@@ -138,6 +165,7 @@ void HostBudget::YieldMinimums() {
 }
 
 std::set<DatabaseId> HostBudget::Distribute() {
+  YieldSchedules();
   YieldMinimums();
   const Resources granted = GetGranted();
   Remainder remainder{{budget_.units - granted.units, budget_.bytes - granted.bytes}, GetUncommitted()};
@@ -187,7 +215,7 @@ void HostBudget::DistributeMemory(Remainder& remainder, std::set<DatabaseId>& ra
   std::vector<std::tuple<bool, int64_t, DatabaseId>> queue;
   bool expects_return = false;
   for (const auto& [id, share] : shares_) {
-    if (share.needs_memory) queue.emplace_back(share.scheduled_units == 0, share.queue_time_ns, id);
+    if (share.needs_memory) queue.emplace_back(share.GetFirmUnits() == 0, share.queue_time_ns, id);
     expects_return |=
         share.has_fresh_memory && share.held_units <= share.min_units && share.scheduled_units == 0;
   }
@@ -241,13 +269,13 @@ std::map<DatabaseId, int> HostBudget::PlanShrinks() const {
 }
 
 std::map<DatabaseId, int64_t> HostBudget::PlanMemoryLimits(const std::map<DatabaseId, int>& sizes) const {
-  if (std::ranges::none_of(std::views::values(shares_), &Share::scheduled_units)) return {};
+  if (std::ranges::none_of(std::views::values(shares_), &Share::GetFirmUnits)) return {};
   int64_t excess_bytes = -GetUncommitted().bytes;
   std::vector<std::pair<int64_t, DatabaseId>> holders;
   for (const auto& [id, share] : shares_) {
     if (const auto size = sizes.find(id); size != sizes.end()) {
       excess_bytes -= share.GetBytes() - share.GetBytesAt(size->second);
-    } else if (share.scheduled_units == 0 && share.held_units <= share.min_units) {
+    } else if (share.GetFirmUnits() == 0 && share.held_units <= share.min_units) {
       holders.emplace_back(share.GetBytes(), id);
     }
   }
@@ -331,6 +359,19 @@ Resources HostBudget::GetUncommitted() const {
     uncommitted.bytes -= share.GetCommittedBytes();
   }
   return uncommitted;
+}
+
+control::HostLedger HostBudget::MakeLedger() const {
+  const Resources uncommitted = GetUncommitted();
+  control::HostLedger ledger{.free_units = uncommitted.units, .free_bytes = uncommitted.bytes};
+  for (const auto& [id, share] : shares_) {
+    const control::HostLedger::Entry entry{
+        id, std::max(share.held_units, share.GetReservedUnits()), share.GetCommittedBytes(),
+        share.GetGuaranteedUnits(),
+        share.scheduled_units > 0 ? share.scale.GetMemoryCapBytes(share.scheduled_units) : 0};
+    if (entry != control::HostLedger::Entry{id}) ledger.entries.push_back(entry);
+  }
+  return ledger;
 }
 
 Resources HostBudget::GetShortage() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/assignment.h"
+#include "control/host_ledger.h"
 
 namespace tusker::agent {
 
@@ -21,8 +22,8 @@ using control::kInitialMemoryBytes;
 // memory of a schedule. The other units go to the smallest requesters first. A size above the minimum comes
 // with its whole memory cap. At the minimum size memory is granted in order of request, in steps that double.
 //
-// A failover can overbook the host. Schedules then go before minimum sizes, and so does the state that a
-// starting compute has to load.
+// A failover can overbook the host. Schedules then go before minimum sizes, and the state that a
+// starting compute has to load goes before both.
 //
 // An equal share may be of no use to any of the statements that wait. So the size that a statement requires
 // is reserved too, for one database at a time.
@@ -40,8 +41,9 @@ class HostBudget {
   struct Share : Request {
     UnitScale scale;
     int min_units = 1;
-    int scheduled_units = 0;
-    int yielded_units = 0;  // The part of min_units that other databases' schedules or state need.
+    int assigned_schedule_units = 0;
+    int scheduled_units = 0;  // Less than that while another database needs the rest for its state.
+    int yielded_units = 0;    // The part of min_units that other databases' schedules or state need.
     // Since when the host has asked it for units without getting one.
     std::optional<int64_t> unanswered_since_ns;
     bool is_unyielding = false;
@@ -80,8 +82,8 @@ class HostBudget {
   // The lower sizes that would let reservations be met, and each requester have an equal share. While a
   // schedule lacks units, others also make up for the databases that cannot shrink.
   std::map<control::DatabaseId, int> PlanShrinks() const;
-  // The lower grants, for databases at their minimum size, that would free the memory of the schedules after
-  // the shrinks to `sizes`.
+  // The lower grants, for databases at their minimum size, that would free the memory of the schedules and of
+  // starting computes' state after the shrinks to `sizes`.
   std::map<control::DatabaseId, int64_t> PlanMemoryLimits(
       const std::map<control::DatabaseId, int>& sizes) const;
 
@@ -95,6 +97,8 @@ class HostBudget {
   Resources GetUncommitted() const;
   // What all requests and reservations need beyond the budget.
   Resources GetShortage() const;
+  // Without a version.
+  control::HostLedger MakeLedger() const;
 
  private:
   // What is left of the budget while Distribute runs.
@@ -103,6 +107,7 @@ class HostBudget {
     Resources uncommitted;
   };
 
+  void YieldSchedules();
   void YieldMinimums();
   std::map<control::DatabaseId, int> PlanSizes(bool skips_unyielding) const;
   void DistributeUnits(Remainder& remainder, std::set<control::DatabaseId>& raised_ids);

@@ -45,6 +45,29 @@ TEST_F(HostBudgetTest, SharesScarceUnitsEqually) {
   EXPECT_EQ(budget.PlanShrinks(), Sizes());
 }
 
+TEST_F(HostBudgetTest, ScheduleGivesWayToResumingSessions) {
+  HostBudget budget({10, kAmpleBytes});
+  Reserve(budget, 1, 1, /*scheduled_units=*/10);
+  RequestUnits(budget, 1, 10, 10);
+  budget.SetRequest(
+      2, {.held_units = 2, .requested_units = 6, .held_memory_bytes = kWholeCap, .state_units = 6}, now_ns_);
+  budget.Distribute();
+  EXPECT_EQ(budget.PlanShrinks(), Sizes({{1, 6}}));
+  RequestUnits(budget, 2, 2, 2);
+  budget.Distribute();
+  EXPECT_EQ(budget.GetShare(1).GetReservedUnits(), 10);
+}
+
+TEST_F(HostBudgetTest, BusyNeighborGivesItsCacheToResumingSessions) {
+  HostBudget budget({100, 220 * kMiB});
+  Reserve(budget, 1, /*min_units=*/10);
+  budget.SetRequest(1, {.held_units = 10, .requested_units = 10, .held_memory_bytes = 170 * kMiB}, now_ns_);
+  budget.SetRequest(2, {.requested_units = 6, .held_memory_bytes = 50 * kMiB, .state_units = 6}, now_ns_);
+  budget.Distribute();
+  const std::map<DatabaseId, int64_t> expected_limits = {{1, 220 * kMiB - UnitScale().GetMemoryCapBytes(6)}};
+  EXPECT_EQ(budget.PlanMemoryLimits(budget.PlanShrinks()), expected_limits);
+}
+
 TEST_F(HostBudgetTest, ReservesOneRequirementAtATime) {
   HostBudget budget({8, kAmpleBytes});
   const auto require_units = [&](DatabaseId id, int held_units, int required_units) {

@@ -74,6 +74,7 @@ absl::Status ComputeNode::Start() {
   scheduler_.ThrottleLoop(background_loop_);
   scheduler_.PaceLoop(volume_thread_.GetLoop(), kVolumeMaxMeanIdleNs);
   engine_.emplace(*pool_, *volume_, accountant_, background_loop_);
+  agent_->ReportWaiting(control::kLoadingCatalog);
   resizer_->SetLoadingCatalog(true);
   resizer_->Start();
   io::RunOnFiber(volume_thread_.GetLoop(), [this] {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/fault_injection.h"
 #include "common/status.h"
+#include "control/host_ledger.h"
 #include "control/state_file.h"
 #include "control/unreported_usage.h"
 #include "rpc/server.h"
@@ -14,6 +16,10 @@ constexpr int64_t kConfirmTimeoutNs = 2 * kSecond;
 // An agent always answers at once, if only to name its shortage.
 constexpr int kMaxUnansweredSeconds = 10;
 constexpr int64_t kCpuRequestTimeoutNs = 3 * kSecond;
+constexpr int64_t kUnitRequestTimeoutNs = 2 * kSecond;
+constexpr int64_t kClaimRetryIntervalNs = kSecond;
+constexpr char kSilentAgentShortage[] =
+    "the host's agent does not answer, and has left no free units or memory";
 
 }  // namespace
 
@@ -22,6 +28,8 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
     : loop_(environment.loop),
       disk_(environment.disk),
       usage_path_(GetUnreportedUsagePath(config.directory)),
+      ledger_directory_(config.ledger_directory),
+      scale_{config.assignment.pool_bytes_per_unit},
       handlers_(std::move(handlers)),
       pid_(pid),
       is_billed_replica_(config.assignment.replica && config.assignment.replica->is_billed),
@@ -50,6 +58,7 @@ AgentClient::AgentClient(const io::Environment& environment, const ComputeConfig
 
 AgentClient::~AgentClient() {
   loop_.CancelTimer(usage_timer_);
+  loop_.CancelTimer(claim_timer_);
   loop_.CancelTimer(memory_request_timer_);
   loop_.CancelTimer(cpu_request_timer_);
 }
@@ -106,14 +115,61 @@ void AgentClient::ReportQuorum(bool has_quorum) {
 void AgentClient::SetUnits(int held_units, int requested_units, int required_units) {
   const auto update = [=, this] {
     AccumulateUnitSeconds();
-    report_.held_units = held_units;
+    const bool has_shrunk = std::exchange(report_.held_units, held_units) > held_units;
     report_.requested_units = std::max(held_units, requested_units);
     report_.required_units = required_units;
     SendRequest();
+    if (requested_units > held_units && !unanswered_since_ns_)
+      unanswered_since_ns_ = loop_.GetClock().GetMonotonicNs();
+    if (requested_units > held_units || has_shrunk)
+      ScheduleUnitClaim(has_used_ledger_ ? 0 : kUnitRequestTimeoutNs);
   };
   // At once if possible, so that no grant for the previous request is delivered after this call.
   if (io::EventLoop::GetCurrent() == &loop_) return update();
   loop_.Post(update);
+}
+
+bool AgentClient::IsAgentUnresponsive() const {
+  const int64_t expired_ns = loop_.GetClock().GetMonotonicNs() - kUnitRequestTimeoutNs;
+  return has_used_ledger_ || (unanswered_since_ns_ && *unanswered_since_ns_ <= expired_ns) ||
+         last_contact_ns_ + (report_.held_units > 1 ? 0 : kIdleCheckIntervalNs) <= expired_ns;
+}
+
+void AgentClient::ScheduleUnitClaim(int64_t delay_ns) {
+  if (ledger_directory_.empty() || std::exchange(is_claim_scheduled_, true)) return;
+  claim_timer_ = loop_.RunAfter(delay_ns, [this] { StartUnitClaim(); });
+}
+
+void AgentClient::StartUnitClaim() {
+  if (!IsAgentUnresponsive()) {
+    is_claim_scheduled_ = false;
+    if (report_.requested_units > report_.held_units) ScheduleUnitClaim(kClaimRetryIntervalNs);
+    return;
+  }
+  const UnitClaim claim{report_.database_id, scale_, report_.held_units, report_.requested_units};
+  loop_.SpawnFiber([&disk = disk_, directory = ledger_directory_, claim, weak_self = std::weak_ptr(self_),
+                    request_sequence = report_.request_sequence] {
+    const int units = ClaimUnits(disk, directory, claim).value_or(claim.held_units);
+    if (const auto self = weak_self.lock()) (*self)->FinishUnitClaim(request_sequence, units);
+  });
+}
+
+void AgentClient::FinishUnitClaim(uint64_t request_sequence, int units) {
+  is_claim_scheduled_ = false;
+  if (request_sequence != report_.request_sequence) return ScheduleUnitClaim(0);
+  if (IsAgentUnresponsive()) {
+    has_used_ledger_ = true;
+    const std::string shortage = units < report_.requested_units ? kSilentAgentShortage : "";
+    if (units > report_.held_units) {
+      CountRarePath("compute.units_claimed_from_ledger");
+      // The agent learns the size from a new request, and its late answer to the old one is ignored.
+      ++report_.request_sequence;
+      ApplyGrant({.units = units, .shortage = shortage});
+    } else if (!shortage.empty() && handlers_.on_grant) {
+      handlers_.on_grant(report_.held_units, shortage);
+    }
+  }
+  if (report_.requested_units > report_.held_units) ScheduleUnitClaim(kClaimRetryIntervalNs);
 }
 
 void AgentClient::SetStateUnits(int units) {
@@ -208,6 +264,9 @@ void AgentClient::AccumulateUnitSeconds() {
 
 // A paused agent keeps its connection, so only its watchdog timer and its missing checks show the pause.
 void AgentClient::RecordAgentContact() {
+  unanswered_since_ns_.reset();
+  last_contact_ns_ = loop_.GetClock().GetMonotonicNs();
+  if (std::exchange(has_used_ledger_, false)) SendRequest();
   // The agent extrapolates from the time at which it reads a report, and may have read the last one late.
   if (std::exchange(is_agent_silent_, false)) SendReport();
   ScheduleUsageSave(kSecond + (report_.held_units > 1 ? 0 : kIdleCheckIntervalNs));

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "control/reconnecting_channel.h"
@@ -13,8 +14,8 @@
 namespace tusker::control {
 
 // Construct and destroy it on the environment's loop, where the handlers also run. The other methods are
-// thread-safe. It reconnects by itself; while the agent is down, the compute keeps its size, and may use the
-// whole cap of that size.
+// thread-safe. It reconnects by itself; while the agent does not answer, the compute may use the whole cap
+// of its size, and takes more units from the host's ledger (host_ledger.h).
 class AgentClient {
  public:
   // Each is optional.
@@ -93,6 +94,10 @@ class AgentClient {
   void ApplyAssignment(const AssignmentUpdate& update);
   void StartMetering();
   void ApplyGrant(const UnitGrant& grant);
+  bool IsAgentUnresponsive() const;
+  void ScheduleUnitClaim(int64_t delay_ns);
+  void StartUnitClaim();
+  void FinishUnitClaim(uint64_t request_sequence, int units);
   void SetMemoryGrant(int64_t bytes);
   void WatchMemoryRequest(int unanswered_seconds);
   void GrantCpuSlot();
@@ -110,6 +115,15 @@ class AgentClient {
   bool is_agent_silent_ = false;
   // Shared with the fiber that writes, which may outlive this object.
   const std::shared_ptr<bool> is_saving_usage_ = std::make_shared<bool>(false);
+  const std::string ledger_directory_;
+  const UnitScale scale_;
+  io::TimerId claim_timer_;
+  bool is_claim_scheduled_ = false;  // Or running.
+  // When the oldest request for units was made that no message of the agent has followed.
+  std::optional<int64_t> unanswered_since_ns_;
+  int64_t last_contact_ns_ = loop_.GetClock().GetMonotonicNs();
+  bool has_used_ledger_ = false;  // Since the agent's last message.
+  const std::shared_ptr<AgentClient*> self_ = std::make_shared<AgentClient*>(this);  // For the claim's fiber.
   const Handlers handlers_;
   const int pid_;
   const bool is_billed_replica_;

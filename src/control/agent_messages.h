@@ -13,6 +13,8 @@ struct Acknowledgement {
 
 // The value of ComputeReport::waiting_for while a starting compute does no work.
 inline constexpr const char* kWaitingForLease = "waiting for the previous writer's read lease to expire";
+inline constexpr const char* kLoadingCatalog = "loading the catalog";
+inline constexpr const char* kNoRoomForCatalog = "its host has no room for its catalog";
 inline constexpr const char* kLoadingSessions = "loading the sessions of the previous compute";
 
 struct ReplicaState {

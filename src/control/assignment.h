@@ -122,8 +122,9 @@ struct ComputeConfig {
   std::string directory;  // Local and private to this database: the lock file and spill files.
   Handover handover;
   int64_t initial_memory_bytes = kWholeCap;  // Already granted.
+  std::string ledger_directory;  // See host_ledger.h. Empty if the agent is of an earlier release.
   TUSKER_FIELDS(assignment, initial_units, cluster_key, agent_address, listen_address, zone, directory,
-                handover, initial_memory_bytes)
+                handover, initial_memory_bytes, ledger_directory)
 };
 
 absl::StatusOr<ComputeConfig> LoadComputeConfig(const std::string& path);

@@ -279,7 +279,8 @@ int SizeController::GetStateUnits() const {
   // New work in that time gets no more than the previous compute had.
   const int units =
       std::min(needed_units, is_loading_catalog_ ? limits_.GetCeilingUnits() : history_.GetStoredUnits());
-  return units > assignment_.min_units ? units : 0;
+  const bool lacks_grant = !host_shortage_.empty() && accountant_.IsInheritingState();
+  return lacks_grant || units > std::min(assignment_.min_units, units_) ? units : 0;
 }
 
 int SizeController::ChooseNextUnits() {

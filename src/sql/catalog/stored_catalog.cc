@@ -142,19 +142,22 @@ class LoadPacer {
   void CountEntry(int64_t encoded_bytes) {
     // An estimate of the decoded size: a table's descriptor expands most, and long texts not at all.
     unchecked_bytes_ += 2 * encoded_bytes + std::min(16 * encoded_bytes, 64 * kKiB);
-    if (unchecked_bytes_ < kMiB || !can_grow_) return;
-    // A writer cannot serve without its catalog, so a full host does not stop its load.
-    can_grow_ = accountant_.WaitForRoom(std::exchange(unchecked_bytes_, 0),
-                                        /*timeout_ns=*/(is_replica_ ? 1 : 10) * kSecond);
-    if (!can_grow_ && is_replica_)
-      ThrowError(sqlstate::kOutOfMemory, "the catalog does not fit the replica's size");
+    if (unchecked_bytes_ < kMiB) return;
+    const int64_t bytes = std::exchange(unchecked_bytes_, 0);
+    while (!accountant_.WaitForRoom(bytes, timeout_ns_)) {
+      if (is_replica_) ThrowError(sqlstate::kOutOfMemory, "the catalog does not fit the replica's size");
+      // A writer cannot serve without its catalog, so only its cap stops the load, and not a lower grant.
+      const bool fits_cap = accountant_.GetFreeBytes() >= bytes;
+      timeout_ns_ = fits_cap ? 0 : kSecond;
+      if (fits_cap) return;
+    }
   }
 
  private:
   memory::Accountant& accountant_;
   const bool is_replica_;
   int64_t unchecked_bytes_ = 0;
-  bool can_grow_ = true;
+  int64_t timeout_ns_ = (is_replica_ ? 1 : 10) * kSecond;
 };
 
 }  // namespace
