@@ -65,6 +65,9 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
                      : autoscaler::SessionLoad();
   }
   void ReleaseIdleMemory() override;
+  void SpillPausedStatement() override {
+    if (link_server_) link_server_->SpillPausedStatement();
+  }
   void RequestUnits(int held_units, int requested_units, int required_units) override {
     agent_->SetUnits(held_units, requested_units, required_units);
   }

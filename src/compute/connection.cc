@@ -29,8 +29,6 @@ constexpr size_t kMaxAnsweredInputBytes =
 constexpr size_t kMaxIdleOutputBytes = 8 << 10;
 // A spill would free too little of a paused statement that holds no more than this.
 constexpr int64_t kMaxUnspilledBytes = 32 * kKiB;
-// A client that reads promptly returns credit well within this.
-constexpr int64_t kStalledReaderTimeoutNs = 500 * kMillisecond;
 
 }  // namespace
 
@@ -185,13 +183,11 @@ void Connection::SubmitLocked() {
   link_->SubmitLocked(*this, state_.HasSchedulingPriority() || state_.ResumesWait(), state_.GetLane());
 }
 
-int64_t Connection::GetStalledBytesLocked(int64_t now_ns) const {
-  if (state_.IsScheduled() || state_.GetOutput() == State::Output::kHeld || buffers_ == nullptr ||
-      buffers_->large_pause_start_ns == 0 || output_credit_bytes_ > 0 ||
-      now_ns - buffers_->large_pause_start_ns < kStalledReaderTimeoutNs) {
-    return 0;
-  }
-  return buffers_->paused_bytes;
+std::optional<int64_t> Connection::GetStalledBytesLocked(int64_t time_ns) const {
+  if (state_.IsScheduled() || buffers_ == nullptr || buffers_->large_pause_start_ns == 0) return std::nullopt;
+  const bool is_stalled = state_.GetOutput() != State::Output::kHeld && output_credit_bytes_ <= 0 &&
+                          buffers_->large_pause_start_ns <= time_ns;
+  return is_stalled ? buffers_->paused_bytes : 0;
 }
 
 void Connection::ScheduleSpillLocked() {
@@ -307,11 +303,11 @@ void Connection::Run() {
       if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;
       break;
     case Work::kProcess:
-      if (buffers.should_spill) account_scope->RecordSpill();
+      if (buffers.should_spill) account_scope->SetSpilling(true);
       if (buffers.are_replies_confirmed) GetSession().ConfirmReplies();
       result = ProcessInput();
       EndCompletedReplies();
-      if (buffers.should_spill) account_scope->RecordSpill();
+      if (buffers.should_spill) account_scope->SetSpilling(false);
       break;
   }
   // The link releases this once it is sent. Left in the statement's count, it would add up over all rows.
@@ -588,6 +584,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
     link_->GetServer().GetSpillStartNs() = 0;
     link_->SpillPausedStatementLocked();
   }
+  if (buffers_->large_pause_start_ns != 0) link_->AddSpillCandidateLocked(GetId());
   if (result.status == Status::kNeedsInput) GrantInputCreditLocked(input_window_bytes);
   if (buffers_->lane != Lane::kNormal && result.status == Status::kNeedsInput) ReturnArrivedInputLocked();
   const bool has_output =

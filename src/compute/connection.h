@@ -128,8 +128,9 @@ class Connection final : public ProtocolSession, public Job {
 
   // See Job::ChooseLane. Also for a request that waits at the transaction gate or for its recall.
   Lane ChooseLaneLocked(int64_t now_ns, bool lacks_memory);
-  // About what a spill would free. Zero unless that is much, and the client has not read for a while.
-  int64_t GetStalledBytesLocked(int64_t now_ns) const;
+  // About what a spill would free, or zero if the client has read since `time_ns`. Nothing if the statement
+  // is no candidate for a spill now; the end of its next turn makes it one again.
+  std::optional<int64_t> GetStalledBytesLocked(int64_t time_ns) const;
   void ScheduleSpillLocked();
 
   bool IsWaitingForLockLocked() const { return state_.GetRequest() == State::Request::kWaiting; }
@@ -159,6 +160,7 @@ class Connection final : public ProtocolSession, public Job {
   void DiscardOutput(size_t mark) override;
   bool IsAwaited() override;
   std::optional<Wait> FindWait() override;
+  std::string PeekQueuedText(size_t max_bytes) override;
   bool ShouldSpillResult() override { return buffers_->should_spill; }
   int64_t TakeQueueTimeNs() override { return std::exchange(buffers_->queue_time_ns, 0); }
   void WakeAfterLockWait() override;

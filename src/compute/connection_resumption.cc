@@ -35,6 +35,7 @@ void Connection::SendStateChangesLocked(std::string_view changes) {
 
 Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request) {
   LinkServer& server = link_->GetServer();
+  memory::AccountScope::MarkSessionResumption();
   const auto request = Decode<pgwire::ResumeSession>(encoded_request).value_or(pgwire::ResumeSession());
   const Result result = Resume(request, link_->GetStateHolder(), buffers_->output, [&] {
     // The session's requests may still be running here.

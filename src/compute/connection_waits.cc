@@ -5,6 +5,7 @@
 #include "compute/connection.h"
 #include "compute/link.h"
 #include "compute/link_server.h"
+#include "compute/request_text.h"
 
 namespace tusker::compute {
 
@@ -24,6 +25,16 @@ std::optional<sql::SessionClient::Wait> Connection::FindWait() {
                          (state_.IsQueued() || event == WaitEvent::kHandover)};
 }
 
+std::string Connection::PeekQueuedText(size_t max_bytes) {
+  const std::lock_guard change_lock(link_change_lock_);
+  if (link_ == nullptr) return {};
+  const std::lock_guard lock(link_->GetLock());
+  if (!state_.IsQueued() || buffers_ == nullptr || !buffers_->input.empty() || IsCopyingIn() ||
+      IsDiscardingMessage())
+    return {};
+  return std::string(FindRequestText(buffers_->arrived).substr(0, max_bytes));
+}
+
 WaitEvent Connection::GetWaitEventLocked() const {
   if (state_.IsRunning())
     return buffers_ != nullptr ? buffers_->wait_event.load(std::memory_order_relaxed) : WaitEvent::kNone;
@@ -35,7 +46,7 @@ WaitEvent Connection::GetWaitEventLocked() const {
   if (state_.IsQueued()) {
     const bool is_at_gate =
         state_.IsStartingTransaction() && link_->GetTransactionQueueLocked().HasWaitingJobs();
-    return is_at_gate ? WaitEvent::kAdmission : WaitEvent::kWorkerQueue;
+    return is_at_gate || returned_input_bytes_ > 0 ? WaitEvent::kAdmission : WaitEvent::kWorkerQueue;
   }
   if (IsWaitingForLockLocked()) {
     const WaitEvent event =

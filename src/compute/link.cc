@@ -267,6 +267,8 @@ void Link::RemoveConnection(Connection& connection, std::unique_ptr<ConnectionBu
   SendLocked({pgwire::RecordKind::kClose, connection.GetId()});
   connections_.erase(connection.GetId());
   discarded_messages_.erase(connection.GetId());
+  spill_candidate_ids_.erase(connection.GetId());
+  if (buffers->should_spill) server_.GetSpillStartNs() = 0;
   RemoveIfUnused(lock);
 }
 
@@ -534,6 +536,7 @@ void Link::ReleaseIdleMemory() {
   held_connections_.shrink_to_fit();
   request_deadlines_ns_.rehash(0);
   discarded_messages_.rehash(0);
+  spill_candidate_ids_.rehash(0);
   SpillPausedStatementLocked();
 }
 

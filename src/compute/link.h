@@ -100,6 +100,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void CountAdmissionWaitLocked(bool is_lock_holder, int change_count);
   // If memory is short, has one statement whose client does not read move its result to a temporary file.
   void SpillPausedStatementLocked();
+  // The statement has paused, and holds enough for that.
+  void AddSpillCandidateLocked(pgwire::SessionId id) { spill_candidate_ids_.insert(id); }
   TransactionQueue& GetTransactionQueueLocked() { return *transaction_queue_; }
   void SendLocked(pgwire::LinkRecord record);
   // The connections that hold input of a kUncreditedData record.
@@ -222,6 +224,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   absl::flat_hash_map<pgwire::SessionId, int64_t> request_deadlines_ns_;
   // Of the failed requests whose end has yet to arrive.
   absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<DiscardedMessages>> discarded_messages_;
+  absl::flat_hash_set<pgwire::SessionId> spill_candidate_ids_;
   std::string batch_;
   BatchParts batch_parts_;  // They precede batch_.
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;

@@ -21,6 +21,11 @@ constexpr int64_t kInterruptionCheckIntervalNs = 100 * kMillisecond;
 // A spill may need memory for its next row, and a few may free enough. So statements spill one after another,
 // unless a result takes longer than this.
 constexpr int64_t kExclusiveSpillNs = 5 * kSecond;
+// A client that reads promptly returns credit well within the maximum. But each statement in the queue may
+// stall in turn, so all of them share kTotalStallTimeoutNs.
+constexpr int64_t kMaxStallTimeoutNs = 500 * kMillisecond;
+constexpr int64_t kMinStallTimeoutNs = 10 * kMillisecond;
+constexpr int64_t kTotalStallTimeoutNs = 5 * kSecond;
 
 }  // namespace
 
@@ -152,12 +157,19 @@ void Link::SpillPausedStatementLocked() {
     return;
   Connection* largest = nullptr;
   int64_t largest_bytes = 0;
-  for (const auto& [id, connection] : connections_) {
-    if (const int64_t bytes = connection->GetStalledBytesLocked(now_ns); bytes > largest_bytes) {
-      largest = connection;
-      largest_bytes = bytes;
+  const int64_t timeout_ns =
+      std::clamp(kTotalStallTimeoutNs / std::max(server_.GetAccountant().CountWaitingStatements(), 1),
+                 kMinStallTimeoutNs, kMaxStallTimeoutNs);
+  absl::erase_if(spill_candidate_ids_, [&](pgwire::SessionId id) {
+    const auto entry = connections_.find(id);
+    if (entry == connections_.end()) return true;
+    const std::optional<int64_t> bytes = entry->second->GetStalledBytesLocked(now_ns - timeout_ns);
+    if (bytes.value_or(0) > largest_bytes) {
+      largest = entry->second;
+      largest_bytes = *bytes;
     }
-  }
+    return !bytes;
+  });
   if (largest != nullptr) return largest->ScheduleSpillLocked();
   spill_start_ns = 0;
 }

@@ -106,6 +106,14 @@ void LinkServer::ReleaseIdleMemory() {
   for (const auto& link : links_) link->ReleaseIdleMemory();
 }
 
+void LinkServer::SpillPausedStatement() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& link : links_) {
+    const std::lock_guard link_lock(link->GetLock());
+    link->SpillPausedStatementLocked();
+  }
+}
+
 absl::flat_hash_set<pgwire::SessionId> LinkServer::RecallAwaitedSessions() {
   const std::vector<pgwire::SessionId> holder_ids =
       database_.GetEngine().ListAwaitedLockHolders(/*includes_transaction_locks=*/true);

@@ -50,6 +50,8 @@ class LinkServer final : private volume::VolumeListener {
   // Returns the address, with the port that the system assigned if that was 0.
   absl::StatusOr<std::string> Listen(const std::string& address);
   void ReleaseIdleMemory();
+  // See Link::SpillPausedStatementLocked.
+  void SpillPausedStatement();
 
   // Parks. Holds new transactions until the open ones have ended, refuses new links, detaches the sessions,
   // and saves them in the volume. Once that is durable, the process may end. Otherwise it fails with

@@ -99,6 +99,10 @@ void AccountScope::MarkPendingReply() {
   if (AccountScope* scope = io::GetAccountScope()) scope->has_pending_reply_ = true;
 }
 
+void AccountScope::MarkSessionResumption() {
+  if (AccountScope* scope = io::GetAccountScope()) scope->is_resuming_session_ = true;
+}
+
 void AccountScope::SetUrgent(bool is_urgent) {
   if (AccountScope* scope = io::GetAccountScope()) scope->is_urgent_ = is_urgent;
 }
@@ -143,7 +147,10 @@ void AccountScope::RecordLockWait() {
   ReturnUnusedBudget();
 }
 
-void AccountScope::RecordSpill() { accountant_.GetArbiter().RecordSpill(); }
+void AccountScope::SetSpilling(bool is_spilling) {
+  is_spilling_ = is_spilling;
+  accountant_.GetArbiter().RecordSpill();
+}
 
 void AccountScope::ReturnUnusedBudget() {
   if (!HasClaim()) return;
@@ -210,17 +217,28 @@ void AccountScope::Add(int64_t bytes) {
       accountant_.GetHeadroomBytes() - bytes >= kMinUrgentHeadroomBytes) {
     return;
   }
-  while (!IsCovered(bytes)) {
-    const int64_t required_bytes = RoundUpToStep(held_bytes_ + bytes);
-    Claim& claim = GetClaim();
-    claim.ThrowIfFailed();
-    CheckOverdraft();
-    if (accountant_.GetArbiter().Extend(claim, {required_bytes, required_bytes, GetRetainedBytes(),
-                                                CanRerunAfterOutput()}) == Claim::Outcome::kRerun) {
-      Rerun(required_bytes);
-    }
-  }
+  if (!IsCovered(bytes)) ExtendBudget(bytes);
   SetHeldBytes(held_bytes_ + bytes);
+}
+
+void AccountScope::ExtendBudget(int64_t bytes) {
+  try {
+    while (!IsCovered(swapped_bytes_ + bytes)) {
+      const int64_t required_bytes = RoundUpToStep(held_bytes_ + swapped_bytes_ + bytes);
+      Claim& claim = GetClaim();
+      claim.ThrowIfFailed();
+      CheckOverdraft();
+      const Claim::Outcome outcome = accountant_.GetArbiter().Extend(
+          claim, {required_bytes, required_bytes, GetRetainedBytes(), CanRerunAfterOutput(),
+                  CountSwappableBytes(), is_spilling_});
+      if (outcome == Claim::Outcome::kRerun) Rerun(required_bytes);
+      if (outcome == Claim::Outcome::kSwapOut) SwapOut();
+    }
+    if (swap_image_ != nullptr) ReadSwapImage();
+  } catch (...) {
+    if (swap_image_ != nullptr) RestoreOrDiscardSwapImage();
+    throw;
+  }
 }
 
 bool AccountScope::TryAdd(int64_t bytes) {

@@ -15,6 +15,8 @@
 namespace tusker::memory {
 
 class RerunScope;
+class SwapImage;
+class SwappableBuffer;
 struct Claim;
 
 // What a statement keeps between its scopes.
@@ -75,6 +77,19 @@ class AccountScope {
   // may be waiting for that reply, so ShouldReleaseForLockWait is true from now on.
   static void MarkPendingReply();
 
+  // The fiber resumes a session after a crash. Its waits for memory then have a timeout, also for the host.
+  static void MarkSessionResumption();
+
+  // See SwappableBuffer::Mark.
+  static void AddSwappableBuffer(SwappableBuffer& buffer);
+  // Call it during a lock wait that keeps the stack. Parks until `wait_ended` is set, or the statement has
+  // nothing left to swap out. Call SwapIn after the wait, which parks and throws like Reservation::Grow.
+  static void SwapOutOnRequest(io::Event& wait_ended);
+  static void SwapIn();
+  // True if the statement has failed without getting its swapped memory back. No exception handler may
+  // continue it, and no cursor that it may have advanced may be read.
+  static bool HasLostMemory();
+
   // While `is_urgent`, the fiber begins or ends a transaction. What it reserves up to kMaxSmallBytes then
   // draws on the fixed reserve instead of waiting.
   static void SetUrgent(bool is_urgent);
@@ -97,7 +112,8 @@ class AccountScope {
   void RecordLockWait();
 
   // A paused statement begins or ends to free its memory, so statements that do not fit yet go on waiting.
-  void RecordSpill();
+  // Meanwhile it gets any budget that fits, since the statements ahead of it may be waiting for this spill.
+  void SetSpilling(bool is_spilling);
   // The statement waits for its client, and has released what it can.
   void ReturnUnusedBudget();
   // What it has reserved, or its largest allocation in this scope if that is more.
@@ -136,6 +152,16 @@ class AccountScope {
   void Add(int64_t bytes);
   bool TryAdd(int64_t bytes);
 
+  // Waits until the budget covers `bytes` more, and nothing is swapped out.
+  void ExtendBudget(int64_t bytes);
+  // What SwapOut would release now. Zero if the statement can be rerun instead.
+  int64_t CountSwappableBytes() const;
+  void SwapOut();
+  // Requires a budget for swapped_bytes_.
+  void ReadSwapImage();
+  // Before an exception leaves a wait.
+  void RestoreOrDiscardSwapImage();
+
   bool IsCovered(int64_t bytes) const;
   void SetHeldBytes(int64_t bytes);
   bool HasClaim() const { return account_.claim_ != nullptr; }
@@ -158,13 +184,17 @@ class AccountScope {
   int64_t held_bytes_ = 0;
   int64_t overdraft_bytes_ = 0;  // Allocated without a reservation since the memory was exhausted.
   int64_t largest_allocation_bytes_ = 0;
+  std::unique_ptr<SwapImage> swap_image_;
+  int64_t swapped_bytes_ = 0;  // Reserved by their owners, but neither held nor charged.
   RerunScope* rerun_scope_ = nullptr;
   bool is_awaiting_memory_ = false;  // Or it waits for AdmitResumption.
   bool is_awaiting_lock_ = false;
   bool has_pending_reply_ = false;
   bool is_urgent_ = false;
+  bool is_spilling_ = false;
   bool is_overdrawn_ = false;
   bool is_inheriting_ = false;
+  bool is_resuming_session_ = false;
   Reservation last_allocation_{accountant_, Consumer::kOperators};
 };
 

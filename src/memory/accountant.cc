@@ -27,6 +27,9 @@ constexpr int64_t kReportLifetimeNs = 100 * kMillisecond;
 constexpr int64_t kGrantAnswerTimeoutNs = 100 * kMillisecond;
 // Thousands of computes may wait for a grant at once, so they retry rarely.
 constexpr int64_t kGrantRetryIntervalNs = kSecond;
+// A gateway resumes few sessions at a time, and the requests of those that have resumed queue behind them. So
+// the timeout is for all of them together.
+constexpr int64_t kResumptionTimeoutNs = 15 * kSecond;
 
 }  // namespace
 
@@ -111,7 +114,9 @@ Accountant::Accountant(int64_t cap_bytes)
 Accountant::~Accountant() { arbiter_->StopPolling(); }
 
 void Accountant::SetCap(int64_t cap_bytes, int64_t max_cap_bytes) {
-  if (cap_bytes_.exchange(cap_bytes) == cap_bytes && max_cap_bytes == max_cap_bytes_) return;
+  const int64_t old_cap_bytes = cap_bytes_.exchange(cap_bytes);
+  if (cap_bytes > old_cap_bytes) resumption_wait_ns_ = 0;
+  if (old_cap_bytes == cap_bytes && max_cap_bytes == max_cap_bytes_) return;
   {
     const std::lock_guard lock(maximum_mutex_);
     if (const int64_t old_bytes = max_cap_bytes_.exchange(max_cap_bytes); old_bytes > max_cap_bytes) {
@@ -127,6 +132,17 @@ void Accountant::SetCap(int64_t cap_bytes, int64_t max_cap_bytes) {
 
 void Accountant::SetAdmissionCap(int64_t cap_bytes) {
   if (cap_bytes < admission_cap_bytes_.exchange(cap_bytes)) admission_lowered_ns_ = io::GetMonotonicNs();
+}
+
+void Accountant::CheckResumptionTimeout() {
+  const AccountScope* const scope = io::GetAccountScope();
+  if (scope == nullptr || !scope->is_resuming_session_) return;
+  const int64_t now_ns = io::GetMonotonicNs();
+  if (now_ns - resumption_wait_ns_.exchange(now_ns) > 2 * kGrantRetryIntervalNs)
+    resumption_stall_start_ns_ = now_ns;
+  if (now_ns - resumption_stall_start_ns_ < kResumptionTimeoutNs) return;
+  ThrowError(sqlstate::kOutOfMemory, "the database has had no memory for it for {} s",
+             kResumptionTimeoutNs / kSecond);
 }
 
 void Accountant::RecordStateGrowth(int64_t start_ns) {
@@ -240,6 +256,8 @@ int64_t Accountant::GetDemandBytes() const {
 int64_t Accountant::GetRequiredCapBytes() const { return arbiter_->GetRequiredCapBytes(); }
 
 bool Accountant::HasWaitingStatements() const { return arbiter_->GetMissingBytes() > 0; }
+
+int Accountant::CountWaitingStatements() const { return arbiter_->GetWaiterCount(); }
 
 bool Accountant::IsShort() const {
   return GetWaitingBytes() > 0 || HasWaitingStatements() || new_work_bytes_.Get() > 0;
@@ -370,6 +388,7 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
       return ReportShortage(0);
     }
     io::InterruptionScope::CheckInterruption();
+    CheckResumptionTimeout();
     if (scope != nullptr) scope->CheckOverdraft();
     const bool is_granted = CheckGrant(bytes);
     // Small statements that hold memory while they wait could otherwise keep each other from finishing.

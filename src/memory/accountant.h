@@ -38,6 +38,7 @@ std::string_view GetConsumerName(Consumer consumer);
 class AccountScope;
 class Accountant;
 class Arbiter;
+class SwapFile;
 
 // Bytes charged to one consumer, released on destruction. Not thread-safe. Each change is an atomic operation
 // on shared counters, so hot paths grow a reservation in steps of several KiB.
@@ -67,6 +68,7 @@ class Reservation {
   void TakeBytesFrom(Reservation& source) { bytes_ += std::exchange(source.bytes_, 0); }
 
   int64_t GetBytes() const { return bytes_; }
+  Consumer GetConsumer() const { return consumer_; }
 
  private:
   Accountant* accountant_;
@@ -134,6 +136,8 @@ class Accountant {
   bool IsShort() const;
   // True while a large statement waits for a budget.
   bool HasWaitingStatements() const;
+  // How many do.
+  int CountWaitingStatements() const;
   // The highest maximum since a transaction began at `start_ns`, as far as the host could grant it.
   int64_t GetMaxCapBytes(int64_t start_ns) const;
   // The largest cap that the calling fiber's transaction can count on. A limit whose excess aborts work or
@@ -206,6 +210,11 @@ class Accountant {
   // Set it before the first reservation.
   void SetShortageHandler(std::function<void()> handler) { shortage_handler_ = std::move(handler); }
 
+  // Without one, no statement is swapped out. Set it while no statement runs.
+  void SetSwapFileFactory(std::function<std::unique_ptr<SwapFile>()> factory) {
+    swap_file_factory_ = std::move(factory);
+  }
+
   // Freed memory is not returned to the system at once, so the process can grow by every byte that is
   // charged, whatever has been released. `handler` is therefore called, by whoever charges, once `bytes` more
   // have been charged. It measures the process, adjusts Consumer::kRuntime, and sets the next interval. It
@@ -263,6 +272,9 @@ class Accountant {
   bool HasStackShortage() const { return stack_shortage_.Get() > 0; }
   bool IsAwaitingGrant() const { return grant_request_ns_ != 0; }
   void RequestCap(int64_t cap_bytes, int64_t max_cap_bytes);
+  // Call it in each iteration of a wait. Throws 53200 if the calling fiber resumes a session, and such waits
+  // have lasted too long.
+  void CheckResumptionTimeout();
   void RecordStateGrowth(int64_t start_ns);
   void ReportShortage(int64_t missing_bytes);
 
@@ -284,6 +296,9 @@ class Accountant {
   std::atomic<int64_t> earlier_growth_end_ns_{0};
   std::atomic<int> inheriting_count_{0};
   std::atomic<int64_t> inheriting_end_ns_{0};
+  // Since when sessions that resume have waited without growth, and when one last did.
+  std::atomic<int64_t> resumption_stall_start_ns_{0};
+  std::atomic<int64_t> resumption_wait_ns_{0};
   std::atomic<int64_t> admission_lowered_ns_{0};
   std::atomic<int64_t> configured_max_cap_bytes_{0};
   std::atomic<int64_t> earlier_state_bytes_{0};
@@ -301,6 +316,7 @@ class Accountant {
   std::function<void()> grant_handler_;
   std::function<void()> shortage_handler_;
   std::function<void(int64_t)> measure_handler_;
+  std::function<std::unique_ptr<SwapFile>()> swap_file_factory_;
 
   alignas(64) std::atomic<int64_t> used_bytes_{0};
   std::atomic<int64_t> unmeasured_allowance_bytes_{kUnlimited};

@@ -112,7 +112,7 @@ void Arbiter::RemoveClaim(Claim& claim) {
   Dispatch(kMaxWaitersPerEvent);
 }
 
-Outcome Arbiter::Extend(Claim& claim, BudgetRequest request) {
+Outcome Arbiter::Extend(Claim& claim, BudgetRequest request, int64_t deadline_ns) {
   {
     const Lock lock(*this);
     Enqueue(claim, request);
@@ -123,7 +123,9 @@ Outcome Arbiter::Extend(Claim& claim, BudgetRequest request) {
     if (claim.IsWaiting()) EndWait(claim, Outcome::kRefused);
   };
   while (claim.IsWaiting()) {
+    if (io::GetMonotonicNs() >= deadline_ns) return Outcome::kRefused;
     io::InterruptionScope::CheckInterruption();
+    accountant_.CheckResumptionTimeout();
     const io::WaitEventScope wait_event(io::WaitEvent::kMemory);
     claim.decided.WaitUntil(
         lock, io::GetMonotonicNs() +
@@ -207,6 +209,7 @@ void Arbiter::Enqueue(Claim& claim, BudgetRequest request) {
   claim.too_large_since_ns.reset();
   if (waiters_.empty()) last_progress_ns_ = claim.wait_start_ns;
   waiters_.insert(&claim);
+  ++waiter_count_;
   Dispatch(kMaxWaitersPerEvent);
   if (!waiters_.empty() && !std::exchange(is_polling_, true)) StartPoller();
 }
@@ -340,13 +343,13 @@ void Arbiter::DecideRequest(Pass& pass, Claim& claim) {
   const bool is_only_major = &claim == protected_claim_ && target_bytes > Claim::kMaxMinorBytes &&
                              major_bytes_ == (claim.IsMajor() ? claim.budget_bytes.load() : 0);
   const bool fits = !claim.too_large_since_ns && Fits(claim, target_bytes, capacity_bytes, is_only_major);
-  claim.is_deferred = MustDefer(claim, target_bytes, capacity_bytes);
+  claim.is_deferred = !claim.request.is_spilling && MustDefer(claim, target_bytes, capacity_bytes);
   // The head can get the memory of a claim that cannot be rerun only by letting that claim finish.
   const bool is_in_order =
       !claim.is_deferred && (pass.head == nullptr || added_bytes <= pass.backfill_bytes ||
-                             (!claim.CanRerun() && claim.budget_bytes > 0));
+                             (!claim.CanRerun() && claim.budget_bytes > 0) || claim.request.is_spilling);
   const auto check_safety = [&](int64_t& min_unsafe_bytes, const auto& is_safe) {
-    if (is_only_major) return true;
+    if (is_only_major || claim.request.is_spilling) return true;
     if (claim.budget_bytes > 0 || claim.CanRerun()) return is_safe();
     if (target_bytes < min_unsafe_bytes && !is_safe()) min_unsafe_bytes = target_bytes;
     return target_bytes < min_unsafe_bytes;
@@ -472,7 +475,9 @@ bool Arbiter::IsRetentionSafe(const Claim& claim, int64_t target_bytes, int64_t 
     if (holder == &claim || filter.IsOvertaker(*holder)) continue;
     // A statement that has paused for its client has sent output, so it can no longer be rerun.
     const bool is_paused = !holder->IsWaiting() && holder->activity == Claim::Activity::kAwaitingClient;
-    const int64_t retained_bytes = is_paused ? holder->budget_bytes.load() : holder->GetRetainedBytes();
+    const int64_t retained_bytes =
+        is_paused ? holder->budget_bytes.load()
+                  : std::max<int64_t>(holder->GetRetainedBytes() - holder->GetSwappableBytes(), 0);
     if (filter.stalled_since_ns && !holder->IsWaiting() && holder->wait_end_ns <= *filter.stalled_since_ns) {
       capacity_bytes -= retained_bytes;
       continue;
@@ -514,7 +519,8 @@ bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_b
                            holder->wait_end_ns <= *filter.stalled_since_ns;
       if (is_small || is_idle) continue;
     }
-    const int64_t cost_bytes = GetPinnedCostBytes(*holder, holder->pinned_bytes);
+    const int64_t cost_bytes =
+        GetPinnedCostBytes(*holder, std::max<int64_t>(holder->pinned_bytes - holder->GetSwappableBytes(), 0));
     other_bytes += cost_bytes;
     if (GetRank(*holder) > highest_rank) {
       highest_rank = GetRank(*holder);
@@ -529,10 +535,14 @@ bool Arbiter::CanPin(const Claim& claim, int64_t pinned_bytes, int64_t max_cap_b
 std::vector<Claim*> Arbiter::ListExcessWaiters() const {
   int64_t share_bytes = GetPinnedShareBytes(accountant_.GetMaxCapBytes(io::GetMonotonicNs()));
   std::vector<Claim*> claims;
-  for (Claim* claim : waiters_) {
-    if (claim->IsParked() && !claim->CanRerun() && claim->budget_bytes <= kParkedStatementBytes &&
-        (share_bytes -= kParkedStatementBytes) < kUngrantedShareBytes) {
-      claims.push_back(claim);
+  // The share goes first to those that would fail instead of being rerun.
+  for (const bool can_rerun_after_output : {false, true}) {
+    for (Claim* claim : waiters_) {
+      if (claim->request.can_rerun_after_output == can_rerun_after_output && claim->IsParked() &&
+          !claim->CanRerun() && claim->budget_bytes <= kParkedStatementBytes &&
+          (share_bytes -= kParkedStatementBytes) < kUngrantedShareBytes) {
+        claims.push_back(claim);
+      }
     }
   }
   return claims;
@@ -569,7 +579,7 @@ void Arbiter::Grant(Claim& claim, int64_t budget_bytes) {
 }
 
 void Arbiter::EndWait(Claim& claim, Outcome outcome) {
-  waiters_.erase(&claim);
+  waiter_count_ -= static_cast<int>(waiters_.erase(&claim));
   claim.outcome = outcome;
   claim.wait_end_ns = io::GetMonotonicNs();
   claim.earlier_wait_ns += claim.wait_end_ns - claim.wait_start_ns;

@@ -13,8 +13,10 @@
 #include <vector>
 
 #include "common/error.h"
+#include "io/fiber.h"
 #include "io/sync.h"
 #include "memory/account.h"
+#include "memory/swap.h"
 
 namespace tusker::memory {
 
@@ -25,6 +27,8 @@ struct BudgetRequest {
   int64_t desired_bytes = 0;            // Granted as far as the present size holds it.
   int64_t retained_bytes = 0;           // What a rerun would not release, or Claim::kAllBytes.
   bool can_rerun_after_output = false;  // See RerunScope::CanRerunAfterOutput.
+  int64_t swappable_bytes = 0;          // See AccountScope::CountSwappableBytes.
+  bool is_spilling = false;             // See AccountScope::SetSpilling.
 };
 
 // A large statement. Except where noted, its fields are guarded by the arbiter's mutex.
@@ -35,7 +39,7 @@ struct Claim {
 
   // A kRunnable statement goes on as soon as it has its budget and a stack.
   enum class Activity : uint8_t { kRunning, kRunnable, kAwaitingClient, kAwaitingLock };
-  enum class Outcome : uint8_t { kWaiting, kGranted, kRerun, kRefused };
+  enum class Outcome : uint8_t { kWaiting, kGranted, kRerun, kSwapOut, kRefused };
 
   Claim(Arbiter& own_arbiter, int64_t transaction_start_ns, uint64_t claim_serial);
   ~Claim();
@@ -49,6 +53,7 @@ struct Claim {
     return !IsWaiting() && activity >= Activity::kAwaitingClient && idle_start_ns <= time_ns;
   }
   int64_t GetRetainedBytes() const { return std::min(budget_bytes.load(), request.retained_bytes); }
+  int64_t GetSwappableBytes() const { return IsWaiting() ? request.swappable_bytes : 0; }
   // By the owner, outside a wait.
   void ThrowIfFailed();
 
@@ -69,6 +74,11 @@ struct Claim {
   // rerun can release.
   int64_t unspillable_bytes = 0;
   int64_t pinned_bytes = 0;
+
+  // Only the owner uses these three.
+  SwappableBufferList swappable_buffers;
+  bool has_swap_failed = false;
+  bool has_lost_memory = false;
 
   bool is_resuming = false;  // See AccountScope::AdmitResumption. Set before its first wait.
 
@@ -102,8 +112,9 @@ class Arbiter {
     held_bytes_.fetch_add(bytes - claim.held_bytes.exchange(bytes), std::memory_order_relaxed);
   }
 
-  // Parks until the request is decided. Throws what the fiber's io::InterruptionScope throws.
-  Claim::Outcome Extend(Claim& claim, BudgetRequest request);
+  // Parks until the request is decided, and refuses it at the deadline. Throws what the fiber's
+  // io::InterruptionScope throws.
+  Claim::Outcome Extend(Claim& claim, BudgetRequest request, int64_t deadline_ns = io::kNoDeadline);
   // Succeeds only if nobody has to wait for it.
   bool TryExtend(Claim& claim, BudgetRequest request);
   // Pins what a running claim holds. Succeeds only within the limit on pinned memory.
@@ -113,6 +124,7 @@ class Arbiter {
   bool Admit(Claim& claim, BudgetRequest request, WaitCallbacks callbacks);
   void Trim(Claim& claim, int64_t budget_bytes);
   void RecordSpill();
+  void RecordSwap() { last_swap_ns_ = io::GetMonotonicNs(); }
   // Call it when a limit has changed.
   void Review();
 
@@ -120,12 +132,15 @@ class Arbiter {
   int64_t GetHeldBytes() const { return held_bytes_.load(std::memory_order_relaxed); }
   int64_t GetUnusedBytes() const { return std::max<int64_t>(budget_bytes_ - GetHeldBytes(), 0); }
   int64_t GetMissingBytes() const { return missing_bytes_.load(std::memory_order_relaxed); }
+  int GetWaiterCount() const { return waiter_count_.load(std::memory_order_relaxed); }
   // The budget that the oldest blocked waiter needs. New work must leave room for it.
   int64_t GetHeadBytes() const { return head_bytes_.load(std::memory_order_relaxed); }
   int64_t GetRequiredCapBytes() const { return required_cap_bytes_.load(std::memory_order_relaxed); }
   // True while so many statements that cannot be undone wait that more of them would take the leader's
   // memory.
   bool HasManyPinnedWaiters() const { return has_many_pinned_waiters_.load(std::memory_order_relaxed); }
+  // True while the queue stands still, so that lock waiters should swap out.
+  bool IsSwapRequested() const { return io::GetMonotonicNs() < swap_request_end_ns_; }
   // How many claims are running, and so will release their memory by themselves.
   int CountRunningClaims();
 
@@ -180,6 +195,8 @@ class Arbiter {
   bool TryBypass(const Pass& pass, const HolderSummary& holders, Claim& claim, int64_t stall_ns);
   // Returns true if some waiting holder can go on at its own maximum. Exempts one if the leader cannot.
   bool UnblockHolder(const Pass& pass);
+  // Returns true if some waiter gives up its memory.
+  bool SwapOutWaiters(const Pass& pass);
   void BreakDeadlock(const Pass& pass, const HolderSummary& holders);
   // The youngest small waiters that cannot be undone, as far as their stacks exceed the pinned share.
   std::vector<Claim*> ListExcessWaiters() const;
@@ -198,13 +215,16 @@ class Arbiter {
   const std::shared_ptr<PollerLink> poller_link_{new PollerLink{{}, this}};
   std::atomic<int64_t> held_bytes_{0};
   std::atomic<int64_t> last_spill_ns_{0};
+  std::atomic<int64_t> last_swap_ns_{0};
 
   // Written under mutex_.
   std::atomic<int64_t> budget_bytes_{0};
   std::atomic<int64_t> missing_bytes_{0};
+  std::atomic<int> waiter_count_{0};
   std::atomic<int64_t> head_bytes_{0};
   std::atomic<int64_t> required_cap_bytes_{0};
   std::atomic<bool> has_many_pinned_waiters_{false};
+  std::atomic<int64_t> swap_request_end_ns_{0};
 
   std::mutex mutex_;
   ClaimSet holders_;                                  // The claims with a budget. Guarded by mutex_.

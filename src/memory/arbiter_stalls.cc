@@ -14,6 +14,8 @@ using Outcome = Claim::Outcome;
 // The leader may lack only the allocator's free pages, which the size controller returns well within this. A
 // holder that is exempted meanwhile may grow as large, and then neither can finish.
 constexpr int64_t kExemptionDelayNs = 3 * kSecond;
+// Longer than the intervals in which the arbiter and the lock waiters poll.
+constexpr int64_t kSwapRequestLifetimeNs = 300 * kMillisecond;
 
 // The youngest holders that can be rerun after their output, as far as the largest one needs their memory, or
 // else that one if it can be. Otherwise the youngest holder whose end lets the largest one go on, or else the
@@ -67,7 +69,7 @@ void Arbiter::ResolveStall(const Pass& pass) {
   }
   if (is_stalled && holders.running_count == 0) {
     const size_t waiter_count = waiters_.size();
-    if (pass.is_complete) BreakDeadlock(pass, holders);
+    if (pass.is_complete && !SwapOutWaiters(pass)) BreakDeadlock(pass, holders);
     // A steady stream of bypasses must leave a complete pass the chance to find a deadlock.
     const bool awaits_complete_pass =
         !pass.is_complete &&
@@ -148,6 +150,25 @@ bool Arbiter::UnblockHolder(const Pass& pass) {
   return best != nullptr;
 }
 
+// Nothing runs, so no waiter gets memory unless another gives up its own. The largest keeps it, since it has
+// the least to gain, unless the host needs its units or the others have given way in vain.
+bool Arbiter::SwapOutWaiters(const Pass& pass) {
+  const int64_t stall_ns = pass.now_ns - std::max({last_progress_ns_, last_growth_ns_, last_swap_ns_.load()});
+  if (stall_ns < kIdleStallNs) return false;
+  swap_request_end_ns_ = pass.now_ns + kSwapRequestLifetimeNs;
+  const Claim* const largest = *std::ranges::max_element(
+      pass.blocked_claims, {}, [](const Claim* claim) { return claim->budget_bytes.load(); });
+  const bool spares_largest =
+      !reclaim_start_ns_ && (pass.blocked_claims.size() == 1 || stall_ns < kRunningStallNs);
+  bool has_swapped = false;
+  for (Claim* claim : pass.blocked_claims) {
+    if (claim->GetSwappableBytes() == 0 || (claim == largest && spares_largest)) continue;
+    EndWait(*claim, Outcome::kSwapOut);
+    has_swapped = true;
+  }
+  return has_swapped;
+}
+
 void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
   Claim* head = pass.head;
   if (head == nullptr) {
@@ -175,7 +196,8 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
   // The host has chosen another database, which may be waiting for the units that these claims hold.
   const bool blocks_host = reclaim_start_ns_ && pass.now_ns - *reclaim_start_ns_ >= kDeadlockTimeoutNs;
   if (awaits_client || ((UnblockHolder(pass) || awaits_host) && !blocks_host) || head->too_large_since_ns ||
-      pass.now_ns - std::max(last_progress_ns_, last_relevant_bypass_ns_) < kDeadlockTimeoutNs) {
+      pass.now_ns - std::max({last_progress_ns_, last_relevant_bypass_ns_, last_swap_ns_.load()}) <
+          kDeadlockTimeoutNs) {
     return;
   }
   std::vector<Claim*> victims = ChooseVictims(pass.blocked_claims, free_bytes + kBonusBytes);

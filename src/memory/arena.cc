@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "memory/swappable_buffer.h"
+
 namespace tusker::memory {
 namespace {
 
@@ -12,8 +14,12 @@ constexpr size_t kMaxBlockBytes = size_t{256} << 10;
 Arena::~Arena() { ReleaseBlocks(/*keep_first=*/false); }
 
 void Arena::AddBlock(size_t byte_count) {
+  // Such an allocation is a value or an array. Smaller ones may be objects to which other fibers point.
+  const bool is_swappable = byte_count >= SwappableBuffer::kMinBytes && reservation_ &&
+                            reservation_->GetConsumer() == Consumer::kOperators;
+  const size_t header_bytes = sizeof(Block) + (is_swappable ? sizeof(Cleanup) + sizeof(SwappableBuffer) : 0);
   const size_t size_bytes =
-      std::max(byte_count + sizeof(Block), std::clamp(block_bytes_, kFirstBlockBytes, kMaxBlockBytes));
+      std::max(byte_count + header_bytes, std::clamp(block_bytes_, kFirstBlockBytes, kMaxBlockBytes));
   if (reservation_) reservation_->Grow(static_cast<int64_t>(size_bytes));
   try {
     blocks_ = new (::operator new(size_bytes)) Block{blocks_, size_bytes};
@@ -24,6 +30,9 @@ void Arena::AddBlock(size_t byte_count) {
   block_bytes_ += size_bytes;
   position_ = reinterpret_cast<char*>(blocks_ + 1);
   limit_ = reinterpret_cast<char*>(blocks_) + size_bytes;
+  if (!is_swappable) return;
+  auto* const buffer = New<SwappableBuffer>();
+  buffer->Mark({position_, byte_count});
 }
 
 void Arena::ReleaseBlocks(bool keep_first) {

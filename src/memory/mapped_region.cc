@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <new>
 
@@ -10,11 +11,20 @@
 namespace tusker::memory {
 namespace {
 
-constexpr size_t kSystemPageBytes = 4096;
-
 size_t RoundUp(size_t value, size_t multiple) { return (value + multiple - 1) / multiple * multiple; }
 
 }  // namespace
+
+std::span<char> GetWholePages(std::span<char> bytes) {
+  const auto address = reinterpret_cast<uintptr_t>(bytes.data());
+  bytes = bytes.subspan(std::min(RoundUp(address, kSystemPageBytes) - address, bytes.size()));
+  return bytes.first(bytes.size() / kSystemPageBytes * kSystemPageBytes);
+}
+
+void ReleasePages(std::span<char> bytes) {
+  const std::span<char> pages = GetWholePages(bytes);
+  if (!pages.empty()) TUSKER_CHECK(madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0);
+}
 
 MappedRegion::MappedRegion(size_t size_bytes, size_t alignment_bytes)
     : size_bytes_(size_bytes),
@@ -33,11 +43,7 @@ MappedRegion::MappedRegion(size_t size_bytes, size_t alignment_bytes)
 
 MappedRegion::~MappedRegion() { munmap(mapping_, mapping_bytes_); }
 
-void MappedRegion::Release(size_t offset, size_t byte_count) {
-  const size_t begin = RoundUp(offset, kSystemPageBytes);
-  const size_t end = (offset + byte_count) / kSystemPageBytes * kSystemPageBytes;
-  if (begin < end) TUSKER_CHECK(madvise(data_ + begin, end - begin, MADV_DONTNEED) == 0);
-}
+void MappedRegion::Release(size_t offset, size_t byte_count) { ReleasePages({data_ + offset, byte_count}); }
 
 void MappedRegion::Populate(size_t offset, size_t byte_count) {
   // MADV_POPULATE_WRITE would hold the address space's lock throughout, and so stall a thread that maps a

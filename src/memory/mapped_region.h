@@ -1,9 +1,17 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <type_traits>
 
 namespace tusker::memory {
+
+inline constexpr size_t kSystemPageBytes = 4096;
+
+// The system pages that lie wholly inside `bytes`.
+std::span<char> GetWholePages(std::span<char> bytes);
+// Returns those pages of anonymous memory to the operating system. They stay readable, as zeros.
+void ReleasePages(std::span<char> bytes);
 
 // An address range that reads as zeros, and takes memory only where it is written. Not charged to anyone.
 class MappedRegion {
@@ -16,7 +24,7 @@ class MappedRegion {
 
   char* GetData() const { return data_; }
 
-  // Returns the whole system pages inside the range to the operating system. They stay readable, as zeros.
+  // See ReleasePages.
   void Release(size_t offset, size_t byte_count);
   // Faults the range in. Other threads may be using it.
   void Populate(size_t offset, size_t byte_count);

@@ -11,12 +11,19 @@ namespace tusker::memory {
 // Reserves the capacity of one string for the running statement. Empty until that string is long.
 class StringReservation {
  public:
+  StringReservation();
+  StringReservation(StringReservation&& other) noexcept;
+  StringReservation& operator=(StringReservation&& other) noexcept;
+  ~StringReservation();
+
   // Raises the capacity of `buffer` to at least `size_bytes`, and keeps its content. Parks and throws like
   // Reservation::Grow. Does nothing for a short string, or outside an interruptible statement.
   void ReserveCapacity(std::string& buffer, size_t size_bytes);
 
  private:
-  std::unique_ptr<Reservation> reservation_;
+  struct State;
+
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace tusker::memory

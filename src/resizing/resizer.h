@@ -39,6 +39,8 @@ class ResizeHost {
   virtual autoscaler::SessionLoad MeasureSessionLoad(int64_t period_ns) = 0;
   // Asks the workers to give back cached stacks and buffers. It may finish later.
   virtual void ReleaseIdleMemory() = 0;
+  // Lets a statement whose client does not read move its result to a file. It may finish later.
+  virtual void SpillPausedStatement() {}
   // As control::AgentClient::SetUnits. The answer comes through Resizer::SetGrant.
   virtual void RequestUnits(int held_units, int requested_units, int required_units) = 0;
   // See control::ComputeReport::state_units.

@@ -188,6 +188,7 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
     host_.ReleaseIdleMemory();
     memory_monitor_.Purge();
   } else {
+    if (is_blocked && !is_loading_catalog_) host_.SpillPausedStatement();
     memory_monitor_.Measure();
   }
   // A waiter needs a larger size if the plans do not give way to it.

@@ -86,6 +86,8 @@ class RowBuilder {
 
   // Valid until the next Finish. Throws 54000 above kMaxRowBytes.
   RowView Finish();
+  // Where Finish writes.
+  std::string& GetRowBuffer() { return row_; }
 
  private:
   std::string data_;

@@ -18,6 +18,7 @@ struct Scenario {
 std::vector<Scenario> ListQuorumScenarios();
 std::vector<Scenario> ListEngineScenarios();
 std::vector<Scenario> ListMemoryScenarios();
+std::vector<Scenario> ListSwapScenarios();
 std::vector<Scenario> ListExhaustionScenarios();
 std::vector<Scenario> ListConnectionScenarios();
 std::vector<Scenario> ListSliceScenarios();
@@ -26,6 +27,7 @@ inline std::vector<Scenario> ListScenarios() {
   std::vector<Scenario> scenarios = ListQuorumScenarios();
   for (Scenario& scenario : ListEngineScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListMemoryScenarios()) scenarios.push_back(std::move(scenario));
+  for (Scenario& scenario : ListSwapScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListExhaustionScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListConnectionScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListSliceScenarios()) scenarios.push_back(std::move(scenario));

@@ -78,8 +78,13 @@ control::SessionList ListSessions(sql::Database& database, size_t max_count) {
     io::YieldAfterLongStep();
     std::optional<sql::ActivityRow> row = FindActivity(database, pid);
     if (!row) continue;
-    if (row->statement_text.empty() && !row->is_request_queued)
+    if (row->is_request_queued) {
+      database.VisitSession(pid, [&](sql::SessionData& session) {
+        row->statement_text = session.client.PeekQueuedText(sql::kMaxQueryTextBytes + 1);
+      });
+    } else if (row->statement_text.empty()) {
       row->statement_text = database.GetPlanCache().FindText(row->statement_id, sql::kMaxQueryTextBytes + 1);
+    }
     list.sessions.push_back(
         {.pid = pid,
          .user_name = std::string(row->settings->Find("session_authorization").value_or("")),

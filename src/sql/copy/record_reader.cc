@@ -103,6 +103,7 @@ void RecordReader::Buffer(size_t byte_count) {
     const size_t capacity = std::max(needed_bytes, 2 * buffer_.capacity());
     reservation_.Grow(capacity - buffer_.capacity());
     buffer_.reserve(capacity);
+    swappable_buffer_.Mark(buffer_);
   }
   buffer_.append(input_.substr(0, byte_count));
   input_.remove_prefix(byte_count);
@@ -202,6 +203,7 @@ void RecordReader::ReserveScratch() {
   const size_t capacity = std::max(record_.size(), 2 * scratch_.capacity());
   reservation_.Grow(capacity - scratch_.capacity());
   scratch_.reserve(capacity);
+  swappable_scratch_.Mark(scratch_);
 }
 
 // Removes an end marker that follows the last field, or a backslash that is the last byte of the data.

@@ -9,6 +9,7 @@
 
 #include "common/units.h"
 #include "memory/accountant.h"
+#include "memory/swappable_buffer.h"
 #include "sql/copy/copy_options.h"
 
 namespace tusker::sql {
@@ -73,12 +74,14 @@ class RecordReader {
   std::string_view input_;
   bool has_input_ended_ = false;
   std::string buffer_;  // The start of a record whose end has not arrived.
+  memory::SwappableBuffer swappable_buffer_;
 
   bool has_record_ = false;
   bool follows_end_marker_ = false;  // The previous record had the marker after its last field.
   std::string_view record_;
   std::vector<CopyField> fields_;
   std::string scratch_;  // The fields that had escapes or quotes. Never reallocates within a record.
+  memory::SwappableBuffer swappable_scratch_;
   int64_t line_number_ = 1;
   int64_t line_break_count_ = 0;  // Quoted or escaped ones, in the current record.
 

@@ -8,6 +8,7 @@
 #include "common/encoding.h"
 #include "common/error.h"
 #include "io/fiber.h"
+#include "memory/swappable_buffer.h"
 
 namespace tusker::sql {
 namespace {
@@ -31,6 +32,7 @@ struct RowStore::Reader::Chunk {
   void Allocate(size_t byte_count) {
     bytes = std::make_unique_for_overwrite<char[]>(byte_count);
     size_bytes = byte_count;
+    swappable_bytes.Mark({bytes.get(), byte_count});
   }
   char* GetOffsetAddress(size_t position) const { return bytes.get() + size_bytes - 4 * (position + 1); }
   size_t GetBegin(size_t position) const {
@@ -42,6 +44,7 @@ struct RowStore::Reader::Chunk {
 
   memory::Reservation reservation;
   std::unique_ptr<char[]> bytes;
+  memory::SwappableBuffer swappable_bytes;
   size_t size_bytes = 0;
   uint64_t first_index = 0;
   size_t record_count = 0;

@@ -104,10 +104,15 @@ Text Repeat(const FunctionCall& call, Text text, int64_t count) {
   const size_t size = text.size() * std::max<int64_t>(count, 0);
   CheckValueSize(size);
   char* bytes = call.arena.Allocate(size);
+  if (size > 0) std::memcpy(bytes, text.data(), text.size());
+  // The copied prefix doubles until it is this long.
+  constexpr size_t kMaxStepBytes = 64 << 10;
   InterruptionCounter interruption;
-  for (size_t offset = 0; offset < size; offset += text.size()) {
-    std::memcpy(bytes + offset, text.data(), text.size());
-    interruption.AddSteps(text.size());
+  for (size_t offset = text.size(), step_bytes = offset; offset < size;) {
+    std::memcpy(bytes + offset, bytes, std::min(step_bytes, size - offset));
+    interruption.AddSteps(step_bytes);
+    offset += step_bytes;
+    if (step_bytes < kMaxStepBytes) step_bytes = offset;
   }
   return {bytes, size};
 }

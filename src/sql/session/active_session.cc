@@ -1,5 +1,6 @@
 #include "sql/session/active_session.h"
 
+#include "memory/account.h"
 #include "sql/session/database.h"
 #include "sql/session/session_state_records.h"
 
@@ -90,7 +91,8 @@ void ActiveSession::CloseFailedPortals() {
     if (running_portal->is_used_by_parse) ClosePortal(*running_portal);
   }
   VisitOpenPortals(*this, [this](Portal& portal) {
-    if (portal.is_producing || &portal == running_portal) ClosePortal(portal);
+    if (portal.is_producing || &portal == running_portal || memory::AccountScope::HasLostMemory())
+      ClosePortal(portal);
   });
 }
 

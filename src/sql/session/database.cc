@@ -10,6 +10,7 @@
 #include "sql/session/slow_commit_table.h"
 #include "sql/session/spilled_statements.h"
 #include "sql/session/temporary_schema_reaper.h"
+#include "sql/table/swap_file.h"
 
 namespace tusker::sql {
 namespace {
@@ -44,12 +45,14 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
   RegisterMonitoringTables(catalog);
   RegisterCheckFunction();
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
+  GetAccountant().SetSwapFileFactory([this] { return CreateSwapFile(spill_space_, GetAccountant()); });
   if (!GetEngine().IsReplica()) outdated_index_rebuilder_->Start(timer_loop);
 }
 
 Database::~Database() {
   outdated_index_rebuilder_->Stop();
   GetAccountant().RemoveReclaimer(&plan_cache_);
+  GetAccountant().SetSwapFileFactory(nullptr);
 }
 
 bool Database::CancelStatement(uint32_t process_id) {

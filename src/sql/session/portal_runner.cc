@@ -129,6 +129,12 @@ void SkipSentRows(ActiveSession& session, Portal& portal, size_t output_mark) {
       .WithHint("Retry the transaction, or raise max_units.");
 }
 
+bool ReadsVirtualTable(const BoundStatement& statement) {
+  return std::ranges::any_of(statement.relations, [](const BoundRelation& relation) {
+    return relation.table->kind == TableKind::kVirtual;
+  });
+}
+
 // True before the first output of a query that needs a StreamingSlot.
 bool NeedsStreamingSlot(const ActiveSession& session, const Portal& portal) {
   if (CountRequestedRows(session) == 0 ||
@@ -141,7 +147,8 @@ bool NeedsStreamingSlot(const ActiveSession& session, const Portal& portal) {
   if (statement == nullptr || statement->has_modification) return false;
   const bool checks_sent_rows = portal.source == Portal::Source::kCopyOut || session.row_limit == 0;
   return statement->has_row_locks || (CallsWaitingFunction(*statement->query) &&
-                                      (!checks_sent_rows || CallsUnrepeatableFunction(*statement->query)));
+                                      (!checks_sent_rows || CallsUnrepeatableFunction(*statement->query) ||
+                                       ReadsVirtualTable(*statement)));
 }
 
 // Called before output of an unfinished statement leaves the session.
@@ -299,11 +306,8 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
 }
 
 void PinCatalogIfListed(ActiveSession& session, const CachedPlan& plan) {
-  const std::vector<BoundRelation>& relations = plan.plan.GetStatement().relations;
   if (session.block.IsExplicit() && session.block.GetScope().transaction.UsesOneSnapshot() &&
-      std::any_of(relations.begin(), relations.end(), [](const BoundRelation& relation) {
-        return relation.table->kind == TableKind::kVirtual;
-      })) {
+      ReadsVirtualTable(plan.plan.GetStatement())) {
     session.block.GetScope().catalog.PinListedSnapshot();
   }
 }

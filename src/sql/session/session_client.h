@@ -114,6 +114,9 @@ class SessionClient {
   };
   // On any thread. Nothing if the client does not track its waits.
   virtual std::optional<Wait> FindWait() { return std::nullopt; }
+  // On any thread. The start of the SQL of a request that waits for its turn, if that has arrived. Not
+  // validated.
+  virtual std::string PeekQueuedText(size_t /*max_bytes*/) { return {}; }
 
   // These run on any thread, and must only schedule work.
   // Exactly once after each Progress::kWaitingForLock, possibly before the session has returned it.

@@ -229,7 +229,9 @@ void ExternalSorter::ReserveRecord(size_t record_bytes) {
       SpillRun();
       continue;
     }
-    block_position_ = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_bytes)).get();
+    blocks_.push_back({std::make_unique_for_overwrite<char[]>(block_bytes), {}});
+    block_position_ = blocks_.back().bytes.get();
+    blocks_.back().swappable_bytes.Mark({block_position_, block_bytes});
     block_free_bytes_ = block_bytes;
   }
 }
@@ -270,7 +272,7 @@ void ExternalSorter::ApplyLimit() {
   SortEntries();
   if (limit_ <= 0) entries_.clear();
   const std::vector<Entry> entries = std::move(entries_);
-  const std::vector<std::unique_ptr<char[]>> blocks = std::move(blocks_);
+  const std::list<Block> blocks = std::move(blocks_);
   const memory::Reservation reservation = std::move(reservation_);
   reservation_ = memory::Reservation(accountant_, memory::Consumer::kOperators);
   ReleaseMemory();

@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <list>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "memory/accountant.h"
+#include "memory/swappable_buffer.h"
 #include "sql/table/spill_file.h"
 
 namespace tusker::sql {
@@ -71,7 +73,11 @@ class ExternalSorter {
   size_t max_record_bytes_ = 0;
 
   std::vector<Entry> entries_;
-  std::vector<std::unique_ptr<char[]>> blocks_;
+  struct Block {
+    std::unique_ptr<char[]> bytes;
+    memory::SwappableBuffer swappable_bytes;
+  };
+  std::list<Block> blocks_;
   char* block_position_ = nullptr;
   size_t block_free_bytes_ = 0;
 

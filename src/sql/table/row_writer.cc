@@ -111,6 +111,9 @@ void RowWriter::EncodeRow(std::span<const Value> row) {
     if (growth_bytes > 0) reservation_->Grow(growth_bytes);
   }
   row_ = program_->EncodeRow(row, row_builder_);
+  if (row_bytes <= kMaxUnchargedBytes) return;
+  swappable_columns_.Mark(row_builder_.GetColumnBuffer());
+  swappable_row_.Mark(row_builder_.GetRowBuffer());
 }
 
 void RowWriter::PrepareKey(std::span<const Value> row) {

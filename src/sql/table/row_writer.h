@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "memory/swappable_buffer.h"
 #include "sql/table/constraint_events.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/stale_entry_finder.h"
@@ -100,6 +101,8 @@ class RowWriter {
   RowIdGenerator row_ids_;
   std::string key_;
   transaction::RowBuilder row_builder_;
+  memory::SwappableBuffer swappable_columns_;  // The buffers of row_builder_, for long rows.
+  memory::SwappableBuffer swappable_row_;
   transaction::RowView row_;
   IndexEntry entry_;
   IndexEntry old_entry_;

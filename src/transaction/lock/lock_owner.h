@@ -114,7 +114,7 @@ class LockOwner {
   // Such a wait may end without the lock, and the caller then requests it again.
   LockWait& NewRepeatableWait();
   void AwaitLock();
-  void ParkUntilWaitEnds();
+  void ParkUntilWaitEnds(bool may_swap_out = false);
   std::unique_ptr<LockWait> SettleWait();
   void ThrowIfFailed(const LockWait& wait);
 

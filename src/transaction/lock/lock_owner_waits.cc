@@ -51,16 +51,23 @@ void LockOwner::AwaitLock() {
     transaction_.ThrowRerun(RerunReason::kLockWait, /*frame=*/0);
   }
   CountRarePath("transaction.parked_lock_wait");
-  ParkUntilWaitEnds();
-  CompleteWait();
+  ParkUntilWaitEnds(/*may_swap_out=*/true);
+  try {
+    CompleteWait();
+  } catch (...) {
+    memory::AccountScope::SwapIn();
+    throw;
+  }
+  memory::AccountScope::SwapIn();
 }
 
-void LockOwner::ParkUntilWaitEnds() {
+void LockOwner::ParkUntilWaitEnds(bool may_swap_out) {
   io::Event wait_ended;
   const memory::LockWaitScope lock_wait;
   GetCore().parked_waiter_count.fetch_add(1, std::memory_order_relaxed);
   NotifyWhenLockWaitEnds([&wait_ended] { wait_ended.Set(); });
   const io::WaitEventScope wait_event(io::WaitEvent::kLock);
+  if (may_swap_out) memory::AccountScope::SwapOutOnRequest(wait_ended);
   wait_ended.Wait();
   GetCore().parked_waiter_count.fetch_sub(1, std::memory_order_relaxed);
 }

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -284,13 +285,15 @@ def test_moved_listener_keeps_its_maximum(start_cluster, connect):
     wait_until(lambda: listener.execute("SELECT 1") and len(received) == 10_000)
 
 
-def test_late_sessions_take_their_units_back_from_a_minimum(start_cluster, connect):
+@pytest.mark.parametrize("reservation", ["resize neighbor --min-units=10 --max-units=10",
+                                         "schedule neighbor --at=now --units=10 --for=1h"])
+def test_late_sessions_take_their_units_back_from_a_reservation(start_cluster, connect, reservation):
     cluster = start_cluster("--gateways", "1", "--host-units", "10")
     url = cluster.create_database("shop")
     cluster.create_database("neighbor")
     sessions = [connect(url) for _ in range(400)]
     prepare_statements(sessions, total_mib=90)
-    cluster.resize_database("neighbor", 10, 10, wait=False)
+    cluster.run("db", *reservation.split())
     cluster.signal_node("gateway-1", signal.SIGSTOP)
     cluster.signal_compute("shop")
     wait_until(lambda: cluster.get_database_status("neighbor")["units"] == 10)
@@ -298,3 +301,95 @@ def test_late_sessions_take_their_units_back_from_a_minimum(start_cluster, conne
     wait_until(lambda: cluster.get_database_status("shop").get("session_count") == len(sessions))
     for index, session in enumerate(sessions):
         assert session.execute(f"EXECUTE p{index}").fetchone() == (index,)
+
+
+def test_sessions_that_find_no_room_after_a_crash_end(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--host-units", "10")
+    url, neighbor = cluster.create_database("shop"), connect(cluster.create_database("neighbor"))
+    sessions = [connect(url) for _ in range(400)]
+    prepare_statements(sessions, total_mib=90)
+    neighbor.execute("SET statement_timeout = 0")
+    neighbor.pgconn.send_query(b"SELECT repeat(repeat('x', 1000), 190000 + n) < 'x', pg_sleep(600)"
+                               b" FROM generate_series(0, 0) n")
+    wait_until(lambda: cluster.get_database_status("neighbor")["resize_state"] == "delayed")
+    cluster.signal_node("gateway-1", signal.SIGSTOP)
+    cluster.signal_compute("shop")
+    wait_until(lambda: cluster.get_database_status("neighbor")["memory_used_bytes"] > 190_000_000)
+    cluster.signal_node("gateway-1", signal.SIGCONT)
+
+    def get_outcome(session):
+        try:
+            return session.execute("SELECT 'resumed'").fetchone()[0]
+        except psycopg.Error as error:
+            return "ended" if "has had no memory" in str(error) else str(error)
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(lambda: {get_outcome(session) for session in sessions})
+        try:
+            assert future.result(timeout=55) == {"resumed", "ended"}
+        finally:
+            cluster.drop_database("neighbor")
+
+
+def test_catalog_waits_for_units_within_the_cap(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--host-units", "10")
+    url = cluster.create_database("shop")
+    connection = connect(url)
+    for index in range(120):
+        connection.execute(f"CREATE FUNCTION f{index}() RETURNS text LANGUAGE sql"
+                           f" AS $$ SELECT '{'x' * 700_000}' $$")
+    config_path = cluster.data_directory / "nodes/agent-1/config.toml"
+    config = config_path.read_text()
+
+    def restart_agent(budget_units):
+        cluster.run("node", "stop", "agent-1")
+        config_path.write_text(re.sub(r"(budget.units *= *\"?)10", rf"\g<1>{budget_units}", config))
+        cluster.run("node", "start", "agent-1")
+
+    restart_agent(budget_units=1)
+    pid = wait_until(lambda: cluster.get_database_status("shop").get("pid"))
+    wait_until(lambda: read_memory_bytes(pid) > 56 * MIB
+               or "no room for its catalog" in cluster.run("db", "status", "shop").stdout, 60)
+    assert read_memory_bytes(pid) <= 56 * MIB
+    restart_agent(budget_units=10)
+    assert connect(url).execute("SELECT length(f119())").fetchone() == (700_000,)
+
+
+def test_spilled_statements_survive_a_move_and_a_crash(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    url = cluster.create_database("shop", 1, 1)
+    prepare_statements([connect(url)], total_mib=18)
+    sessions = {text: connect(url).pgconn for text in ("SELECT 1", "")}
+    for text, session in sessions.items():
+        assert not session.prepare(b"", f"{text} /* {'x' * 2000} */".encode()).error_message
+
+    def execute_statements():
+        assert [session.exec_prepared(b"", []).status for session in sessions.values()] == [
+            psycopg.pq.ExecStatus.TUPLES_OK, psycopg.pq.ExecStatus.EMPTY_QUERY]
+
+    execute_statements()
+    host = cluster.get_database_status("shop")["host"]
+    cluster.run("db", "move", "shop", "--host", "agent-1" if host == "agent-2" else "agent-2", timeout=30)
+    execute_statements()
+    old_pid = cluster.signal_compute("shop")
+    wait_until(lambda: cluster.get_database_status("shop").get("pid") not in (None, old_pid))
+    execute_statements()
+
+
+def test_replica_frees_its_previous_catalog(start_cluster, connect):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    connection = connect(cluster.create_database("shop", 5, 5))
+    for index in range(100):
+        connection.execute(f"CREATE FUNCTION f{index}() RETURNS text LANGUAGE sql"
+                           f" AS $$ SELECT '{'x' * 700_000}' $$")
+    cluster.run("db", "resize", "shop", "--min-replicas", "1")
+    reader_url = cluster.run("db", "url", "shop", "--read-only").stdout.strip()
+
+    def count_replica_reads():
+        return (cluster.get_database_status("shop")["replicas"] or [{}])[0].get("statement_count") or 0
+
+    with psycopg.connect(reader_url, autocommit=True) as reader:
+        for name in "seat", "ticket":
+            connection.execute(f"CREATE TABLE {name} (id int)")
+            read_count = count_replica_reads()
+            wait_until(lambda: reader.execute(f"TABLE {name}") and count_replica_reads() > read_count, 60)

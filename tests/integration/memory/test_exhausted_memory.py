@@ -192,3 +192,11 @@ def test_request_that_waits_for_a_stack_is_interrupted(start_cluster):
             canceled.send(make_pipeline("SELECT 1"))
             wait_until(lambda: canceled.connection.cancel() or has_reply(canceled))
             assert canceled.receive() == "E(57014) Z(E)"
+
+
+def test_request_that_waits_for_admission_is_listed_with_its_query(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    with fill_memory(cluster.create_database("shop", 1, 1)):
+        sessions = cluster.run_json("db", "sessions", "shop", "--limit", 500)["sessions"]
+    queries = {session["query"] for session in sessions if session["wait"] == "Memory:Admission"}
+    assert any(query.startswith("BEGIN") and "DECLARE c4 CURSOR FOR SELECT $" in query for query in queries)

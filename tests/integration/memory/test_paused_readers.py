@@ -10,7 +10,7 @@ from fault_support import FaultShim
 from test_memory_progress import STALL_TIMEOUT_SECONDS, connect, get_value, make_aggregate, open_sessions
 from wire_client import FLUSH, SYNC, WireClient, make_bind, make_execute, make_parse, make_query
 
-from support.cluster import BIN_DIRECTORY
+from support.cluster import BIN_DIRECTORY, wait_until
 
 pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="measures real memory")
 
@@ -117,3 +117,17 @@ def test_spilled_rows_precede_the_error_of_a_later_row(cluster, database_name, d
         make_memory_short(database_url)
         for reader, messages in zip(readers, expected_messages.values()):
             assert read_row_ids(reader) == (list(range(1, 100)), messages)
+
+
+@pytest.mark.heavy
+def test_reader_is_served_behind_hundreds_that_do_not_read(start_cluster):
+    url = start_cluster("--gateways", "1").create_database("shop", 16, 16)
+    with connect(url) as reader, open_sessions(url, 500) as sessions:
+        reader.execute("CREATE TABLE poster AS SELECT repeat(md5(n::text), 62500)"
+                       " FROM generate_series(1, 4) n")
+        for session in sessions:
+            session.send_query(b"TABLE poster")
+        active_query = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active'"
+        wait_until(lambda: get_value(reader, active_query) > 200)
+        reader.execute("SET statement_timeout = '60s'")
+        assert reader.execute("TABLE poster").rowcount == 4

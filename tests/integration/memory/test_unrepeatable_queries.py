@@ -33,9 +33,7 @@ def test_hundreds_of_volatile_queries_send_rows_then_wait_and_then_grow(start_cl
         holder.execute("SELECT pg_advisory_unlock(0)")
         start_time = time.monotonic()
         while loop.run_until_quiet(1) > 0:
-            assert time.monotonic() - start_time < 360, "the queries hang"
-        if time.monotonic() - start_time > 120:
-            pytest.xfail("known issue: all queries have finished, but at one unit they can take over 120 s")
+            assert time.monotonic() - start_time < 120
 
 
 @pytest.mark.heavy

@@ -1,0 +1,25 @@
+# Statements that could not be undone failed although each fits alone
+
+Found by the review of the promises against ce991b7.
+
+**Symptom.** At 1 unit, four procedures, `COPY FROM`s or `FETCH`es each held 5 MB, waited for a lock and then needed 13 MB. One got 40P01 after 10 s. So did a lock's holder that needed its waiter's memory,
+and one of two databases on a short host.
+
+**Cause.** Only a rerun or an error freed a waiting statement's memory.
+
+**Fix.** A waiter is swapped out (`src/memory/README.md`). `transactions/queries-deadlock-after-sending-rows.md` had rejected that, because a statement's heap is not separate from shared structures. Its large buffers are:
+their owners mark them, and their pages are written to an encrypted spill file, released, and later read back in place. A query that reads a system view also counts as unrepeatable now.
+
+| Option | Verdict |
+| --- | --- |
+| Track every large `operator new` of the fiber | Some belong to shared structures, which other threads change and free. |
+| Map the file over the buffers | It only moves the memory out of the number that the cap bounds. |
+| Give up the whole budget, and let the measurement find what stays resident | The rest would be counted twice, so a statement could stop fitting. |
+| Always restore before an error leaves the wait | A cancel request would wait for other sessions without a bound. The statement now ends without its handlers after 0.5 s. |
+| Swap stacks, and the cursors of idle sessions | Other threads point into a stack. A `COMMIT` would need memory. Not built. |
+
+**What remains.** A waiter keeps its stack and its small allocations, so hundreds of them leave less room than a statement has alone. An idle cursor is state of its session, as in ce991b7.
+
+**Cost.** A write and a read of the swapped bytes, only where the queue has stood still for 0.5 s. Each large arena allocation links one list node. Speed was not measured.
+
+**Tests.** `tests/integration/memory/test_swapping.py`, and the simulator's `grow_after_lock_waits`.

@@ -1,0 +1,143 @@
+"""Statements that cannot be undone, and that each fit alone, all finish: those that wait are swapped out."""
+
+import hashlib
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from test_memory_progress import connect, get_value
+
+from support.cap_monitor import CapMonitor
+from support.cluster import BIN_DIRECTORY, wait_until
+
+pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="measures real memory")
+
+# It holds one value, waits for lock 0, needs another value, and then returns the hash of the first.
+SCHEMA = """
+    CREATE TABLE visit (seed text, hash text);
+    CREATE FUNCTION hash_after_wait(seed text, first_kb int, second_kb int) RETURNS text
+    LANGUAGE plpgsql AS $$
+    DECLARE first text; second text;
+    BEGIN
+      first := repeat(repeat(md5(seed), 32), first_kb);
+      PERFORM pg_advisory_xact_lock_shared(0);
+      second := repeat(repeat(md5(seed), 32), second_kb);
+      RETURN md5(first);
+    END $$;
+    CREATE TABLE upload (seed text, first_kb int, second_kb int, hash text);
+    CREATE FUNCTION fill_hash() RETURNS trigger LANGUAGE plpgsql AS $$
+    BEGIN NEW.hash := hash_after_wait(NEW.seed, NEW.first_kb, NEW.second_kb); RETURN NEW; END $$;
+    CREATE TRIGGER fill_hash BEFORE INSERT ON upload FOR EACH ROW EXECUTE FUNCTION fill_hash();
+    CREATE PROCEDURE commit_and_hash(seed text, first_kb int, second_kb int, INOUT hash text)
+    LANGUAGE plpgsql AS $$
+    BEGIN INSERT INTO visit VALUES (seed); COMMIT;
+      hash := hash_after_wait(seed, first_kb, second_kb);
+    END $$"""
+
+
+def compute_hash(seed, first_kb):
+    return hashlib.md5(hashlib.md5(seed.encode()).hexdigest().encode() * 32 * first_kb).hexdigest()
+
+
+def call_procedure(connection, seed, first_kb, second_kb):
+    return get_value(connection, f"CALL commit_and_hash('{seed}', {first_kb}, {second_kb}, NULL)")
+
+
+def copy_row(connection, seed, first_kb, second_kb):
+    with connection.cursor().copy("COPY upload (seed, first_kb, second_kb) FROM STDIN") as copy:
+        copy.write_row((seed, first_kb, second_kb))
+    return get_value(connection, f"SELECT hash FROM upload WHERE seed = '{seed}'")
+
+
+def fetch_from_cursor(connection, seed, first_kb, second_kb):
+    with connection.transaction():
+        connection.execute(f"""DECLARE rows CURSOR FOR SELECT CASE WHEN n = 2
+            THEN hash_after_wait('{seed}', {first_kb}, {second_kb}) END FROM generate_series(1, 3) n""")
+        connection.execute("FETCH rows")
+        return get_value(connection, "FETCH rows")
+
+
+def run_statement(url, run, *arguments):
+    with connect(url) as connection:
+        return run(connection, *arguments)
+
+
+def wait_for_lock_waiters(holder, waiter_count):
+    query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    wait_until(lambda: get_value(holder, query) == waiter_count, 60)
+
+
+@pytest.fixture
+def holder(cluster, database_name, database_url):
+    cluster.resize_database(database_name, 1, 1)
+    with connect(database_url) as connection, CapMonitor(cluster, database_name, database_url):
+        connection.execute(SCHEMA)
+        connection.execute("SELECT pg_advisory_lock(0)")
+        yield connection
+
+
+@pytest.mark.parametrize("run", [call_procedure, copy_row, fetch_from_cursor])
+def test_statements_that_fit_alone_finish_together(database_url, holder, run):
+    session_count, first_kb, second_kb = 4, 5000, 13_000
+    seeds = [f"seed {index}" for index in range(session_count)]
+    with ThreadPoolExecutor(session_count) as executor:
+        calls = [executor.submit(run_statement, database_url, run, seed, first_kb, second_kb)
+                 for seed in seeds]
+        try:
+            wait_for_lock_waiters(holder, session_count)
+        finally:
+            holder.execute("SELECT pg_advisory_unlock(0)")
+    assert [call.result() for call in calls] == [compute_hash(seed, first_kb) for seed in seeds]
+
+
+def test_lock_holder_gets_the_memory_of_its_waiter(database_url, holder):
+    with ThreadPoolExecutor() as executor:
+        call = executor.submit(run_statement, database_url, call_procedure, "waiter", 16_000, 1)
+        try:
+            wait_for_lock_waiters(holder, 1)
+            assert call_procedure(holder, "holder", 16_000, 1) == compute_hash("holder", 16_000)
+        finally:
+            holder.execute("SELECT pg_advisory_unlock(0)")
+    assert call.result() == compute_hash("waiter", 16_000)
+
+
+@pytest.mark.parametrize("is_canceled", [False, True])
+def test_error_during_a_swap_leaves_variables_or_ends_the_statement(database_url, holder, is_canceled):
+    block = """DO $$ DECLARE first text; BEGIN
+                 COMMIT; first := repeat(repeat(md5('waiter'), 32), 16000 + (random() * 0)::int);
+                 BEGIN PERFORM pg_advisory_xact_lock_shared(0);
+                 EXCEPTION WHEN lock_not_available THEN INSERT INTO visit VALUES ('waiter', md5(first)); END;
+               END $$"""
+    sleeper = """DO $$ DECLARE first text; BEGIN
+                   COMMIT; first := repeat(repeat('x', 1024), 16000 + (random() * 0)::int);
+                   INSERT INTO visit VALUES ('sleeper'); COMMIT; PERFORM pg_sleep(600);
+                 END $$"""
+    with connect(database_url) as waiter, connect(database_url) as other, ThreadPoolExecutor() as executor:
+        waiter.execute(f"SET lock_timeout = '{0 if is_canceled else 4}s'")
+        call = executor.submit(waiter.execute, block)
+        wait_for_lock_waiters(holder, 1)
+        executor.submit(other.execute, sleeper)
+        try:
+            wait_until(lambda: get_value(holder, "SELECT count(*) FROM visit WHERE seed = 'sleeper'"))
+            (waiter if is_canceled else other).cancel()
+            error = call.exception(60)
+        finally:
+            waiter.cancel()
+            other.cancel()
+        assert isinstance(error, psycopg.errors.QueryCanceled) if is_canceled else error is None
+        hashes = waiter.execute("SELECT hash FROM visit WHERE seed = 'waiter'").fetchall()
+        assert hashes == ([] if is_canceled else [(compute_hash("waiter", 16_000),)])
+
+
+def test_databases_on_a_short_host_finish_together(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--host-units", "8")
+    urls = [cluster.create_database(name) for name in ("shop", "neighbor")]
+    with ThreadPoolExecutor() as executor:
+        with connect(urls[0]) as holder, connect(urls[1]) as other_holder:
+            for connection in holder, other_holder:
+                connection.execute(SCHEMA)
+                connection.execute("SELECT pg_advisory_lock(0)")
+            calls = [executor.submit(run_statement, url, copy_row, "seed", 35_000, 45_000) for url in urls]
+            for connection in holder, other_holder:
+                wait_for_lock_waiters(connection, 1)
+    assert [call.result() for call in calls] == [compute_hash("seed", 35_000)] * 2
