@@ -62,6 +62,9 @@ ProtocolSession::Result ProtocolSession::FailRequest(Failure failure, std::strin
     }
   }
   FailRequest(std::move(failure));
+  // Its replies make a terminated session unresumable, so the reason has to arrive with them.
+  if (const auto error = session_.GetTerminationError(); error && !IsClosed())
+    return Terminate(*error, output);
   return MakeResult(0);
 }
 

@@ -6,6 +6,8 @@ Found by reading the design of session resumption.
 - **Cause.** The termination existed only in the compute's memory.
 - **Fix.** It writes a [session mark](../../session-marks.md), and the caller's reply waits for that. So does `tusker db terminate`, for up to a second. Every resumption looks for the mark, and ends with 57P01. The later replies of a
   terminated session make it unresumable, since their mark number could hide the mark.
+  The independent checker then saw one session end with an unexplained 57P02, in a crash 16 ms after its discarded reply. The probable cause is that it had been terminated, and its FATAL error was
+  due in the next turn. That error now leaves with the replaced replies.
 - **Limit.** Without a write quorum or log space, no mark is written. Ending sessions is the way out of some of those states, so it must not wait.
 - **Cost.** A flush for the caller, and one lookup for each resumed session.
 - **Tests.** `test_terminated_session_does_not_resume`, `DelayedReleaseErasesEveryKindAfterItsDelay`.
