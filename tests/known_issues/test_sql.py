@@ -49,6 +49,13 @@ def run_after_lock_wait(waiter, statement, holder, holder_ending):
         return outcome.result()
 
 
+@expect_known_issue("a routine's parameter of type name does not take its argument's collation")
+def test_parameter_of_type_name_has_its_arguments_collation(connection):
+    connection.execute("""CREATE FUNCTION fold(name) RETURNS text LANGUAGE plpgsql
+        AS 'BEGIN RETURN lower($1); END'""")
+    check_outcome(get_outcome(connection, "SELECT fold('É'::text::name)"), "é", "É")
+
+
 @expect_known_issue("after its own schema change, a transaction lists the latest schema")
 def test_catalogs_keep_the_snapshot_after_an_own_change(connection, other):
     query = "SELECT count(*) FROM pg_class WHERE relname = 'seat'"
@@ -65,6 +72,14 @@ def test_routine_keeps_its_enum_literal(connection):
     connection.execute("SELECT get_state()")
     connection.execute("ALTER TYPE state RENAME VALUE 'free' TO 'open'")
     check_outcome(get_outcome(connection, "SELECT get_state()"), "open", "22P02")
+
+
+@expect_known_issue("at READ COMMITTED, some subqueries are evaluated again that PostgreSQL joins")
+def test_locking_query_keeps_the_row_of_a_lateral_subquery(connection, other):
+    connection.execute(f"{COUNTER}; SET default_transaction_isolation = 'read committed'")
+    other.execute(f"BEGIN; {INCREMENT}")
+    query = "SELECT copy.n FROM counter, LATERAL (SELECT n OFFSET 0) copy FOR UPDATE OF counter"
+    check_outcome(run_after_lock_wait(connection, query, other, "COMMIT"), 0, 1)
 
 
 @expect_known_issue("a row from before a migration cannot be used whole in a call that cannot be rerun")

@@ -1,9 +1,13 @@
 #include "sql/planner/join_group.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "common/error.h"
 #include "io/fiber.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/expression/expression_compiler.h"
+#include "sql/functions/routine_signature.h"
 #include "sql/planner/expression_analysis.h"
 #include "sql/planner/from_planner.h"
 #include "sql/planner/join_search.h"
@@ -53,6 +57,23 @@ void AddItem(JoinGroup& group, JoinItem item) {
   }
   group.columns.Add(item.columns);
   group.items.push_back(std::move(item));
+}
+
+// Whether `from`, which is in `query`, has only tables and subqueries that read no outer column.
+bool IsUncorrelatedFrom(const BoundFrom& from, const BoundQuery& query) {
+  io::CheckStackDepth();
+  if (from.kind == FromKind::kSubquery) return from.query->outer_columns.empty();
+  if (from.kind != FromKind::kJoin) return from.kind == FromKind::kTable;
+  bool is_correlated = false;
+  if (from.condition != nullptr) {
+    VisitColumns(*from.condition,
+                 [&](ColumnId id) { is_correlated |= std::ranges::binary_search(query.outer_columns, id); });
+  }
+  return !is_correlated && IsUncorrelatedFrom(*from.left, query) && IsUncorrelatedFrom(*from.right, query);
+}
+
+bool KeepsPartners(const JoinGroup& group) {
+  return std::ranges::all_of(group.items, &JoinItem::keeps_partner);
 }
 
 // An equality of two expressions that can stand for each other.
@@ -262,6 +283,7 @@ class GroupBuilder {
     } else {
       item.plan = PlanLeafItem(context_, from, item.outer_columns);
     }
+    item.keeps_partner = item.outer_columns.IsEmpty() || IsOpaqueInPostgresql(from, query);
     AddItem(group, std::move(item));
   }
 
@@ -302,6 +324,24 @@ class GroupBuilder {
     AddFrom(*item.group, is_left ? *join.right : *join.left, Position::kNullable);
     SplitConjuncts(Simplify(context_, join.condition), item.conditions);
     AddNestedGroup(group, std::move(item));
+    JoinItem& added = group.items.back();
+    added.keeps_partner =
+        added.outer_columns.IsEmpty() || std::ranges::all_of(added.group->items, [](const JoinItem& nested) {
+          return nested.type == JoinType::kInner && nested.keeps_partner;
+        });
+  }
+
+  // Whether PostgreSQL scans the lateral item `from` as it is. `query` is its subquery, or null.
+  bool IsOpaqueInPostgresql(const BoundFrom& from, const BoundQuery* query) const {
+    if (query != nullptr) return query->is_grouped || query->is_distinct || query->limit != nullptr;
+    // It may inline an SQL function.
+    return from.kind == FromKind::kFunctions &&
+           std::ranges::none_of(from.calls, [&](const BoundSetCall& call) {
+             const RoutineSignature* signature = call.function != nullptr ? call.function->routine : nullptr;
+             return signature != nullptr &&
+                    context_.statement.catalog->FindRoutine(signature->oid)->language ==
+                        RoutineLanguage::kSql;
+           });
   }
 
   void AddFullJoin(JoinGroup& group, const BoundFrom& join) {
@@ -320,6 +360,7 @@ class GroupBuilder {
     for (const BoundExpression* condition : conditions) item.outer_columns.AddColumnsOf(*condition);
     item.outer_columns.Remove(item.columns);
     item.plan = PlanFullJoin(context_, left, right, conditions);
+    item.keeps_partner = item.outer_columns.IsEmpty();
     AddItem(group, std::move(item));
   }
 
@@ -338,14 +379,19 @@ class GroupBuilder {
   void AddCondition(JoinGroup& group, BoundExpression* condition) {
     ExpressionList conjuncts;
     SplitConjuncts(condition, conjuncts);
+    absl::flat_hash_set<const BoundExpression*> written;
+    if (condition != nullptr && condition->kind == ExpressionKind::kAnd)
+      written.insert(condition->arguments.begin(), condition->arguments.end());
     for (BoundExpression* conjunct : conjuncts) {
-      if (group.items.size() >= kMaxMergingItemCount || !TryAddSemiJoin(group, *conjunct)) {
+      const bool is_written_conjunct = conjunct == condition || written.contains(conjunct);
+      if (group.items.size() >= kMaxMergingItemCount ||
+          !TryAddSemiJoin(group, *conjunct, is_written_conjunct)) {
         SplitConjuncts(Simplify(context_, conjunct), group.conjuncts);
       }
     }
   }
 
-  bool TryAddSemiJoin(JoinGroup& group, const BoundExpression& conjunct) {
+  bool TryAddSemiJoin(JoinGroup& group, const BoundExpression& conjunct, bool is_written_conjunct) {
     const bool is_negated = conjunct.kind == ExpressionKind::kNot;
     const BoundExpression& test = is_negated ? *conjunct.arguments[0] : conjunct;
     const bool is_exists = test.kind == ExpressionKind::kExists;
@@ -354,9 +400,10 @@ class GroupBuilder {
     if (context_.planned_subqueries.contains(&query) || IsVolatile(test)) return false;
     JoinItem item{.type = is_negated ? JoinType::kAnti : JoinType::kSemi,
                   .group = std::make_unique<JoinGroup>()};
-    ColumnSet outer_columns;
-    outer_columns.AddColumnsOf(test);
-    const bool is_correlated_in = !is_exists && GetOuterColumns(context_, query).Intersects(group.columns);
+    const bool is_join_in_postgresql =
+        is_written_conjunct &&
+        (is_exists ? query.ctes.empty() && query.from != nullptr && IsUncorrelatedFrom(*query.from, query)
+                   : query.outer_columns.empty());
     if (is_exists) {
       if (!HasOnlyFromAndWhere(query) || query.has_row_locks || query.has_locking_clause ||
           !GetOuterColumns(context_, query).Intersects(group.columns) || !IgnoreLimit(query)) {
@@ -372,8 +419,7 @@ class GroupBuilder {
     }
     AddNestedGroup(group, std::move(item));
     JoinItem& added = group.items.back();
-    if (is_correlated_in || added.outer_columns.Intersects(outer_columns))
-      added.reevaluated_columns = outer_columns;
+    added.keeps_partner = is_join_in_postgresql && added.outer_columns.IsEmpty();
     return true;
   }
 
@@ -461,7 +507,7 @@ class GroupBuilder {
       return item.type == JoinType::kInner && !item.outer_columns.Intersects(group.columns);
     };
     if (std::none_of(group.items.begin(), group.items.end(), can_be_first))
-      AddItem(group, {.plan = MakeSingleRow(context_)});
+      AddItem(group, {.plan = MakeSingleRow(context_), .keeps_partner = true});
   }
 
   PlanningContext& context_;
@@ -533,7 +579,12 @@ RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
         {table->from, table->key_column, GetLockMode(table->from->lock_strength), table->from->lock_wait});
   }
   ColumnSet join_columns;
-  for (const JoinItem& item : group.items) join_columns.Add(item.reevaluated_columns);
+  if (!KeepsPartners(group)) {
+    for (const JoinItem& item : group.items) {
+      join_columns.Add(item.outer_columns);
+      for (const BoundExpression* condition : item.conditions) join_columns.AddColumnsOf(*condition);
+    }
+  }
   for (LockTarget& target : targets) {
     target.is_joined_by_version = join_columns.Contains(target.from->version_column.value_or(kNoColumn));
     for (size_t index = 0; index < target.from->column_count; ++index) {

@@ -27,9 +27,9 @@ struct JoinItem {
   // Any other item has `group`.
   std::unique_ptr<JoinGroup> group;
   ExpressionList conditions;
-  // Of a subquery that PostgreSQL does not turn into a join, and so evaluates again for a changed row: the
-  // outer columns that its result depends on.
-  ColumnSet reevaluated_columns;
+  // Whether PostgreSQL is known to pair a changed row with the same row of this item. It evaluates others
+  // again, such as a subquery that is a join only here, or a lateral one that it turns into expressions.
+  bool keeps_partner = false;
 };
 
 struct JoinGroup {

@@ -379,8 +379,8 @@ struct LockTarget {
   ColumnId key_column = kNoColumn;
   transaction::RowLockMode mode = transaction::RowLockMode::kUpdate;
   RowLockWait wait = RowLockWait::kWait;
-  // Those of JoinItem::reevaluated_columns. A recheck finds no new partners, so a change of one reruns the
-  // statement if that is possible.
+  // Those that decide its partners, unless every item has JoinItem::keeps_partner. A recheck finds no new
+  // ones, so a change of one reruns the statement if that is possible.
   transaction::ColumnMask join_columns = 0;
   bool is_joined_by_version = false;    // Likewise, for its ctid.
   std::span<FieldLoad> loads;           // Compiled.
