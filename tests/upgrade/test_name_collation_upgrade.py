@@ -1,4 +1,4 @@
-"""A stored cast to name keeps the collation "C" that it had up to 0.2.0."""
+"""A stored cast to name keeps the collation "C" that it had up to 0.2.0, and an index on one is rebuilt."""
 
 import psycopg
 import pytest
@@ -23,10 +23,36 @@ def test_stored_casts_to_name_keep_their_meaning():
     with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
         assert connection.execute("TABLE folded").fetchall() == [("É", "É")]
         assert connection.execute("SELECT lower(label::name) FROM person").fetchall() == [("é",)]
-        connection.execute("INSERT INTO person VALUES ('Ö'), ('é'); ALTER TABLE person RENAME label TO title")
+        upsert = "INSERT INTO person VALUES ('Ö'), ('é') ON CONFLICT (lower(label::name)) DO NOTHING"
+        assert connection.execute(upsert).rowcount == 1
+        connection.execute("ALTER TABLE person RENAME label TO title")
         assert 'COLLATE "C"' in connection.execute("SELECT pg_get_viewdef('folded')").fetchone()[0]
         with pytest.raises(psycopg.errors.UniqueViolation):
             connection.execute("INSERT INTO hall VALUES ('é')")
         connection.execute("INSERT INTO hall VALUES ('Ö')")
         for table in ["person", "hall"]:
             assert connection.execute("SELECT * FROM tusker_check(%s)", [table]).fetchall() == []
+
+
+def test_indexes_on_other_names_have_their_rows():
+    keys = ["fold_result(label)", "fold_item(label)", "fold_field(label)", "lower(to_name(label))",
+            "lower((to_names(label))[1])", 'lower(label::name || (label COLLATE "default"))']
+
+    def prepare(connection):
+        connection.execute("""
+            CREATE FUNCTION to_name(text) RETURNS name IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+            CREATE FUNCTION to_names(text) RETURNS name[] IMMUTABLE LANGUAGE sql
+              AS 'SELECT ARRAY[$1]::name[]';
+            CREATE FUNCTION fold_result(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+              AS 'BEGIN RETURN lower(public.to_name($1)); END';
+            CREATE FUNCTION fold_item(text) RETURNS text IMMUTABLE
+              RETURN (SELECT lower(x) FROM to_name($1) x);
+            CREATE FUNCTION fold_field(text) RETURNS text IMMUTABLE LANGUAGE sql
+              AS $$SELECT lower(x) FROM json_to_record(json_build_object('x', $1)) j (x name)$$;
+            CREATE TABLE person AS SELECT 'É' AS label""")
+        for key in keys:
+            connection.execute(f"CREATE UNIQUE INDEX ON person ({key})")
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        connection.execute("INSERT INTO person VALUES ('Ö')")
+        assert connection.execute("SELECT * FROM tusker_check('person')").fetchall() == []

@@ -4,8 +4,11 @@ Found by the independent comparison of single sessions with PostgreSQL.
 
 - **Symptom.** `lower(label::name)` left `É` unchanged.
 - **Cause.** Every value of type `name` had the collation "C". PostgreSQL gives it that only where no input has a collation.
-- **Fix.** The binder derives it like any other, also through subqueries, arrays and routines. Text of semantics version 1 gets `COLLATE "C"` after such a cast when it is loaded, so indexes, checks and generated columns keep their meaning.
+- **Fix.** The binder derives it like any other, also through subqueries, arrays and routines. Text of semantics version 1 gets `COLLATE "C"` after such a cast when it is loaded, so views, checks and generated columns keep their meaning. An index with such a cast is rebuilt.
   An index on a routine whose string body has such a cast is compared with its table, and rebuilt if it differs. If 0.2.0 built it and the routine passes that value to another routine, neither set of rules reproduces it, so it needs `REINDEX`.
-- **Rejected.** Giving stored text the new meaning, and rebuilding its indexes: generated columns would be stale, and checks could fail on old rows.
-- **Cost.** An object whose text has such a cast is stored with version 2, which 0.2.0 refuses. All others keep version 1. A column that `CREATE TABLE AS` makes from such a cast still has "C". Speed was not measured.
+- **Rejected.** Giving all stored text the new meaning: generated columns would be stale, and checks could fail on old rows.
+- **Failed.** Indexes first got the `COLLATE` too, so `ON CONFLICT (lower(label::name))` no longer matched. And routines' results changed in places where no `COLLATE` can stand, which left indexes with stale keys.
+  The independent test of the fix found both.
+- **What remains.** A name still has "C" as a routine's parameter or variable, a record's field, an item of `FROM`, a routine's set or array, and a column of `CREATE TABLE AS`.
+- **Cost.** An object whose text has such a cast is stored with version 2, which 0.2.0 refuses. All others keep version 1. Speed was not measured.
 - **Test.** `tests/differential/scripts/name_collation.sql`, and `test_stored_casts_to_name_keep_their_meaning` on data of 0.2.0.

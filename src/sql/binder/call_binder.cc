@@ -280,7 +280,7 @@ BoundSetCall CallBinder::AddSetCallColumns(const ResolvedCall& call, ColumnRole 
   }
   if (fields.empty() && function.output_columns.size() <= 1)
     statement_.columns[bound.first_column].has_ascii_collation =
-        HasAsciiResult(statement_, statement_.columns[bound.first_column].type.oid, call.arguments);
+        HasAsciiResult(statement_, function, statement_.columns[bound.first_column].type.oid, call.arguments);
   bound.column_count = static_cast<uint32_t>(statement_.columns.size() - bound.first_column);
   return bound;
 }

@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "io/fiber.h"
 #include "sql/functions/collated_functions.h"
+#include "sql/functions/routine_signature.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -20,6 +21,9 @@ bool HasOwnAsciiCollation(const BoundStatement& statement, const BoundExpression
   if (operand.kind == ExpressionKind::kColumn) return statement.columns[operand.index].has_ascii_collation;
   if (operand.subquery != nullptr)
     return HasAsciiCollation(statement, {&operand.subquery->outputs[0].expression, 1});
+  const RoutineSignature* routine = operand.function != nullptr ? operand.function->routine : nullptr;
+  if (routine != nullptr && (routine->ignores_collations || IsArrayType(operand.type.oid)))
+    return IsNameType(operand.type.oid);
   return IsNameType(operand.type.oid) && !HasCollatableOperand(operand.arguments);
 }
 
@@ -53,8 +57,9 @@ bool HasAsciiCollation(const BoundStatement& statement, std::span<BoundExpressio
   return kind == CollationKind::kImplicitAscii || kind == CollationKind::kExplicitAscii;
 }
 
-bool HasAsciiResult(const BoundStatement& statement, Oid result_type,
+bool HasAsciiResult(const BoundStatement& statement, const Function& function, Oid result_type,
                     std::span<BoundExpression* const> arguments) {
+  if (function.routine != nullptr && IsNameType(result_type)) return true;
   return HasCollatableOperand(arguments) ? HasAsciiCollation(statement, arguments) : IsNameType(result_type);
 }
 

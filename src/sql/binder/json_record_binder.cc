@@ -1,5 +1,6 @@
 #include "sql/binder/json_record_binder.h"
 
+#include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
@@ -58,7 +59,9 @@ BoundQuery* JsonRecordBinder::BindJsonRecords(const ast::FromItem& syntax) {
   for (const ast::ColumnDeclaration& column : syntax.column_declarations) {
     const std::string_view column_name = arena_.Copy(column.name);
     const Type type = BindTypeName(column.type, context_);
-    scope_->outputs.push_back({column_name, ExtractJsonField(item.first_column, column_name, type)});
+    BoundExpression* field = ExtractJsonField(item.first_column, column_name, type);
+    if (IsNameType(type.oid)) field->collate_clause = CollationKind::kImplicitAscii;
+    scope_->outputs.push_back({column_name, field});
     binder_.queries.CheckOutputCount(scope_->outputs.size());
   }
   query.visible_count = static_cast<uint32_t>(scope_->outputs.size());

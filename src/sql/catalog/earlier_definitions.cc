@@ -171,7 +171,7 @@ bool DerivesNameCollation(const CatalogSnapshot& catalog, const ast::Expression&
   });
 }
 
-enum class TextForm : uint8_t { kExpression, kQueries };
+enum class TextForm : uint8_t { kExpression, kIndexExpression, kQueries };
 
 // Returns `text` with COLLATE "C" after each such node that has no COLLATE, or nothing if there is none.
 std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, const std::string& text,
@@ -198,7 +198,7 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
   ast::Expression* expression = nullptr;
   std::vector<ast::Query*> queries;
   try {
-    if (form == TextForm::kExpression) {
+    if (form != TextForm::kQueries) {
       walker.Walk(expression = ParseExpression(text, arena));
     } else {
       for (const ast::Statement* statement : ParseStatements(text, arena)) {
@@ -235,8 +235,8 @@ void VisitTexts(Table& table, TextVisitor visit) {
   for (Constraint& constraint : table.constraints) visit(constraint.check_expression, TextForm::kExpression);
   for (Trigger& trigger : table.triggers) visit(trigger.condition, TextForm::kExpression);
   for (Index& index : table.indexes) {
-    visit(index.predicate, TextForm::kExpression);
-    for (IndexKey& key : index.keys) visit(key.expression, TextForm::kExpression);
+    visit(index.predicate, TextForm::kIndexExpression);
+    for (IndexKey& key : index.keys) visit(key.expression, TextForm::kIndexExpression);
   }
   for (Policy& policy : table.policies) {
     visit(policy.using_query, TextForm::kQueries);
@@ -264,7 +264,7 @@ bool MayCastToName(const std::string& body) {
 }
 
 // Whether an index that was built under `semantics_version` may call a routine, directly or not, whose string
-// body has another meaning now. Judges by the names alone.
+// body or result has another meaning now. Judges by the names alone.
 bool MayReachChangedBody(const CatalogSnapshot& catalog, const Index& index, uint32_t semantics_version) {
   if (!CallsRoutine(catalog, index)) return false;
   std::vector<std::string> bodies = {absl::AsciiStrToLower(index.predicate)};
@@ -276,6 +276,7 @@ bool MayReachChangedBody(const CatalogSnapshot& catalog, const Index& index, uin
           !visited_oids.insert(oid).second)
         continue;
       const std::string& body = bodies.emplace_back(absl::AsciiStrToLower(routine->body));
+      if (HasCollations() && routine->result_type.oid == oid::kName) return true;
       if (routine->body_form == RoutineBodyForm::kString &&
           ((semantics_version == 0 && body.find("nullif") != std::string::npos) ||
            (HasCollations() && MayCastToName(body))))
@@ -291,7 +292,8 @@ bool UpgradeTexts(const CatalogSnapshot& catalog, Object& object) {
   bool has_changed = false;
   VisitTexts(object, [&](std::string& text, TextForm form) {
     if (object.semantics_version == 0) has_changed |= MarkWideningNullIfs(text);
-    if (!HasCollations()) return;
+    // An index is rebuilt instead, so that the queries and ON CONFLICT clauses that name it still match.
+    if (!HasCollations() || form == TextForm::kIndexExpression) return;
     if (std::optional<std::string> collated = AddNameCollations(catalog, text, form)) {
       text = std::move(*collated);
       has_changed = true;
@@ -314,7 +316,11 @@ bool UpgradeObject(const CatalogSnapshot& catalog, Table& table) {
   }
   has_changed |= UpgradeTexts(catalog, table);
   for (Index& index : table.indexes) {
-    if (MayReachChangedBody(catalog, index, table.semantics_version))
+    const auto has_changed_name = [&](const std::string& text) {
+      return HasCollations() && AddNameCollations(catalog, text, TextForm::kIndexExpression).has_value();
+    };
+    if (MayReachChangedBody(catalog, index, table.semantics_version) || has_changed_name(index.predicate) ||
+        std::ranges::any_of(index.keys, has_changed_name, &IndexKey::expression))
       has_changed |= std::exchange(index.has_current_functions, false);
   }
   return has_changed;

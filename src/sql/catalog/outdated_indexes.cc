@@ -26,13 +26,13 @@ bool IsChangedFunction(const ast::Expression& node) {
   return IsPatternFunction(node) || std::ranges::count(kNames, GetFunctionName(node)) > 0;
 }
 
-// Whether `node` selects a record's field, or may be a constant of type name.
+// Whether `node` selects a record's field, or converts to type name.
 bool MayHaveChangedCollation(const ast::Expression& node) {
   using Kind = ast::ExpressionKind;
   if (node.kind == Kind::kField) return true;
   const bool is_cast_to_name = (node.kind == Kind::kCast && node.type->name.name == "name") ||
                                (node.kind == Kind::kCall && node.names.back() == "name");
-  return is_cast_to_name && node.arguments.size() == 1 && node.arguments[0]->kind != Kind::kColumn;
+  return is_cast_to_name && node.arguments.size() == 1;
 }
 
 // The pattern is the second argument. One that is no literal may have a back reference too.

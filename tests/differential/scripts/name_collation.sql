@@ -19,3 +19,4 @@ CREATE VIEW renamed AS SELECT label::name AS a, login FROM person;
 SELECT lower(a), lower(login) FROM renamed;
 ALTER TABLE person ADD folded text GENERATED ALWAYS AS (lower(label::name) || lower(login)) STORED;
 SELECT folded FROM person;
+SELECT lower(x) FROM json_to_record('{"x": "É"}') j (x name);
