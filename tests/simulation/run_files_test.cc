@@ -128,6 +128,42 @@ TEST(RunFilesTest, CrashesCatchEachMutationOfThePublication) {
   }
 }
 
+// The first run's index block stands for 65,536 page ids. The cache holds fewer blocks than there are newer
+// runs.
+TEST(RunFilesTest, ARunWithADamagedIndexOfSparsePagesIsReplacedInTime) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.page_cache_bytes = 32 * kKiB;
+    options.node.runs = {.pages_per_partition = 256,
+                         .partitions_per_doubling = 2,
+                         .runs_per_tier = 32,
+                         .merged_bytes_per_saved_read = 0};
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    SimulatedDisk& disk = cluster.GetNode('A').disk;
+    const auto write_run = [&] {
+      for (page::PageId index = 0; index < 32; ++index) AppendPages(writer, 1 + index * 40'000, 1, 'a');
+      cluster.GetScheduler().RunFor(kSecond);
+    };
+    write_run();
+    const std::string path(disk.ListDurableFiles("/data/pages/").begin()->first);
+    CrashNodes(cluster, "A");
+    StartNodes(cluster, "A");
+    disk.SetUnreadablePaths(path);
+    write_run();
+    // This finds the damage and has it repaired. Only the comparison below has the file rewritten.
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      channels.Call(cluster.GetNode('A').member.address, storage::PageHashesRequest{kVolumeId, 1}, kSecond)
+          .IgnoreError();
+    });
+    for (int round = 0; round < 7; ++round) write_run();
+    if (GetRarePathCount("page_found_damaged") < 50'000) FailRun("few pages were lost");
+    cluster.VerifyCopies(writer, cluster.GetMembers(kAllNames));
+    cluster.RequireProgress("the damaged run is removed", [&] { return disk.MeasureUsedBytes(path) == 0; });
+  };
+  EXPECT_EQ(FindFailure(kIsSanitized ? 1 : 2, body), "");
+}
+
 TEST(RunFilesTest, MergesResumeAfterDamageIsRepaired) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = RunFileScript::MakeOptions();

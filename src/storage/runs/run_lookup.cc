@@ -124,13 +124,6 @@ absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> fi
   return image;
 }
 
-bool HasImageInRuns(std::span<const RunFilePointer> files, page::PageId page_id) {
-  return std::ranges::any_of(files, [&](const RunFilePointer& file) {
-    const RunEntryKind kind = FindEntry(*file, page_id).value_or(std::nullopt).value_or(RunEntry{}).kind;
-    return kind == RunEntryKind::kImage || kind == RunEntryKind::kBlank;
-  });
-}
-
 absl::Status ScanPages(std::span<RunCursor* const> cursors, uint64_t first_page_id, uint64_t end_page_id,
                        PageVisitor visit) {
   std::vector<uint64_t> page_ids(cursors.size());

@@ -9,9 +9,6 @@ namespace tusker::storage {
 absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> files, const RunVolume& volume,
                                               page::PageId page_id, const BlockPointer& cached_image);
 
-// Whether one of `files` has an entry that makes the page's entries in older files obsolete.
-bool HasImageInRuns(std::span<const RunFilePointer> files, page::PageId page_id);
-
 // Gets the cursors that are at the entries of one page, newest first. Only the last is not of kind kDeltas,
 // if any. Returns false to end the scan.
 using PageVisitor = absl::FunctionRef<bool(std::span<RunCursor* const> cursors)>;

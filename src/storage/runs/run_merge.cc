@@ -168,12 +168,21 @@ class RunMerge {
     return damage;
   }
 
-  bool HasNewerImage(page::PageId page_id) const {
+  // A damaged index block can stand for very many pages, so the cursors keep their blocks between the calls.
+  bool HasNewerImage(page::PageId page_id) {
     std::vector<RunFilePointer> files =
         environment_.list_files(environment_.volume.partitioning.GetPartitionIndex(page_id));
     std::erase_if(files,
                   [&](const RunFilePointer& file) { return file->GetRecord().sequence <= plan_.sequence; });
-    return HasImageInRuns(files, page_id);
+    if (files != newer_files_) {
+      newer_cursors_.clear();
+      newer_files_ = std::move(files);
+      for (const RunFilePointer& file : newer_files_) newer_cursors_.emplace_back(*file, CachePolicy::kFill);
+    }
+    return std::ranges::any_of(newer_cursors_, [&](RunCursor& cursor) {
+      if (cursor.SeekEntry(page_id, uint64_t{page_id} + 1).value_or(kPageIdLimit) != page_id) return false;
+      return cursor.GetEntry().kind == RunEntryKind::kImage || cursor.GetEntry().kind == RunEntryKind::kBlank;
+    });
   }
 
   const MergeEnvironment& environment_;
@@ -185,6 +194,8 @@ class RunMerge {
   std::vector<ReadWindow> windows_;
   std::vector<RunFilePointer> files_;            // Of the current partition.
   std::span<const RunFilePointer> older_files_;  // Those of `files_` after the inputs.
+  std::vector<RunFilePointer> newer_files_;      // Of the last call of HasNewerImage.
+  std::vector<RunCursor> newer_cursors_;
   std::vector<MergedPage> pages_{static_cast<size_t>(options_.pages_per_transfer)};
   size_t page_count_ = 0;  // In `pages_`, not yet written.
   std::vector<MergedPage*> pages_without_image_;
