@@ -1,9 +1,11 @@
 #include "tests/simulation/random_run.h"
 
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/page_file_writer.h"
 #include "tests/simulation/page_workload.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/transaction_workload.h"
+#include "tests/simulation/volume_script.h"
 
 namespace tusker::simulation {
 namespace {
@@ -100,12 +102,25 @@ SliceController& StartSlicing(Cluster& cluster) {
   return slices;
 }
 
+// The nodes restart with page files, which they convert during the faults.
+void RestartInFormat2(Cluster& cluster, const std::vector<ControlPlane*>& control_planes) {
+  cluster.GetScheduler().RunFor(300 * kMillisecond);
+  for (ControlPlane* control_plane : control_planes) control_plane->GetWriter().process.SetPaused(true);
+  for (Node& node : cluster.GetNodes()) ConvertToPageFiles(cluster, node);
+  StartNodes(cluster, "ABCDEF");
+  for (ControlPlane* control_plane : control_planes) control_plane->GetWriter().process.SetPaused(false);
+}
+
 void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = false,
-                       std::vector<DataKeys> data_keys_by_boot = {}) {
+                       std::vector<DataKeys> data_keys_by_boot = {}, bool is_upgrade = false) {
   Generator options_generator(~seed);
   ClusterOptions options = DrawClusterOptions(options_generator);
   options.has_read_errors = has_read_errors;
   options.data_keys_by_boot = std::move(data_keys_by_boot);
+  if (is_upgrade) {
+    options.node.migration_step_page_count = options_generator.DrawFrom({1, 3, 16});
+    options.node.migration_bytes_per_second = options_generator.DrawFrom({256 * kKiB, kMiB, 64 * kMiB});
+  }
   Cluster& cluster = Cluster::Start(seed, options);
   Generator& generator = cluster.GetGenerator();
   Workload& workload = seed % kTransactionSeedInterval == 0
@@ -117,6 +132,7 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = fa
     cluster.CreateVolume(kVolumeId + 1);
     control_planes.push_back(new ControlPlane(cluster, DrawPageWorkload(cluster), kVolumeId + 1));
   }
+  if (is_upgrade) RestartInFormat2(cluster, control_planes);
   SliceController* const slices = has_slices ? &StartSlicing(cluster) : nullptr;
   FaultInjector injector(cluster, control_planes, slices);
 
@@ -134,6 +150,11 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = fa
   for (ControlPlane* control_plane : control_planes) RequireCatchUp(cluster, *control_plane);
   for (ControlPlane* control_plane : control_planes) VerifyVolume(cluster, *control_plane);
   VerifyThatDamageWasInjected();
+  for (const char name : is_upgrade ? control_planes.front()->GetMemberNames() : "") {
+    cluster.RequireProgress("the page files are converted", [&] {
+      return GetNodeCounter(cluster.GetNode(name), "unconverted_volumes") == 0;
+    });
+  }
 }
 
 }  // namespace
@@ -151,6 +172,10 @@ void RunRandomFaultsWithKeyRotation(uint64_t seed) {
   RunRandomSchedule(
       seed, /*has_read_errors=*/seed % 5 == 0, /*has_slices=*/seed % 3 == 0,
       {seed % 2 == 0 ? DataKeys() : make_keys('b', 'b'), make_keys('a', 'b'), make_keys('b', 'a')});
+}
+
+void RunRandomFaultsInUpgrade(uint64_t seed) {
+  RunRandomSchedule(seed, /*has_read_errors=*/seed % 4 == 0, /*has_slices=*/false, {}, /*is_upgrade=*/true);
 }
 
 void RunRandomFaultsWithReadErrors(uint64_t seed) { RunRandomSchedule(seed, /*has_read_errors=*/true); }

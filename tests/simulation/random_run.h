@@ -13,5 +13,7 @@ void RunRandomFaultsWithReadErrors(uint64_t seed);
 void RunRandomFaultsOnSlices(uint64_t seed);
 // Any of them, with nodes that enable encryption or replace its key at each restart.
 void RunRandomFaultsWithKeyRotation(uint64_t seed);
+// Either of the first two, on nodes that start with page files of storage format 2.
+void RunRandomFaultsInUpgrade(uint64_t seed);
 
 }  // namespace tusker::simulation

@@ -5,7 +5,9 @@
 #include <filesystem>
 
 #include "storage/journal/journal_format.h"
+#include "tests/simulation/page_file_writer.h"
 #include "tests/simulation/page_workload.h"
+#include "tests/simulation/random_run.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/runner.h"
 #include "tests/simulation/script.h"
@@ -226,6 +228,25 @@ TEST(StoredStateTest, AFormat2CopyWithALostMapDirectoryIsMigrated) {
         MigrationScript(seed, files, 1).ConvertAfterDamage(peer_files, is_damaged, kMinLostPageCount);
     if (step_count >= kMinLostPageCount)
       FailRun("{} disk steps: the repaired pages were converted again", step_count);
+  });
+}
+
+TEST(StoredStateTest, RandomFaultsDuringTheMigrationBreakNoPromise) {
+  RunSteps(80, RunRandomFaultsInUpgrade);
+}
+
+TEST(StoredStateTest, AStaleDeltaBlockIsRepairedAndNeverServed) {
+  RunSteps(2, [](uint64_t seed) {
+    Cluster& cluster = Cluster::Start(seed);
+    auto& workload = *new PageWorkload(cluster);
+    Script script(cluster, workload);
+    workload.Append(script.OpenWriter("ABCDEF"), 100);
+    cluster.GetScheduler().RunFor(kSecond);
+    for (const char name : {'A', 'B', 'C'})
+      ConvertToPageFiles(cluster, cluster.GetNode(name), /*has_stale_deltas=*/true);
+    StartNodes(cluster, "ABC");
+    script.Finish();
+    if (GetRarePathCount("page_repaired") == 0) FailRun("no page was repaired");
   });
 }
 
