@@ -15,6 +15,7 @@
 #include "storage/pages/page_store.h"
 #include "storage/runs/run_resources.h"
 #include "storage/scheduling/checkpoint_queue.h"
+#include "storage/scheduling/disk_probe.h"
 #include "storage/scheduling/disk_reserve.h"
 #include "storage/scheduling/rate_limiter.h"
 #include "storage/scheduling/task_queue.h"
@@ -54,6 +55,7 @@ struct NodeContext {
   WorkerPool background_workers{environment.loop, options.background_thread_count, "background"};
   SpaceReclaimer reclaimer{environment.disk, fibers, options};
   DiskReserve reserve{environment.disk, options};
+  DiskProbe disk_probe{environment.disk, fibers, options};
   RetentionResources retention{environment.disk,   fibers,
                                background_workers, reclaimer,
                                options.retention,  options.data_directory,

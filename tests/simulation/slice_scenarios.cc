@@ -181,6 +181,37 @@ void DamageTheRequiredLogOfThreeMembers(uint64_t seed) {
   run.VerifyPages();
 }
 
+// Node A waits for memory, which only a repair of its whole pages frees. Then its peers delete theirs.
+void DamageWholePagesWhileSlicing(uint64_t seed) {
+  SliceScript run(seed);
+  Cluster& cluster = run.cluster;
+  Node& node = cluster.GetNode('A');
+  run.controller.AllowChanges(1);
+  run.CommitAndCheckpoint();
+  CrashNodes(cluster, kSliceNames);
+  const auto set_blocked = [&](bool is_blocked) {
+    for (const Node& peer : cluster.GetNodes())
+      cluster.GetNetwork().SetBlocked(node.host, peer.host, is_blocked);
+  };
+  set_blocked(true);
+  node.disk.SetUnreadablePaths("/pages/");
+  cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+    TUSKER_CHECK(channels.Call(node.member.address, storage::ScrubRequest{kVolumeId}, kSecond).ok());
+  });
+  for (int round = 0; round < 60; ++round) run.Commit(60);
+  run.WaitUntilIdle();
+  for (const char name : kLogNames) cluster.GetNode(name).disk.SetUnreadablePaths("/pages/");
+  set_blocked(false);
+  run.WaitUntilIdle();
+  if (const auto status = Cluster::GetStatus(node);
+      status->damaged_page_count == 0 || !status->is_catching_up)
+    FailRun("node A does not wait for a repair");
+  StartNodes(cluster, kSliceNames);
+  SliceVolume(cluster, run.controller);
+  cluster.RequireCatchUp(run.writer, node);
+  run.VerifyPages();
+}
+
 void AbandonAnUncommittedTail(uint64_t seed) {
   SlicedScript run(seed);
   run.script.SetReachable(run.writer, "AB");
@@ -456,6 +487,7 @@ std::vector<Scenario> ListSliceScenarios() {
       {"fill_log_disks_without_slices", "checkpoint_without_required_log",
        FillTheLogMembersDisksWhileSlicesAreDown},
       {"damage_log_that_slices_need", "", DamageTheRequiredLogOfThreeMembers},
+      {"damage_whole_pages_while_slicing", "", DamageWholePagesWhileSlicing},
       {"abandon_tail_of_sliced_volume", "send_uncommitted_log_to_slices", AbandonAnUncommittedTail},
       {"read_slices_after_commits", "read_slice_without_waiting", ReadPagesJustAfterTheirCommits},
       {"pause_every_slice", "", CommitWhileEverySliceIsPaused},

@@ -9,9 +9,9 @@ A node whose disk hung answered the controller's polls from memory. In both case
 
 **Rejected.** Exiting for a hung disk. A stall of a shared device, or a paused machine, would then restart every node.
 
-**Slices.** The independent test of this fix found that a node with only slices writes no journal, and so stayed up. While a slice's checkpoint or fetch has lasted over 2 s, each poll of the controller now
-starts an empty batch. A timeout on those steps themselves was rejected: a fetch can rightly take hours.
+**Slices.** The independent test of this fix found that a node with only slices writes no journal, and so stayed up. While a checkpoint or a fetch is slow, the controller's poll now has the node replace a small file, with the same 30 s.
+A timeout on those steps themselves was rejected: a fetch can rightly take hours. An empty journal batch as the probe passed in the simulator, but not with real processes of which only the syncs of directories hung.
 
-**Cost.** One journal write of 4 KiB for each poll, while a slice is that busy.
+**Cost.** Two syncs every 10 s, while such work is slow.
 
 **Tests.** `test_a_medium_error_is_not_taken_for_a_full_disk`, `SlicesTest.ANodeWithOnlySlicesCountsAsDownWhileItsDiskHangsButNotWhileItIsFull` and `NodeLimitsTest.ANodeCountsAsDownWhileItsDiskHangsButNotWhileItIsFull`.

@@ -81,11 +81,17 @@ bool NeedsLog(VolumeCopy& volume_copy) {
          volume_copy.GetGapEnd() > volume_copy.GetStored().GetLog().GetEndLsn();
 }
 
-// Returns false if the gap has closed meanwhile, or must be closed with pages.
+// Returns false if the gap has closed meanwhile, or may have to be closed without this log.
 bool WaitForRoom(VolumeCopy& volume_copy) {
   NodeContext& context = volume_copy.GetContext();
+  const int64_t deadline_ns = context.fibers.GetNowNs() + context.options.peer_timeout_ns;
   for (int wait_count = 0; NeedsLog(volume_copy) && !volume_copy.NeedsPageCopy(); ++wait_count) {
     if (volume_copy.HasRoomForFrames()) return true;
+    // Once the peers have given their pages to slices, only a skip to the released log ends such a wait.
+    if ((volume_copy.GetStored().GetPages().GetDamagedPages().GetDamagedCount() > 0 ||
+         volume_copy.IsOutOfSpace()) &&
+        context.fibers.GetNowNs() >= deadline_ns)
+      return false;
     context.request_maintenance();
     // Thousands of volumes can wait for memory at once.
     context.fibers.Sleep(context.options.retry_delay_ns / 8
@@ -405,6 +411,8 @@ bool CopyPages(VolumeCopy& volume_copy, std::vector<Source> sources) {
       std::max_element(sources.begin(), sources.end(), [](const Source& left, const Source& right) {
         return left.range.committed.end_lsn < right.range.committed.end_lsn;
       })->range.committed;
+  NodeContext& context = volume_copy.GetContext();
+  const auto work = context.disk_probe.TrackWork(context.options.peer_timeout_ns);
   std::lock_guard store_lock(stored.GetStoreMutex());
   if (!NeedsLog(volume_copy) || !stored.HasWholePages() || target.end_lsn <= stored.GetLog().GetEndLsn())
     return false;
@@ -479,7 +487,8 @@ bool FillGap(VolumeCopy& volume_copy) {
       return FetchLog(volume_copy, source.peer, lsn, max_bytes);
     });
     // The required log of a sliced volume can have gaps.
-    if (has_progressed || source.range.committed.slice_map_lsn == 0) return has_progressed;
+    if (has_progressed || source.range.committed.slice_map_lsn == 0 || !volume_copy.HasRoomForFrames())
+      return has_progressed;
   }
   if (has_log_source && (epoch != volume_copy.GetPromisedEpoch() || !NeedsLog(volume_copy))) return true;
   // A page copy that is bound to fail would keep the peers from becoming idle, and so from returning their

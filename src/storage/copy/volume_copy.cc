@@ -540,6 +540,8 @@ void VolumeCopy::StartFreeingPages() {
 void VolumeCopy::RunCheckpoint() {
   absl::Status status;
   {
+    const auto work =
+        context_.disk_probe.TrackWork(context_.options.idle_timeout_ns + context_.options.peer_timeout_ns);
     std::lock_guard store_lock(stored_.GetStoreMutex());
     CheckpointQueue& slots =
         IsCheckpointSmall() ? context_.small_checkpoint_slots : context_.checkpoint_slots;

@@ -9,6 +9,7 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "storage/format/data_directory.h"
+#include "storage/scheduling/disk_probe.h"
 #include "storage/scheduling/rate_limiter.h"
 
 namespace tusker::storage {
@@ -19,7 +20,6 @@ constexpr int64_t kMaxSpareCount = 3;
 constexpr int64_t kSlowWriteNs = 200 * kMillisecond;
 constexpr int64_t kStalledWriteNs = 2 * kSecond;
 constexpr int64_t kSegmentCheckIntervalNs = 10 * kMillisecond;
-constexpr int64_t kHungWriteNs = 30 * kSecond;
 
 }  // namespace
 
@@ -108,10 +108,6 @@ void Journal::StartNextSegmentIfIdle() {
   if (last_header_.continues_segment == 0 && HasPrewrittenSpare() &&
       std::cmp_greater(options_.segment_bytes, kBatchAlignment))
     Append(RecordType::kNothing, 0, {});
-}
-
-void Journal::ProbeDisk() {
-  if (!is_writing_) Append(RecordType::kNothing, 0, {});
 }
 
 bool Journal::IsStalled() const {

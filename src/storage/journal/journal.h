@@ -39,8 +39,6 @@ class Journal {
   void Append(RecordType type, VolumeId volume_id, std::string head, SharedBytes tail = {},
               DurableCallback on_durable = nullptr);
 
-  // Starts a write unless one is pending, so that IsHung shows a disk that hangs. Never parks.
-  void ProbeDisk();
   // Has the next batch restore the live segments that another program has removed. Never parks.
   void CheckSegments();
 

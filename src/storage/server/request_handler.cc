@@ -351,10 +351,10 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,
                                                  rpc::Channel& /*channel*/) {
-  context_.journal->CheckSegments();                         // An idle node has no timer of its own.
-  if (slices_.HasSlowStep()) context_.journal->ProbeDisk();  // Slices do not write the journal.
+  context_.journal->CheckSegments();  // An idle node has no timer of its own.
+  context_.disk_probe.StartIfDue(context_.fail);
   // The controller then counts the node as down, and replaces it unless the disk returns.
-  if (context_.journal->IsHung())
+  if (context_.journal->IsHung() || context_.disk_probe.IsHung())
     return absl::UnavailableError("the node's disk does not complete its writes");
   const io::DiskSpace space =
       context_.environment.disk.GetSpace(context_.options.data_directory).value_or(io::DiskSpace());

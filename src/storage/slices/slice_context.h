@@ -3,7 +3,6 @@
 
 #include <array>
 #include <mutex>
-#include <set>
 
 #include "absl/container/btree_map.h"
 #include "storage/node_context.h"
@@ -52,7 +51,6 @@ struct SliceContext {
   // Each fetch has many requests in flight. With few at a time, the first copies are complete early.
   Semaphore fetch_slots{2};
   bool has_journal_batches = false;
-  std::multiset<int64_t> step_start_times_ns;  // Of the copies' steps that are in progress.
 };
 
 // Log thread only.

@@ -187,8 +187,7 @@ void SliceCopy::Run() {
 }
 
 absl::StatusOr<bool> SliceCopy::RunStep() {
-  const auto start_time = context_.step_start_times_ns.insert(node_.fibers.GetNowNs());
-  const absl::Cleanup end_step = [&] { context_.step_start_times_ns.erase(start_time); };
+  const auto work = node_.disk_probe.TrackWork(node_.options.peer_timeout_ns);
   if (pages_ == nullptr || HasDivergedFrom(volume_->known_log.history)) {
     TUSKER_RETURN_IF_ERROR(OpenPages());
     return true;

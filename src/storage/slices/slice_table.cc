@@ -88,12 +88,6 @@ void SliceTable::DeleteSlices(VolumeId volume_id) {
   }
 }
 
-bool SliceTable::HasSlowStep() const {
-  const NodeContext& node = context_.node;
-  return !context_.step_start_times_ns.empty() &&
-         node.fibers.GetNowNs() - *context_.step_start_times_ns.begin() > node.options.peer_timeout_ns;
-}
-
 void SliceTable::AddStatus(NodeStatus& status) const {
   uint64_t stored_bytes = 0;
   for (const auto& [volume_id, follower] : followers_) {

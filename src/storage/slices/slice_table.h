@@ -25,8 +25,6 @@ class SliceTable {
   void DeleteSlices(VolumeId volume_id);
   // Parks.
   void ScrubSlices(absl::FunctionRef<bool(VolumeId store_id)> is_selected);
-  // True if a copy has been busy with one checkpoint or fetch for longer than the peer timeout.
-  bool HasSlowStep() const;
   // Adds the slices' sizes, volume ids and counters.
   void AddStatus(NodeStatus& status) const;
 
