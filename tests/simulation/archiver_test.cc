@@ -102,6 +102,31 @@ class ArchiverScript {
                              [&] { return GetNodeCounter(node_, "retained_log_bytes") <= kMiB; });
   }
 
+  // The peers have dropped the first log, so the node is rebuilt from pages.
+  void RebuildBesideHeldLog(bool has_room) {
+    const auto hold_log = [&](std::vector<storage::LogHold> holds) {
+      for (const char name : std::string_view("ABCDEF"))
+        CallNode(storage::AssignArchiveTasksRequest{.holds = holds}, name);
+    };
+    hold_log({});
+    const page::Lsn archived_lsn = CommitPages(cluster_, writer_, 100, 250, 'a', 8000);
+    cluster_.GetScheduler().RunFor(560 * kSecond);
+    hold_log({{kVolumeId, archived_lsn}});
+    for (char fill = 'b'; fill < 'f'; ++fill) CommitPages(cluster_, writer_, 100, 250, fill, 8000);
+    cluster_.GetScheduler().RunFor(30 * kSecond);
+    CallNode(storage::DeleteVolumeRequest{kVolumeId});
+    cluster_.GetScheduler().RunFor(5 * kSecond);
+    if (!has_room) node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() + 6 * kMiB);
+    cluster_.GetNetwork().ResetConnections(writer_.host, node_.host);
+    CommitPages(cluster_, writer_, 1, 1, 'z');
+    cluster_.RequireCatchUp(writer_, node_);
+    const auto byte_count = GetNodeCounter(node_, "retained_log_bytes");
+    if (GetRarePathCount("pages_fetched_from_peer") == 0 || (byte_count > 4 * kMiB) != has_room ||
+        (GetRarePathCount("held_log_fetched") > 0) != has_room)
+      FailRun("the node retains {} bytes of log after {} fetches", byte_count,
+              GetRarePathCount("held_log_fetched"));
+  }
+
   // The node restarts with less log than its limit, and exceeds that before a controller repeats the hold.
   void RestartWithoutController(bool has_room) {
     CommitPages(cluster_, writer_, 1, 1, 'a');
@@ -199,9 +224,9 @@ class ArchiverScript {
   }
 
   template <typename Request>
-  void CallNode(const Request& request) {
+  void CallNode(const Request& request, char name = 'A') {
     cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
-      TUSKER_CHECK(channels.Call(node_.member.address, request, kSecond).ok());
+      TUSKER_CHECK(channels.Call(cluster_.GetNode(name).member.address, request, kSecond).ok());
     });
   }
 
@@ -281,6 +306,13 @@ TEST(ArchiverTest, UnarchivedLogIsHeldWhileTheDiskHasRoom) {
   EXPECT_EQ(FindFailure(
                 2, [](uint64_t seed) { ArchiverScript(seed).HoldUnarchivedLog(/*has_room=*/seed % 2 == 0); }),
             "");
+}
+
+TEST(ArchiverTest, ARebuiltCopyFetchesTheHeldLogOnlyIfItsPagesFitToo) {
+  const auto body = [](uint64_t seed) {
+    ArchiverScript(seed).RebuildBesideHeldLog(/*has_room=*/seed % 2 == 0);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
 }
 
 TEST(ArchiverTest, ARestartedNodeHoldsItsLogUntilAControllerCallsOrTheDiskFills) {

@@ -260,6 +260,10 @@ class PageCopy {
   // during a page copy.
   absl::Status ReclaimSpace() {
     StoredVolume& stored = volume_copy_.GetStored();
+    // The peers have the log of CopyHeldLog too. It is pinned from `target_lsn_` on, and held while the disk
+    // has room.
+    while (stored.GetRetainedLog().RemoveOldestFile(/*min_age_ns=*/0)) {
+    }
     PageService& pages = stored.GetPages();
     const DamagedPages& damaged_pages = pages.GetDamagedPages();
     context_.request_disk_space();
@@ -372,6 +376,14 @@ void CopyHeldLog(VolumeCopy& volume_copy, std::vector<Source> sources, Lsn end_l
   RetainedLog& retained_log = stored.GetRetainedLog();
   Lsn lsn = FindHeldLogStart(sources);
   if (lsn >= end_lsn || lsn < stored.GetLog().GetEndLsn() || context.options.retention.max_bytes == 0) return;
+  // The pages come first.
+  uint64_t page_bytes = 0;
+  for (const Source& source : sources)
+    page_bytes = std::max(page_bytes, source.range.stored_bytes.value_or(0));
+  const uint64_t missing_bytes = page_bytes - std::min(page_bytes, stored.GetStoredBytes());
+  if (!sources[0].range.released.has_value() &&
+      context.reserve.GetFreeBytes() < end_lsn - lsn + missing_bytes)
+    return;
   // The controller may not have told a newcomer yet.
   if (!context.retention.FindArchivedLsn(stored.GetId()).has_value())
     context.retention.archived_lsns[stored.GetId()] = lsn;
