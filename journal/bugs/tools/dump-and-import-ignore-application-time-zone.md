@@ -15,6 +15,10 @@
 **Rejected.** Trying every zone of tzdata: `tusker_check` has no early exit, so that is over 300 scans. Dumping a violated constraint as `NOT VALID`: the copy is not equal. An ordered scan of the source's index: a uniform shift of the keys keeps their order.
 `amcheck` would have to be installed in the source.
 
+**What failed.** The independent test of this fix found three needless refusals. PostgreSQL evaluated a partial index's key before its predicate, so the key's conditions moved into the `CASE`.
+A user without `EXECUTE` could not evaluate the routine, so the comparison of zones moved to the copy, and any error of a lookup leads there.
+The dump evaluated constraints as its bypassing role, with row-level security in force; a restore does neither. That role now only opens the cursor, and 42501 is no longer taken for a violation.
+
 **Cost.** The extra scans that the manual lists; not measured. A database whose rows were written under several zones now needs `--skip-verification`.
 
 **Tests.** `test_a_dump_names_an_object_of_another_time_zone`, `test_a_dump_restores_rows_that_were_written_before_the_default_time_zone_changed` and `test_an_index_of_another_time_zone_is_named`.

@@ -6,15 +6,17 @@ namespace tusker::cli {
 namespace {
 
 // Each row has a table, a query that describes a problem of that table or has no row, and whether the owner
-// must run the query.
+// must run the query. A constraint that calls a routine has a query of its own.
 constexpr char kVerificationQueries[] = R"(
     SELECT conrelid::regclass::text, format('SELECT CASE %s END FROM %s WHERE %s LIMIT 1',
         string_agg(format('WHEN %s THEN %L', violation, format('a row violates check constraint %I', conname)), ' '),
-        conrelid::regclass, string_agg(violation, ' OR ')), 0
-    FROM (SELECT conrelid, conname, format('NOT (%s)', pg_get_expr(conbin, conrelid)) AS violation
+        conrelid::regclass, string_agg(violation, ' OR ')), (NOT bool_or(relforcerowsecurity))::int
+    FROM (SELECT conrelid, conname, format('NOT (%s)', pg_get_expr(conbin, conrelid)) AS violation,
+        relforcerowsecurity, (SELECT min(objid::int8) FROM pg_depend WHERE classid = 'pg_constraint'::regclass
+          AND objid = pg_constraint.oid AND refclassid = 'pg_proc'::regclass) AS caller_oid
       FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
       WHERE contype = 'c' AND convalidated AND relpersistence <> 't') checks
-    GROUP BY conrelid
+    GROUP BY conrelid, caller_oid
     UNION ALL
     SELECT oid::regclass::text, format($$SELECT quote_ident(object_name) || ': ' || problem FROM tusker_check(%s::oid)
         WHERE problem IN ('row has no index entry', 'index entry matches no row', 'generated value is wrong')$$, oid), 1
@@ -37,13 +39,17 @@ std::optional<std::string> FindIrreproducibleObject(bench::Connection& session,
     const bool uses_role = !reader_role.empty() && queries.GetInteger(row, 2) == 0;
     std::string problem;
     try {
+      // The role only opens the cursor, so that an expression sees the owner, as in a restore.
       const bench::QueryResult result = session.Execute(
-          fmt::format("BEGIN READ ONLY; {}{}", uses_role ? "SET LOCAL ROLE " + reader_role + ";" : "",
-                      queries.GetText(row, 1)));
+          "BEGIN READ ONLY; " + (uses_role ? fmt::format("SET LOCAL ROLE {}; DECLARE problems NO SCROLL "
+                                                         "CURSOR FOR {}; SET LOCAL ROLE NONE; FETCH problems",
+                                                         reader_role, queries.GetText(row, 1))
+                                           : std::string(queries.GetText(row, 1))));
       if (result.GetRowCount() > 0) problem = result.GetText();
     } catch (const bench::SqlError& error) {
       if (!session.IsOpen()) throw;
-      problem = error.what();
+      // A restore loads the rows before it enables row-level security or revokes a privilege, and may write.
+      if (error.sqlstate != "42501" && error.sqlstate != "25006") problem = error.what();
     }
     session.Execute("ROLLBACK");
     if (!problem.empty())

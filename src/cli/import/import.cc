@@ -221,7 +221,8 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     if (!options.skips_unsupported)
       throw std::runtime_error("nothing was imported; change the source, or pass --skip-unsupported");
   }
-  RequireReproducibleIndexes(options.source_url, index_names);
+  const std::vector<std::string> unverified_index_names =
+      CompareSourceIndexes(options.source_url, index_names);
   if (options.only_checks) return std::nullopt;
 
   StagingDatabase staging(api, settings);
@@ -233,6 +234,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     CopySequences(*source, *target);
     RequireKnownFailures(CreateObjectsOnRows(*target, schema.after_data, evaluation_settings), problems);
     RequireKnownDefinitions(*target, definitions);
+    RequireZoneIndependentIndexes(*target, unverified_index_names, evaluation_settings);
     RequireKnownFailures(ApplyRestrictions(*target, restrictions), problems);
     target->Execute(evaluation_settings + "ANALYZE");
     RequireKnownFailures(ApplyDefaults(*target, defaults), problems);

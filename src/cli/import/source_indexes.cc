@@ -21,8 +21,9 @@ struct RoutineIndex {
   std::vector<std::string> keys;
 
   // The planner cannot match this condition with the predicate, so it does not take the rows from the index.
-  std::string FormatEvaluatedRows() const {
-    return fmt::format("ONLY {} WHERE CASE WHEN {} THEN true ELSE false END", table, predicate);
+  // `condition` is evaluated only on rows that satisfy the predicate.
+  std::string FormatEvaluatedRows(std::string_view condition = "true") const {
+    return fmt::format("ONLY {} WHERE CASE WHEN {} THEN {} ELSE false END", table, predicate, condition);
   }
 };
 
@@ -55,7 +56,7 @@ std::vector<RoutineIndex> ListRoutineIndexes(Connection& source) {
 std::string FormatLookupQuery(const RoutineIndex& index, std::string_view null_flags) {
   std::string columns;
   std::string group_numbers;
-  std::string evaluated_conditions;
+  std::string evaluated_conditions = "true";
   std::string lookup_conditions;
   for (size_t column = 0; column < index.keys.size(); ++column) {
     const std::string& key = index.keys[column];
@@ -67,9 +68,9 @@ std::string FormatLookupQuery(const RoutineIndex& index, std::string_view null_f
         fmt::format(" AND {} {}", key, is_null ? "IS NULL" : fmt::format("= tusker_keys.key_{}", column));
   }
   return fmt::format(R"(
-      SELECT FROM (SELECT {} sum(hashtext(ctid::text)) AS digest FROM {}{} GROUP BY {} OFFSET 0) tusker_keys
+      SELECT FROM (SELECT {} sum(hashtext(ctid::text)) AS digest FROM {} GROUP BY {} OFFSET 0) tusker_keys
       WHERE digest IS DISTINCT FROM (SELECT sum(hashtext(ctid::text)) FROM ONLY {} WHERE {}{}) LIMIT 1)",
-                     columns, index.FormatEvaluatedRows(), evaluated_conditions, group_numbers, index.table,
+                     columns, index.FormatEvaluatedRows(evaluated_conditions), group_numbers, index.table,
                      index.predicate, lookup_conditions);
 }
 
@@ -107,20 +108,11 @@ std::optional<bool> HasEvaluatedEntries(Connection& source, const RoutineIndex& 
              .GetInteger() != 0;
 }
 
-// Compares the keys and the predicate of each row in several time zones with those in the session's own.
-bool DependsOnTimeZone(Connection& source, const RoutineIndex& index) {
-  std::set<std::string> digests;
-  // The first two are 26 hours apart, so every date differs. The last restores the session's own zone.
-  for (const char* const zone : {"'Etc/GMT-14'", "'Etc/GMT+12'", "'Asia/Kathmandu'", "DEFAULT"}) {
-    // Unlike the text format, the binary format of a timestamp does not depend on the zone.
-    digests.emplace(
-        source
-            .Execute(fmt::format(
-                "SET TimeZone = {}; SELECT sum(hashtext(md5(record_send(ROW(ctid, {}))))) FROM {}", zone,
-                absl::StrJoin(index.keys, ", "), index.FormatEvaluatedRows()))
-            .GetText());
-  }
-  return digests.size() > 1;
+[[noreturn]] void ThrowIndexError(std::string_view name, std::string_view problem) {
+  throw std::runtime_error(fmt::format(
+      "nothing was imported, because index {} {}. Add the application's settings to the URL, as in "
+      "?options=-cTimeZone%3DEurope/Berlin, or run REINDEX on the source if the routine has changed",
+      name, problem));
 }
 
 }  // namespace
@@ -134,7 +126,8 @@ std::set<std::string> ListIndexNames(Connection& connection) {
   return names;
 }
 
-void RequireReproducibleIndexes(const std::string& url, const std::set<std::string>& index_names) {
+std::vector<std::string> CompareSourceIndexes(const std::string& url,
+                                              const std::set<std::string>& index_names) {
   const std::unique_ptr<Connection> source = OpenEvaluationSession(url);
   // Waiting behind a schema change, which itself waits for BeginSnapshot's lock, would never end.
   source->Execute(R"(
@@ -143,25 +136,44 @@ void RequireReproducibleIndexes(const std::string& url, const std::set<std::stri
   source->Execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
   const bench::QueryResult zone =
       source->Execute("SELECT setting, (source = 'client')::int FROM pg_settings WHERE name = 'TimeZone'");
-  const bool is_zone_in_url = zone.GetInteger(0, 1) != 0;
+  std::vector<std::string> unverified_names;
+  source->Execute("SAVEPOINT comparison");
   for (const RoutineIndex& index : ListRoutineIndexes(*source)) {
     if (!index_names.contains(index.name)) continue;
-    std::string problem;
+    std::optional<bool> has_entries;
     try {
-      const std::optional<bool> has_entries = HasEvaluatedEntries(*source, index);
-      if (has_entries.has_value() ? *has_entries : is_zone_in_url || !DependsOnTimeZone(*source, index))
-        continue;
-      problem = has_entries.has_value() ? "has other entries than its routine gives"
-                                        : "depends on the time zone, and may not have been written";
-    } catch (const bench::SqlError& error) {
-      throw std::runtime_error(fmt::format("nothing was imported, because index {} cannot be evaluated: {}",
-                                           index.name, error.what()));
+      has_entries = HasEvaluatedEntries(*source, index);
+    } catch (const bench::SqlError&) {
+      // The user may lack a privilege, or a key's type an equality.
+      source->Execute("ROLLBACK TO comparison");
     }
-    throw std::runtime_error(fmt::format(
-        "nothing was imported, because index {} {} under the source's defaults (time zone {}). Add the "
-        "application's settings to the URL, as in ?options=-cTimeZone%3DEurope/Berlin, or run REINDEX on the "
-        "source if the routine has changed",
-        index.name, problem, zone.GetText(0, 0)));
+    if (has_entries == false)
+      ThrowIndexError(
+          index.name,
+          fmt::format("has other entries than its routine gives under the source's defaults (time zone {})",
+                      zone.GetText(0, 0)));
+    const bool is_zone_in_url = zone.GetInteger(0, 1) != 0;
+    if (!has_entries.has_value() && !is_zone_in_url) unverified_names.push_back(index.name);
+  }
+  return unverified_names;
+}
+
+void RequireZoneIndependentIndexes(Connection& target, const std::vector<std::string>& index_names,
+                                   const std::string& evaluation_settings) {
+  for (const std::string& name : index_names) {
+    const bench::QueryResult check = target.ExecuteUnnamed(R"(
+        SELECT format('SELECT FROM tusker_check(%s::oid) WHERE object_name = %L', indrelid, relname)
+        FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = $1::regclass)",
+                                                           {name});
+    // The first two are 26 hours apart, so every date differs in one of them.
+    for (const char* const zone : {"Etc/GMT-14", "Etc/GMT+12", "Asia/Kathmandu"}) {
+      if (target
+              .Execute(
+                  fmt::format("{}SET LOCAL TimeZone = '{}'; {}", evaluation_settings, zone, check.GetText()))
+              .GetRowCount() > 0)
+        ThrowIndexError(name,
+                        "depends on the time zone, and the source cannot show under which it was written");
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "bench/load/connection.h"
 
@@ -14,6 +15,13 @@ std::set<std::string> ListIndexNames(bench::Connection& connection);
 // A routine that claims to be immutable can depend on the session's time zone, or on another setting. The
 // copy builds its indexes under the defaults of `url`, so those among `index_names` that call a routine must
 // have the entries that these defaults give. Otherwise the application's queries would miss rows in the copy.
-void RequireReproducibleIndexes(const std::string& url, const std::set<std::string>& index_names);
+// Returns the names of those that lookups cannot compare, unless `url` sets the time zone.
+std::vector<std::string> CompareSourceIndexes(const std::string& url,
+                                              const std::set<std::string>& index_names);
+
+// For those names: the copy's indexes must have the same entries in other time zones. `evaluation_settings`
+// is from FormatEvaluationSettings.
+void RequireZoneIndependentIndexes(bench::Connection& target, const std::vector<std::string>& index_names,
+                                   const std::string& evaluation_settings);
 
 }  // namespace tusker::cli

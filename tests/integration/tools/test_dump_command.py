@@ -92,6 +92,19 @@ def test_a_dump_names_an_object_of_another_time_zone(
     assert query_value(url, "SHOW TimeZone") == "UTC"
 
 
+def test_a_constraint_is_verified_as_the_restore_evaluates_it(database_url, restore_dump):
+    run_psql(database_url, """
+        CREATE TABLE blocked (id int, created_by text DEFAULT current_user CHECK (created_by = current_user));
+        INSERT INTO blocked VALUES (2);
+        ALTER TABLE blocked ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY everyone ON blocked USING (true);
+        CREATE FUNCTION is_allowed(int) RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER
+          AS 'SELECT NOT EXISTS (SELECT FROM public.blocked WHERE id = $1)';
+        CREATE TABLE sale (id int CHECK (is_allowed(id)), seller text CHECK (seller = current_user));
+        INSERT INTO sale VALUES (1, current_user)""")
+    assert query_value(restore_dump(), "SELECT count(*) FROM sale, blocked") == 1
+
+
 def test_an_overload_does_not_replace_a_built_in_function(database_url, restore_dump):
     run_psql(database_url, """
         CREATE FUNCTION get_one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';

@@ -206,5 +206,23 @@ def test_an_index_that_no_time_zone_changes_is_imported(run_import, reference_ur
           AS $$SELECT $1 + interval '1 hour'$$;
         CREATE FUNCTION get_document(text) RETURNS jsonb LANGUAGE sql IMMUTABLE AS 'SELECT to_jsonb($1)';
         CREATE INDEX ON closing (id); CREATE INDEX ON closing (id, get_end(at));
-        CREATE INDEX ON closing USING brin (get_end(at)); CREATE INDEX ON closing (get_document(note))""")
+        CREATE INDEX ON closing USING brin (get_end(at)); CREATE INDEX ON closing (get_document(note));
+        CREATE FUNCTION is_number(text) RETURNS bool LANGUAGE plpgsql IMMUTABLE
+          AS $$BEGIN RETURN $1 ~ '^[0-9]+$'; END$$;
+        INSERT INTO closing (note) VALUES ('12');
+        CREATE INDEX ON closing ((note::int)) WHERE is_number(note)""")
     check_equal_copy(run_import, reference_url, "SELECT count(*) FROM closing")
+
+
+def test_a_user_who_cannot_execute_the_routine_of_an_index_imports_it(run_import, reference_url):
+    user = f"reader_{get_database_name(reference_url)}"
+    run_psql(reference_url, DAY_SCHEMA + f"""
+        CREATE USER {user} IN ROLE pg_read_all_data;
+        CREATE FUNCTION get_key(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
+        REVOKE EXECUTE ON FUNCTION get_key, get_day FROM PUBLIC;
+        CREATE INDEX ON closing (get_key(note)); CREATE INDEX by_day ON closing (get_day(at))""")
+    url = reference_url.replace("//tusker", f"//{user}")
+    check_refusal(run_import, url, "index public.by_day depends on the time zone", "--allow-live-source")
+    run_psql(reference_url, "DROP INDEX by_day")
+    result = run_import(url, "--allow-live-source")
+    assert result.returncode == 0, result.stderr
