@@ -25,7 +25,6 @@ constexpr int kFencedExitCode = 3;
 constexpr int64_t kWorkerProbeIntervalNs = 20 * kSecond;
 constexpr int64_t kMaxProbeIntervalNs = 5 * kSecond;
 constexpr int64_t kHotPageSaveTimeoutNs = 1 * kSecond;
-constexpr int64_t kTerminationMarkTimeoutNs = kSecond;
 // Longer than the workers', because the acknowledgements of a batch arrive about 150 us apart.
 constexpr int64_t kVolumeMaxMeanIdleNs = 200 * kMicrosecond;
 
@@ -209,9 +208,8 @@ void ComputeNode::AddMonitoringHandlers(control::AgentClient::Handlers& handlers
     bool is_found = false;
     io::RunOnFiber(background_loop_, [&] {
       is_found = terminates ? database_->TerminateSession(pid) : database_->CancelStatement(pid);
-      if (!is_found || !terminates) return;
-      const page::Lsn mark_lsn = database_->GetEngine().GetSessionMarks().TryWriteTermination(pid);
-      volume_->WaitForCommitPoint(mark_lsn, io::GetMonotonicNs() + kTerminationMarkTimeoutNs);
+      transaction::SessionMarks& marks = database_->GetEngine().GetSessionMarks();
+      if (is_found && terminates && marks.TryWriteTermination(pid)) marks.WaitForTerminations();
     });
     return is_found;
   };

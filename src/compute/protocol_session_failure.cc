@@ -38,6 +38,13 @@ bool AnswersOnlyBegin(std::string_view replies) {
   return tag_count == 1 && parse_count <= 1 && replies.back() == 'T';
 }
 
+// Whether the statement with that command tag may have an effect that a later error does not roll back.
+bool OutlastsFailedRequest(std::string_view tag) {
+  constexpr std::string_view kTags[] = {"COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "DISCARD",
+                                        "CALL",   "DO",       "CLOSE",     "FETCH",   "MOVE"};
+  return std::ranges::any_of(kTags, [&](std::string_view prefix) { return tag.starts_with(prefix); });
+}
+
 }  // namespace
 
 bool ProtocolSession::IsServerFailure(const Error& error) const {
@@ -189,10 +196,29 @@ ControlKind ProtocolSession::ClassifyFailedText(const Failure& failure) const {
 void ProtocolSession::DiscardRefusedRequest() {
   const std::optional<size_t> offset = FindDiscardableOffset();
   if (!offset || mode_ == Mode::kCopyIn) return;
+  const bool has_statement_change = session_.HasUnreportedStatementChange();
+  bool is_extended = false;
+  std::optional<size_t> result_offset;  // Of the first result that would be removed.
+  bool has_completed_statement = false;
   for (std::string_view rest = std::string_view(*output_).substr(*offset); !rest.empty();) {
-    if (const char type = ConsumeMessage(rest)[0]; type == 'Z' || type == 'A') return;
+    const std::string_view message = ConsumeMessage(rest);
+    const char type = message[0];
+    const std::string_view tag = type == 'C' ? message.substr(pgwire::kMessageHeaderBytes) : "";
+    if (type == 'Z' || type == 'A' || OutlastsFailedRequest(tag)) return;
+    // psycopg never prepares a statement again whose Parse has failed, so named ones stay.
+    const bool is_statement_reply = type == '1' || type == '3';
+    if (has_statement_change &&
+        ((is_statement_reply && has_completed_statement) ||
+         (is_extended && (tag.starts_with("PREPARE") || tag.starts_with("DEALLOCATE")))))
+      return;
+    is_extended |= is_statement_reply || type == '2';
+    if (is_statement_reply && has_statement_change) result_offset.reset();
+    if (!result_offset && (type == 'T' || type == 'D' || type == 'C'))
+      result_offset = message.data() - output_->data();
+    has_completed_statement |= type == 'C';
   }
-  if (session_.UndoRefusedRequest()) output_->resize(*offset);
+  if (session_.UndoRefusedRequest(/*includes_statements=*/!is_extended) && result_offset)
+    output_->resize(*result_offset);
 }
 
 std::vector<ProtocolSession::DiscardedReply> ProtocolSession::DiscardReplies(bool& is_unanswered) {

@@ -4,10 +4,10 @@ Found by reading the design of session resumption.
 
 - **Symptom.** `pg_terminate_backend` returned true, the compute crashed before the FATAL error had reached the victim's gateway, and the victim continued on the next compute.
 - **Cause.** The termination existed only in the compute's memory.
-- **Fix.** It writes a [session mark](../../session-marks.md), and the caller's reply waits for that. So does `tusker db terminate`, for up to a second. Every resumption looks for the mark, and ends with 57P01. The later replies of a
+- **Fix.** It writes a [session mark](../../session-marks.md), and the caller's statement, or `tusker db terminate`, waits for that for up to a second. Every resumption looks for the mark, and ends with 57P01. The later replies of a
   terminated session make it unresumable, since their mark number could hide the mark.
   The independent checker then saw one session end with an unexplained 57P02, in a crash 16 ms after its discarded reply. The probable cause is that it had been terminated, and its FATAL error was
   due in the next turn. That error now leaves with the replaced replies.
-- **Limit.** Without a write quorum or log space, no mark is written. Ending sessions is the way out of some of those states, so it must not wait.
+- **Limit.** Without a write quorum or log space, no mark is written. Ending sessions is the way out of some of those states, so it must not wait. The reply first depended on the mark like a commit's, and the independent test of this fix got 58000 after 10 s.
 - **Cost.** A flush for the caller, and one lookup for each resumed session.
-- **Tests.** `test_terminated_session_does_not_resume`, `DelayedReleaseErasesEveryKindAfterItsDelay`.
+- **Tests.** `test_terminated_session_does_not_resume`, `test_terminating_a_session_needs_no_quorum`, `DelayedReleaseErasesEveryKindAfterItsDelay`.

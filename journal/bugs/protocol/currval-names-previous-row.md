@@ -9,6 +9,7 @@ Found by the independent test of clients.
 - **Rejected.** Ending the session would close every connection that is in such an `INSERT` at a crash. Undefining `currval` after each 08007 needs no log, but loses it after a `SELECT` too.
 - **Also needed.** The first record of a resumption made the gateway forget the lost compute's id, so a second crash lost the mark. That record now has the new values. Marks of sessions that end with a FATAL error are erased
   after two minutes, and a new session with the same id ignores them.
+- **Missed first,** and found by the independent test of this fix: a plain query can pass the value on through `set_config`.
 - **Cost.** One write of a tree in each such commit, mostly without the marks' mutex, and the mark's number in that session's later replies. A block whose `INSERT` was answered before its `COMMIT` pays nothing.
   With 200 pgbench clients and 200,000 such inserts at 32 units, alternately three times, the log grew from 104 to 127 bytes for each. The compute's CPU time for each was 36.2, 28.3 and 25.2 µs before,
   and 24.7, 26.1 and 27.3 µs after, at a load average near 69 on 32 cores. So a difference of a few percent would not have shown.

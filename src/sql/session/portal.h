@@ -102,6 +102,7 @@ struct Portal {
   bool is_scrollable : 1 = false;
   bool is_declared : 1 = false;                // Made by DECLARE.
   bool is_from_unnamed_statement : 1 = false;  // A named one may share `prepared` with it.
+  bool has_terminated_session : 1 = false;     // Its statement ends once the marks of that are durable.
   bool is_exhausted = false;                   // produced_count is final.
   bool is_fetching_backward : 1 = false;
   bool is_used_by_parse : 1 = false;  // See Session::LockTablesForParse.

@@ -144,7 +144,9 @@ class Session {
   void AbandonOutput(uint64_t commit_point, bool has_commit);
   // After HandleError with 58000, if the unsent output answers only the failed request: undoes what that has
   // done to the session, as AbandonOutput would. Returns true if the output has to be discarded for that.
-  bool UndoRefusedRequest();
+  bool UndoRefusedRequest(bool includes_statements);
+  // Whether that output reports a change of the named prepared statements.
+  bool HasUnreportedStatementChange() const;
   // Before HandleError: the statements of the running query string that have not completed. Empty if it has
   // not been parsed.
   std::string_view GetUnfinishedScript() const;
@@ -210,7 +212,7 @@ class Session {
   void StartStatement(Portal& portal, uint64_t row_limit);
   void EndStatement();
   // Restores the state that a rollback does not, as it was when the client last got output.
-  void UndoUnreportedEffects(void (*undo)(SessionData&));
+  void UndoUnreportedEffects(absl::FunctionRef<void()> undo);
   const PreparedStatement* FindStatement(std::string_view name) const;
   const std::shared_ptr<PreparedStatement>& GetStatement(std::string_view name);
   Portal& GetPortal(std::string_view name);

@@ -57,7 +57,8 @@ bool ReleaseSessionLock(ActiveSession& session, const transaction::AdvisoryLock&
   return true;
 }
 
-// A query without a modification or a volatile routine gives the value of nextval only to its client.
+// A query without a modification, a volatile routine or set_config gives the value of nextval only to its
+// client.
 void RecordSequenceUse(ActiveSession& session) {
   if (session.data.may_save_sequence_value) return;
   const Portal* portal = session.running_portal;
@@ -66,7 +67,9 @@ void RecordSequenceUse(ActiveSession& session) {
           ? &portal->plan->plan.GetStatement()
           : nullptr;
   session.data.may_save_sequence_value =
-      statement == nullptr || statement->has_modification || CallsVolatileRoutine(*statement->query);
+      statement == nullptr || statement->has_modification || CallsVolatileRoutine(*statement->query) ||
+      CallsMatchingFunction(*statement->query,
+                            [](const Function& function) { return function.name == "set_config"; });
 }
 
 // A replica uses the writer's clock instead of `start_us`.

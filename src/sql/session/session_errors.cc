@@ -140,30 +140,39 @@ void Session::AbandonOutput(uint64_t commit_point, bool has_commit) {
   if (const UndoEntry* report = SessionUndo::FindInReplySegment(data_, SettingsReport{}))
     reported_settings = std::get<SettingsReport>(*report).reported_settings;
   auto sequence_values = has_commit ? ListKeptSequenceValues(data_, commit_point) : std::nullopt;
-  UndoUnreportedEffects(SessionUndo::Apply);
+  UndoUnreportedEffects([this] { SessionUndo::Apply(data_); });
   if (sequence_values) data_.sequence_values = *std::move(sequence_values);
   ReportSettings(reported_settings.get());
   data_.engine_state.ResetDependencyLsn(commit_point);
   data_.has_read_data = data_.has_committed = false;
 }
 
-bool Session::UndoRefusedRequest() {
-  // The client has to learn of a commit or a reset, and so of all that has preceded it.
-  if (data_.has_committed || SessionUndo::FindInReplySegment(data_, SessionReset{}) != nullptr ||
-      !SessionUndo::HasNontransactionalEffect(data_))
-    return false;
-  UndoUnreportedEffects(SessionUndo::UndoNontransactionalEffects);
+bool Session::HasUnreportedStatementChange() const {
+  return SessionUndo::HasReplyEntry(
+      data_, [](const UndoEntry& entry) { return std::holds_alternative<PreparedStatementsChange>(entry); });
+}
+
+bool Session::UndoRefusedRequest(bool includes_statements) {
+  // Those that outlast a rollback.
+  const auto matches = [&](const UndoEntry& entry) {
+    return std::holds_alternative<SessionLockChange>(entry) ||
+           std::holds_alternative<SequenceValuesChange>(entry) ||
+           (includes_statements && std::holds_alternative<PreparedStatementsChange>(entry));
+  };
+  if (data_.has_committed || !SessionUndo::HasReplyEntry(data_, matches)) return false;
+  const auto undo = [&] { SessionUndo::ApplyMatching(data_, matches); };
+  includes_statements&& HasUnreportedStatementChange() ? UndoUnreportedEffects(undo) : undo();
   return true;
 }
 
-void Session::UndoUnreportedEffects(void (*undo)(SessionData&)) {
+void Session::UndoUnreportedEffects(absl::FunctionRef<void()> undo) {
   const io::InterruptionScope no_interruption;
   std::vector<std::string> begin_names;
   for (const NamedStatement* named : data_.statements.GetAll()) {
     if (IsBegin(named->statement->syntax)) begin_names.emplace_back(named->name);
   }
   data_.lost_statements.AddUnknown();
-  undo(data_);
+  undo();
   MarkCopyOutdated();
   for (const std::string& name : begin_names) RecordLostStatement(name, /*is_begin=*/true);
 }

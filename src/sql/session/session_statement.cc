@@ -13,6 +13,8 @@
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/types/scratch_memory.h"
+#include "transaction/engine.h"
+#include "transaction/outcome/session_marks.h"
 
 namespace tusker::sql {
 namespace {
@@ -136,6 +138,8 @@ void Session::EndStatement() {
       data_.engine_state.ClearInterruption();
     }
   }
+  if (session.running_portal->has_terminated_session)
+    data_.database.GetEngine().GetSessionMarks().WaitForTerminations();
   if (session.running_portal->transaction != nullptr) session.block.CountStatement();
   session.running_portal = nullptr;
   session.RemoveClosedPortals();

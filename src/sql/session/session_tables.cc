@@ -174,8 +174,9 @@ Value SignalBackend(const FunctionCall& call, int64_t process_id, bool terminate
                                                            : database.CancelStatement(process_id));
   if (is_found && terminates) {
     const io::InterruptionScope no_interruption;
-    session.data.engine_state.RaiseDependencyLsn(
-        database.GetEngine().GetSessionMarks().TryWriteTermination(process_id));
+    if (database.GetEngine().GetSessionMarks().TryWriteTermination(process_id) &&
+        session.running_portal != nullptr)
+      session.running_portal->has_terminated_session = true;
   }
   if (!is_found)
     session.SendWarning(sqlstate::kWarning, fmt::format("PID {} is not a Tusker session", process_id));

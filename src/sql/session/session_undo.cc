@@ -12,12 +12,6 @@ bool IsUndoneBy(const UndoEntry& entry, UndoCause cause) {
   return std::visit([cause](const auto& change) { return change.IsUndoneBy(cause); }, entry);
 }
 
-bool IsNontransactional(const UndoEntry& entry) {
-  return std::holds_alternative<SessionLockChange>(entry) ||
-         std::holds_alternative<SequenceValuesChange>(entry) ||
-         std::holds_alternative<PreparedStatementsChange>(entry);
-}
-
 }  // namespace
 
 void SessionUndoDeleter::operator()(SessionUndo* undo) const { delete undo; }
@@ -147,19 +141,20 @@ void SessionUndo::Apply(SessionData& session) {
     std::exchange(*slot, nullptr)->Undo(/*position=*/0, UndoCause::kDiscardedReply, session);
 }
 
-bool SessionUndo::HasNontransactionalEffect(const SessionData& session) {
+bool SessionUndo::HasReplyEntry(const SessionData& session, EntryPredicate matches) {
   const SessionUndoPointer* slot = session.client.GetUndoSlot();
   return slot != nullptr && *slot != nullptr &&
-         std::ranges::any_of((*slot)->entries_, IsNontransactional, &EntryMap::value_type::second);
+         std::ranges::any_of((*slot)->entries_, matches, &EntryMap::value_type::second);
 }
 
-void SessionUndo::UndoNontransactionalEffects(SessionData& session) {
+void SessionUndo::ApplyMatching(SessionData& session, EntryPredicate matches) {
+  const io::InterruptionScope no_interruption;
   SessionUndo& undo = *GetReplySegment(session);
   for (auto& [key, entry] : undo.entries_) {
-    if (IsNontransactional(entry))
+    if (matches(entry))
       std::visit([&](auto& change) { change.Undo(session, UndoCause::kDiscardedReply); }, entry);
   }
-  std::erase_if(undo.entries_, [](const auto& pair) { return IsNontransactional(pair.second); });
+  std::erase_if(undo.entries_, [&](const auto& pair) { return matches(pair.second); });
   undo.UpdateReservation();
 }
 

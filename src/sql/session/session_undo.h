@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -54,10 +56,10 @@ class SessionUndo {
   static void Merge(SessionUndoPointer& earlier, SessionUndoPointer later);
   // Undoes it. The session has no open transaction.
   static void Apply(SessionData& session);
-  // Of the entries that outlast a rollback: session-level locks, currval and prepared statements.
-  static bool HasNontransactionalEffect(const SessionData& session);
-  // Undoes only those, so the session may have a failed block with savepoints.
-  static void UndoNontransactionalEffects(SessionData& session);
+  using EntryPredicate = absl::FunctionRef<bool(const UndoEntry&)>;
+  static bool HasReplyEntry(const SessionData& session, EntryPredicate matches);
+  // Undoes and removes some entries. The session may have a transaction, unless they are of its settings.
+  static void ApplyMatching(SessionData& session, EntryPredicate matches);
 
  private:
   struct Key {

@@ -3,6 +3,7 @@
 #include "btree/cursor.h"
 #include "buffer/mini_transaction.h"
 #include "io/fiber.h"
+#include "transaction/atomic_maximum.h"
 #include "transaction/root_page.h"
 #include "volume/volume.h"
 
@@ -73,18 +74,24 @@ Lsn SessionMarks::WriteAgain(uint32_t session_id, Kind kind, std::string_view pa
   return PutMark({pool_, tree_.load()}, session_id, kind, payload);
 }
 
-Lsn SessionMarks::TryWriteTermination(uint32_t session_id) {
+bool SessionMarks::TryWriteTermination(uint32_t session_id) {
   volume::Volume& volume = pool_.GetVolume();
   if (compute_id_ == 0 || volume.GetQuorumState() != volume::QuorumState::kAvailable || !volume.HasLogSpace())
-    return 0;
+    return false;
   try {
     const Lsn lsn = Write(session_id, Kind::kTermination);
     Release(session_id, kRetentionNs);
-    volume.RequestFlush(lsn);
-    return lsn;
+    RaiseAtomic(termination_lsn_, lsn);
+    return true;
   } catch (const Error&) {
-    return 0;  // Ending a session must also work without storage or memory.
+    return false;
   }
+}
+
+void SessionMarks::WaitForTerminations() {
+  constexpr int64_t kTimeoutNs = kSecond;
+  const io::InterruptionScope no_interruption;
+  pool_.GetVolume().WaitForCommitPoint(termination_lsn_, io::GetMonotonicNs() + kTimeoutNs);
 }
 
 void SessionMarks::Release(uint32_t session_id, int64_t delay_ns) {

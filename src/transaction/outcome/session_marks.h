@@ -55,8 +55,10 @@ class SessionMarks {
   Lsn Write(uint32_t session_id, Kind kind = Kind::kChange, std::string_view payload = {});
   // Likewise, for a session that has written or adopted a mark. Most calls do not wait for other writers.
   Lsn WriteAgain(uint32_t session_id, Kind kind, std::string_view payload);
-  // Does nothing and returns zero if the log cannot take the mark now. Never throws.
-  Lsn TryWriteTermination(uint32_t session_id);
+  // Does nothing and returns false if the log cannot take the mark now. Never throws.
+  bool TryWriteTermination(uint32_t session_id);
+  // Until those marks are durable, but only briefly: ending a session must also work without storage.
+  void WaitForTerminations();
   // For an ended session with marks. They stay for at least `delay_ns`, which may be io::kNoDeadline, in case
   // its gateway resumes it after a crash. Never parks.
   void Release(uint32_t session_id, int64_t delay_ns = 0);
@@ -80,6 +82,7 @@ class SessionMarks {
   uint64_t compute_id_ = 0;
   int64_t start_ns_ = 0;
   std::atomic<uint64_t> newest_number_{0};
+  std::atomic<Lsn> termination_lsn_{0};
 
   io::FiberMutex write_mutex_;
   std::atomic<TreeId> tree_{0};  // Set once, under write_mutex_.

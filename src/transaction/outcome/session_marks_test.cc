@@ -63,7 +63,7 @@ TEST_F(SessionMarksTest, DelayedReleaseErasesEveryKindAfterItsDelay) {
   using enum SessionMarks::Kind;
   const uint64_t id = Restart(101);
   for (const uint32_t session_id : {7, 8}) marks_->Write(session_id, kSequenceValues, "values");
-  ASSERT_NE(marks_->TryWriteTermination(7), 0);
+  ASSERT_TRUE(marks_->TryWriteTermination(7));
   marks_->Release(8, io::kNoDeadline);
   WriteMarks(9, 3);
   EXPECT_EQ(FindLastNumber(id, 7, kTermination), 3);

@@ -133,12 +133,37 @@ def test_refused_write_leaves_the_session_like_a_discarded_reply(cluster, databa
         assert writer.exchange(COMMIT) == "E(08007) Z(I)"
         wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
         for client, request in zip(clients, requests):
-            assert client.exchange(request) == "E(58000) Z(I)"
+            assert client.exchange(request).removeprefix("1 2 ") == "E(58000) Z(I)"
         # The lock of an earlier request stays.
         pipeline = make_query("SELECT pg_advisory_lock(3)") + make_query(INSERT)
         assert pipeliner.exchange(pipeline, count=2).endswith("C(SELECT 1) Z(I) E(58000) Z(I)")
         query = "SELECT array_agg(pid) FROM pg_locks WHERE locktype = 'advisory'"
         assert query_value(database_url, query) == [pipeliner.process_id]
+
+
+def test_refused_write_keeps_the_replies_of_what_stays(cluster, database_url, connect):
+    writer = connect("CREATE TABLE ticket (id serial); INSERT INTO ticket DEFAULT VALUES", "BEGIN", INSERT)
+    insert = "INSERT INTO ticket DEFAULT VALUES"
+    run_named = make_bind("", "add") + make_execute("") + SYNC
+    preparer, setter, nester = connect(), connect(), connect("BEGIN; SAVEPOINT a")
+    with pause_quorum(cluster):
+        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
+        wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
+        assert preparer.exchange(make_parse("add", insert) + run_named) == "1 2 E(58000) Z(I)"
+        assert setter.exchange(make_query(f"BEGIN; SET app.tenant = 2; COMMIT; {insert}")) == (
+            "C(BEGIN) C(SET) C(COMMIT) E(58000) Z(I)")
+        assert nester.exchange(make_query(f"RELEASE a; SAVEPOINT b; {insert}")) == (
+            "C(RELEASE) C(SAVEPOINT) E(58000) Z(E)")
+    wait_for_quorum(database_url)
+    assert preparer.exchange(make_query("SELECT lastval()")).endswith("E(55000) Z(I)")
+    assert preparer.exchange(run_named) == "2 C(INSERT 0 1) Z(I)"
+
+
+def test_terminating_a_session_needs_no_quorum(cluster, connect):
+    owner, victim = connect(), connect()
+    with pause_quorum(cluster):
+        assert "D(t)" in owner.exchange(make_query(f"SELECT pg_terminate_backend({victim.process_id})"))
+        assert victim.receive() == "E(57P01) EOF"
 
 
 def test_terminated_session_is_told_why_although_its_reply_is_discarded(cluster, connect):

@@ -242,6 +242,8 @@ def test_currval_names_the_row_of_a_saved_request_without_a_reply(cluster, datab
     name, url = database
     texts = ["INSERT INTO {0} DEFAULT VALUES", "SELECT save('{0}', nextval('{0}_id_seq'))",
              "SELECT nextval('{0}_id_seq'); INSERT INTO {0} VALUES (lastval())",
+             "SELECT set_config('a.id', nextval('{0}_id_seq')::text, true);"
+             "INSERT INTO {0} VALUES (current_setting('a.id')::int)",
              "BEGIN; INSERT INTO {0} VALUES (setval('{0}_id_seq', 2)); COMMIT"]
     tables = [f"item_{index}" for index in range(len(texts))]
     with proxy_compute_links(cluster, name, shim) as proxy:
