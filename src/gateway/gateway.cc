@@ -159,9 +159,10 @@ void Gateway::Drain() {
 // cancel requests of an application gateway's sessions, so its port is open while one of them has a long
 // request.
 void Gateway::ControlDrainingListener() {
-  constexpr int64_t kPollIntervalNs = 100 * kMillisecond;
+  constexpr int64_t kPollIntervalNs = 10 * kMillisecond;
   // Long enough for the TCP handshakes in progress, and less than the time after which a client repeats one.
   constexpr int64_t kListenerCloseDelayNs = 500 * kMillisecond;
+  int64_t close_delay_ns = kListenerCloseDelayNs;
   for (int64_t close_time_ns = io::kNoDeadline; listener_ != nullptr || IsOnApplicationHost();
        io::SleepFor(kPollIntervalNs)) {
     awaits_cancel_requests_ = IsOnApplicationHost() && std::ranges::count_if(clients_, [](const auto& entry) {
@@ -174,10 +175,11 @@ void Gateway::ControlDrainingListener() {
       ExitIfDrained();
     }
     if (awaits_cancel_requests_ && listener_ == nullptr) {
-      Listen().IgnoreError();  // A new gateway may have taken the port.
+      Listen().IgnoreError();            // A new gateway may have taken the port.
+      close_delay_ns = kPollIntervalNs;  // Otherwise frequent long requests would keep it from ever closing.
     } else if (!awaits_cancel_requests_ && listener_ != nullptr && !is_closing) {
       listener_->IgnoreNewConnections();
-      close_time_ns = io::GetMonotonicNs() + kListenerCloseDelayNs;
+      close_time_ns = io::GetMonotonicNs() + close_delay_ns;
     }
   }
 }

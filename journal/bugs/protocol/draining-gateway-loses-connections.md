@@ -9,5 +9,5 @@ Found by the independent test of the operator's tools.
   A tester found that a refusal after authentication kept libpq from the next host of its URL, so it now answers the startup packet.
   It first kept its port throughout. The independent test of drivers found that asyncpg and postgres.js try the next host only after a connection error, so their logins failed for the whole drain, unlike on 0.2.0.
   A login and a cancel request cannot be told apart before the connection is accepted, and asyncpg takes no later failure for a connection error. Serving those logins would prolong the drain.
-- **Cost.** A connection that meets the filter takes a second longer. A cancel request in a statement's first 0.2 s is refused, as all were in 0.2.0. Those two drivers still get 57P03 during a long request.
+- **Cost.** A connection that meets the filter takes a second longer. A cancel request in a statement's first 20 ms is refused, as all were in 0.2.0. At first that was 0.2 s, and the independent test of this fix lost asyncpg's timeouts of 50 ms. Those two drivers still get 57P03 during a long request.
 - **Tests.** `test_draining_gateway_serves_the_connections_that_it_has_not_yet_accepted`, `test_draining_gateway_cancels_and_opens_no_session`.
