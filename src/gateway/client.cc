@@ -71,6 +71,7 @@ Client::~Client() {
 }
 
 size_t Client::OnData(std::string_view input) {
+  if (handshake_ == nullptr) gateway_.ExpectCancelRequests();
   if (routing_ != nullptr && routing_->answered_bytes > 0) {
     const size_t answered_bytes = std::exchange(routing_->answered_bytes, 0);
     return answered_bytes + (input.size() > answered_bytes ? OnData(input.substr(answered_bytes)) : 0);
@@ -220,11 +221,6 @@ void Client::OfferMechanisms() {
 
 bool Client::IsMoving() const {
   return handshake_ == nullptr && !is_closing_ && (link_ == nullptr || is_resuming_ || link_->IsPaused());
-}
-
-bool Client::PollLongRequest() {
-  const bool is_waiting = handshake_ == nullptr && !is_closing_ && HasWaitingRequest();
-  return std::exchange(was_waiting_at_poll_, is_waiting) && is_waiting;
 }
 
 std::optional<IdBlock> Client::GetTokenBlock() const {
@@ -516,7 +512,6 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
   tracker_.TrackOutput(record.payload);
   if (tracker_.IsIdle()) {
     if (TakeUncreditedFlag()) --link_->GetUncreditedCount();
-    was_waiting_at_poll_ = false;
     // A resumption that meets a move answers the request before its cancellation can be sent.
     has_pending_cancel_ &= has_unread_request_;
   }

@@ -48,8 +48,7 @@ class Client final : private io::StreamHandler {
   // From the loss of its compute until the next one has resumed it from the gateway's copy.
   bool HasLostCompute() const { return has_lost_compute_; }
   bool HasWaitingRequest() const { return has_unread_request_ || !tracker_.IsIdle(); }
-  // Whether the session has been waiting for a reply since the previous call.
-  bool PollLongRequest();
+  bool HasCancelableRequest() const { return handshake_ == nullptr && !is_closing_ && HasWaitingRequest(); }
   // Sends the kOpen of a session that has lost its compute, and returns its size. Returns 0 if it has done so
   // on this link before.
   size_t SendResumption();
@@ -195,7 +194,6 @@ class Client final : private io::StreamHandler {
   bool has_uncredited_input_ = false;
   bool prefers_replica_ = false;  // It has connected through the read-only URL.
   bool is_closing_ = false;
-  bool was_waiting_at_poll_ = false;
   bool needs_route_ = false;
   bool needs_verifier_ = false;
   bool is_resuming_ = false;

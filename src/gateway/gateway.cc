@@ -33,6 +33,7 @@ constexpr int64_t kCancelTimeoutNs = 2 * kSecond;
 // A cancel request outlives its connection, so the connection limit does not bound their fibers.
 constexpr int kMaxCancelFiberCount = 64;
 constexpr int64_t kRoutePollIntervalNs = 2 * kMillisecond;
+constexpr int64_t kDrainPollIntervalNs = 10 * kMillisecond;
 constexpr int64_t kSaveIntervalNs = 1 * kSecond;
 
 }  // namespace
@@ -152,35 +153,40 @@ void Gateway::Drain() {
   LogInfo("draining {} connections", clients_.size());
   if (std::exchange(is_draining_, true)) return;
   if (listener_ == nullptr) return ExitIfDrained();
-  GetLoop().SpawnFiber([this] { ControlDrainingListener(); });
+  GetLoop().SpawnFiber([this] {
+    // Long enough for the TCP handshakes in progress, and less than the time after which a client repeats
+    // one.
+    constexpr int64_t kFirstCloseDelayNs = 500 * kMillisecond;
+    UpdateDrainingListener(kFirstCloseDelayNs);
+    while (listener_ != nullptr || IsOnApplicationHost()) {
+      io::SleepFor(kDrainPollIntervalNs);
+      UpdateDrainingListener(kDrainPollIntervalNs);
+    }
+  });
+}
+
+void Gateway::ExpectCancelRequests() {
+  if (is_draining_ && IsOnApplicationHost() && !awaits_cancel_requests_)
+    GetLoop().SpawnFiber([this] { UpdateDrainingListener(kDrainPollIntervalNs); });
 }
 
 // Some drivers try the next host of their URL only if the port is closed. But no peer could forward the
-// cancel requests of an application gateway's sessions, so its port is open while one of them has a long
-// request.
-void Gateway::ControlDrainingListener() {
-  constexpr int64_t kPollIntervalNs = 10 * kMillisecond;
-  // Long enough for the TCP handshakes in progress, and less than the time after which a client repeats one.
-  constexpr int64_t kListenerCloseDelayNs = 500 * kMillisecond;
-  int64_t close_delay_ns = kListenerCloseDelayNs;
-  for (int64_t close_time_ns = io::kNoDeadline; listener_ != nullptr || IsOnApplicationHost();
-       io::SleepFor(kPollIntervalNs)) {
-    awaits_cancel_requests_ = IsOnApplicationHost() && std::ranges::count_if(clients_, [](const auto& entry) {
-                                                         return entry.second->PollLongRequest();
-                                                       }) > 0;
-    const bool is_closing = close_time_ns != io::kNoDeadline;
-    if (is_closing && (awaits_cancel_requests_ || io::GetMonotonicNs() >= close_time_ns)) {
-      listener_.reset();
-      close_time_ns = io::kNoDeadline;
-      ExitIfDrained();
-    }
-    if (awaits_cancel_requests_ && listener_ == nullptr) {
-      Listen().IgnoreError();            // A new gateway may have taken the port.
-      close_delay_ns = kPollIntervalNs;  // Otherwise frequent long requests would keep it from ever closing.
-    } else if (!awaits_cancel_requests_ && listener_ != nullptr && !is_closing) {
-      listener_->IgnoreNewConnections();
-      close_time_ns = io::GetMonotonicNs() + close_delay_ns;
-    }
+// cancel requests of an application gateway's sessions, so its port is open while one of them has a request.
+void Gateway::UpdateDrainingListener(int64_t close_delay_ns) {
+  awaits_cancel_requests_ = IsOnApplicationHost() && std::ranges::any_of(clients_, [](const auto& entry) {
+                              return entry.second->HasCancelableRequest();
+                            });
+  const bool is_closing = listener_close_ns_.has_value();
+  if (is_closing && (awaits_cancel_requests_ || io::GetMonotonicNs() >= *listener_close_ns_)) {
+    listener_.reset();
+    listener_close_ns_.reset();
+    ExitIfDrained();
+  }
+  if (awaits_cancel_requests_ && listener_ == nullptr) {
+    Listen().IgnoreError();  // A new gateway may have taken the port.
+  } else if (!awaits_cancel_requests_ && listener_ != nullptr && !is_closing) {
+    listener_->IgnoreNewConnections();
+    listener_close_ns_ = io::GetMonotonicNs() + close_delay_ns;
   }
 }
 

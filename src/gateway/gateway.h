@@ -65,6 +65,8 @@ class Gateway {
   absl::Status LoadDatabaseUrls();
   // Stops accepting connections, and exits when the last one has closed.
   void Drain();
+  // For each input of an open session.
+  void ExpectCancelRequests();
   std::vector<service::Sample> CollectMetrics() const;
 
   const GatewayOptions& GetOptions() const { return options_; }
@@ -117,8 +119,8 @@ class Gateway {
   // Parks until the routes are known.
   absl::Status JoinCluster();
   absl::Status Listen();
-  // Parks for as long as the port may have to be open.
-  void ControlDrainingListener();
+  // Call it on a fiber. A port that is no longer needed ignores connections for `close_delay_ns`.
+  void UpdateDrainingListener(int64_t close_delay_ns);
   void ExitIfDrained() const;
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
@@ -166,6 +168,7 @@ class Gateway {
   int cancel_fiber_count_ = 0;
   bool is_draining_ = false;
   bool awaits_cancel_requests_ = false;
+  std::optional<int64_t> listener_close_ns_;  // Set while it ignores connections.
   Counters counters_;
 };
 

@@ -15,8 +15,8 @@ from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 
 
-@expect_known_issue("a draining application gateway listens for cancel requests during a long request")
-def test_asyncpg_passes_a_draining_gateway_with_a_long_request(cluster, database_url, tmp_path):
+@expect_known_issue("a draining application gateway listens for cancel requests while any request runs")
+def test_asyncpg_passes_a_draining_gateway_with_a_running_request(cluster, database_url, tmp_path):
     async def connect(url):
         await (await asyncpg.connect(url)).close()
 

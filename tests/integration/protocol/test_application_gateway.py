@@ -79,12 +79,18 @@ def test_draining_gateway_cancels_and_opens_no_session(cluster, database_url, tm
         async def connect_asyncpg():
             await (await asyncpg.connect(two_hosts_url)).close()
 
-        for _ in range(2):
+        observer = sessions.enter_context(psycopg.connect(database_url, autocommit=True))
+        pid = connection.info.backend_pid
+        for logs_in in False, True:
             wait_until(lambda: "Connection refused" in get_connection_error(url))
             asyncio.run(connect_asyncpg())
             sleep = executor.submit(connection.execute, "SELECT pg_sleep(20)")
-            wait_until(lambda: "shutting down" in get_connection_error(url))
-            assert not get_connection_error(two_hosts_url)
+            while not observer.execute(f"SELECT FROM pg_stat_activity WHERE pid = {pid} AND state = 'active'"
+                                       ).rowcount:
+                assert not sleep.done()
+            if logs_in:
+                assert "shutting down" in get_connection_error(url)
+                assert not get_connection_error(two_hosts_url)
             connection.cancel()
             assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
 
