@@ -159,7 +159,9 @@ std::optional<ControlKind> PredictControlKind(const sql::Session& session, std::
     if (const ControlKind kind = ClassifyControlText(prefix + ending); kind != ControlKind::kNone)
       return kind;
   }
-  if (message.size() < kMinDecisiveBytes || (prefix.empty() && !is_text_complete)) return std::nullopt;
+  sql::Lexer prefix_lexer(prefix);
+  const bool has_statement = SkipEmptyStatements(prefix_lexer).kind != sql::TokenKind::kEnd;
+  if (message.size() < kMinDecisiveBytes || (!has_statement && !is_text_complete)) return std::nullopt;
   return ControlKind::kNone;
 }
 

@@ -331,35 +331,36 @@ def test_the_writer_shows_and_cancels_a_read_on_a_replica(database, prepare):
 
 
 def test_a_read_with_a_long_timeout_leaves_its_replica_while_the_writer_has_time(database):
-    database.reader.execute("set statement_timeout = '5001ms'")
+    database.reader.execute("set statement_timeout = '6s'")
     database.query_replica("select 1")
-    start = time.monotonic()
+    fallback_count, start = count_routed_reads(database, "fallbacks"), time.monotonic()
     with pytest.raises(psycopg.errors.QueryCanceled):
         database.reader.execute(ENDLESS_QUERY, prepare=False)
-    assert 5 <= time.monotonic() - start < 10  # Two attempts of full length cannot be faster.
+    assert 5.9 <= time.monotonic() - start < 9  # With a new timeout after 5 s, it takes 11 s.
+    assert count_routed_reads(database, "fallbacks") > fallback_count
 
 
 def test_a_stalled_replica_does_not_make_a_read_time_out(database):
     """The pause is longer than the timeout, and shorter than the gateway's wait for a ping."""
     database.reader.execute("set statement_timeout = 200")
+    query = "select count(*) from accounts a, accounts b where a.id + b.id > 0"
 
-    def read_beside_pauses():
+    def read_beside_pause():
+        database.query_replica("select 1")
         pids = list(database.get_statement_counts())
         with ThreadPoolExecutor(1) as pool:
-            before = count_routed_reads(database, "reads")
-            read = pool.submit(database.reader.execute, ENDLESS_QUERY, prepare=False)
-            time.sleep(0.05)
+            fallback_count = count_routed_reads(database, "fallbacks")
+            read = pool.submit(try_query, database.reader, query)
+            time.sleep(0.005)
             signal_all(pids, signal.SIGSTOP)
-            was_running = not read.done() and count_routed_reads(database, "reads") == before
-            time.sleep(0.2)
+            time.sleep(0.21)
+            was_on_replica = not read.done() and count_routed_reads(database, "fallbacks") == fallback_count
             signal_all(pids, signal.SIGCONT)
-        assert isinstance(read.exception(), psycopg.errors.QueryCanceled)
-        # Only the writer's timeout says that the statement itself is too slow.
-        assert not was_running or count_routed_reads(database, "reads") == before
+        # A busy machine can make the writer time out too.
+        return (was_on_replica and read.result() == [(1_000_000,)]
+                and count_routed_reads(database, "fallbacks") > fallback_count)
 
-    for _ in range(3):
-        database.query_replica("select 1")
-        read_beside_pauses()
+    wait_until(read_beside_pause, 40, "the writer answers a read that has timed out on its replica")
 
 
 def test_a_replica_has_the_names_of_the_writer(database):

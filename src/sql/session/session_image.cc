@@ -75,6 +75,7 @@ SessionImage::Statement CaptureStatement(const PreparedStatement& statement, boo
                                 /*is_from_sql=*/false,
                                 statement.kind == PreparedStatement::Kind::kQuery,
                                 statement.returns_rows};
+  image.semantics_version = kSemanticsVersion;
   image.declared_types = statement.declared_types;
   image.constants = statement.constants;
   image.enum_constants = {statement.enum_constants, statement.enum_table_hash};
@@ -92,7 +93,8 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
                                                     const SessionImage::Statement& image) {
   if (auto statement = TryPrepareAgain(session, image.text, image)) return statement;
   // Release 0.1.0 may have prepared it, whose NULLIF has another type.
-  if (std::string text = image.text; MarkWideningNullIfs(text, /*ignores_case=*/true)) {
+  if (std::string text = image.text;
+      image.semantics_version == 0 && MarkWideningNullIfs(text, /*ignores_case=*/true)) {
     if (auto statement = TryPrepareAgain(session, text, image)) return statement;
   }
   return RestoreUnanalyzedStatement(session, image);

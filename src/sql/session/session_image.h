@@ -34,8 +34,9 @@ struct SessionImage {
     uint32_t descriptor_field_count = 0;     // See CountDescriptorFields.
     std::optional<std::string> search_path;  // That it was prepared under.
     std::vector<Oid> declared_types;         // As in PreparedStatement.
+    uint32_t semantics_version = 0;          // See kSemanticsVersion. Also zero from release 0.2.0.
     TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns, constants,
-                  enum_constants, descriptor_field_count, search_path, declared_types)
+                  enum_constants, descriptor_field_count, search_path, declared_types, semantics_version)
   };
   struct AdvisoryLock {
     uint64_t key = 0;

@@ -15,7 +15,8 @@ def test_long_set_takes_effect_although_it_is_canceled_between_its_parts(databas
         ("SELECT", make_query(f"SELECT set_config('app.claims', '{CLAIMS}', false)"), True),
         ("SELECT", make_parse("", "SELECT set_config('app.claims', $1, false)")
          + make_bind("", "", [CLAIMS.encode()]) + make_execute("") + SYNC, True),
-        ("SELECT", make_query(f"SET app.claims = 1; SELECT pg_sleep(60), '{CLAIMS}'"), False)]
+        ("SELECT", make_query(f"; /* {'-' * 2000} */ SET app.claims = '{CLAIMS}'"), True),
+        ("SELECT", make_query(f"SET app.claims = 1; SELECT '{CLAIMS}'"), False)]
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(contextlib.closing(WireClient(database_url))) for _ in cases * 5]
         for client, (text, _, _) in zip(clients, cases * 5):
@@ -25,7 +26,11 @@ def test_long_set_takes_effect_although_it_is_canceled_between_its_parts(databas
                 client.send(request[start:end])
                 client.connection.cancel()
             time.sleep(0.2)
+        ordinary_replies = []
         for client, (_, request, is_cleanup) in zip(clients, cases * 5):
+            replies = client.exchange(request[500:])
             if is_cleanup:
-                replies = client.exchange(request[500:])
                 assert "E(57P02)" in replies or CLAIMS in client.exchange(make_query("SHOW app.claims"))
+            else:
+                ordinary_replies.append(replies)
+        assert "E(57014) Z(I)" in ordinary_replies  # So the cancel requests have met incomplete messages.

@@ -104,6 +104,15 @@ def test_idle_session_keeps_its_state_through_crashes_and_moves(cluster, databas
         assert "E(57014) Z(I)" in sleep.result()
 
 
+def test_outdated_nullif_stays_outdated_in_a_move(cluster, database, connect):
+    name, url = database
+    client = connect(url, "CREATE TABLE show (starts_at timestamptz)",
+                     "PREPARE get_start AS SELECT nullif(starts_at, timestamptz 'epoch') FROM show",
+                     "ALTER TABLE show ALTER starts_at TYPE timestamp")
+    move_database(cluster, name)
+    assert "E(0A000)" in client.exchange(make_query("EXECUTE get_start"))
+
+
 def test_held_cursors_follow_a_move(cluster, database, url, connect):
     name, _ = database
     query = "SELECT n, repeat(md5(n::text), n % 50) AS body, NULL::date FROM generate_series(1, 5000) n"
