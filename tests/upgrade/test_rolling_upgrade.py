@@ -100,8 +100,12 @@ def run_stateful_session(url, key):
 
 def require_catch_up(cluster, name, bin_directory):
     for fault in ({"downtime_seconds": 2}, {"is_wiped": True}):
+        start_time = time.monotonic()
         cluster.restart_node(name, bin_directory, **fault)
+        restart_seconds = time.monotonic() - start_time
         cluster.run("db", "verify", DATABASE_NAME)
+        print(f"{name} with {fault} was trusted after {restart_seconds:.1f} s, "
+              f"and verified after {time.monotonic() - start_time:.1f} s")
 
 
 def upgrade_storage_nodes(cluster, has_faults):
