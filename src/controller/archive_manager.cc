@@ -34,15 +34,13 @@ bool NeedsArchiver(const DatabaseRecord& record) {
   return HasVolume(record) && record.archive_retention_seconds != 0;
 }
 
-// `covers_creation` extends the first interval back, since a database's first image precedes its name.
 std::vector<archive::VolumeIndex::TimeRange> IntersectWithName(
     const std::vector<archive::VolumeIndex::TimeRange>& ranges, const std::vector<NameInterval>& history,
-    const std::string& name, bool covers_creation) {
+    const std::string& name) {
   std::vector<archive::VolumeIndex::TimeRange> parts;
   for (const NameInterval& interval : history) {
-    const int64_t start_time_us = covers_creation && &interval == history.data() ? 0 : interval.start_time_us;
     for (archive::VolumeIndex::TimeRange range : ranges) {
-      range = {std::max(range.start_time_us, start_time_us),
+      range = {std::max(range.start_time_us, interval.start_time_us),
                std::min(range.end_time_us, interval.end_time_us - 1)};
       if (interval.name == name && range.start_time_us <= range.end_time_us) parts.push_back(range);
     }
@@ -324,8 +322,7 @@ absl::StatusOr<ArchiveManager::TimeRanges> ArchiveManager::ListRangesOfName(
   // A name that no other database has had finds this one at any time.
   if (record == nullptr || !catalog_.IsNameShared(name, id)) return ranges;
   const std::vector<NameInterval> history = GetNameHistory(*record);
-  ranges =
-      IntersectWithName(ranges, history, name, record->replaced_id == 0 && record->is_name_history_complete);
+  ranges = IntersectWithName(ranges, history, name);
   const DatabaseRecord* const replaced = store_.FindDatabaseOrTombstone(record->replaced_id);
   if (replaced == nullptr || history.empty() || history.front().name != name) return ranges;
   const control::DatabaseId replaced_id = record->replaced_id;

@@ -8,6 +8,8 @@
 
 **Rejected.** Cutting them always: an import ends with a rename, and would list nothing until its first commit. Listing the moment of the rename: without a later commit, a new cluster cannot restore it.
 
+**What failed.** The first interval was extended back to the creation. The independent test of this fix showed that a reused name is ambiguous until the database is ready.
+
 **Cost.** `db status` looks through all records once.
 
 **Test.** `test_a_listed_time_restores_the_renamed_database`.

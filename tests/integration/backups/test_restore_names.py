@@ -28,3 +28,9 @@ def test_a_listed_time_restores_the_renamed_database(start_cluster):
     insert_and_archive(cluster, cluster.run("db", "url", "source").stdout.strip(), 3)
     [time_range] = list_ranges(cluster)
     assert [read_restored(cluster, time_range[key]) for key in ("start_time", "end_time")] == [[2], [2, 3]]
+
+    cluster.run("db", "drop", "source")
+    insert_and_archive(cluster, create_with_row(cluster, "source", 4), 5)
+    query = "SELECT count(*) FROM pg_class WHERE relname = 't'"
+    start_time = list_ranges(cluster)[0]["start_time"]
+    assert read_restored(cluster, start_time, lambda url: query_value(url, query)) == 0
