@@ -260,7 +260,8 @@ bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode m
   const bool is_acquired = session_.block.GetScope().transaction.LockAdvisory(
       lock, should_wait ? transaction::WaitPolicy::kWait : transaction::WaitPolicy::kSkip);
   if (is_acquired && lock.is_session_level) {
-    session_.data.RecordLastingChange();
+    // Discarded output has the net change in its SessionLockChange. See Session::CanAbandonOutput.
+    session_.data.has_unmarked_change = true;
     const uint32_t count =
         session_.data.database.GetEngine().CountSessionLockHolds(session_.data.engine_state, lock);
     RecordLockChange(

@@ -124,7 +124,10 @@ void Session::ForbidAbandoningOutput() {
 }
 
 bool Session::CanAbandonOutput(bool has_commit) const {
-  return SessionUndo::FindInReplySegment(data_, LastingChange{}) == nullptr ||
+  const auto is_change = [](const UndoEntry& entry) {
+    return std::holds_alternative<LastingChange>(entry) || std::holds_alternative<SessionLockChange>(entry);
+  };
+  return !SessionUndo::HasReplyEntry(data_, is_change) ||
          (!has_commit && SessionUndo::FindInReplySegment(data_, SessionReset{}) == nullptr);
 }
 

@@ -107,6 +107,13 @@ def test_session_ends_if_its_unconfirmed_commit_has_changed_it(cluster, connect)
         assert [client.receive() for client in changers] == ["E(57P02) EOF"] * len(texts)
 
 
+def test_session_stays_if_its_unconfirmed_commit_has_released_its_lock_again(cluster, connect):
+    client = connect("BEGIN", INSERT)
+    with pause_quorum(cluster):
+        request = make_query("SELECT pg_advisory_lock(1); COMMIT; SELECT pg_advisory_unlock(1)")
+        assert client.exchange(request) == "E(08007) Z(I)"
+
+
 def test_currval_names_the_row_of_an_unconfirmed_commit_or_is_undefined(cluster, database_url, connect):
     connect("CREATE TABLE ticket (id serial); CREATE SEQUENCE numbers")
     reserved = connect("BEGIN; INSERT INTO ticket DEFAULT VALUES")
