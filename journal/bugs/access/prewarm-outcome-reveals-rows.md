@@ -17,6 +17,8 @@ Found by the independent test of the SQL fixes, as the remainder of `prewarm-fil
 | Pad each range to a fixed number of pages | The overlap of two such ranges shows in `buffer_pool_bytes`. |
 | Refuse the file | The manual allows it. |
 
+The first version read the argument of any function named `tusker_prewarm`. The independent test of the fleet's fixes crashed the compute with a routine of that name that has none.
+
 **Cost.** A `resize` token can no longer select the rows of a table that exceeds the pool. Schedules that earlier releases stored do not name their token, and run as before. Each lookup of a cached plan has one more virtual call, which was not measured.
 
 **Tests.** `test_prewarm_of_a_resize_token_does_not_depend_on_a_row` and `test_prewarm_of_a_resize_token_loads_whole_tables` in `test_schedule_prewarm.py`.

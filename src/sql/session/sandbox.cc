@@ -39,7 +39,9 @@ void RequirePlanningAllowed(const ActiveSession& session, const BoundStatement& 
   }
   for (const BoundOutput& output : statement.query->outputs) {
     const BoundExpression& call = *output.expression;
-    if (call.kind != ExpressionKind::kFunction || call.function->name != "tusker_prewarm") continue;
+    if (call.kind != ExpressionKind::kFunction || call.function->name != "tusker_prewarm" ||
+        call.arguments.size() != 1)
+      continue;
     if (const BoundExpression& argument = *call.arguments.front();
         (argument.kind == ExpressionKind::kConstant || argument.is_literal) &&
         argument.type.oid == oid::kRegclass && !argument.value.IsNull())

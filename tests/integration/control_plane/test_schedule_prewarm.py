@@ -125,7 +125,10 @@ def test_statement_with_side_effects_is_refused(run_as_admin, run_as_scheduler, 
 
 def test_prewarm_of_a_resize_token_does_not_depend_on_a_row(run_as_scheduler, connection, tmp_path):
     connection.execute("CREATE TABLE voucher (code int PRIMARY KEY); INSERT INTO voucher VALUES (7)")
+    connection.execute("CREATE FUNCTION tusker_prewarm() RETURNS int LANGUAGE plpgsql"
+                       " AS 'BEGIN RETURN 1; END'")
     templates = ["SELECT 1 / (code - {0}) FROM voucher",
+                 "SELECT tusker_prewarm()",
                  "SELECT pg_sleep(600) FROM voucher WHERE code = {0}",
                  "PREPARE p AS SELECT 1 / (code - {0}) FROM voucher; EXECUTE p; DEALLOCATE p",
                  "EXPLAIN ANALYZE SELECT 1 / (code - {0}) FROM voucher",
