@@ -1,5 +1,8 @@
 // How a statement that cannot be undone gives up its memory while it waits.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "common/fault_injection.h"
@@ -16,6 +19,18 @@ namespace {
 constexpr int64_t kRequestPollIntervalNs = 100 * kMillisecond;
 // How long a statement that has failed waits for the memory that its exception handlers could read.
 constexpr int64_t kRestoreTimeoutNs = 500 * kMillisecond;
+
+// Runs the I/O of a swap. Memory may be exhausted, and only this frees it. So the file's buffer draws on the
+// fixed reserve, for one statement at a time, instead of on the budget of the calling statement.
+void RunSwapIo(Accountant& accountant, io::FiberMutex& mutex, absl::FunctionRef<void()> run) {
+  const io::InterruptionScope no_interruption;
+  const std::lock_guard lock(mutex);
+  const absl::Cleanup restore_scope = [scope = io::GetAccountScope()] { io::SetAccountScope(scope); };
+  Account account;
+  const AccountScope scope(accountant, account, io::GetMonotonicNs());
+  AccountScope::SetUrgent(true);
+  run();
+}
 
 }  // namespace
 
@@ -58,7 +73,8 @@ void AccountScope::SwapOut() {
   const int64_t bytes = CountSwappableBytes();
   auto image = std::make_unique<SwapImage>(claim.swappable_buffers);
   try {
-    image->Write(accountant_.swap_file_factory_());
+    RunSwapIo(accountant_, claim.arbiter.GetSwapMutex(),
+              [&] { image->Write(accountant_.swap_file_factory_()); });
   } catch (const Error& error) {
     LogWarning("a waiting statement keeps {} bytes of memory: {}", bytes, error.message);
     claim.has_swap_failed = true;
@@ -83,7 +99,7 @@ void AccountScope::ReadSwapImage() {
     throw;
   }
   swapped_bytes_ = 0;
-  swap_image_->Read();
+  RunSwapIo(accountant_, accountant_.GetArbiter().GetSwapMutex(), [this] { swap_image_->Read(); });
   swap_image_ = nullptr;
 }
 

@@ -141,6 +141,8 @@ class Arbiter {
   bool HasManyPinnedWaiters() const { return has_many_pinned_waiters_.load(std::memory_order_relaxed); }
   // True while the queue stands still, so that lock waiters should swap out.
   bool IsSwapRequested() const { return io::GetMonotonicNs() < swap_request_end_ns_; }
+  // Held while a statement writes or reads its swap file.
+  io::FiberMutex& GetSwapMutex() { return swap_mutex_; }
   // How many claims are running, and so will release their memory by themselves.
   int CountRunningClaims();
 
@@ -226,6 +228,7 @@ class Arbiter {
   std::atomic<bool> has_many_pinned_waiters_{false};
   std::atomic<int64_t> swap_request_end_ns_{0};
 
+  io::FiberMutex swap_mutex_;
   std::mutex mutex_;
   ClaimSet holders_;                                  // The claims with a budget. Guarded by mutex_.
   ClaimSet waiters_;                                  // Guarded by mutex_.

@@ -2,27 +2,12 @@
 
 #include <algorithm>
 
-#include "io/fiber.h"
 #include "io/fiber_local.h"
 #include "memory/account.h"
 #include "memory/mapped_region.h"
 
 namespace tusker::memory {
 namespace {
-
-// The file's own buffer does not count toward the statement, whose budget is exhausted, and its waits are not
-// interrupted.
-class UnattributedScope {
- public:
-  UnattributedScope() { io::SetAccountScope(nullptr); }
-  UnattributedScope(const UnattributedScope&) = delete;
-  UnattributedScope& operator=(const UnattributedScope&) = delete;
-  ~UnattributedScope() { io::SetAccountScope(scope_); }
-
- private:
-  AccountScope* const scope_ = io::GetAccountScope();
-  const io::InterruptionScope no_interruption_;
-};
 
 std::span<char> GetSwappedPages(const SwappableBuffer& buffer) {
   const std::span<char> bytes = buffer.GetBytes();
@@ -53,7 +38,6 @@ int64_t SwapImage::CountBytes(const SwappableBufferList& buffers) {
 }
 
 void SwapImage::Write(std::unique_ptr<SwapFile> file) {
-  const UnattributedScope unattributed;
   for (const std::span<char> range : ranges_) {
     for (size_t offset = 0; offset < range.size(); offset += SwapFile::kMaxRecordBytes) {
       file->Append({range.data() + offset, std::min(SwapFile::kMaxRecordBytes, range.size() - offset)});
@@ -66,7 +50,6 @@ void SwapImage::Write(std::unique_ptr<SwapFile> file) {
 }
 
 void SwapImage::Read() {
-  const UnattributedScope unattributed;
   const std::unique_ptr<SwapFile> file = std::move(file_);
   for (const std::span<char> range : ranges_) {
     for (size_t offset = 0; offset < range.size(); offset += SwapFile::kMaxRecordBytes) {

@@ -1,0 +1,49 @@
+"""The open bugs of resizing and memory, which the README lists."""
+
+import contextlib
+import time
+
+import psycopg
+import pytest
+
+from support.cluster import BIN_DIRECTORY, wait_until
+from support.known_issues import check_known_issue, expect_known_issue
+
+pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="measures real memory")
+
+
+def connect(url):
+    return psycopg.connect(url, autocommit=True, sslmode="disable")
+
+
+@expect_known_issue("the stacks of hundreds of waiting procedures leave no room for one that fits alone")
+def test_hundreds_of_procedures_that_fit_alone_finish_together(start_cluster):
+    url = start_cluster("--gateways", "1").create_database("shop", 1, 1)
+    block = b"""DO $$ BEGIN COMMIT; PERFORM pg_advisory_xact_lock_shared(0);
+                PERFORM repeat(repeat('x', 1000), 12000 + (random() * 0)::int); END $$"""
+    with contextlib.ExitStack() as stack:
+        holder, *sessions = (stack.enter_context(contextlib.closing(connect(url))) for _ in range(401))
+        holder.execute(block)
+        holder.execute("SELECT pg_advisory_lock(0)")
+        for session in sessions:
+            session.pgconn.send_query(block)
+        wait_until(lambda: holder.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount == len(sessions))
+        holder.execute("SELECT pg_advisory_unlock(0)")
+        sqlstates = {session.pgconn.get_result().error_field(ord("C")) for session in sessions}
+    assert None in sqlstates and sqlstates <= {None, b"40P01", b"53200"}
+    check_known_issue(sqlstates != {None}, str(sqlstates))
+
+
+@expect_known_issue("after a crash, the temporary tables of a session that has ended stay for 30 s")
+def test_temporary_table_ends_with_its_session_in_a_crash(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = cluster.create_database("shop")
+    with contextlib.closing(connect(url)) as session:
+        session.execute("CREATE TEMPORARY TABLE cart (id int); LISTEN orders")
+        cluster.signal_compute("shop")
+        with pytest.raises(psycopg.OperationalError):
+            session.execute("SELECT 1")
+    with connect(url) as connection:
+        time.sleep(3)
+        table_count = connection.execute("SELECT FROM pg_class WHERE relname = 'cart'").rowcount
+    check_known_issue(table_count == 1, "the table still exists")
