@@ -83,11 +83,20 @@ bool BufferPool::Prefetch(page::PageId page_id, AccessHint hint) {
   return state_->loader.Prefetch(page_id, hint);
 }
 
+bool BufferPool::IsLogFull() const {
+  return !state_->volume->HasLogSpace() ||
+         !state_->uncommitted_pages.HasRoom(static_cast<int64_t>(state_->allocator.GetMaxUncommittedCount()));
+}
+
+void BufferPool::AdmitWriteIfLogIsFull() {
+  if (IsLogFull()) AdmitWrite();
+}
+
 void BufferPool::AdmitWrite() {
   WriterQueue& queue = state_->writer_queue;
   memory::AccountScope::BeginWrite(queue.IsParkingFull() ? &queue : nullptr);
   const auto max_page_count = static_cast<int64_t>(state_->allocator.GetMaxUncommittedCount());
-  const bool may_park = !state_->volume->HasLogSpace() || !state_->uncommitted_pages.HasRoom(max_page_count);
+  const bool may_park = IsLogFull();
   if (may_park) queue.AddParkedCount(1);
   const absl::Cleanup stop_parking = [&] {
     if (may_park) queue.AddParkedCount(-1);

@@ -128,6 +128,9 @@ class BufferPool {
   // Volume::WaitForLogSpace. Hold no latch. MiniTransaction calls it unless told otherwise.
   // If many writers wait, a statement that has not written yet is undone, and waits without a stack.
   void AdmitWrite();
+  // Call it before locking a mutex under which AdmitWrite is called. Otherwise, once the holder waits for the
+  // log, any number of statements could keep their stacks behind that mutex.
+  void AdmitWriteIfLogIsFull();
   // For a commit record, which cannot wait without a stack. If many writers wait, it is admitted at once. So
   // the log passes its limit by at most one such record for each open transaction.
   void AdmitCommit();
@@ -155,6 +158,8 @@ class BufferPool {
   PoolState& GetState() const { return *state_; }
 
  private:
+  bool IsLogFull() const;
+
   const uint64_t id_;
   std::unique_ptr<PoolState> state_;
 };

@@ -83,6 +83,7 @@ void Sequences::StoreCounter(SequenceId id, Counter& counter, SequenceState dura
 std::optional<int64_t> Sequences::GetNextValue(SessionState& session, SequenceId id,
                                                const SequenceOptions& options) {
   if (const auto value = TryTakeReserved(session, id, options)) return value;
+  pool_.AdmitWriteIfLogIsFull();
   const std::lock_guard lock(GetPartition(id).write_mutex);
   if (const auto value = TryTakeReserved(session, id, options)) return value;
 
@@ -113,6 +114,7 @@ std::optional<int64_t> Sequences::GetNextValue(SessionState& session, SequenceId
 }
 
 void Sequences::UpdateState(SessionState& session, SequenceId id, SequenceUpdate update) {
+  pool_.AdmitWriteIfLogIsFull();
   const std::lock_guard lock(GetPartition(id).write_mutex);
   Counter counter = LoadCounter(id, /*ends_reservation=*/true);
   const std::optional<SequenceState> state = update(counter.state, counter.change_count);

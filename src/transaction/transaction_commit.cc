@@ -84,6 +84,7 @@ Lsn Transaction::Commit() {
       }
       PrepareCommit();
       if (increments_ != nullptr) RowIncrement::WritePendingIncrements(*this);
+      core_.pool.AdmitCommit();
       lsn = has_validated_reads_ ? CommitInSequence() : core_.status_log.Commit({id_, status_page_});
     } catch (const Error&) {
       Abort();

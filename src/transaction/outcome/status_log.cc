@@ -66,6 +66,7 @@ StatusLog::Assignment StatusLog::AllocateId() {
 }
 
 void StatusLog::ReserveRange(Range exhausted_range) {
+  pool_.AdmitWriteIfLogIsFull();
   const std::lock_guard lock(directory_mutex_);
   if (range_.load().end_index != exhausted_range.end_index) return;
   // The wall clock may jump, and differs between hosts, so only time that this process has measured counts.
@@ -127,7 +128,6 @@ void StatusLog::AppendTimestamp() {
 
 Lsn StatusLog::Commit(const Assignment& assignment) {
   const TransactionId id = assignment.id;
-  pool_.AdmitCommit();
   buffer::MiniTransaction mini_transaction(pool_, buffer::Admission::kAdmitted);
   WriteCommitRecord(mini_transaction, assignment.status_page, GetByteOffset(id), GetBit(id));
   // A snapshot at or past the commit LSN may be taken as soon as the record is appended. It then waits for

@@ -34,7 +34,8 @@ class StatusLog {
   // At least the LSN that reserved any allocated id.
   Lsn GetReservationLsn() const { return reservation_lsn_.load(); }
 
-  // Appends the commit record and publishes the outcome. If it throws, it has done neither.
+  // Appends the commit record and publishes the outcome. If it throws, it has done neither. Call
+  // BufferPool::AdmitCommit first, while holding no mutex.
   Lsn Commit(const Assignment& assignment);
   // Appends a record that has the shape and the time of a commit, but sets no bit. A restore to an earlier
   // time ends before it, so it must precede each visible change that no commit publishes.

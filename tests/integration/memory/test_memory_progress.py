@@ -329,6 +329,37 @@ def test_reads_go_on_while_writers_wait_for_the_quorum(start_cluster):
         assert get_value(reader, "SELECT count(*) FROM note") == writer_count
 
 
+def test_reads_go_on_while_writers_wait_behind_a_sequence(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--commit-timeout-ms=600000")
+    url = cluster.create_database("shop", 1, 1)
+    loop = RequestLoop()
+
+    def run_request(session, text):
+        session.send_query(text)
+        assert not (yield).error_message
+
+    with connect(url) as reader, open_sessions(url, 1000) as (loader, *writers):
+        reader.execute("CREATE TABLE note (id int PRIMARY KEY, body text); CREATE SEQUENCE serial_number;"
+                       "CREATE TABLE venue AS SELECT 1 AS id")
+        names = [node["name"] for node in cluster.get_nodes("storage")][:3]
+        try:
+            for name in names:
+                cluster.signal_node(name, signal.SIGSTOP)
+            loop.start(loader, run_request(
+                loader, b"INSERT INTO note SELECT n, repeat('x', 1000) FROM generate_series(1, 20000) n"))
+            wait_until(lambda: "LogSpace" in cluster.run("db", "sessions", "shop").stdout)
+            for writer in writers:
+                loop.start(writer, run_request(writer, b"SELECT nextval('serial_number')"))
+            assert loop.run_until_quiet(2) == 1 + len(writers)
+            reader.pgconn.send_query(b"SELECT id FROM venue")
+            assert select.select([reader.pgconn.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
+            assert [result.ntuples for result in iter(reader.pgconn.get_result, None)] == [1]
+        finally:
+            for name in names:
+                cluster.signal_node(name, signal.SIGCONT)
+        assert loop.run_until_quiet(STALL_TIMEOUT_SECONDS) == 0
+
+
 def test_databases_take_turns_on_the_units_of_their_host(start_cluster):
     cluster = start_cluster("--gateways", "1", "--host-units", "8")
     urls = [cluster.create_database(name) for name in ("first", "second", "third")]
