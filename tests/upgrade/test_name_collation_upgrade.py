@@ -3,8 +3,10 @@
 import psycopg
 import pytest
 
+from formats.test_index_upgrade import check_duplicate_is_refused, is_index_used
+from support.cluster import wait_until
 from upgrade.restart import open_upgraded_database
-from upgrade.test_rolling_upgrade import FORMAT_3_DIRECTORY, pytestmark  # noqa: F401
+from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY, pytestmark  # noqa: F401
 
 
 def test_stored_casts_to_name_keep_their_meaning():
@@ -56,3 +58,20 @@ def test_indexes_on_other_names_have_their_rows():
     with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
         connection.execute("INSERT INTO person VALUES ('Ö')")
         assert connection.execute("SELECT * FROM tusker_check('person')").fetchall() == []
+
+
+def test_index_on_a_nested_call_with_an_ascii_name_is_rebuilt():
+    def prepare(connection):
+        connection.execute("""
+            CREATE FUNCTION fold_case(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
+            CREATE FUNCTION get_key(text) RETURNS text LANGUAGE sql IMMUTABLE
+              AS $$SELECT fold_case(coalesce($1::name, 'guest'::name))$$;
+            CREATE TABLE buyer AS SELECT n AS id, 'user' || n AS login FROM generate_series(1, 499) n;
+            INSERT INTO buyer VALUES (500, 'Émile'); CREATE UNIQUE INDEX ON buyer (get_key(login))""")
+
+    with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
+        connection.execute("SET enable_seqscan = off")
+        check_duplicate_is_refused(connection, "buyer")
+        wait_until(lambda: is_index_used(connection, "buyer", "get_key(login) = 'Émile'", 500))
+        check_duplicate_is_refused(connection, "buyer")
+        assert connection.execute("SELECT * FROM tusker_check('buyer')").fetchall() == []

@@ -67,7 +67,8 @@ bool MatchesLikeIgnoringCase(const FunctionCall& call, Text text, Text pattern) 
 
 template <bool kIgnoresCase>
 bool MatchesExpression(const FunctionCall& call, Text text, Text pattern) {
-  return RegularExpression(pattern, kIgnoresCase ? "i" : "", GetCollationLocale(call)).Matches(text);
+  return RegularExpression(pattern, kIgnoresCase ? "i" : "", GetCollationLocale(call))
+      .Matches(GetBpcharText(text));
 }
 
 template <auto kMatches>

@@ -27,3 +27,4 @@ CREATE TABLE flag_use (padded char(3) REFERENCES flag);
 INSERT INTO flag_use VALUES (''::"char");
 DELETE FROM flag WHERE code = '';
 DELETE FROM flag WHERE code = 'b';
+SELECT code, code::char(1) ~ '.', code::char(1) ~* '^$' FROM flag ORDER BY code;
