@@ -92,6 +92,8 @@ class Reclaimer {
 class Accountant {
  public:
   static constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max() / 4;
+  // That of a cache which releases only what exceeds its share of the target cap, whatever it is asked for.
+  static constexpr int kShareReclaimOrder = 0;
   // The reclaimer order of the buffer pool, which gives way last.
   static constexpr int kBufferPoolReclaimOrder = 1000;
   // The buffer pool keeps this much, whoever else needs memory.

@@ -135,6 +135,8 @@ void SizeController::RunDecisions() {
         now_ns, policy_.last_busy_ns,
         std::max(units_, next_units_) <= assignment_.min_units && schedules.active_schedules.empty() ? units_
                                                                                                      : 0);
+    if (target_units_ < units_)
+      accountant_.Reclaim(Accountant::kUnlimited, Accountant::kShareReclaimOrder + 1);
     if (accountant_.GetFreeBytes() < 0) accountant_.Reclaim(-accountant_.GetFreeBytes());
     StopInactivePrewarms(schedules);
     StartScheduledPrewarms(schedules);

@@ -23,6 +23,7 @@ EngineCore::EngineCore(Engine& owner, buffer::BufferPool& buffer_pool, volume::V
       reader(pool, transactions, undo_logs),
       writer(pool, transactions, undo_logs),
       dead_ranges(accountant, transaction_memory),
+      merged_reads(accountant, transaction_memory),
       garbage(pool, undo_logs, writer),
       retired_trees(transactions, transaction_memory),
       sequences(pool, status_log, transaction_memory),

@@ -22,6 +22,7 @@
 #include "transaction/purge/purge_worker.h"
 #include "transaction/purge/rollback_worker.h"
 #include "transaction/sequences.h"
+#include "transaction/snapshot/merged_reads.h"
 #include "transaction/snapshot/retired_trees.h"
 #include "transaction/snapshot/snapshot_registry.h"
 #include "transaction/version/version_reader.h"
@@ -68,6 +69,7 @@ struct EngineCore {
   VersionReader reader;
   VersionWriter writer;
   DeadRanges dead_ranges;
+  MergedReadPool merged_reads;
   Garbage garbage;
   RetiredTrees retired_trees;
   Sequences sequences;
@@ -79,7 +81,6 @@ struct EngineCore {
   RollbackWorker rollback_worker;
   PurgeWorker purge_worker;
   io::FiberGroup background_fibers;
-  std::atomic<int64_t> merged_read_bytes{0};  // Of all MergedReads.
   alignas(64) std::atomic<int> parked_waiter_count{0};
   std::array<ShardStatistics, kShardCount> statistics;
 };

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.cluster import wait_until
+
 
 @pytest.fixture(autouse=True)
 def create_tables(connection):
@@ -55,3 +57,13 @@ def test_many_lookups_conflict_only_with_their_rows(connection, database_url, le
         connection.execute(increment)
         with pytest.raises(psycopg.errors.SerializationFailure) if changed_id else contextlib.nullcontext():
             reader.execute(f"{increment}; COMMIT")
+
+
+def test_exact_reads_of_an_idle_transaction_do_not_delay_a_shrink(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    with psycopg.connect(cluster.create_database("shop", 64, 64)) as reader:
+        wait_until(lambda: cluster.get_database_status("shop")["units"] == 64)
+        reader.execute("""CREATE TABLE seat (code text PRIMARY KEY); DO $$BEGIN FOR n IN 1..40000 LOOP
+            PERFORM FROM seat WHERE code = rpad(n::text, 1000); END LOOP; END$$""")
+        cluster.run("db", "resize", "shop", "--min-units", "1", "--max-units", "1")
+        wait_until(lambda: cluster.get_database_status("shop")["units"] == 1)

@@ -10,7 +10,6 @@ namespace tusker::transaction {
 namespace {
 
 constexpr size_t kMaxExtentCount = 8;
-constexpr int64_t kCapDivisor = 64;
 constexpr uint32_t kMinRunEntryCount = 3 * DeadRanges::kReportInterval;
 // Inserts take the slot's lock while it has a range, so one that no scan uses is dropped.
 constexpr uint32_t kMaxUnusedInsertCount = 100'000;
@@ -20,6 +19,25 @@ Snapshot GetLater(const Snapshot& left, const Snapshot& right) {
 }
 
 }  // namespace
+
+DeadRanges::DeadRanges(memory::Accountant& accountant, ShardedReservation& memory)
+    : accountant_(accountant), memory_(memory) {
+  accountant_.AddReclaimer(this, memory::Accountant::kShareReclaimOrder);
+}
+
+// Every slot gives way, so the ranges of dropped trees and purged entries do not stay at the others' expense.
+int64_t DeadRanges::Reclaim(int64_t /*bytes*/) {
+  const int64_t initial_bytes = total_bytes_;
+  for (int64_t previous_bytes = INT64_MAX;
+       total_bytes_ > GetBudgetBytes() && total_bytes_ < previous_bytes;) {
+    previous_bytes = total_bytes_;
+    for (Slot& slot : slots_) {
+      const std::lock_guard lock(slot.lock);
+      if (slot.ranges.size() > 1) EvictSmallRanges(slot);
+    }
+  }
+  return std::max<int64_t>(initial_bytes - total_bytes_, 0);
+}
 
 DeadRanges::Window DeadRanges::FindWindow(Slot& slot, TreeId tree, std::string_view key) {
   Window window;
@@ -33,6 +51,7 @@ std::optional<std::string> DeadRanges::Advance(TreeId tree, std::string_view key
                                                DeadRun& run) {
   Slot& slot = GetSlot(tree);
   if (!slot.has_ranges.load() && run.entry_count < kMinRunEntryCount) return {};
+  Reclaim(0);
   const std::lock_guard lock(slot.lock);
   const Window window = FindWindow(slot, tree, key);
   for (const RangeMap::iterator entry : window) {
@@ -130,8 +149,6 @@ void DeadRanges::Extend(Slot& slot, RangeMap::iterator entry, std::string_view k
 }
 
 void DeadRanges::AddRange(Slot& slot, TreeId tree, std::string_view key, DeadRun& run) {
-  if (slot.ranges.size() >= kWindowRangeCount && total_bytes_ > accountant_.GetCapBytes() / kCapDivisor)
-    EvictSmallRanges(slot);
   // `key` itself may have been inserted again since the scan read it, so the range starts just above it.
   const std::string lower = std::string(key) + '\0';
   const auto [entry, is_new] = slot.ranges.try_emplace({tree, lower}, Range{.extents = {{lower}}});

@@ -32,11 +32,16 @@ struct DeadRun {
   Snapshot oldest_reader;      // Every snapshot from this one on sees all of the run's deletes.
 };
 
-// A cache of up to 1/64 of the memory cap. Thread-safe, and never parks.
-class DeadRanges {
+// A cache of up to 1/64 of the memory cap. Thread-safe. Its methods never park.
+class DeadRanges final : public memory::Reclaimer {
  public:
-  DeadRanges(const memory::Accountant& accountant, ShardedReservation& memory)
-      : accountant_(accountant), memory_(memory) {}
+  DeadRanges(memory::Accountant& accountant, ShardedReservation& memory);
+  DeadRanges(const DeadRanges&) = delete;
+  DeadRanges& operator=(const DeadRanges&) = delete;
+  ~DeadRanges() { accountant_.RemoveReclaimer(this); }
+
+  // Releases what exceeds its share, as after a shrink.
+  int64_t Reclaim(int64_t bytes) override;
 
   // A scan calls Advance after this many entries of a run, and after each multiple.
   static constexpr uint32_t kReportInterval = 32;
@@ -108,13 +113,14 @@ class DeadRanges {
   void ShrinkRanges(Slot& slot, TreeId tree, std::string_view first_key, std::string_view last_key);
   void Extend(Slot& slot, RangeMap::iterator entry, std::string_view key, const DeadRun& run);
   void AddRange(Slot& slot, TreeId tree, std::string_view key, DeadRun& run);
+  int64_t GetBudgetBytes() const { return accountant_.GetOperatorBudgetBytes() / 8; }
   void EvictSmallRanges(Slot& slot);
   RangeMap::iterator EraseRange(Slot& slot, RangeMap::iterator entry);
   void EraseRanges(Slot& slot, absl::FunctionRef<bool(Range&)> should_erase);
   void UpdateCharge(RangeMap::iterator entry);
   void Charge(int64_t bytes);
 
-  const memory::Accountant& accountant_;
+  memory::Accountant& accountant_;
   ShardedReservation& memory_;
   std::atomic<int64_t> total_bytes_{0};
   std::array<Slot, kSlotCount> slots_;

@@ -84,6 +84,9 @@ TEST_F(DeadRangesCacheTest, ManyRangesStayWithinTheirShareOfTheCap) {
   }
   EXPECT_GT(accountant_.GetUsedBytes() - initial_bytes, kCapBytes / 256);
   EXPECT_LT(accountant_.GetUsedBytes() - initial_bytes, kCapBytes / 60);
+  accountant_.SetTargetCap(kCapBytes / 8);
+  accountant_.Reclaim(kCapBytes);
+  EXPECT_LT(accountant_.GetUsedBytes() - initial_bytes, kCapBytes / 8 / 60);
 }
 
 // Interleaves the steps of several scans with inserts and deletes. A scan reads an entry in one step and

@@ -126,7 +126,7 @@ void ReadSet::Add(EngineCore& core, TreeId tree, KeyRange range, ColumnMask colu
   const size_t record_bytes = sizeof(RecordHeader) + range.lower.size() + range.upper.size();
   current_.is_exceeded |= has_entry_limit_ && current_.entry_count + entry_count > kMaxEntryCount;
   if (merged_reads_ == nullptr && bytes_.size() + record_bytes > kMaxBytes / 2)
-    merged_reads_ = std::make_unique<MergedReads>(core);
+    merged_reads_ = std::make_unique<MergedReads>(core.merged_reads);
   if (!current_.is_exceeded && bytes_.size() + record_bytes > kMaxBytes) CoarsenStatementRecords();
   current_.is_exceeded |= bytes_.size() + record_bytes > kMaxBytes;
   if (current_.is_exceeded) return;
@@ -168,11 +168,15 @@ void ReadSet::CoarsenStatementRecords() {
     return MakeRecord(read.tree, {read.lower, read.upper}, read.columns, read.scope, read.is_single_key,
                       read.is_merged);
   };
+  std::shared_ptr<MergedReadLog> log = merged_reads_->FindLog();
   CoarsenReads(reads, sizeof(RecordHeader), (current_.byte_count - earlier_.byte_count) / 2,
                [&](const RecordedRead& read) {
+                 if (log == nullptr) return;
                  const Record record = make_record(read);
-                 if (char* position = merged_reads_->AllocateRecord(record.GetBytes()))
-                   record.WriteTo(position);
+                 if (char* position = log->TryAllocateRecord(record.GetBytes()))
+                   return record.WriteTo(position);
+                 merged_reads_->DropLog();
+                 log = nullptr;
                });
   bytes_.resize(current_.byte_count = earlier_.byte_count);
   for (const RecordedRead& read : reads) AppendRecord(make_record(read));
@@ -237,9 +241,11 @@ bool ReadSet::AreReadsUnchanged(const Comparison& comparison, size_t offset, con
 }
 
 bool ReadSet::AreMergedReadsUnchanged(const Comparison& comparison) const {
+  const std::shared_ptr<MergedReadLog> log = merged_reads_->FindLog();
+  if (log == nullptr) return false;
   CountRarePath("transaction.merged_reads_compared");
   ChangeDetector detector(comparison, has_entry_limit_, requires_stable_keys_);
-  for (const std::string& block : merged_reads_->GetBlocks()) {
+  for (const std::string& block : log->GetBlocks()) {
     for (size_t offset = 0; offset < block.size(); detector.CountStep()) {
       const Record read = ReadRecord(block.data(), offset);
       if ((read.header.GetScope() != ReadScope::kProtected || has_ended_protections_) &&

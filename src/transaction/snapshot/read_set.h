@@ -116,7 +116,7 @@ class ReadSet {
   // Reduces the current statement's records to half their size, or to one for each tree.
   void CoarsenStatementRecords();
   void AppendRecord(const Record& record);
-  bool HasAllMergedReads() const { return merged_reads_ != nullptr && merged_reads_->IsComplete(); }
+  bool HasAllMergedReads() const { return merged_reads_ != nullptr && merged_reads_->FindLog() != nullptr; }
   bool AreMergedReadsUnchanged(const Comparison& comparison) const;
   bool AreReadsUnchanged(const Comparison& comparison, size_t offset, const Extent& end) const;
   // Moves `offset` past the record.
