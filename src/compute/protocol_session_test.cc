@@ -148,8 +148,8 @@ TEST_F(ProtocolSessionTest, IdleSessionsDoNotFillMemoryWithUsedUnnamedStatements
       const std::string text = fmt::format("SELECT 1 {} {}", comment, index);
       ASSERT_EQ(SummarizeMessages(session.Exchange(MakeExtendedQuery(text) + sync_)),
                 "1 2 D(1) C(SELECT 1) Z(I)");
-      wait_for_spills();
     }
+    wait_for_spills();
     EXPECT_LT(accountant.GetUsedBytes(memory::Consumer::kPlans), kCapBytes / 3);
     for (DirectSession& session : sessions) {
       ASSERT_EQ(SummarizeMessages(session.Exchange(rerun)), "2 D(1) C(SELECT 1) Z(I)");

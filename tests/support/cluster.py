@@ -21,6 +21,11 @@ BIN_DIRECTORY = Path(os.environ.get("TUSKER_BIN_DIR", REPOSITORY / "build/releas
 CRASH_PATTERN = re.compile(
     r"check failed|Sanitizer|runtime error:|terminate called|ended with signal (4|6|7|8|11)\b"
 )
+TMPFS_DEVICE_IDS = {
+    os.makedev(*map(int, line.split()[2].split(":")))
+    for line in Path("/proc/self/mountinfo").read_text().splitlines()
+    if " - tmpfs " in line
+}
 
 Result = TypeVar("Result")
 
@@ -47,9 +52,12 @@ def measure_directory_mib(directory: Path) -> float:
 
 
 def read_memory_bytes(pid: int) -> int:
-    """What a compute's memory cap bounds: RssAnon + page tables."""
+    """What a compute's memory cap bounds: RssAnon + page tables. It maps no shared memory."""
     status = Path(f"/proc/{pid}/status").read_text()
-    return 1024 * sum(map(int, re.findall(r"(?:RssAnon|VmPTE):\s*(\d+)", status)))
+    # On tmpfs, RssShmem is the mapped program.
+    is_on_tmpfs = os.stat(BIN_DIRECTORY).st_dev in TMPFS_DEVICE_IDS
+    names = "RssAnon|VmPTE" if is_on_tmpfs else "RssAnon|RssShmem|VmPTE"
+    return 1024 * sum(map(int, re.findall(rf"(?:{names}):\s*(\d+)", status)))
 
 
 class Cluster:
