@@ -7,8 +7,6 @@ namespace {
 
 // Handshakes may use the free slots and this many more, so that a full gateway can say why it refuses.
 constexpr int64_t kExtraHandshakeCount = 256;
-// So that no tenant can lock another one out, an owner's first session may take one of those.
-constexpr int64_t kMaxExcessSessionCount = 64;
 // A fixed share would be too small for an on-sale or too large for 3,000 databases. With this ratio, one
 // database gets 8/9 of the slots, the next 8/9 of the rest, and so on.
 constexpr int64_t kMaxSessionsPerFreeSlot = 8;
@@ -49,8 +47,9 @@ std::shared_ptr<SharedVerifiers> ConnectionSlots::Slot::ChargeLoginQuery(control
 bool ConnectionSlots::HasFreeSlot(const SessionCounts& counts, bool is_owner) const {
   constexpr int64_t kReserveCount = pgwire::kOwnerReserveCount;
   // Other databases' sessions can reduce the share below what the database's roles already have.
-  if (is_owner && counts.owner_count == 0) return free_count_ > -kMaxExcessSessionCount;
-  if (is_owner && counts.owner_count < kReserveCount) return free_count_ > 0;
+  // The last slot is for an owner without a session, so that no single database can take the whole reserve.
+  if (is_owner && counts.owner_count == 0) return free_count_ > 0;
+  if (is_owner && counts.owner_count < kReserveCount) return free_count_ > 1;
   const int64_t reserved_count = is_owner ? 0 : kReserveCount;
   return free_count_ > kReserveCount &&
          counts.total_count + reserved_count < kMaxSessionsPerFreeSlot * (free_count_ - reserved_count);
@@ -63,11 +62,11 @@ void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id, bo
   SessionCounts counts = entry == slots_.session_counts_.end() ? SessionCounts() : entry->second;
   const pgwire::ReserveUsers::Name name = pgwire::ReserveUsers::MakeName(application_name);
   if (!slots_.HasFreeSlot(counts, is_owner) &&
-      !(is_owner && slots_.free_count_ > 0 && counts.reserve_users.AdmitsFurtherName(name))) {
+      !(is_owner && slots_.free_count_ > 1 && counts.reserve_users.AdmitsFurtherName(name))) {
     ThrowError(
         sqlstate::kTooManyConnections,
         "too many connections: the database has {} on this gateway, which keeps its last {} for others",
-        counts.total_count, std::max<int64_t>(slots_.free_count_, 0));
+        counts.total_count, slots_.free_count_);
   }
   if (!slots_.HasFreeSlot(counts, /*is_owner=*/false) && counts.reserve_users.TryAdd(name))
     reserve_name_ = name;

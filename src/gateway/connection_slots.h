@@ -59,7 +59,7 @@ class ConnectionSlots {
   bool HasFreeSlot(const SessionCounts& counts, bool is_owner) const;
 
   const int64_t max_session_count_;
-  int64_t free_count_;                       // May be negative.
+  int64_t free_count_;
   std::list<pgwire::SessionId> handshakes_;  // The oldest first.
   absl::flat_hash_map<control::DatabaseId, SessionCounts> session_counts_;
   absl::flat_hash_map<control::DatabaseId, TokenBucket> login_query_buckets_;

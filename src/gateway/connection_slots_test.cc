@@ -35,17 +35,11 @@ TEST(ConnectionSlotsTest, RolesOfOtherDatabasesDoNotTakeTheReserve) {
   ConnectionSlots slots(90);
   std::deque<ConnectionSlots::Slot> sessions;
   for (control::DatabaseId id = 1; id < 20; ++id) OpenSessions(slots, sessions, id, /*is_owner=*/false);
-  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 3);
+  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 2);
   sessions.pop_back();
   EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 1);
-}
-
-TEST(ConnectionSlotsTest, AFullGatewayAdmitsOneSessionOfEachFurtherOwner) {
-  ConnectionSlots slots(3);
-  std::deque<ConnectionSlots::Slot> sessions;
-  EXPECT_EQ(OpenSessions(slots, sessions, 1, /*is_owner=*/true), 3);
-  for (control::DatabaseId id = 2; id < 100; ++id)
-    EXPECT_EQ(OpenSessions(slots, sessions, id, /*is_owner=*/true), id < 2 + 64 ? 1 : 0);
+  EXPECT_EQ(OpenSessions(slots, sessions, 2, /*is_owner=*/true), 1);
+  EXPECT_EQ(OpenSessions(slots, sessions, 3, /*is_owner=*/true), 0);
 }
 
 TEST(ConnectionSlotsTest, AnApplicationWithTheOwnersLoginLeavesOneSlotForAnother) {

@@ -135,10 +135,11 @@ def test_neither_one_database_nor_unauthenticated_sockets_fill_a_gateway(start_c
         assert silent_sockets[0].recv(1) == b""
         with pytest.raises(psycopg.OperationalError, match="too many connections: the database has 24"):
             psycopg.connect(busy_url)
-        for _ in range(3):
-            assert stack.enter_context(psycopg.connect(other_url)).execute("SELECT 1").fetchone() == (1,)
-        with pytest.raises(psycopg.OperationalError, match="too many connections"):
-            psycopg.connect(other_url)
+        for url, session_count in (other_url, 2), (cluster.create_database("third"), 1):
+            for _ in range(session_count):
+                assert stack.enter_context(psycopg.connect(url)).execute("SELECT 1").fetchone() == (1,)
+            with pytest.raises(psycopg.OperationalError, match="too many connections"):
+                psycopg.connect(url)
         for session in sessions[1:]:
             session.close()
         sessions[0].autocommit = True
