@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "common/log.h"
+#include "memory/lost_memory_exception.h"
 
 namespace tusker::compute {
 
@@ -17,6 +18,8 @@ std::optional<Error> CatchError(const Step& step) {
     return std::nullopt;
   } catch (Error& error) {
     return std::move(error);
+  } catch (memory::LostMemoryException& exception) {
+    return std::move(exception.error);
   } catch (const std::bad_alloc&) {
     return Error(sqlstate::kOutOfMemory, "out of memory");
   } catch (const std::exception& exception) {

@@ -1,6 +1,7 @@
 #include "memory/account.h"
 
 #include <algorithm>
+#include <exception>
 #include <utility>
 
 #include "common/check.h"
@@ -10,6 +11,7 @@
 #include "io/fiber_local.h"
 #include "memory/accountant.h"
 #include "memory/arbiter.h"
+#include "memory/lost_memory_exception.h"
 
 namespace tusker::memory {
 namespace {
@@ -222,6 +224,7 @@ void AccountScope::Add(int64_t bytes) {
 }
 
 void AccountScope::ExtendBudget(int64_t bytes) {
+  std::exception_ptr exception;
   try {
     while (!IsCovered(swapped_bytes_ + bytes)) {
       const int64_t required_bytes = RoundUpToStep(held_bytes_ + swapped_bytes_ + bytes);
@@ -235,8 +238,17 @@ void AccountScope::ExtendBudget(int64_t bytes) {
       if (outcome == Claim::Outcome::kSwapOut) SwapOut();
     }
     if (swap_image_ != nullptr) ReadSwapImage();
+    return;
   } catch (...) {
-    if (swap_image_ != nullptr) RestoreOrDiscardSwapImage();
+    if (swap_image_ == nullptr) throw;
+    exception = std::current_exception();  // A fiber must not park inside a catch block.
+  }
+  RestoreOrDiscardSwapImage();
+  try {
+    std::rethrow_exception(exception);
+  } catch (Error& error) {
+    if (HasLostMemory() && !IsMutationEnabled("continue_with_lost_memory"))
+      throw LostMemoryException(std::move(error));
     throw;
   }
 }

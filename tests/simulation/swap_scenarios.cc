@@ -3,10 +3,12 @@
 #include <deque>
 #include <list>
 #include <memory>
+#include <optional>
 
 #include "common/error.h"
 #include "common/units.h"
 #include "io/fiber.h"
+#include "memory/lost_memory_exception.h"
 #include "memory/mapped_region.h"
 #include "memory/swap.h"
 #include "tests/simulation/memory_consumers.h"
@@ -57,13 +59,16 @@ class StampedBuffer {
 
 class SwapRun {
  public:
-  explicit SwapRun(uint64_t seed) : scheduler_(seed), generator_(scheduler_.GetGenerator()) {}
+  // With `cancels_first`, the first statement times out while the second holds the memory that it has given
+  // up.
+  SwapRun(uint64_t seed, bool cancels_first)
+      : scheduler_(seed), generator_(scheduler_.GetGenerator()), cancels_first_(cancels_first) {}
 
   void Run() {
     accountant_.AddReclaimer(&cache_, Accountant::kBufferPoolReclaimOrder);
     accountant_.SetSwapFileFactory([] { return std::make_unique<SparseSwapFile>(); });
     scheduler_.RunOnFiber(process_, [this] { cache_.Fill(); });
-    ends_.resize(generator_.DrawUniform(2, 24));
+    ends_.resize(cancels_first_ ? 2 : generator_.DrawUniform(2, 24));
     for (size_t index = 0; index < ends_.size(); ++index)
       process_.SpawnFiber([=, this] { RunSession(index); });
     if (!scheduler_.RunUntil([this] { return ended_count_ == ends_.size(); }, 300 * kSecond))
@@ -82,24 +87,29 @@ class SwapRun {
 
   void RunSession(size_t index) {
     const bool is_in_pair = index < 2;
-    io::SleepFor(is_in_pair ? static_cast<int64_t>(index) * kMillisecond
-                            : generator_.DrawLogarithmic(2 * kMillisecond, 2 * kSecond));
-    const Timeout timeout{!is_in_pair && generator_.DrawOneIn(5)
-                              ? generator_.DrawUniform(kSecond, 10 * kSecond)
-                              : io::kNoDeadline};
+    if (index > 0) first_has_memory_.Wait();
+    if (!is_in_pair) io::SleepFor(generator_.DrawLogarithmic(kMillisecond, 2 * kSecond));
+    Timeout timeout{!is_in_pair && generator_.DrawOneIn(5) ? generator_.DrawUniform(kSecond, 10 * kSecond)
+                                                           : io::kNoDeadline};
+    if (cancels_first_ && index == 0) timeout.deadline_ns = 5 * kSecond;
     {
       const io::InterruptionScope interruption(&timeout);
       memory::Account account;
       const AccountScope scope(accountant_, account, io::GetMonotonicNs());
       std::list<StampedBuffer> buffers;
+      std::optional<SqlState> error_state;
       try {
         is_in_pair ? RunPairStatement(index, buffers) : RunStatement(index, buffers);
       } catch (const Error& error) {
-        if (error.sqlstate != sqlstate::kQueryCanceled)
-          ReportViolation("a statement failed: {}", error.message);
+        error_state = error.sqlstate;  // A handler may ignore it, and go on with the buffers.
+      } catch (const memory::LostMemoryException& exception) {
+        error_state = exception.error.sqlstate;
+        buffers.clear();
       }
+      if (error_state && *error_state != sqlstate::kQueryCanceled)
+        ReportViolation("a statement failed with {}", error_state->GetCode());
       for (const StampedBuffer& buffer : buffers) {
-        if (buffer.GetStamp() != 1 && !AccountScope::HasLostMemory()) ReportViolation("a buffer has changed");
+        if (buffer.GetStamp() != 1) ReportViolation("a buffer has changed");
       }
     }
     ends_[index].Set();
@@ -126,7 +136,11 @@ class SwapRun {
   // The first two statements do not fit together, and the first waits for the second one's lock.
   void RunPairStatement(size_t index, std::list<StampedBuffer>& buffers) {
     buffers.emplace_back(accountant_, kCapacityBytes * 2 / 3);
-    if (index == 0) WaitForLock(1);
+    first_has_memory_.Set();
+    if (index == 0) return WaitForLock(1);
+    if (!cancels_first_) return;
+    ends_[index].Set();
+    io::SleepFor(10 * kSecond);
   }
 
   void WaitForLock(size_t holder_index) {
@@ -140,9 +154,11 @@ class SwapRun {
 
   Scheduler scheduler_;
   Generator& generator_;
+  const bool cancels_first_;
   Process& process_ = scheduler_.StartProcess("compute");
   Accountant accountant_{kCapBytes};
   GreedyCache cache_{accountant_};
+  io::Event first_has_memory_;
   std::deque<io::Event> ends_;
   size_t ended_count_ = 0;
 };
@@ -150,8 +166,11 @@ class SwapRun {
 }  // namespace
 
 std::vector<Scenario> ListSwapScenarios() {
-  return {
-      {"grow_after_lock_waits", "never_swap_statements", [](uint64_t seed) { (new SwapRun(seed))->Run(); }}};
+  const auto make_body = [](bool cancels_first) {
+    return [=](uint64_t seed) { (new SwapRun(seed, cancels_first))->Run(); };
+  };
+  return {{"grow_after_lock_waits", "never_swap_statements", make_body(/*cancels_first=*/false)},
+          {"cancel_swapped_statement", "continue_with_lost_memory", make_body(/*cancels_first=*/true)}};
 }
 
 }  // namespace tusker::simulation

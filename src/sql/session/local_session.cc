@@ -3,6 +3,7 @@
 #include "io/event_loop.h"
 #include "io/fiber.h"
 #include "io/fiber_local.h"
+#include "memory/lost_memory_exception.h"
 #include "pgwire/read_only_option.h"
 #include "sql/session/database.h"
 #include "sql/session/session_file.h"
@@ -41,6 +42,8 @@ std::vector<LocalResult> LocalSession::Run(std::string_view text, std::string_vi
     RunToCompletion(text, copy_data, scope);
   } catch (Error& error) {
     failure = std::move(error);
+  } catch (memory::LostMemoryException& exception) {
+    failure = std::move(exception.error);
   }
   if (failure) session_.HandleError(*failure);
   transaction_status_ = session_.BecomeReady();

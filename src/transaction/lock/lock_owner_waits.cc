@@ -52,13 +52,14 @@ void LockOwner::AwaitLock() {
   }
   CountRarePath("transaction.parked_lock_wait");
   ParkUntilWaitEnds(/*may_swap_out=*/true);
+  std::exception_ptr exception;
   try {
     CompleteWait();
   } catch (...) {
-    memory::AccountScope::SwapIn();
-    throw;
+    exception = std::current_exception();  // A fiber must not park inside a catch block.
   }
   memory::AccountScope::SwapIn();
+  if (exception) std::rethrow_exception(exception);
 }
 
 void LockOwner::ParkUntilWaitEnds(bool may_swap_out) {

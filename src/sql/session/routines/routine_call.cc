@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "io/fiber.h"
-#include "memory/account.h"
 #include "sql/parser/ast_routine.h"
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
@@ -329,7 +328,7 @@ std::optional<Error> RoutineCall::RunSubtransaction(absl::FunctionRef<void()> bo
     body();
     return std::nullopt;
   } catch (Error& error) {
-    if (memory::AccountScope::HasLostMemory() || !is_handled(error.sqlstate)) throw;
+    if (!is_handled(error.sqlstate)) throw;
     handled_error = std::move(error);
   }
   // As a nested statement, the rollback keeps the outermost statement's reads apart from earlier ones.
