@@ -89,9 +89,9 @@ class SwapRun {
     const bool is_in_pair = index < 2;
     if (index > 0) first_has_memory_.Wait();
     if (!is_in_pair) io::SleepFor(generator_.DrawLogarithmic(kMillisecond, 2 * kSecond));
-    Timeout timeout{!is_in_pair && generator_.DrawOneIn(5) ? generator_.DrawUniform(kSecond, 10 * kSecond)
-                                                           : io::kNoDeadline};
-    if (cancels_first_ && index == 0) timeout.deadline_ns = 5 * kSecond;
+    Timeout timeout{io::kNoDeadline};
+    if (is_in_pair ? cancels_first_ && index == 0 : generator_.DrawOneIn(5))
+      timeout.deadline_ns = io::GetMonotonicNs() + generator_.DrawUniform(3 * kSecond, 8 * kSecond);
     {
       const io::InterruptionScope interruption(&timeout);
       memory::Account account;
