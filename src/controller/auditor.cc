@@ -275,7 +275,16 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
           fmt::format("; {} {}", member.name,
                       answering_names.contains(member.name) ? "does not know the volume" : "does not answer");
     }
-    store_.SetAuditError(id, {error, answer_count >= storage::kReadQuorum});
+    // A member without a copy shows nothing, since the volume may have moved to nodes that do not answer.
+    const bool has_heard_every_node = std::ranges::all_of(store_.GetNodes(), [&](const auto& entry) {
+      return entry.second.role != control::NodeRole::kStorage || answering_names.contains(entry.first);
+    });
+    const auto used_copy_count = std::ranges::count_if(copies, [&](const Copy& copy) {
+      return storage::FindMember(members, copy.node.name) != nullptr && IsUsedCopy(copy.status);
+    });
+    store_.SetAuditError(id, {error, nodes_.ListNodesOfRetainedDatabases().empty() &&
+                                         (std::cmp_greater_equal(used_copy_count, storage::kReadQuorum) ||
+                                          has_heard_every_node)});
     return absl::UnavailableError(error);
   }
 

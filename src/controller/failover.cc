@@ -305,10 +305,11 @@ absl::Status Failover::FenceEarlierAgent(const control::RegisterNode& request) {
   const std::set served(request.serving_generations.begin(), request.serving_generations.end());
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    // A change of an unaudited record could replace a newer one on the storage nodes.
-    if (record.state == DatabaseState::kReady && record.host == request.name && store_.IsAudited(id) &&
-        !served.contains({id, record.assignment.generation}))
-      ids.push_back(id);
+    if (record.state != DatabaseState::kReady || record.host != request.name ||
+        served.contains({id, record.assignment.generation}))
+      continue;
+    TUSKER_RETURN_IF_ERROR(fleet_.CheckRecordIsCurrent(record));
+    ids.push_back(id);
   }
   absl::Status status;
   io::ForEachConcurrently(ids.size(), kMaxConcurrentFencingCount, [&](size_t index) {

@@ -151,6 +151,14 @@ std::string Fleet::DescribeStall(const DatabaseRecord& record) const {
                      is_audited ? "" : "; start more storage nodes, or see \"tusker db recover\"");
 }
 
+absl::Status Fleet::CheckRecordIsCurrent(const DatabaseRecord& record) const {
+  const control::Assignment& assignment = record.assignment;
+  if (store_.IsRecordCurrent(assignment.database_id)) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("{}; if they are lost for good, purge it as {}", GetStatusMessage(MakeUnauditedError()),
+                  FormatQualifiedName(assignment.database_name, assignment.database_id)));
+}
+
 absl::Status Fleet::UpdateReadyDatabase(const std::string& name, const Receipt& receipt,
                                         const Mutation& mutate) {
   const auto lock = LockName(name);
@@ -160,7 +168,8 @@ absl::Status Fleet::UpdateReadyDatabase(const std::string& name, const Receipt& 
     TUSKER_RETURN_IF_ERROR(mutate(changed));
     // The rest of the record, which may be from a snapshot, would be published with the change.
     const bool is_repair = changed.assignment.opening_max_rollback_nodes.has_value();
-    return is_repair || store_.IsAudited(id) ? absl::OkStatus() : MakeUnauditedError();
+    return (is_repair ? store_.IsRecordCurrent(id) : store_.IsAudited(id)) ? absl::OkStatus()
+                                                                           : MakeUnauditedError();
   });
 }
 
@@ -291,11 +300,8 @@ absl::Status Fleet::UpdateLocked(control::DatabaseId id, const Update& update, c
 
 void Fleet::RaiseVersion(DatabaseRecord& record) const {
   // A change to what may be an old backup must not outrank the changes that followed the backup.
-  // A purge is final, and is accepted only for a record that is known to be the right one.
-  const bool is_final = record.purge_request_time_us != 0 ||
-                        (record.state == DatabaseState::kPurging && !record.is_abandoned_creation);
-  record.version = std::max<uint64_t>(
-      record.version + 1, is_final || store_.IsAudited(record.assignment.database_id) ? GetWallTimeUs() : 0);
+  record.version = std::max<uint64_t>(record.version + 1,
+                                      store_.IsAudited(record.assignment.database_id) ? GetWallTimeUs() : 0);
 }
 
 absl::Status Fleet::StoreAndPublish(const DatabaseRecord& record, const Update& update) {

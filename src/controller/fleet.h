@@ -116,6 +116,9 @@ class Fleet {
   // Starts the databases that were restored in place, once no dropped database of their names can commit.
   void ReleaseWithheldAssignments();
 
+  // Fails with kUnavailable if `record` may be from a snapshot of etcd. Its name may then be another
+  // database's, its password may have been replaced, and the newer record would undo a change.
+  absl::Status CheckRecordIsCurrent(const DatabaseRecord& record) const;
   absl::Status CheckNameIsFree(const std::string& name) const;
   absl::StatusOr<DatabaseRecord> GetReadyDatabase(const std::string& name) const;
   control::ComputeDescription DescribeCompute(const DatabaseRecord& record, bool includes_history);

@@ -84,12 +84,7 @@ absl::StatusOr<control::DatabaseId> Fleet::DropDatabase(const DatabaseReference&
   const auto lock = LockName(reference.name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord* const record, FindDatabaseToDrop(reference, purges));
   const control::DatabaseId id = record->assignment.database_id;
-  // Since a snapshot, the name may have passed to another database, and a newer record would undo the drop.
-  if (!store_.IsAudited(id) && !store_.GetAuditError(id).has_read_quorum && !(purges && reference.id)) {
-    return absl::UnavailableError(fmt::format("{}; if they are lost for good, purge it as {}",
-                                              GetStatusMessage(MakeUnauditedError()),
-                                              FormatQualifiedName(reference.name, id)));
-  }
+  if (!purges || !reference.id) TUSKER_RETURN_IF_ERROR(CheckRecordIsCurrent(*record));
   if (record->state == DatabaseState::kCreating) {
     // The record may be that of a backup, which predates the end of the creation.
     if (!purges && !store_.IsAudited(id)) return MakeUnauditedError();
@@ -167,6 +162,7 @@ absl::StatusOr<control::DatabaseId> Fleet::UndropDatabase(const DatabaseReferenc
   if (records.empty()) return absl::NotFoundError(fmt::format("no dropped database is named \"{}\"", name));
   const control::DatabaseId id =
       std::ranges::max(records, {}, &DatabaseRecord::drop_time_us)->assignment.database_id;
+  TUSKER_RETURN_IF_ERROR(CheckRecordIsCurrent(*store_.FindDatabase(id)));
   TUSKER_RETURN_IF_ERROR(CheckNameHasNoSessions(store_, nodes_, name, id));
   TUSKER_RETURN_IF_ERROR(AbandonFailedCreations(name));
   TUSKER_RETURN_IF_ERROR(UpdateLocked(id, {receipt}, [&](DatabaseRecord& restored) -> absl::Status {

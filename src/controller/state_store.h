@@ -50,11 +50,15 @@ class StateStore {
   }
   struct AuditError {
     std::string message;
-    bool has_read_quorum = false;  // That many members have answered, and none has a newer record.
+    bool is_record_current = false;  // The nodes that have answered rule out a newer one.
   };
   // Of the last audit of an unaudited database, or an empty one.
   AuditError GetAuditError(control::DatabaseId id) const {
     return audit_errors_.contains(id) ? audit_errors_.at(id) : AuditError();
+  }
+  // Weaker than IsAudited: also true for a volume with too few copies to be opened.
+  bool IsRecordCurrent(control::DatabaseId id) const {
+    return IsAudited(id) || GetAuditError(id).is_record_current;
   }
   void SetAuditError(control::DatabaseId id, AuditError error) {
     if (!IsAudited(id)) audit_errors_[id] = std::move(error);

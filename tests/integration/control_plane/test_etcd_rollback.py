@@ -13,6 +13,7 @@ from control_plane_support import create_with_row, list_databases, query_value, 
 from fault_support import FaultShim, Proxy
 from test_fleet_reports import make_request_sender
 from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
+from test_restore_points import get_time
 from test_tokens import create_token, run_with_token
 
 from support.cluster import wait_until
@@ -160,6 +161,10 @@ def test_a_snapshot_undoes_nothing_while_the_controller_reaches_no_storage_node(
     cluster = start_cluster("--gateways", "1")
     old_urls = {name: create_with_row(cluster, name) for name in ("shop", "reused", "dropped")}
     dropped_id = cluster.get_database_status("dropped")["id"]
+    moment = get_time()
+    query_value(old_urls["shop"], "UPDATE t SET id = id RETURNING 1")
+    cluster.run("db", "restore", "shop", "--at", moment, "--to", "earlier")  # So the archive has that time.
+    cluster.run("db", "drop", "earlier")
     save_snapshot(cluster)
     urls = [cluster.run("db", "password", "shop").stdout.strip()]
     cluster.run("db", "drop", "reused")
@@ -178,6 +183,9 @@ def test_a_snapshot_undoes_nothing_while_the_controller_reaches_no_storage_node(
         assert send_request("PATCH", "/v1/databases/shop", {"max_units": 3}) == 503
         for query in "", "?purge=true":  # The snapshot has another database of that name.
             assert send_request("DELETE", "/v1/databases/reused" + query) == 503
+        assert send_request("POST", "/v1/databases/earlier/undrop") == 503
+        assert send_request("POST", "/v1/databases/shop/recover", {"max_rollback_nodes": 0}) in (409, 503)
+        assert send_request("POST", "/v1/databases/shop/restore", {"time": moment, "in_place": True}) == 503
         for _ in range(10):
             assert [query_value(url, "TABLE t") for url in urls] == [1, 1]
             with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
@@ -188,3 +196,23 @@ def test_a_snapshot_undoes_nothing_while_the_controller_reaches_no_storage_node(
             proxy.is_open.set()
         wait_until(lambda: send_request("PATCH", "/v1/databases/shop", {"max_units": 3}) == 200)
         wait_until(lambda: query_value(urls[0], "SELECT max_units FROM tusker_status") == 3)
+
+
+def test_former_members_do_not_confirm_a_record_of_a_snapshot(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "9", "--no-archive")
+    url = create_with_row(cluster, "shop")
+    save_snapshot(cluster)
+    members = cluster.get_database_status("shop")["storage_nodes"]
+    drained_names = {node["zone"]: node["name"] for node in cluster.get_nodes("storage")
+                     if node["name"] in members}.values()
+    for name in drained_names:
+        cluster.run("node", "drain", name)
+    cluster.run("db", "rename", "shop", "live")
+    stopped_names = cluster.get_database_status("live")["storage_nodes"]
+    stop_nodes(cluster, *stopped_names)
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+    assert make_request_sender(cluster)("DELETE", "/v1/databases/shop?purge=true") == 503
+    start_nodes(cluster, *stopped_names)
+    wait_until(lambda: list(list_databases(cluster)) == ["live"])
+    assert query_value(url.replace("/shop", "/live"), "TABLE t") == 1
