@@ -2,7 +2,7 @@
 
 Found by the independent test of the fixes of memory, before any release.
 
-**Symptom.** A procedure held 12 MB, and was swapped out while the planner folded a constant that did not fit. It then reported success, and had inserted the hash of zeros.
+**Symptom.** A procedure held 12 MB, and was swapped out while the planner folded a constant that did not fit. It then reported success, and had inserted the hash of zeros. A query whose error was deferred sent its zeroed buffer as rows.
 
 **Cause.** A statement whose wait failed could drop its swap file, on the assumption that the error would end it. Only PL/pgSQL's handlers checked for that. Constant folding ignores most errors, and eight other handlers ignore or defer some.
 

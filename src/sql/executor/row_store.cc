@@ -29,10 +29,10 @@ constexpr int64_t kUnchargedBytes = 4 * kKiB;
 struct RowStore::Reader::Chunk {
   explicit Chunk(memory::Accountant& accountant) : reservation(accountant, memory::Consumer::kOperators) {}
 
-  void Allocate(size_t byte_count) {
+  void Allocate(size_t byte_count, bool is_swappable) {
     bytes = std::make_unique_for_overwrite<char[]>(byte_count);
     size_bytes = byte_count;
-    swappable_bytes.Mark({bytes.get(), byte_count});
+    if (is_swappable) swappable_bytes.Mark({bytes.get(), byte_count});
   }
   char* GetOffsetAddress(size_t position) const { return bytes.get() + size_bytes - 4 * (position + 1); }
   size_t GetBegin(size_t position) const {
@@ -146,7 +146,7 @@ void RowStore::AddChunk(size_t record_bytes) {
     SpillChunks();
     chunk->reservation.Grow(size_bytes);
   }
-  chunk->Allocate(size_bytes);
+  chunk->Allocate(size_bytes, is_swappable_);
   chunk->first_index = record_count_;
   chunks_.push_back({record_count_, std::move(chunk)});
   resident_bytes_ += size_bytes;
@@ -180,7 +180,7 @@ std::shared_ptr<const RowStore::Chunk> RowStore::LoadChunk(uint64_t index) {
   const size_t records_bytes = Load<uint32_t>(offsets.data());
   auto chunk = std::make_shared<Chunk>(accountant_);
   chunk->reservation.Grow(static_cast<int64_t>(records_bytes + offsets.size()));
-  chunk->Allocate(records_bytes + offsets.size());
+  chunk->Allocate(records_bytes + offsets.size(), is_swappable_);
   std::copy(offsets.begin(), offsets.end(), chunk->bytes.get() + records_bytes);
   chunk->first_index = location.first_index;
   chunk->record_count = offsets.size() / 4;

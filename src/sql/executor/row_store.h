@@ -38,7 +38,9 @@ class RowStore {
     uint64_t generation_ = 0;
   };
 
-  RowStore(SpillSpace& space, memory::Accountant& accountant) : space_(space), accountant_(accountant) {}
+  // Clear `is_swappable` if the store must stay intact after a statement that uses it has failed.
+  RowStore(SpillSpace& space, memory::Accountant& accountant, bool is_swappable = true)
+      : space_(space), accountant_(accountant), is_swappable_(is_swappable) {}
 
   void Append(std::string_view record) { AppendParts({&record, 1}); }
   // Appends one record.
@@ -71,6 +73,7 @@ class RowStore {
 
   SpillSpace& space_;
   memory::Accountant& accountant_;
+  const bool is_swappable_;
   std::vector<ChunkLocation> chunks_;
   size_t spilled_count_ = 0;  // A prefix of chunks_.
   int64_t resident_bytes_ = 0;

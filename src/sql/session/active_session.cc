@@ -91,8 +91,8 @@ void ActiveSession::CloseFailedPortals() {
     if (running_portal->is_used_by_parse) ClosePortal(*running_portal);
   }
   VisitOpenPortals(*this, [this](Portal& portal) {
-    if (portal.is_producing || &portal == running_portal || memory::AccountScope::HasLostMemory())
-      ClosePortal(portal);
+    const bool may_have_lost_memory = portal.workspace != nullptr && memory::AccountScope::HasLostMemory();
+    if (portal.is_producing || &portal == running_portal || may_have_lost_memory) ClosePortal(portal);
   });
 }
 

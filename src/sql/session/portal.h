@@ -42,7 +42,7 @@ void ReleaseWorkspace(ObjectPool<Workspace>& pool, ObjectPool<Workspace>::Entry*
 class StoredRows {
  public:
   StoredRows(SpillSpace& space, memory::Accountant& accountant, size_t column_count)
-      : store_(space, accountant), reader_(store_), row_(column_count) {}
+      : store_(space, accountant, /*is_swappable=*/false), reader_(store_), row_(column_count) {}
 
   void Append(const Value* row);
   // The result is valid until the next call.

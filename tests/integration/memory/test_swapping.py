@@ -114,6 +114,7 @@ def test_error_during_a_swap_leaves_variables_or_ends_the_statement(database_url
                  END $$"""
     with connect(database_url) as waiter, connect(database_url) as other, ThreadPoolExecutor() as executor:
         waiter.execute(f"SET lock_timeout = '{0 if is_canceled else 4}s'")
+        waiter.execute("DECLARE held CURSOR WITH HOLD FOR SELECT 7")
         call = executor.submit(waiter.execute, block)
         wait_for_lock_waiters(holder, 1)
         executor.submit(other.execute, sleeper)
@@ -125,6 +126,7 @@ def test_error_during_a_swap_leaves_variables_or_ends_the_statement(database_url
             waiter.cancel()
             other.cancel()
         assert isinstance(error, psycopg.errors.QueryCanceled) if is_canceled else error is None
+        assert get_value(waiter, "FETCH held") == 7
         hashes = waiter.execute("SELECT hash FROM visit WHERE seed = 'waiter'").fetchall()
         assert hashes == ([] if is_canceled else [(compute_hash("waiter", 16_000),)])
 
