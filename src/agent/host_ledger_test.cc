@@ -42,6 +42,16 @@ TEST_F(HostLedgerTest, ClaimsShareTheFreeUnitsAndLeaveReservations) {
   EXPECT_EQ(Claim(2, 3, 9), 6);
 }
 
+TEST_F(HostLedgerTest, ReturnedUnitsAreNotTakenTwice) {
+  Publish({.version = 1,
+           .free_units = 2,
+           .free_bytes = kGiB,
+           .entries = {{1, 7, UnitScale().GetMemoryCapBytes(7)}}});
+  EXPECT_EQ(Claim(1, 1, 1), 1);
+  EXPECT_EQ(Claim(2, 1, 7), 7);
+  EXPECT_EQ(Claim(1, 1, 7), 3);
+}
+
 TEST_F(HostLedgerTest, ClaimNeedsItsWholeCapAndEndsWithItsVersion) {
   const int64_t free_bytes = UnitScale().GetMemoryCapBytes(4) - kInitialMemoryBytes;
   Publish({.version = 1, .free_units = 100, .free_bytes = free_bytes});

@@ -75,10 +75,12 @@ absl::StatusOr<int> ClaimUnits(io::Disk& disk, const std::string& directory, con
   };
   const auto find_size = [&](int max_units) -> absl::StatusOr<int> {
     TUSKER_ASSIGN_OR_RETURN(const Loan others, SumOtherLoans(disk, directory, ledger.version, name));
+    // What it has returned since the ledger was written is no longer its own.
+    const Loan held = make_loan(claim.held_units);
     int units = max_units;
     while (units > claim.held_units &&
-           (make_loan(units).units > std::max(ledger.free_units - others.units, 0) ||
-            make_loan(units).bytes > std::max<int64_t>(ledger.free_bytes - others.bytes, 0)))
+           (make_loan(units).units > std::max(ledger.free_units - others.units, held.units) ||
+            make_loan(units).bytes > std::max(ledger.free_bytes - others.bytes, held.bytes)))
       --units;
     return units;
   };

@@ -16,7 +16,7 @@ The agent learns the sizes from the computes' reports, as after its restart.
 | A counter under a file lock, or in shared memory | A paused holder would block the others, and shared memory cannot be simulated. |
 | Write the ledger before each grant | A hung disk would stop all growth. |
 
-The first version published only in the agent's review of each second, so a database that was younger than that found no ledger.
+The first version published only in the agent's review of each second, so a database that was younger than that found no ledger. It also let a compute grow back to its entry in the ledger after it had returned those units and another had taken them, as the independent test of the fixes of memory found.
 
 **Limit.** If the agent stops between a grant and the write that follows it, that grant can be taken twice until the agent is back.
 
