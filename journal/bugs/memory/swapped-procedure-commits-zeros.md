@@ -6,6 +6,6 @@ Found by the independent test of the fixes of memory, before any release.
 
 **Cause.** A statement whose wait failed could drop its swap file, on the assumption that the error would end it. Only PL/pgSQL's handlers checked for that. Constant folding ignores most errors, and eight other handlers ignore or defer some.
 
-**Fix.** Such an error leaves the wait as `LostMemoryException`, which is no `Error`. Only the code that fails the whole request catches it. Adding the check to each handler would have missed the next one.
+**Fix.** Such an error leaves the wait as `LostMemoryException`, which is no `Error`. Only the code that fails the whole request catches it. As a second guard, such a statement cannot commit. Adding the check to each handler would have missed the next one.
 
 **Test.** The simulator's `cancel_swapped_statement`, which requires intact buffers after any `Error`, and its mutation.

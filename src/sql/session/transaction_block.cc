@@ -5,6 +5,7 @@
 #include "common/process_metrics.h"
 #include "io/fiber.h"
 #include "memory/account.h"
+#include "memory/lost_memory_exception.h"
 #include "sql/ddl/temporary_tables.h"
 #include "sql/session/active_session.h"
 #include "sql/session/cursor_statements.h"
@@ -332,6 +333,9 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
         state_ = State::kExplicit;
       }
       throw;
+    } catch (const memory::LostMemoryException&) {
+      if (statement.is_chained) state_ = State::kExplicit;
+      throw;
     }
   } else {
     Rollback();
@@ -348,6 +352,9 @@ std::string_view TransactionBlock::ExecuteEnd(const ast::TransactionStatement& s
 
 void TransactionBlock::Commit() {
   const io::InterruptionScope no_interruption;  // An appended commit must not be reported as canceled.
+  // No handler should have let the statement get here.
+  if (memory::AccountScope::HasLostMemory())
+    throw memory::LostMemoryException({sqlstate::kOutOfMemory, "the statement has lost its swapped memory"});
   if (scope_) {
     // An error from here on ends the block instead of leaving it failed.
     state_ = State::kImplicit;
