@@ -1,6 +1,7 @@
 // A zone returns while the load continues, and the load is faster than the limit on repairs.
 #include <gtest/gtest.h>
 
+#include "storage/copy/peer_service.h"
 #include "tests/simulation/page_workload.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/runner.h"
@@ -64,6 +65,31 @@ TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfLittleLogIsRetained) {
 
 TEST(CatchUpTest, AZoneCopiesItsPagesOnceIfNoLogIsRetained) {
   RunCatchUpSeeds(0, std::ssize(kReturningNames));
+}
+
+TEST(CatchUpTest, AFetchDoesNotWaitForChangesOfTheRetainedLog) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention = {
+        .max_bytes = kMiB, .max_age_ns = 2 * kSecond, .file_bytes = 8 * kKiB, .waits_for_holds = false};
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    const page::Lsn lsn = CommitPages(cluster, writer, 1, 20, 'a');
+    cluster.GetScheduler().RunFor(kSecond);
+    CommitPages(cluster, writer, 1, 20, 'b');
+    cluster.GetScheduler().RunFor(kSecond);
+    // The first file expires, and its removal does not end.
+    Node& node = cluster.GetNode('A');
+    node.disk.SetRemovalDelay(1000 * kSecond);
+    cluster.GetScheduler().RunFor(2 * kSecond);
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      const storage::FetchLogRequest request{storage::MakeReaderCredentials(kVolumeId, {}), lsn, kKiB};
+      const auto reply = channels.Call(node.member.address, request, kSecond);
+      if (!reply.ok() || reply->frame.empty())
+        FailRun("the fetch gives no log: {}", reply.status().ToString());
+    });
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
 }
 
 // The limit is a little above the rate that node A's disk can take.

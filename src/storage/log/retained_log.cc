@@ -103,6 +103,7 @@ void RetainedLog::AddFileBytes(int64_t byte_count) {
 }
 
 RetainedLog::Range RetainedLog::GetRange() {
+  if (files_.empty() || files_.back().chunks.has_value()) return LoadRange();
   const std::lock_guard lock(mutex_);
   return LoadRange();
 }
@@ -113,10 +114,10 @@ RetainedLog::Range RetainedLog::LoadRange() {
   return {files_.front().start_lsn, files_.back().GetEndLsn()};
 }
 
-bool RetainedLog::ReadValidBytes(const File& file, uint64_t offset, size_t byte_count,
-                                 absl::FunctionRef<bool(std::string_view)> parse) const {
+bool RetainedLog::ReadValidBytes(Lsn file_lsn, uint64_t offset, size_t byte_count,
+                                 absl::FunctionRef<bool(std::string_view)> parse, bool rereads) const {
   const auto read_bytes = [&] {
-    const auto input = resources_.disk.Open(GetPath(file.start_lsn), {.direct = true});
+    const auto input = resources_.disk.Open(GetPath(file_lsn), {.direct = true});
     if (!input.ok()) return ReadAttempt();
     const io::AlignedBuffer buffer(byte_count);
     const std::string_view bytes(buffer.data(),
@@ -124,6 +125,7 @@ bool RetainedLog::ReadValidBytes(const File& file, uint64_t offset, size_t byte_
     return parse(bytes) ? ReadAttempt{.is_intact = true} : ReadAttempt{.content_hash = HashBytes(bytes)};
   };
   if (read_bytes().is_intact) return true;
+  if (!rereads) return false;
   // By then the file would have expired anyway.
   const int64_t deadline_ns = resources_.fibers.GetNowNs() + resources_.options.max_age_ns;
   RereadResult result;
@@ -147,7 +149,8 @@ void RetainedLog::IndexChunks(File& file) {
         chunk.header = header.value_or(chunk.header);
         return header.has_value();
       };
-      if (!ReadValidBytes(file, offset, io::kDirectIoAlignment, parse_header)) break;
+      if (!ReadValidBytes(file.start_lsn, offset, io::kDirectIoAlignment, parse_header, /*rereads=*/true))
+        break;
       chunks.push_back(chunk);
       offset += chunk.header.GetChunkBytes();
       lsn = chunk.header.GetEndLsn();
@@ -157,10 +160,19 @@ void RetainedLog::IndexChunks(File& file) {
 }
 
 absl::StatusOr<std::string> RetainedLog::Read(Lsn start_lsn, size_t max_bytes) {
+  // A copy that catches up must not wait for each write and removal. A file that is removed or recycled
+  // meanwhile fails the checksums, which include the LSN.
+  if (const auto next_file = std::ranges::upper_bound(files_, start_lsn, {}, &File::start_lsn);
+      next_file != files_.begin() && std::prev(next_file)->chunks.has_value()) {
+    std::optional<std::string> bytes =
+        ReadChunks(*std::prev(next_file), start_lsn, max_bytes, /*rereads=*/false);
+    if (bytes.has_value() && !is_deleted_) return *std::move(bytes);
+  }
   const std::lock_guard lock(mutex_);
   if (LoadRange().Contains(start_lsn)) {
     const auto next_file = std::ranges::upper_bound(files_, start_lsn, {}, &File::start_lsn);
-    if (std::optional<std::string> bytes = ReadChunks(*std::prev(next_file), start_lsn, max_bytes))
+    if (std::optional<std::string> bytes =
+            ReadChunks(*std::prev(next_file), start_lsn, max_bytes, /*rereads=*/true))
       return *std::move(bytes);
     if (resources_.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
     CountRarePath("retained_log_unreadable");
@@ -174,7 +186,8 @@ absl::StatusOr<std::string> RetainedLog::Read(Lsn start_lsn, size_t max_bytes) {
   return absl::OutOfRangeError(fmt::format("LSN {} of volume {} is not retained", start_lsn, volume_id_));
 }
 
-std::optional<std::string> RetainedLog::ReadChunks(File& file, Lsn start_lsn, size_t max_bytes) {
+std::optional<std::string> RetainedLog::ReadChunks(File& file, Lsn start_lsn, size_t max_bytes,
+                                                   bool rereads) {
   IndexChunks(file);
   const auto first = std::ranges::partition_point(
       *file.chunks, [&](const Chunk& candidate) { return candidate.header.GetEndLsn() <= start_lsn; });
@@ -182,13 +195,15 @@ std::optional<std::string> RetainedLog::ReadChunks(File& file, Lsn start_lsn, si
   const auto end = std::partition_point(first + 1, file.chunks->end(), [&](const Chunk& candidate) {
     return candidate.header.GetEndLsn() <= start_lsn + max_bytes;
   });
-  const std::span<const Chunk> chunks(first, std::min<size_t>(end - first, kMaxChunksPerRead));
+  const std::vector<Chunk> chunks(first, first + std::min<ptrdiff_t>(end - first, kMaxChunksPerRead));
+  const Lsn file_lsn = file.start_lsn;
+  const uint64_t first_offset = first->offset;
   std::optional<std::string> result;
   const auto parse_chunks = [&](std::string_view bytes) {
     std::string entries;
     std::string buffer;
     for (const auto& [header, offset] : chunks) {
-      const auto payload = ParseLogChunk(bytes.substr(std::min<size_t>(bytes.size(), offset - first->offset)),
+      const auto payload = ParseLogChunk(bytes.substr(std::min<size_t>(bytes.size(), offset - first_offset)),
                                          volume_id_, header.start_lsn, resources_.keys, buffer);
       if (!payload.has_value() || payload->size() != header.payload_bytes) break;
       entries += payload->substr(std::max(start_lsn, header.start_lsn) - header.start_lsn);
@@ -197,8 +212,8 @@ std::optional<std::string> RetainedLog::ReadChunks(File& file, Lsn start_lsn, si
     result = std::move(entries);
     return true;
   };
-  const size_t byte_count = chunks.back().offset + chunks.back().header.GetChunkBytes() - first->offset;
-  resources_.workers.Run([&] { ReadValidBytes(file, first->offset, byte_count, parse_chunks); });
+  const size_t byte_count = chunks.back().offset + chunks.back().header.GetChunkBytes() - first_offset;
+  resources_.workers.Run([&] { ReadValidBytes(file_lsn, first_offset, byte_count, parse_chunks, rereads); });
   return result;
 }
 
@@ -261,7 +276,7 @@ absl::Status RetainedLog::MoveChunksAfter(Lsn start_lsn, Lsn end_lsn) {
        chunk != file.chunks->rend() && chunk->header.GetEndLsn() > end_lsn; ++chunk) {
     const Lsn lsn = std::max(end_lsn, chunk->header.start_lsn);
     if (lsn >= limit_lsn) continue;
-    if (std::optional<std::string> entries = ReadChunks(file, lsn, 0))
+    if (std::optional<std::string> entries = ReadChunks(file, lsn, 0, /*rereads=*/true))
       TUSKER_RETURN_IF_ERROR(WriteChunkFile(lsn, SharedBytes::Take(*std::move(entries))));
   }
   // The stop may have made intact chunks look damaged.

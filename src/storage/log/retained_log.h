@@ -127,14 +127,17 @@ class RetainedLog {
   bool IsOldestFileHeld() const { return resources_.has_room_for_holds && IsOldestFileUnarchived(); }
   void AddFileBytes(int64_t byte_count);
 
-  // Returns true once `parse` has accepted `byte_count` bytes at `offset` of `file`. On a worker.
-  bool ReadValidBytes(const File& file, uint64_t offset, size_t byte_count,
-                      absl::FunctionRef<bool(std::string_view)> parse) const;
+  // Returns true once `parse` has accepted `byte_count` bytes at `offset` of the file that starts at
+  // `file_lsn`. With `rereads`, it returns false only for damage. On a worker.
+  bool ReadValidBytes(Lsn file_lsn, uint64_t offset, size_t byte_count,
+                      absl::FunctionRef<bool(std::string_view)> parse, bool rereads) const;
+
+  // These two need `mutex_` unless their file is indexed. They then do not use it after they have parked.
+  Range LoadRange();
+  std::optional<std::string> ReadChunks(File& file, Lsn start_lsn, size_t max_bytes, bool rereads);
 
   // These need `mutex_`.
-  Range LoadRange();
   void IndexChunks(File& file);
-  std::optional<std::string> ReadChunks(File& file, Lsn start_lsn, size_t max_bytes);
   absl::Status WriteChunk(Lsn start_lsn, std::span<const SharedBytes> frames);
   absl::Status WriteChunkFile(Lsn start_lsn, const SharedBytes& entries);
   // Writes the readable log after `end_lsn` of the file that has `start_lsn` to new files.
