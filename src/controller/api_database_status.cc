@@ -173,6 +173,8 @@ Api::Result Api::GetDatabase(const Call& call) {
     description["read_only_salt"] = EncodeBase64(record.verifier.salt);
   if (json slices = slices_.DescribeSlices(record.assignment.database_id); !slices.is_null())
     description["slices"] = std::move(slices);
+  if (std::string obstacle = slices_.GetSlicingObstacle(record.assignment.database_id); !obstacle.empty())
+    description["slicing_obstacle"] = std::move(obstacle);
   return description;
 }
 

@@ -1,5 +1,6 @@
 #include "controller/slice_manager.h"
 
+#include "absl/cleanup/cleanup.h"
 #include "common/log.h"
 #include "common/status.h"
 #include "io/fiber.h"
@@ -43,14 +44,15 @@ void SliceManager::DeletePurgedSlices() {
 }
 
 // An earlier release refuses a log with a slice map, and any node may come to hold or write the volume.
-bool SliceManager::CanSliceVolumes() const {
-  return options_.min_volume_bytes > 0 && std::ranges::all_of(store_.GetNodes(), [&](const auto& entry) {
-           const NodeRecord& node = entry.second;
-           if (node.role == control::NodeRole::kAgent)
-             return node.protocol_version >= storage::kSlicingPeerVersion;
-           const storage::NodeStatus* const status = nodes_.FindStorageStatus(node.name);
-           return node.role != control::NodeRole::kStorage || (status != nullptr && status->supports_slices);
-         });
+const NodeRecord* SliceManager::FindNodeWithoutSlices() const {
+  for (const auto& [name, node] : store_.GetNodes()) {
+    const storage::NodeStatus* const status = nodes_.FindStorageStatus(name);
+    if (node.role == control::NodeRole::kAgent
+            ? node.protocol_version < storage::kSlicingPeerVersion
+            : node.role == control::NodeRole::kStorage && (status == nullptr || !status->supports_slices))
+      return &node;
+  }
+  return nullptr;
 }
 
 std::vector<storage::SliceCandidate> SliceManager::ListCandidates() const {
@@ -68,11 +70,20 @@ void SliceManager::AdvanceVolumes() {
   DeletePurgedSlices();
   std::map<control::DatabaseId, bool> may_start_by_id;
   for (const control::DatabaseId id : ListSlicedVolumes()) may_start_by_id[id] = false;
-  if (CanSliceVolumes()) {
+  std::map<control::DatabaseId, std::string> obstacles;
+  const absl::Cleanup publish_obstacles = [&] { slicing_obstacles_ = std::move(obstacles); };
+  if (options_.min_volume_bytes > 0) {
+    const NodeRecord* const unsupported_node = FindNodeWithoutSlices();
     for (const auto& [id, record] : store_.GetDatabases()) {
-      if (record.state == DatabaseState::kReady && store_.IsAudited(id) &&
-          loads_.GetDemand(record, StorageLoads::Basis::kLasting).stored_bytes >= options_.min_volume_bytes)
+      if (record.state != DatabaseState::kReady || !store_.IsAudited(id) ||
+          loads_.GetDemand(record, StorageLoads::Basis::kLasting).stored_bytes < options_.min_volume_bytes)
+        continue;
+      if (unsupported_node == nullptr) {
         may_start_by_id[id] = true;
+      } else {
+        obstacles[id] =
+            fmt::format("node {} has not reported that it supports slices", unsupported_node->name);
+      }
     }
   }
   std::erase_if(progress_, [&](const auto& entry) { return store_.FindDatabase(entry.first) == nullptr; });
@@ -82,7 +93,9 @@ void SliceManager::AdvanceVolumes() {
                                                                   may_start_by_id.end());
   io::ForEachConcurrently(volumes.size(), kMaxFiberCount, [&](size_t index) {
     const absl::Status status = AdvanceVolume(volumes[index].first, volumes[index].second, candidates);
-    if (!status.ok()) LogDebug("slices of {:016x}: {}", volumes[index].first, GetStatusMessage(status));
+    if (status.ok()) return;
+    LogDebug("slices of {:016x}: {}", volumes[index].first, GetStatusMessage(status));
+    obstacles.try_emplace(volumes[index].first, GetStatusMessage(status));
   });
   std::set<control::DatabaseId> serving_ids;
   for (const auto& [id, progress] : progress_) {
@@ -128,7 +141,12 @@ absl::Status SliceManager::AdvanceVolume(control::DatabaseId id, bool may_start,
                                                           }),
                                     kMinNodesPerZone);
     };
-    if (!may_start || !std::ranges::all_of(zones, has_enough_nodes)) return absl::OkStatus();
+    if (!may_start) return absl::OkStatus();
+    if (const auto zone = std::ranges::find_if_not(zones, has_enough_nodes); zone != zones.end()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "zone \"{}\" has fewer than {} storage nodes that are up, not draining, and not low on disk space",
+          *zone, kMinNodesPerZone));
+    }
     TUSKER_ASSIGN_OR_RETURN(request.map,
                             storage::PlanFirstSliceMap(id, options_.slice_count, zones, candidates));
   }
@@ -273,6 +291,11 @@ nlohmann::json SliceManager::DescribeSlices(control::DatabaseId id) const {
     description["remaining_seconds"] = static_cast<uint64_t>(
         std::ceil(static_cast<double>(progress.remaining_bytes) / progress.bytes_per_second));
   return description;
+}
+
+std::string SliceManager::GetSlicingObstacle(control::DatabaseId id) const {
+  const auto entry = slicing_obstacles_.find(id);
+  return entry != slicing_obstacles_.end() && !progress_.contains(id) ? entry->second : "";
 }
 
 void SliceManager::AddSamples(std::vector<service::Sample>& samples) const {

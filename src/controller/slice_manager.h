@@ -33,6 +33,8 @@ class SliceManager {
 
   // Null unless the database is sliced.
   nlohmann::json DescribeSlices(control::DatabaseId id) const;
+  // Why a database of the size for slicing is not sliced yet, or the empty string.
+  std::string GetSlicingObstacle(control::DatabaseId id) const;
   void AddSamples(std::vector<service::Sample>& samples) const;
   std::set<std::string> ListHolderNames(control::DatabaseId id) const;
   // The databases with a slice on the node that is not known to be complete since the node's last start.
@@ -58,7 +60,8 @@ class SliceManager {
 
   std::set<control::DatabaseId> ListSlicedVolumes() const;
   void DeletePurgedSlices();
-  bool CanSliceVolumes() const;
+  // Returns null if every node supports slices.
+  const NodeRecord* FindNodeWithoutSlices() const;
   std::vector<storage::SliceCandidate> ListCandidates() const;
   absl::Status AdvanceVolume(control::DatabaseId id, bool may_start,
                              const std::vector<storage::SliceCandidate>& candidates);
@@ -71,6 +74,7 @@ class SliceManager {
   Membership& membership_;
   const SliceOptions options_;
   std::map<control::DatabaseId, Progress> progress_;
+  std::map<control::DatabaseId, std::string> slicing_obstacles_;  // Of the last round.
 };
 
 }  // namespace tusker::controller

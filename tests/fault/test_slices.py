@@ -160,3 +160,14 @@ def test_slices_stay_on_their_nodes_after_the_loss_of_etcd(sliced_cluster):
     wait_until(lambda: all("database_count" in node for node in cluster.get_nodes("storage")), 60)
     wait_until_current(cluster, "large", 12)
     assert set(list_files(cluster, "slices/*.slice")) == expected_paths
+
+
+def test_the_status_says_why_a_database_is_not_sliced(start_cluster):
+    flags = ["controller:--slice-above-mib=1", "controller:--inventory-seconds=1",
+             "storage:--redo-memory-mib=16"]
+    cluster = start_cluster("--gateways=1", *[f"--node-flag={flag}" for flag in flags])
+    with psycopg.connect(cluster.create_database("shop", 1, 2), autocommit=True) as connection:
+        connection.execute("CREATE TABLE seat AS SELECT repeat('x', 500) FROM generate_series(1, 40000)")
+    reason = "has fewer than 3 storage nodes"
+    wait_until(lambda: reason in cluster.get_database_status("shop").get("slicing_obstacle", ""), 90)
+    assert reason in cluster.run("db", "status", "shop").stdout
