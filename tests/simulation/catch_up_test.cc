@@ -113,6 +113,29 @@ TEST(CatchUpTest, ACopyThatOnlyKeepsUpWithTheLimitGainsOnceItIsHalved) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
+// Every disk is slow, and each checkpoint starts a file for nearly each chunk that a fetch reads.
+TEST(CatchUpTest, ACopyGainsOnTheLimitWithSmallFilesOfRetainedLog) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention = {.max_bytes = kMiB, .file_bytes = 8 * kKiB, .waits_for_holds = false};
+    options.node.fetch_log_bytes = kKiB;
+    options.node.early_frame_bytes = 32 * kKiB;
+    options.node.catch_up_log_bytes_per_second = 512 * kKiB;
+    options.max_disk_latency_ns = 2 * kMillisecond;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CrashNodes(cluster, "AB");
+    for (int round = 0; round < 100; ++round) CommitPages(cluster, writer, 1, 8, 'a');
+    StartNodes(cluster, "AB");
+    cluster.RequireProgress("the nodes catch up", [&] {
+      while (writer.volume->HasLogSpace()) AppendPages(writer, 1, 4, 'a');
+      return !Cluster::GetStatus(cluster.GetNode('A')).value().is_lagging &&
+             !Cluster::GetStatus(cluster.GetNode('B')).value().is_lagging;
+    });
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
+}
+
 // With the default limit this is a known issue (see the README), so that case is expected to fail.
 TEST(CatchUpTest, ACopyOnASlowDiskGainsOnlyUnderALowerLimit) {
   const auto body = [](int64_t bytes_per_second, uint64_t seed) {

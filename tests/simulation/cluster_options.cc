@@ -81,7 +81,7 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   options.max_clock_drift_ppm = 45'000;  // Any two rates differ by less than the 10% that leases assume.
   options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});
   node.runs = DrawRunOptions(generator);
-  node.retention.waits_for_holds = generator.DrawOneIn(2);  // No controller calls, so the hold times out.
+  node.retention.waits_for_holds = generator.DrawOneIn(2);  // Unless a controller calls, the hold times out.
   return options;
 }
 

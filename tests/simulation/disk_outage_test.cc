@@ -3,6 +3,8 @@
 
 #include "storage/copy/peer_service.h"
 #include "storage_protocol/admin.h"
+#include "storage_protocol/copy_comparison.h"
+#include "tests/simulation/page_file_writer.h"
 #include "tests/simulation/page_workload.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/script.h"
@@ -25,6 +27,13 @@ class OutageScript {
     cluster_.GetScheduler().RunFor(kSecond);
   }
 
+  // The fault then ends while the nodes cannot reach each other, so no repair hides what one has given up.
+  void EnableChecksOfEachNode(bool has_page_files) {
+    verifies_each_node_ = true;
+    if (!has_page_files) return;
+    for (Node& node : cluster_.GetNodes()) ConvertToPageFiles(cluster_, node);
+  }
+
   void FailPageReads(bool is_map_loaded) {
     CrashNodes(cluster_, kAllNames);
     StartNodes(cluster_, kAllNames);
@@ -39,6 +48,7 @@ class OutageScript {
     });
     cluster_.GetScheduler().RunFor(2 * kSecond);
     if (GetRarePathCount("simulator.read_failed") == 0) FailRun("no read failed");
+    if (verifies_each_node_) VerifyEachNodeAlone();
     SetUnreadablePaths("");
     cluster_.GetScheduler().RunFor(kSecond);
     CrashNodes(cluster_, kAllNames);
@@ -58,6 +68,7 @@ class OutageScript {
       cluster_.GetScheduler().RunFor(500 * kMillisecond);
     }
     if (GetRarePathCount("simulator.read_failed") == 0) FailRun("no read failed");
+    if (verifies_each_node_) VerifyEachNodeAlone();
     SetUnreadablePaths("");
     cluster_.GetScheduler().RunFor(kSecond);
     CrashNodes(cluster_, kAllNames);
@@ -79,6 +90,7 @@ class OutageScript {
       cluster_.GetScheduler().RunFor(generator.DrawLogarithmic(kMillisecond, 500 * kMillisecond));
       SetUnreadablePaths("/pages/");
       cluster_.GetScheduler().RunFor(kSecond);
+      if (verifies_each_node_) VerifyEachNodeAlone();
       SetUnreadablePaths("");
       cluster_.GetScheduler().RunFor(kSecond);
     }
@@ -99,6 +111,7 @@ class OutageScript {
       cluster_.GetScheduler().RunFor(generator.DrawLogarithmic(kMillisecond, 500 * kMillisecond));
       SetMisreads("/pages/", 100, kind);
       cluster_.GetScheduler().RunFor(kSecond);
+      if (verifies_each_node_) VerifyEachNodeAlone();
       SetMisreads("/", 0, kind);
       cluster_.GetScheduler().RunFor(kSecond);
     }
@@ -203,6 +216,9 @@ class OutageScript {
   static ClusterOptions MakeOptions(int64_t retained_bytes) {
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.retention.max_bytes = retained_bytes;
+    // A page file is converted during the faults.
+    options.node.migration_step_page_count = 2;
+    options.node.migration_bytes_per_second = 64 * kKiB;
     return options;
   }
 
@@ -223,6 +239,28 @@ class OutageScript {
     for (Node& node : cluster_.GetNodes()) node.disk.SetMisreads(path_part, percent, kind);
   }
 
+  void VerifyEachNodeAlone() {
+    const auto set_blocked = [&](bool is_blocked) {
+      for (const Node& node : cluster_.GetNodes()) {
+        for (const Node& peer : cluster_.GetNodes())
+          cluster_.GetNetwork().SetBlocked(node.host, peer.host, is_blocked);
+      }
+    };
+    CrashNodes(cluster_, kAllNames, CrashKind::kProcess);
+    set_blocked(true);
+    SetUnreadablePaths("");
+    SetMisreads("/", 0, MisreadKind::kZeros);
+    const int64_t damaged_count = GetRarePathCount("page_found_damaged");
+    StartNodes(cluster_, kAllNames);
+    cluster_.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      const auto comparison = storage::CompareCopies(channels, cluster_.GetMembers(kAllNames), kVolumeId);
+      if (!comparison.ok() || comparison->differing_page_count != 0 ||
+          GetRarePathCount("page_found_damaged") > damaged_count)
+        ReportViolation("a node has given up a page, although no sector is bad");
+    });
+    set_blocked(false);
+  }
+
   void AttemptStarts() {
     for (Node& node : cluster_.GetNodes()) cluster_.StartNode(node);
     cluster_.GetScheduler().RunFor(2 * kSecond);
@@ -239,6 +277,7 @@ class OutageScript {
   PageWorkload& workload_;
   Script script_;
   Writer& writer_;
+  bool verifies_each_node_ = false;
 };
 
 TEST(DiskOutageTest, FailedReadsOfThePageMapLoseNoPage) {
@@ -264,6 +303,25 @@ MisreadKind GetMisreadKind(uint64_t seed) {
 TEST(DiskOutageTest, MisreadsOfThePageMapLoseNoPage) {
   EXPECT_EQ(FindFailure(8, [](uint64_t seed) { OutageScript(seed).MisreadPageFiles(GetMisreadKind(seed)); }),
             "");
+}
+
+TEST(DiskOutageTest, NoNodeGivesUpAPageForAFaultThatPasses) {
+  const auto body = [](uint64_t seed) {
+    OutageScript script(seed);
+    script.EnableChecksOfEachNode(/*has_page_files=*/seed / 8 % 2 == 1);
+    switch (seed / 2 % 4) {
+      case 0:
+        return script.FailPageReads(seed % 2 == 0);
+      case 1:
+        return script.FormatPagesWhileReadsFail(seed % 2 == 0);
+      case 2:
+        return script.AlternateIntermittentAndTotalReadErrors();
+      default:
+        return script.MisreadPageFiles(GetMisreadKind(seed));
+    }
+  };
+  EXPECT_EQ(FindFailure(16, body), "");
+  ExpectMutationIsCaught(body, "drop_unreadable_run_entries");
 }
 
 TEST(DiskOutageTest, MisreadsOfTheJournalLoseNoCommit) {

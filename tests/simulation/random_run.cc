@@ -1,5 +1,7 @@
 #include "tests/simulation/random_run.h"
 
+#include "io/fiber.h"
+#include "storage_protocol/archiving.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/page_file_writer.h"
 #include "tests/simulation/page_workload.h"
@@ -102,6 +104,24 @@ SliceController& StartSlicing(Cluster& cluster) {
   return slices;
 }
 
+// With a catalog entry, a node that restarts keeps all log until the controller's next round.
+void StartSendingHolds(Cluster& cluster) {
+  cluster.RunAsAdministrator([&](const io::Environment& environment, rpc::ChannelPool&) {
+    environment.loop.SpawnFiber([&cluster, environment] {
+      constexpr int64_t kTimeoutNs = 30 * kMillisecond;
+      rpc::ChannelPool channels(environment, cluster.MakeWriterOptions(0).cluster_key);
+      for (;; io::SleepFor(cluster.GetGenerator().DrawLogarithmic(50 * kMillisecond, kSecond))) {
+        for (size_t index = 0; index < cluster.GetNodes().size(); ++index) {
+          const std::string& address = cluster.GetNodes()[index].member.address;
+          channels.Call(address, storage::SaveCatalogEntryRequest{kVolumeId, {1}}, kTimeoutNs).IgnoreError();
+          if (!channels.Call(address, storage::AssignArchiveTasksRequest(), kTimeoutNs).ok())
+            channels.GetChannel(address)->Close();
+        }
+      }
+    });
+  });
+}
+
 // The nodes restart with page files, which they convert during the faults.
 void RestartInFormat2(Cluster& cluster, const std::vector<ControlPlane*>& control_planes) {
   cluster.GetScheduler().RunFor(300 * kMillisecond);
@@ -133,6 +153,7 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = fa
     control_planes.push_back(new ControlPlane(cluster, DrawPageWorkload(cluster), kVolumeId + 1));
   }
   if (is_upgrade) RestartInFormat2(cluster, control_planes);
+  if (options.node.retention.waits_for_holds && options_generator.DrawOneIn(2)) StartSendingHolds(cluster);
   SliceController* const slices = has_slices ? &StartSlicing(cluster) : nullptr;
   FaultInjector injector(cluster, control_planes, slices);
 
