@@ -83,6 +83,7 @@ absl::Status VolumeTable::Recover(const RootsByStore& slice_roots) {
       [&] { return RaiseFormatVersion(context_.environment, options.data_directory, options.name); }));
   RemoveOrphanedPageFiles(volumes, slice_roots);
   TUSKER_ASSIGN_OR_RETURN(const LogFilesByVolume log_files, RemoveOrphanedLogFiles(volumes));
+  context_.reserve.EndInterruptedLoan();
   StartVolumes(*salt, *std::move(recovered), std::move(volumes), incomplete_ids, log_files);
   return absl::OkStatus();
 }

@@ -357,34 +357,46 @@ TEST(NodeLimitsTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
   EXPECT_EQ(FindFailure(8, body), "");
 }
 
+void DropATableOnAFullNode(size_t volume_count, bool restarts, uint64_t seed) {
+  ClusterOptions options = MakeSmallClusterOptions();
+  options.node.reserve_bytes = 256 * kKiB;
+  options.node.retention.max_bytes = seed % 2 == 0 ? 16 * kKiB : 16 * kMiB;
+  Cluster& cluster = Cluster::Start(seed, options);
+  const std::vector<Writer*> writers = OpenManyVolumes(cluster, volume_count);
+  Node& node = cluster.GetNode('A');
+  node.disk.SetCapacity(6 * kMiB + static_cast<int64_t>(seed % 16) * 20 * kKiB);
+  // The table spans several leaves of the page map.
+  constexpr page::PageId kLeafCount = 12;
+  for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf) {
+    for (page::PageId offset = 1; offset < 80; offset += 20)
+      CommitPages(cluster, *writers[0], leaf * 512 + offset, 20, kIncompressible, 8000);
+  }
+  for (size_t index = 1; index < writers.size(); ++index)
+    CommitPages(cluster, *writers[index], 1, 60, kIncompressible, 8000);
+  cluster.GetScheduler().RunFor(kSecond);
+  if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
+  for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf)
+    CommitPages(cluster, *writers[0], leaf * 512 + 1, 80, '\0', 1);
+  if (restarts) {
+    cluster.RequireProgress("the reserve is lent",
+                            [] { return GetRarePathCount("freed_pages_fetched") > 0; });
+    cluster.GetScheduler().RunFor(static_cast<int64_t>(1 + seed % 16 * 6) * kMillisecond);
+    CrashNodes(cluster, "A", seed % 3 == 0 ? CrashKind::kPowerLoss : CrashKind::kProcess);
+    StartNodes(cluster, "A");
+  }
+  cluster.RequireCatchUp(*writers[0], node);
+  cluster.RequireProgress("the space returns",
+                          [&] { return node.disk.MeasureUsedBytes("/pages/") < 3 * kMiB; });
+  cluster.VerifyCopies(*writers[0], cluster.GetMembers("ABCDEF"));
+}
+
 TEST(NodeLimitsTest, ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace) {
-  const auto body = [](size_t volume_count, uint64_t seed) {
-    ClusterOptions options = MakeSmallClusterOptions();
-    options.node.reserve_bytes = 256 * kKiB;
-    options.node.retention.max_bytes = seed % 2 == 0 ? 16 * kKiB : 16 * kMiB;
-    Cluster& cluster = Cluster::Start(seed, options);
-    const std::vector<Writer*> writers = OpenManyVolumes(cluster, volume_count);
-    Node& node = cluster.GetNode('A');
-    node.disk.SetCapacity(6 * kMiB + static_cast<int64_t>(seed % 16) * 20 * kKiB);
-    // The table spans several leaves of the page map.
-    constexpr page::PageId kLeafCount = 12;
-    for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf) {
-      for (page::PageId offset = 1; offset < 80; offset += 20)
-        CommitPages(cluster, *writers[0], leaf * 512 + offset, 20, kIncompressible, 8000);
-    }
-    for (size_t index = 1; index < writers.size(); ++index)
-      CommitPages(cluster, *writers[index], 1, 60, kIncompressible, 8000);
-    cluster.GetScheduler().RunFor(kSecond);
-    if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
-    for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf)
-      CommitPages(cluster, *writers[0], leaf * 512 + 1, 80, '\0', 1);
-    cluster.RequireCatchUp(*writers[0], node);
-    cluster.RequireProgress("the space returns",
-                            [&] { return node.disk.MeasureUsedBytes("/pages/") < 3 * kMiB; });
-    cluster.VerifyCopies(*writers[0], cluster.GetMembers("ABCDEF"));
-  };
-  EXPECT_EQ(FindFailure(4, std::bind_front(body, 1)), "");
-  EXPECT_EQ(FindFailure(16, std::bind_front(body, 4)), "");
+  EXPECT_EQ(FindFailure(4, std::bind_front(DropATableOnAFullNode, 1, /*restarts=*/false)), "");
+  EXPECT_EQ(FindFailure(64, std::bind_front(DropATableOnAFullNode, 4, /*restarts=*/false)), "");
+}
+
+TEST(NodeLimitsTest, ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent) {
+  EXPECT_EQ(FindFailure(16, std::bind_front(DropATableOnAFullNode, 4, /*restarts=*/true)), "");
 }
 
 // Too few pages of each volume change for an ordinary fold, and each page copy has only one step.
@@ -432,6 +444,33 @@ TEST(NodeLimitsTest, ANodeCountsAsDownWhileItsDiskHangsButNotWhileItIsFull) {
     });
   };
   EXPECT_EQ(FindFailure(2, body), "");
+}
+
+// No controller calls, so the restarted node would keep all log for good.
+TEST(NodeLimitsTest, TheHoldOfARestartedNodeDoesNotKeepItsDiskFull) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.waits_for_holds = true;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      if (!channels.Call(node.member.address, storage::SaveCatalogEntryRequest{kVolumeId, {1}}, kSecond).ok())
+        FailRun("the catalog entry was not saved");
+    });
+    for (const bool is_full : {false, true}) {
+      CrashNodes(cluster, "A");
+      if (is_full) node.disk.SetCapacity(node.disk.MeasureUsedBytes());
+      StartNodes(cluster, "A");
+      for (int round = 0; round < 100; ++round) {
+        CommitPages(cluster, writer, 1, 8, 'a', 2000);
+        cluster.RequireCatchUp(writer, node);
+      }
+      if (!is_full && node.disk.MeasureUsedBytes("/retained/") < kMiB) FailRun("the log was not held");
+    }
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(4, body), "");
 }
 
 TEST(NodeLimitsTest, ANodeThatStartsOnAFullDiskWaitsForSpace) {

@@ -26,6 +26,9 @@ checkpoint. The page map and the journal get the space for that from a reserve f
 | The copy then replayed the dropped table's log, and filled the disk again. | After it has stored freed pages ahead of its log, it copies pages. |
 | Half of the disk was retained log, which a volume dropped only when its own append failed. | A full node removes all that is neither required nor unarchived. |
 
+The independent test of that fix killed a node during a loan, and it restarted without its reserve. A loan now only empties the file, and a start takes it back. The file's name is synced, which it never was.
+If the start finds far more bytes in run files than in pages, the volume borrows the reserve once for its folds.
+
 The freed pages are now also requested as of the copy's own last commit at least, because an image hides the redo that the copy has stored.
 
 **Failed attempts.** Only keeping the other checkpoints and catch-ups back did not help. The last two causes each showed only once the others were fixed. A journal that writes only the borrower's records was rejected:
@@ -33,4 +36,4 @@ the borrower's checkpoint can wait for a slot that another holds, which waits fo
 
 **Cost.** During a loan, the other volumes on that node do not checkpoint.
 
-**Test.** `NodeLimitsTest.ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace`. It also passed once with 400 seeds.
+**Test.** `NodeLimitsTest.ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace`. It also passed once with 400 seeds. `ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent` covers the restart.

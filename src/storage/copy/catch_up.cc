@@ -567,7 +567,8 @@ absl::Status RunWithReserve(VolumeCopy& volume_copy, absl::FunctionRef<absl::Sta
 }
 
 // The other volumes go on as soon as there is room. They may fill it before the folds have ended.
-absl::Status FreePages(VolumeCopy& volume_copy, const Source& source) {
+// Without a `source`, it only folds.
+absl::Status FreePages(VolumeCopy& volume_copy, const Source* source) {
   StoredVolume& stored = volume_copy.GetStored();
   NodeContext& context = volume_copy.GetContext();
   bool has_room = false;
@@ -577,7 +578,7 @@ absl::Status FreePages(VolumeCopy& volume_copy, const Source& source) {
     return status;
   };
   TUSKER_RETURN_IF_ERROR(RunWithReserve(volume_copy, [&] {
-    const absl::Status status = StoreFreedPages(volume_copy, source);
+    const absl::Status status = source != nullptr ? StoreFreedPages(volume_copy, *source) : absl::OkStatus();
     return status.ok() || IsRecoverableStoreError(status) ? reclaim_space() : status;
   }));
   while (has_room) {
@@ -695,11 +696,13 @@ void FetchFreedPages(VolumeCopy& volume_copy) {
       return source.range.stored_bytes.has_value() &&
              *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
     });
-    if (smaller == sources.end() || !stored.HasWholePages() || !volume_copy.IsAttached() ||
-        volume_copy.IsShuttingDown())
+    const Source* const source = smaller != sources.end() && volume_copy.IsAttached() ? &*smaller : nullptr;
+    // A restart may have come between the publication of freed pages and their folds.
+    if ((!stored.TakeUnfoldedFlag() && source == nullptr) || !stored.HasWholePages() ||
+        volume_copy.LacksPageFile() || volume_copy.IsShuttingDown())
       continue;
     CountRarePath("freed_pages_fetched");
-    const absl::Status status = FreePages(volume_copy, *smaller);
+    const absl::Status status = FreePages(volume_copy, source);
     if (!status.ok() && !IsRecoverableStoreError(status)) context.fail(status);
   } while (context.fibers.Sleep(context.options.peer_timeout_ns) && context.journal->IsDiskFull() &&
            !volume_copy.IsShuttingDown());

@@ -41,6 +41,8 @@ VolumeCopy::VolumeCopy(NodeContext& context, VolumeId volume_id, ReplayedVolume 
                    stored_.GetRecord().root.page_id_limit > 0),
       early_frames_(context.early_frame_bytes),
       log_rate_(kLogBurstNs) {
+  needs_page_copy_ =
+      stored_.HasUnfoldedPages() && stored_.GetRecord().root.runs->max_lsn > stored_.GetLog().GetEndLsn();
   ChooseCheckpointThreshold();
 }
 
@@ -533,7 +535,8 @@ void VolumeCopy::FoldReplacedPages() {
 }
 
 void VolumeCopy::StartFreeingPages() {
-  if (std::cmp_greater(stored_.GetStoredBytes(), context_.options.reserve_bytes))
+  if (std::cmp_greater(stored_.GetStoredBytes(), context_.options.reserve_bytes) ||
+      stored_.HasUnfoldedPages())
     StartBackgroundTask(context_.freed_page_tasks, is_fetching_freed_pages_, FetchFreedPages);
 }
 

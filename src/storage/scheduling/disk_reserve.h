@@ -47,10 +47,28 @@ class DiskReserve {
   bool TryLend(VolumeId volume_id) {
     if (IsLent()) return false;
     borrower_id_ = volume_id;
-    if (const auto file = disk_.Open(GetPath(), {.read_only = true}); file.ok())
+    const std::lock_guard lock(mutex_);
+    is_allocated_ = false;
+    // The empty file tells a start that the loan was interrupted.
+    if (const auto file = disk_.Open(GetPath(), {}); file.ok()) {
       lent_bytes_ = (*file)->GetSize().value_or(0);
-    Release();
+      (*file)->Truncate(0).IgnoreError();
+    }
     return true;
+  }
+
+  // For a start. Takes back a loan that was interrupted, except for what the journal's first records need.
+  void EndInterruptedLoan() {
+    const auto file = disk_.Open(GetPath(), {.read_only = true});
+    if (!file.ok()) return;
+    // Only the name is synced, so a power loss may have kept only the size.
+    if (const uint64_t size_bytes = (*file)->GetSize().value_or(0); size_bytes != 0)
+      return AllocateFile(size_bytes);
+    const uint64_t reserve_bytes = options_.reserve_bytes;
+    const uint64_t free_bytes = GetFreeBytes();
+    lent_bytes_ =
+        std::min(reserve_bytes, free_bytes - std::min(free_bytes, reserve_bytes / kJournalShareDivisor));
+    EndLoan();
   }
 
   // Takes back as much of the loan as is free, before the other volumes can.
@@ -79,6 +97,7 @@ class DiskReserve {
   void AllocateFile(uint64_t byte_count) {
     const auto file = disk_.Open(GetPath(), {.create = true});
     is_allocated_ = file.ok() && (*file)->Allocate(0, byte_count).ok() &&
+                    disk_.SyncDirectory(options_.data_directory).ok() &&
                     std::cmp_equal(byte_count, options_.reserve_bytes);
   }
 
