@@ -20,7 +20,8 @@ their owners mark them, and their pages are written to an encrypted spill file, 
 
 The first version reserved the swap file's buffer like any other memory. With 400 waiters and the cap full, that wait never ended, and nothing else ran. Swaps now take turns, and draw on the fixed reserve.
 
-**What remains.** A waiter keeps its stack and its small allocations, so hundreds of them leave less room than a statement has alone. At 1 unit, 100 procedures of 24 MB finish, and so do 250 of 16 MB, but 235 of 250 of 24 MB get 40P01. An idle cursor is state of its session, as in ce991b7.
+**What remains.** A waiter keeps its stack and its small allocations, so hundreds of them leave less room than a statement has alone. At 1 unit, 100 procedures of 24 MB finish, and so do 250 of 16 MB, but 235 of 250 of 24 MB get 40P01. So do a few with an `array_agg`, a hash table or a long text, as the independent test of the fixes of memory showed.
+Arena blocks of small allocations were not marked, because they hold pointers that destructors follow, and those would be zero after a discarded swap. An idle cursor is state of its session, as in ce991b7.
 
 **Cost.** A write and a read of the swapped bytes, only where the queue has stood still for 0.5 s. Each large arena allocation links one list node. Speed was not measured.
 
