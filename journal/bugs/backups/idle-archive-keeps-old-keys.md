@@ -12,6 +12,8 @@ The writer's clock was the second witness that an object had expired, and an idl
 
 **Rejected.** Deleting the objects at a retention of 0: the manual has always kept them until the purge. Only counting them: the rotation could then never finish.
 
+**What failed.** `test_images_are_incremental_and_old_objects_expire` took the expiry of the first log for proof of a second image, and failed once under load. Expiry no longer waits for one, so the test does.
+
 **Cost.** An idle database now loses the history from before its retention, as a busy one always did. With a key, each node lists such a stopped archive once after its start.
 
 **Tests.** `tests/integration/backups/test_archive_keys.py`, and `RestorePointTest.AnImageExpiresAfterAnotherWithTheSameStart`.

@@ -170,8 +170,9 @@ def test_images_are_incremental_and_old_objects_expire(start_cluster, tmp_path):
         first_log = wait_until(lambda: list(directory.glob("log-0-0-0-*[0-9]")))[0]
         first_pages = wait_until(lambda: list(directory.glob("pages-*-0")))[0]
         wait_until(lambda: not first_log.exists(), 60)
-        sizes = [path.stat().st_size for path in directory.glob("pages-*-0")]
-        assert min(sizes) < first_pages.stat().st_size / 2
+        # That needs only the first image. The next one has the changed pages, and keeps the first one's.
+        later_pages = wait_until(lambda: set(directory.glob("pages-*-0")) - {first_pages}, 60)
+        assert min(path.stat().st_size for path in later_pages) < first_pages.stat().st_size / 2
     counts = read_restored(cluster, "now", read_counts)
     assert counts == load.get_acknowledged_counts()
     assert "it can restore" in get_restore_error(cluster, expired_time)

@@ -6,7 +6,14 @@ import subprocess
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, find_leader, list_databases, query_value
+from control_plane_support import (
+    create_with_row,
+    find_leader,
+    list_databases,
+    query_value,
+    signal_all,
+    start_nodes,
+)
 from test_archive import IDS_SQL, get_time, read_restored
 
 from support.clients import run_psql
@@ -90,6 +97,30 @@ def test_a_restore_has_the_commits_that_were_acknowledged_during_the_swap(start_
     cluster.run("db", "undrop", f"source.{old_id}")
     run_psql(url, "INSERT INTO t VALUES (0)")
     assert read_restored(cluster, after_swap) == [1]
+
+
+def test_a_restore_that_fails_after_a_change_of_leader_changes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path,
+                            "--node-flag=storage:--repair-mib-per-second=1")
+    url = create_with_row(cluster, "source")
+    run_psql(url, FILLER_SQL)
+    run_psql(url, FILLER_SQL.replace("filler", "second_filler"))
+    old_id = cluster.get_database_status("source")["id"]
+    command = cluster.make_command(*make_arguments(get_time()))
+    run_psql(url, "INSERT INTO t VALUES (2)")
+    # The restarted storage nodes have lost their parts of the copy, and the other three are too few.
+    names = ["controller-1", "storage-1", "storage-3", "storage-5"]
+    pids = [node["pid"] for node in cluster.get_nodes() if node["name"] in names]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stderr if "of about" in line)
+        signal_all(pids)
+        start_nodes(cluster, *names)
+        assert "fewer than 4" in process.communicate()[1] and process.returncode == 1
+    wait_until(lambda: [row["id"] for row in cluster.run_json("db", "list")["databases"]] == [old_id], 60)
+    cluster.signal_node("controller-1")
+    start_nodes(cluster, "controller-1")
+    assert [row["id"] for row in cluster.run_json("db", "list")["databases"]] == [old_id]
+    assert query_value(url, IDS_SQL) == [1, 2]
 
 
 def test_a_restore_survives_a_change_of_leader_and_an_interrupted_command(start_cluster, tmp_path):
