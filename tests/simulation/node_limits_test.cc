@@ -399,6 +399,15 @@ TEST(NodeLimitsTest, ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent) {
   EXPECT_EQ(FindFailure(16, std::bind_front(DropATableOnAFullNode, 4, /*restarts=*/true)), "");
 }
 
+// This is a known issue (see the README), so it is expected to fail.
+TEST(NodeLimitsTest, ARestartWhileADropFreesANodeSometimesLeavesItFull) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "the search takes too long under a sanitizer";
+#endif
+  const std::string failure = FindFailure(600, std::bind_front(DropATableOnAFullNode, 4, /*restarts=*/true));
+  EXPECT_NE(failure.find("node A catches up"), std::string::npos) << failure;
+}
+
 // Too few pages of each volume change for an ordinary fold, and each page copy has only one step.
 TEST(NodeLimitsTest, ManySmallCopiesCatchUpWithLittleFreeSpace) {
   const auto body = [](uint64_t seed) {

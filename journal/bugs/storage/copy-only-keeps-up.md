@@ -11,6 +11,7 @@ the limit until no member lags. Nodes of earlier releases ignore the request.
 **Rejected.** A limit that follows the member without a floor, which would let one slow disk throttle every commit.
 
 **Not fixed.** A copy that cannot take half of the limit still does not gain while the load exceeds its rate. `CatchUpTest.ACopyOnASlowDiskGainsOnlyUnderALowerLimit` expects that failure.
+A current copy must flush the log at the commit rate, so only slower commits or another node can help. The first would break the promise that commits go on beside two slow nodes. The controller does not do the second by itself yet.
 
 **Cost.** In that state a volume writes at most 20 MiB/s of log by default. Each append has one more byte.
 

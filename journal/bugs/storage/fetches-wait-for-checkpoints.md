@@ -10,4 +10,4 @@
 
 **Cost.** A read of a damaged chunk is tried once more.
 
-**Test.** `CatchUpTest.AFetchDoesNotWaitForChangesOfTheRetainedLog`.
+**Test.** `CatchUpTest.AFetchDoesNotWaitForChangesOfTheRetainedLog`. `ACopyGainsOnTheLimitWithSmallFilesOfRetainedLog` runs a load with files of 8 KiB.

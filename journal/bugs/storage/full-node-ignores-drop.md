@@ -34,6 +34,9 @@ The freed pages are now also requested as of the copy's own last commit at least
 **Failed attempts.** Only keeping the other checkpoints and catch-ups back did not help. The last two causes each showed only once the others were fixed. A journal that writes only the borrower's records was rejected:
 the borrower's checkpoint can wait for a slot that another holds, which waits for the journal.
 
+**Open.** With such a restart, 2 of 128 seeds still stay full. In one, the journal grew to 17 times its size behind the failing checkpoints, and took the reserve. In the other, the volume never borrowed it: its
+peers were no longer smaller, and its start had found no excess of run files. Checking for that excess at any time failed in 7 of 200 seeds, and was dropped. `ARestartWhileADropFreesANodeSometimesLeavesItFull` expects the failure.
+
 **Cost.** During a loan, the other volumes on that node do not checkpoint.
 
 **Test.** `NodeLimitsTest.ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace`. It also passed once with 400 seeds. `ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent` covers the restart.
