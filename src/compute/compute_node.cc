@@ -207,9 +207,8 @@ void ComputeNode::AddMonitoringHandlers(control::AgentClient::Handlers& handlers
   handlers.signal_session = [this](uint32_t pid, bool terminates) {
     bool is_found = false;
     io::RunOnFiber(background_loop_, [&] {
-      is_found = terminates ? database_->TerminateSession(pid) : database_->CancelStatement(pid);
-      transaction::SessionMarks& marks = database_->GetEngine().GetSessionMarks();
-      if (is_found && terminates && marks.TryWriteTermination(pid)) marks.WaitForTerminations();
+      is_found = terminates ? database_->TerminateAndMarkSession(pid) : database_->CancelStatement(pid);
+      if (is_found && terminates) database_->GetEngine().GetSessionMarks().WaitForTerminations();
     });
     return is_found;
   };

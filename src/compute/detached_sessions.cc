@@ -8,8 +8,6 @@
 #include "io/fiber.h"
 #include "io/random.h"
 #include "sql/session/session_file.h"
-#include "transaction/engine.h"
-#include "transaction/outcome/session_marks.h"
 #include "volume/volume.h"
 
 namespace tusker::compute {
@@ -126,12 +124,7 @@ void DetachedSessions::EndExpiredSessionsPeriodically() {
       if (!is_sweeping) entries_.rehash(0);
     }
     while (!expired_connections.empty() && !RemoveLoadedFile()) io::SleepFor(kSweepIntervalNs);
-    for (Connection* connection : expired_connections) {
-      // However late its gateway is, the mark of its termination has to prevent a resumption from the copy.
-      if (connection->GetSession().GetTerminationError())
-        database_.GetEngine().GetSessionMarks().Release(connection->GetId(), io::kNoDeadline);
-      connection->DeleteDetached();
-    }
+    for (Connection* connection : expired_connections) connection->DeleteDetached();
   }
 }
 

@@ -1,6 +1,7 @@
 #include "sql/session/database.h"
 
 #include "io/clock.h"
+#include "io/fiber.h"
 #include "sql/session/active_session.h"
 #include "sql/session/check_function.h"
 #include "sql/session/monitoring/monitoring_tables.h"
@@ -11,6 +12,7 @@
 #include "sql/session/spilled_statements.h"
 #include "sql/session/temporary_schema_reaper.h"
 #include "sql/table/swap_file.h"
+#include "transaction/outcome/session_marks.h"
 
 namespace tusker::sql {
 namespace {
@@ -67,6 +69,18 @@ bool Database::CancelStatement(uint32_t process_id) {
 bool Database::TerminateSession(uint32_t process_id) {
   return VisitSession(process_id,
                       [](SessionData& session) { session.Terminate(TerminationReason::kAdministrator); });
+}
+
+bool Database::TerminateAndMarkSession(uint32_t process_id) {
+  std::optional<int64_t> detached_start_us;
+  const bool is_found = VisitSession(process_id, [&](SessionData& session) {
+    if (session.client.GetOrigin() != SessionClient::Origin::kInternal && !session.client.FindWait())
+      detached_start_us = session.activity.backend_start_us;
+    session.Terminate(TerminationReason::kAdministrator);
+  });
+  const io::InterruptionScope no_interruption;
+  if (is_found) GetEngine().GetSessionMarks().TryWriteTermination(process_id, detached_start_us);
+  return is_found;
 }
 
 std::optional<OpenTransaction> Database::FindOldestTransaction() {

@@ -60,10 +60,8 @@ bool Session::ApplyMarks(uint64_t lost_compute_id, const TransactionImage& trans
       return std::nullopt;
     return std::move(mark->payload);
   };
-  // It may also have been terminated here, while it waited for its gateway after a move.
-  const auto own_termination =
-      marks.FindMark(marks.GetComputeId(), GetProcessId(), SessionMarks::Kind::kTermination);
-  if (find_new_payload(SessionMarks::Kind::kTermination) || (own_termination && own_termination->number > 0))
+  if (find_new_payload(SessionMarks::Kind::kTermination) ||
+      marks.WasTerminatedWhileDetached(GetProcessId(), data_.activity.backend_start_us))
     throw transaction::MakeInterruptionError(transaction::Interruption::kTerminate);
   if (!has_unanswered_request) return true;
   if (find_new_payload(SessionMarks::Kind::kChange))

@@ -15,7 +15,6 @@
 #include "sql/session/setting_definition.h"
 #include "sql/types/array.h"
 #include "transaction/engine.h"
-#include "transaction/outcome/session_marks.h"
 
 namespace tusker::sql {
 namespace {
@@ -170,14 +169,10 @@ Value SignalBackend(const FunctionCall& call, int64_t process_id, bool terminate
     ThrowError(sqlstate::kInsufficientPrivilege,
                "permission denied to signal PID {}, which belongs to another role", process_id);
   Database& database = session.data.database;
-  const bool is_found = settings != nullptr && (terminates ? database.TerminateSession(process_id)
+  const bool is_found = settings != nullptr && (terminates ? database.TerminateAndMarkSession(process_id)
                                                            : database.CancelStatement(process_id));
-  if (is_found && terminates) {
-    const io::InterruptionScope no_interruption;
-    if (database.GetEngine().GetSessionMarks().TryWriteTermination(process_id) &&
-        session.running_portal != nullptr)
-      session.running_portal->has_terminated_session = true;
-  }
+  if (is_found && terminates && session.running_portal != nullptr)
+    session.running_portal->has_terminated_session = true;
   if (!is_found)
     session.SendWarning(sqlstate::kWarning, fmt::format("PID {} is not a Tusker session", process_id));
   session.context.CheckInterrupts();

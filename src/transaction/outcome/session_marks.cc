@@ -12,6 +12,8 @@ namespace {
 
 // An entry for this id says that marks of its compute have expired. No session has it.
 constexpr uint32_t kExpirySessionId = 0;
+// In place of a compute's id, for the marks that never expire. WritesMarks is false for it.
+constexpr uint64_t kAnyComputeId = 1;
 constexpr int64_t kReleasedIdBytes = 32;
 // More than one, so that the tree shrinks while marks are written.
 constexpr int kErasuresPerWrite = 2;
@@ -74,18 +76,28 @@ Lsn SessionMarks::WriteAgain(uint32_t session_id, Kind kind, std::string_view pa
   return PutMark({pool_, tree_.load()}, session_id, kind, payload);
 }
 
-bool SessionMarks::TryWriteTermination(uint32_t session_id) {
+bool SessionMarks::TryWriteTermination(uint32_t session_id, std::optional<int64_t> detached_start_us) {
   volume::Volume& volume = pool_.GetVolume();
   if (compute_id_ == 0 || volume.GetQuorumState() != volume::QuorumState::kAvailable || !volume.HasLogSpace())
     return false;
   try {
-    const Lsn lsn = Write(session_id, Kind::kTermination);
+    Lsn lsn = Write(session_id, Kind::kTermination);
+    if (detached_start_us)
+      lsn = btree::Tree(pool_, tree_.load())
+                .Put(MakeKey(kAnyComputeId, session_id), std::to_string(*detached_start_us));
     Release(session_id, kRetentionNs);
     RaiseAtomic(termination_lsn_, lsn);
     return true;
   } catch (const Error&) {
     return false;
   }
+}
+
+bool SessionMarks::WasTerminatedWhileDetached(uint32_t session_id, int64_t start_us) {
+  const TreeId root_page = RootPage::Read(pool_).session_mark_tree;
+  std::string value;
+  return root_page != 0 && btree::Tree(pool_, root_page).Get(MakeKey(kAnyComputeId, session_id), value) &&
+         value == std::to_string(start_us);
 }
 
 void SessionMarks::WaitForTerminations() {
@@ -138,11 +150,12 @@ void SessionMarks::EraseExpiredMark(const btree::Tree& tree) {
   const std::string key(cursor.GetEntry().key);
   const auto compute_id = LoadBigEndian<uint64_t>(key.data());
   const std::string expiry_entry_key = MakeKey(compute_id, kExpirySessionId);
-  if (compute_id != compute_id_ && key != expiry_entry_key) {
+  const bool is_kept = compute_id == compute_id_ || compute_id == kAnyComputeId;
+  if (!is_kept && key != expiry_entry_key) {
     tree.Put(expiry_entry_key, "");
     tree.Erase(key);
   }
-  expiry_key_ = compute_id == compute_id_ ? MakeKey(compute_id, UINT32_MAX) : key;
+  expiry_key_ = is_kept ? MakeKey(compute_id, UINT32_MAX) : key;
 }
 
 std::optional<SessionMarks::Mark> SessionMarks::FindMark(uint64_t compute_id, uint32_t session_id,

@@ -56,7 +56,10 @@ class SessionMarks {
   // Likewise, for a session that has written or adopted a mark. Most calls do not wait for other writers.
   Lsn WriteAgain(uint32_t session_id, Kind kind, std::string_view payload);
   // Does nothing and returns false if the log cannot take the mark now. Never throws.
-  bool TryWriteTermination(uint32_t session_id);
+  // `detached_start_us` is the start time of a session that waits for its gateway after a move. That gateway
+  // does not know this compute, and may be late by any time, so such a session gets a permanent mark too.
+  bool TryWriteTermination(uint32_t session_id, std::optional<int64_t> detached_start_us = std::nullopt);
+  bool WasTerminatedWhileDetached(uint32_t session_id, int64_t start_us);
   // Until those marks are durable, but only briefly: ending a session must also work without storage.
   void WaitForTerminations();
   // For an ended session with marks. They stay for at least `delay_ns`, which may be io::kNoDeadline, in case

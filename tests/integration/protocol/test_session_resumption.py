@@ -599,13 +599,16 @@ def test_moved_session_resumes_from_its_copy_if_the_compute_has_dropped_it(start
     gateway = ApplicationGateway(cluster, tmp_path / "urls")
     with gateway.serve(database_url) as url:
         plain, holder = connect(url, "SET app.tenant = 7"), connect(url, "SELECT pg_advisory_lock(1)")
+        victim = connect(url)
         cluster.run("node", "stop", "gateway-1")
         move_database(cluster, "shop")
         gateway.process.send_signal(signal.SIGSTOP)
         cluster.run("node", "start", "gateway-1")
         wait_until(lambda: not get_connection_error(database_url))
+        assert query_value(database_url, f"SELECT pg_terminate_backend({victim.process_id})")
         query_value(database_url, "SELECT pg_current_xact_id()")
         crash_compute(cluster, "shop")
         gateway.process.send_signal(signal.SIGCONT)
         assert "D(7)" in plain.exchange(make_query("SHOW app.tenant"))
         assert holder.receive() == "E(57P02) EOF"
+        assert victim.exchange(make_query("ROLLBACK")) == "E(57P01) EOF"
