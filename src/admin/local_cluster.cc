@@ -263,7 +263,8 @@ void LocalCluster::StartAll() {
   const int64_t loss_check_time_ns = io::GetMonotonicNs() + kLossCheckDelayNs;
   std::set<std::string> lost_names;
   while (true) {
-    const json nodes = api.Call("GET", "/v1/nodes").at("nodes");
+    const json reply = api.Call("GET", "/v1/nodes");
+    const json& nodes = reply.at("nodes");
     const size_t up_count =
         std::count_if(nodes.begin(), nodes.end(), [](const json& node) { return node.at("state") == "up"; });
     const size_t expected_count =
@@ -273,6 +274,11 @@ void LocalCluster::StartAll() {
             ? fmt::format("only {} of {} nodes answer the controller", up_count, expected_count)
             : "";
     const int64_t request_start_ns = io::GetMonotonicNs();
+    // The cluster works without one member, so this wait ends without an error.
+    for (const json& member : reply.value("etcd_members", json::array())) {
+      if (member.at("state") == "down" && request_start_ns < loss_check_time_ns)
+        waiting_for = "a member of etcd does not answer the controller";
+    }
     const json databases = api.Call("GET", "/v1/databases?status=true").at("databases");
     for (const json& database : databases) {
       if (database.at("state") != "starting" || lost_names.contains(database.at("name"))) continue;

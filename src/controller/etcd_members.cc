@@ -79,7 +79,8 @@ EtcdMembers::Versions EtcdMembers::ReadVersions() {
     io::EventLoop::GetCurrent()->SpawnFiber([this, progress, index] {
       const auto response =
           members_[index].client.Send({"POST", "/v3/kv/range", R"({"key":"Lw=="})"}, kReadTimeoutNs);
-      if (response.ok() && response->status == 200) {
+      members_[index].has_read_failed = !response.ok() || response->status != 200;
+      if (!members_[index].has_read_failed) {
         progress->versions[index] = ParseVersion(response->body);
         ++progress->answer_count;
       }
@@ -144,8 +145,12 @@ void EtcdMembers::CompareMembers() {
 
   for (size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
-    const State previous_state = std::exchange(member.state, State::kDown);
-    if (!has_answered(index)) continue;
+    const State previous_state = member.state;
+    if (!has_answered(index)) {
+      // One that is only slower than the majority keeps its state.
+      if (member.has_read_failed) member.state = State::kDown;
+      continue;
+    }
     if (has_majority) member.is_excluded = 2 * agreement_counts[index] <= members_.size();
     const bool has_diverged =
         member.is_excluded || is_split_ || (!has_majority && previous && !continues_history(index));

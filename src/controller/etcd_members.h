@@ -17,8 +17,9 @@ class EtcdMembers {
   enum class State : uint8_t { kUp, kDown, kDiverged };
   struct Member {
     service::HttpClient client;
-    State state = State::kUp;  // At the last comparison.
-    bool is_excluded = false;  // It diverged, and has not agreed with a majority since.
+    State state = State::kUp;      // At the last comparison.
+    bool is_excluded = false;      // It diverged, and has not agreed with a majority since.
+    bool has_read_failed = false;  // The last one of a comparison that has ended.
   };
 
   EtcdMembers(const io::Environment& environment, const std::vector<std::string>& urls,
