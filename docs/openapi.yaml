@@ -16,11 +16,18 @@ paths:
   /v1/nodes:
     get:
       summary: List storage nodes, agents and gateways, and the `url` and `state` of the `etcd_members`
+      description: A storage node's `incomplete_slice_database_count` counts the databases whose slices on it are not known to be complete.
       responses: &responses
         "200": {description: Done., content: {application/json: {schema: {type: object}}}}
         default: &error
           description: 400 for bad input, 401, 403 outside the token's scope, 404, 409 for a conflict with the current state, 500 or 503.
-          content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  error: {type: string}
+                  is_in_progress: {type: boolean, description: With 503. The archive is still being read. Repeat the request with the same Idempotency-Key.}
     post:
       summary: Register a storage node
       requestBody:
@@ -83,6 +90,9 @@ paths:
     parameters: *name
     get:
       summary: Get the placement and the columns of tusker_status
+      description: >
+        `configured_min_units` and `configured_max_units` are the stored bounds, which the compute may not have yet. `schedule_risk` says why its host may not
+        honor its schedules. `read_only_salt` is the salt of the read-only login, once every gateway supports it.
       responses: *responses
     patch:
       summary: Change the bounds and options of the size, or the storage quota
@@ -157,6 +167,7 @@ paths:
     parameters: *name
     get:
       summary: Get the `restorable` ranges, each with a `start_time` and an `end_time`, and the state of archiving
+      description: The reply has `restorable_by_id` if NAME.ID restores other ranges than the name does.
       responses: *responses
   /v1/creations/{id}:
     parameters:
@@ -184,7 +195,12 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [max_rollback_nodes], properties: {max_rollback_nodes: {type: integer}}}
+            schema:
+              type: object
+              required: [max_rollback_nodes]
+              properties:
+                max_rollback_nodes: {type: integer}
+                ignore_archive: {type: boolean, description: Go on although the archive cannot record the recovery.}
       responses: *responses
   /v1/databases/{name}/rebuild:
     parameters: *name
@@ -234,6 +250,7 @@ paths:
     parameters: *name
     get:
       summary: List the schedules that have not ended
+      description: A schedule of a `resize` token has `is_prewarm_restricted`. Only an `admin` token gets the text of `prewarm_error`.
       responses: *responses
     post:
       summary: Raise the minimum size for a period. The reply has the schedule's `id`.
@@ -306,7 +323,7 @@ paths:
   /v1/tokens/{name}:
     parameters: *name
     delete:
-      summary: Revoke a token
+      summary: Revoke a token. The reply is 503 until an agent has stored that too. The token is already refused then.
       responses: *responses
   /v1/audit:
     get:
