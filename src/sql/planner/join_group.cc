@@ -262,8 +262,12 @@ class GroupBuilder {
     if (query != nullptr && CanMerge(group, *query, from.first_column, position)) {
       const int computed_count = HasComputedOutput(*query) ? 1 : 0;
       computed_depth_ += computed_count;
+      const size_t first_item_index = group.items.size();
       AddQuery(group, *query, position);
       computed_depth_ -= computed_count;
+      // PostgreSQL turns subqueries into joins before it merges, so not those that read a lateral column.
+      for (JoinItem& merged : std::span(group.items).subspan(first_item_index))
+        merged.keeps_partner &= query->outer_columns.empty() || merged.type == JoinType::kInner;
       for (uint32_t index = 0; index < from.column_count; ++index) {
         context_.substitutions[from.first_column + index] = {query->outputs[index].expression};
       }
