@@ -112,7 +112,7 @@ class LinkServer final : private volume::VolumeListener {
   // Parks, and releases `lock` meanwhile.
   absl::Status WaitForIdleSessions(std::unique_lock<std::mutex>& lock);
   // May park. Fails unless a successor has the memory to load the sessions.
-  absl::Status CheckSessionsFit(size_t max_record_bytes);
+  absl::Status CheckSessionsFit(size_t max_record_bytes, int64_t cursor_bytes = 0);
   void SetPausedLocked(bool is_paused);
 
   static constexpr page::Lsn kEveryLsn = UINT64_MAX;

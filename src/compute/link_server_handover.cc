@@ -120,7 +120,9 @@ class LinkServer::Participant final : public HandoverParticipant {
       file_->Append(Encode(
           FileHeader{get_units_(), server_.login_names_.Save(),
                      server_.database_.GetStatementStatistics().SaveEntries(kMaxSavedStatisticsBytes)}));
-      fit = server_.CheckSessionsFit(server_.detached_sessions_->Save(*file_));
+      const size_t max_record_bytes = server_.detached_sessions_->Save(*file_);
+      fit = server_.CheckSessionsFit(max_record_bytes,
+                                     server_.GetAccountant().GetUsedBytes(memory::Consumer::kOperators));
       if (fit.ok()) file_->Finish(server_.options_.database_id);
     }));
     LogInfo("paused the sessions in {} ms, detached them in {} ms, and wrote them in {} ms",
@@ -175,9 +177,9 @@ absl::Status LinkServer::HandOverSessions(absl::FunctionRef<bool(pgwire::Session
   return RunHandoverSteps(participant, volume_);
 }
 
-absl::Status LinkServer::CheckSessionsFit(size_t max_record_bytes) {
+absl::Status LinkServer::CheckSessionsFit(size_t max_record_bytes, int64_t cursor_bytes) {
   memory::Accountant& accountant = GetAccountant();
-  const int64_t load_bytes = memory::Accountant::kFixedReserveBytes + kLoadPoolBytes +
+  const int64_t load_bytes = memory::Accountant::kFixedReserveBytes + kLoadPoolBytes + cursor_bytes +
                              kLoadBytesPerRecordByte * static_cast<int64_t>(max_record_bytes);
   const auto get_excess_bytes = [&] {
     return GetLastingBytes(accountant) + load_bytes - accountant.GetReachableCapBytes();

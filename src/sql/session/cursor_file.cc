@@ -48,6 +48,8 @@ void WriteCursor(const Portal& cursor, buffer::RecordFileWriter& file) {
     io::YieldIfNeeded();
   }
   file.Append("");
+  // What stays in memory after this is what the successor needs too.
+  cursor.stored_rows->TrySpill();
 }
 
 }  // namespace
@@ -101,6 +103,8 @@ void ReadCursor(ActiveSession& session, buffer::RecordFileReader& file) {
     for (ByteReader rows(batch); rows.IsValid() && !rows.IsAtEnd(); ++cursor.produced_count)
       cursor.stored_rows->AppendRecord(rows.ReadLengthPrefixed());
   }
+  // Nothing reclaims an idle session's rows, and later sessions need the memory.
+  cursor.stored_rows->TrySpill();
 }
 
 void SkipCursor(buffer::RecordFileReader& file) {

@@ -141,6 +141,16 @@ def test_held_cursors_follow_a_move(cluster, database, url, connect):
     assert preparer.receive() == "E(57P02) EOF"
 
 
+def test_held_cursors_that_fill_the_memory_follow_a_move(cluster, connect):
+    url = cluster.create_database("paging", 1, 1)
+    declaration = "DECLARE page CURSOR WITH HOLD FOR SELECT lpad(n::text, 32) FROM generate_series(1, 3000) n"
+    owner = connect(url, "CREATE TABLE items (id int)")
+    holders = [connect(url, declaration) for _ in range(280)]
+    move_database(cluster, "paging")
+    assert [holder.exchange(make_query("MOVE 1 page")) for holder in holders] == ["C(MOVE 1) Z(I)"] * 280
+    assert owner.exchange(INSERT) == "C(INSERT 0 1) Z(I)"
+
+
 def test_open_transactions_get_40001(cluster, database, url, connect):
     name, database_url = database
     work = "SET app.tenant = 2; INSERT INTO items VALUES (1); SAVEPOINT inner_work"
