@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/page_workload.h"
+#include "tests/simulation/random_run.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/script.h"
 #include "tests/simulation/volume_script.h"
@@ -162,6 +163,12 @@ TEST(RunFilesTest, ARunWithADamagedIndexOfSparsePagesIsReplacedInTime) {
     cluster.RequireProgress("the damaged run is removed", [&] { return disk.MeasureUsedBytes(path) == 0; });
   };
   EXPECT_EQ(FindFailure(kIsSanitized ? 1 : 2, body), "");
+}
+
+// In these seeds, repaired pages that no checkpoint can free yet take a quarter of the redo memory.
+TEST(RunFilesTest, ARepairDoesNotWaitForACheckpointThatNeedsIt) {
+  const auto body = [](uint64_t index) { RunRandomFaultsWithReadErrors(index == 0 ? 8000132 : 8002584); };
+  EXPECT_EQ(FindFailure(2, body), "");
 }
 
 TEST(RunFilesTest, MergesResumeAfterDamageIsRepaired) {

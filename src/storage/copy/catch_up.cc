@@ -771,9 +771,10 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
   uint64_t next_damaged_page_id = 0;
   for (int failure_count = 0; !volume_copy.IsShuttingDown();) {
     // Repaired images stay in memory until a checkpoint has stored them, which a full disk can delay for
-    // long.
+    // long. One that fails for damage has stored all that it can, and needs further repairs.
     if (pages.GetDamagedPages().GetMemoryBytes() >=
-        context.options.redo_memory_bytes / kRepairMemoryDivisor) {
+            context.options.redo_memory_bytes / kRepairMemoryDivisor &&
+        !volume_copy.TakeDamagedCheckpointFlag()) {
       CountRarePath("repair_waits_for_checkpoint");
       volume_copy.StartCheckpoint();
       context.fibers.Sleep(context.options.retry_delay_ns);

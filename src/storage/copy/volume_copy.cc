@@ -552,6 +552,7 @@ void VolumeCopy::RunCheckpoint() {
     const bool has_repairs = stored_.GetPages().GetDamagedPages().GetMemoryBytes() > 0;
     status = stored_.Checkpoint();
     slots.Release();
+    has_checkpoint_found_damage_ = absl::IsDataLoss(status);
     if (absl::IsResourceExhausted(status)) context_.fold_replaced_pages();
     // Repaired pages take the space of a second copy until their partitions are folded.
     if (has_repairs && (status.ok() || IsRecoverableStoreError(status)) &&

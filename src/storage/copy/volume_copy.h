@@ -41,6 +41,8 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool IsOutOfSpace() const { return is_out_of_space_; }
   // While space is low, frees the earlier versions of the pages that a page copy has stored. Parks.
   void FoldReplacedPages();
+  // True if a checkpoint has failed for a damaged page since the last call.
+  bool TakeDamagedCheckpointFlag() { return std::exchange(has_checkpoint_found_damage_, false); }
   // It has stored pages as freed whose earlier redo is in the gap, and would fill the disk again.
   bool NeedsPageCopy() const { return needs_page_copy_; }
   void SetNeedsPageCopy(bool needs_page_copy) { needs_page_copy_ = needs_page_copy; }
@@ -177,6 +179,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   int64_t checkpoint_deadline_ns_ = io::kNoDeadline;
   bool was_active_ = false;
   bool needs_page_copy_ = false;
+  bool has_checkpoint_found_damage_ = false;
   bool is_out_of_space_ = false;  // The disk refused the latest checkpoint or page copy.
   bool is_copying_pages_ = false;
   bool is_catching_up_ = false;
