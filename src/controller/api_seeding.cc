@@ -64,6 +64,12 @@ Api::Result Api::RestoreDatabase(const Call& call) {
             "no database \"{0}\" serves, so none can be replaced; restore it with --to {0}", name));
       }
       request.replaced_id = replaced->assignment.database_id;
+      // The new database inherits the record's password, which may be a snapshot's.
+      if (!store_.IsRecordCurrent(request.replaced_id) && name == request.name) {
+        return absl::UnavailableError(fmt::format("{}; if they are lost for good, restore it as {}",
+                                                  GetStatusMessage(MakeUnauditedError()),
+                                                  FormatQualifiedName(name, request.replaced_id)));
+      }
     }
     absl::StatusOr<SeedPlan> plan = archives_.PlanRestore(request, call.request_key);
     // Its user has interrupted the command, or has been told of a timeout.

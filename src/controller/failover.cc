@@ -303,22 +303,43 @@ absl::Status Failover::FinishFailover(const Probe& probe) {
 
 absl::Status Failover::FenceEarlierAgent(const control::RegisterNode& request) {
   const std::set served(request.serving_generations.begin(), request.serving_generations.end());
-  std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state != DatabaseState::kReady || record.host != request.name ||
-        served.contains({id, record.assignment.generation}))
-      continue;
-    TUSKER_RETURN_IF_ERROR(fleet_.CheckRecordIsCurrent(record));
-    ids.push_back(id);
+    if (record.state == DatabaseState::kReady && record.host == request.name &&
+        !served.contains({id, record.assignment.generation}))
+      shared_generations_[id] = record.assignment.generation;
   }
+  const absl::Status status = RaiseSharedGenerations(request.name);
+  // The earlier agent keeps the name, and may return to its computes.
+  if (!status.ok()) {
+    std::erase_if(shared_generations_, [&](const auto& entry) {
+      const DatabaseRecord* const record = store_.FindDatabase(entry.first);
+      return record != nullptr && record->host == request.name && store_.IsRecordCurrent(entry.first);
+    });
+  }
+  return status;
+}
+
+absl::Status Failover::RaiseSharedGenerations(const std::string& host) {
+  std::erase_if(shared_generations_, [&](const auto& entry) {
+    const DatabaseRecord* const record = store_.FindDatabase(entry.first);
+    return record == nullptr || record->state != DatabaseState::kReady ||
+           record->assignment.generation != entry.second;
+  });
+  std::vector<std::pair<control::DatabaseId, uint64_t>> generations;
+  std::ranges::copy_if(shared_generations_, std::back_inserter(generations), [&](const auto& entry) {
+    // A change would publish a record that may be a snapshot's. Until then no agent gets it.
+    return store_.IsRecordCurrent(entry.first) &&
+           (host.empty() || store_.FindDatabase(entry.first)->host == host);
+  });
   absl::Status status;
-  io::ForEachConcurrently(ids.size(), kMaxConcurrentFencingCount, [&](size_t index) {
-    status.Update(fleet_.UpdateDatabase(ids[index], [&](DatabaseRecord& record) {
-      if (record.state != DatabaseState::kReady || record.host != request.name)
-        return absl::AbortedError("a database has left the host during the registration");
+  io::ForEachConcurrently(generations.size(), kMaxConcurrentFencingCount, [&](size_t index) {
+    const absl::Status raised = fleet_.UpdateDatabase(generations[index].first, [&](DatabaseRecord& record) {
+      if (record.state != DatabaseState::kReady || record.assignment.generation != generations[index].second)
+        return absl::AlreadyExistsError("the generation has ended");
       record.assignment.generation = fleet_.MakeGeneration(record);
       return absl::OkStatus();
-    }));
+    });
+    if (!absl::IsAlreadyExists(raised)) status.Update(raised);
   });
   return status;
 }

@@ -16,7 +16,6 @@ constexpr size_t kMaxConcurrentCheckCount = 64;
 absl::StatusOr<control::Assignment> Fleet::StoreReplacementRecord(const Creation& creation,
                                                                   const Receipt& receipt) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord replaced, GetReplacedDatabase(creation));
-  TUSKER_RETURN_IF_ERROR(CheckRecordIsCurrent(replaced));
   // A new leader may not have resumed the earlier one yet.
   if (seeding_ids_.contains(creation.name) ||
       std::ranges::any_of(

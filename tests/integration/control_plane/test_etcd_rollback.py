@@ -216,3 +216,17 @@ def test_former_members_do_not_confirm_a_record_of_a_snapshot(start_cluster):
     start_nodes(cluster, *stopped_names)
     wait_until(lambda: list(list_databases(cluster)) == ["live"])
     assert query_value(url.replace("/shop", "/live"), "TABLE t") == 1
+
+
+def test_a_new_leader_restores_a_database_with_lost_nodes_in_place_by_its_id(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12")
+    url = create_with_row(cluster, "shop")
+    cluster.run("db", "restore", "shop", "--at", "latest", "--to", "copy")  # So the archive has the row.
+    status = cluster.get_database_status("shop")
+    stop_nodes(cluster, "controller-1", *status["storage_nodes"][:4])
+    start_nodes(cluster, "controller-1")
+    reference = f"shop.{status['id']}"
+    result = cluster.run("db", "restore", "shop", "--at", "latest", "--in-place", check=False)
+    assert f"restore it as {reference}" in result.stderr
+    cluster.run("db", "restore", reference, "--at", "latest", "--in-place")
+    assert query_value(url, "TABLE t") == 1

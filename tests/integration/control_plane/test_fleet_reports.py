@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, find_leader, query_value, read_metric
+from control_plane_support import (call_api, create_with_row, find_leader, query_value, read_metric,
+                                   start_nodes, stop_nodes)
 from fault_support import FaultShim, Proxy
 
 from support.clients import run_psql
@@ -235,6 +236,25 @@ def test_an_agent_that_takes_the_name_of_a_silent_one_fences_its_computes(start_
         wait_until(lambda: log_path.read_text().count("cannot register agent-1") > refusal_count + 2)
         assert query_value(url, "SELECT count(*) FROM t") == 2
         assert cluster.get_database_status("shop")["pid"] == status["pid"]
+
+
+def test_a_database_without_storage_nodes_gets_its_generation_after_a_takeover(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "shop")
+    first_status = cluster.get_database_status("shop")
+    storage_names = first_status["storage_nodes"]
+    agent_pid = cluster.get_node("agent-1")["pid"]
+    stop_nodes(cluster, "controller-1", *storage_names)
+    start_nodes(cluster, "controller-1")
+    with contextlib.ExitStack() as stack, run_second_agent(cluster, tmp_path) as address:
+        os.kill(agent_pid, signal.SIGSTOP)
+        stack.callback(os.kill, agent_pid, signal.SIGCONT)
+        wait_until(lambda: address in json.dumps(call_api(cluster, "GET", "/v1/nodes")))
+        start_nodes(cluster, *storage_names)
+        status = wait_until(lambda: (status := cluster.get_database_status("shop"))["state"] == "ready"
+                            and status["generation"] > first_status["generation"] and status, 60)
+        stack.callback(os.kill, status["pid"], signal.SIGKILL)  # It outlives the second agent.
+        assert query_value(url, "TABLE t") == 1
 
 
 def test_a_clone_has_its_own_resize_history(cluster, database_name):
