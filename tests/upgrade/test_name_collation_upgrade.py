@@ -36,6 +36,38 @@ def test_stored_casts_to_name_keep_their_meaning():
             assert connection.execute("SELECT * FROM tusker_check(%s)", [table]).fetchall() == []
 
 
+def test_stored_cast_to_name_does_not_override_an_explicit_collation():
+    key = """lower(label::name || (label COLLATE "default")) || lower(label::name)"""
+
+    def prepare(connection):
+        connection.execute(f"""
+            CREATE FUNCTION get_key(label text) RETURNS text IMMUTABLE RETURN {key};
+            CREATE TABLE person AS SELECT 'É' AS label; CREATE UNIQUE INDEX ON person (get_key(label));
+            CREATE VIEW folded AS SELECT {key} AS key, lower((label COLLATE "default")::name) FROM person""")
+        assert connection.execute("TABLE folded").fetchall() == [("ééÉ", "é")]
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        assert connection.execute("TABLE folded").fetchall() == [("ééÉ", "é")]
+        assert connection.execute("INSERT INTO person VALUES ('É') ON CONFLICT DO NOTHING").rowcount == 0
+        assert connection.execute("SELECT * FROM tusker_check('person')").fetchall() == []
+
+
+def test_stored_conflict_target_with_a_cast_to_name_matches_its_index():
+    target = "(lower(label::name)) WHERE upper(label::name) <> 'A'"
+
+    def prepare(connection):
+        connection.execute(f"""
+            CREATE TABLE person (label text); CREATE UNIQUE INDEX ON person {target};
+            CREATE PROCEDURE add_person(text) BEGIN ATOMIC
+              INSERT INTO person VALUES ($1) ON CONFLICT {target} DO UPDATE SET label = lower($1::name);
+            END;
+            CALL add_person('ÉB')""")
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        connection.execute("CALL add_person('ÉB')")
+        assert connection.execute("TABLE person").fetchall() == [("Éb",)]
+
+
 def test_indexes_on_other_names_have_their_rows():
     keys = ["fold_result(label)", "fold_item(label)", "fold_field(label)", "lower(to_name(label))",
             "lower((to_names(label))[1])", 'lower(label::name || (label COLLATE "default"))']

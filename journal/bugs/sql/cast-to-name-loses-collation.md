@@ -8,7 +8,10 @@ Found by the independent comparison of single sessions with PostgreSQL.
   An index on a routine whose string body has such a cast is compared with its table, and rebuilt if it differs. If 0.2.0 built it and the routine passes that value to another routine, neither set of rules reproduces it, so it needs `REINDEX`.
 - **Rejected.** Giving all stored text the new meaning: generated columns would be stale, and checks could fail on old rows.
 - **Failed.** Indexes first got the `COLLATE` too, so `ON CONFLICT (lower(label::name))` no longer matched. And routines' results changed in places where no `COLLATE` can stand, which left indexes with stale keys.
-  The independent test of the fix found both.
+  The independent test of the fix found both, and then two more:
+  - The added `COLLATE "C"` overrode a `COLLATE "default"` in the same expression, so a view changed its rows, and an index on a routine with an SQL-standard body missed rows.
+    There the cast now becomes `COALESCE(cast, NULL::name)`, whose "C" is implicit. Only comparing the index would have left the view wrong. `test_stored_cast_to_name_does_not_override_an_explicit_collation` covers it.
+  - A stored `ON CONFLICT` target still got the `COLLATE`, and failed with 42P10. It now stays unchanged, like its index. `test_stored_conflict_target_with_a_cast_to_name_matches_its_index` covers it.
 - **What remains.** A name still has "C" as a routine's parameter or variable, a record's field, an item of `FROM`, a routine's set or array, and a column of `CREATE TABLE AS`.
 - **Cost.** An object whose text has such a cast is stored with version 2, which 0.2.0 refuses. All others keep version 1. Speed was not measured.
 - **Test.** `tests/differential/scripts/name_collation.sql`, and `test_stored_casts_to_name_keep_their_meaning` on data of 0.2.0.

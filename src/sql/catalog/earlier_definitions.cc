@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -173,7 +174,26 @@ bool DerivesNameCollation(const CatalogSnapshot& catalog, const ast::Expression&
 
 enum class TextForm : uint8_t { kExpression, kIndexExpression, kQueries };
 
-// Returns `text` with COLLATE "C" after each such node that has no COLLATE, or nothing if there is none.
+// Returns `node COLLATE "C"`.
+ast::Expression MakeExplicitAsciiNode(const ast::Expression& node, memory::Arena& arena) {
+  ast::Expression collated{.kind = ast::ExpressionKind::kCollate,
+                           .arguments = arena.NewArray<ast::Expression*>(1),
+                           .names = arena.NewArray<std::string_view>(1)};
+  collated.arguments[0] = arena.New<ast::Expression>(node);
+  collated.names[0] = "C";
+  return collated;
+}
+
+// Returns `COALESCE(node, NULL::name)`, whose collation "C" an explicit COLLATE overrides.
+ast::Expression MakeImplicitAsciiNode(const ast::Expression& node, memory::Arena& arena) {
+  const bool is_array = node.kind == ast::ExpressionKind::kCast && node.type->is_array;
+  ast::Expression* coalesce =
+      ParseExpression(is_array ? "COALESCE(NULL, NULL::name[])" : "COALESCE(NULL, NULL::name)", arena);
+  *coalesce->arguments[0] = node;
+  return *coalesce;
+}
+
+// Returns `text` with the collation "C" on each such node that has no COLLATE, or nothing if there is none.
 std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, const std::string& text,
                                              TextForm form) {
   const auto may_be_called = [&](const auto& entry) {
@@ -187,12 +207,28 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
   memory::Arena arena;
   std::set<const ast::Expression*> skipped_nodes;
   std::vector<ast::Expression*> nodes;
+  std::map<const ast::Expression*, const ast::Expression*> root_by_node;
+  std::set<const ast::Expression*> roots_with_default_collation;
   SyntaxWalker walker;
+  walker.visit_query = [&](const ast::Query& query) {
+    if (query.on_conflict == nullptr) return;
+    // A conflict target must match its index, whose text does not change.
+    SyntaxWalker target_walker;
+    target_walker.visit_expression = [&](const ast::Expression& node) { skipped_nodes.insert(&node); };
+    for (const ast::IndexElement& key : query.on_conflict->index_elements) target_walker.Walk(key.expression);
+    target_walker.Walk(query.on_conflict->index_predicate);
+  };
   walker.visit_item = [&](ast::FromItem& item) {
     skipped_nodes.insert(item.calls.begin(), item.calls.end());
   };
   walker.visit_expression = [&](ast::Expression& node) {
-    if (node.kind == ast::ExpressionKind::kCollate) skipped_nodes.insert(node.arguments[0]);
+    const ast::Expression* root = root_by_node.try_emplace(&node, &node).first->second;
+    for (const ast::Expression* argument : node.arguments) root_by_node[argument] = root;
+    if (node.kind == ast::ExpressionKind::kCollate) {
+      skipped_nodes.insert(node.arguments[0]);
+      if (node.names.back() == "default" || node.names.back() == "C.utf8")
+        roots_with_default_collation.insert(root);
+    }
     if (!skipped_nodes.contains(&node) && DerivesNameCollation(catalog, node)) nodes.push_back(&node);
   };
   ast::Expression* expression = nullptr;
@@ -211,12 +247,13 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
   }
   if (nodes.empty()) return std::nullopt;
   for (ast::Expression* node : nodes) {
-    ast::Expression collated{.kind = ast::ExpressionKind::kCollate,
-                             .arguments = arena.NewArray<ast::Expression*>(1),
-                             .names = arena.NewArray<std::string_view>(1)};
-    collated.arguments[0] = arena.New<ast::Expression>(*node);
-    collated.names[0] = "C";
-    *node = collated;
+    // An explicit "C" would override another COLLATE in the same expression.
+    const ast::Expression* root = root_by_node.at(node);
+    if (!roots_with_default_collation.contains(root)) {
+      *node = MakeExplicitAsciiNode(*node, arena);
+    } else if (node != root) {
+      *node = MakeImplicitAsciiNode(*node, arena);
+    }
   }
   if (expression != nullptr) return DeparseExpression(*expression);
   std::string result;
