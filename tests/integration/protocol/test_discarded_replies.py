@@ -139,8 +139,10 @@ def test_refused_write_leaves_the_session_like_a_discarded_reply(cluster, databa
     with pause_quorum(cluster):
         assert writer.exchange(COMMIT) == "E(08007) Z(I)"
         wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
-        for client, request in zip(clients, requests):
-            assert client.exchange(request).removeprefix("1 2 ") == "E(58000) Z(I)"
+        replies = [client.exchange(request) for client, request in zip(clients, requests)]
+        assert replies[:-1] == ["E(58000) Z(I)"] * 3
+        # Only the extended query can have a ParseComplete and a BindComplete.
+        assert replies[-1].removeprefix("1 2 ") == "E(58000) Z(I)"
         # The lock of an earlier request stays.
         pipeline = make_query("SELECT pg_advisory_lock(3)") + make_query(INSERT)
         assert pipeliner.exchange(pipeline, count=2).endswith("C(SELECT 1) Z(I) E(58000) Z(I)")
