@@ -49,7 +49,7 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
       copy_(gateway.GetStatePool()),
       slot_(gateway.GetSlots(), id),
       id_(id),
-      may_only_cancel_(gateway.AwaitsCancelRequests()) {
+      may_only_cancel_(gateway.IsDraining() && gateway.IsOnApplicationHost()) {
   stream_->LimitReadSize(kMinReadBytes);
   stream_->SetHandler(this);
   // A burst of new connections must not delay the open sessions.
@@ -71,7 +71,6 @@ Client::~Client() {
 }
 
 size_t Client::OnData(std::string_view input) {
-  if (handshake_ == nullptr) gateway_.ExpectCancelRequests();
   if (routing_ != nullptr && routing_->answered_bytes > 0) {
     const size_t answered_bytes = std::exchange(routing_->answered_bytes, 0);
     return answered_bytes + (input.size() > answered_bytes ? OnData(input.substr(answered_bytes)) : 0);

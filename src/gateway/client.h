@@ -48,7 +48,6 @@ class Client final : private io::StreamHandler {
   // From the loss of its compute until the next one has resumed it from the gateway's copy.
   bool HasLostCompute() const { return has_lost_compute_; }
   bool HasWaitingRequest() const { return has_unread_request_ || !tracker_.IsIdle(); }
-  bool HasCancelableRequest() const { return handshake_ == nullptr && !is_closing_ && HasWaitingRequest(); }
   // Sends the kOpen of a session that has lost its compute, and returns its size. Returns 0 if it has done so
   // on this link before.
   size_t SendResumption();

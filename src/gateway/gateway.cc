@@ -33,7 +33,6 @@ constexpr int64_t kCancelTimeoutNs = 2 * kSecond;
 // A cancel request outlives its connection, so the connection limit does not bound their fibers.
 constexpr int kMaxCancelFiberCount = 64;
 constexpr int64_t kRoutePollIntervalNs = 2 * kMillisecond;
-constexpr int64_t kDrainPollIntervalNs = 10 * kMillisecond;
 constexpr int64_t kSaveIntervalNs = 1 * kSecond;
 
 }  // namespace
@@ -119,19 +118,14 @@ absl::Status Gateway::LoadDatabaseUrls() {
   return absl::OkStatus();
 }
 
-absl::Status Gateway::Listen() {
+absl::Status Gateway::Start() {
+  TUSKER_RETURN_IF_ERROR(LoadCertificate());
+  TUSKER_RETURN_IF_ERROR(IsOnApplicationHost() ? LoadDatabaseUrls() : JoinCluster());
   // Application gateways cannot forward cancel requests to each other, so each has a port of its own.
   TUSKER_ASSIGN_OR_RETURN(listener_, environment_.network.Listen(
                                          GetLoop(), options_.client_address,
                                          {.share_port = !IsOnApplicationHost(), .allows_stalled_peers = true},
                                          std::bind_front(&Gateway::AcceptClient, this)));
-  return absl::OkStatus();
-}
-
-absl::Status Gateway::Start() {
-  TUSKER_RETURN_IF_ERROR(LoadCertificate());
-  TUSKER_RETURN_IF_ERROR(IsOnApplicationHost() ? LoadDatabaseUrls() : JoinCluster());
-  TUSKER_RETURN_IF_ERROR(Listen());
   LogInfo("serving {} databases on {}", databases_.size(), options_.client_address);
   return absl::OkStatus();
 }
@@ -151,47 +145,26 @@ absl::Status Gateway::LoadCertificate() {
 
 void Gateway::Drain() {
   LogInfo("draining {} connections", clients_.size());
-  if (std::exchange(is_draining_, true)) return;
-  if (listener_ == nullptr) return ExitIfDrained();
-  GetLoop().SpawnFiber([this] {
-    // Long enough for the TCP handshakes in progress, and less than the time after which a client repeats
-    // one.
-    constexpr int64_t kFirstCloseDelayNs = 500 * kMillisecond;
-    UpdateDrainingListener(kFirstCloseDelayNs);
-    while (listener_ != nullptr || IsOnApplicationHost()) {
-      io::SleepFor(kDrainPollIntervalNs);
-      UpdateDrainingListener(kDrainPollIntervalNs);
-    }
-  });
+  is_draining_ = true;
+  AdvanceDrain();
 }
 
-void Gateway::ExpectCancelRequests() {
-  if (is_draining_ && IsOnApplicationHost() && !awaits_cancel_requests_)
-    GetLoop().SpawnFiber([this] { UpdateDrainingListener(kDrainPollIntervalNs); });
-}
-
-// Some drivers try the next host of their URL only if the port is closed. But no peer could forward the
-// cancel requests of an application gateway's sessions, so its port is open while one of them has a request.
-void Gateway::UpdateDrainingListener(int64_t close_delay_ns) {
-  awaits_cancel_requests_ = IsOnApplicationHost() && std::ranges::any_of(clients_, [](const auto& entry) {
-                              return entry.second->HasCancelableRequest();
-                            });
-  const bool is_closing = listener_close_ns_.has_value();
-  if (is_closing && (awaits_cancel_requests_ || io::GetMonotonicNs() >= *listener_close_ns_)) {
+void Gateway::AdvanceDrain() {
+  if (!is_draining_) return;
+  if (listener_ == nullptr) {
+    if (clients_.empty()) std::_Exit(0);
+    return;
+  }
+  // No peer could forward the cancel requests of an application gateway's sessions.
+  if (IsOnApplicationHost() && !clients_.empty()) return;
+  if (std::exchange(is_closing_listener_, true)) return;
+  // Long enough for the TCP handshakes in progress, and less than the time after which a client repeats one.
+  constexpr int64_t kListenerCloseDelayNs = 500 * kMillisecond;
+  listener_->IgnoreNewConnections();
+  GetLoop().RunAfter(kListenerCloseDelayNs, [this] {
     listener_.reset();
-    listener_close_ns_.reset();
-    ExitIfDrained();
-  }
-  if (awaits_cancel_requests_ && listener_ == nullptr) {
-    Listen().IgnoreError();  // A new gateway may have taken the port.
-  } else if (!awaits_cancel_requests_ && listener_ != nullptr && !is_closing) {
-    listener_->IgnoreNewConnections();
-    listener_close_ns_ = io::GetMonotonicNs() + close_delay_ns;
-  }
-}
-
-void Gateway::ExitIfDrained() const {
-  if (is_draining_ && clients_.empty() && listener_ == nullptr) std::_Exit(0);
+    AdvanceDrain();
+  });
 }
 
 std::vector<service::Sample> Gateway::CollectMetrics() const {
@@ -277,7 +250,7 @@ Client* Gateway::FindClient(pgwire::SessionId id) const {
 
 void Gateway::RemoveClient(pgwire::SessionId id) {
   clients_.extract(id);
-  ExitIfDrained();
+  AdvanceDrain();
 }
 
 void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id) {

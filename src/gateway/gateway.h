@@ -65,13 +65,10 @@ class Gateway {
   absl::Status LoadDatabaseUrls();
   // Stops accepting connections, and exits when the last one has closed.
   void Drain();
-  // For each input of an open session.
-  void ExpectCancelRequests();
   std::vector<service::Sample> CollectMetrics() const;
 
   const GatewayOptions& GetOptions() const { return options_; }
-  // It drains, and its port is open for nothing else.
-  bool AwaitsCancelRequests() const { return awaits_cancel_requests_; }
+  bool IsDraining() const { return is_draining_; }
   bool IsOnApplicationHost() const { return !options_.database_urls_path.empty(); }
   // It belongs to the cluster, and has no connection to a controller.
   bool MayMissRoutes() const { return controller_ != nullptr && controller_->GetChannel() == nullptr; }
@@ -118,10 +115,8 @@ class Gateway {
   void PollRouteWaiters();
   // Parks until the routes are known.
   absl::Status JoinCluster();
-  absl::Status Listen();
-  // Call it on a fiber. A port that is no longer needed ignores connections for `close_delay_ns`.
-  void UpdateDrainingListener(int64_t close_delay_ns);
-  void ExitIfDrained() const;
+  // In a drain, closes the listener once it is not needed, and then exits once no connection is left.
+  void AdvanceDrain();
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
   control::Heartbeat MakeHeartbeat(bool is_first);
@@ -167,8 +162,7 @@ class Gateway {
   bool is_eviction_scheduled_ = false;
   int cancel_fiber_count_ = 0;
   bool is_draining_ = false;
-  bool awaits_cancel_requests_ = false;
-  std::optional<int64_t> listener_close_ns_;  // Set while it ignores connections.
+  bool is_closing_listener_ = false;
   Counters counters_;
 };
 

@@ -3,7 +3,6 @@
 import asyncio
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
 import asyncpg
 import psycopg
@@ -15,17 +14,15 @@ from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 
 
-@expect_known_issue("a draining application gateway listens for cancel requests while any request runs")
-def test_asyncpg_passes_a_draining_gateway_with_a_running_request(cluster, database_url, tmp_path):
+@expect_known_issue("a draining application gateway keeps its port open for cancel requests")
+def test_asyncpg_passes_a_draining_gateway(cluster, database_url, tmp_path):
     async def connect(url):
         await (await asyncpg.connect(url)).close()
 
     gateway = ApplicationGateway(cluster, tmp_path / "urls")
-    with ThreadPoolExecutor(1) as executor, gateway.serve(database_url) as url:
-        connection = psycopg.connect(url, autocommit=True)
-        executor.submit(connection.execute, "SELECT pg_sleep(60)")
+    with gateway.serve(database_url) as url, psycopg.connect(url, autocommit=True):
         gateway.process.send_signal(signal.SIGUSR1)
-        wait_until(lambda: "shutting down" in get_connection_error(url))
+        wait_until(lambda: get_connection_error(url))
         two_hosts_url = url.replace(f":{gateway.port}/", f":{gateway.port},127.0.0.1:{cluster.port}/")
         try:
             asyncio.run(connect(two_hosts_url))

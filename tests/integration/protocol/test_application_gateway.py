@@ -1,6 +1,5 @@
 """A gateway on an application's host, which has database URLs instead of the cluster key."""
 
-import asyncio
 import base64
 import contextlib
 import hashlib
@@ -12,10 +11,10 @@ import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import asyncpg
 import psycopg
 import pytest
 from control_plane_support import is_stopped
+from test_gateway import SSL_REQUEST
 
 from support.cluster import BIN_DIRECTORY, wait_until
 
@@ -41,13 +40,13 @@ class ApplicationGateway:
         return url.replace(f":{self.cluster.port}/", f":{self.port}/")
 
     @contextlib.contextmanager
-    def serve(self, url, **variables):
+    def serve(self, url, *, expects_exit=False, **variables):
         self.urls_path.write_bytes(f"\ufeff# As an editor saves it.\r\n\r\n {url} ".encode())
         with subprocess.Popen(self.command, env=os.environ | variables) as self.process:
             try:
                 wait_until(lambda: not get_connection_error(self.make_local_url(url)))
                 yield self.make_local_url(url)
-                assert self.process.poll() is None
+                assert self.process.wait(30) == 0 if expects_exit else self.process.poll() is None
             finally:
                 self.process.kill()
 
@@ -74,25 +73,29 @@ def test_draining_gateway_cancels_and_opens_no_session(cluster, database_url, tm
         connection = sessions.enter_context(contextlib.closing(psycopg.connect(url, autocommit=True)))
         gateway.process.send_signal(signal.SIGUSR1)
         wait_until(lambda: get_connection_error(url))
+        assert "shutting down" in get_connection_error(url)
         two_hosts_url = url.replace(f":{gateway.port}/", f":{gateway.port},127.0.0.1:{cluster.port}/")
+        assert not get_connection_error(two_hosts_url)
+        sleep = executor.submit(connection.execute, "SELECT pg_sleep(20)")
+        wait_until(lambda: connection.cancel() or sleep.done())
+        assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
+        assert "shutting down" in get_connection_error(url)
 
-        async def connect_asyncpg():
-            await (await asyncpg.connect(two_hosts_url)).close()
 
-        observer = sessions.enter_context(psycopg.connect(database_url, autocommit=True))
-        pid = connection.info.backend_pid
-        for logs_in in False, True:
-            wait_until(lambda: "Connection refused" in get_connection_error(url))
-            asyncio.run(connect_asyncpg())
-            sleep = executor.submit(connection.execute, "SELECT pg_sleep(20)")
-            while not observer.execute(f"SELECT FROM pg_stat_activity WHERE pid = {pid} AND state = 'active'"
-                                       ).rowcount:
-                assert not sleep.done()
-            if logs_in:
-                assert "shutting down" in get_connection_error(url)
-                assert not get_connection_error(two_hosts_url)
-            connection.cancel()
-            assert isinstance(sleep.exception(), psycopg.errors.QueryCanceled)
+def test_drained_gateway_answers_pending_connections_before_it_exits(cluster, database_url, tmp_path):
+    gateway = ApplicationGateway(cluster, tmp_path / "urls")
+    with gateway.serve(database_url, expects_exit=True), contextlib.ExitStack() as stack:
+        gateway.process.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: is_stopped(gateway.process.pid))
+            gateway.process.send_signal(signal.SIGUSR1)
+            sockets = [stack.enter_context(socket.create_connection(("127.0.0.1", gateway.port), timeout=30))
+                       for _ in range(20)]
+        finally:
+            gateway.process.send_signal(signal.SIGCONT)
+        for client in sockets:
+            client.sendall(SSL_REQUEST)
+            assert client.recv(1) == b"N"
 
 
 def test_sessions_have_the_role_of_the_url(cluster, database_url, connection, tmp_path):
