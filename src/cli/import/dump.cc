@@ -144,13 +144,17 @@ std::string ChooseTimeZone(const std::string& url, const std::string& reader_rol
 }
 
 void RequireReproducibleObjects(bench::Connection& session, const std::string& reader_role) {
-  if (const std::optional<std::string> problem = FindIrreproducibleObject(session, reader_role)) {
+  std::vector<std::string> unverified_objects;
+  if (const std::optional<std::string> problem =
+          FindIrreproducibleObject(session, reader_role, &unverified_objects)) {
     throw std::runtime_error(
         fmt::format("nothing was dumped, because a restore under the database's settings (time zone {}) "
                     "would fail or differ: {}. "
                     "Pass the application's --time-zone, repair the table, or pass --skip-verification",
                     session.Execute("SHOW TimeZone").GetText(), *problem));
   }
+  for (const std::string& description : unverified_objects)
+    fmt::print(stderr, "Test a restore of this dump, because it could not verify {}\n", description);
 }
 
 bool HasDataCommentInDefinition(const std::string& url) {

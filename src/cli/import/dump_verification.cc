@@ -33,11 +33,13 @@ constexpr char kVerificationQueries[] = R"(
 }  // namespace
 
 std::optional<std::string> FindIrreproducibleObject(bench::Connection& session,
-                                                    const std::string& reader_role) {
+                                                    const std::string& reader_role,
+                                                    std::vector<std::string>* unverified_objects) {
   const bench::QueryResult queries = session.Execute(kVerificationQueries);
   for (int row = 0; row < queries.GetRowCount(); ++row) {
     const bool uses_role = !reader_role.empty() && queries.GetInteger(row, 2) == 0;
     std::string problem;
+    bool is_verified = true;
     try {
       // The role only opens the cursor, so that an expression sees the owner, as in a restore.
       const bench::QueryResult result = session.Execute(
@@ -49,11 +51,14 @@ std::optional<std::string> FindIrreproducibleObject(bench::Connection& session,
     } catch (const bench::SqlError& error) {
       if (!session.IsOpen()) throw;
       // A restore loads the rows before it enables row-level security or revokes a privilege, and may write.
-      if (error.sqlstate != "42501" && error.sqlstate != "25006") problem = error.what();
+      is_verified = error.sqlstate != "42501" && error.sqlstate != "25006";
+      problem = error.what();
     }
     session.Execute("ROLLBACK");
-    if (!problem.empty())
-      return fmt::format("table {}: {}", queries.GetText(row, 0), problem.substr(0, problem.find('\n')));
+    if (problem.empty()) continue;
+    problem = fmt::format("table {}: {}", queries.GetText(row, 0), problem.substr(0, problem.find('\n')));
+    if (is_verified) return problem;
+    if (unverified_objects != nullptr) unverified_objects->push_back(problem);
   }
   return std::nullopt;
 }

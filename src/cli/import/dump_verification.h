@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "bench/load/connection.h"
 
@@ -12,8 +13,9 @@ namespace tusker::cli {
 // claims to be immutable. Describes one constraint that a row violates under the settings of `session`, or
 // one index or generated column that has other values than its routine gives. `reader_role`, unless it is
 // empty, reads the rows that row-level security hides from the owner. Throws std::runtime_error if the
-// connection fails.
+// connection fails. Describes each object that only a restore can evaluate in `unverified_objects`, if given.
 std::optional<std::string> FindIrreproducibleObject(bench::Connection& session,
-                                                    const std::string& reader_role);
+                                                    const std::string& reader_role,
+                                                    std::vector<std::string>* unverified_objects = nullptr);
 
 }  // namespace tusker::cli

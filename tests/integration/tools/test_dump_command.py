@@ -105,6 +105,17 @@ def test_a_constraint_is_verified_as_the_restore_evaluates_it(database_url, rest
     assert query_value(restore_dump(), "SELECT count(*) FROM sale, blocked") == 1
 
 
+def test_a_dump_reports_a_constraint_that_it_cannot_verify(cluster, database_name, database_url, tmp_path):
+    run_psql(database_url, """
+        CREATE TABLE blocked (id int);
+        ALTER TABLE blocked ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE FUNCTION is_allowed(int) RETURNS bool LANGUAGE sql STABLE
+          AS 'SELECT NOT EXISTS (SELECT FROM public.blocked WHERE id = $1)';
+        CREATE TABLE sale (id int CHECK (is_allowed(id))); INSERT INTO sale VALUES (1)""")
+    result = cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
+    assert result.stderr.count("could not verify table sale") == 1
+
+
 def test_an_overload_does_not_replace_a_built_in_function(database_url, restore_dump):
     run_psql(database_url, """
         CREATE FUNCTION get_one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
