@@ -1,6 +1,7 @@
 // Directed schedules for run files and their merges.
 #include <gtest/gtest.h>
 
+#include "page/redo.h"
 #include "tests/simulation/page_workload.h"
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/report.h"
@@ -169,6 +170,46 @@ TEST(RunFilesTest, ARunWithADamagedIndexOfSparsePagesIsReplacedInTime) {
 TEST(RunFilesTest, ARepairDoesNotWaitForACheckpointThatNeedsIt) {
   const auto body = [](uint64_t index) { RunRandomFaultsWithReadErrors(index == 0 ? 8000132 : 8002584); };
   EXPECT_EQ(FindFailure(2, body), "");
+}
+
+// The frozen redo formats all pages but the last, so a checkpoint does not free their newer replacements. It
+// fails until the last page is repaired, and the others take more than a quarter of the redo memory.
+TEST(RunFilesTest, ARepairContinuesWhileReplacementsAreNewerThanTheFrozenRedo) {
+  const auto body = [](uint64_t seed) {
+    constexpr page::PageId kLastPageId = 32;
+    Cluster& cluster = Cluster::Start(seed, MakeSmallClusterOptions());
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 1, kLastPageId, 'a', 100);
+    cluster.GetScheduler().RunFor(kSecond);
+    CrashNodes(cluster, "A");
+    StartNodes(cluster, "A");
+    cluster.GetScheduler().RunFor(kSecond);
+    for (const char name : kAllNames.substr(1))
+      cluster.GetNetwork().SetBlocked(node.host, cluster.GetNode(name).host, true);
+    node.disk.SetUnreadablePaths("/data/pages/");
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      for (page::PageId page_id = 1; page_id <= kLastPageId; ++page_id)
+        channels.Call(node.member.address, storage::PageHashesRequest{kVolumeId, page_id}, kSecond)
+            .IgnoreError();
+    });
+    if (const auto count = Cluster::GetStatus(node)->damaged_page_count; count < kLastPageId)
+      FailRun("only {} pages are damaged", count);
+
+    std::string redo;
+    page::AppendWriteRecord(redo, kLastPageId, 0, page::kPageHeaderBytes, "b", /*initializes_page=*/false);
+    writer.volume->Append(redo);
+    CommitPages(cluster, writer, 1, kLastPageId - 1, 'b', 100);
+    cluster.RequireProgress("a checkpoint fails",
+                            [] { return GetRarePathCount("checkpoint_postponed") > 0; });
+    CommitPages(cluster, writer, 1, kLastPageId - 1, 'c', 100);
+    cluster.GetScheduler().RunFor(100 * kMillisecond);
+    cluster.GetNetwork().Heal();
+    cluster.RequireProgress("every page is repaired",
+                            [&] { return Cluster::GetStatus(node)->damaged_page_count == 0; });
+    cluster.VerifyCopies(writer, cluster.GetMembers(kAllNames));
+  };
+  EXPECT_EQ(FindFailure(kIsSanitized ? 1 : 4, body), "");
 }
 
 TEST(RunFilesTest, MergesResumeAfterDamageIsRepaired) {

@@ -1,12 +1,18 @@
 # A repair waited for a checkpoint that needed the repair
 
-**Found by** the simulator: a page stayed damaged in seeds 8000132 and 8002584 of `random_with_read_errors`, and 8001080 of `random_with_key_rotation`.
+**Found by** the simulator at commit 5bd3b383: a page stayed damaged in seeds 8000132 and 8002584 of `random_with_read_errors`, and 8001080 of `random_with_key_rotation`.
 
 **Cause.** A repair pauses while its pages take a quarter of the redo memory, and a checkpoint fails while a page with redo is damaged. Such a checkpoint still stores the repaired pages, but in these seeds that did not free them.
-By the code, a repaired page stays in memory if the frozen redo formats it at an earlier LSN, or if it has been reported as damaged again. Which of the two it was is not known.
+A trace of the stalled checkpoints showed two reasons, each with three pages that took 24,768 bytes against a limit of 24,576:
+
+- Seed 8001080: the frozen redo formats the page at an earlier LSN than its replacement has. The checkpoint stores that older version, so the replacement must stay.
+- Seeds 8000132 and 8002584: the page was reported as damaged again while it had a replacement, so the checkpoint skips it. Which read reported it was not traced.
 
 **Fix.** Each checkpoint that fails for damage lets the repair do one more round. A full disk still stops it.
 
 **Cost.** Such pages can exceed the quarter.
 
-**Test.** `RunFilesTest.ARepairDoesNotWaitForACheckpointThatNeedsIt` replays the first two seeds. It has no directed schedule yet, so a change of the random one can make it miss the bug.
+**Test.** `RunFilesTest.ARepairContinuesWhileReplacementsAreNewerThanTheFrozenRedo` is a directed schedule for the first reason. Without the fix, 16 of its 32 pages stay damaged. Its first version passed without the fix: it healed the network right after the last commit, probably before the peers knew that commit point.
+`RunFilesTest.ARepairDoesNotWaitForACheckpointThatNeedsIt` replays the two seeds of the second reason, so a change of the random schedule can make it miss that case.
+
+The fix does not merely change the schedules: the traces of 8000132 and 8001080 are the same with and without it up to a wait of the repair for a checkpoint. With it, seeds 8000000 to 8001999 of both scenarios pass.
