@@ -308,7 +308,7 @@ absl::Status Failover::FenceEarlierAgent(const control::RegisterNode& request) {
         !served.contains({id, record.assignment.generation}))
       shared_generations_[id] = record.assignment.generation;
   }
-  const absl::Status status = RaiseSharedGenerations(request.name);
+  absl::Status status = RaiseSharedGenerations(request.name);
   // The earlier agent keeps the name, and may return to its computes.
   if (!status.ok()) {
     std::erase_if(shared_generations_, [&](const auto& entry) {
