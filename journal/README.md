@@ -110,6 +110,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [The load generator's share of the tail](load-generator.md)
 - [Measurements against earlier releases](release-measurements.md)
 - [What the fixes of 0.2.1 cost](cost-of-0.2.1.md)
+- [Where an on-sale's time goes](onsale-time-breakdown.md)
 - [Measuring the on-sale beside bulk work, logins, takeovers and overload](disturbance-benchmarks.md)
 - [The on-sale with random keys, and its roofline](random-key-benchmark.md)
 - [Overload with random keys](random-key-overload.md)

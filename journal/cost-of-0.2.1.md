@@ -1,5 +1,23 @@
 # What the fixes of 0.2.1 cost
 
+## At cc8352ab
+
+It ran alternately with 0.2.0 (3571bf99), three times each, with [a 60 s peak on 3,740 MiB](onsale-time-breakdown.md). Every run passed its checks, without an error or a disconnect. The figures are in the order of the runs.
+
+| | 0.2.0 | cc8352ab |
+| --- | --- | --- |
+| Stolen CPU, s | 357, 13, 17 | 277, 44, 3 |
+| Transactions/s at the peak | 39,973, 39,936, 39,930 | 39,976, 39,944, 39,980 |
+| Commit p50, ms | 2.43, 1.12, 1.15 | 1.89, 1.15, 1.09 |
+| Read p50, ms | 0.67, 0.18, 0.19 | 0.49, 0.22, 0.18 |
+| p99 at the peak, ms | 15.6, 3.3, 3.5 | 9.5, 3.3, 3.3 |
+| p99 of the worst window, ms | 34.8, 4.7, 5.3 | 25.1, 7.9, 5.3 |
+| The compute's cores at the peak | 3.8, 4.5, 4.4 | 4.2, 4.5, 4.5 |
+
+No cost shows beyond the spread. The 0.25 ms below are gone. In between, `statx` replaced the `fstat`, but that change was not timed alone in an on-sale.
+
+## At 92f33fc9
+
 0.2.0 (3571bf99) and 92f33fc9 ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores:
 
 ```sh
