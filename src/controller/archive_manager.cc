@@ -19,6 +19,7 @@ constexpr int64_t kMaxLagNs = 10 * kSecond;
 constexpr int64_t kDescriptionPollTimeoutNs = 8 * kSecond;
 constexpr int64_t kRestorePollTimeoutNs = 15 * kSecond;
 constexpr int64_t kRecoveryMarkerTimeoutNs = 8 * kSecond;
+constexpr int64_t kRecoveryMarkerRetryNs = 100 * kMillisecond;
 // Nothing expires with it.
 constexpr int64_t kUnlimitedRetentionSeconds = INT32_MAX;
 constexpr char kProgressPayload[] = "tusker/progress";
@@ -376,7 +377,9 @@ absl::Status ArchiveManager::AnnounceRecovery(const DatabaseRecord& record) {
   environment_.loop.SpawnFiber(
       [write, objects = archive::OpenVolumeStore(backend_, record.assignment.database_id),
        name = archive::RecoveryMarker{environment_.random.GenerateUint64()}.FormatName()] {
-        write->status = objects.WriteObject(name, "");
+        // A new archive has no catalog until the leader's first SaveCatalog.
+        while (absl::IsNotFound(write->status = objects.WriteObject(name, "")) && !write->is_abandoned)
+          io::SleepFor(kRecoveryMarkerRetryNs);
         write->finished.Set();
         // A marker without a recovery only makes a restore ask for the time of the archive's end.
         if (write->is_abandoned || !write->status.ok()) objects.RemoveObject(name).IgnoreError();

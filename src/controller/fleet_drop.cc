@@ -84,7 +84,9 @@ absl::StatusOr<control::DatabaseId> Fleet::DropDatabase(const DatabaseReference&
   const auto lock = LockName(reference.name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord* const record, FindDatabaseToDrop(reference, purges));
   const control::DatabaseId id = record->assignment.database_id;
-  if (!purges || !reference.id) TUSKER_RETURN_IF_ERROR(CheckRecordIsCurrent(*record));
+  // An unfinished creation may have too few copies to confirm its record.
+  if (record->state != DatabaseState::kCreating && !(purges && reference.id))
+    TUSKER_RETURN_IF_ERROR(CheckRecordIsCurrent(*record));
   if (record->state == DatabaseState::kCreating) {
     // The record may be that of a backup, which predates the end of the creation.
     if (!purges && !store_.IsAudited(id)) return MakeUnauditedError();

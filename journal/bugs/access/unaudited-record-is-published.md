@@ -13,7 +13,7 @@ Withholding the routes too was dropped: a gateway with an empty disk would then 
 
 **Mistakes on the way,** found by the independent test of this fix. At first any three members counted, also drained ones without a copy, and a purge outranked every other record. A purge by name then deleted the wrong database in every run,
 and a purge by id made the snapshot's password permanent. The undrop, the restore in place and the takeover had no check.
-The next test found those checks too strict: a database that had lost four nodes could not be restored in place, and kept a new agent from serving its other databases.
+The next test found those checks too strict: a database that had lost four nodes could not be restored in place, and kept a new agent from serving its other databases. CI found that an interrupted clone on three nodes could no longer be purged by name, so an unfinished creation keeps its earlier rule.
 
 **Cost.** A resize or a schedule waits for a new leader to reach enough of the database's storage nodes, as a move already did. A gateway of 0.2.0 still takes the old route, but the compute refuses its logins.
 
