@@ -119,8 +119,8 @@ void Agent::AnswerControllerCall(rpc::Channel& channel, const rpc::Message& mess
   });
   rpc::AnswerCall<control::PrepareCompute>(
       channel, message, [this](const auto& request) { return MakeAcknowledgement(PrepareCompute(request)); });
-  rpc::AnswerCall<control::ExchangeStateMarker>(
-      channel, message, std::bind_front(&StateMarkerFile::ExchangeMarker, &state_marker_));
+  rpc::AnswerCall<storage::ExchangeStateMarker>(
+      channel, message, std::bind_front(&storage::StateMarkerFile::ExchangeMarker, &state_marker_));
   rpc::AnswerCall<control::ProbeVolumes>(channel, message,
                                          std::bind_front(&StorageView::ProbeVolumes, &storage_));
   rpc::AnswerCall<control::DescribeCompute>(channel, message, std::bind_front(&Agent::DescribeCompute, this));

@@ -9,7 +9,6 @@
 
 #include "agent/host_budget.h"
 #include "agent/slot_limiter.h"
-#include "agent/state_marker_file.h"
 #include "agent/storage_view.h"
 #include "agent/supervised_process.h"
 #include "agent/usage_reporter.h"
@@ -18,6 +17,7 @@
 #include "control/replica_messages.h"
 #include "rpc/server.h"
 #include "service/metrics.h"
+#include "storage_protocol/state_marker_file.h"
 
 namespace tusker::agent {
 
@@ -193,7 +193,7 @@ class Agent {
   ProcessLauncher& launcher_;
   const io::Environment environment_;
   const AgentOptions options_;
-  StateMarkerFile state_marker_{environment_.disk, options_.data_directory + "/state-marker"};
+  storage::StateMarkerFile state_marker_{environment_.disk, options_.data_directory};
   // The exits of each database's writers, apart from handovers. An entry outlives its compute, which the
   // promotion of a standby can remove before the next scrape.
   struct ExitCount {

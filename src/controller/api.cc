@@ -159,6 +159,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
     TUSKER_RETURN_IF_ERROR(tokens_.AuthenticateToken(request.bearer_token).status());
     // That revokes the tokens again which a restore of etcd has brought back.
     if (!store_.IsLeader()) return store_.GetElection().GetStandbyReason();
+    auditor_.WaitForInventory();  // It registers the storage nodes that a snapshot lacks.
     TUSKER_RETURN_IF_ERROR(rollbacks_.WaitForFirstComparison());
     TUSKER_ASSIGN_OR_RETURN(call.token, tokens_.AuthenticateToken(request.bearer_token));
   }

@@ -18,21 +18,28 @@ constexpr size_t kMaxPeriodCount = 64;
 
 absl::Status RollbackDetector::WaitForFirstComparison() {
   while (true) {
-    if (HasUnaskedAgent()) {
+    if (HasUnaskedNode()) {
       const std::lock_guard lock(mutex_);
-      if (HasUnaskedAgent()) TUSKER_RETURN_IF_ERROR(CompareMarkers());
+      if (HasUnaskedNode()) TUSKER_RETURN_IF_ERROR(CompareMarkers());
     }
+    const StorageNodeCounts counts = CountStorageNodes();
+    const bool has_quorum = 2 * counts.answered_count >= counts.total_count;
     // Otherwise the only markers may be those of agents that etcd does not know, which have yet to register.
-    if (!compared_names_.empty() ||
-        io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() >= control::kHeartbeatTimeoutNs)
-      return absl::OkStatus();
+    if (has_quorum && counts.total_count > 0 && counts.old_release_count == 0) return absl::OkStatus();
+    if (io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() >= control::kHeartbeatTimeoutNs) {
+      if (has_quorum) return absl::OkStatus();
+      return absl::UnavailableError(
+          fmt::format("cannot tell whether the token was revoked, because only {} of {} storage nodes have "
+                      "answered this leader; the root token works meanwhile",
+                      counts.answered_count, counts.total_count));
+    }
     io::SleepFor(kRegistrationPollIntervalNs);
   }
 }
 
-bool RollbackDetector::HasUnaskedAgent() const {
+bool RollbackDetector::HasUnaskedNode() const {
   return !store_.IsLeader() || compared_term_ != store_.GetTerm() ||
-         std::ranges::any_of(ListAgentNames(), [&](const std::string& name) {
+         std::ranges::any_of(ListNodeNames(), [&](const std::string& name) {
            return nodes_.IsUp(name) && !asked_names_.contains(name);
          });
 }
@@ -48,8 +55,19 @@ absl::Status RollbackDetector::SaveTokens() {
   const std::lock_guard lock(mutex_);
   needs_publication_ = true;
   TUSKER_RETURN_IF_ERROR(CompareMarkers());
-  TUSKER_ASSIGN_OR_RETURN(const int saved_count, PublishMarker());
-  if (saved_count > 0 || ListAgentNames().empty()) return absl::OkStatus();
+  token_version_us_ = record_.version_us + 1;
+  TUSKER_RETURN_IF_ERROR(PublishMarker());
+  const StorageNodeCounts counts = CountStorageNodes();
+  if (2 * counts.current_count > counts.total_count) return absl::OkStatus();
+  if (counts.total_count > 0 && 2 * (counts.current_count + counts.old_release_count) <= counts.total_count) {
+    return absl::UnavailableError(fmt::format("only {} of {} storage nodes have stored it yet",
+                                              counts.current_count, counts.total_count));
+  }
+  // Until the storage nodes are upgraded, only the agents can keep it.
+  std::vector<std::string> names = ListNodeNames();
+  std::erase_if(names, std::bind_front(&RollbackDetector::IsStorageNode, this));
+  if (names.empty() || std::ranges::any_of(names, std::bind_front(&RollbackDetector::HasCurrentMarker, this)))
+    return absl::OkStatus();
   return absl::UnavailableError("no agent has stored it yet");
 }
 
@@ -59,13 +77,53 @@ absl::StatusOr<std::vector<RollbackDetector::Period>> RollbackDetector::ListLost
   return record_.lost_periods;
 }
 
-std::vector<std::string> RollbackDetector::ListAgentNames() const {
+std::vector<std::string> RollbackDetector::ListNodeNames() const {
   std::vector<std::string> names;
   for (const auto& [name, node] : store_.GetNodes()) {
-    if (node.role == control::NodeRole::kAgent && node.protocol_version >= control::kStateMarkerPeerVersion)
+    if (node.role == control::NodeRole::kStorage ||
+        (node.role == control::NodeRole::kAgent && node.protocol_version >= storage::kStateMarkerPeerVersion))
       names.push_back(name);
   }
   return names;
+}
+
+bool RollbackDetector::IsStorageNode(const std::string& name) const {
+  const NodeRecord* const node = store_.FindNode(name);
+  return node != nullptr && node->role == control::NodeRole::kStorage;
+}
+
+bool RollbackDetector::HasCurrentMarker(const std::string& name) const {
+  const auto found = marker_versions_us_.find(name);
+  return found != marker_versions_us_.end() &&
+         found->second >= (IsStorageNode(name) ? token_version_us_ : record_.version_us);
+}
+
+RollbackDetector::StorageNodeCounts RollbackDetector::CountStorageNodes() const {
+  StorageNodeCounts counts;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (node.role != control::NodeRole::kStorage) continue;
+    ++counts.total_count;
+    counts.answered_count += marker_versions_us_.contains(name) || old_release_names_.contains(name) ? 1 : 0;
+    counts.current_count += HasCurrentMarker(name) ? 1 : 0;
+    counts.old_release_count += old_release_names_.contains(name) ? 1 : 0;
+  }
+  return counts;
+}
+
+absl::StatusOr<storage::StateMarker> RollbackDetector::ExchangeMarker(
+    const std::string& name, const storage::ExchangeStateMarker& request) {
+  if (IsStorageNode(name)) {
+    // A storage node of an earlier release would close the connection.
+    const uint16_t version =
+        nodes_.GetChannels().GetChannel(store_.FindNode(name)->address)->GetPeerVersion();
+    if (version == 0) return absl::UnavailableError("the storage node is not connected");
+    if (version < storage::kStateMarkerPeerVersion) {
+      old_release_names_.insert(name);
+      return absl::UnimplementedError("the storage node has an earlier release");
+    }
+    old_release_names_.erase(name);
+  }
+  return nodes_.CallAgent(name, request, kCallTimeoutNs);
 }
 
 absl::Status RollbackDetector::CompareMarkers() {
@@ -85,26 +143,33 @@ absl::Status RollbackDetector::CompareMarkers() {
     has_raised_version_ = false;
     compared_names_.clear();
     asked_names_.clear();
+    marker_versions_us_.clear();
+    old_release_names_.clear();
+    // An earlier leader may have stopped between a revocation and its publication.
+    token_version_us_ = record_.version_us + 1;
   }
-  std::vector<std::string> names = ListAgentNames();
-  // At first, an agent that is up may not have registered yet.
+  std::vector<std::string> names = ListNodeNames();
   std::erase_if(names, [&](const std::string& name) {
+    // A storage node may return with an empty disk.
+    if (!nodes_.IsUp(name)) compared_names_.erase(name);
+    // At first, an agent that is up may not have registered yet.
     return compared_names_.contains(name) ||
-           (compared_term_ == term ? !nodes_.IsUp(name) : nodes_.WasSilentBeforeTerm(name));
+           (compared_term_ == term || IsStorageNode(name) ? !nodes_.IsUp(name)
+                                                          : nodes_.WasSilentBeforeTerm(name));
   });
   std::vector<std::string> up_names;
   std::ranges::copy_if(names, std::back_inserter(up_names),
                        [&](const auto& name) { return nodes_.IsUp(name); });
-  std::vector<absl::StatusOr<control::StateMarker>> markers(names.size());
-  io::ForEachConcurrently(names.size(), kMaxFiberCount, [&](size_t index) {
-    markers[index] = nodes_.CallAgent(names[index], control::ExchangeStateMarker(), kCallTimeoutNs);
-  });
+  std::vector<absl::StatusOr<storage::StateMarker>> markers(names.size());
+  io::ForEachConcurrently(names.size(), kMaxFiberCount,
+                          [&](size_t index) { markers[index] = ExchangeMarker(names[index], {}); });
   for (size_t index = 0; index < names.size(); ++index) {
     if (!markers[index].ok()) continue;
     TUSKER_RETURN_IF_ERROR(HandleMarker(*markers[index]));
     compared_names_.insert(names[index]);
     asked_names_.insert(names[index]);
-    needs_publication_ |= markers[index]->version_us != record_.version_us;
+    marker_versions_us_[names[index]] = markers[index]->version_us;
+    needs_publication_ |= !HasCurrentMarker(names[index]);
   }
   if (term != store_.GetTerm()) return MakeNotLeaderError();
   asked_names_.insert(up_names.begin(), up_names.end());
@@ -112,7 +177,7 @@ absl::Status RollbackDetector::CompareMarkers() {
   return absl::OkStatus();
 }
 
-absl::Status RollbackDetector::HandleMarker(const control::StateMarker& marker) {
+absl::Status RollbackDetector::HandleMarker(const storage::StateMarker& marker) {
   const auto found = std::ranges::find_if(record_.term_gaps, [&](const Period& each) {
     return each.start_time_us < marker.version_us && marker.version_us < each.end_time_us;
   });
@@ -125,23 +190,23 @@ absl::Status RollbackDetector::HandleMarker(const control::StateMarker& marker) 
       tokens_.RevokeUnlistedTokens(marker.token_digests, /*max_create_time_us=*/marker.version_us));
   Record record = record_;
   TUSKER_ASSIGN_OR_RETURN(const std::vector<uint64_t> stored_digests, tokens_.ListTokenDigests());
-  // Another agent's marker from the same gap may lack a token that was revoked in between.
-  if (std::ranges::count(record.lost_periods, gap.start_time_us, &Period::start_time_us) == 0)
-    record.lost_token_digests = marker.token_digests;
-  std::erase_if(record.lost_token_digests, [&](uint64_t digest) {
-    return std::ranges::count(stored_digests, digest) > 0 ||
-           std::ranges::count(marker.token_digests, digest) == 0;
-  });
-  // A later version must also replace this marker on its agent.
-  record.version_us = std::max({record.version_us, marker.version_us, clock_.GetWallTimeUs()}) + 1;
-  if (found == record_.term_gaps.end()) record.term_gaps.push_back({gap.start_time_us, record.version_us});
   std::vector<Period>& periods = record.lost_periods;
   const auto period = std::ranges::find(periods, gap.start_time_us, &Period::start_time_us);
+  // The newest marker of a gap has the tokens that were valid at its end.
+  if (period == periods.end() || marker.version_us >= period->end_time_us)
+    record.lost_token_digests = marker.token_digests;
+  std::erase_if(record.lost_token_digests,
+                [&](uint64_t digest) { return std::ranges::count(stored_digests, digest) > 0; });
+  // A later version must also replace this marker on its node.
+  record.version_us = std::max({record.version_us, marker.version_us, clock_.GetWallTimeUs()}) + 1;
+  if (found == record_.term_gaps.end()) record.term_gaps.push_back({gap.start_time_us, record.version_us});
   if (period == periods.end()) {
     periods.push_back({gap.start_time_us, marker.version_us});
   } else {
     period->end_time_us = std::max(period->end_time_us, marker.version_us);
   }
+  token_version_us_ = record.version_us;
+  needs_publication_ = true;
   return StoreRecord(std::move(record));
 }
 
@@ -163,7 +228,7 @@ absl::Status RollbackDetector::StoreRecord(Record record) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<int> RollbackDetector::PublishMarker() {
+absl::Status RollbackDetector::PublishMarker() {
   const uint64_t change_count = usage_.GetChangeCount();
   Record record = record_;
   record.version_us = std::max(record.version_us + 1, clock_.GetWallTimeUs());
@@ -171,24 +236,25 @@ absl::StatusOr<int> RollbackDetector::PublishMarker() {
   TUSKER_RETURN_IF_ERROR(StoreRecord(std::move(record)));
   has_raised_version_ = true;
   // Listed after the write, so that it has every valid token of a snapshot with a lower version.
-  control::StateMarker marker{record_.version_us};
+  storage::StateMarker marker{record_.version_us};
   TUSKER_ASSIGN_OR_RETURN(marker.token_digests, tokens_.ListTokenDigests());
   std::ranges::copy(record_.lost_token_digests, std::back_inserter(marker.token_digests));
-  const std::vector<std::string> names(compared_names_.begin(), compared_names_.end());
-  int saved_count = 0;
+  if (std::exchange(published_digests_, marker.token_digests) != marker.token_digests)
+    token_version_us_ = marker.version_us;
+  std::vector<std::string> names(compared_names_.begin(), compared_names_.end());
+  std::erase_if(names, std::bind_front(&RollbackDetector::HasCurrentMarker, this));
   io::ForEachConcurrently(names.size(), kMaxFiberCount, [&](size_t index) {
-    absl::StatusOr<control::StateMarker> stored;
-    if (nodes_.IsUp(names[index]))
-      stored = nodes_.CallAgent(names[index], control::ExchangeStateMarker{marker}, kCallTimeoutNs);
+    absl::StatusOr<storage::StateMarker> stored;
+    if (nodes_.IsUp(names[index])) stored = ExchangeMarker(names[index], {marker});
     if (stored.ok() && stored->version_us == marker.version_us) {
-      ++saved_count;
+      marker_versions_us_[names[index]] = marker.version_us;
     } else {
       compared_names_.erase(names[index]);  // Its next comparison causes a publication.
     }
   });
   needs_publication_ = false;
   published_change_count_ = change_count;
-  return saved_count;
+  return absl::OkStatus();
 }
 
 }  // namespace tusker::controller

@@ -1,19 +1,23 @@
 #pragma once
 
+#include <map>
 #include <set>
 
-#include "control/state_marker.h"
 #include "controller/node_registry.h"
 #include "controller/token_store.h"
 #include "controller/usage_ledger.h"
+#include "storage_protocol/state_marker.h"
 
 namespace tusker::controller {
 
 // Notices that etcd was restored from a snapshot or has started empty. The storage nodes have the databases'
 // records, but only etcd has the tokens and the usage. So the leader raises a version in etcd after each of
-// their changes, and copies it to the agents with the list of valid tokens. An agent's version that etcd has
-// never had shows a rollback: the tokens that the agent's list lacks are revoked again, and the period is
-// recorded as one whose usage may be incomplete. Each function parks.
+// their changes, and copies it with the list of valid tokens to the agents and, if the tokens have changed,
+// to the storage nodes. A node's version that etcd has never had shows a rollback: the tokens that the node's
+// list lacks are revoked again, and the period is recorded as one whose usage may be incomplete.
+//
+// A revocation reaches more than half of the storage nodes, and a leader hears from half of them before it
+// accepts a token. Each function parks.
 class RollbackDetector {
  public:
   struct Period {
@@ -26,12 +30,12 @@ class RollbackDetector {
                    TokenStore& tokens, const UsageLedger& usage)
       : clock_(clock), etcd_(etcd), store_(store), nodes_(nodes), tokens_(tokens), usage_(usage) {}
 
-  // Succeeds once this leader has asked every agent that etcd knows or that has registered, and has acted on
-  // the answers.
+  // Succeeds once this leader has asked every node that is up, half of the storage nodes have answered, and
+  // it has acted on the answers.
   absl::Status WaitForFirstComparison();
   // Called periodically.
   void SynchronizeIfNeeded();
-  // After a revocation. Succeeds if an agent has stored the tokens, or if no agent is able to.
+  // After a revocation. Succeeds if it will survive a restore of etcd.
   absl::Status SaveTokens();
   // Those from which etcd has lost changes, oldest first.
   absl::StatusOr<std::vector<Period>> ListLostPeriods();
@@ -47,14 +51,26 @@ class RollbackDetector {
     TUSKER_FIELDS(version_us, term_gaps, lost_periods, lost_token_digests)
   };
 
+  struct StorageNodeCounts {
+    int total_count = 0;
+    int answered_count = 0;
+    int current_count = 0;      // With a marker that has the last change of the tokens.
+    int old_release_count = 0;  // Of the answered ones. These cannot keep a marker.
+  };
+
   // These require mutex_.
   absl::Status CompareMarkers();
-  absl::Status HandleMarker(const control::StateMarker& marker);
+  absl::Status HandleMarker(const storage::StateMarker& marker);
   absl::Status StoreRecord(Record record);
-  // Returns the number of agents that have stored the new marker.
-  absl::StatusOr<int> PublishMarker();
-  std::vector<std::string> ListAgentNames() const;
-  bool HasUnaskedAgent() const;
+  absl::Status PublishMarker();
+  absl::StatusOr<storage::StateMarker> ExchangeMarker(const std::string& name,
+                                                      const storage::ExchangeStateMarker& request);
+  // The agents that can keep a marker, and all storage nodes.
+  std::vector<std::string> ListNodeNames() const;
+  bool IsStorageNode(const std::string& name) const;
+  bool HasCurrentMarker(const std::string& name) const;
+  bool HasUnaskedNode() const;
+  StorageNodeCounts CountStorageNodes() const;
 
   io::Clock& clock_;
   EtcdClient& etcd_;
@@ -70,7 +86,13 @@ class RollbackDetector {
   bool has_raised_version_ = false;
   bool needs_publication_ = false;
   uint64_t published_change_count_ = 0;  // Of the ledger.
-  // No other agent gets a marker, which would replace its evidence.
+  // A storage node needs a marker of at least this version.
+  int64_t token_version_us_ = 0;
+  std::vector<uint64_t> published_digests_;
+  // Of the marker of each node that has answered.
+  std::map<std::string, int64_t> marker_versions_us_;
+  std::set<std::string> old_release_names_;
+  // No other node gets a marker, which would replace its evidence.
   std::set<std::string> compared_names_;
   std::set<std::string> asked_names_;  // Also those that were up, and did not answer.
 };

@@ -47,7 +47,7 @@ class TokenStore {
   absl::Status RevokeToken(const std::string& name, const Receipt& receipt);
   absl::StatusOr<TokenRecord> AuthenticateToken(const std::string& token);
 
-  // For control::StateMarker.
+  // For storage::StateMarker.
   absl::StatusOr<std::vector<uint64_t>> ListTokenDigests();
   absl::Status RevokeUnlistedTokens(const std::vector<uint64_t>& digests, int64_t max_create_time_us);
 

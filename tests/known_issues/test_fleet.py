@@ -1,9 +1,7 @@
 """Open bugs of the control plane and of tokens."""
 
-from control_plane_support import start_nodes, stop_nodes
 from test_fleet_reports import get_unit_seconds
 from test_fleet_restore import replace_etcd, save_snapshot
-from test_tokens import create_token, run_with_token
 
 from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
@@ -15,19 +13,6 @@ def test_a_printed_url_authenticates_the_server(start_cluster):
     url = cluster.run("db", "create", "shop").stdout
     assert "sslmode=" in url
     check_known_issue("verify" not in url and "channel_binding" not in url, "any certificate is accepted")
-
-
-@expect_known_issue("the agents that have stored a revocation need not be those that answer after a restore")
-def test_a_revoked_token_is_refused_while_the_agent_that_knows_it_is_down(start_cluster):
-    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
-    token = create_token(cluster, "contractor", "--scope", "admin")
-    save_snapshot(cluster)
-    stop_nodes(cluster, "agent-2")
-    cluster.run("token", "revoke", "contractor")
-    stop_nodes(cluster, "agent-1", "controller-1")
-    start_nodes(cluster, "agent-2")
-    replace_etcd(cluster, restores_snapshot=True)
-    check_known_issue(run_with_token(cluster, token, "db", "list").returncode == 0, "the token is accepted")
 
 
 @expect_known_issue("only its host has a second copy of an hour's usage")

@@ -16,8 +16,7 @@ Without a restore, a delayed first attempt of a token's creation was applied aft
 
 **Rejected.** etcd's cluster id: a restore with the same members has the same one. Its revision: the first election after a restore already raises it. A list of revoked tokens grows without a bound.
 
-**What remains.** If no agent answers the first leader after a restore, the tokens of the snapshot work until one does. The same holds if only agents answer that were down during the revocation.
-Requiring a majority of the agents on both sides would close that, but would refuse every scoped token while half of the hosts are down, which is when an operator needs one.
+The agents alone were [not enough](revoked-token-with-agents-down.md).
 
 A tester found that an empty start of etcd, followed by a restore, revoked every token: the markers in between listed none. They now also list the tokens that etcd has lost without a revocation.
 

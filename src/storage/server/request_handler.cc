@@ -74,6 +74,8 @@ bool RequestHandler::HandleMessage(rpc::Channel& channel, const rpc::Message& me
       return StartCall<DeleteVolumeRequest>(channel, message);
     case SaveCatalogEntryRequest::kType:
       return StartCall<SaveCatalogEntryRequest>(channel, message);
+    case ExchangeStateMarker::kType:
+      return StartCall<ExchangeStateMarker>(channel, message);
     case NodeStatusRequest::kType:
       return StartCall<NodeStatusRequest>(channel, message);
     case ChangeMembersRequest::kType:
@@ -304,6 +306,11 @@ absl::StatusOr<EmptyReply> RequestHandler::Serve(const SaveCatalogEntryRequest& 
   (*volume_copy)->GetStored().SaveCatalogEntry(request.entry);
   if (const auto state = GetDurableState(*volume_copy); !state.ok()) return state.status();
   return EmptyReply{};
+}
+
+absl::StatusOr<StateMarker> RequestHandler::Serve(const ExchangeStateMarker& request,
+                                                  rpc::Channel& /*channel*/) {
+  return state_marker_.ExchangeMarker(request);
 }
 
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const ChangeMembersRequest& request,

@@ -7,6 +7,7 @@
 #include "storage/archiving/archive_service.h"
 #include "storage/server/key_guard.h"
 #include "storage/slices/slice_table.h"
+#include "storage_protocol/state_marker_file.h"
 
 namespace tusker::storage {
 
@@ -34,6 +35,7 @@ class RequestHandler {
   absl::StatusOr<ArchiveReport> Serve(const AssignArchiveTasksRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const DeleteVolumeRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const SaveCatalogEntryRequest& request, rpc::Channel& channel);
+  absl::StatusOr<StateMarker> Serve(const ExchangeStateMarker& request, rpc::Channel& channel);
   absl::StatusOr<NodeStatus> Serve(const NodeStatusRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const ChangeMembersRequest& request, rpc::Channel& channel);
   absl::StatusOr<EmptyReply> Serve(const ScrubRequest& request, rpc::Channel& channel);
@@ -69,6 +71,7 @@ class RequestHandler {
   SliceTable& slices_;
   KeyGuard key_guard_{context_, volumes_};
   ArchiveService archive_service_{context_, volumes_};
+  StateMarkerFile state_marker_{context_.environment.disk, context_.options.data_directory};
 };
 
 }  // namespace tusker::storage

@@ -53,7 +53,7 @@ def test_a_restore_after_an_empty_start_revokes_only_revoked_tokens(start_cluste
         start_nodes(cluster, "agent-1")
     wait_until(lambda: cluster.get_node("agent-1")["state"] == "up")
     create_token(cluster, "temporary", "--scope", "read")
-    cluster.run("token", "revoke", "temporary")  # It returns once the agent has a new marker.
+    cluster.run("token", "revoke", "temporary")  # It gives the agent a new marker.
     replace_etcd(cluster, restores_snapshot=True)
     assert "missing or wrong" in run_with_token(cluster, tokens["revoked"], "db", "list").stderr
     assert run_with_token(cluster, tokens["kept"], "db", "list").returncode == 0
@@ -72,13 +72,29 @@ def test_a_revoked_token_is_refused_before_the_agents_that_a_snapshot_lacks_regi
     assert "missing or wrong" in run_with_token(cluster, token, "db", "list").stderr
 
 
-def test_a_revocation_is_not_confirmed_before_an_agent_has_it(start_cluster):
+def test_a_revocation_is_not_confirmed_before_most_storage_nodes_have_it(start_cluster):
     cluster = start_cluster("--gateways", "1")
     token = create_token(cluster, "contractor", "--scope", "admin")
-    stop_nodes(cluster, "agent-1")
+    stop_nodes(cluster, *STORAGE_NAMES[:3])
     result = cluster.run("token", "revoke", "contractor", check=False)
     assert result.returncode == 1 and "a restore of etcd would bring it back" in result.stderr
     assert "missing or wrong" in run_with_token(cluster, token, "db", "list").stderr
+
+
+def test_a_revoked_token_is_refused_while_the_nodes_that_know_it_are_down(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    tokens = {name: create_token(cluster, name, "--scope", "admin") for name in ("kept", "revoked")}
+    save_snapshot(cluster)
+    stop_nodes(cluster, "agent-2", *STORAGE_NAMES[:2])
+    cluster.run("token", "revoke", "revoked")
+    stop_nodes(cluster, "controller-1", "agent-1", *STORAGE_NAMES[2:])
+    start_nodes(cluster, "agent-2", *STORAGE_NAMES[:2])
+    replace_etcd(cluster, restores_snapshot=True)
+    assert "only 2 of 6 storage nodes" in run_with_token(cluster, tokens["revoked"], "db", "list").stderr
+    cluster.run("db", "list")
+    start_nodes(cluster, STORAGE_NAMES[2])
+    assert "missing or wrong" in run_with_token(cluster, tokens["revoked"], "db", "list").stderr
+    assert run_with_token(cluster, tokens["kept"], "db", "list").returncode == 0
 
 
 def test_only_a_rollback_marks_usage_as_incomplete(start_cluster):
