@@ -164,20 +164,3 @@ def test_earlier_unique_index_on_replaced_routine_accepts_writes():
 
     with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
         check_outcome(get_outcome(connection, "INSERT INTO seat VALUES (2)"), "INSERT 0 1", "55000")
-
-
-@expect_known_issue("a dump does not verify a constraint that reads a table with forced row-level security")
-def test_dump_verifies_a_constraint_that_reads_a_protected_table(
-    cluster, database_name, connection, tmp_path
-):
-    connection.execute("""
-        CREATE TABLE holiday (day date);
-        ALTER TABLE holiday ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
-        CREATE FUNCTION is_valid(timestamptz, date) RETURNS bool LANGUAGE sql STABLE
-          AS 'SELECT NOT EXISTS (SELECT FROM public.holiday WHERE day = $2) AND $1::date = $2';
-        CREATE TABLE closing (at timestamptz, day date, CONSTRAINT by_day CHECK (is_valid(at, day)));
-        SET TimeZone = 'Asia/Tokyo'; INSERT INTO closing VALUES ('2024-01-01 20:00+00', '2024-01-02')""")
-    result = cluster.run("db", "dump", database_name, tmp_path / "dump.sql", check=False)
-    is_unverified = result.returncode == 0 and "could not verify table closing" in result.stderr
-    check_known_issue(is_unverified, result.stderr)
-    assert result.returncode == 1 and "by_day" in result.stderr

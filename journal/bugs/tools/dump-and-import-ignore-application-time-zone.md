@@ -19,8 +19,7 @@
 A user without `EXECUTE` could not evaluate the routine, so the comparison of zones moved to the copy, and any error of a lookup leads there.
 The dump evaluated constraints as its bypassing role, with row-level security in force; a restore does neither. That role now only opens the cursor, and 42501 is no longer taken for a violation.
 
-**What remains.** The next independent test found that such a constraint was then skipped silently, and that the script could fail to load. The dump now names its table on standard error (`test_a_dump_reports_a_constraint_that_it_cannot_verify`),
-but still does not verify it, which is a known issue. Evaluating it again as the bypassing role would refuse valid constraints that use `current_user`, and lifting `FORCE` in a transaction would lock the table; neither was tried.
+Constraints that call a routine are now [not evaluated again](dump-evaluates-routines-again.md).
 
 **Cost.** The extra scans that the manual lists; not measured. A database whose rows were written under several zones now needs `--skip-verification`.
 

@@ -1,11 +1,13 @@
 #include "cli/import/dump.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <filesystem>
 
 #include "admin/files.h"
+#include "cli/import/deferred_evaluation.h"
 #include "cli/import/dump_filter.h"
 #include "cli/import/dump_verification.h"
 #include "cli/import/pg_dump.h"
@@ -14,6 +16,7 @@
 #include "common/crypto.h"
 #include "io/disk.h"
 #include "io/random.h"
+#include "pgwire/restore_setting.h"
 
 namespace tusker::cli {
 namespace {
@@ -144,23 +147,22 @@ std::string ChooseTimeZone(const std::string& url, const std::string& reader_rol
 }
 
 void RequireReproducibleObjects(bench::Connection& session, const std::string& reader_role) {
-  std::vector<std::string> unverified_objects;
-  if (const std::optional<std::string> problem =
-          FindIrreproducibleObject(session, reader_role, &unverified_objects)) {
+  if (const std::optional<std::string> problem = FindIrreproducibleObject(session, reader_role)) {
     throw std::runtime_error(
         fmt::format("nothing was dumped, because a restore under the database's settings (time zone {}) "
                     "would fail or differ: {}. "
                     "Pass the application's --time-zone, repair the table, or pass --skip-verification",
                     session.Execute("SHOW TimeZone").GetText(), *problem));
   }
-  for (const std::string& description : unverified_objects)
-    fmt::print(stderr, "Test a restore of this dump, because it could not verify {}\n", description);
 }
 
-bool HasDataCommentInDefinition(const std::string& url) {
+int CountDataCommentsInDefinitions(const std::string& url) {
   std::string definitions;
   RunPgDump(url, {"--section=pre-data"}, [&](std::string_view output) { definitions += output; });
-  return definitions.find(kDataCommentPrefix) != std::string::npos;
+  int count = 0;
+  for (const absl::string_view line : absl::StrSplit(definitions, '\n'))
+    count += std::string_view(line.data(), line.size()).starts_with(kDataCommentPrefix);
+  return count;
 }
 
 }  // namespace
@@ -179,11 +181,15 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
   std::string statements;
   {
     const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
+    const DeferredEvaluation deferred = ReadDeferredEvaluation(*source);
+    insertions.before_rows.insert(0, deferred.before_rows);
+    insertions.after_rows = deferred.after_rows;
     if (HasOverloadOfBuiltInFunction(*source))
-      insertions.after_rows = "SELECT pg_catalog.set_config('search_path', '', false);\n";
+      insertions.after_rows += "SELECT pg_catalog.set_config('search_path', '', false);\n";
     statements = ReadDatabaseStatements(*source);
   }
-  if (HasDataCommentInDefinition(url)) insertions = {insertions.after_settings};
+  insertions.after_settings += fmt::format("SET {} = on;\n", pgwire::kRestoreSettingName);
+  statements += fmt::format("RESET {};\n", pgwire::kRestoreSettingName);
   // No other command can have this name open.
   const std::string partial_path =
       fmt::format("{}.partial-{}", path, EncodeHex(io::GetSystemRandom().GenerateBytes(8)));
@@ -194,7 +200,7 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
   const auto write = [&](std::string_view text) {
     admin::ThrowOnError(file->Write(std::exchange(size_bytes, size_bytes + text.size()), text));
   };
-  DumpFilter filter(insertions, write);
+  DumpFilter filter(insertions, CountDataCommentsInDefinitions(url), write);
   RunPgDump(url, reader_role.MakeDumpArguments(), [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
   // This follows pg_dump, so that it covers the rows that were written after the choice of the zone.

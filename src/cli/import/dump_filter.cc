@@ -25,7 +25,7 @@ size_t DumpFilter::HandleLine(size_t offset, std::string_view line) {
   };
   if (section_ == Section::kSettings && line == "SET row_security = off;")
     return enter_section(Section::kDefinitions, offset + line.size() + 1, insertions_.after_settings);
-  if (section_ == Section::kDefinitions && line.starts_with(kDataCommentPrefix))
+  if (section_ == Section::kDefinitions && line.starts_with(kDataCommentPrefix) && data_comment_count_-- == 0)
     return enter_section(Section::kBetweenTables, offset, insertions_.before_rows);
   if (section_ == Section::kBetweenTables && line.starts_with("-- Name: "))
     return enter_section(Section::kRest, offset, insertions_.after_rows);
@@ -38,6 +38,7 @@ void DumpFilter::Finish() {
   if (section_ == Section::kSettings)
     throw std::runtime_error("the output of pg_dump lacks its usual settings");
   write_(pending_);
+  if (section_ == Section::kBetweenTables) write_(insertions_.after_rows);
 }
 
 }  // namespace tusker::cli

@@ -14,13 +14,16 @@ class DumpFilter {
  public:
   struct Insertions {
     std::string after_settings;  // Those of pg_dump itself.
-    // These two require that no definition has a line that starts with kDataCommentPrefix.
+    // A script without tables gets neither of these.
     std::string before_rows;
     std::string after_rows;
   };
 
-  DumpFilter(Insertions insertions, std::function<void(std::string_view)> write)
-      : insertions_(std::move(insertions)), write_(std::move(write)) {}
+  // `data_comment_count` is the number of lines in the definitions that start with kDataCommentPrefix.
+  DumpFilter(Insertions insertions, int data_comment_count, std::function<void(std::string_view)> write)
+      : insertions_(std::move(insertions)),
+        write_(std::move(write)),
+        data_comment_count_(data_comment_count) {}
 
   void AddOutput(std::string_view output);
   // Throws std::runtime_error if the script lacks pg_dump's settings.
@@ -34,6 +37,7 @@ class DumpFilter {
 
   const Insertions insertions_;
   const std::function<void(std::string_view)> write_;
+  int data_comment_count_;  // Of those that are still to come.
   Section section_ = Section::kSettings;
   std::string pending_;  // An incomplete line.
 };

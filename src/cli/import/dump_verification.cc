@@ -2,21 +2,22 @@
 
 #include <fmt/core.h>
 
+#include "pgwire/restore_setting.h"
+
 namespace tusker::cli {
 namespace {
 
 // Each row has a table, a query that describes a problem of that table or has no row, and whether the owner
-// must run the query. A constraint that calls a routine has a query of its own.
+// must run the query. The script does not evaluate a constraint that calls a routine; see DeferredEvaluation.
 constexpr char kVerificationQueries[] = R"(
     SELECT conrelid::regclass::text, format('SELECT CASE %s END FROM %s WHERE %s LIMIT 1',
         string_agg(format('WHEN %s THEN %L', violation, format('a row violates check constraint %I', conname)), ' '),
         conrelid::regclass, string_agg(violation, ' OR ')), (NOT bool_or(relforcerowsecurity))::int
     FROM (SELECT conrelid, conname, format('NOT (%s)', pg_get_expr(conbin, conrelid)) AS violation,
-        relforcerowsecurity, (SELECT min(objid::int8) FROM pg_depend WHERE classid = 'pg_constraint'::regclass
-          AND objid = pg_constraint.oid AND refclassid = 'pg_proc'::regclass) AS caller_oid
-      FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
-      WHERE contype = 'c' AND convalidated AND relpersistence <> 't') checks
-    GROUP BY conrelid, caller_oid
+        relforcerowsecurity FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid
+      WHERE contype = 'c' AND convalidated AND relpersistence <> 't' AND k.oid NOT IN (
+        SELECT objid FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND refclassid = 'pg_proc'::regclass)) checks
+    GROUP BY conrelid
     UNION ALL
     SELECT oid::regclass::text, format($$SELECT quote_ident(object_name) || ': ' || problem FROM tusker_check(%s::oid)
         WHERE problem IN ('row has no index entry', 'index entry matches no row', 'generated value is wrong')$$, oid), 1
@@ -33,13 +34,12 @@ constexpr char kVerificationQueries[] = R"(
 }  // namespace
 
 std::optional<std::string> FindIrreproducibleObject(bench::Connection& session,
-                                                    const std::string& reader_role,
-                                                    std::vector<std::string>* unverified_objects) {
+                                                    const std::string& reader_role) {
+  session.Execute(fmt::format("SET {} = on", pgwire::kRestoreSettingName));
   const bench::QueryResult queries = session.Execute(kVerificationQueries);
   for (int row = 0; row < queries.GetRowCount(); ++row) {
     const bool uses_role = !reader_role.empty() && queries.GetInteger(row, 2) == 0;
     std::string problem;
-    bool is_verified = true;
     try {
       // The role only opens the cursor, so that an expression sees the owner, as in a restore.
       const bench::QueryResult result = session.Execute(
@@ -50,15 +50,11 @@ std::optional<std::string> FindIrreproducibleObject(bench::Connection& session,
       if (result.GetRowCount() > 0) problem = result.GetText();
     } catch (const bench::SqlError& error) {
       if (!session.IsOpen()) throw;
-      // A restore loads the rows before it enables row-level security or revokes a privilege, and may write.
-      is_verified = error.sqlstate != "42501" && error.sqlstate != "25006";
       problem = error.what();
     }
     session.Execute("ROLLBACK");
-    if (problem.empty()) continue;
-    problem = fmt::format("table {}: {}", queries.GetText(row, 0), problem.substr(0, problem.find('\n')));
-    if (is_verified) return problem;
-    if (unverified_objects != nullptr) unverified_objects->push_back(problem);
+    if (!problem.empty())
+      return fmt::format("table {}: {}", queries.GetText(row, 0), problem.substr(0, problem.find('\n')));
   }
   return std::nullopt;
 }

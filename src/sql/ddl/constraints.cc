@@ -221,6 +221,7 @@ void VerifyCheck(ExecutionContext& context, const Table& table, const Constraint
   const std::vector<WriteProgram::Check>& checks = WriteProgram::Get(context, table).checks;
   const auto check = std::find_if(checks.begin(), checks.end(),
                                   [&](const auto& each) { return each.constraint->oid == constraint.oid; });
+  if (check->TrustsStoredRows(context.functions)) return;
   memory::Arena arena(context.accountant, memory::Consumer::kOperators);
   ScanLatestRows(context, table, [&](std::string_view, std::span<const Value> row) {
     arena.Reset();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "pgwire/restore_setting.h"
 #include "sql/catalog/privileges.h"
 #include "sql/functions/function.h"
 #include "sql/session/active_session.h"
@@ -35,8 +36,16 @@ RowGenerator* OpenProblems(const FunctionCall& call, const Value* arguments) {
   ActiveSession& session = static_cast<SessionContext&>(call.context).GetSession();
   if (!PrivilegeChecker(session.context.GetLatestCatalogSnapshot(), session.context).IsOwner())
     ThrowError(sqlstate::kInsufficientPrivilege, "permission denied for function tusker_check");
-  const std::vector<TableProblem> problems =
-      CheckTable(session.block.GetScope().context, arguments[0].GetInteger());
+  std::vector<TableProblem> problems;
+  const auto check_table = [&] {
+    problems = CheckTable(session.block.GetScope().context, arguments[0].GetInteger());
+  };
+  // A restore builds the indexes before it enables row-level security.
+  if (session.context.FindSetting(pgwire::kRestoreSettingName) == "on") {
+    session.context.RunAsOwner(/*runs_routines=*/true, check_table);
+  } else {
+    check_table();
+  }
   const std::span<ProblemRow> rows = call.arena.NewArray<ProblemRow>(problems.size());
   std::transform(problems.begin(), problems.end(), rows.begin(), [&](const TableProblem& problem) {
     return ProblemRow{Value::FromBytes(call.arena.Copy(problem.object_name)),

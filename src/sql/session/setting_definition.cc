@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "common/error.h"
+#include "pgwire/restore_setting.h"
 #include "sql/types/datetime.h"
 #include "sql/types/scalar_format.h"
 #include "sql/types/text.h"
@@ -169,6 +170,8 @@ constexpr SettingDefinition kDefinitions[] = {
     {"transaction_read_only", kBool, "off", "This transaction is read-only."},
     {"transaction_timeout", kMilliseconds, "0", "Newer versions of pg_dump set it to 0.", kOnlyDefault},
     {"transform_null_equals", kBool, "off", "x = NULL means x IS NULL.", kOnlyDefault},
+    {pgwire::kRestoreSettingName, kBool, "off",
+     "Existing rows count as valid for a CHECK that calls a routine."},
     {"vacuum_cost_delay", kMilliseconds, "0", kNoEffect},
     {"vacuum_cost_limit", kInteger, "200", kNoEffect},
     {"vacuum_cost_page_dirty", kInteger, "20", kNoEffect},

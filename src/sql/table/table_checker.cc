@@ -101,7 +101,7 @@ class TableChecker {
       }
     }
     for (const WriteProgram::Check& check : program_.checks) {
-      if (!check.constraint->is_validated) continue;
+      if (!check.constraint->is_validated || check.TrustsStoredRows(context_.functions)) continue;
       const Value result = check.expression->Evaluate(state_);
       if (!result.IsNull() && !result.GetBool())
         ReportProblem(check.constraint->name, "check is violated", key);

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/error.h"
+#include "pgwire/restore_setting.h"
 #include "sql/binder/routine_uses.h"
 #include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/privileges.h"
@@ -60,6 +61,10 @@ bool IndexProgram::IsKeyConstrained(std::span<const Value> row) const {
          std::none_of(columns.begin(), columns.end(), [&](int column) { return row[column].IsNull(); });
 }
 
+bool WriteProgram::Check::TrustsStoredRows(FunctionContext& session) const {
+  return calls_routines && session.FindSetting(pgwire::kRestoreSettingName) == "on";
+}
+
 const WriteProgram& WriteProgram::Get(ExecutionContext& context, const Table& table) {
   for (const DerivedState* state = &table.write_program;;) {
     const DerivedState::Base* installed = state->Get();
@@ -94,8 +99,10 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
   for (const Constraint& constraint : table.constraints) {
     if (constraint.kind == ConstraintKind::kForeignKey) foreign_keys.push_back(&constraint);
     if (constraint.kind != ConstraintKind::kCheck) continue;
+    const size_t earlier_call_count = statement_->routine_calls.size();
     checks.push_back(
         {&constraint, Compile(constraint.check_expression, {ExpressionUsage::kCheck}, bind_context)});
+    checks.back().calls_routines = statement_->routine_calls.size() > earlier_call_count;
   }
   check_calls = TakeExtensionCalls(*bind_context.catalog);
   std::sort(checks.begin(), checks.end(), [](const Check& left, const Check& right) {

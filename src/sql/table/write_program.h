@@ -71,6 +71,10 @@ class WriteProgram : public DerivedState::Base {
   struct Check {
     const Constraint* constraint;
     const CompiledExpression* expression;
+    bool calls_routines = false;
+
+    // Whether the rows that the table already has count as valid. See pgwire::kRestoreSettingName.
+    bool TrustsStoredRows(FunctionContext& session) const;
   };
   struct GeneratedColumn {
     int column_index;

@@ -105,15 +105,88 @@ def test_a_constraint_is_verified_as_the_restore_evaluates_it(database_url, rest
     assert query_value(restore_dump(), "SELECT count(*) FROM sale, blocked") == 1
 
 
-def test_a_dump_reports_a_constraint_that_it_cannot_verify(cluster, database_name, database_url, tmp_path):
+PROTECTED_TABLE = """
+    CREATE TABLE zone (id int, name text); INSERT INTO zone VALUES (1, 'stalls');
+    CREATE FUNCTION get_zone(int) RETURNS text LANGUAGE plpgsql IMMUTABLE
+      AS 'BEGIN RETURN (SELECT name FROM public.zone WHERE id = $1); END';
+    CREATE POLICY everyone ON zone USING (true);
+    ALTER TABLE zone ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;"""
+CONSTRAINTS_QUERY = """
+    SELECT conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint') FROM pg_constraint
+    WHERE connamespace = 'public'::regnamespace ORDER BY 1"""
+
+
+def test_constraints_that_call_routines_are_restored_without_running_them(
+    database_url, restore_dump, reference_url, tmp_path
+):
+    run_psql(database_url, PROTECTED_TABLE + """
+        CREATE TABLE audit (id serial PRIMARY KEY, seat_id int);
+        CREATE TABLE "Seat's $$" (id int, at timestamptz);
+        CREATE FUNCTION log_seat(int) RETURNS bool LANGUAGE sql
+          AS 'INSERT INTO public.audit (seat_id) VALUES ($1) RETURNING true';
+        CREATE FUNCTION is_new(int) RETURNS bool LANGUAGE sql STABLE
+          AS 'SELECT NOT EXISTS (SELECT FROM public."Seat''s $$" WHERE id = $1)';
+        CREATE FUNCTION is_second_day(timestamptz) RETURNS bool LANGUAGE sql STABLE
+          AS 'SELECT extract(day FROM $1) = 2 FROM public.zone';
+        CREATE FUNCTION is_positive(int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT $1 > 0';
+        ALTER TABLE "Seat's $$" ADD CONSTRAINT by_day CHECK (is_second_day(at)),
+          ADD CONSTRAINT by_later_table CHECK (get_zone(id) IS NOT NULL),
+          ADD CONSTRAINT by_own_table CHECK (is_new(id)), ADD CONSTRAINT by_write CHECK (log_seat(id)),
+          ADD CONSTRAINT "by_argument %" CHECK (is_positive(id));
+        COMMENT ON CONSTRAINT by_write ON "Seat's $$" IS 'it''s logged';
+        SET TimeZone = 'Asia/Tokyo'; INSERT INTO "Seat's $$" VALUES (1, '2024-01-01 20:00+00');
+        REVOKE EXECUTE ON FUNCTION is_positive FROM PUBLIC""")
+    rows_query = """TABLE "Seat's $$"; TABLE audit; SELECT last_value FROM audit_id_seq"""
+    expected_rows = run_psql(database_url, rows_query)
+    url = restore_dump()
+    assert run_psql(url, CONSTRAINTS_QUERY) == run_psql(database_url, CONSTRAINTS_QUERY)
+    run_psql(reference_url, "", "-1", "-f", tmp_path / "dump.sql")
+    for each_url in database_url, url, reference_url:
+        assert run_psql(each_url, rows_query) == expected_rows
+    query = "SELECT array_agg(conname::text ORDER BY conname) FROM pg_constraint WHERE NOT convalidated"
+    assert query_value(reference_url, query) == ["by_day", "by_own_table", "by_write"]
+    with pytest.raises(psycopg.errors.CheckViolation):
+        query_value(url, """INSERT INTO "Seat's $$" VALUES (2, now())""")
+
+
+def test_a_constraint_that_pg_dump_creates_after_the_rows_is_restored(database_url, restore_dump):
     run_psql(database_url, """
-        CREATE TABLE blocked (id int);
-        ALTER TABLE blocked ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
-        CREATE FUNCTION is_allowed(int) RETURNS bool LANGUAGE sql STABLE
-          AS 'SELECT NOT EXISTS (SELECT FROM public.blocked WHERE id = $1)';
-        CREATE TABLE sale (id int CHECK (is_allowed(id))); INSERT INTO sale VALUES (1)""")
-    result = cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
-    assert result.stderr.count("could not verify table sale") == 1
+        CREATE TABLE seat (id int);
+        CREATE FUNCTION is_new(int) RETURNS bool RETURN NOT EXISTS (SELECT FROM seat WHERE id = $1);
+        ALTER TABLE seat ADD CHECK (is_new(id)); INSERT INTO seat VALUES (1)""")
+    script = CONSTRAINTS_QUERY + "; TABLE seat"
+    assert run_psql(restore_dump(), script) == run_psql(database_url, script)
+
+
+def test_restore_mode_still_validates_a_constraint_without_a_routine(connection):
+    connection.execute("CREATE TABLE seat AS SELECT 0 AS id; SET tusker.restore_mode = on")
+    with pytest.raises(psycopg.errors.CheckViolation):
+        connection.execute("ALTER TABLE seat ADD CHECK (id > 0)")
+
+
+def test_a_generated_column_that_reads_a_later_table_is_restored(
+    database_url, restore_dump, reference_url, tmp_path
+):
+    run_psql(database_url, PROTECTED_TABLE + """
+        CREATE TABLE seat (id int GENERATED ALWAYS AS IDENTITY, zone_id int,
+          zone_name varchar(9) NOT NULL GENERATED ALWAYS AS (get_zone(zone_id)) STORED);
+        INSERT INTO seat (zone_id) VALUES (1)""")
+    url = restore_dump()
+    run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    script = "TABLE seat; SELECT is_nullable FROM information_schema.columns WHERE column_name = 'zone_name'"
+    for each_url in url, reference_url:
+        assert run_psql(each_url, script) == run_psql(database_url, script)
+
+
+def test_an_index_that_reads_a_protected_table_is_verified(
+    cluster, database_name, database_url, restore_dump, tmp_path
+):
+    run_psql(database_url, PROTECTED_TABLE + """
+        CREATE TABLE seat AS SELECT 1 AS id; CREATE INDEX by_zone ON seat (get_zone(id))""")
+    assert query_value(restore_dump(), "SELECT id FROM seat WHERE get_zone(id) = 'stalls'") == 1
+    run_psql(database_url, "UPDATE zone SET name = 'balcony'")
+    result = cluster.run("db", "dump", database_name, tmp_path / "dump.sql", check=False)
+    assert result.returncode == 1 and "by_zone" in result.stderr
 
 
 def test_an_overload_does_not_replace_a_built_in_function(database_url, restore_dump):
@@ -133,8 +206,9 @@ def test_an_overload_does_not_replace_a_built_in_function(database_url, restore_
 
 def test_a_definition_with_a_comment_of_pg_dump_is_unchanged(database_url, restore_dump):
     run_psql(database_url, """
-        CREATE TABLE t (id int);
-        CREATE FUNCTION get_text() RETURNS text LANGUAGE sql AS $$SELECT '\n-- Data for Name: t\n'$$""")
+        CREATE FUNCTION get_text() RETURNS text LANGUAGE sql AS $$SELECT '\n-- Data for Name: t\n'$$;
+        CREATE FUNCTION is_valid() RETURNS bool LANGUAGE sql AS $$SELECT get_text() <> ''$$;
+        CREATE TABLE t (id int CHECK (is_valid())); INSERT INTO t VALUES (1)""")
     assert query_value(restore_dump(), "SELECT get_text()") == "\n-- Data for Name: t\n"
 
 
