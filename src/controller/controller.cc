@@ -70,7 +70,7 @@ absl::Status Controller::Start() {
   RunWhileLeading(500 * kMillisecond, [this] { nodes_.PollStorageNodes(); });
   RunWhileLeading(200 * kMillisecond, [this] { nodes_.PublishComputeAddresses(); });
   RunWhileLeading(100 * kMillisecond, [this] { nodes_.PublishAuditedRecords(); });
-  RunWhileLeading(100 * kMillisecond, [this] { failover_.RaiseSharedGenerations().IgnoreError(); });
+  RunWhileLeading(100 * kMillisecond, [this] { failover_.RaiseSharedGenerations(); });
   RunWhileLeading(200 * kMillisecond, [this] { ResolveInterruptedHandovers(store_, nodes_, fleet_); });
   RunWhileLeading(50 * kMillisecond, [this] { failover_.MoveDatabasesOffDeadHosts(); });
   RunWhileLeading(50 * kMillisecond, [this] {

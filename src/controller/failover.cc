@@ -303,33 +303,47 @@ absl::Status Failover::FinishFailover(const Probe& probe) {
 
 absl::Status Failover::FenceEarlierAgent(const control::RegisterNode& request) {
   const std::set served(request.serving_generations.begin(), request.serving_generations.end());
+  DatabaseGenerations generations;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state == DatabaseState::kReady && record.host == request.name &&
         !served.contains({id, record.assignment.generation}))
-      shared_generations_[id] = record.assignment.generation;
+      generations.emplace_back(id, record.assignment.generation);
   }
-  absl::Status status = RaiseSharedGenerations(request.name);
-  // The earlier agent keeps the name, and may return to its computes.
-  if (!status.ok()) {
-    std::erase_if(shared_generations_, [&](const auto& entry) {
-      const DatabaseRecord* const record = store_.FindDatabase(entry.first);
-      return record != nullptr && record->host == request.name && store_.IsRecordCurrent(entry.first);
-    });
-  }
-  return status;
+  TUSKER_RETURN_IF_ERROR(RaiseGenerations(generations));
+  return StoreSharedGenerations(request.name, generations);
 }
 
-absl::Status Failover::RaiseSharedGenerations(const std::string& host) {
-  std::erase_if(shared_generations_, [&](const auto& entry) {
+void Failover::RaiseSharedGenerations() {
+  std::map<std::string, DatabaseGenerations> generations_by_host;
+  for (const auto& [name, node] : store_.GetNodes()) {
+    if (!node.shared_generations.empty()) generations_by_host[name] = node.shared_generations;
+  }
+  for (const auto& [host, generations] : generations_by_host) {
+    // After an error, the next round tries again.
+    if (RaiseGenerations(generations).ok()) StoreSharedGenerations(host, {}).IgnoreError();
+  }
+}
+
+absl::Status Failover::StoreSharedGenerations(const std::string& host, const DatabaseGenerations& additions) {
+  const std::lock_guard lock(store_.GetNodeMutex());
+  const NodeRecord* const stored = store_.FindNode(host);
+  if (stored == nullptr) return absl::OkStatus();
+  std::set generations(additions.begin(), additions.end());
+  generations.insert(stored->shared_generations.begin(), stored->shared_generations.end());
+  std::erase_if(generations, [&](const auto& entry) {
     const DatabaseRecord* const record = store_.FindDatabase(entry.first);
     return record == nullptr || record->state != DatabaseState::kReady ||
            record->assignment.generation != entry.second;
   });
-  std::vector<std::pair<control::DatabaseId, uint64_t>> generations;
-  std::ranges::copy_if(shared_generations_, std::back_inserter(generations), [&](const auto& entry) {
-    // A change would publish a record that may be a snapshot's. Until then no agent gets it.
-    return store_.IsRecordCurrent(entry.first) &&
-           (host.empty() || store_.FindDatabase(entry.first)->host == host);
+  NodeRecord node = *stored;
+  node.shared_generations.assign(generations.begin(), generations.end());
+  return node == *stored ? absl::OkStatus() : store_.PutNode(std::move(node));
+}
+
+absl::Status Failover::RaiseGenerations(DatabaseGenerations generations) {
+  // A change would publish a record that may be a snapshot's. Until it is confirmed, no agent gets it.
+  std::erase_if(generations, [&](const auto& entry) {
+    return store_.FindDatabase(entry.first) == nullptr || !store_.IsRecordCurrent(entry.first);
   });
   absl::Status status;
   io::ForEachConcurrently(generations.size(), kMaxConcurrentFencingCount, [&](size_t index) {

@@ -22,9 +22,8 @@ class Failover {
   // Parks. `request` takes the name of a silent agent, whose computes may still run. Raises the generation of
   // each of that host's databases which the new agent does not serve already.
   absl::Status FenceEarlierAgent(const control::RegisterNode& request);
-  // Parks. Called periodically, for the databases whose records were not confirmed then. An empty `host`
-  // selects every host.
-  absl::Status RaiseSharedGenerations(const std::string& host = "");
+  // Parks. Called periodically, for the databases whose records were not confirmed then.
+  void RaiseSharedGenerations();
 
   // Called periodically. Fails over sooner, each on a fiber of its own, the databases whose standbys have
   // lost their writers too.
@@ -62,6 +61,10 @@ class Failover {
   // These two need the lock of the database's name.
   absl::Status MoveOffDeadHost(const Probe& probe);
   absl::Status FinishFailover(const Probe& probe);
+  // Skips the databases whose records are unconfirmed, or that have another generation by now.
+  absl::Status RaiseGenerations(DatabaseGenerations generations);
+  // Also removes the generations that have ended.
+  absl::Status StoreSharedGenerations(const std::string& host, const DatabaseGenerations& additions);
 
   StateStore& store_;
   NodeRegistry& nodes_;
@@ -72,8 +75,6 @@ class Failover {
   std::map<control::DatabaseId, int64_t> next_probe_times_ns_;
   // By address. True while the link server is still waited for, and false once it counts as hung.
   std::map<std::string, bool> link_server_waits_;
-  // The generations under which an agent that has lost its name may still run a database.
-  std::map<control::DatabaseId, uint64_t> shared_generations_;
   int64_t term_ = 0;
   int64_t isolation_end_ns_ = 0;  // When no agent was last connected.
   uint64_t failover_count_ = 0;

@@ -181,6 +181,8 @@ struct TentativeChange {
   TUSKER_FIELDS(record, receipt, handover_id)
 };
 
+using DatabaseGenerations = std::vector<std::pair<control::DatabaseId, uint64_t>>;
+
 struct NodeRecord {
   std::string name;
   control::NodeRole role = control::NodeRole::kStorage;
@@ -194,8 +196,10 @@ struct NodeRecord {
   uint16_t protocol_version = 1;
   bool supports_replicas = false;
   int64_t budget_bytes = 0;  // Zero if the agent is of an older release.
+  // Those under which an agent that has lost this name may still run a database.
+  DatabaseGenerations shared_generations;
   TUSKER_FIELDS(name, role, zone, address, budget_units, gateway_index, is_draining, protocol_version,
-                supports_replicas, budget_bytes)
+                supports_replicas, budget_bytes, shared_generations)
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -238,7 +238,9 @@ def test_an_agent_that_takes_the_name_of_a_silent_one_fences_its_computes(start_
         assert cluster.get_database_status("shop")["pid"] == status["pid"]
 
 
-def test_a_database_without_storage_nodes_gets_its_generation_after_a_takeover(start_cluster, tmp_path):
+@pytest.mark.parametrize("restarts_controller", [False, True], ids=["same_leader", "next_leader"])
+def test_a_database_without_storage_nodes_gets_its_generation_after_a_takeover(start_cluster, tmp_path,
+                                                                               restarts_controller):
     cluster = start_cluster("--gateways", "1")
     url = create_with_row(cluster, "shop")
     first_status = cluster.get_database_status("shop")
@@ -250,6 +252,9 @@ def test_a_database_without_storage_nodes_gets_its_generation_after_a_takeover(s
         os.kill(agent_pid, signal.SIGSTOP)
         stack.callback(os.kill, agent_pid, signal.SIGCONT)
         wait_until(lambda: address in json.dumps(call_api(cluster, "GET", "/v1/nodes")))
+        if restarts_controller:
+            stop_nodes(cluster, "controller-1")
+            start_nodes(cluster, "controller-1")
         start_nodes(cluster, *storage_names)
         status = wait_until(lambda: (status := cluster.get_database_status("shop"))["state"] == "ready"
                             and status["generation"] > first_status["generation"] and status, 60)
