@@ -74,12 +74,15 @@ def test_routine_keeps_its_enum_literal(connection):
     check_outcome(get_outcome(connection, "SELECT get_state()"), "open", "22P02")
 
 
-@expect_known_issue("at READ COMMITTED, some subqueries are evaluated again that PostgreSQL joins")
-def test_locking_query_keeps_the_row_of_a_lateral_subquery(connection, other):
-    connection.execute(f"{COUNTER}; SET default_transaction_isolation = 'read committed'")
+@expect_known_issue("at READ COMMITTED, a set-returning SQL function that PostgreSQL inlines is called again")
+def test_locking_query_keeps_the_partner_of_an_inlined_function(connection, other):
+    connection.execute(f"""{COUNTER}; CREATE TABLE price AS SELECT generate_series(0, 1) AS n;
+        CREATE FUNCTION list_prices(int) RETURNS SETOF price LANGUAGE sql STABLE
+          AS 'SELECT * FROM price WHERE n = $1';
+        SET default_transaction_isolation = 'read committed'""")
     other.execute(f"BEGIN; {INCREMENT}")
-    query = "SELECT copy.n FROM counter, LATERAL (SELECT n OFFSET 0) copy FOR UPDATE OF counter"
-    check_outcome(run_after_lock_wait(connection, query, other, "COMMIT"), 0, 1)
+    query = "SELECT price.n FROM counter LEFT JOIN list_prices(n) price ON true FOR UPDATE OF counter"
+    check_outcome(run_after_lock_wait(connection, query, other, "COMMIT"), None, 1)
 
 
 @expect_known_issue("a row from before a migration cannot be used whole in a call that cannot be rerun")

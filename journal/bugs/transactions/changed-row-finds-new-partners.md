@@ -6,6 +6,10 @@ Found by the review of the manual against its promises.
 - **Cause.** It [ran again](cursor-meets-changed-key.md) whenever a join column had changed and it could.
 - **Fix.** It rechecks the old partners, as a cursor already did. That needs every item to be one that PostgreSQL is known to join: a table, a plain `EXISTS`, an uncorrelated `IN`, a lateral aggregate, limit or function. Otherwise the statement still runs again.
 - **Failed.** The first version listed the forms that need the rerun instead. The independent test of the fix found eight more that PostgreSQL evaluates again, such as a lateral `VALUES`, which lost an update. A second test found that an `EXISTS` inside a merged lateral subquery still counted as a join.
-- **What remains.** Of that test's 152 statements, 20 still differ from PostgreSQL. Each gives the answer for the row's newest version where PostgreSQL keeps an old partner.
-- **Cost.** None.
+- **Second fix.** `planner/postgresql_pull_up.cc` now states PostgreSQL 15's rules for the subqueries that it joins and the lateral items that it scans. A statement that locks rows does not merge such an item, joins a nested `EXISTS` where PostgreSQL does,
+  and runs again only for the columns of the items that need it. We compared 1,079 statements, 500 of them generated, with PostgreSQL 15 and 18 after a lock wait. Before, 218 differed from 15, and now 37 do, none of them new.
+- **What remains.** Four of those get 0A000 for `TABLESAMPLE`. The others give the answer for the row's newest version, which PostgreSQL gives if the statement starts after the commit:
+  a set-returning SQL function that PostgreSQL inlines, a volatile `IN`, a computed `LIMIT` in `EXISTS`, and a kept partner beside an item that needs a rerun. For a lateral `UNION ALL`, PostgreSQL returns one arm's row twice, which we do not copy.
+  PostgreSQL 15 and 18 differ from each other for a correlated `IN` and for `IN (VALUES ...)`.
+- **Cost.** In a statement that locks rows, some lateral subqueries are no longer merged. Not measured.
 - **Test.** `tests/isolation/scripts/changed_rows.txt`, which also runs on PostgreSQL.

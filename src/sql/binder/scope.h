@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/scoped_assignment.h"
 #include "sql/binder/bound_query.h"
 #include "sql/binder/name_bindings.h"
 #include "sql/parser/ast_query.h"
@@ -165,21 +166,6 @@ struct ColumnOrigin {
   Oid table_oid = 0;
   const BoundExpression* record_shape = nullptr;  // For a record: the kRow that has its fields.
   bool is_record_shape_used = false;
-};
-
-// Assigns to a variable until the end of the block.
-template <typename T>
-class ScopedAssignment {
- public:
-  ScopedAssignment(T& variable, std::type_identity_t<T> value)
-      : variable_(variable), saved_(std::exchange(variable, std::move(value))) {}
-  ScopedAssignment(const ScopedAssignment&) = delete;
-  ScopedAssignment& operator=(const ScopedAssignment&) = delete;
-  ~ScopedAssignment() { variable_ = std::move(saved_); }
-
- private:
-  T& variable_;
-  T saved_;
 };
 
 }  // namespace tusker::sql

@@ -3,15 +3,15 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/error.h"
+#include "common/scoped_assignment.h"
 #include "io/fiber.h"
-#include "sql/catalog/routine.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/expression/expression_compiler.h"
-#include "sql/functions/routine_signature.h"
 #include "sql/planner/expression_analysis.h"
 #include "sql/planner/from_planner.h"
 #include "sql/planner/join_search.h"
 #include "sql/planner/node_builders.h"
+#include "sql/planner/postgresql_pull_up.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_planner.h"
 #include "sql/planner/selectivity.h"
@@ -59,21 +59,22 @@ void AddItem(JoinGroup& group, JoinItem item) {
   group.items.push_back(std::move(item));
 }
 
-// Whether `from`, which is in `query`, has only tables and subqueries that read no outer column.
-bool IsUncorrelatedFrom(const BoundFrom& from, const BoundQuery& query) {
-  io::CheckStackDepth();
-  if (from.kind == FromKind::kSubquery) return from.query->outer_columns.empty();
-  if (from.kind != FromKind::kJoin) return from.kind == FromKind::kTable;
-  bool is_correlated = false;
-  if (from.condition != nullptr) {
-    VisitColumns(*from.condition,
-                 [&](ColumnId id) { is_correlated |= std::ranges::binary_search(query.outer_columns, id); });
+// The columns on which the partners depend that a recheck cannot keep.
+ColumnSet GetReevaluatedColumns(const JoinGroup& group) {
+  ColumnSet columns;
+  std::vector<const JoinItem*> remaining;
+  for (const JoinItem& item : group.items) remaining.push_back(&item);
+  const auto add_if_reevaluated = [&](const JoinItem* item) {
+    // A recheck may set the columns of a left join to NULL.
+    if (item->keeps_partner && (item->type != JoinType::kLeft || !item->columns.Intersects(columns)))
+      return false;
+    columns.Add(item->outer_columns);
+    for (const BoundExpression* condition : item->conditions) columns.AddColumnsOf(*condition);
+    return true;
+  };
+  while (std::erase_if(remaining, add_if_reevaluated) > 0) {
   }
-  return !is_correlated && IsUncorrelatedFrom(*from.left, query) && IsUncorrelatedFrom(*from.right, query);
-}
-
-bool KeepsPartners(const JoinGroup& group) {
-  return std::ranges::all_of(group.items, &JoinItem::keeps_partner);
+  return columns;
 }
 
 // An equality of two expressions that can stand for each other.
@@ -231,7 +232,10 @@ class GroupBuilder {
  public:
   GroupBuilder(PlanningContext& context, const BoundQuery& query)
       : context_(context),
-        can_lock_rows_(HasOnlyFromAndWhere(query) && !query.is_distinct && query.distinct_on_count == 0) {}
+        can_lock_rows_(HasOnlyFromAndWhere(query) && !query.is_distinct && query.distinct_on_count == 0),
+        may_recheck_rows_(
+            context.statement.has_row_locks ||
+            (query.modification != nullptr && query.modification->kind != ModificationKind::kInsert)) {}
 
   JoinGroup Build(BoundQuery& query) {
     JoinGroup group;
@@ -245,9 +249,15 @@ class GroupBuilder {
   enum class Position : uint8_t { kOutermost, kInSemiJoin, kNullable };
 
   void AddQuery(JoinGroup& group, BoundQuery& query, Position position) {
+    AddQuery(group, query, query.where, position);
+  }
+
+  void AddQuery(JoinGroup& group, BoundQuery& query, BoundExpression* where, Position position) {
+    const ScopedAssignment<const BoundQuery*> current_query(query_, &query);
+    const ScopedAssignment<const BoundFrom*> outer_join(outer_join_, nullptr);
     ReduceFullJoins(query);
     if (query.from != nullptr) AddFrom(group, *query.from, position);
-    AddCondition(group, query.where);
+    AddCondition(group, where);
   }
 
   void AddFrom(JoinGroup& group, const BoundFrom& from, Position position) {
@@ -259,18 +269,29 @@ class GroupBuilder {
       return;
     }
     BoundQuery* query = FindInlinedQuery(from);
-    if (query != nullptr && CanMerge(group, *query, from.first_column, position)) {
+    const bool is_scan =
+        may_recheck_rows_ && IsScanInPostgresql(from, *query_, outer_join_, *context_.statement.catalog);
+    // A recheck would compute the outputs of a merged subquery from the changed row.
+    if (query != nullptr && (!is_scan || query->outer_columns.empty()) &&
+        CanMerge(group, *query, from.first_column, position)) {
       const int computed_count = HasComputedOutput(*query) ? 1 : 0;
       computed_depth_ += computed_count;
       const size_t first_item_index = group.items.size();
       AddQuery(group, *query, position);
       computed_depth_ -= computed_count;
-      // PostgreSQL turns subqueries into joins before it merges, so not those that read a lateral column.
+      // PostgreSQL may not merge a lateral subquery that has such an item.
       for (JoinItem& merged : std::span(group.items).subspan(first_item_index))
-        merged.keeps_partner &= query->outer_columns.empty() || merged.type == JoinType::kInner;
+        merged.keeps_partner &= !from.is_lateral || merged.type == JoinType::kInner;
       for (uint32_t index = 0; index < from.column_count; ++index) {
         context_.substitutions[from.first_column + index] = {query->outputs[index].expression};
       }
+      return;
+    }
+    // So that a recheck computes the only row again.
+    if (from.kind == FromKind::kValues && may_recheck_rows_ && !is_scan && position == Position::kOutermost &&
+        !query_->outer_columns.empty() && computed_depth_ < kMaxComputedDepth) {
+      for (uint32_t index = 0; index < from.column_count; ++index)
+        context_.substitutions[from.first_column + index] = {from.values[index]};
       return;
     }
     JoinItem item;
@@ -287,7 +308,7 @@ class GroupBuilder {
     } else {
       item.plan = PlanLeafItem(context_, from, item.outer_columns);
     }
-    item.keeps_partner = item.outer_columns.IsEmpty() || IsOpaqueInPostgresql(from, query);
+    item.keeps_partner = item.outer_columns.IsEmpty() || is_scan;
     AddItem(group, std::move(item));
   }
 
@@ -316,6 +337,7 @@ class GroupBuilder {
   }
 
   void AddJoin(JoinGroup& group, const BoundFrom& join, Position position) {
+    const ScopedAssignment outer_join(outer_join_, join.join_kind == JoinKind::kInner ? outer_join_ : &join);
     if (join.join_kind == JoinKind::kFull) return AddFullJoin(group, join);
     if (join.join_kind == JoinKind::kInner) {
       AddFrom(group, *join.left, position);
@@ -333,19 +355,6 @@ class GroupBuilder {
         added.outer_columns.IsEmpty() || std::ranges::all_of(added.group->items, [](const JoinItem& nested) {
           return nested.type == JoinType::kInner && nested.keeps_partner;
         });
-  }
-
-  // Whether PostgreSQL scans the lateral item `from` as it is. `query` is its subquery, or null.
-  bool IsOpaqueInPostgresql(const BoundFrom& from, const BoundQuery* query) const {
-    if (query != nullptr) return query->is_grouped || query->is_distinct || query->limit != nullptr;
-    // It may inline an SQL function.
-    return from.kind == FromKind::kFunctions &&
-           std::ranges::none_of(from.calls, [&](const BoundSetCall& call) {
-             const RoutineSignature* signature = call.function != nullptr ? call.function->routine : nullptr;
-             return signature != nullptr &&
-                    context_.statement.catalog->FindRoutine(signature->oid)->language ==
-                        RoutineLanguage::kSql;
-           });
   }
 
   void AddFullJoin(JoinGroup& group, const BoundFrom& join) {
@@ -383,11 +392,11 @@ class GroupBuilder {
   void AddCondition(JoinGroup& group, BoundExpression* condition) {
     ExpressionList conjuncts;
     SplitConjuncts(condition, conjuncts);
-    absl::flat_hash_set<const BoundExpression*> written;
-    if (condition != nullptr && condition->kind == ExpressionKind::kAnd)
-      written.insert(condition->arguments.begin(), condition->arguments.end());
+    const ExpressionList written_conjuncts = ListWrittenConjuncts(condition);
+    const absl::flat_hash_set<const BoundExpression*> written(written_conjuncts.begin(),
+                                                              written_conjuncts.end());
     for (BoundExpression* conjunct : conjuncts) {
-      const bool is_written_conjunct = conjunct == condition || written.contains(conjunct);
+      const bool is_written_conjunct = written.contains(conjunct);
       if (group.items.size() >= kMaxMergingItemCount ||
           !TryAddSemiJoin(group, *conjunct, is_written_conjunct)) {
         SplitConjuncts(Simplify(context_, conjunct), group.conjuncts);
@@ -405,15 +414,15 @@ class GroupBuilder {
     JoinItem item{.type = is_negated ? JoinType::kAnti : JoinType::kSemi,
                   .group = std::make_unique<JoinGroup>()};
     const bool is_join_in_postgresql =
-        is_written_conjunct &&
-        (is_exists ? query.ctes.empty() && query.from != nullptr && IsUncorrelatedFrom(*query.from, query)
-                   : query.outer_columns.empty());
+        may_recheck_rows_ && is_written_conjunct && IsJoinInPostgresql(conjunct, *query_);
     if (is_exists) {
-      if (!HasOnlyFromAndWhere(query) || query.has_row_locks || query.has_locking_clause ||
-          !GetOuterColumns(context_, query).Intersects(group.columns) || !IgnoreLimit(query)) {
+      if (!IsPlainExistsQuery(query) || !GetOuterColumns(context_, query).Intersects(group.columns) ||
+          !IgnoreLimit(query)) {
         return false;
       }
-      AddQuery(*item.group, query, Position::kInSemiJoin);
+      BoundExpression* where =
+          is_join_in_postgresql && !is_negated ? HoistSemiJoins(group, query) : query.where;
+      AddQuery(*item.group, query, where, Position::kInSemiJoin);
     } else {
       const ExpressionList outputs = AddSemiJoinInput(*item.group, query);
       for (size_t index = 0; index < test.arguments.size(); ++index) {
@@ -423,8 +432,22 @@ class GroupBuilder {
     }
     AddNestedGroup(group, std::move(item));
     JoinItem& added = group.items.back();
-    added.keeps_partner = is_join_in_postgresql && added.outer_columns.IsEmpty();
+    // An anti-join has no partner, so nothing inside it is evaluated again.
+    added.keeps_partner = is_join_in_postgresql && (is_negated || added.outer_columns.IsEmpty());
     return true;
+  }
+
+  // As PostgreSQL does, adds to `group` the subqueries in the WHERE of the EXISTS `query` that read none of
+  // its own columns. Returns the rest of that WHERE.
+  BoundExpression* HoistSemiJoins(JoinGroup& group, const BoundQuery& query) {
+    ColumnSet outer_columns;
+    outer_columns.Add(query.outer_columns);
+    ExpressionList conjuncts = ListWrittenConjuncts(query.where);
+    std::erase_if(conjuncts, [&](const BoundExpression* conjunct) {
+      return group.items.size() < kMaxMergingItemCount && outer_columns.ContainsColumnsOf(*conjunct) &&
+             IsJoinInPostgresql(*conjunct, *query_) && TryAddSemiJoin(group, *conjunct, true);
+    });
+    return MakeConjunction(context_.arena, conjuncts);
   }
 
   // Whether the LIMIT of an EXISTS, if any, lets a row through.
@@ -432,7 +455,7 @@ class GroupBuilder {
     if (query.limit == nullptr) return true;
     const std::optional<Value> limit = FindKnownValue(query.limit);
     if (limit) PinLiterals(context_, *query.limit);
-    return limit && limit->GetInteger() > 0;
+    return limit && (limit->IsNull() || limit->GetInteger() > 0);
   }
 
   // Returns the expressions for the outputs of `query`.
@@ -516,6 +539,10 @@ class GroupBuilder {
 
   PlanningContext& context_;
   const bool can_lock_rows_;  // A row of the query is still a row of its tables.
+  const bool may_recheck_rows_;
+  const BoundQuery* query_ = nullptr;  // Whose FROM or WHERE is being added.
+  const BoundFrom* outer_join_ =
+      nullptr;  // The innermost one of `query_` around the item that is being added.
   std::vector<const TableSource*> locked_tables_;
   int join_depth_ = 0;      // How many joins enclose the item that is being added.
   int computed_depth_ = 0;  // How many of the subqueries that are being merged have computed outputs.
@@ -582,13 +609,7 @@ RowLocks MakeRowLocks(PlanningContext& context, const JoinGroup& group,
     targets.push_back(
         {table->from, table->key_column, GetLockMode(table->from->lock_strength), table->from->lock_wait});
   }
-  ColumnSet join_columns;
-  if (!KeepsPartners(group)) {
-    for (const JoinItem& item : group.items) {
-      join_columns.Add(item.outer_columns);
-      for (const BoundExpression* condition : item.conditions) join_columns.AddColumnsOf(*condition);
-    }
-  }
+  const ColumnSet join_columns = GetReevaluatedColumns(group);
   for (LockTarget& target : targets) {
     target.is_joined_by_version = join_columns.Contains(target.from->version_column.value_or(kNoColumn));
     for (size_t index = 0; index < target.from->column_count; ++index) {

@@ -379,7 +379,7 @@ struct LockTarget {
   ColumnId key_column = kNoColumn;
   transaction::RowLockMode mode = transaction::RowLockMode::kUpdate;
   RowLockWait wait = RowLockWait::kWait;
-  // Those that decide its partners, unless every item has JoinItem::keeps_partner. A recheck finds no new
+  // Those that decide its partners in the items without JoinItem::keeps_partner. A recheck finds no new
   // ones, so a change of one reruns the statement if that is possible.
   transaction::ColumnMask join_columns = 0;
   bool is_joined_by_version = false;    // Likewise, for its ctid.

@@ -4,6 +4,7 @@
 #include "io/fiber.h"
 #include "sql/expression/expression_compiler.h"
 #include "sql/functions/cast.h"
+#include "sql/planner/postgresql_pull_up.h"
 #include "sql/planner/query_planner.h"
 
 namespace tusker::sql {
@@ -158,12 +159,8 @@ class Simplifier {
   // Returns a copy of `query` without the clauses that cannot change whether it has a row, so that their
   // functions are not called. Returns `query` itself where PostgreSQL evaluates those clauses.
   BoundQuery& SimplifyExistsQuery(BoundQuery& query) {
-    if (!query.aggregates.empty() || query.having != nullptr || !query.windows.empty() ||
-        !query.set_calls.empty() || query.offset != nullptr || query.has_row_locks ||
-        query.has_locking_clause || (query.is_grouped && query.group_keys.empty()) ||
-        (query.limit != nullptr && !IsConstantInText(*query.limit))) {
+    if (!IsPlainExistsQuery(query) || (query.limit != nullptr && !IsConstantInText(*query.limit)))
       return query;
-    }
     BoundQuery& copy = *context_.arena.New<BoundQuery>(query);
     copy.outputs = {};
     copy.group_keys = {};
