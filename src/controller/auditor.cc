@@ -282,9 +282,12 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
     const auto used_copy_count = std::ranges::count_if(copies, [&](const Copy& copy) {
       return storage::FindMember(members, copy.node.name) != nullptr && IsUsedCopy(copy.status);
     });
+    // A finished creation has its record on four members, unless they have changed.
+    const bool has_read_quorum = record->state == DatabaseState::kCreating
+                                     ? answer_count >= storage::kReadQuorum && used_copy_count == 0
+                                     : std::cmp_greater_equal(used_copy_count, storage::kReadQuorum);
     store_.SetAuditError(id, {error, nodes_.ListNodesOfRetainedDatabases().empty() &&
-                                         (std::cmp_greater_equal(used_copy_count, storage::kReadQuorum) ||
-                                          has_heard_every_node)});
+                                         (has_read_quorum || has_heard_every_node)});
     return absl::UnavailableError(error);
   }
 

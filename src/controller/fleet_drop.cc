@@ -84,14 +84,15 @@ absl::StatusOr<control::DatabaseId> Fleet::DropDatabase(const DatabaseReference&
   const auto lock = LockName(reference.name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord* const record, FindDatabaseToDrop(reference, purges));
   const control::DatabaseId id = record->assignment.database_id;
-  // An unfinished creation may have too few copies to confirm its record.
-  if (record->state != DatabaseState::kCreating && !(purges && reference.id))
-    TUSKER_RETURN_IF_ERROR(CheckRecordIsCurrent(*record));
+  // In a snapshot's record, the name may be that of another database.
+  const bool is_purge_by_id = purges && reference.id.has_value();
+  if (!is_purge_by_id) TUSKER_RETURN_IF_ERROR(CheckRecordIsCurrent(*record));
   if (record->state == DatabaseState::kCreating) {
     // The record may be that of a backup, which predates the end of the creation.
     if (!purges && !store_.IsAudited(id)) return MakeUnauditedError();
     if (IsSeeding(record->assignment)) seeding_ids_.erase(reference.name);
-    TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt, /*is_abandoned_creation=*/!std::exchange(purges, true)));
+    TUSKER_RETURN_IF_ERROR(MarkPurging(id, receipt, /*is_abandoned_creation=*/!is_purge_by_id));
+    purges = true;
   }
   LogInfo("{} database {}", purges ? "purging" : "dropping", FormatQualifiedName(reference.name, id));
   TUSKER_RETURN_IF_ERROR(DropLocked(id, purges, receipt));

@@ -9,8 +9,12 @@ when it learned of those nodes.
 every record.
 
 **Fix.** No answer of the old members can be such a proof, so the purge of an unfinished creation is now weak (`is_abandoned_creation`). It deletes only copies that have neither a
-record nor a writer's promise, it is not written to the storage nodes or the archive, and any copy's record replaces it. `db drop --purge` stays final.
+record nor a writer's promise, it is not written to the storage nodes or the archive, and any copy's record replaces it. Only `db drop NAME.ID --purge` is final.
+
+At first a purge by name was final too, and later it skipped the check for a confirmed record, so that an operator could cancel a clone with three nodes down.
+The independent test of the operator's tools then restored such a snapshot with the storage nodes stopped, and `db drop staging --purge` deleted the finished clone, which had been renamed.
+A purge by name now needs three members that show no use of the volume, and is weak.
 
 **Cost.** One more call for each copy of a failed creation, and one field in the record. Not measured.
 
-**Test.** `test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database`.
+**Test.** `test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database`, and `test_a_purge_by_name_spares_a_database_that_a_snapshot_has_as_unfinished`.

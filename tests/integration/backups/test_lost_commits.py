@@ -20,7 +20,7 @@ from control_plane_support import (
     stop_nodes,
 )
 from test_archive import IDS_SQL, get_restore_error, get_time, insert_and_archive, read_restored
-from test_fleet_restore import call_etcd, replace_etcd, save_snapshot
+from test_fleet_restore import STORAGE_NAMES, call_etcd, replace_etcd, save_snapshot
 from test_restore_clocks import set_clock_offset
 from test_restore_points import insert_until_error, list_copy_states
 
@@ -242,6 +242,25 @@ def test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database(sta
     wait_until(lambda: "shop" in list_databases(cluster, "dropped"))
     cluster.run("db", "undrop", "shop")
     assert query_value(url, IDS_SQL) == [1]
+
+
+def test_a_purge_by_name_spares_a_database_that_a_snapshot_has_as_unfinished(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=2")
+    filler_sql = "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 8000) n"
+    run_psql(create_with_row(cluster, "template"), filler_sql)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        clone = executor.submit(cluster.run, "db", "clone", "template", "staging")
+        wait_until(lambda: clone.done() or list_databases(cluster, "creating"))
+        save_snapshot(cluster)
+        url = clone.result().stdout.strip()
+    cluster.run("db", "rename", "staging", "live")
+    stop_nodes(cluster, *STORAGE_NAMES)
+    replace_etcd(cluster, restores_snapshot=True)
+    result = cluster.run("db", "drop", "staging", "--purge", "--yes", check=False)
+    assert result.returncode == 1 and "purge it as staging." in result.stderr
+    start_nodes(cluster, *STORAGE_NAMES)
+    wait_until(lambda: "live" in list_databases(cluster))
+    assert query_value(url.replace("/staging", "/live"), IDS_SQL) == [1]
 
 
 def test_a_time_after_the_end_of_the_grace_period_can_be_restored(start_cluster, tmp_path):
