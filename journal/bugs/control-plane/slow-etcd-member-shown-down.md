@@ -8,4 +8,4 @@
 
 **Cost.** A hung member shows as down 2 s later.
 
-**Test.** `test_concurrent_starts_lose_no_process`, which shows it only now and then.
+**Test.** `test_a_member_that_is_slower_than_the_others_is_up`.

@@ -15,9 +15,23 @@ from control_plane_support import (
     start_nodes,
     stop_nodes,
 )
+from fault_support import FaultShim, Proxy
 from test_fleet_restore import describe_fleet, replace_etcd, restore_snapshot, save_snapshot
 
 from support.cluster import wait_until
+
+
+def test_a_member_that_is_slower_than_the_others_is_up(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    shim = FaultShim(tmp_path)
+    with Proxy(cluster.get_node("etcd-3")["address"]) as proxy:
+        shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+        shim.restart_node(cluster, "controller-1")
+        wait_until(lambda: cluster.get_node("etcd-3")["state"] == "up")
+        reply_sizes = []
+        proxy.on_reply = lambda data: (time.sleep(0.3), reply_sizes.append(len(data)))
+        while len(reply_sizes) < 4:  # Each comparison reads the member once.
+            assert cluster.get_node("etcd-3")["state"] == "up"
 
 
 def test_a_member_that_was_restored_alone_is_not_used(start_cluster):
