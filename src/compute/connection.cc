@@ -135,6 +135,7 @@ void Connection::ReceiveStateRequestLocked() {
 
 bool Connection::RetryHeldOutputLocked() {
   LinkServer& server = link_->GetServer();
+  if (state_.IsTerminating()) buffers_->gate.SetDiscardEndsSession(false);  // It ends in either case.
   const OutputGate::Decision decision =
       state_.IsPeerClosed() ? OutputGate::Decision::kRelease
                             : buffers_->gate.Decide(server.GetVolume(), server.GetCommitTimeoutNs());
@@ -348,6 +349,10 @@ void Connection::Run() {
   if (work != Work::kReplaceOutput) {
     buffers.gate.AddRequirements(requirements.dependency_lsn, requirements.needs_read_lease,
                                  requirements.has_commit);
+    if (result.should_flush && !buffers.gate.IsLogin()) {
+      buffers.gate.SetDiscardEndsSession(!IsClosed() &&
+                                         !GetSession().CanAbandonOutput(buffers.gate.HasCommit()));
+    }
   }
   if (result.should_flush) buffers.gate.RequestRelease(link_->GetServer().GetVolume());
   io::SetWaitEventSlot(nullptr);

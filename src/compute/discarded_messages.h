@@ -27,6 +27,7 @@ class DiscardedMessages {
 
   // At the request's end: fails a block if one would be open now.
   void OpenFailedBlock() const;
+  bool BeginsOrEndsBlock() const { return executed_.effect != BlockEffect::kNone; }
 
   // With the messages from the failed one on, these two continue the request on another compute.
   sql::FailedRequestImage Capture() const;

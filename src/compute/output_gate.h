@@ -31,10 +31,14 @@ class OutputGate {
   }
 
   // The output answers a login. A replaced writer does not know the passwords and roles of its successor.
-  void AddLogin() { is_login_ = needs_read_lease_ = true; }
+  void AddLogin() { is_login_ = discard_ends_session_ = needs_read_lease_ = true; }
+
+  // Whether discarding the output ends its session. It then waits kSessionEndGraceNs longer for storage.
+  void SetDiscardEndsSession(bool ends_session) { discard_ends_session_ = ends_session; }
 
   void AddRequirements(const OutputGate& other) {
     is_login_ |= other.is_login_;
+    discard_ends_session_ |= other.discard_ends_session_;
     AddRequirements(other.dependency_lsn_, other.needs_read_lease_, other.has_commit_);
   }
 
@@ -62,6 +66,8 @@ class OutputGate {
       deadline_ns_ += now_ns - last_decision_ns_ - kMaxRetryIntervalNs;
     }
     last_decision_ns_ = now_ns;
+    if (discard_ends_session_)
+      return now_ns >= deadline_ns_ + kSessionEndGraceNs ? Decision::kDiscard : Decision::kHold;
     const volume::QuorumState state = volume.GetQuorumState();
     if (!is_durable && state == volume::QuorumState::kLost) return Decision::kDiscard;
     // The volume's own timeout expires slightly later. Until it has, it would accept the client's next write,
@@ -78,8 +84,7 @@ class OutputGate {
 
   Error MakeTimeoutError() const {
     if (is_login_) {
-      return {sqlstate::kCannotConnectNow,
-              "the login cannot be confirmed: too few storage nodes answered within commit_timeout"};
+      return {sqlstate::kCannotConnectNow, "the login cannot be confirmed: too few storage nodes answered"};
     }
     if (has_commit_) {
       return Error(sqlstate::kTransactionResolutionUnknown,
@@ -95,6 +100,8 @@ class OutputGate {
  private:
   static constexpr int64_t kMaxRetryIntervalNs = 500 * kMillisecond;
   static constexpr int64_t kStallGraceNs = 500 * kMillisecond;
+  // As long as a request waits for the next compute after a crash.
+  static constexpr int64_t kSessionEndGraceNs = 15 * kSecond;
 
   page::Lsn dependency_lsn_ = 0;
   page::Lsn last_commit_point_ = 0;
@@ -103,6 +110,7 @@ class OutputGate {
   bool needs_read_lease_ = false;
   bool has_commit_ = false;
   bool is_login_ = false;
+  bool discard_ends_session_ = false;
 };
 
 }  // namespace tusker::compute

@@ -403,6 +403,7 @@ void ProtocolSession::SendReadyForQuery() {
   const char message[] = {'Z', 0, 0, 0, 5, session_.BecomeReady()};
   output_->append(message, sizeof message);
   has_server_failed_block_ &= session_.IsInFailedBlock();
+  if (!session_.IsBlockLost()) refused_rollback_count_ = 0;
   is_cycle_open_ = false;
   should_flush_ = true;
 }

@@ -187,10 +187,11 @@ class ProtocolSession : public ResultEncoder {
   bool is_classifying_ : 1 = false;     // The failed request has stored DiscardedMessages.
   bool has_server_failed_block_ : 1 = false;
   bool is_waiting_for_lock_ : 1 = false;
+  bool is_login_ : 1 = false;  // Opened here, not moved from another compute.
   sql::LostBlock lost_implicit_transaction_ : 3 = sql::LostBlock::kNone;  // The next message reports it.
   uint8_t execute_count_ : 2 = 0;                                         // In the open cycle, up to 2.
-  bool is_login_ : 1 = false;           // Opened here, not moved from another compute.
-  bool is_begin_answered_ : 1 = false;  // See pgwire::kAnsweredBeginType.
+  uint8_t refused_rollback_count_ : 2 = 0;  // ROLLBACK TO statements that have failed in the lost block.
+  bool is_begin_answered_ : 1 = false;      // See pgwire::kAnsweredBeginType.
 };
 
 }  // namespace tusker::compute

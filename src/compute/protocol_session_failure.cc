@@ -19,6 +19,15 @@ Error MakeUnknownStateError(const Error& cause) {
           fmt::format("The request failed with SQLSTATE {}: {}.", cause.sqlstate.GetCode(), cause.message));
 }
 
+// After this many failed ROLLBACK TO statements in a lost block, further work ends the session.
+constexpr int kAbandonedBlockRollbackCount = 2;
+
+Error MakeAbandonedBlockError() {
+  return Error(sqlstate::kCrashShutdown,
+               "terminating connection because it stays in a transaction that the server has lost")
+      .WithDetail("A statement other than ROLLBACK or COMMIT has followed a second failed ROLLBACK TO.");
+}
+
 // Whether `replies`, through a ReadyForQuery, answer a request that has only begun a block.
 bool AnswersOnlyBegin(std::string_view replies) {
   using namespace std::string_view_literals;
@@ -96,6 +105,11 @@ void ProtocolSession::FailRequest(Failure failure) {
     return FailAnsweredBegin(std::move(failure));
   const ControlKind kind = is_server_failure ? ClassifyFailedText(failure) : ControlKind::kNone;
   const bool is_rollback_to = StartsWithRollbackTo(GetFailedText(failure));
+  // A driver that ignores the error of ROLLBACK TO may keep its savepoint depth, never send ROLLBACK, and
+  // return the connection to its pool.
+  const bool is_block_abandoned =
+      refused_rollback_count_ == kAbandonedBlockRollbackCount && !failure.commit_point && !is_rollback_to &&
+      !GetFailedText(failure).empty() && ClassifyControlText(GetFailedText(failure)) <= ControlKind::kBegin;
   // A driver may not raise the error of such a statement, and a savepoint lets it go on after any error.
   const bool loses_block = failure.commit_point ? session_.HasBlockWork() &&
                                                       (!failure.has_read_data || session_.HasUsedSavepoint())
@@ -131,11 +145,9 @@ void ProtocolSession::FailRequest(Failure failure) {
   std::optional<Error> fatal_error = failure.commit_point ? std::nullopt : session_.GetTerminationError();
   if (!fatal_error && (!is_state_known || (is_reset && !session_.IsInBlock())))
     fatal_error = MakeUnknownStateError(error);
-  // A driver that ignores the error of ROLLBACK TO may keep its savepoint depth, and never send ROLLBACK.
-  if (!fatal_error && is_rollback_to && session_.RecordRefusedRollback())
-    fatal_error =
-        Error(sqlstate::kCrashShutdown,
-              "terminating connection after a second ROLLBACK TO in a transaction that the server has lost");
+  if (!fatal_error && is_block_abandoned && session_.IsBlockLost()) fatal_error = MakeAbandonedBlockError();
+  if (is_rollback_to && session_.IsBlockLost() && refused_rollback_count_ < kAbandonedBlockRollbackCount)
+    ++refused_rollback_count_;
   CountClientError((fatal_error ? *fatal_error : error).sqlstate.GetCode());
   // A client that was told of a transaction must not have its next statements commit one by one.
   if (fatal_error || is_begin_answered_ || error.sqlstate == sqlstate::kCrashShutdown) {
@@ -283,7 +295,10 @@ void ProtocolSession::StartClassifying(Failure& failure) {
 }
 
 void ProtocolSession::FinishClassifying() {
-  FindDiscardedMessages().OpenFailedBlock();
+  const DiscardedMessages& messages = FindDiscardedMessages();
+  messages.OpenFailedBlock();
+  // For the client, the next ROLLBACK TO belongs to another transaction.
+  if (messages.BeginsOrEndsBlock()) refused_rollback_count_ = 0;
   StoreDiscardedMessages(nullptr);
   is_classifying_ = false;
 }

@@ -9,6 +9,8 @@ from history.records import SIDE_WORKLOADS, Fault, Round, Transaction, Violation
 MAX_STALL_SECONDS = 5
 # Added to a promised delay, for a loaded machine.
 TIMEOUT_MARGIN_SECONDS = 3
+# After the commit timeout, a commit that changes its session still waits this long for its outcome.
+SESSION_END_GRACE_SECONDS = 15
 
 CONFLICT_SQLSTATES = {"40001", "40P01"}
 CONFLICTING_WORKLOADS = {"list", "transfer", "recheck", "toggle", "ddl", "escrow-upgrade", "booking"}
@@ -42,7 +44,9 @@ def _is_error_allowed(transaction: Transaction, fault: Fault, commit_timeout_sec
         is_refused = (transaction.sqlstate in QUORUM_SQLSTATES and not transaction.is_disconnected
                       and not transaction.is_lost_in_crash())
         # The session cannot continue without a change that its commit may save.
+        earliest_end = fault.start + commit_timeout_seconds + SESSION_END_GRACE_SECONDS - 0.5
         is_ended = (transaction.sqlstate == "57P02" and transaction.changes_session
+                    and transaction.end >= earliest_end
                     and transaction.start <= fault.injected + commit_timeout_seconds + TIMEOUT_MARGIN_SECONDS)
         return (is_refused or is_ended) and transaction.end >= fault.start + commit_timeout_seconds - 0.5
     if fault.impact == "compute-crash":
@@ -97,6 +101,8 @@ def _check_quorum_loss(record: Round, fault: Fault) -> Iterator[Violation]:
                            and transaction.workload not in SIDE_WORKLOADS)
         # A request sent after the timeout has expired must fail at once.
         deadline = max(error_deadline, transaction.last_request_time + TIMEOUT_MARGIN_SECONDS)
+        if transaction.changes_session and transaction.start <= error_deadline:
+            deadline += SESSION_END_GRACE_SECONDS
         if transaction.is_writer() and deadline < min(transaction.end, fault.healing):
             yield Violation("late-error", f"no reply by {deadline:.2f}: {transaction.describe()}{context}")
     if read_count == 0 and fault.healing - fault.injected > MAX_STALL_SECONDS:

@@ -366,7 +366,7 @@ class PipelineClient {
   }
 
   void CheckEnding() {
-    if (output_.find("a second ROLLBACK TO") != std::string::npos) return;
+    if (output_.find("a second failed ROLLBACK TO") != std::string::npos) return;
     Require(std::ranges::any_of(requests_,
                                 [](const Request& request) {
                                   return std::ranges::any_of(request, [](const Statement& statement) {

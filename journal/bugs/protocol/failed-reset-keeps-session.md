@@ -10,4 +10,4 @@ Found by the independent test of clients, with pgbouncer.
   pipelined query's reply, and a request that only prepared a `SET` ended its session.
 - **Rejected.** Ending the session for a `RESET` anywhere in a failed request: `SET ...; SELECT ...; RESET ...` would close its connection at each timeout.
 - **Cost.** A reply in a transaction that has changed a setting compares the reported ones.
-- **Tests.** `tests/integration/tools/test_pgbouncer.py`, `test_unanswered_reset_takes_effect`, `test_reverted_settings_are_reported`, `test_reset_takes_effect_or_ends_its_session`, and the mutation `omit_reverted_settings`.
+- **Tests.** `tests/integration/tools/test_pgbouncer.py`, `test_unanswered_reset_takes_effect`, `test_reverted_settings_are_reported`, `test_reset_takes_effect_although_other_replies_are_discarded`, and the mutation `omit_reverted_settings`.

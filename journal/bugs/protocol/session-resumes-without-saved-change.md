@@ -7,5 +7,5 @@ Found by the independent test of clients, and by the independent history check.
 - **Cause.** The successor inferred effects from tokens, and guessed the text of an open portal. Custom names reached the copy only when their transaction ended.
 - **Fix and cost.** [Session marks](../../session-marks.md). The image says whether an open portal can end the block. A new custom name is copied with its reply.
 - **Tests.** `test_session_ends_if_saved_work_without_a_reply_has_changed_it` has 26 forms that end and 8 that resume. Also `test_answered_change_does_not_end_its_session`,
-  `test_lock_waiter_whose_bind_was_answered_gets_40001`, `test_session_ends_if_its_unconfirmed_commit_has_changed_it`, `test_crash_beside_the_release_without_marks`, and the mutations `skip_session_mark` and
+  `test_lock_waiter_whose_bind_was_answered_gets_40001`, `test_long_outage_ends_only_sessions_whose_state_is_unknown`, `test_crash_beside_the_release_without_marks`, and the mutations `skip_session_mark` and
   `confirm_undelivered_replies`.

@@ -158,8 +158,7 @@ class Session {
   void OpenFailedBlock(const ast::TransactionModes& modes);
   // After HandleError or OpenFailedBlock. Does nothing outside a block.
   void MarkBlockLost(LostBlock loss);
-  // After those, if a ROLLBACK TO has failed. Returns true if that was the second in a lost block.
-  bool RecordRefusedRollback();
+  bool IsBlockLost() const { return data_.lost_block != LostBlock::kNone; }
   // In place of HandleError, for a BEGIN that is answered as a success: leaves a failed block, whose first
   // statement reports `error`. `modes` apply if the BEGIN has not run.
   void DeferBeginFailure(Error error, const ast::TransactionModes& modes);

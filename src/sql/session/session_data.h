@@ -124,7 +124,6 @@ struct SessionData {
   bool has_committed : 1 = false;
   bool has_read_data : 1 = false;
   LostBlock lost_block : 3 = LostBlock::kNone;
-  bool has_refused_rollback : 1 = false;  // A ROLLBACK TO has failed since the block was lost.
   // For Session::AppendStateChanges.
   bool is_copy_outdated : 1 = false;  // By a change that the undo log of the unsent replies does not show.
   UnnamedCopy unnamed_copy : 2 = UnnamedCopy::kRestored;

@@ -88,15 +88,8 @@ void Session::DropSavepoints() {
 
 void Session::MarkBlockLost(LostBlock loss) {
   // A crash is the better explanation, and an unknown outcome must stay unknown.
-  if (data_.lost_block == LostBlock::kNone) data_.has_refused_rollback = false;
   if (IsInBlock() && (data_.lost_block == LostBlock::kNone || loss == LostBlock::kOutcomeUnknown))
     data_.lost_block = loss;
-}
-
-bool Session::RecordRefusedRollback() {
-  const bool is_repeated = data_.has_refused_rollback;
-  data_.has_refused_rollback = data_.lost_block != LostBlock::kNone;
-  return is_repeated && data_.has_refused_rollback;
 }
 
 void Session::DeferBeginFailure(Error error, const ast::TransactionModes& modes) {

@@ -83,19 +83,3 @@ def test_the_command_waits_until_the_host_has_stored_the_password(start_cluster)
                 path.rmdir()
         new_url = process.communicate(timeout=60)[0].strip()
     assert query_value(new_url, "TABLE t") == 1
-
-
-def test_a_login_without_a_read_lease_is_refused_and_later_succeeds(start_cluster):
-    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--commit-timeout-ms=1000")
-    url = create_with_row(cluster, "shop")
-    with psycopg.connect(url, autocommit=True) as connection:
-        connection.execute("CREATE USER app PASSWORD 'secret'")
-        names = [f"storage-{number}" for number in range(1, 5)]
-        stop_nodes(cluster, *names)
-        with pytest.raises(psycopg.errors.SystemError):
-            wait_until(lambda: not connection.execute("TABLE t").fetchall())
-    for login in {}, {"user": "app", "password": "secret"}:
-        with pytest.raises(psycopg.OperationalError, match="the login cannot be confirmed"):
-            psycopg.connect(url, **login)
-    start_nodes(cluster, *names)
-    wait_for_login(url)

@@ -1,7 +1,9 @@
 """What a client is told, and the state of its session, after a lost quorum has discarded its replies."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from control_plane_support import query_value
 from test_notifications import pause_quorum
@@ -96,15 +98,51 @@ def test_work_whose_chained_commit_got_58000_cannot_be_saved(cluster, database_u
     assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 7") == 0
 
 
-def test_session_ends_if_its_unconfirmed_commit_has_changed_it(cluster, connect):
-    texts = ["SET app.tenant = 2", "SELECT pg_advisory_lock(1)", "LISTEN jobs"]
-    changers = [connect("BEGIN", INSERT) for _ in texts]
+def test_commit_that_changes_the_session_waits_for_its_outcome(cluster, database_url, connect):
+    checks = {"SET app.tenant = 2": ("SHOW app.tenant", "D(2)"),
+              "SELECT pg_advisory_lock(1)": ("SELECT pg_advisory_unlock(1)", "D(t)"),
+              "LISTEN jobs": ("SELECT pg_listening_channels()", "D(jobs)")}
+    changers, victim = [connect("BEGIN", INSERT) for _ in checks], connect("BEGIN", INSERT)
     local = connect("BEGIN", INSERT, "SET LOCAL TimeZone = 'Asia/Tokyo'")
     with pause_quorum(cluster):
-        for client, text in zip(changers, texts):
+        for client, text in zip([*changers, victim], [*checks, "SET app.tenant = 2"]):
             client.send(make_query(f"{text}; COMMIT"))
         assert local.exchange(COMMIT) == "S(TimeZone=UTC) E(08007) Z(I)"
-        assert [client.receive() for client in changers] == ["E(57P02) EOF"] * len(texts)
+        assert "D(t)" in local.exchange(make_query(f"SELECT pg_terminate_backend({victim.process_id})"))
+        assert victim.receive().endswith("EOF")
+    for client, (query, expected) in zip(changers, checks.values()):
+        assert client.receive().endswith("C(COMMIT) Z(I)")
+        assert expected in client.exchange(make_query(query))
+
+
+def test_long_outage_ends_only_sessions_whose_state_is_unknown(cluster, database_url, connect):
+    texts = ["SET app.tenant = 2", "SELECT pg_advisory_lock(1)", "LISTEN jobs"]
+    changers, reader = [connect("BEGIN", INSERT) for _ in texts], connect("CREATE USER app PASSWORD 'secret'")
+    setter = connect()
+    with ThreadPoolExecutor() as executor, pause_quorum(cluster):
+        for client, text in zip(changers, texts):
+            client.send(make_query(f"{text}; COMMIT"))
+        with lose_read_lease(cluster, reader):
+            setter.send(make_query("SELECT set_config('app.tenant', '2', false)"))
+            for login in [executor.submit(psycopg.connect, database_url, **parameters)
+                          for parameters in ({}, {"user": "app", "password": "secret"})]:
+                assert "the login cannot be confirmed" in str(login.exception())
+            assert [client.receive() for client in (*changers, setter)] == ["E(57P02) EOF"] * 4
+            assert reader.exchange(SELECT) == "E(58000) Z(I)"
+
+
+def test_session_stays_while_rollback_to_is_refused_repeatedly(cluster, database_url, connect):
+    client = connect("BEGIN", "INSERT INTO item VALUES (7)", "SAVEPOINT nested", INSERT)
+    writer, rollback = connect("BEGIN", INSERT), make_query("ROLLBACK TO nested")
+    with pause_quorum(cluster):
+        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
+        wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
+        assert [client.exchange(rollback) for _ in range(4)] == ["E(58000) Z(E)"] * 4
+    wait_for_quorum(database_url)
+    client.exchange(rollback)
+    is_saved = client.exchange(COMMIT) == "C(COMMIT) Z(I)"
+    assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 7") == is_saved
+    assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 1") == 1
 
 
 def test_session_stays_if_its_unconfirmed_commit_has_released_its_lock_again(cluster, connect):
@@ -183,23 +221,32 @@ def test_terminated_session_is_told_why_although_its_reply_is_discarded(cluster,
         assert victim.exchange(query) == "E(57P01) EOF"
 
 
-def test_reset_takes_effect_or_ends_its_session(cluster, connect):
-    plain, temporary, pipelined = (connect("SET app.tenant = 1", text)
-                                   for text in ("SELECT", "CREATE TEMP TABLE scratch ()", "SELECT"))
-    setters = {request: connect() for request in (
-        make_query("SET app.tenant = 2") + SELECT, make_extended_query("SET app.tenant = 2") + SYNC + SELECT,
-        make_query("SELECT set_config('app.tenant', '2', false)"))}
-    with lose_read_lease(cluster, connect()):
-        for request, client in setters.items():
+def test_reset_takes_effect_although_other_replies_are_discarded(cluster, connect):
+    settings = {make_query("SET app.tenant = 2") + SELECT: "2",
+                make_extended_query("SET app.tenant = 2") + SYNC + SELECT: "2",
+                make_query("SELECT set_config('app.tenant', '2', false)") + SELECT: "2",
+                make_query("RESET ALL") + SELECT: ""}
+    clients = [connect("SET app.tenant = 1") for _ in settings]
+    plain, reader = connect("SET app.tenant = 1"), connect()
+    with lose_read_lease(cluster, reader):
+        for client, request in zip(clients, settings):
             client.send(request)
-        for client in setters.values():
-            assert client.receive().endswith(("E(57P02) EOF", "C(SET) Z(I)"))
-        for client in plain, temporary:
-            client.send(make_query("DISCARD ALL"))
-        pipelined.send(make_query("RESET ALL") + SELECT)
-        assert plain.receive() == "C(DISCARD ALL) Z(I)"
-        assert temporary.receive().endswith("EOF")
-        assert pipelined.receive() in ("E(57P02) EOF", "C(RESET) Z(I)")
+        assert plain.exchange(make_query("DISCARD ALL")) == "C(DISCARD ALL) Z(I)"
+        assert [reader.exchange(SELECT) for _ in range(2)] == ["E(58000) Z(I)"] * 2
+    for client, expected in zip(clients, settings.values()):
+        assert "E(" not in client.receive(count=2).split("Z(I)")[0]
+        assert f"D({expected})" in client.exchange(make_query("SHOW app.tenant"))
+
+
+def test_login_waits_for_the_read_lease(cluster, database_url, connect):
+    reader = connect("CREATE USER app PASSWORD 'secret'")
+    with ThreadPoolExecutor() as executor, lose_read_lease(cluster, reader):
+        logins = [executor.submit(psycopg.connect, database_url, **parameters)
+                  for parameters in ({}, {"user": "app", "password": "secret"})]
+        assert [reader.exchange(SELECT) for _ in range(2)] == ["E(58000) Z(I)"] * 2
+        assert not any(login.done() for login in logins)
+    for login in logins:
+        login.result().close()
 
 
 def test_refused_reset_string_ends_its_session(cluster, connect):

@@ -430,13 +430,21 @@ def test_commit_after_a_saved_query_string_does_not_get_40001(cluster, database,
     assert client.exchange(COMMIT) == "E(08007) Z(I)"
 
 
-def test_second_rollback_to_in_a_lost_block_ends_the_session(cluster, database, connect):
-    """TypeORM keeps its savepoint depth after the first, and would return the connection to its pool."""
+def test_only_a_session_that_abandons_its_lost_block_ends(cluster, database, connect):
+    """TypeORM keeps its savepoint depth after a failed ROLLBACK TO, and its pool gets the open block."""
     name, url = database
-    client = connect(url, "BEGIN; SAVEPOINT nested")
+    clients = pooled, careful, pipelining = [connect(url, "BEGIN; SAVEPOINT nested") for _ in range(3)]
     crash_compute(cluster, name)
-    wait_for_sessions(url, client)
-    assert client.exchange(make_query("ROLLBACK TO nested") * 2, count=2) == "E(40001) Z(E) E(57P02) EOF"
+    wait_for_sessions(url, *clients)
+    rollback_to, select = make_query("ROLLBACK TO nested"), make_query("SELECT 1")
+    for client in clients:
+        assert client.exchange(rollback_to + select, count=2) == "E(40001) Z(E) E(25P02) Z(E)"
+    assert pooled.exchange(rollback_to + select, count=2) == "E(40001) Z(E) E(57P02) EOF"
+    assert careful.exchange(rollback_to * 4 + make_query("RELEASE nested"), count=5).count("Z(E)") == 5
+    assert careful.exchange(make_query("ROLLBACK") + select, count=2).endswith("C(SELECT 1) Z(I)")
+    # For this client, the second ROLLBACK TO belongs to another transaction.
+    second_block = make_query("SELECT 1; COMMIT; BEGIN; SAVEPOINT nested") + rollback_to + select
+    assert pipelining.exchange(second_block, count=3) == "E(25P02) Z(E) E(40001) Z(E) E(25P02) Z(E)"
 
 
 def test_reverted_settings_are_reported(cluster, database, connect):
