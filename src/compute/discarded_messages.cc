@@ -1,5 +1,7 @@
 #include "compute/discarded_messages.h"
 
+#include "compute/catch_error.h"
+#include "compute/request_text.h"
 #include "io/fiber.h"
 #include "pgwire/link.h"
 #include "pgwire/message.h"
@@ -29,6 +31,18 @@ void DiscardedMessages::AddMessage(std::string_view message) {
              : type == 'E'                                     ? Field::kExecutedPortal
                                                                : Field::kNone);
   ContinueMessage(message.substr(pgwire::kMessageHeaderBytes));
+  if (type == 'P' && message.size() == pgwire::GetMessageSize(message, SIZE_MAX)) KeepParse(message);
+}
+
+void DiscardedMessages::KeepParse(std::string_view message) {
+  // An error means that the message is malformed.
+  CatchError([&] {
+    pgwire::MessageReader body(message.substr(pgwire::kMessageHeaderBytes));
+    const ParseMessage parse = ReadParseMessage(body);
+    body.ExpectEnd();
+    if (!parse.name.empty() && !has_parsed_begin_)
+      session_.KeepFailedParse(parse.name, parse.text, parse.parameter_types);
+  });
 }
 
 void DiscardedMessages::ContinueMessage(std::string_view bytes) {
@@ -99,7 +113,8 @@ DiscardedMessages::Field DiscardedMessages::EndField() {
       return Field::kParsedText;
     case Field::kParsedText: {
       const Control control = FinishScan();
-      session_.RecordLostStatement(name_, /*is_begin=*/control.effect == BlockEffect::kOpens);
+      has_parsed_begin_ = control.effect == BlockEffect::kOpens;
+      session_.RecordLostStatement(name_, has_parsed_begin_);
       if (name_.empty()) unnamed_statement_ = control;
       break;
     }

@@ -51,6 +51,8 @@ class DiscardedMessages {
     sql::ast::TransactionModes modes;
   };
 
+  // For a complete Parse message, after its fields have been read.
+  void KeepParse(std::string_view message);
   void BeginField(Field field);
   void ReadField(std::string_view bytes);
   // Returns the next field.
@@ -65,6 +67,7 @@ class DiscardedMessages {
   BlockScanner scanner_;
   Field field_ = Field::kNone;
   bool is_portal_named_ = false;
+  bool has_parsed_begin_ = false;  // In the last Parse message.
   bool has_earlier_begin_portal_ = false;
   const bool follows_crash_;
   std::optional<Control> unnamed_statement_;  // Set if its Parse was discarded.

@@ -152,6 +152,34 @@ TEST_F(FailedRequestTest, RefusedParseDoesNotLeaveThePreviousUnnamedStatement) {
       "E(57014) Z(I) E(26000) Z(I)");
 }
 
+TEST_F(FailedRequestTest, StatementWhoseParseTheServerHasFailedCanBeBoundOrParsedAgain) {
+  const auto run = [&](std::string_view name) { return MakeBind("", name) + MakeExecute("") + sync_; };
+  const std::string refused = MakeParse("refused", "SELECT 1");
+  EXPECT_EQ(Refuse(session_, refused + MakeParse("skipped", "SELECT 2") + sync_, refused.size()),
+            "E(57014) Z(I)");
+  std::string discarded = MakeParse("discarded", "SELECT 3");
+  for (const char* name : {"reused", "invalid", "replaced", "closed"})
+    discarded += MakeParse(name, "SELECT 4");
+  EXPECT_EQ(DiscardReplies(session_, discarded + sync_, ""), "E(58000) Z(I)");
+  EXPECT_EQ(Exchange(MakeQuery("SELECT count(*) FROM pg_prepared_statements; EXECUTE refused")),
+            "T D(0) C(SELECT 1) E(26000) Z(I)");
+  EXPECT_EQ(Exchange(run("refused") + run("skipped")), "2 D(1) C(SELECT 1) Z(I) 2 D(2) C(SELECT 1) Z(I)");
+  EXPECT_EQ(Exchange(MakeDescribe('S', "discarded") + run("discarded")), "t T 2 D(3) C(SELECT 1) Z(I)");
+  EXPECT_EQ(Exchange(refused + sync_), "E(42P05) Z(I)");
+  EXPECT_EQ(Exchange(MakeParse("reused", "SELECT 5") + run("reused")), "1 2 D(5) C(SELECT 1) Z(I)");
+  EXPECT_EQ(Exchange(MakeParse("invalid", "SELEC") + MakeParse("replaced", "SELECT 6") + sync_),
+            "E(42601) Z(I)");
+  EXPECT_EQ(Exchange(MakeQuery("DEALLOCATE closed")), "C(DEALLOCATE) Z(I)");
+  for (const char* name : {"invalid", "replaced", "closed"}) EXPECT_EQ(Exchange(run(name)), "E(26000) Z(I)");
+}
+
+TEST_F(FailedRequestTest, FailedParsesOfASessionAreLimited) {
+  std::string request;
+  for (int index = 0; index < 33; ++index) request += MakeParse(std::to_string(index), "SELECT 1");
+  Refuse(session_, request + sync_, MakeParse("0", "SELECT 1").size());
+  EXPECT_EQ(Exchange(MakeBind("", "31") + MakeBind("", "32") + sync_), "2 E(26000) Z(I)");
+}
+
 TEST_F(FailedRequestTest, RefusedStringKeepsTheWorkBeforeItsSavepoint) {
   Exchange(MakeQuery("BEGIN; CREATE TABLE t (id int); SAVEPOINT s; INSERT INTO t VALUES (1)"));
   const std::string request = MakeQuery("RELEASE s; SAVEPOINT s; INSERT INTO t VALUES (2)");

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "compute/catch_error.h"
+#include "compute/request_text.h"
 #include "compute/transaction_control.h"
 #include "io/fiber.h"
 #include "memory/account.h"
@@ -159,7 +160,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
 
 bool ProtocolSession::RunMessage(std::string_view message) {
   UpdateUrgency(message);
-  if (mode_ == Mode::kSkippingToSync && is_classifying_) FindDiscardedMessages().AddMessage(message);
+  if (mode_ == Mode::kSkippingToSync) SkipMessage(message);
   std::optional<Error> error = CatchError(
       [&] { HandleMessage(message[0], MessageReader(message.substr(pgwire::kMessageHeaderBytes))); });
   if (!error) return true;
@@ -309,10 +310,7 @@ void ProtocolSession::HandleCopyMessage(char type, MessageReader body) {
 }
 
 void ProtocolSession::HandleParse(MessageReader& body, bool is_routed) {
-  const std::string_view name = body.ReadString();
-  const std::string_view text = body.ReadString();
-  absl::InlinedVector<sql::Oid, 16> parameter_types(body.ReadUint16());
-  for (sql::Oid& type : parameter_types) type = body.ReadInt32();
+  const auto [name, text, parameter_types] = ReadParseMessage(body);
   if (!is_routed || !name.empty()) body.ExpectEnd();
   const sql::Progress progress = session_.Parse(name, text, parameter_types, /*takes_locks=*/!is_routed);
   if (progress != sql::Progress::kDone) return HandleProgress(progress);

@@ -156,6 +156,8 @@ class ProtocolSession : public ResultEncoder {
   // Likewise for the savepoint statements with which psqlODBC begins each string. Returns false if a
   // SAVEPOINT is skipped instead, so that the client's ROLLBACK TO would reach an earlier one of its name.
   bool TryRunLeadingSavepoints(Failure& failure, ControlKind kind);
+  // Of a request that has failed. `message` has at least its header.
+  void SkipMessage(std::string_view message);
   // Returns how many bytes of `input` belong to the refused message.
   size_t DiscardRestOfMessage(std::string_view input);
   // Outside COPY. Returns false if the message is to be ignored.

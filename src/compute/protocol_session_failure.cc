@@ -73,7 +73,7 @@ ProtocolSession::Result ProtocolSession::FailRequest(Failure failure, std::strin
     refused_bytes_ = pgwire::GetMessageSize(message, SIZE_MAX) - message.size();
     if (mode_ != Mode::kCopyIn && !BeginMessage(message[0])) {
       // Its request has already failed.
-      if (is_classifying_) FindDiscardedMessages().AddMessage(message);
+      SkipMessage(message);
       return MakeResult(0);
     }
   }
@@ -329,6 +329,12 @@ bool ProtocolSession::TryRunLeadingSavepoints(Failure& failure, ControlKind kind
     if (!CatchError([&] { session_.RunQuery(prefix.text); })) return true;
   }
   return prefix.name.empty() || !session_.HasSavepoint(prefix.name);
+}
+
+void ProtocolSession::SkipMessage(std::string_view message) {
+  if (is_classifying_) return FindDiscardedMessages().AddMessage(message);
+  const std::string_view body = message.substr(pgwire::kMessageHeaderBytes);
+  if (message[0] == 'P') session_.ForgetFailedParse(body.substr(0, body.find('\0')));
 }
 
 size_t ProtocolSession::DiscardRestOfMessage(std::string_view input) {

@@ -26,6 +26,13 @@ std::string_view FindRequestText(std::string_view input) {
   return text.substr(0, text.find('\0'));
 }
 
+ParseMessage ReadParseMessage(pgwire::MessageReader& body) {
+  ParseMessage parse{body.ReadString(), body.ReadString()};
+  parse.parameter_types.resize(body.ReadUint16());
+  for (uint32_t& type : parse.parameter_types) type = body.ReadInt32();
+  return parse;
+}
+
 std::string GetLowercaseWord(sql::Token token) {
   std::string word(token.kind == sql::TokenKind::kWord ? token.text : "");
   absl::AsciiStrToLower(&word);

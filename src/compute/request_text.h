@@ -1,9 +1,13 @@
 // What the classifiers of queued requests share.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
 #include <string>
 #include <string_view>
 
+#include "pgwire/message.h"
 #include "sql/parser/lexer.h"
 
 namespace tusker::compute {
@@ -13,6 +17,14 @@ std::string_view ConsumeMessage(std::string_view& input);
 
 // What has arrived of the SQL, if `input` starts with a Query or a Parse message.
 std::string_view FindRequestText(std::string_view input);
+
+struct ParseMessage {
+  std::string_view name;
+  std::string_view text;
+  absl::InlinedVector<uint32_t, 16> parameter_types;
+};
+// Throws 08P01 if `body` ends too early.
+ParseMessage ReadParseMessage(pgwire::MessageReader& body);
 
 // Empty unless `token` is a word.
 std::string GetLowercaseWord(sql::Token token);

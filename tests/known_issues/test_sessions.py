@@ -6,9 +6,7 @@ import subprocess
 
 import asyncpg
 import psycopg
-from test_notifications import pause_quorum
 
-from fault.test_replica_reads import try_query
 from integration.protocol.test_application_gateway import ApplicationGateway, get_connection_error
 from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
@@ -42,23 +40,3 @@ def test_a_large_held_cursor_does_not_postpone_a_move(start_cluster):
             is_postponed = any(str(connection.info.backend_pid) in line for line in move.stderr)
             move.kill()
         check_known_issue(is_postponed, "the move waits for the session")
-
-
-@expect_known_issue("psycopg's pipeline keeps the name of a statement whose Parse the server has failed")
-def test_executemany_works_again_after_its_reply_was_discarded(start_cluster):
-    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--commit-timeout-ms=2000")
-    url = cluster.create_database("shop")
-    with psycopg.connect(url, autocommit=True) as connection, psycopg.connect(url, autocommit=True) as other:
-        def insert_rows():
-            try:
-                connection.cursor().executemany("INSERT INTO item VALUES (%s)", [[1], [2]])
-            except psycopg.Error as error:
-                return error.sqlstate
-
-        connection.execute("CREATE TABLE item (id int)")
-        with pause_quorum(cluster):
-            assert insert_rows() in ("08007", "58000")
-        wait_until(lambda: try_query(other, "SELECT pg_current_xact_id()") not in ("08007", "58000"))
-        sqlstate = insert_rows()
-        check_known_issue(sqlstate == "26000", "the statement does not exist")
-        assert sqlstate is None

@@ -10,5 +10,4 @@ Found by the independent test of the core, and again by the review of the manual
   was never told of.
 - **Broken first,** and found by the independent test of this fix. Undoing a named Parse left psycopg with 26000 for good, because its pipeline caches a name whose Parse has failed. Removing the reply to a `COMMIT` without writes,
   or to a `RELEASE`, hid a committed `SET ROLE` or a lost savepoint. Parse messages now stay, and so does all of a request with such a statement.
-- **Remains.** A discarded reply, a crash or a refusal without running also fails a Parse, with the same result in psycopg 3.1's pipeline.
 - **Tests.** `test_refused_write_leaves_the_session_like_a_discarded_reply`, `test_refused_write_leaves_no_session_state`, `test_refused_write_keeps_the_replies_of_what_stays`.

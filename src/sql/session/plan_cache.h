@@ -21,6 +21,8 @@ namespace tusker::sql {
 // A name for a statement. Sessions that give the same name to the same statement share one, so that a
 // prepared statement costs a session one pointer.
 struct NamedStatement {
+  bool IsDeferred() const { return statement->kind == PreparedStatement::Kind::kDeferred; }
+
   std::string name;
   std::shared_ptr<PreparedStatement> statement;
   bool is_from_sql = false;  // Made by PREPARE.

@@ -24,8 +24,7 @@ std::string_view GetCommandTag(const BoundQuery& query) {
 
 memory::Reservation ReserveStatement(memory::Accountant& accountant, size_t text_bytes) {
   memory::Reservation reservation(accountant, memory::Consumer::kPlans);
-  // The text is also part of the cache's key. The constant covers the cache's slot and a typical description.
-  reservation.Grow(static_cast<int64_t>(sizeof(PreparedStatement) + 2 * text_bytes + 512));
+  reservation.Grow(PreparedStatement::EstimateBytes(text_bytes));
   return reservation;
 }
 
@@ -50,10 +49,20 @@ CachedPlan::CachedPlan(std::unique_ptr<BoundStatement> statement, const BindCont
       columns(DescribeOutputs(plan.GetStatement())),
       command_tag(GetCommandTag(*plan.GetStatement().query)) {}
 
+int64_t PreparedStatement::EstimateBytes(size_t text_bytes) {
+  // The text is also part of the cache's key. The constant covers the cache's slot and a typical description.
+  return static_cast<int64_t>(sizeof(PreparedStatement) + 2 * text_bytes + 512);
+}
+
 PreparedStatement::PreparedStatement(memory::Accountant& accountant, std::string_view statement_text,
                                      std::string_view search_path_setting)
+    : PreparedStatement(accountant, ReserveStatement(accountant, statement_text.size()), statement_text,
+                        search_path_setting) {}
+
+PreparedStatement::PreparedStatement(memory::Accountant& accountant, memory::Reservation reserved,
+                                     std::string_view statement_text, std::string_view search_path_setting)
     : id(++last_statement_id),
-      reservation(ReserveStatement(accountant, statement_text.size())),
+      reservation(std::move(reserved)),
       text(statement_text),
       search_path(search_path_setting),
       arena(accountant, memory::Consumer::kPlans) {}

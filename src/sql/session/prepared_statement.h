@@ -66,11 +66,17 @@ class PreparedStatement {
     kQuery,     // SELECT, INSERT, UPDATE or DELETE, with $n.
     kTemplate,  // Stands for all queries that differ only in literals. `text` is for display.
     kUtility,   // Everything else.
+    kDeferred,  // Only `text` and the declared `parameter_types` are known. See deferred_statements.h.
   };
+
+  static int64_t EstimateBytes(size_t text_bytes);
 
   // May park for memory.
   PreparedStatement(memory::Accountant& accountant, std::string_view statement_text,
                     std::string_view search_path_setting);
+  // `reserved` has EstimateBytes.
+  PreparedStatement(memory::Accountant& accountant, memory::Reservation reserved,
+                    std::string_view statement_text, std::string_view search_path_setting);
 
   using PlanList = absl::InlinedVector<std::shared_ptr<const CachedPlan>, 4>;
   // The plans whose pinned literals equal `literals`, whatever their catalog version, newest first.

@@ -175,6 +175,10 @@ class Session {
   void DropSavepoints();
   // The server has discarded the Parse message of `name`. See LostStatements.
   void RecordLostStatement(std::string_view name, bool is_begin);
+  // After that, unless the statement is unnamed or a BEGIN. See deferred_statements.h.
+  void KeepFailedParse(std::string_view name, std::string_view text, std::span<const Oid> parameter_types);
+  // For a later Parse of `name`, whether that succeeds or not.
+  void ForgetFailedParse(std::string_view name);
   bool HasLostStatement() const { return !data_.lost_statements.IsEmpty(); }
   bool IsLostBegin(std::string_view name) const;
   // The FATAL error with which the session has to end, if any. Thread-safe.

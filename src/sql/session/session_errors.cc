@@ -3,6 +3,7 @@
 #include "sql/session/active_session.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
+#include "sql/session/deferred_statements.h"
 #include "sql/session/session.h"
 #include "sql/session/session_message.h"
 #include "sql/session/session_undo.h"
@@ -184,6 +185,7 @@ std::string_view Session::GetUnfinishedScript() const {
 
 void Session::RecordLostStatement(std::string_view name, bool is_begin) {
   // A pipelined Bind must not find the statement that the discarded messages would have replaced.
+  ForgetFailedParse(name);
   if (name.empty()) {
     data_.RemoveUnnamedStatement();
   } else if (is_begin) {
@@ -197,6 +199,13 @@ void Session::RecordLostStatement(std::string_view name, bool is_begin) {
   is_begin && !name.empty() ? data_.database.GetLostBeginNames().Add(data_, name)
                             : data_.lost_statements.Add(name, is_begin);
 }
+
+void Session::KeepFailedParse(std::string_view name, std::string_view text,
+                              std::span<const Oid> parameter_types) {
+  AddDeferredStatement(data_, name, text, parameter_types);
+}
+
+void Session::ForgetFailedParse(std::string_view name) { RemoveDeferredStatement(data_, name); }
 
 bool Session::IsLostBegin(std::string_view name) const {
   if (FindStatement(name) != nullptr) return false;

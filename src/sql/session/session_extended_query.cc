@@ -7,6 +7,7 @@
 #include "sql/parser/long_identifiers.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
+#include "sql/session/deferred_statements.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/session.h"
@@ -93,7 +94,7 @@ Progress Session::Parse(std::string_view name, std::string_view text, std::span<
   const MessageInterruption interruption(data_);
   StartParseTimeout(data_, text);
   const ScratchMemoryScope scratch_memory(data_.database.GetAccountant());
-  if (name.empty()) CloseStatement(name);
+  name.empty() ? CloseStatement(name) : ForgetFailedParse(name);
   std::shared_ptr<PreparedStatement> statement = PrepareClientStatement(
       session, text, parameter_types, /*is_unnamed=*/name.empty(),
       [&](const TableLockList& locks) { return !takes_locks || LockTablesForParse(text, locks); });
@@ -318,7 +319,12 @@ const PreparedStatement* Session::FindStatement(std::string_view name) const {
 }
 
 const std::shared_ptr<PreparedStatement>& Session::GetStatement(std::string_view name) {
-  if (!name.empty()) return data_.statements.Get(name).statement;
+  if (!name.empty()) {
+    if (const NamedStatement* named = data_.statements.Find(name); named != nullptr && !named->IsDeferred())
+      return named->statement;
+    PrepareDeferredStatement(Activate(), name);
+    return data_.statements.Get(name).statement;
+  }
   if (data_.IsUnnamedSpilled()) {
     std::shared_ptr<PreparedStatement> statement =
         RestoreStatement(Activate(), data_.database.GetSpilledStatements().Read(data_));

@@ -76,6 +76,8 @@ SessionImage::Statement CaptureStatement(const PreparedStatement& statement, boo
                                 statement.kind == PreparedStatement::Kind::kQuery,
                                 statement.returns_rows};
   image.semantics_version = kSemanticsVersion;
+  image.is_deferred = statement.kind == PreparedStatement::Kind::kDeferred;
+  image.is_query |= image.is_deferred;
   image.declared_types = statement.declared_types;
   image.constants = statement.constants;
   image.enum_constants = {statement.enum_constants, statement.enum_table_hash};
@@ -91,6 +93,7 @@ SessionImage::Statement CaptureStatement(const PreparedStatement& statement, boo
 
 std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
                                                     const SessionImage::Statement& image) {
+  if (image.is_deferred) return RestoreUnanalyzedStatement(session, image);
   if (auto statement = TryPrepareAgain(session, image.text, image)) return statement;
   // Release 0.1.0 may have prepared it, whose NULLIF has another type.
   if (std::string text = image.text;
@@ -111,6 +114,7 @@ std::shared_ptr<PreparedStatement> RestoreUnanalyzedStatement(ActiveSession& ses
   statement->SetConstants(AdoptConstants(image, image.constants));
   statement->SetEnumConstants(AdoptConstants(image, image.enum_constants));
   statement->kind = image.is_query ? PreparedStatement::Kind::kQuery : PreparedStatement::Kind::kUtility;
+  if (image.is_deferred) statement->kind = PreparedStatement::Kind::kDeferred;
   if (!image.is_query) {
     const auto statements = ParseStatements(statement->text, statement->arena);
     if (statements.empty()) {

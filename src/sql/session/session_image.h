@@ -35,8 +35,10 @@ struct SessionImage {
     std::optional<std::string> search_path;  // That it was prepared under.
     std::vector<Oid> declared_types;         // As in PreparedStatement.
     uint32_t semantics_version = 0;          // See kSemanticsVersion. Also zero from release 0.2.0.
+    bool is_deferred = false;                // Earlier releases take it for a query with that description.
     TUSKER_FIELDS(name, text, parameter_types, is_from_sql, is_query, returns_rows, columns, constants,
-                  enum_constants, descriptor_field_count, search_path, declared_types, semantics_version)
+                  enum_constants, descriptor_field_count, search_path, declared_types, semantics_version,
+                  is_deferred)
   };
   struct AdvisoryLock {
     uint64_t key = 0;

@@ -131,6 +131,7 @@ void ProduceSettingRows(ExecutionContext& context, VirtualRowSink& sink) {
 void ProducePreparedStatementRows(ExecutionContext& context, VirtualRowSink& sink) {
   memory::Arena arena(context.accountant, memory::Consumer::kOperators);
   for (const NamedStatement* named : GetSession(context.functions).data.statements.GetAll()) {
+    if (named->IsDeferred()) continue;
     arena.Reset();
     std::vector<Value> types;
     for (const Oid type : named->statement->parameter_types) types.push_back(MakeInteger(type));

@@ -4,6 +4,8 @@
 
 #include "sql/session/active_session.h"
 #include "sql/session/database.h"
+#include "sql/session/deferred_statements.h"
+#include "sql/session/session_message.h"
 
 namespace tusker::sql {
 namespace {
@@ -60,11 +62,26 @@ PreparedStatementsChange::PreparedStatementsChange(const SessionData& session, s
 
 void PreparedStatementsChange::Undo(SessionData& session, UndoCause /*cause*/) {
   PlanCache& cache = session.database.GetPlanCache();
+  std::vector<std::pair<std::string_view, std::shared_ptr<PreparedStatement>>> parsed_statements;
   // Removing first keeps the table below its limit.
-  for (const auto& [name, saved] : statements) session.statements.Remove(cache, name);
+  for (auto& [name, saved] : statements) {
+    if (const NamedStatement* named = session.statements.Find(name)) {
+      if (!named->is_from_sql && !IsBegin(named->statement->syntax))
+        parsed_statements.emplace_back(name, named->statement);
+      // It may have had another text.
+      if (saved.statement != nullptr && saved.statement->kind == PreparedStatement::Kind::kDeferred)
+        saved = {};
+    }
+    session.statements.Remove(cache, name);
+  }
   for (auto& [name, saved] : statements) {
     if (saved.statement != nullptr)
       session.statements.Add(cache, name, std::move(saved.statement), saved.is_from_sql);
+  }
+  for (const auto& [name, statement] : parsed_statements) {
+    AddDeferredStatement(
+        session, name, statement->text,
+        statement->declared_types.empty() ? statement->parameter_types : statement->declared_types);
   }
 }
 

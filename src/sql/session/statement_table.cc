@@ -24,7 +24,7 @@ const NamedStatement* StatementTable::Find(std::string_view name) const {
 }
 
 const NamedStatement& StatementTable::Get(std::string_view name) const {
-  if (const NamedStatement* named = Find(name)) return *named;
+  if (const NamedStatement* named = Find(name); named != nullptr && !named->IsDeferred()) return *named;
   ThrowError(sqlstate::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist",
              TruncateName(name));
 }
@@ -32,8 +32,10 @@ const NamedStatement& StatementTable::Get(std::string_view name) const {
 void StatementTable::Add(PlanCache& cache, std::string_view name,
                          std::shared_ptr<PreparedStatement> statement, bool is_from_sql) {
   name = TruncateName(name);
-  if (Find(name) != nullptr) {
-    ThrowError(sqlstate::kDuplicatePreparedStatement, "prepared statement \"{}\" already exists", name);
+  if (const NamedStatement* existing = Find(name)) {
+    if (!existing->IsDeferred())
+      ThrowError(sqlstate::kDuplicatePreparedStatement, "prepared statement \"{}\" already exists", name);
+    Remove(cache, name);
   }
   if (count_ == kMaxStatementCount) {
     ThrowError(sqlstate::kProgramLimitExceeded, "a session can have at most {} prepared statements",

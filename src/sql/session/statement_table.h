@@ -19,11 +19,11 @@ class StatementTable {
 
   // Null if there is no such statement.
   const NamedStatement* Find(std::string_view name) const;
-  // Throws 26000 instead of returning null.
+  // Throws 26000 instead of returning null, or a deferred statement.
   const NamedStatement& Get(std::string_view name) const;
   std::span<const NamedStatement* const> GetAll() const { return {entries_.get(), count_}; }
 
-  // Throws 42P05 if the name is taken, and 54000 past kMaxStatementCount.
+  // Replaces a deferred statement. Throws 42P05 if another has the name, and 54000 past kMaxStatementCount.
   void Add(PlanCache& cache, std::string_view name, std::shared_ptr<PreparedStatement> statement,
            bool is_from_sql);
   // Does nothing if there is no such statement.

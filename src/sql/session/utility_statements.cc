@@ -210,7 +210,7 @@ void ExecuteDeallocate(ActiveSession& session, std::string_view name) {
   if (name.empty()) {
     session.data.RemoveAllStatements();
   } else {
-    session.data.statements.Get(name);
+    if (session.data.statements.Find(name) == nullptr) session.data.statements.Get(name);
     session.data.RecordLastingChange();
     session.data.RemoveStatement(name);
   }

@@ -206,6 +206,17 @@ def test_refused_write_keeps_the_replies_of_what_stays(cluster, database_url, co
     assert preparer.exchange(run_named) == "2 C(INSERT 0 1) Z(I)"
 
 
+def test_executemany_works_again_after_its_reply_was_discarded(cluster, database_url, connection, connect):
+    """psycopg's pipeline keeps the name of a statement whose Parse has failed."""
+    def insert_rows():
+        connection.cursor().executemany("INSERT INTO item VALUES (%s)", [[1], [2]])
+
+    with pause_quorum(cluster), pytest.raises(psycopg.OperationalError):
+        insert_rows()
+    wait_for_quorum(database_url)
+    insert_rows()
+
+
 def test_terminating_a_session_needs_no_quorum(cluster, connect):
     owner, victim = connect(), connect()
     with pause_quorum(cluster):

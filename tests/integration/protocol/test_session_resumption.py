@@ -384,6 +384,27 @@ def test_only_the_name_of_a_lost_begin_opens_a_failed_block(cluster, database, c
         client.exchange(make_query("ROLLBACK"))
 
 
+def test_failed_parse_can_be_bound_after_a_crash_and_a_move(cluster, database, url, connect):
+    name, database_url = database
+    client = connect(url)
+    pid = cluster.signal_compute(name, signal.SIGSTOP)
+    wait_until(lambda: is_stopped(pid))
+    statement_names = "first", "second", "third"
+    client.send(b"".join(make_parse(each, "SELECT $1 + 1") for each in (*statement_names, "reused"))
+                + make_extended_query("SELECT 1") + SYNC)
+    time.sleep(0.3)
+    signal_all([pid])
+    # On a busy machine, the gateway may see the crash before the request.
+    is_lost = client.receive() == "E(08007) Z(I)"
+    for statement_name, interrupt in zip(statement_names, (move_database, crash_compute, move_database)):
+        request = make_bind("", statement_name, [b"1"]) + make_execute("") + SYNC
+        assert client.exchange(request) == "2 D(2) C(SELECT 1) Z(I)"
+        interrupt(cluster, name)
+        wait_for_sessions(database_url, client)
+    expected = "1 Z(I)" if is_lost else "E(42P05) Z(I)"
+    assert client.exchange(make_parse("reused", "SELECT 5") + SYNC) == expected
+
+
 def test_lock_waiter_whose_bind_was_answered_gets_40001(cluster, database, connect, connection):
     name, url = database
     connection.execute("SELECT pg_advisory_lock(1)")
