@@ -200,7 +200,6 @@ paths:
               required: [max_rollback_nodes]
               properties:
                 max_rollback_nodes: {type: integer}
-                ignore_archive: {type: boolean, description: Go on although the archive cannot record the recovery.}
       responses: *responses
   /v1/databases/{name}/rebuild:
     parameters: *name

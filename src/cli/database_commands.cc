@@ -173,8 +173,6 @@ class DatabaseCommands {
                      "How many restarted nodes may hold old copies (normally 2)")
         ->required();
     recover->add_flag("--accept-data-loss", self->accepts_data_loss_);
-    recover->add_flag("--ignore-archive", self->ignores_archive_,
-                      "Go on although the archive cannot record the recovery");
     add_command("rebuild", "Rebuild a database's volume from its three surviving copies",
                 &DatabaseCommands::Rebuild)
         ->add_flag("--nodes-are-destroyed", self->are_nodes_destroyed_,
@@ -326,9 +324,7 @@ class DatabaseCommands {
           "can be lost for good. Start the missing nodes instead, or confirm with --accept-data-loss",
           max_rollback_nodes_));
     }
-    json body = {{"max_rollback_nodes", max_rollback_nodes_}};
-    if (ignores_archive_) body["ignore_archive"] = true;
-    GetApi().Call("POST", GetPath() + "/recover", body);
+    GetApi().Call("POST", GetPath() + "/recover", {{"max_rollback_nodes", max_rollback_nodes_}});
     WaitUntilServing();
   }
 
@@ -428,7 +424,6 @@ class DatabaseCommands {
   bool is_confirmed_ = false;
   bool waits_ = false;
   bool accepts_data_loss_ = false;
-  bool ignores_archive_ = false;
   bool are_nodes_destroyed_ = false;
   int max_rollback_nodes_ = 0;
   int units_ = 0;

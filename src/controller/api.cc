@@ -134,7 +134,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
       {"GET", "/v1/creations/*", &Api::GetCreation},
       {"POST", "/v1/databases/*/upgrade", &Api::UpgradeCompute},
       {"GET", "/v1/databases/*/log", &Api::GetLog, false, "", "lines"},
-      {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase, false, "max_rollback_nodes ignore_archive"},
+      {"POST", "/v1/databases/*/recover", &Api::RecoverDatabase, false, "max_rollback_nodes"},
       {"POST", "/v1/databases/*/rebuild", &Api::RebuildDatabase},
       {"GET", "/v1/databases/*/usage", &Api::GetHourlyUsage, false, "", "start_time end_time"},
       {"GET", "/v1/usage", &Api::GetTotalUsage, false, "", "start_time end_time"},

@@ -97,11 +97,11 @@ Api::Result Api::RenameDatabase(const Call& call) {
 Api::Result Api::RecoverDatabase(const Call& call) {
   const auto announce_recovery = [&](const DatabaseRecord& record) {
     const absl::Status status = archives_.AnnounceRecovery(record);
-    if (status.ok() || call.body.value("ignore_archive", false)) return absl::OkStatus();
+    if (status.ok()) return absl::OkStatus();
     return absl::FailedPreconditionError(fmt::format(
         "the recovery has not begun, because the archive cannot record it: {}. If the cluster were then "
-        "lost, a restore "
-        "to \"latest\" would have the commits that it abandons. Repair the archive, or pass --ignore-archive",
+        "lost, a restore to \"latest\" would have the commits that it abandons. Repair the archive or, if "
+        "it is lost for good, restart the controllers with a new one",
         GetStatusMessage(status)));
   };
   return MakeEmptyReply(fleet_.StartRecovery(call.arguments[0],

@@ -366,8 +366,19 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const RestoreRequest& reque
   }
 }
 
+bool ArchiveManager::HasArchive(const DatabaseRecord& record) const {
+  return NeedsArchiver(record) || (HasVolume(record) && catalog_.HasEntry(record.assignment.database_id));
+}
+
 absl::Status ArchiveManager::AnnounceRecovery(const DatabaseRecord& record) {
-  if (!IsEnabled() || !NeedsArchiver(record)) return absl::OkStatus();
+  if (!IsEnabled()) return absl::OkStatus();
+  const int64_t deadline_ns = io::GetMonotonicNs() + kRecoveryMarkerTimeoutNs;
+  while (!NeedsArchiver(record) && !catalog_.IsLoaded()) {
+    if (io::GetMonotonicNs() >= deadline_ns)
+      return absl::DeadlineExceededError("the archive's databases cannot be listed");
+    io::SleepFor(kRecoveryMarkerRetryNs);
+  }
+  if (!HasArchive(record)) return absl::OkStatus();
   struct Write {
     absl::Status status = absl::DeadlineExceededError("the archive does not answer");
     bool is_abandoned = false;
@@ -384,7 +395,7 @@ absl::Status ArchiveManager::AnnounceRecovery(const DatabaseRecord& record) {
         // A marker without a recovery only makes a restore ask for the time of the archive's end.
         if (write->is_abandoned || !write->status.ok()) objects.RemoveObject(name).IgnoreError();
       });
-  write->is_abandoned = !write->finished.WaitUntil(io::GetMonotonicNs() + kRecoveryMarkerTimeoutNs);
+  write->is_abandoned = !write->finished.WaitUntil(deadline_ns);
   return write->status;
 }
 
@@ -392,7 +403,7 @@ void ArchiveManager::MarkRecoveries() {
   std::erase_if(marked_recoveries_, [&](const auto& item) { return !store_.FindDatabase(item.first); });
   std::vector<control::DatabaseId> ids;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.recovery_history.has_value() && NeedsArchiver(record)) ids.push_back(id);
+    if (record.recovery_history.has_value() && HasArchive(record)) ids.push_back(id);
   }
   // The next call tries again, and the archivers report an archive that fails.
   for (const control::DatabaseId id : ids) MarkRecovery(id).IgnoreError();

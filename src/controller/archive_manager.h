@@ -74,6 +74,8 @@ class ArchiveManager {
   absl::StatusOr<bool> CheckObjects(control::DatabaseId id, const archive::ObjectStore& objects,
                                     const archive::VolumeIndex& index);
   void RequestListing(control::DatabaseId id);
+  // Also true if it is no longer archived, and its objects remain.
+  bool HasArchive(const DatabaseRecord& record) const;
   absl::Status MarkRecovery(control::DatabaseId id);
   absl::StatusOr<nlohmann::json> ReadDescription(const std::shared_ptr<archive::Backend>& backend,
                                                  const std::string& name, const TokenRecord& token);

@@ -4,8 +4,11 @@
 
 **Cause.** The controller stored the recovery first, and then tried for 5 s to write its marker. If the cluster was lost before the archive returned, nothing showed that the archive's end had been given up.
 
-**Fix.** The marker comes first, and without it the command fails and changes nothing. No later reader can learn what was never written, so this order is the only cure. An operator who needs the database more passes `--ignore-archive`.
+**Fix.** The marker comes first, and without it the command fails and changes nothing. No later reader can learn what was never written, so this order is the only cure.
 
-**Cost.** A recovery during an outage of the archive needs that flag. A controller that dies between the marker and the record leaves a marker without a recovery, until the command is repeated: a restore in a new cluster then asks for the time of the archive's end.
+**Attempt that failed.** The first fix had a flag, `--ignore-archive`, for an operator who needs the database more. The controller wrote the marker as soon as the archive returned, but a loss of the cluster before that still gave the wrong answer.
+Nothing in the archive distinguishes that case from an ordinary loss, so the flag was removed. A retention of 0 skipped the marker too, although the objects remain restorable; now every database that has an entry in the archive gets one.
+
+**Cost.** No recovery is possible during an outage of the archive, unless the controllers restart with another. A controller that dies between the marker and the record leaves a marker without a recovery, until the command is repeated: a restore in a new cluster then asks for the time of the archive's end.
 
 **Test.** `test_a_recovery_begins_only_once_the_archive_has_recorded_it`.

@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
 from control_plane_support import (
     create_with_row,
     list_databases,
@@ -133,18 +134,26 @@ def test_latest_knows_of_a_recovery_while_the_storage_nodes_are_down(start_clust
     assert read_restored(cluster, "latest") == [1, 3]
 
 
-def test_a_recovery_begins_only_once_the_archive_has_recorded_it(start_cluster, tmp_path):
+@pytest.mark.parametrize("retention", ["7d", "0"])
+def test_a_recovery_begins_only_once_the_archive_has_recorded_it(start_cluster, tmp_path, retention):
     directory = tmp_path / "archive"
     cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
     url = create_with_row(cluster, "source")
     archive_a_commit_and_roll_back_its_copies(cluster, url)
+    cluster.run("db", "resize", "source", "--archive-retention", retention, "--yes")
     directory.rename(tmp_path / "unmounted")
     start_nodes(cluster, "storage-3", "storage-4", "storage-5", "storage-6", "agent-1")
     command = ("db", "recover", "source", "--max-rollback-nodes", 1, "--accept-data-loss")
     assert "the archive cannot record it" in cluster.run(*command, check=False).stderr
+    assert cluster.run(*command, "--ignore-archive", check=False).returncode != 0
     assert "may open with" not in (cluster.data_directory / "nodes/controller-1/log").read_text()
-    cluster.run(*command, "--ignore-archive")
+    (tmp_path / "unmounted").rename(directory)
+    cluster.run(*command)
     assert query_value(url, IDS_SQL) == [1]
+    cluster.run("down")
+    empty_cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    result = empty_cluster.run("db", "restore", "source", "--at", "latest", "--to", "copy", check=False)
+    assert "abandoned" in result.stderr or query_value(result.stdout.strip(), IDS_SQL) == [1]
 
 
 def test_new_databases_avoid_storage_nodes_that_have_just_died(start_cluster):
