@@ -41,7 +41,7 @@ Controller::Controller(const io::Environment& environment, ControllerOptions opt
       rebalancer_(store_, nodes_, hosts_, mover_),
       storage_rebalancer_(environment.GetClock(), store_, nodes_, storage_loads_, fleet_,
                           options_.rebalance_delay_ns),
-      seeder_(store_, nodes_, fleet_, options_.archive),
+      seeder_(store_, nodes_, fleet_, rollbacks_, options_.archive),
       archives_(environment, store_, nodes_, options_.archive, options_.data_keys),
       api_({store_, nodes_, fleet_, mover_, auditor_, membership_, slices_, usage_, seeder_, archives_,
             etcd_.GetMembers(), tokens_, audit_log_, rollbacks_},

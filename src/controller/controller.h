@@ -86,11 +86,11 @@ class Controller {
   StandbyManager standbys_{environment_.GetClock(), store_, nodes_, hosts_, fleet_};
   Rebalancer rebalancer_;
   StorageRebalancer storage_rebalancer_;
-  Seeder seeder_;
-  ArchiveManager archives_;
   TokenStore tokens_{etcd_, store_};
   AuditLog audit_log_{etcd_, election_, options_.audit_entry_count};
   RollbackDetector rollbacks_{environment_.GetClock(), etcd_, store_, nodes_, tokens_, usage_};
+  Seeder seeder_;
+  ArchiveManager archives_;
   Api api_;
   std::unique_ptr<io::Listener> api_listener_;
 };

@@ -7,6 +7,7 @@
 #include "control/controller_messages.h"
 #include "storage_protocol/admin.h"
 #include "storage_protocol/log_format.h"
+#include "storage_protocol/seeding.h"
 
 namespace tusker::controller {
 
@@ -33,7 +34,7 @@ struct StandbyRecord {
   TUSKER_FIELDS(host, id, is_billed, move_deadline_us)
 };
 
-// What another leader needs to finish a clone or restore that the storage nodes have begun.
+// What another leader needs to finish a clone or restore.
 struct SeedingState {
   control::DatabaseId cloned_id = 0;  // Zero for a restore.
   storage::Lsn archive_end_lsn = 0;
@@ -42,8 +43,10 @@ struct SeedingState {
   std::optional<storage::Lsn> end_lsn;
   control::DatabaseId replaced_id = 0;  // For a restore in place.
   bool was_source_recovering = false;   // The clone was planned after the source's `db recover` had begun.
+  std::optional<storage::SeedOrigin> origin;  // Absent in a record of an older release.
+  bool is_queued = false;  // No storage node has been called, so `origin` may still change.
   TUSKER_FIELDS(cloned_id, archive_end_lsn, estimated_bytes, start_lsn, end_lsn, replaced_id,
-                was_source_recovering)
+                was_source_recovering, origin, is_queued)
 };
 
 struct DatabaseRecord {

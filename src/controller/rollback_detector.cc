@@ -47,8 +47,12 @@ bool RollbackDetector::HasUnaskedNode() const {
 void RollbackDetector::SynchronizeIfNeeded() {
   const std::lock_guard lock(mutex_);
   // After an error, the next round tries again.
-  if (CompareMarkers().ok() && (needs_publication_ || published_change_count_ != usage_.GetChangeCount()))
-    PublishMarker().IgnoreError();
+  if (!CompareMarkers().ok()) return;
+  if (std::exchange(is_publication_requested_, false)) {
+    token_version_us_ = record_.version_us + 1;
+    needs_publication_ = true;
+  }
+  if (needs_publication_ || published_change_count_ != usage_.GetChangeCount()) PublishMarker().IgnoreError();
 }
 
 absl::Status RollbackDetector::SaveTokens() {
@@ -75,6 +79,13 @@ absl::StatusOr<std::vector<RollbackDetector::Period>> RollbackDetector::ListLost
   const std::lock_guard lock(mutex_);
   TUSKER_RETURN_IF_ERROR(CompareMarkers());
   return record_.lost_periods;
+}
+
+absl::StatusOr<bool> RollbackDetector::MayHaveLostChangesSince(int64_t time_us) {
+  TUSKER_RETURN_IF_ERROR(WaitForFirstComparison());
+  return compared_names_.empty() || std::ranges::any_of(record_.lost_periods, [&](const Period& period) {
+           return period.end_time_us >= time_us;
+         });
 }
 
 std::vector<std::string> RollbackDetector::ListNodeNames() const {

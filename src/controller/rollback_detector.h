@@ -37,6 +37,11 @@ class RollbackDetector {
   void SynchronizeIfNeeded();
   // After a revocation. Succeeds if it will survive a restore of etcd.
   absl::Status SaveTokens();
+  // After another change that must not be made twice. The next round raises the version on all nodes. Does
+  // not park.
+  void RequestPublication() { is_publication_requested_ = true; }
+  // Whether etcd may have lost changes from after `time_us`. True if no node can tell.
+  absl::StatusOr<bool> MayHaveLostChangesSince(int64_t time_us);
   // Those from which etcd has lost changes, oldest first.
   absl::StatusOr<std::vector<Period>> ListLostPeriods();
 
@@ -85,6 +90,7 @@ class RollbackDetector {
   int64_t revision_ = 0;
   bool has_raised_version_ = false;
   bool needs_publication_ = false;
+  bool is_publication_requested_ = false;
   uint64_t published_change_count_ = 0;  // Of the ledger.
   // A storage node needs a marker of at least this version.
   int64_t token_version_us_ = 0;

@@ -45,10 +45,12 @@ absl::Status Seeder::StartSeeding(Fleet::Creation creation, const SeedPlan& plan
                       .archive_end_lsn = plan.origin.archive_end_lsn,
                       .estimated_bytes = plan.estimated_bytes,
                       .replaced_id = creation.replaced_id,
-                      .was_source_recovering = plan.settings.opening_max_rollback_nodes.has_value()};
+                      .was_source_recovering = plan.settings.opening_max_rollback_nodes.has_value(),
+                      .origin = plan.origin,
+                      .is_queued = true};
   TUSKER_ASSIGN_OR_RETURN(const control::Assignment assignment,
                           fleet_.BeginSeededDatabase(creation, plan.settings, receipt));
-  StartFiber(creation, assignment, plan);
+  StartFiber(creation, assignment, /*is_resumed=*/false);
   return absl::OkStatus();
 }
 
@@ -61,22 +63,17 @@ void Seeder::ResumeSeedings() {
                   .name = record.assignment.database_name,
                   .replaced_id = record.seeding->replaced_id,
                   .seeding = record.seeding},
-                 record.assignment, {});
+                 record.assignment, /*is_resumed=*/true);
   }
 }
 
 void Seeder::StartFiber(const Fleet::Creation& creation, const control::Assignment& assignment,
-                        SeedPlan plan) {
+                        bool is_resumed) {
   seedings_[creation.id] = Progress{.total_bytes = creation.seeding->estimated_bytes};
-  io::EventLoop::GetCurrent()->SpawnFiber([this, creation, assignment, plan = std::move(plan),
-                                           term = store_.GetTerm()]() mutable {
-    absl::Status status = WaitForTurn(assignment, plan, term);
-    if (status.ok()) {
-      for (const storage::Member& member : assignment.members) ++seeding_counts_[member.name];
-      status = SeedVolume(assignment, plan, *creation.seeding, term);
-      for (const storage::Member& member : assignment.members) --seeding_counts_[member.name];
-    }
+  io::EventLoop::GetCurrent()->SpawnFiber([this, creation, assignment, is_resumed, term = store_.GetTerm()] {
+    absl::Status status = RunSeeding(assignment, *creation.seeding, is_resumed, term);
     status = fleet_.EndSeededDatabase(creation, assignment, status, term);
+    rollbacks_.RequestPublication();  // For MayHaveEnded.
     // A failure is final, and so reported, only once no leader can resume the seeding.
     if (const DatabaseRecord* const record = store_.FindDatabase(creation.id);
         !status.ok() && term == store_.GetTerm() && (record == nullptr || !record->IsResumableSeeding())) {
@@ -88,19 +85,48 @@ void Seeder::StartFiber(const Fleet::Creation& creation, const control::Assignme
   });
 }
 
-absl::Status Seeder::WaitForTurn(const control::Assignment& assignment, SeedPlan& plan, int64_t term) {
-  if (plan.origin.volume_id == 0) return absl::OkStatus();
+absl::Status Seeder::RunSeeding(const control::Assignment& assignment, SeedingState state, bool is_resumed,
+                                int64_t term) {
+  const control::DatabaseId id = assignment.database_id;
+  // Its volume may since have been purged, or have moved to nodes that do not answer.
+  if (is_resumed && !state.end_lsn.has_value() && MayHaveEnded(id, term)) {
+    state.origin.reset();
+    state.is_queued = false;
+  }
+  if (state.is_queued) TUSKER_RETURN_IF_ERROR(WaitForTurn(assignment, state, is_resumed, term));
+  for (const storage::Member& member : assignment.members) ++seeding_counts_[member.name];
+  absl::Status status = IsInterrupted(id, term) ? MakeInterruptedError() : absl::OkStatus();
+  // All copies must get the same origin, also from the next leader.
+  if (status.ok() && std::exchange(state.is_queued, false)) status = fleet_.SaveSeedingState(id, state);
+  if (status.ok()) status = SeedVolume(assignment, state, term);
+  for (const storage::Member& member : assignment.members) --seeding_counts_[member.name];
+  return status;
+}
+
+bool Seeder::MayHaveEnded(control::DatabaseId id, int64_t term) {
+  for (; !IsInterrupted(id, term); io::SleepFor(kQueuePollIntervalNs)) {
+    const absl::StatusOr<bool> has_lost_changes =
+        rollbacks_.MayHaveLostChangesSince(store_.FindDatabase(id)->create_time_us);
+    if (has_lost_changes.ok()) return *has_lost_changes;
+  }
+  return true;
+}
+
+absl::Status Seeder::WaitForTurn(const control::Assignment& assignment, SeedingState& state, bool is_resumed,
+                                 int64_t term) {
   const auto is_full = [&](const storage::Member& member) {
     return seeding_counts_[member.name] >= kMaxSeedingCountPerNode;
   };
-  while (std::ranges::any_of(assignment.members, is_full)) {
+  // A new leader first counts the seedings that have begun.
+  while (std::exchange(is_resumed, false) || std::ranges::any_of(assignment.members, is_full)) {
     io::SleepFor(kQueuePollIntervalNs);
     if (IsInterrupted(assignment.database_id, term)) return MakeInterruptedError();
-    if (plan.origin.members.empty() || std::ranges::any_of(assignment.members, is_full)) continue;
+    if (state.cloned_id == 0 || std::ranges::any_of(assignment.members, is_full)) continue;
     // The source may no longer have the log from the planned start.
-    const DatabaseRecord* const source = store_.FindDatabase(plan.origin.volume_id);
+    const DatabaseRecord* const source = store_.FindDatabase(state.cloned_id);
     if (source == nullptr) return absl::FailedPreconditionError("the source was purged");
-    TUSKER_ASSIGN_OR_RETURN(plan, PlanClone(nodes_, DatabaseRecord(*source)));
+    TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan, PlanClone(nodes_, DatabaseRecord(*source)));
+    state.origin = plan.origin;
   }
   return absl::OkStatus();
 }
@@ -122,7 +148,9 @@ void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
     copy.progress = *reply;
     copy.reply_time_ns = now_ns;
   } else if (absl::IsInvalidArgument(reply.status())) {
-    copy.failure = absl::AbortedError("the seeding was lost when the leading controller changed");
+    copy.failure = absl::AbortedError(
+        "the seeding was lost when the leading controller changed, and etcd may have been restored since it "
+        "began");
   } else if (absl::IsAborted(reply.status()) || !nodes_.IsUp(copy.member.name) ||
              now_ns - copy.reply_time_ns > kNodeTimeoutNs) {
     copy.failure = reply.status();
@@ -171,11 +199,11 @@ absl::Status Seeder::ArchiveFirstImage(storage::SeedVolumeRequest request, std::
   return absl::OkStatus();
 }
 
-absl::Status Seeder::SeedVolume(const control::Assignment& assignment, const SeedPlan& plan,
-                                SeedingState state, int64_t term) {
+absl::Status Seeder::SeedVolume(const control::Assignment& assignment, SeedingState state, int64_t term) {
   const control::DatabaseId id = assignment.database_id;
-  storage::SeedVolumeRequest request{
-      {id, assignment.database_name, assignment.members}, plan.origin, state.end_lsn};
+  storage::SeedVolumeRequest request{{id, assignment.database_name, assignment.members},
+                                     state.origin.value_or(storage::SeedOrigin()),
+                                     state.end_lsn};
   const int64_t start_time_ns = io::GetMonotonicNs();
   std::vector<Copy> copies;
   copies.reserve(assignment.members.size());

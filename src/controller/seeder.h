@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/fleet.h"
+#include "controller/rollback_detector.h"
 #include "storage_protocol/seeding.h"
 
 namespace tusker::controller {
@@ -29,8 +30,9 @@ class Seeder {
   };
 
   // `archive` is empty if the cluster has no archive.
-  Seeder(StateStore& store, NodeRegistry& nodes, Fleet& fleet, storage::ArchiveLocation archive)
-      : store_(store), nodes_(nodes), fleet_(fleet), archive_(std::move(archive)) {}
+  Seeder(StateStore& store, NodeRegistry& nodes, Fleet& fleet, RollbackDetector& rollbacks,
+         storage::ArchiveLocation archive)
+      : store_(store), nodes_(nodes), fleet_(fleet), rollbacks_(rollbacks), archive_(std::move(archive)) {}
 
   // Returns once the record and the receipt are stored. The work goes on in the background.
   absl::Status StartSeeding(Fleet::Creation creation, const SeedPlan& plan, const Receipt& receipt);
@@ -42,12 +44,17 @@ class Seeder {
  private:
   struct Copy;
 
-  // The nodes start nothing for a `plan` without an origin, and only continue what they have.
-  void StartFiber(const Fleet::Creation& creation, const control::Assignment& assignment, SeedPlan plan);
-  // Returns once none of the members is at its limit of seedings. A clone that has waited is planned again.
-  absl::Status WaitForTurn(const control::Assignment& assignment, SeedPlan& plan, int64_t term);
-  absl::Status SeedVolume(const control::Assignment& assignment, const SeedPlan& plan, SeedingState state,
+  // `is_resumed` is true for the seeding of an earlier leader.
+  void StartFiber(const Fleet::Creation& creation, const control::Assignment& assignment, bool is_resumed);
+  absl::Status RunSeeding(const control::Assignment& assignment, SeedingState state, bool is_resumed,
                           int64_t term);
+  // Whether the record may be from an etcd snapshot that predates the end of the creation.
+  bool MayHaveEnded(control::DatabaseId id, int64_t term);
+  // Returns once none of the members is at its limit of seedings. A clone that has waited is planned again.
+  absl::Status WaitForTurn(const control::Assignment& assignment, SeedingState& state, bool is_resumed,
+                           int64_t term);
+  // Without an origin in `state`, the nodes start nothing, and only continue what they have.
+  absl::Status SeedVolume(const control::Assignment& assignment, SeedingState state, int64_t term);
   bool IsInterrupted(control::DatabaseId id, int64_t term) const;
   absl::Status ArchiveFirstImage(storage::SeedVolumeRequest request, std::vector<Copy> copies,
                                  uint64_t estimated_bytes, int64_t term);
@@ -56,6 +63,7 @@ class Seeder {
   StateStore& store_;
   NodeRegistry& nodes_;
   Fleet& fleet_;
+  RollbackDetector& rollbacks_;
   const storage::ArchiveLocation archive_;
   std::map<control::DatabaseId, absl::StatusOr<Progress>> seedings_;  // Running, or recently failed.
   std::map<std::string, int> seeding_counts_;                         // By storage node.

@@ -17,7 +17,9 @@ from control_plane_support import (
     start_nodes,
 )
 from fault_support import FaultShim
+from test_fleet_restore import replace_etcd, save_snapshot
 from test_restore_in_place import FILLER_SQL
+from test_tokens import create_token
 from transfer_load import TransferLoad, create_accounts, read_transfer_counts
 
 from support.clients import run_psql
@@ -180,13 +182,10 @@ def test_a_change_of_leader_beside_a_paused_node_leaves_no_partial_clone(start_c
         start_nodes(cluster, "controller-1")
         url, errors = process.communicate(timeout=120)
     signal_all([paused_pid], signal.SIGCONT)
-    # The leader may have died before it had called the storage nodes.
-    if process.returncode == 0:
-        assert query_value(url.strip(), "TABLE t") == 1
-        verify_copies(cluster, "target")
-        cluster.drop_database("target")
-    else:
-        assert url == "" and "controller changed" in errors
+    assert process.returncode == 0, errors
+    assert query_value(url.strip(), "TABLE t") == 1
+    verify_copies(cluster, "target")
+    cluster.drop_database("target")
     wait_until(lambda: not any(str(int(target["id"], 16)) in path.name for path in list_page_files(cluster)))
     wait_until(lambda: [row["name"] for row in cluster.run_json("db", "list")["databases"]] == ["source"])
     assert query_value(cluster.run("db", "clone", "source", "target").stdout.strip(), "TABLE t") == 1
@@ -211,22 +210,40 @@ def test_a_clone_of_a_recovering_source_survives_a_change_of_leader(start_cluste
 
 
 @pytest.mark.parametrize("action", [["clone", "source"], ["restore", "source", "--at", "latest", "--to"]])
-def test_a_new_database_survives_a_change_of_leader(start_cluster, action):
+@pytest.mark.parametrize("storage_names", [[], ["storage-1", "storage-3", "storage-5"]])
+def test_a_new_database_survives_a_change_of_leader(start_cluster, action, storage_names):
+    """A restarted storage node knows as little of the new volume as one that was never called."""
     cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=1")
     run_psql(create_with_row(cluster, "source"), FILLER_SQL)
     command = cluster.make_command("db", *action, "target", "--archive-retention", "0")
+    names = ["controller-1", *storage_names]
+    pids = [node["pid"] for node in cluster.get_nodes() if node["name"] in names]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         next(line for line in process.stderr if "of about" in line)
-        assert "target" in list_databases(cluster, "creating")
-        cluster.signal_node("controller-1")
-        start_nodes(cluster, "controller-1")
+        signal_all(pids)
+        start_nodes(cluster, *names)
         url, errors = process.communicate(timeout=120)
     assert process.returncode == 0, errors
     assert query_value(url.strip(), "SELECT count(*) FROM filler") == 4000
+    verify_copies(cluster, "target")
     assert [database["name"] for database in cluster.run_json("db", "list")["databases"]].count("target") == 1
     volume_id = str(int(cluster.get_database_status("target")["id"], 16))
     cluster.drop_database("target")
     wait_until(lambda: not any(volume_id in path.name for path in list_page_files(cluster)))
+
+
+def test_a_restore_of_etcd_does_not_repeat_a_clone_that_has_ended(start_cluster):
+    cluster = start_cluster("--gateways=1", "--no-archive", "--node-flag=storage:--repair-mib-per-second=1")
+    run_psql(create_with_row(cluster, "source"), FILLER_SQL)
+    reply = make_api_caller(cluster)("POST", "/v1/databases/source/clone", {"name": "target"})
+    save_snapshot(cluster)
+    wait_until(lambda: "target" in list_databases(cluster, "ready"), 60)
+    cluster.drop_database("target")
+    wait_until(lambda: not any(str(int(reply["id"], 16)) in path.name for path in list_page_files(cluster)))
+    create_token(cluster, "temporary", "--scope", "read")
+    cluster.run("token", "revoke", "temporary")  # It returns once the nodes have a new marker.
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: [row["name"] for row in cluster.run_json("db", "list")["databases"]] == ["source"], 60)
 
 
 @pytest.fixture
@@ -257,6 +274,9 @@ def test_clones_beyond_the_limit_of_a_node_wait_for_their_turn(cluster_with_hung
 
     with ThreadPoolExecutor(16) as executor:
         replies = list(executor.map(start_clone, range(260)))
+    cluster_with_hung_disk.signal_node("controller-1")
+    start_nodes(cluster_with_hung_disk, "controller-1")
+    wait_until(lambda: list_databases(cluster_with_hung_disk, "ready"))
     for reply in reversed(replies):
         wait_until(lambda: call_leader("GET", f"/v1/creations/{reply['id']}")["stage"] == "complete", 240)
     assert query_value(replies[-1]["url"], "TABLE t") == 1

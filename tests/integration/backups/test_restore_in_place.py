@@ -108,12 +108,14 @@ def test_a_restore_that_fails_after_a_change_of_leader_changes_nothing(start_clu
     old_id = cluster.get_database_status("source")["id"]
     command = cluster.make_command(*make_arguments(get_time()))
     run_psql(url, "INSERT INTO t VALUES (2)")
-    # The restarted storage nodes have lost their parts of the copy, and the other three are too few.
+    # The restarted storage nodes have lost their parts of the copy, and cannot read them again.
     names = ["controller-1", "storage-1", "storage-3", "storage-5"]
     pids = [node["pid"] for node in cluster.get_nodes() if node["name"] in names]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         next(line for line in process.stderr if "of about" in line)
         signal_all(pids)
+        for path in (tmp_path / old_id).glob("image-*"):
+            path.unlink()
         start_nodes(cluster, *names)
         assert "fewer than 4" in process.communicate()[1] and process.returncode == 1
     wait_until(lambda: [row["id"] for row in cluster.run_json("db", "list")["databases"]] == [old_id], 60)
