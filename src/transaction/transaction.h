@@ -278,6 +278,8 @@ class Transaction {
   // `is_explicit` is for LOCK TABLE. `table_id` is any number that names the object.
   bool LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy = WaitPolicy::kWait,
                  bool is_explicit = false);
+  // Releases the lock after `task`, unless the transaction had it already. `task` reads no rows.
+  void RunWithAccessShareLock(uint32_t table_id, absl::FunctionRef<void()> task);
   // False only if no transaction holds or requests kShare or a higher mode, and the commits of those that
   // held one are durable. Needs no statement, and never parks.
   bool MayHaveStrongTableLock(uint32_t table_id) const;

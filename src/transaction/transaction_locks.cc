@@ -42,6 +42,15 @@ bool Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wa
   return true;
 }
 
+void Transaction::RunWithAccessShareLock(uint32_t table_id, absl::FunctionRef<void()> task) {
+  constexpr TableLockMode kMode = TableLockMode::kAccessShare;
+  const TableLockSet::Hold* hold = locks_.FindTableLock(table_id, kMode);
+  const bool was_claimed = hold != nullptr && hold->is_claimed;
+  LockTable(table_id, kMode);
+  task();
+  if (!was_claimed) locks_.ReleaseTableLock(table_id, kMode);
+}
+
 bool Transaction::MayHaveStrongTableLock(uint32_t table_id) const {
   if (const ExportedSnapshot* snapshot = core_.FindImportedSnapshot(GetSession()))
     return std::ranges::count(snapshot->locked_partitions, TableLocks::GetPartitionIndex(table_id)) > 0;

@@ -56,14 +56,6 @@ def test_parameter_of_type_name_has_its_arguments_collation(connection):
     check_outcome(get_outcome(connection, "SELECT fold('É'::text::name)"), "é", "É")
 
 
-@expect_known_issue("after its own schema change, a transaction lists the latest schema")
-def test_catalogs_keep_the_snapshot_after_an_own_change(connection, other):
-    query = "SELECT count(*) FROM pg_class WHERE relname = 'seat'"
-    connection.execute(f"BEGIN; CREATE TABLE hall (id int); {query}")
-    other.execute("CREATE TABLE seat (id int)")
-    check_outcome(get_outcome(connection, query), 0, 1)
-
-
 @expect_known_issue("a routine reads its enum literals again after RENAME VALUE")
 def test_routine_keeps_its_enum_literal(connection):
     connection.execute("""

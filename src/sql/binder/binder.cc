@@ -155,6 +155,10 @@ std::vector<bool> ListUpdatableColumns(const Table& view, BindContext context) {
   ast::Expression star{.kind = ast::ExpressionKind::kStar};
   ast::Target returned{&star};
   std::vector<bool> flags(view.columns.size());
+  // A listed view may have lost its name to a relation of the listing transaction.
+  if (context.catalog->FindRelationOid(view.schema_oid, view.name) != view.oid ||
+      context.catalog->FindSchema(item.table.schema)->oid != view.schema_oid)
+    return flags;
   try {
     const std::unique_ptr<BoundStatement> statement =
         BindQuery({.kind = ast::QueryKind::kDelete, .targets = {&returned, 1}, .target = &item}, context);

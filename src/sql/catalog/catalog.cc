@@ -59,8 +59,8 @@ struct CachedVersion : Catalog::CommittedVersion {
 
 Catalog::Catalog(transaction::Engine& engine, memory::Accountant& accountant)
     : engine_(engine), accountant_(accountant), reservation_(accountant, memory::Consumer::kCatalog) {
-  Publish({UpgradeDefinitions(
-      *CatalogSnapshot(virtual_tables_).Apply(LoadCatalog(engine, accountant, virtual_tables_)))});
+  std::vector<CatalogChange> loaded = LoadCatalog(engine, accountant, virtual_tables_);
+  Publish({UpgradeDefinitions(*CatalogSnapshot(virtual_tables_).Apply(loaded), loaded)});
   version_ = versions_.back().snapshot->GetVersion();
 }
 

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "sql/catalog/earlier_definitions.h"
+#include "sql/catalog/listed_version.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/reserved_counters.h"
 #include "sql/catalog/routine.h"
@@ -60,10 +61,9 @@ void CatalogTransaction::PinListedSnapshot() {
 }
 
 void CatalogTransaction::RunSystemScan(absl::FunctionRef<void()> scan) {
-  if (pinned_ != nullptr || !changes_.empty() || !transaction_.UsesOneSnapshot() ||
-      catalog_.GetEngine().IsReplica())
+  if (pinned_ != nullptr || !transaction_.UsesOneSnapshot() || catalog_.GetEngine().IsReplica())
     return scan();
-  if (scanned_ == nullptr || scanned_->snapshot_lsn != transaction_.GetSnapshotLsn())
+  if (scanned_ == nullptr || scanned_->snapshot_lsn != transaction_.GetSnapshotLsn() || scanned_->is_outdated)
     scanned_ = BuildScannedVersion();
   scanned_->is_in_use = true;
   const absl::Cleanup end_scan = [this] { scanned_->is_in_use = false; };
@@ -73,11 +73,12 @@ void CatalogTransaction::RunSystemScan(absl::FunctionRef<void()> scan) {
 std::unique_ptr<CatalogTransaction::ScannedVersion> CatalogTransaction::BuildScannedVersion() {
   auto version = std::make_unique<ScannedVersion>(
       ScannedVersion{transaction_.GetSnapshotLsn(), {catalog_.GetAccountant(), memory::Consumer::kCatalog}});
-  const Catalog::CommittedVersion latest = FindBaseVersion();
-  version->snapshot = latest.snapshot;
-  if (latest.commit_lsn > version->snapshot_lsn) {
-    version->snapshot = UpgradeDefinitions(*latest.snapshot->Apply(
-        ListChangesToSnapshot(transaction_, catalog_.GetVirtualTables(), version->reservation)));
+  version->snapshot = GetSnapshot();
+  // This is at least the commit of the version under that snapshot.
+  if (GetLatestVersionLsn() > version->snapshot_lsn) {
+    version->snapshot = BuildListedVersion(
+        *version->snapshot, changes_,
+        ListChangesToSnapshot(transaction_, catalog_.GetVirtualTables(), version->reservation));
   }
   return version;
 }
@@ -105,6 +106,7 @@ void CatalogTransaction::RollbackTo(size_t mark) {
   if (change_count >= changes_.size()) return;
   changes_.erase(changes_.begin() + change_count, changes_.end());
   snapshot_ = nullptr;
+  if (scanned_ != nullptr) scanned_->is_outdated = true;
   marked_count_ = change_count;
 }
 
@@ -221,6 +223,7 @@ void CatalogTransaction::PutDatabaseSetting(std::string name, std::optional<std:
 void CatalogTransaction::Record(CatalogChange change) {
   StoreCatalogChange(transaction_, change);
   pinned_ = nullptr;  // A rollback to a savepoint has made the transaction writable again.
+  if (scanned_ != nullptr) scanned_->is_outdated = true;
   changes_.push_back(std::move(change));
 }
 

@@ -65,7 +65,7 @@ class CatalogTransaction {
     return scanned_ != nullptr && scanned_->is_in_use ? scanned_->snapshot : GetSnapshot();
   }
   // Runs `scan`, which produces the rows of a system table. Under snapshot isolation, GetListedSnapshot
-  // meanwhile returns the version of the row snapshot, unless the transaction has changed the catalog.
+  // meanwhile returns the version of the row snapshot, with the transaction's own changes.
   void RunSystemScan(absl::FunctionRef<void()> scan);
   // Throws 40001 if the rows of `table` would not match the pinned version.
   void RequireAsListed(const Table& table) {
@@ -118,6 +118,7 @@ class CatalogTransaction {
     memory::Reservation reservation;
     std::shared_ptr<const CatalogSnapshot> snapshot;
     bool is_in_use = false;
+    bool is_outdated = false;  // `changes_` has changed since.
   };
 
   const Catalog::CommittedVersion& FindBaseVersion();

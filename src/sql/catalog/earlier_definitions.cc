@@ -385,7 +385,8 @@ uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine
   return HasNameCollationToAdd(catalog, routine) ? 2 : 1;
 }
 
-std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored) {
+std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored,
+                                                          std::span<const CatalogChange> loaded) {
   std::vector<CatalogChange> changes;
   const auto upgrade = [&]<typename Object>(CatalogChange::Kind kind, const Object& object) {
     if (object.semantics_version > kSemanticsVersion) {
@@ -397,8 +398,11 @@ std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot&
     const auto copy = std::make_shared<Object>(object);
     if (UpgradeObject(stored, *copy)) changes.push_back({.kind = kind, .oid = object.oid, .object = copy});
   };
-  for (const auto& [oid, table] : stored.GetTables()) upgrade(CatalogChange::Kind::kTable, *table);
-  for (const auto& [oid, routine] : stored.GetRoutines()) upgrade(CatalogChange::Kind::kRoutine, *routine);
+  for (const CatalogChange& change : loaded) {
+    if (change.object == nullptr) continue;
+    if (change.kind == CatalogChange::Kind::kTable) upgrade(change.kind, *stored.FindTable(change.oid));
+    if (change.kind == CatalogChange::Kind::kRoutine) upgrade(change.kind, *stored.FindRoutine(change.oid));
+  }
   return stored.Apply(changes);
 }
 

@@ -26,7 +26,9 @@ uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine
 // binder refuses such a view, and a restore of its dump fails instead of choosing a table.
 inline constexpr std::string_view kUnknownSchemaName = "pg_unknown_schema";
 
-std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored);
+// Adapts the objects of `loaded`, which `stored` includes.
+std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored,
+                                                          std::span<const CatalogChange> loaded);
 
 // Gives each NULLIF in `text` the semantics of version 0, and returns whether there is one. The deparser
 // writes the keyword in upper case, and quotes an identifier of that spelling. A client's text needs

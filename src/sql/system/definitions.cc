@@ -45,9 +45,11 @@ std::string FormatOperatorClass(const CatalogSnapshot& catalog, SearchPath searc
                                 const OperatorClass* operator_class) {
   if (operator_class == nullptr || operator_class->is_default) return "";
   if (operator_class->BelongsToTrigramExtension()) {
-    const Oid schema_oid = FindInstalledExtension(catalog, kTrigramExtensionName).value().schema->oid;
-    if (std::ranges::count(search_path, schema_oid) == 0)
-      return " " + FormatQualifiedName(catalog, schema_oid, operator_class->name);
+    // A transaction can list an index beside an older or newer version of the extension's schema.
+    const std::optional<InstalledExtension> installed =
+        FindInstalledExtension(catalog, kTrigramExtensionName);
+    if (installed.has_value() && std::ranges::count(search_path, installed->schema->oid) == 0)
+      return " " + FormatQualifiedName(catalog, installed->schema->oid, operator_class->name);
   }
   return fmt::format(" {}", operator_class->name);
 }
@@ -298,8 +300,13 @@ std::string DefinitionFormatter::FormatPolicyCondition(const Table& table, const
     const BindContext context{context_.GetCatalogTransaction().GetListedSnapshot(), {}, context_};
     const StoredDefinition definition{StoredDefinition::Kind::kPolicy, &query_text, &table, nullptr,
                                       static_cast<size_t>(&policy - table.policies.data())};
-    const std::optional<CanonicalText> rewritten =
+    std::optional<CanonicalText> rewritten =
         TryRewrite(definition, context, *context.catalog, {.removes_table_aliases = true});
+    if (!rewritten.has_value()) {
+      // The transaction's own policy may name an object that is newer than its snapshot.
+      const BindContext latest{context_.GetCatalogTransaction().GetSnapshot(), {}, context_};
+      rewritten = TryRewrite(definition, latest, *latest.catalog, {.removes_table_aliases = true});
+    }
     // Without its aliases, the text would name other columns.
     if (!rewritten.has_value()) throw MakeUnboundDefinitionError(definition);
     query = *ParseQuery(arena.Copy(rewritten->text), arena);

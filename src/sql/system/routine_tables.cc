@@ -131,8 +131,12 @@ void ProduceTriggers(SystemScan& scan) {
 }
 
 void ProduceStandardRoutines(SystemScan& scan) {
+  const CatalogSnapshot& latest = scan.context.functions.GetLatestCatalogSnapshot();
   for (const auto& [oid, routine] : scan.catalog.GetRoutines()) {
-    if (scan.checker.GetPrivileges(SecuredKind::kRoutine, oid) == 0) continue;
+    // A dropped routine has lost its stored grants, and would seem to have the initial one.
+    if ((!scan.checker.IsOwner() && latest.FindRoutine(oid) == nullptr) ||
+        scan.checker.GetPrivileges(SecuredKind::kRoutine, oid) == 0)
+      continue;
     const RoutineType type = routine->result_type;
     const std::string type_name = routine->is_procedure                         ? ""
                                   : IsArrayType(type.oid)                       ? "ARRAY"

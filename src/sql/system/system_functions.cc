@@ -185,9 +185,8 @@ Value GetDefaultAcl(const FunctionCall& call, const Value* arguments) {
 enum class SizePart : uint8_t { kRelation, kIndexes, kTotal };
 
 // The primary key is the table's own tree, and so takes no space as an index.
-int64_t MeasureBytes(const FunctionCall& call, Oid table_oid, Oid relation_oid, SizePart part) {
+int64_t MeasureLockedBytes(const FunctionCall& call, Oid table_oid, Oid relation_oid, SizePart part) {
   transaction::Transaction& transaction = GetContext(call).GetCatalogTransaction().GetTransaction();
-  transaction.LockTable(table_oid, transaction::TableLockMode::kAccessShare);
   const Table* table = GetCatalog(call).FindTable(table_oid);
   if (table == nullptr || table->kind != TableKind::kTable) return 0;
   const bool is_table = relation_oid == table_oid;
@@ -202,6 +201,13 @@ int64_t MeasureBytes(const FunctionCall& call, Oid table_oid, Oid relation_oid, 
       page_count += transaction.GetEngine().EstimateTree(tree).page_count;
   }
   return page_count * kPageBytes;
+}
+
+int64_t MeasureBytes(const FunctionCall& call, Oid table_oid, Oid relation_oid, SizePart part) {
+  int64_t bytes = 0;
+  GetContext(call).GetCatalogTransaction().GetTransaction().RunWithAccessShareLock(
+      table_oid, [&] { bytes = MeasureLockedBytes(call, table_oid, relation_oid, part); });
+  return bytes;
 }
 
 template <SizePart part>

@@ -306,6 +306,12 @@ void LockOwner::ClaimTableLock(uint32_t table_id, TableLockMode mode, bool is_ex
     GetCore().table_locks.Renumber(table_locks_, hold, next_lock_sequence_++);
 }
 
+void LockOwner::ReleaseTableLock(uint32_t table_id, TableLockMode mode) {
+  const uint32_t sequence = next_lock_sequence_;
+  GetCore().table_locks.Renumber(table_locks_, *TableLocks::FindHold(table_locks_, table_id, mode), sequence);
+  GetCore().table_locks.Release(table_locks_, sequence, /*implicit_stamp=*/0, /*explicit_stamp=*/0);
+}
+
 void LockOwner::UnclaimTableLocksFrom(uint32_t first_sequence) {
   for (TableLockSet::Hold& hold : table_locks_.holds) {
     if (hold.sequence >= first_sequence) hold.is_claimed = false;

@@ -62,6 +62,7 @@ class LockOwner {
   const TableLockSet::Hold* FindTableLock(uint32_t table_id, TableLockMode mode);
   void ClaimTableLock(uint32_t table_id, TableLockMode mode, bool is_explicit);
   bool AcquireTableLock(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy, bool is_explicit);
+  void ReleaseTableLock(uint32_t table_id, TableLockMode mode);  // A held one. Leaves no stamp.
 
   // Those who wait for the transaction's end wait for this lock.
   void LockTransactionId(TransactionId id);
