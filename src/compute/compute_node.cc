@@ -376,8 +376,8 @@ void ComputeNode::ReleaseIdleMemory() {
 }
 
 void ComputeNode::RunPrewarmSql(const control::Schedule& schedule, std::stop_token stop_token) {
-  const auto prewarm = schedule.is_prewarm_restricted ? PrewarmNamedRelations : RunPrewarmScript;
-  prewarm(*database_, config_.assignment.owner_name, schedule.prewarm_sql, std::move(stop_token));
+  const auto prewarm = schedule.IsPrewarmRestricted() ? PrewarmNamedRelations : RunPrewarmScript;
+  prewarm(*database_, config_.assignment.owner_name, schedule.GetPrewarmSql(), std::move(stop_token));
 }
 
 void ComputeNode::OnQuorumState(volume::QuorumState state) {

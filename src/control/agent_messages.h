@@ -287,7 +287,7 @@ struct CheckPrewarmSql {
 
   DatabaseId database_id = 0;
   std::string sql;
-  bool is_restricted = false;  // See Schedule::is_prewarm_restricted.
+  bool is_restricted = false;  // See Schedule::restricted_prewarm_sql.
   TUSKER_FIELDS(database_id, sql, is_restricted)
 };
 

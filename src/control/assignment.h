@@ -24,10 +24,19 @@ struct Schedule {
   int64_t end_time_us = 0;
   int units = 0;
   std::string prewarm_sql;  // Read-only statements whose pages are to be cached.
-  // Its author may not read rows. The statements do not run, and the relations that they name are loaded.
-  bool is_prewarm_restricted = false;
-  TUSKER_FIELDS(id, start_time_us, end_time_us, units, prewarm_sql, is_prewarm_restricted)
+  // Instead of `prewarm_sql`, if the author may not read rows. These statements do not run, and the relations
+  // that they name are loaded. An earlier release drops the field, where it would ignore a flag and run them.
+  std::string restricted_prewarm_sql;
+  TUSKER_FIELDS(id, start_time_us, end_time_us, units, prewarm_sql, restricted_prewarm_sql)
 
+  bool IsPrewarmRestricted() const { return !restricted_prewarm_sql.empty(); }
+  const std::string& GetPrewarmSql() const {
+    return IsPrewarmRestricted() ? restricted_prewarm_sql : prewarm_sql;
+  }
+  void ClearPrewarmSql() {
+    prewarm_sql.clear();
+    restricted_prewarm_sql.clear();
+  }
   bool operator==(const Schedule&) const = default;
 };
 

@@ -183,6 +183,9 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
       LogWarning("refused {}: {}", call.route, GetStatusMessage(status));
       return status;
     }
+    if (const std::vector<std::string> names = call.ListDatabaseNames();
+        request.method == "POST" && !names.empty())
+      TUSKER_RETURN_IF_ERROR(auditor_.CheckNameIsNotAwaited(names.back()));
     if (request.method != "GET") TUSKER_RETURN_IF_ERROR(BeginAudit(request, call));
     // A move names the state that it is to reach, so repeating it changes nothing.
     if (request.method == "GET" || route.handle == &Api::MoveDatabase) return (this->*route.handle)(call);

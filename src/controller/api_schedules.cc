@@ -17,13 +17,13 @@ json DescribeSchedule(const control::Schedule& schedule) {
           {"start_time", FormatTime(schedule.start_time_us)},
           {"end_time", FormatTime(schedule.end_time_us)},
           {"units", schedule.units},
-          {"prewarm_sql", schedule.prewarm_sql},
-          {"is_prewarm_restricted", schedule.is_prewarm_restricted}};
+          {"prewarm_sql", schedule.GetPrewarmSql()},
+          {"is_prewarm_restricted", schedule.IsPrewarmRestricted()}};
 }
 
 json DescribePrewarm(const control::Schedule& schedule, const control::ComputeDescription& compute,
                      TokenScope scope) {
-  if (schedule.prewarm_sql.empty()) return json::object();
+  if (schedule.GetPrewarmSql().empty()) return json::object();
   const std::vector<control::PrewarmOutcome>& outcomes = compute.status.prewarm_outcomes;
   const auto outcome = std::ranges::find(outcomes, schedule.id, &control::PrewarmOutcome::schedule_id);
   if (outcome == outcomes.end()) return {{"prewarm", compute.waiting_for.empty() ? "pending" : "unknown"}};
@@ -39,9 +39,9 @@ json DescribePrewarm(const control::Schedule& schedule, const control::ComputeDe
 
 Api::Result Api::ListSchedules(const Call& call) {
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, fleet_.GetReadyDatabase(call.arguments[0]));
-  const bool has_prewarm =
-      std::ranges::any_of(record.assignment.schedules,
-                          [](const control::Schedule& schedule) { return !schedule.prewarm_sql.empty(); });
+  const bool has_prewarm = std::ranges::any_of(
+      record.assignment.schedules,
+      [](const control::Schedule& schedule) { return !schedule.GetPrewarmSql().empty(); });
   const auto compute = has_prewarm ? fleet_.DescribeCompute(record, false) : control::ComputeDescription();
   json schedules = json::array();
   for (const control::Schedule& schedule : record.assignment.schedules) {
@@ -60,9 +60,9 @@ Api::Result Api::AddSchedule(const Call& call) {
   control::Schedule schedule{.id = call.receipt.schedule_id,
                              .start_time_us = ParseTimeUs(call.body, "start_time"),
                              .end_time_us = ParseTimeUs(call.body, "end_time"),
-                             .units = GetOptionalInteger(call.body, "units").value_or(0),
-                             .prewarm_sql = call.body.value("prewarm_sql", ""),
-                             .is_prewarm_restricted = call.token.scope != TokenScope::kAdmin};
+                             .units = GetOptionalInteger(call.body, "units").value_or(0)};
+  (call.token.scope == TokenScope::kAdmin ? schedule.prewarm_sql : schedule.restricted_prewarm_sql) =
+      call.body.value("prewarm_sql", "");
   if (!call.is_applied) {
     TUSKER_ASSIGN_OR_RETURN(schedule.id, fleet_.AddSchedule(call.arguments[0], schedule, call.receipt));
   }

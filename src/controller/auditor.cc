@@ -61,6 +61,17 @@ absl::Status Auditor::CheckNoRecordIsMissing(const std::string& database_name) c
                   database_name));
 }
 
+absl::Status Auditor::CheckNameIsNotAwaited(const std::string& database_name) const {
+  const bool awaits_agents =
+      io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() < control::kHeartbeatTimeoutNs;
+  const auto [begin, end] = newer_versions_.equal_range(database_name);
+  const bool is_awaited = std::any_of(begin, end, [&](const auto& entry) {
+    const control::DatabaseId id = entry.second.first;
+    return fleet_.GetStoredVersion(id) == 0 && (awaits_agents || nodes_.IsRetained(id));
+  });
+  return is_awaited ? CheckNoRecordIsMissing(database_name) : absl::OkStatus();
+}
+
 std::set<uint64_t> Auditor::ListBootIds() const {
   std::set<uint64_t> boot_ids;
   for (const auto& [name, node] : store_.GetNodes()) {
@@ -162,6 +173,7 @@ Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& requ
 
 void Auditor::AdoptNewerRecords(const Inventory& inventory) {
   std::vector<const Copy*> sources;
+  std::set<control::DatabaseId> unconfirmed_ids;
   std::erase_if(newer_versions_,
                 [&](const auto& entry) { return inventory.volumes.contains(entry.second.first); });
   for (const auto& [id, copies] : inventory.volumes) {
@@ -174,10 +186,19 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
     // Fewer copies could not be opened. They are those of nodes that were replaced before a purge.
     const bool is_known_or_openable =
         store_.FindDatabase(id) != nullptr || copies.size() >= storage::kReadQuorum;
-    if (is_known_or_openable) sources.push_back(&newest);
     const size_t silent_count = std::ranges::count_if(
         newest.status.members,
         [&](const storage::Member& member) { return !inventory.answering_names.contains(member.name); });
+    // An adoption publishes the record, and the silent members may have replaced its password or state since.
+    if (is_known_or_openable &&
+        (silent_count == 0 || CountUsedCopies(copies, newest.status.members) >= storage::kReadQuorum)) {
+      sources.push_back(&newest);
+    } else if (store_.FindDatabase(id) == nullptr && nodes_.IsRetained(id)) {
+      // Its compute runs, so it was not purged. It needs a record to keep its name, or to be purged or
+      // restored.
+      sources.push_back(&newest);
+      unconfirmed_ids.insert(id);
+    }
     if (is_known_or_openable || copies.size() + silent_count >= storage::kReadQuorum)
       newer_versions_.emplace(newest.status.database_name, std::pair(id, version));
   }
@@ -194,6 +215,13 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
     if (record.ok()) return records.push_back(*std::move(record));
     LogError("cannot read the record of volume {:016x} on {}: {}", source.status.volume_id, source.node.name,
              GetStatusMessage(record.status()));
+  });
+
+  std::erase_if(records, [&](const DatabaseRecord& record) {
+    if (!unconfirmed_ids.contains(record.assignment.database_id)) return false;
+    // After an error, the next inventory tries again.
+    if (RegisterNodesOf(record).ok()) fleet_.StoreUnconfirmedRecord(record).IgnoreError();
+    return true;
   });
 
   // A record waits while another database has its name, because that one's newer record may free it. Those
@@ -229,6 +257,13 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
                    GetStatusMessage(status));
     });
   }
+}
+
+size_t Auditor::CountUsedCopies(const std::vector<Copy>& copies,
+                                const std::vector<storage::Member>& members) {
+  return std::ranges::count_if(copies, [&](const Copy& copy) {
+    return storage::FindMember(members, copy.node.name) != nullptr && IsUsedCopy(copy.status);
+  });
 }
 
 absl::Status Auditor::RegisterNodesOf(const DatabaseRecord& record) {
@@ -279,15 +314,15 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
     const bool has_heard_every_node = std::ranges::all_of(store_.GetNodes(), [&](const auto& entry) {
       return entry.second.role != control::NodeRole::kStorage || answering_names.contains(entry.first);
     });
-    const auto used_copy_count = std::ranges::count_if(copies, [&](const Copy& copy) {
-      return storage::FindMember(members, copy.node.name) != nullptr && IsUsedCopy(copy.status);
-    });
+    const size_t used_copy_count = CountUsedCopies(copies, members);
     // A finished creation has its record on four members, unless they have changed.
     const bool has_read_quorum = record->state == DatabaseState::kCreating
                                      ? answer_count >= storage::kReadQuorum && used_copy_count == 0
-                                     : std::cmp_greater_equal(used_copy_count, storage::kReadQuorum);
-    store_.SetAuditError(id, {error, nodes_.ListNodesOfRetainedDatabases().empty() &&
-                                         (has_read_quorum || has_heard_every_node)});
+                                     : used_copy_count >= storage::kReadQuorum;
+    // A retained database may use nodes that etcd does not know, and so may this one.
+    store_.SetAuditError(
+        id, {error, (has_read_quorum && !nodes_.IsRetained(id)) ||
+                        (has_heard_every_node && nodes_.ListNodesOfRetainedDatabases().empty())});
     return absl::UnavailableError(error);
   }
 

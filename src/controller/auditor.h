@@ -29,6 +29,8 @@ class Auditor {
   void AuditIfDue();
   // Fails with kUnavailable while a restored etcd may still lack the record of a database of this name.
   absl::Status CheckNoRecordIsMissing(const std::string& database_name) const;
+  // Fails with kUnavailable while a database that etcd lacks may be about to get this name back.
+  absl::Status CheckNameIsNotAwaited(const std::string& database_name) const;
 
  private:
   struct Copy {
@@ -45,6 +47,7 @@ class Auditor {
   void Audit(const storage::NodeStatusRequest& request, std::vector<storage::Member> extra_nodes);
   Inventory TakeInventory(const storage::NodeStatusRequest& request, std::vector<storage::Member> nodes);
   void AdoptNewerRecords(const Inventory& inventory);
+  static size_t CountUsedCopies(const std::vector<Copy>& copies, const std::vector<storage::Member>& members);
   absl::Status RegisterNodesOf(const DatabaseRecord& record);
   absl::Status AuditDatabase(control::DatabaseId id, const std::vector<Copy>& copies,
                              const std::set<std::string>& answering_names);

@@ -37,8 +37,8 @@ void RestorePrewarmStatements(const DatabaseRecord& older, DatabaseRecord& recor
   for (const control::Schedule& schedule : older.assignment.schedules) {
     const auto lost = std::ranges::find(record.assignment.schedules, schedule.id, &control::Schedule::id);
     if (lost != record.assignment.schedules.end() && lost->start_time_us == schedule.start_time_us &&
-        !schedule.prewarm_sql.empty() && std::erase(record.lost_prewarm_schedule_ids, schedule.id) > 0)
-      lost->prewarm_sql = schedule.prewarm_sql;
+        !schedule.GetPrewarmSql().empty() && std::erase(record.lost_prewarm_schedule_ids, schedule.id) > 0)
+      *lost = schedule;
   }
 }
 
@@ -69,17 +69,17 @@ pgwire::ScramVerifier Fleet::MakeVerifier(const std::string& password) const {
 absl::Status Fleet::SetPassword(const std::string& name, const std::string& password,
                                 const Receipt& receipt) {
   return UpdateReadyDatabase(name, receipt, [&](DatabaseRecord& record) {
-    // A restore of etcd would undo a change that the storage nodes lack.
+    // After a restore of etcd, any read quorum confirms a record, and must then include the change.
     const std::vector<storage::Member>& members = record.assignment.members;
     io::ForEachConcurrently(members.size(), members.size(), [&](size_t index) {
       if (nodes_.IsUp(members[index].name)) nodes_.PollStorageNode(members[index].name);
     });
     const size_t up_count = std::ranges::count_if(
         members, [&](const storage::Member& member) { return nodes_.IsUp(member.name); });
-    if (up_count < storage::kReadQuorum) {
+    if (up_count < storage::kWriteQuorum) {
       return absl::FailedPreconditionError(
           fmt::format("a new password must be stored on {} of the database's storage nodes, and {} are up",
-                      storage::kReadQuorum, up_count));
+                      storage::kWriteQuorum, up_count));
     }
     record.verifier = MakeVerifier(password);
     RaiseLoginVersion(record.assignment, GetWallTimeUs());
@@ -89,7 +89,7 @@ absl::Status Fleet::SetPassword(const std::string& name, const std::string& pass
 
 bool Fleet::IsPasswordDelivered(const DatabaseRecord& record) {
   const control::Assignment& assignment = record.assignment;
-  if (nodes_.SaveCatalogEntry(record) < storage::kReadQuorum) return false;
+  if (nodes_.SaveCatalogEntry(record) < storage::kWriteQuorum) return false;
   // Only a compute that serves proves that the read lease of each earlier writer has ended.
   if (nodes_.IsUp(record.host)) {
     const auto description =
@@ -208,6 +208,17 @@ absl::Status Fleet::ReleaseOutdatedName(const DatabaseRecord& newer_record) {
   DatabaseRecord record = *stored;
   record.assignment.database_name = AppendIdToName(name, id);
   return store_.PutDatabase(std::move(record), {});
+}
+
+absl::Status Fleet::StoreUnconfirmedRecord(const DatabaseRecord& record) {
+  const control::Assignment& assignment = record.assignment;
+  const auto lock = LockName(assignment.database_name);
+  if (record.state != DatabaseState::kReady ||
+      store_.FindDatabaseOrTombstone(assignment.database_id) != nullptr ||
+      !CheckNameIsFree(assignment.database_name).ok())
+    return absl::OkStatus();
+  LogWarning("restoring the unconfirmed record of database {}", assignment.database_name);
+  return store_.PutDatabase(record);
 }
 
 absl::Status Fleet::AdoptRecord(DatabaseRecord record) {

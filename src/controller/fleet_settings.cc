@@ -94,11 +94,11 @@ absl::Status Fleet::ChangeSettings(const std::string& name, const DatabaseSettin
 }
 
 absl::Status Fleet::CheckPrewarmSql(const std::string& name, const control::Schedule& schedule) {
-  const std::string& sql = schedule.prewarm_sql;
+  const std::string& sql = schedule.GetPrewarmSql();
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord record, GetReadyDatabase(name));
   const bool is_old_agent = nodes_.IsUp(record.host) && !nodes_.CanReconcile(record.host);
   if (sql.empty() || sql.size() > kMaxPrewarmBytes || is_old_agent) return absl::OkStatus();
-  const control::CheckPrewarmSql request{record.assignment.database_id, sql, schedule.is_prewarm_restricted};
+  const control::CheckPrewarmSql request{record.assignment.database_id, sql, schedule.IsPrewarmRestricted()};
   absl::Status status = nodes_.CallAgent(record.host, request, kStorageCallTimeoutNs).status();
   if (status.ok() || absl::IsUnimplemented(status)) return absl::OkStatus();
   if (absl::IsInvalidArgument(status)) return status;
@@ -123,7 +123,7 @@ absl::StatusOr<uint64_t> Fleet::AddSchedule(const std::string& name, control::Sc
     schedule.id = ++record.last_schedule_id;
     assignment.schedules.push_back(schedule);
     size_t prewarm_bytes = 0;
-    for (const control::Schedule& each : assignment.schedules) prewarm_bytes += each.prewarm_sql.size();
+    for (const control::Schedule& each : assignment.schedules) prewarm_bytes += each.GetPrewarmSql().size();
     if (assignment.schedules.size() > kMaxScheduleCount || prewarm_bytes > kMaxPrewarmBytes) {
       return absl::ResourceExhaustedError(
           fmt::format("a database has at most {} schedules, with {} bytes of prewarm statements",

@@ -384,7 +384,7 @@ control::Assignment NodeRegistry::MakeReplicaAssignment(const DatabaseRecord& re
                         writer_host != nullptr ? writer_host->address : "", replica.is_billed};
   assignment.members.clear();
   assignment.opening_max_rollback_nodes.reset();
-  for (control::Schedule& schedule : assignment.schedules) schedule.prewarm_sql.clear();
+  for (control::Schedule& schedule : assignment.schedules) schedule.ClearPrewarmSql();
   return assignment;
 }
 
@@ -421,9 +421,7 @@ void NodeRegistry::PublishAuditedRecords() {
     const DatabaseRecord* const record = store_.FindDatabase(id);
     if (record == nullptr || record->state != DatabaseState::kReady || !CheckIsAudited(id)) continue;
     // Such an update would undo a handover that its agent has committed, or stop a newer compute.
-    if (store_.FindTentativeChange(id) != nullptr || std::ranges::any_of(states_, [&](const auto& entry) {
-          return entry.second.retained_generations.contains(id);
-        })) {
+    if (store_.FindTentativeChange(id) != nullptr || IsRetained(id)) {
       unaudited_ids_.insert(id);
       continue;
     }
@@ -486,6 +484,11 @@ std::vector<storage::Member> NodeRegistry::ListNodesOfRetainedDatabases() const 
       std::ranges::copy(state.storage_nodes, std::back_inserter(nodes));
   }
   return nodes;
+}
+
+bool NodeRegistry::IsRetained(control::DatabaseId id) const {
+  return std::ranges::any_of(
+      states_, [&](const auto& entry) { return entry.second.retained_generations.contains(id); });
 }
 
 void NodeRegistry::ReleaseRetainedDatabases(const std::set<std::string>& answering_names) {
@@ -667,8 +670,8 @@ size_t NodeRegistry::SaveCatalogEntry(const DatabaseRecord& record) {
   if (request.entry.contents.size() > kMaxCatalogEntryBytes) {
     DatabaseRecord shortened = record;
     for (control::Schedule& schedule : shortened.assignment.schedules) {
-      if (!std::exchange(schedule.prewarm_sql, "").empty())
-        shortened.lost_prewarm_schedule_ids.push_back(schedule.id);
+      if (!schedule.GetPrewarmSql().empty()) shortened.lost_prewarm_schedule_ids.push_back(schedule.id);
+      schedule.ClearPrewarmSql();
     }
     request.entry.contents = control::EncodeState(shortened);
   }

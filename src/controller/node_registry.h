@@ -86,6 +86,7 @@ class NodeRegistry {
   // An agent may serve a generation that a restored etcd lacks. It is retained until its storage nodes have
   // had the chance to supply the record. These are the storage nodes of such agents.
   std::vector<storage::Member> ListNodesOfRetainedDatabases() const;
+  bool IsRetained(control::DatabaseId id) const;
   // Follows an inventory of those, to which `answering_names` replied.
   void ReleaseRetainedDatabases(const std::set<std::string>& answering_names);
 

@@ -330,7 +330,7 @@ void SizeController::MoveTowardTarget() {
 void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
   if (units_ < min_units_ || is_loading_catalog_) return;
   for (const control::Schedule* schedule : schedules.active_schedules) {
-    if (schedule->prewarm_sql.empty() || prewarm_stop_sources_.contains(schedule->id)) continue;
+    if (schedule->GetPrewarmSql().empty() || prewarm_stop_sources_.contains(schedule->id)) continue;
     const std::stop_token stop_token = prewarm_stop_sources_[schedule->id].get_token();
     RecordPrewarmOutcome({schedule->id, "running"});
     fibers_.Spawn(loop_, [this, id = schedule->id, schedule = *schedule, stop_token] {

@@ -149,12 +149,14 @@ def test_prewarm_statements_are_kept_or_reported_as_lost(start_cluster, tmp_path
     assert first["prewarm_sql"] == path.read_text() and "lost with etcd" in second["prewarm_error"]
 
 
-def test_a_password_is_not_replaced_without_the_storage_nodes(start_cluster):
+@pytest.mark.parametrize("stopped_count", [3, 6])
+def test_a_password_is_not_replaced_without_the_storage_nodes(start_cluster, stopped_count):
+    """After a restore of etcd, three nodes that lack it would confirm the previous one."""
     cluster = start_cluster("--gateways", "1")
     url = create_with_row(cluster, "shop")
-    stop_nodes(cluster, *STORAGE_NAMES)
+    stop_nodes(cluster, *STORAGE_NAMES[:stopped_count])
     result = cluster.run("db", "password", "shop", check=False)
-    assert result.returncode == 1 and "must be stored on 3" in result.stderr
+    assert result.returncode == 1 and "must be stored on 4" in result.stderr
     cluster.run("up")
     assert query_value(url, "TABLE t") == 1
 
@@ -245,4 +247,45 @@ def test_a_new_leader_restores_a_database_with_lost_nodes_in_place_by_its_id(sta
     result = cluster.run("db", "restore", "shop", "--at", "latest", "--in-place", check=False)
     assert f"restore it as {reference}" in result.stderr
     cluster.run("db", "restore", reference, "--at", "latest", "--in-place")
+    assert query_value(url, "TABLE t") == 1
+
+
+def test_one_lagging_copy_does_not_undo_an_undrop(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    url = create_with_row(cluster, "shop")
+    save_snapshot(cluster)
+    cluster.run("db", "drop", "shop")
+    stop_nodes(cluster, STORAGE_NAMES[0])
+    cluster.run("db", "undrop", "shop")
+    shim = FaultShim(tmp_path)
+    with contextlib.ExitStack() as stack:
+        for name in STORAGE_NAMES[1:]:
+            proxy = stack.enter_context(Proxy(cluster.get_node(name)["address"]))
+            shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+            proxy.is_open.clear()
+        replace_etcd(cluster, restores_snapshot=True, environment=shim.get_environment())
+        wait_until(lambda: all(cluster.get_node(name)["state"] == "up" for name in ("agent-1", "gateway-1")))
+        wait_until(lambda: "controller_error" not in cluster.run_json("status"))
+        with psycopg.connect(url, autocommit=True) as session:
+            start_nodes(cluster, STORAGE_NAMES[0])
+            wait_until(lambda: cluster.get_node(STORAGE_NAMES[0])["state"] == "up")
+            for _ in range(20):  # The inventory waits 1.5 s for the other nodes.
+                assert session.execute("TABLE t").fetchall() == [(1,)]
+                time.sleep(0.25)
+
+
+def test_a_lost_database_that_a_snapshot_lacks_can_be_restored_and_blocks_no_other(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12")
+    create_with_row(cluster, "shop")
+    save_snapshot(cluster)
+    url = create_with_row(cluster, "lost")
+    cluster.run("db", "restore", "lost", "--at", "latest", "--to", "copy")  # So the archive has the row.
+    cluster.drop_database("copy")
+    status = cluster.get_database_status("lost")
+    stop_nodes(cluster, "controller-1", *status["storage_nodes"][:4])
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+    assert "already exists" in cluster.run("db", "create", "lost", check=False).stderr
+    wait_until(lambda: make_request_sender(cluster)("GET", "/v1/databases/missing") == 404)
+    cluster.run("db", "restore", f"lost.{status['id']}", "--at", "latest", "--in-place")
     assert query_value(url, "TABLE t") == 1
