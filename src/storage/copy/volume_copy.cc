@@ -4,6 +4,8 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "storage/copy/catch_up.h"
+#include "storage/copy/freed_pages.h"
+#include "storage/copy/repair.h"
 #include "storage/pages/page_verification.h"
 #include "storage/slices/slice_monitor.h"
 

@@ -76,6 +76,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
 
   // For catching up. The log needs its peers if it ends before GetGapEnd.
   Lsn GetGapEnd() const;
+  bool NeedsLog() const { return !IsShuttingDown() && GetGapEnd() > stored_.GetLog().GetEndLsn(); }
   bool IsAttached() const { return attached_epoch_ == GetPromisedEpoch() && !writer_history_.empty(); }
   std::vector<Member> GetPeers() const;
   PeerCredentials MakePeerCredentials() const;

@@ -5,7 +5,7 @@
 #include "archive/monitored_backend.h"
 #include "archive/volume_index.h"
 #include "io/parallel.h"
-#include "storage/copy/catch_up.h"
+#include "storage/copy/peer_fetch.h"
 
 namespace tusker::storage {
 namespace {

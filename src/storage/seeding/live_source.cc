@@ -4,7 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/status.h"
-#include "storage/copy/catch_up.h"
+#include "storage/copy/peer_fetch.h"
 #include "storage/copy/peer_service.h"
 
 namespace tusker::storage {

@@ -2,7 +2,8 @@
 
 #include "common/fault_injection.h"
 #include "io/parallel.h"
-#include "storage/copy/catch_up.h"
+#include "storage/copy/peer_fetch.h"
+#include "storage/copy/repair.h"
 #include "storage_protocol/slice_messages.h"
 
 namespace tusker::storage {
