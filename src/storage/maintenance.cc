@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/fault_injection.h"
+#include "common/log.h"
 #include "storage/pages/space_reclamation.h"
 
 namespace tusker::storage {
@@ -29,7 +30,7 @@ void Maintenance::RequestReview() {
         context_.options.retry_delay_ns * (1 + std::ssize(volume_copies_) / kVolumesPerDelay);
     if (!context_.fibers.Sleep(delay_ns)) return;
     is_review_scheduled_ = false;
-    if (context_.journal->IsDiskFull()) RequestDiskSpace();
+    if (context_.journal->IsDiskFull()) RequestDiskSpace(DiskShortage::kWriteRefused);
     ReclaimRedoMemory();
     ReclaimJournalSpace();
     StartTrimmingRetainedLogs();
@@ -124,24 +125,48 @@ void Maintenance::StartTrimmingRetainedLogs() {
   });
 }
 
-void Maintenance::RequestDiskSpace() {
-  if (std::exchange(is_reclaiming_disk_space_, true)) return;
+void Maintenance::RequestDiskSpace(DiskShortage shortage) {
+  if (is_reclaiming_disk_space_) {
+    if (shortage == DiskShortage::kWriteRefused) has_pending_refusal_ = true;
+    return;
+  }
+  is_reclaiming_disk_space_ = true;
+  has_pending_refusal_ = shortage == DiskShortage::kWriteRefused;
   context_.fibers.Start([this] {
-    const uint64_t low_space_bytes = ComputeLowSpaceBytes(context_.options.runs, 0);
-    while (context_.reserve.GetFreeBytes() < low_space_bytes &&
-           RemoveRetainedLogFile(/*keeps_unarchived_log=*/true)) {
-    }
-    context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns);
+    do {
+      ReclaimDiskSpace(has_pending_refusal_);
+      has_pending_refusal_ = false;  // A write that was refused meanwhile may succeed now.
+    } while (context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns) && has_pending_refusal_);
     is_reclaiming_disk_space_ = false;
   });
+}
+
+void Maintenance::ReclaimDiskSpace(bool was_write_refused) {
+  const uint64_t low_space_bytes = ComputeLowSpaceBytes(context_.options.runs, 0);
+  const int64_t earlier_file_bytes = context_.retention.file_bytes;
+  while (context_.reserve.GetFreeBytes() < low_space_bytes &&
+         RemoveRetainedLogFile(/*keeps_unarchived_log=*/true)) {
+  }
+  if (!was_write_refused ||
+      earlier_file_bytes - context_.retention.file_bytes >= context_.options.reserve_bytes)
+    return;
+  UpdateRoomForHolds();
+  if (context_.retention.has_room_for_holds) return;
+  // Without its oldest file a log is of no use to the archive, so one volume gives up all of them.
+  const std::shared_ptr<VolumeCopy> largest = FindLargestRetainedLog(/*keeps_unarchived_log=*/false);
+  if (largest == nullptr) return;
+  CountRarePath("unarchived_log_removed");
+  LogWarning("volume {}: the disk is full, so this copy gives up the log that it keeps for the archive",
+             largest->GetStored().GetId());
+  while (largest->GetStored().GetRetainedLog().RemoveOldestFile(/*min_age_ns=*/0)) {
+  }
 }
 
 void Maintenance::FoldReplacedPages() {
   VisitVolumeCopies([](VolumeCopy& volume_copy) { volume_copy.FoldReplacedPages(); });
 }
 
-// The largest log gives way, so that a bulk load does not displace the log of its neighbors.
-bool Maintenance::RemoveRetainedLogFile(bool keeps_unarchived_log) {
+std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog(bool keeps_unarchived_log) const {
   std::shared_ptr<VolumeCopy> largest;
   int64_t largest_bytes = 0;
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
@@ -152,6 +177,12 @@ bool Maintenance::RemoveRetainedLogFile(bool keeps_unarchived_log) {
     largest = volume_copy;
     largest_bytes = log.GetFileBytes();
   }
+  return largest;
+}
+
+// The largest log gives way, so that a bulk load does not displace the log of its neighbors.
+bool Maintenance::RemoveRetainedLogFile(bool keeps_unarchived_log) {
+  const std::shared_ptr<VolumeCopy> largest = FindLargestRetainedLog(keeps_unarchived_log);
   if (largest != nullptr) largest->GetStored().GetRetainedLog().RemoveOldestFile(0);
   return largest != nullptr;
 }

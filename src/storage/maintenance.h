@@ -21,7 +21,7 @@ class Maintenance {
   // See NodeContext.
   void RequestReview();
   void RecordActivity();
-  void RequestDiskSpace();
+  void RequestDiskSpace(DiskShortage shortage);
   void FoldReplacedPages();
 
   // Parks.
@@ -32,6 +32,10 @@ class Maintenance {
   void ReclaimJournalSpace();
   // Removes the files of retained log that exceed the node's limit.
   void StartTrimmingRetainedLogs();
+  // Parks.
+  void ReclaimDiskSpace(bool was_write_refused);
+  // Among those whose oldest file can be removed. Returns null if there is none.
+  std::shared_ptr<VolumeCopy> FindLargestRetainedLog(bool keeps_unarchived_log) const;
   // Returns false if no volume can spare one. Parks.
   bool RemoveRetainedLogFile(bool keeps_unarchived_log);
   void RemoveExpiredLogFiles();
@@ -49,6 +53,7 @@ class Maintenance {
   bool is_sweeping_ = false;
   bool is_trimming_ = false;
   bool is_reclaiming_disk_space_ = false;
+  bool has_pending_refusal_ = false;
   int64_t last_copied_bytes_ = 0;
 };
 

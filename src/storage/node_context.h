@@ -34,6 +34,8 @@ struct NodeCounters {
   std::atomic<uint64_t> scrubbed_page_count{0};
 };
 
+enum class DiskShortage : uint8_t { kSpaceLow, kWriteRefused };
+
 struct NodeContext {
   NodeContext(const io::Environment& node_environment, StorageNodeOptions node_options)
       : environment(node_environment), options(std::move(node_options)) {}
@@ -113,8 +115,9 @@ struct NodeContext {
 
   // Has the node review its memory and its journal soon.
   std::function<void()> request_maintenance;
-  // Has the node remove retained log that the archive does not need, while space is low.
-  std::function<void()> request_disk_space;
+  // Has the node remove retained log that the archive does not need, while space is low. If that frees
+  // little for a refused write, one volume also gives up the log that the archive lacks.
+  std::function<void(DiskShortage)> request_disk_space;
   // While space is low, frees the pages that earlier page copies have replaced. Parks.
   std::function<void()> fold_replaced_pages;
   // Has the node look for idle volumes from now on.

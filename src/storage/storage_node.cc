@@ -41,7 +41,7 @@ class RunningNode final : public StorageNode {
   RunningNode(const io::Environment& environment, StorageNodeOptions options)
       : context_(environment, std::move(options)) {
     context_.request_maintenance = [this] { maintenance_.RequestReview(); };
-    context_.request_disk_space = [this] { maintenance_.RequestDiskSpace(); };
+    context_.request_disk_space = [this](DiskShortage shortage) { maintenance_.RequestDiskSpace(shortage); };
     context_.fold_replaced_pages = [this] { maintenance_.FoldReplacedPages(); };
     context_.note_activity = [this] { maintenance_.RecordActivity(); };
     context_.start_repair = [this](VolumeId volume_id) {

@@ -104,18 +104,7 @@ class ArchiverScript {
 
   // The peers have dropped the first log, so the node is rebuilt from pages.
   void RebuildBesideHeldLog(bool has_room) {
-    const auto hold_log = [&](std::vector<storage::LogHold> holds) {
-      for (const char name : std::string_view("ABCDEF"))
-        CallNode(storage::AssignArchiveTasksRequest{.holds = holds}, name);
-    };
-    hold_log({});
-    const page::Lsn archived_lsn = CommitPages(cluster_, writer_, 100, 250, 'a', 8000);
-    cluster_.GetScheduler().RunFor(560 * kSecond);
-    hold_log({{kVolumeId, archived_lsn}});
-    for (char fill = 'b'; fill < 'f'; ++fill) CommitPages(cluster_, writer_, 100, 250, fill, 8000);
-    cluster_.GetScheduler().RunFor(30 * kSecond);
-    CallNode(storage::DeleteVolumeRequest{kVolumeId});
-    cluster_.GetScheduler().RunFor(5 * kSecond);
+    HoldLogAndDeleteCopy();
     if (!has_room) node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() + 6 * kMiB);
     cluster_.GetNetwork().ResetConnections(writer_.host, node_.host);
     CommitPages(cluster_, writer_, 1, 1, 'z');
@@ -125,6 +114,29 @@ class ArchiverScript {
         (GetRarePathCount("held_log_fetched") > 0) != has_room)
       FailRun("the node retains {} bytes of log after {} fetches", byte_count,
               GetRarePathCount("held_log_fetched"));
+  }
+
+  // The volume with the held log is rebuilt first, before the node knows the size of the other one.
+  void RebuildTwoVolumesBesideHeldLog(bool has_room) {
+    volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(1);
+    options.volume_id = kVolumeId + 1;
+    cluster_.CreateVolume(options.volume_id);
+    Writer& neighbor = OpenPlainWriter(cluster_, options);
+    CommitPages(cluster_, neighbor, 1, 750, kIncompressible, 8000);
+    HoldLogAndDeleteCopy();
+    cluster_.GetNetwork().SetBlocked(neighbor.host, node_.host, true);
+    CallNode(storage::DeleteVolumeRequest{options.volume_id});
+    cluster_.GetScheduler().RunFor(kSecond);
+    node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() + (has_room ? 28 : 12) * kMiB);
+    for (Writer* writer : {&writer_, &neighbor}) {
+      cluster_.GetNetwork().SetBlocked(writer->host, node_.host, false);
+      cluster_.GetNetwork().ResetConnections(writer->host, node_.host);
+      CommitPages(cluster_, *writer, 1, 1, 'z');
+      cluster_.RequireCatchUp(*writer, node_);
+      const auto byte_count = GetNodeCounter(node_, "retained_log_bytes");
+      if ((byte_count > 7 * kMiB) != (has_room || writer == &writer_))
+        FailRun("the node retains {} bytes of log after volume {}", byte_count, writer->options.volume_id);
+    }
   }
 
   // The node restarts with less log than its limit, and exceeds that before a controller repeats the hold.
@@ -219,6 +231,22 @@ class ArchiverScript {
   }
 
  private:
+  // Leaves the peers with 8 MB of held log, and none before it.
+  void HoldLogAndDeleteCopy() {
+    const auto hold_log = [&](std::vector<storage::LogHold> holds) {
+      for (const char name : std::string_view("ABCDEF"))
+        CallNode(storage::AssignArchiveTasksRequest{.holds = holds}, name);
+    };
+    hold_log({});
+    const page::Lsn archived_lsn = CommitPages(cluster_, writer_, 100, 250, 'a', 8000);
+    cluster_.GetScheduler().RunFor(560 * kSecond);
+    hold_log({{kVolumeId, archived_lsn}});
+    for (char fill = 'b'; fill < 'f'; ++fill) CommitPages(cluster_, writer_, 100, 250, fill, 8000);
+    cluster_.GetScheduler().RunFor(30 * kSecond);
+    CallNode(storage::DeleteVolumeRequest{kVolumeId});
+    cluster_.GetScheduler().RunFor(5 * kSecond);
+  }
+
   archive::ObjectStore OpenStore(const DataKeys& keys) {
     return archive::OpenVolumeStore(archive::OpenBackend(node_.disk, {"/archive"}), kVolumeId, keys);
   }
@@ -311,6 +339,15 @@ TEST(ArchiverTest, UnarchivedLogIsHeldWhileTheDiskHasRoom) {
 TEST(ArchiverTest, ARebuiltCopyFetchesTheHeldLogOnlyIfItsPagesFitToo) {
   const auto body = [](uint64_t seed) {
     ArchiverScript(seed).RebuildBesideHeldLog(/*has_room=*/seed % 2 == 0);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(ArchiverTest, HeldLogIsRemovedOnlyIfThePagesOfAnotherVolumeNeedItsSpace) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = ArchiverScript::MakeOptions();
+    options.node.retention.max_bytes = 64 * kMiB;
+    ArchiverScript(seed, options).RebuildTwoVolumesBesideHeldLog(/*has_room=*/seed % 2 == 0);
   };
   EXPECT_EQ(FindFailure(2, body), "");
 }

@@ -10,7 +10,7 @@ It does so before the pages, so `current` implies that it holds the log, and a s
 **Rejected.** Fetching the log after the rebuild: the retained log is one contiguous range that grows only at its end, and nothing would tell an operator when the next node may go.
 Using the node's own list of holds: a newcomer can start before the controller's next round.
 
-**What failed.** The independent test of this fix rebuilt a copy on a small disk: the log took 80% of it, and the pages never fit. The copy now fetches the log only if both fit, and a page copy that is short of space removes it again.
+**What failed.** The independent test of this fix rebuilt a copy on a small disk: the log took 80% of it, and the pages never fit. The copy now fetches the log only if both fit. That did not cover [the pages of other volumes](../storage/held-log-blocks-neighbor.md).
 
 **Cost.** A rebuild takes longer by the unarchived log, at `--repair-mib-per-second`; not measured. One optional field in `FetchLogReply`; a peer of 0.2.0 sends none, and nothing is fetched from it.
 

@@ -54,7 +54,10 @@ class PageCopy {
  private:
   absl::Status CopyNextStep(bool was_disk_full) {
     StoredVolume& stored = volume_copy_.GetStored();
-    if (was_disk_full || stored.IsSpaceLow()) TUSKER_RETURN_IF_ERROR(ReclaimSpace());
+    if (was_disk_full || stored.IsSpaceLow()) {
+      context_.request_disk_space(was_disk_full ? DiskShortage::kWriteRefused : DiskShortage::kSpaceLow);
+      TUSKER_RETURN_IF_ERROR(ReclaimSpace());
+    }
     // The stripes that are in progress at the step's end take as much again.
     const uint64_t step_bytes = std::min(kMaxStepBytes, context_.reserve.GetFreeBytes() / kStepSpaceDivisor);
     const auto fiber_count = static_cast<int>(
@@ -74,13 +77,8 @@ class PageCopy {
   // during a page copy.
   absl::Status ReclaimSpace() {
     StoredVolume& stored = volume_copy_.GetStored();
-    // The peers have the log of CopyHeldLog too. It is pinned from `target_lsn_` on, and held while the disk
-    // has room.
-    while (stored.GetRetainedLog().RemoveOldestFile(/*min_age_ns=*/0)) {
-    }
     PageService& pages = stored.GetPages();
     const DamagedPages& damaged_pages = pages.GetDamagedPages();
-    context_.request_disk_space();
     context_.fold_replaced_pages();
     while (true) {
       TUSKER_RETURN_IF_ERROR(stored.ReclaimSpace());

@@ -520,7 +520,7 @@ void VolumeCopy::HandlePublication() {
 
 void VolumeCopy::HandleFullDisk() {
   is_out_of_space_ = true;
-  context_.request_disk_space();
+  context_.request_disk_space(DiskShortage::kWriteRefused);
   StartFreeingPages();
 }
 

@@ -177,6 +177,8 @@ void SliceCopy::Run() {
     }
     if (!has_worked.ok()) {
       if (!IsRecoverableStoreError(has_worked.status())) return node_.fail(has_worked.status());
+      if (absl::IsResourceExhausted(has_worked.status()))
+        node_.request_disk_space(DiskShortage::kWriteRefused);
       held_lsn_ = 0;
       node_.fibers.Sleep(node_.options.journal.disk_full_retry_ns);
     } else if (!*has_worked && !node_.fibers.IsStopping()) {
