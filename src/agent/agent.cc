@@ -63,11 +63,13 @@ absl::Status Agent::Start() {
             request.supports_replicas = true;
             request.budget_bytes = budget_.GetBudget().bytes;
             request.serving_generations.clear();
+            request.started_database_ids.clear();
             // Just after a restart, the computes that still run have yet to report.
             const bool awaits_reports = io::GetMonotonicNs() < first_grant_ns_;
             for (const auto& [id, compute] : computes_) {
               if ((awaits_reports && !compute.config.assignment.replica) || !compute.report.address.empty())
                 request.serving_generations.emplace_back(id, compute.config.assignment.generation);
+              if (!compute.process->IsInherited()) request.started_database_ids.push_back(id);
             }
           }});
   loop_.SpawnFiber([this] { ReviewBudgetPeriodically(); });

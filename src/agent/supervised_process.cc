@@ -36,7 +36,9 @@ void SupervisedProcess::Supervise() {
   do {
     const int64_t start_ns = io::GetMonotonicNs();
     if (const int running_pid = launcher_.FindLockHolder(options_.lock_path); running_pid != 0) {
+      is_inherited_ = true;
       WaitForExit(running_pid);
+      is_inherited_ = false;
       continue;
     }
     is_outdated_ = false;

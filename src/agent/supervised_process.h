@@ -30,6 +30,8 @@ class SupervisedProcess {
   void Stop();
 
   int GetPid() const { return pid_; }
+  // The process was running already when this object was created.
+  bool IsInherited() const { return is_inherited_; }
   bool IsRunnable() const { return process_ != nullptr && process_->IsRunnable(); }
   // Why the last process ended or could not be spawned.
   const std::string& GetLastFailure() const { return last_failure_; }
@@ -46,6 +48,7 @@ class SupervisedProcess {
   std::string last_failure_;
   uint64_t exit_count_ = 0;
   bool is_outdated_ = false;
+  bool is_inherited_ = false;
   io::Event stop_requested_;
   io::FiberGroup fiber_;
 };

@@ -29,8 +29,10 @@ struct RegisterNode {
   std::vector<std::pair<DatabaseId, uint64_t>> serving_generations;
   bool supports_replicas = false;
   int64_t budget_bytes = 0;  // Of an agent. An older one reports it only in its heartbeats.
+  // Those whose computes the agent has not found running. Its disk may be a copy of another host's.
+  std::vector<DatabaseId> started_database_ids;
   TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes, gateway_index, serving_generations,
-                supports_replicas, budget_bytes)
+                supports_replicas, budget_bytes, started_database_ids)
 };
 
 struct ComputeSummary {

@@ -303,10 +303,11 @@ absl::Status Failover::FinishFailover(const Probe& probe) {
 
 absl::Status Failover::FenceEarlierAgent(const control::RegisterNode& request) {
   const std::set served(request.serving_generations.begin(), request.serving_generations.end());
+  const std::set started_ids(request.started_database_ids.begin(), request.started_database_ids.end());
   DatabaseGenerations generations;
   for (const auto& [id, record] : store_.GetDatabases()) {
     if (record.state == DatabaseState::kReady && record.host == request.name &&
-        !served.contains({id, record.assignment.generation}))
+        (!served.contains({id, record.assignment.generation}) || started_ids.contains(id)))
       generations.emplace_back(id, record.assignment.generation);
   }
   TUSKER_RETURN_IF_ERROR(RaiseGenerations(generations));

@@ -20,7 +20,7 @@ class Failover {
   void MoveDatabasesOffDeadHosts();
   absl::Status ConfirmGeneration(const control::ConfirmGeneration& request);
   // Parks. `request` takes the name of a silent agent, whose computes may still run. Raises the generation of
-  // each of that host's databases which the new agent does not serve already.
+  // each of that host's databases whose compute the new agent has not found running.
   absl::Status FenceEarlierAgent(const control::RegisterNode& request);
   // Parks. Called periodically, for the databases whose records were not confirmed then.
   void RaiseSharedGenerations();

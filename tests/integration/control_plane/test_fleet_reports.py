@@ -212,16 +212,23 @@ def test_a_second_agent_of_one_name_is_refused(start_cluster, tmp_path):
     assert list((tmp_path / "computes").iterdir()) == [] and query_value(url, "TABLE t") == 1
 
 
-def test_an_agent_that_takes_the_name_of_a_silent_one_fences_its_computes(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_disk_copied", [False, True], ids=["empty_disk", "copied_disk"])
+def test_an_agent_that_takes_the_name_of_a_silent_one_fences_its_computes(start_cluster, tmp_path,
+                                                                          is_disk_copied):
     cluster = start_cluster("--gateways", "1")
     url = create_with_row(cluster, "shop")
+    if is_disk_copied:
+        cluster.signal_node("agent-1", signal.SIGSTOP)
+        subprocess.run(["cp", "-aT", cluster.data_directory / "nodes/agent-1/data", tmp_path])
+        cluster.signal_node("agent-1", signal.SIGCONT)
     first_status = cluster.get_database_status("shop")
     agent_pid = cluster.get_node("agent-1")["pid"]
     log_path = cluster.data_directory / "nodes/controller-1/log"
 
     def find_successor():
         status = cluster.get_database_status("shop")
-        return status["state"] == "ready" and status["pid"] != first_status["pid"] and status
+        is_new = status["pid"] != first_status["pid"] and status["generation"] > first_status["generation"]
+        return status["state"] == "ready" and is_new and status
 
     with contextlib.ExitStack() as stack, run_second_agent(cluster, tmp_path):
         os.kill(agent_pid, signal.SIGSTOP)
@@ -230,7 +237,6 @@ def test_an_agent_that_takes_the_name_of_a_silent_one_fences_its_computes(start_
         finally:
             os.kill(agent_pid, signal.SIGCONT)
         stack.callback(os.kill, status["pid"], signal.SIGKILL)  # It outlives the second agent.
-        assert status["generation"] > first_status["generation"]
         run_psql(url, "INSERT INTO t VALUES (2)")
         refusal_count = log_path.read_text().count("cannot register agent-1")
         wait_until(lambda: log_path.read_text().count("cannot register agent-1") > refusal_count + 2)
