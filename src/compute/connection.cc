@@ -229,6 +229,8 @@ void Connection::WakeForNotification() {
 void Connection::WakeForTermination() {
   Wake([this] {
     state_.Terminate();
+    // The FATAL error may be behind held output, and storage may take no mark.
+    if (link_ != nullptr && !state_.IsPeerClosed()) SendStateChangesLocked({});
     DropReturnedInputLocked();
   });
 }

@@ -240,7 +240,8 @@ class Connection final : public ProtocolSession, public Job {
   int64_t GetMarkDelayNs();
   // Adds the changes that the output so far reports to the buffers, if the gateway stores them.
   void CaptureStateChanges();
-  // Sends nothing if `changes` is empty. A kData record must follow.
+  // Sends nothing if `changes` is empty. A kData record must follow. For a terminated session, it discards
+  // the gateway's copy instead.
   void SendStateChangesLocked(std::string_view changes);
   // Sends an application gateway the ticket with which it can resume the claimed session.
   Result AnswerClaim(const pgwire::ResumptionClaim& claim);

@@ -30,6 +30,11 @@ int64_t Connection::GetMarkDelayNs() {
 }
 
 void Connection::SendStateChangesLocked(std::string_view changes) {
+  std::string discard;
+  if (state_.IsTerminating() && link_->StoresSessionState()) {
+    pgwire::AppendStateChange(discard, pgwire::StateKind::kDiscard);
+    changes = discard;
+  }
   if (!changes.empty()) link_->SendLocked({pgwire::RecordKind::kSessionState, GetId(), 0, changes});
 }
 

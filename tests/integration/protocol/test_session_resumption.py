@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from control_plane_support import is_stopped, move_database, query_value, read_metric, signal_all
+from control_plane_support import (is_stopped, move_database, query_value, read_metric, signal_all,
+                                   start_nodes, stop_nodes)
 from fault_support import FaultShim, proxy_compute_links
 from wire_client import (FLUSH, SYNC, WireClient, make_bind, make_describe, make_execute, make_extended_query,
                          make_message, make_parse, make_query)
@@ -295,6 +296,24 @@ def test_terminated_session_does_not_resume(cluster, database, connect, shim, us
                 owner.send(make_query(f"SELECT pg_terminate_backend({victim.process_id})"))
             wait_until(lambda: b"57P01" in proxy.dropped_replies)
     assert victim.exchange(make_query("ROLLBACK")) == "E(57P01) EOF"
+
+
+def test_termination_without_a_quorum_survives_a_crash(cluster, database, connect):
+    name, url = database
+    owner = connect(url, "CREATE TABLE items (id int)")
+    victim = connect(url, "BEGIN; INSERT INTO items VALUES (1)")
+    node_names = cluster.get_database_status(name)["storage_nodes"][:3]
+    stop_nodes(cluster, *node_names)
+    try:
+        victim.send(COMMIT)
+        # The victim's FATAL error stays behind that reply. After a second, storage is known to be stalled.
+        query = f"SELECT pg_sleep(1.5) FROM pg_stat_activity WHERE pid = {victim.process_id} AND wait_event"
+        wait_until(lambda: "C(SELECT 1)" in owner.exchange(make_query(f"{query} = 'SyncRep'")))
+        assert "D(t)" in owner.exchange(make_query(f"SELECT pg_terminate_backend({victim.process_id})"))
+        cluster.signal_compute(name)
+    finally:
+        start_nodes(cluster, *node_names)
+    assert victim.receive().endswith("EOF")
 
 
 def test_answered_change_does_not_end_its_session(cluster, database, connect, shim):
