@@ -24,6 +24,8 @@ constexpr int64_t kClosedClientStallNs = 1 * kSecond;
 constexpr size_t kMinFullBacklogBytes = 32 * kKiB;
 constexpr int kEnlargedBacklogBytes = 8 * kMiB;  // Twice the largest send buffer of a Linux client.
 constexpr int kMaxEnlargedBacklogCount = 32;
+// The settings of an ended session wait for the next compute outside every other limit.
+constexpr size_t kMaxEndedSessionBytes = 4 * kKiB;
 constexpr size_t kMaxBatchOverheadBytes = 512 * kKiB;  // For the other records of a batch.
 
 // True if `output` ends with a ReadyForQuery message that reports an open transaction.
@@ -60,7 +62,6 @@ Client::Client(Gateway& gateway, pgwire::SessionId id, std::unique_ptr<io::Strea
 }
 
 Client::~Client() {
-  if (database_name_) gateway_.GetStatePool().Release(*database_name_);
   if (shared_login_ != nullptr) gateway_.GetLoop().CancelTimer(shared_login_->timer);
   if (routing_ != nullptr) gateway_.GetLoop().CancelTimer(routing_->report_timer);
   gateway_.GetLoop().CancelTimer(timer_);
@@ -68,6 +69,7 @@ Client::~Client() {
   gateway_.AddQueuedBytes(-std::ssize(queued_output_));
   gateway_.AddBufferedBytes(-static_cast<int64_t>(buffered_bytes_));
   CloseSession();
+  if (database_name_) gateway_.GetStatePool().Release(*database_name_);
 }
 
 size_t Client::OnData(std::string_view input) {
@@ -263,15 +265,33 @@ void Client::AttachToLink(Link& link, const control::Route& route) {
 
 size_t Client::SendResumption() {
   if (!std::exchange(is_resumption_queued_, false)) return 0;
-  const std::string state = copy_.EncodeEntries();
-  const std::string request = Encode(pgwire::OpenSession{
-      .session_image = std::string(pgwire::kSessionTokenPrefix),
-      .pending_input = Encode(pgwire::ResumeSession{
-          compute_id_, state, tracker_.GetUnansweredInput().value_or(""), tracker_.HasRequestFailed(),
-          database_name_ ? gateway_.GetStatePool().GetBytes(*database_name_) : "",
-          tracker_.GetSkippedInput()})});
+  const std::string request = EncodeResumption(copy_.EncodeEntries(), /*includes_input=*/true);
   link_->Send({pgwire::RecordKind::kOpen, id_, 0, request});
   return request.size();
+}
+
+std::string Client::EncodeResumption(std::string_view state, bool includes_input) const {
+  pgwire::ResumeSession resumption{
+      .lost_compute_id = compute_id_,
+      .state = state,
+      .database_name = database_name_ ? gateway_.GetStatePool().GetBytes(*database_name_) : ""};
+  if (includes_input) {
+    resumption.unanswered_input = tracker_.GetUnansweredInput().value_or("");
+    resumption.has_request_failed = tracker_.HasRequestFailed();
+    resumption.skipped_input = tracker_.GetSkippedInput();
+  }
+  return Encode(pgwire::OpenSession{.session_image = std::string(pgwire::kSessionTokenPrefix),
+                                    .pending_input = Encode(resumption)});
+}
+
+void Client::ReleaseTemporarySchema() {
+  std::string settings;
+  copy_.AppendEntry(pgwire::StateKind::kSettings, "", settings);
+  if (settings.size() > kMaxEndedSessionBytes ||
+      settings.find(pgwire::kTemporarySchemaMarker) == std::string::npos)
+    return;
+  gateway_.ReportEndedSession(database_id_, id_, last_id_block_,
+                              EncodeResumption(settings, /*includes_input=*/false));
 }
 
 void Client::PostponeResumption() {
@@ -325,10 +345,10 @@ void Client::HandleLinkLoss(const Error& error) {
     return Fail(error);
   if (!was_opening) {
     ++gateway_.GetCounters().interrupted_session_count;
-    if (!CanResumeFromCopy()) return Fail(error);
-    SendQueuedOutput();
     last_id_block_ = id_block;
     has_lost_compute_ = true;
+    if (!CanResumeFromCopy()) return Fail(error);
+    SendQueuedOutput();
     has_uncredited_input_ = false;
     std::string().swap(handover_);
     std::string().swap(returned_input_);
@@ -578,6 +598,8 @@ void Client::Fail(const Error& error) {
 }
 
 void Client::CloseSession() {
+  if (std::exchange(has_lost_compute_, false) && (link_ == nullptr || is_resumption_queued_))
+    ReleaseTemporarySchema();
   if (link_ == nullptr) return;
   link_->Send({pgwire::RecordKind::kClose, id_});
   std::exchange(link_, nullptr)->RemoveClient(*this);

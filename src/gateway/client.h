@@ -105,6 +105,10 @@ class Client final : private io::StreamHandler {
   // Whether `record` says that the compute no longer has the moved session, which the copy can then replace.
   bool RefusesReplaceableToken(const pgwire::LinkRecord& record) const;
   bool CanResumeFromCopy() const;
+  // The payload of the kOpen that resumes the session from `state`.
+  std::string EncodeResumption(std::string_view state, bool includes_input) const;
+  // For a session that ends without a compute. The next one would keep its temporary tables for a while.
+  void ReleaseTemporarySchema();
   // The most that the payload of a kOpen may have.
   size_t GetMaxOpenBytes() const;
   void UpdateReading();

@@ -17,6 +17,11 @@ constexpr int64_t kRetryDelayNs = 10 * kMillisecond;
 // A further link, which another worker of the compute can serve, opens once each link has this many sessions.
 constexpr size_t kClientsPerNewLink = 4;
 
+void OpenAndClose(Link& link, pgwire::SessionId id, std::string_view payload) {
+  link.Send({pgwire::RecordKind::kOpen, id, 0, payload});
+  link.Send({pgwire::RecordKind::kClose, id});
+}
+
 }  // namespace
 
 void Database::SetRoute(control::Route route) {
@@ -102,6 +107,28 @@ void Database::AddClient(Client& client) {
                   });
 }
 
+void Database::AddEndedSession(pgwire::SessionId id, IdBlock block, std::string resumption) {
+  if (waiting_clients_.size() >= gateway_.GetOptions().max_connection_count) return;
+  WaitingClient waiting{.id = id,
+                        .deadline_ns = io::GetMonotonicNs() + kComputeWaitTimeoutNs,
+                        .token_block = block,
+                        .final_resumption = std::move(resumption)};
+  if (Link* link = FindLink(waiting)) return ReportEndedSession(*link, waiting);
+  waiting_clients_.push_back(std::move(waiting));
+  StartConnecting();
+}
+
+void Database::ReportEndedSession(Link& link, const WaitingClient& waiting) const {
+  if (waiting.final_resumption.empty()) return OpenAndClose(link, waiting.id, waiting.handover);
+  // A compute closes a link that opens an id twice, and a new client may have this one.
+  if (link.AcceptsSessionState() && !link.HasClient(waiting.id))
+    OpenAndClose(link, waiting.id, waiting.final_resumption);
+}
+
+Client* Database::FindClient(const WaitingClient& waiting) const {
+  return waiting.final_resumption.empty() ? gateway_.FindClient(waiting.id) : nullptr;
+}
+
 void Database::RefuseClient(Client& client, const absl::Status& reason) const {
   if (client.HasLostCompute()) {
     Error error = MakeComputeLostError();
@@ -118,7 +145,7 @@ void Database::RefuseWaitingClients(absl::FunctionRef<bool(const WaitingClient&)
   for (WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
     if (!matches(waiting)) {
       waiting_clients_.push_back(std::move(waiting));
-    } else if (Client* client = gateway_.FindClient(waiting.id)) {
+    } else if (Client* client = FindClient(waiting)) {
       RefuseClient(*client, reason);
     }
   }
@@ -213,13 +240,13 @@ void Database::ServeWaitingClients(const absl::Status& last_attempt) {
   if (last_attempt.ok()) {
     // The compute opens sessions in the order of their arrival.
     std::ranges::stable_partition(waiting_clients_, [this](const WaitingClient& waiting) {
-      const Client* const client = gateway_.FindClient(waiting.id);
+      const Client* const client = FindClient(waiting);
       return client != nullptr && client->HasWaitingRequest();
     });
   }
   const int64_t now_ns = io::GetMonotonicNs();
   for (WaitingClient& waiting : std::exchange(waiting_clients_, {})) {
-    Client* const client = gateway_.FindClient(waiting.id);
+    Client* const client = FindClient(waiting);
     if (client != nullptr && client->HasLostCompute() && !client->HasWaitingRequest()) {
       waiting.deadline_ns =
           std::max(waiting.deadline_ns, std::min(now_ns + kComputeWaitTimeoutNs, waiting.idle_deadline_ns));
@@ -228,13 +255,12 @@ void Database::ServeWaitingClients(const absl::Status& last_attempt) {
     const bool is_refused = is_dropped_ || (absl::IsPermissionDenied(last_attempt) && !waiting.token_block);
     const bool has_expired = now_ns >= waiting.deadline_ns;
     if (client == nullptr) {
-      if (waiting.handover.empty()) continue;
+      if (waiting.handover.empty() && waiting.final_resumption.empty()) continue;
       if (link == nullptr) {
         if (!is_refused && !has_expired) waiting_clients_.push_back(waiting);
         continue;
       }
-      link->Send({pgwire::RecordKind::kOpen, waiting.id, 0, waiting.handover});
-      link->Send({pgwire::RecordKind::kClose, waiting.id});
+      ReportEndedSession(*link, waiting);
     } else if (link != nullptr) {
       client->AttachToLink(*link, route_);
     } else if (is_refused ||

@@ -31,6 +31,9 @@ class Database : public std::enable_shared_from_this<Database> {
   // Attaches the client to a link, at once or when the compute serves. A session that follows a move waits
   // without a timeout.
   void AddClient(Client& client);
+  // For a session that has ended while it had no compute. The next one opens it with `resumption` and closes
+  // it, and so drops its temporary tables.
+  void AddEndedSession(pgwire::SessionId id, IdBlock block, std::string resumption);
 
  protected:
   struct WaitingClient {
@@ -40,6 +43,7 @@ class Database : public std::enable_shared_from_this<Database> {
     std::string handover;
     std::optional<IdBlock> token_block;  // See Client::GetTokenBlock.
     int64_t idle_deadline_ns = 0;        // Set if it has lost its compute. Applies while it has no request.
+    std::string final_resumption;        // See AddEndedSession. The entry then stands for no client.
   };
 
   // Returns null if the client has to wait for OpenLink.
@@ -63,6 +67,9 @@ class Database : public std::enable_shared_from_this<Database> {
   void RemoveUnusedLinks();
   void UpdateRouter();
   void AttachOrEnqueue(Client& client);
+  // For an entry without a client.
+  void ReportEndedSession(Link& link, const WaitingClient& waiting) const;
+  Client* FindClient(const WaitingClient& waiting) const;
   void RefuseClient(Client& client, const absl::Status& reason) const;
   // A wait behind the starts or failovers of other databases counts only from their last progress.
   void PostponeDeadlines(std::optional<int64_t> progress_ns);

@@ -259,6 +259,14 @@ void Gateway::ConnectToDatabase(Client& client, control::DatabaseId database_id)
   entry->second->AddClient(client);
 }
 
+void Gateway::ReportEndedSession(control::DatabaseId database_id, pgwire::SessionId id, IdBlock block,
+                                 std::string resumption) {
+  GetLoop().Post([=, this, payload = std::move(resumption)]() mutable {
+    if (const auto entry = databases_.find(database_id); entry != databases_.end())
+      entry->second->AddEndedSession(id, block, std::move(payload));
+  });
+}
+
 void Gateway::CancelAndClose(control::ForwardCancel request, pgwire::SessionId sender_id) {
   GetLoop().Post([=, this] {
     if (IsOnApplicationHost()) {

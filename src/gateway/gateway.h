@@ -93,6 +93,10 @@ class Gateway {
   void RemoveClient(pgwire::SessionId id);
   // Throws if the database was dropped.
   void ConnectToDatabase(Client& client, control::DatabaseId database_id);
+  // See Database::AddEndedSession. It is called in a later iteration of the loop, unless the database is
+  // gone.
+  void ReportEndedSession(control::DatabaseId database_id, pgwire::SessionId id, IdBlock block,
+                          std::string resumption);
   // The compute's agent may stop before it has told the controller the address.
   void ReportLinkedCompute(control::DatabaseId database_id);
   // When a database last left that host, as one after the other does in its failover.

@@ -52,6 +52,7 @@ class Link final : public std::enable_shared_from_this<Link> {
   bool HasReplicas() const { return router_ != nullptr && router_->HasReplicas(); }
   ReplicaRouter& GetRouter() const { return *router_; }
   void SetRouter(std::shared_ptr<ReplicaRouter> router) { router_ = std::move(router); }
+  bool HasClient(pgwire::SessionId id) const { return clients_.contains(id); }
   size_t GetClientCount() const { return clients_.size(); }
   // The id under which the compute knows a session of this gateway.
   pgwire::SessionId GetProcessId(pgwire::SessionId id) const { return session_id_offset_ + id; }

@@ -22,6 +22,9 @@ inline constexpr size_t kMaxUnansweredBytes = 16 * kKiB;
 // without parameters.
 inline constexpr size_t kMaxUnansweredBindBytes = 160;
 
+// The value of the unnamed kSettings entry contains this if the session has a temporary schema.
+inline constexpr std::string_view kTemporarySchemaMarker = "pg_temp_";
+
 // The first byte of a key.
 enum class StateKind : char {
   kReset = 'R',    // Removes every entry. The whole state follows.

@@ -55,18 +55,3 @@ def test_procedures_with_many_small_values_finish_together(start_cluster):
         sqlstates = {session.pgconn.get_result().error_field(ord("C")) for session in sessions}
     assert None in sqlstates and sqlstates <= {None, b"40P01", b"53200"}
     check_known_issue(sqlstates != {None}, str(sqlstates))
-
-
-@expect_known_issue("after a crash, the temporary tables of a session that has ended stay for 30 s")
-def test_temporary_table_ends_with_its_session_in_a_crash(start_cluster):
-    cluster = start_cluster("--gateways", "1")
-    url = cluster.create_database("shop")
-    with contextlib.closing(connect(url)) as session:
-        session.execute("CREATE TEMPORARY TABLE cart (id int); LISTEN orders")
-        cluster.signal_compute("shop")
-        with pytest.raises(psycopg.OperationalError):
-            session.execute("SELECT 1")
-    with connect(url) as connection:
-        time.sleep(3)
-        table_count = connection.execute("SELECT FROM pg_class WHERE relname = 'cart'").rowcount
-    check_known_issue(table_count == 1, "the table still exists")

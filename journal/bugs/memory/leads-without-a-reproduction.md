@@ -8,5 +8,5 @@
 | Fibers exhaust a process's mappings | A compute's stacks are bounded by `vm.max_map_count` (`FiberBudget`). Not tried on the other servers. |
 | The cap is passed by charges that precede their memory | Not reproduced: the cap monitor found nothing in a run of all tests of memory. |
 | A replica loads its catalog without a guard | It has had one since `delayed-shrink-after-cold-start.md`. |
-| After a crash, temporary tables keep their space for 30 s | Reproduced, and open. The compute cannot tell a session that has ended from one whose gateway is late. A gateway would have to report the sessions that it has ended. |
+| After a crash, temporary tables keep their space for 30 s | Reproduced, and [fixed](../protocol/ended-session-keeps-temporary-tables.md). |
 | A spilled recursive `UNION` is slow; the purge's slack falls with a shrink; oscillation on a short host | Not tried. |

@@ -8,6 +8,7 @@
 #include "io/fiber.h"
 #include "memory/account.h"
 #include "pgwire/session_state.h"
+#include "sql/catalog/temporary_schemas.h"
 #include "sql/session/database.h"
 #include "sql/session/session.h"
 #include "sql/session/session_message.h"
@@ -25,6 +26,8 @@ namespace {
 using pgwire::StateKind;
 using BlockState = TransactionBlock::State;
 using Stage = TransactionImage::Stage;
+
+static_assert(pgwire::kTemporarySchemaMarker == kTemporarySchemaPrefix);
 
 // The entry for the part of the settings that no other session has.
 constexpr std::string_view kStartTimeName = "t";

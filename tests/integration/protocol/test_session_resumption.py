@@ -10,6 +10,7 @@ import pytest
 from control_plane_support import (is_stopped, move_database, query_value, read_metric, signal_all,
                                    start_nodes, stop_nodes)
 from fault_support import FaultShim, proxy_compute_links
+from test_server_waits import pause_storage_nodes
 from wire_client import (FLUSH, SYNC, WireClient, make_bind, make_describe, make_execute, make_extended_query,
                          make_message, make_parse, make_query)
 
@@ -314,6 +315,21 @@ def test_termination_without_a_quorum_survives_a_crash(cluster, database, connec
     finally:
         start_nodes(cluster, *node_names)
     assert victim.receive().endswith("EOF")
+
+
+def test_temporary_tables_end_with_their_sessions_in_a_crash(cluster, database, url, connect):
+    name, database_url = database
+    resumed = connect(url, "CREATE TEMP TABLE cart AS SELECT 7")
+    listener, leaving = connect(url, "CREATE TEMP TABLE cart (); LISTEN orders"), connect(url, "CREATE TEMP TABLE cart ()")
+    # No compute can start without storage, so that client leaves before its session has resumed.
+    with pause_storage_nodes(cluster, 6):
+        cluster.signal_compute(name)
+        assert listener.receive() == "E(57P02) EOF"
+        leaving.close()
+    assert "D(7)" in resumed.exchange(make_query("TABLE cart"))
+    # Unclaimed tables are dropped after 30 s.
+    wait_until(lambda: query_value(database_url, "SELECT count(*) FROM pg_class WHERE relname = 'cart'") == 1, 20)
+    assert "D(7)" in resumed.exchange(make_query("TABLE cart"))
 
 
 def test_answered_change_does_not_end_its_session(cluster, database, connect, shim):
