@@ -482,9 +482,21 @@ void Client::CheckStalledInput() {
       has_enlarged_backlog_ = true;
       ++gateway_.GetEnlargedBacklogCount();
       stream_->EnlargeInputBacklog(kEnlargedBacklogBytes);
+    } else if (backlog.byte_count >= kMinFullBacklogBytes && !has_enlarged_backlog_ &&
+               stall_ns >= kClosedClientStallNs) {
+      ProbeForClose();
     }
   }
   ScheduleStallCheck(stall_ns < kClosedClientStallNs ? kClosedClientStallNs / 2 : kClosedClientStallNs);
+}
+
+void Client::ProbeForClose() {
+  if (is_inside_message_ || stream_->GetUnsentBytes() > 0) return;
+  // The protocol allows a ParameterStatus at any time, and this value never changes.
+  std::string message;
+  pgwire::MessageWriter(message, 'S').AddString("integer_datetimes").AddString("on");
+  SendQueuedOutput();
+  stream_->Write(message);
 }
 
 void Client::ReleaseEnlargedBacklog() {

@@ -115,6 +115,8 @@ class Client final : private io::StreamHandler {
   // While the compute takes no input, the client's close waits behind that input.
   void ScheduleStallCheck(int64_t delay_ns);
   void CheckStalledInput();
+  // Sends a message without an effect, to which the kernel of a client that has closed answers with a reset.
+  void ProbeForClose();
   void ReleaseEnlargedBacklog();
   void UpdateOutputCredit();
   void CloseSession();

@@ -12,7 +12,9 @@ client's kernel can hold.
 **Options that were rejected.** Writing to the client draws a reset, but every message is visible to a live client, and a second urgent byte can corrupt its stream. Reading ahead
 would put the input in the gateway's memory.
 
-**Cost.** Two system calls a second for a stalled client, and up to 8 MiB of kernel memory for each of 32. While 32 live clients are stalled so, a further one's close is seen only when its
-kernel gives up. The last requests of a client that has closed are dropped after a stall of a second, whatever their size.
+**Cost.** Two system calls a second for a stalled client, and up to 8 MiB of kernel memory for each of 32. The last requests of a client that has closed are dropped after a stall of a second, whatever their size.
 
-**Test.** `test_a_disconnect_behind_unread_input_ends_the_running_statement`.
+**Beyond 32 clients.** The review of the manual noted that a further client's close was seen only when its kernel gave up, so its locks stayed. Such a client now gets `integer_datetimes = on` every second, which draws the reset.
+A live client can see that message, but the protocol allows it at any time and it changes nothing. It is not used for the first 32, so that ordinary pipelines get exactly PostgreSQL's messages.
+
+**Tests.** `test_a_disconnect_behind_unread_input_ends_the_running_statement`, `test_a_disconnect_is_noticed_beside_many_stalled_clients`.

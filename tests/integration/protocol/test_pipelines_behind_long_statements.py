@@ -2,6 +2,7 @@
 
 import contextlib
 import select
+import socket
 
 import pytest
 from control_plane_support import create_with_row, start_nodes, stop_nodes
@@ -54,3 +55,24 @@ def test_a_disconnect_behind_unread_input_ends_the_running_statement(connection,
         wait_until(lambda: connection.execute(lock_query).rowcount == 1)
         client.send((make_extended_query("SELECT 1 --" + "x" * 1000) + SYNC) * request_count)
     wait_until(lambda: connection.execute(lock_query).rowcount == 0, timeout_seconds=5)
+
+
+def test_a_disconnect_is_noticed_beside_many_stalled_clients(start_cluster):
+    """A gateway enlarges the input backlog of only 32 clients."""
+    url = start_cluster("--gateways", "1").create_database("shop")
+    backlog = (make_extended_query("SELECT 1 --" + "x" * 1000) + SYNC) * 400
+    with contextlib.ExitStack() as stack:
+        holder, closed, *clients = [stack.enter_context(contextlib.closing(WireClient(url))) for _ in range(35)]
+        holder.exchange(make_query("SELECT pg_advisory_lock(1)"))
+        closed.exchange(make_query("SELECT pg_advisory_lock(2)"))
+        for client in *clients, closed:
+            # The last client stalls only when one of the others has been found to get no enlarged backlog.
+            if client is closed:
+                wait_until(lambda: any(map(has_input, clients)), 20)
+            client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+            client.send(make_query("SELECT pg_advisory_xact_lock_shared(1)") + backlog)
+        closed.close()
+        wait_until(lambda: "D(t)" in holder.exchange(make_query("SELECT pg_try_advisory_lock(2)")), 20)
+        holder.close()
+        for client in clients:
+            assert client.receive(count=401).count("C(SELECT 1) Z(I)") == 401
