@@ -64,7 +64,8 @@ void Connection::Detach() {
     return link.FinishDetachment({pgwire::RecordKind::kClose, id});
   }
   // From here on, another thread may delete this object.
-  pgwire::OpenSession request{.session_image = server.GetDetachedSessions().Add(*this, link.GetGrant())};
+  pgwire::OpenSession request{
+      .session_image = server.GetDetachedSessions().Add(*this, link.GetGrant(), link.GetGatewayProcess())};
   if (link.GetGrant() != nullptr) request.handover_signature = server.GetGrants().SignHandover(id, request);
   link.FinishDetachment({pgwire::RecordKind::kHandOver, id, 0, Encode(request)});
 }

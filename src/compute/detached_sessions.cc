@@ -28,7 +28,8 @@ struct StoredConnection {
   std::string gateway_user_name;  // Empty unless the session is on an application gateway.
   uint64_t input_bytes = 0;
   bool is_request_canceled = false;
-  TUSKER_FIELDS(id, token, gateway_user_name, input_bytes, is_request_canceled)
+  pgwire::GatewayProcess gateway;
+  TUSKER_FIELDS(id, token, gateway_user_name, input_bytes, is_request_canceled, gateway)
 };
 
 }  // namespace
@@ -46,12 +47,23 @@ Error DetachedSessions::MakeEndedSessionError() {
   return {sqlstate::kCrashShutdown, "terminating connection because the session ended during a move"};
 }
 
-std::string DetachedSessions::Add(Connection& connection, const LinkGrant* grant) {
+std::string DetachedSessions::Add(Connection& connection, const LinkGrant* grant,
+                                  pgwire::GatewayProcess gateway) {
   std::string token =
       std::string(pgwire::kSessionTokenPrefix) + io::GetSystemRandom().GenerateBytes(kTokenRandomBytes);
   Insert({&connection, token,
-          grant != nullptr ? grants_.ReserveIdBlock(connection.GetId(), grant->user_name) : nullptr});
+          grant != nullptr ? grants_.ReserveIdBlock(connection.GetId(), grant->user_name) : nullptr,
+          gateway});
   return token;
+}
+
+void DetachedSessions::ExpireSessionsOfEarlierProcesses(pgwire::GatewayProcess gateway) {
+  if (gateway.gateway_id == 0) return;
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, entry] : entries_) {
+    if (entry.gateway.gateway_id == gateway.gateway_id && entry.gateway.random_id != gateway.random_id)
+      entry.deadline_ns = 0;
+  }
 }
 
 void DetachedSessions::Insert(Entry entry) {
@@ -139,7 +151,7 @@ size_t DetachedSessions::Save(buffer::RecordFileWriter& file) {
     const std::string_view input = entry.connection->GetDetachedInput();
     file.Append(
         Encode(StoredConnection{id, entry.token, entry.id_block != nullptr ? entry.id_block->user_name : "",
-                                input.size(), entry.connection->IsDetachedRequestCanceled()}));
+                                input.size(), entry.connection->IsDetachedRequestCanceled(), entry.gateway}));
     file.Append(input);
     file.TakeMaxRecordBytes();  // The input is read into its own buffer.
     session.Save(writer);
@@ -176,7 +188,8 @@ void DetachedSessions::Load(buffer::RecordFileReader& file) {
     entries.push_back({connection, std::move(stored.token),
                        stored.gateway_user_name.empty()
                            ? nullptr
-                           : grants_.ReserveIdBlock(stored.id, stored.gateway_user_name)});
+                           : grants_.ReserveIdBlock(stored.id, stored.gateway_user_name),
+                       stored.gateway});
     io::YieldIfNeeded();
   }
   has_loaded_file_ = !entries.empty() && !has_failed;

@@ -34,7 +34,9 @@ class DetachedSessions {
   static Error MakeEndedSessionError();
 
   // Takes ownership, and returns the session's token. `grant` is that of its link, or null.
-  std::string Add(Connection& connection, const LinkGrant* grant);
+  std::string Add(Connection& connection, const LinkGrant* grant, pgwire::GatewayProcess gateway);
+  // A gateway that has restarted has lost its clients, so their locks need not wait for the timeout.
+  void ExpireSessionsOfEarlierProcesses(pgwire::GatewayProcess gateway);
   // Gives up ownership. Returns null if the session has ended, or `token` is not its latest one.
   Connection* Take(pgwire::SessionId id, std::string_view token);
   // Null unless Take would succeed, and the session is of an application gateway.
@@ -57,6 +59,7 @@ class DetachedSessions {
     Connection* connection;
     std::string token;
     std::shared_ptr<const ReservedIdBlock> id_block;  // For a session of an application gateway.
+    pgwire::GatewayProcess gateway;
     int64_t deadline_ns;
   };
 

@@ -59,7 +59,11 @@ void Link::HandleMessage(const rpc::Message& message) {
     has_hello_ =
         message.type == pgwire::LinkHello::kType && hello && hello->database_id == server_.GetDatabaseId();
     can_return_input_ = has_hello_ && hello->stores_returned_input;
-    if (has_hello_ && grant_ == nullptr) server_.GetGrants().RaiseLoginVersion(hello->login_version);
+    if (has_hello_ && grant_ == nullptr) {
+      server_.GetGrants().RaiseLoginVersion(hello->login_version);
+      gateway_process_ = hello->process;
+      server_.GetDetachedSessions().ExpireSessionsOfEarlierProcesses(gateway_process_);
+    }
     stores_session_state_ = has_hello_ && hello->stores_session_state;
     if (stores_session_state_) {
       const std::lock_guard lock(lock_);

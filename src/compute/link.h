@@ -74,6 +74,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
 
   // For Connection.
   LinkServer& GetServer() const { return server_; }
+  const pgwire::GatewayProcess& GetGatewayProcess() const { return gateway_process_; }
   const LinkGrant* GetGrant() const { return grant_.get(); }
   std::shared_ptr<LinkGrant> ShareGrant() const { return grant_; }
   bool StoresSessionState() const { return stores_session_state_; }
@@ -180,6 +181,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Used only on the link's worker.
   std::shared_ptr<rpc::Channel> channel_;
   bool has_hello_ = false;
+  pgwire::GatewayProcess gateway_process_;
   bool can_return_input_ = false;
   std::string sending_batch_;
   BatchParts sending_parts_;  // They precede sending_batch_.

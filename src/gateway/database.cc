@@ -215,11 +215,12 @@ absl::Status Database::OpenLink() {
                                   GetStatusMessage(location.status()));
   }
   const std::string address = location.ok() ? location->address : compute_address_;
-  std::shared_ptr<Link> link = Link::Connect(gateway_.GetEnvironment(),
-                                             {.key = gateway_.GetOptions().cluster_key,
-                                              .compute_address = address,
-                                              .database_id = route_.database_id},
-                                             route_.database_id, io::GetMonotonicNs() + kAttemptTimeoutNs);
+  std::shared_ptr<Link> link =
+      Link::Connect(gateway_.GetEnvironment(),
+                    {.key = gateway_.GetOptions().cluster_key,
+                     .compute_address = address,
+                     .database_id = route_.database_id},
+                    route_.database_id, io::GetMonotonicNs() + kAttemptTimeoutNs, gateway_.GetProcess());
   if (link != nullptr && location.ok()) link->SetGeneration(location->generation);
   if (link == nullptr || generation != route_.generation || !AddLink(std::move(link))) {
     return absl::UnavailableError("its compute process does not answer");

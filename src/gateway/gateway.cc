@@ -7,6 +7,7 @@
 #include <map>
 #include <queue>
 
+#include "common/checksum.h"
 #include "common/error.h"
 #include "common/log.h"
 #include "control/state_file.h"
@@ -52,6 +53,9 @@ absl::Status Gateway::JoinCluster() {
   TUSKER_ASSIGN_OR_RETURN(peer_server_,
                           rpc::Server::Listen(environment_, options_.peer_address, options_.cluster_key,
                                               {.on_message = on_message}));
+  // Only one process at a time can listen there.
+  process_ = {HashBytes(options_.name + ' ' + peer_server_->GetAddress()),
+              environment_.random.GenerateUint64()};
   TUSKER_RETURN_IF_ERROR(control::CheckFormatVersion(GetRoutesPath(), environment_.disk));
   if (const auto saved = control::LoadState<control::RouteUpdate>(GetRoutesPath(), environment_.disk);
       saved.ok()) {

@@ -72,6 +72,7 @@ class Gateway {
   bool IsOnApplicationHost() const { return !options_.database_urls_path.empty(); }
   // It belongs to the cluster, and has no connection to a controller.
   bool MayMissRoutes() const { return controller_ != nullptr && controller_->GetChannel() == nullptr; }
+  const pgwire::GatewayProcess& GetProcess() const { return process_; }
   const io::Environment& GetEnvironment() const { return environment_; }
   io::EventLoop& GetLoop() const { return environment_.loop; }
   rpc::ChannelPool& GetPeers() { return peers_; }
@@ -147,6 +148,7 @@ class Gateway {
   io::Event routes_received_;
   std::vector<control::GatewayPeer> gateways_;
   uint32_t own_index_ = 0;
+  pgwire::GatewayProcess process_;
   absl::flat_hash_map<control::DatabaseId, std::shared_ptr<Database>> databases_;
   absl::flat_hash_map<std::string, control::DatabaseId> database_ids_;
   absl::flat_hash_map<std::string, int64_t> departure_times_ns_;  // By the agent's address.

@@ -22,7 +22,8 @@ Error MakeComputeLostError() {
 }
 
 std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pgwire::LinkTicket& ticket,
-                                    control::DatabaseId database_id, int64_t deadline_ns) {
+                                    control::DatabaseId database_id, int64_t deadline_ns,
+                                    pgwire::GatewayProcess process) {
   auto link = std::make_shared<Link>(environment.loop);
   Link* const self = link.get();
   link->database_id_ = database_id;
@@ -38,8 +39,10 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pg
                             const rpc::Message& message) { self->HandleBatch(message.payload); },
        .on_ready = [self](rpc::Channel&) { self->handshake_ended_.Set(); },
        .on_close = [self](rpc::Channel&, const absl::Status&) { self->Close(MakeComputeLostError()); }});
-  link->channel_->Send(pgwire::LinkHello{
-      .database_id = ticket.database_id, .stores_returned_input = true, .stores_session_state = true});
+  link->channel_->Send(pgwire::LinkHello{.database_id = ticket.database_id,
+                                         .stores_returned_input = true,
+                                         .stores_session_state = true,
+                                         .process = process});
   link->handshake_ended_.WaitUntil(deadline_ns);
   if (!link->IsOpen()) return nullptr;
   link->StartIdleTimer();

@@ -21,7 +21,8 @@ class Link final : public std::enable_shared_from_this<Link> {
   // Parks until the compute has authenticated, and returns null if it did not by the deadline.
   // A ticket without an id holds the cluster key. `database_id` is that of the gateway's route.
   static std::shared_ptr<Link> Connect(const io::Environment& environment, const pgwire::LinkTicket& ticket,
-                                       control::DatabaseId database_id, int64_t deadline_ns);
+                                       control::DatabaseId database_id, int64_t deadline_ns,
+                                       pgwire::GatewayProcess process = {});
 
   explicit Link(io::EventLoop& loop) : loop_(loop) {}
   ~Link();

@@ -62,6 +62,13 @@ inline constexpr int kSessionNumberBits = 22;
 // input, so a compute that knows no tokens finds it malformed.
 inline constexpr std::string_view kSessionTokenPrefix = "\xff\xff\xff\xff";
 
+// Identifies the process of a cluster's gateway. Two with the same `gateway_id` never run at the same time.
+struct GatewayProcess {
+  uint64_t gateway_id = 0;  // Zero: unknown.
+  uint64_t random_id = 0;
+  TUSKER_FIELDS(gateway_id, random_id)
+};
+
 // The compute closes the link if it serves another database.
 struct LinkHello {
   static constexpr uint16_t kType = 100;
@@ -70,7 +77,8 @@ struct LinkHello {
   bool stores_returned_input = false;  // The gateway knows kReturnedData and kRecall.
   uint64_t login_version = 0;  // From the controller, whose assignments do not pass an agent that is down.
   bool stores_session_state = false;  // The gateway knows kSessionState.
-  TUSKER_FIELDS(database_id, stores_returned_input, login_version, stores_session_state)
+  GatewayProcess process;
+  TUSKER_FIELDS(database_id, stores_returned_input, login_version, stores_session_state, process)
 };
 
 // The gateway has sent the client AuthenticationOk, and adds BackendKeyData before the compute's answer. That
