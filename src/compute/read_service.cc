@@ -135,11 +135,20 @@ void ReadService::SubmitReads() {
   });
 }
 
-void ReadService::SampleStall(Slot& slot) {
+void ReadService::SampleStall(Slot& slot) const {
   const int64_t now_ns = io::GetMonotonicNs();
   const int64_t interval_ns = now_ns - std::exchange(slot.sample_ns, now_ns);
-  slot.stall_ns +=
-      slot.read->IsWaitingForPage() ? interval_ns : std::max<int64_t>(0, interval_ns - 2 * kSampleIntervalNs);
+  const io::WaitEvent event = slot.read->GetWaitEvent();
+  // A read that is alone would not get more CPU on the writer, which has the same size.
+  const bool has_competitor = slots_.size() - idle_slots_.size() > 1;
+  const bool is_waiting =
+      event == io::WaitEvent::kPageRead || (has_competitor && event != io::WaitEvent::kNone);
+  slot.stall_ns += is_waiting ? interval_ns : std::max<int64_t>(0, interval_ns - 2 * kSampleIntervalNs);
+}
+
+bool ReadService::HasStalled(const Slot& slot) {
+  const int64_t timeout_ns = slot.read->GetStatementTimeoutNs();
+  return timeout_ns > 0 && slot.stall_ns > timeout_ns / kTimeoutPerReplicaTime;
 }
 
 void ReadService::FinishRead(Slot& slot) {
@@ -148,14 +157,12 @@ void ReadService::FinishRead(Slot& slot) {
   idle_slots_.push_back(&slot);
   const Call call = std::move(slot.call);
   const std::string output = slot.read->TakeOutput();
+  if (slot.read->HasTimedOut()) SampleStall(slot);
+  if ((output.empty() || slot.read->HasTimedOut()) && HasStalled(slot))
+    return Refuse(call, absl::UnavailableError("the replica has stalled"));
   if (output.empty()) {
     return Refuse(call, was_interrupted ? absl::UnavailableError("the read was interrupted")
                                         : absl::FailedPreconditionError("the statement needs the writer"));
-  }
-  if (slot.read->HasTimedOut()) {
-    SampleStall(slot);
-    if (slot.stall_ns > slot.read->GetStatementTimeoutNs() / kTimeoutPerReplicaTime)
-      return Refuse(call, absl::UnavailableError("the replica has stalled"));
   }
   --call_count_;
   ++answered_count_;
@@ -231,7 +238,7 @@ void ReadService::InterruptExpiredReads() {
   const int64_t now_ns = io::GetMonotonicNs();
   for (const Slot& slot : slots_) {
     if (slot.snapshot != nullptr &&
-        (slot.snapshot->is_revoked || is_loading_ ||
+        (slot.snapshot->is_revoked || is_loading_ || HasStalled(slot) ||
          now_ns - slot.start_ns >= GetReadTimeoutNs(slot.read->GetStatementTimeoutNs()) ||
          slot.call.channel->IsClosed()))
       database_->TerminateSession(slot.read->GetSessionId());

@@ -53,7 +53,8 @@ class ReadService {
     Call call;
     SnapshotPointer snapshot;  // Null while the slot is idle.
     int64_t start_ns = 0;
-    int64_t stall_ns = 0;   // For how long the read has waited for a page, or this process did not run.
+    int64_t stall_ns =
+        0;  // For how long it has waited for a page or other reads, or the process did not run.
     int64_t sample_ns = 0;  // Of the last SampleStall.
   };
 
@@ -61,7 +62,9 @@ class ReadService {
   void StartRead(Call call, const SnapshotPointer& snapshot);
   Slot& AcquireSlot(std::string_view state);
   void SubmitReads();
-  static void SampleStall(Slot& slot);
+  void SampleStall(Slot& slot) const;
+  // Whether the writer may finish the read in time although this replica would not.
+  static bool HasStalled(const Slot& slot);
   void FinishRead(Slot& slot);
   void Refuse(const Call& call, const absl::Status& reason);
   // Parks. Replaces the catalog, and everything that depends on it, by that of `snapshot`.

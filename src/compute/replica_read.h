@@ -35,7 +35,7 @@ class ReplicaRead final : public Job {
 
   // Both may be called while it runs. Zero: none, or not known yet.
   int64_t GetStatementTimeoutNs() const { return statement_timeout_ns_; }
-  bool IsWaitingForPage() const { return wait_event_ == io::WaitEvent::kPageRead; }
+  io::WaitEvent GetWaitEvent() const { return wait_event_; }
 
  private:
   class Session;

@@ -363,6 +363,29 @@ def test_a_stalled_replica_does_not_make_a_read_time_out(database):
     wait_until(read_beside_pause, 40, "the writer answers a read that has timed out on its replica")
 
 
+def test_a_busy_replica_leaves_a_read_with_a_timeout_to_the_writer(database):
+    database.reader.execute("set statement_timeout = '4s'")
+    with contextlib.ExitStack() as stack:
+        pool = stack.enter_context(ThreadPoolExecutor(13))
+        others = [stack.enter_context(psycopg.connect(database.reader.info.dsn, autocommit=True,
+                                                      password=database.reader.info.password))
+                  for _ in range(12)]
+
+        def is_left_to_writer():
+            """The others have no timeout, so they stay on the replica for 5 s."""
+            database.query_replica("select 1")
+            fallback_count, start = count_routed_reads(database, "fallbacks"), time.monotonic()
+            reads = {each: pool.submit(try_query, each, ENDLESS_QUERY) for each in (*others, database.reader)}
+            wait_until(lambda: count_routed_reads(database, "fallbacks") > fallback_count
+                       or reads[database.reader].done())
+            is_early = not reads[database.reader].done() and time.monotonic() - start < 3.9
+            for each, read in reads.items():
+                wait_until(lambda: each.cancel() or read.done())
+            return is_early
+
+        wait_until(is_left_to_writer, 30, "the read leaves its replica before its timeout")
+
+
 def test_a_replica_has_the_names_of_the_writer(database):
     query = "select to_regclass('tusker_status')::oid, to_regclass('pg_stat_activity')::oid"
     with database.writer.transaction():

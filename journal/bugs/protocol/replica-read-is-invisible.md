@@ -12,5 +12,5 @@ Found by the independent test of replicas, by the review of the manual, and by t
   Reporting every read would give the writer the load that replicas are to take.
 - **Cost.** A timer and a copy of up to 1,200 bytes for each routed read, and two link records for one of over 20 ms. Under a timeout of 10 s, reads of 1 to 5 s now run on the writer.
 - **Limit.** A read that returns over 1 MiB, or whose replica stalls or is lost, can take up to twice its timeout. That is preferred to an error that the writer would not give.
-  A read still times out on a replica that is short of CPU, although an idle writer could finish it. Repeating those would move an overload of the read-only URL to the writer, and end the shedding of load.
+  A [busy replica](busy-replica-times-out.md) was fixed later.
 - **Tests.** `test_the_writer_shows_and_cancels_a_read_on_a_replica`, `test_a_read_with_a_long_timeout_leaves_its_replica_while_the_writer_has_time`, `test_a_stalled_replica_does_not_make_a_read_time_out`.
