@@ -47,6 +47,7 @@ class Client final : private io::StreamHandler {
   std::optional<IdBlock> GetTokenBlock() const;
   // From the loss of its compute until the next one has resumed it from the gateway's copy.
   bool HasLostCompute() const { return has_lost_compute_; }
+  bool RequestsTicket() const { return handshake_ != nullptr && handshake_->RequestsTicket(); }
   bool HasWaitingRequest() const { return has_unread_request_ || !tracker_.IsIdle(); }
   // Sends the kOpen of a session that has lost its compute, and returns its size. Returns 0 if it has done so
   // on this link before.

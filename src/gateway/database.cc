@@ -12,6 +12,8 @@ constexpr int64_t kComputeWaitTimeoutNs = 15 * kSecond;
 constexpr int64_t kIdleSessionWaitTimeoutNs = 60 * kSecond;
 constexpr int64_t kAttemptTimeoutNs = 1 * kSecond;
 constexpr int64_t kMaxAttemptNs = 3 * kAttemptTimeoutNs;
+// Less than an application gateway's timeout for a login, and long enough to pace its attempts.
+constexpr int64_t kProgressReportDelayNs = 1 * kSecond;
 constexpr size_t kMaxTokenBytes = 128;
 constexpr int64_t kRetryDelayNs = 10 * kMillisecond;
 // A further link, which another worker of the compute can serve, opens once each link has this many sessions.
@@ -157,6 +159,7 @@ void Database::AttachOrEnqueue(Client& client) {
                         std::string(is_short ? client.GetHandover() : ""),
                         is_short ? client.GetTokenBlock() : std::nullopt};
   if (client.HasLostCompute()) waiting.idle_deadline_ns = io::GetMonotonicNs() + kIdleSessionWaitTimeoutNs;
+  if (client.RequestsTicket()) waiting.ticket_request_ns = io::GetMonotonicNs();
   Link* const link = FindLink(waiting);
   if (link == nullptr) {
     waiting_clients_.push_back(std::move(waiting));
@@ -180,10 +183,13 @@ void Database::StartConnecting() {
       if (was_paused && !status.ok() && !gateway_.IsOnApplicationHost()) {
         for (WaitingClient& waiting : waiting_clients_) waiting.deadline_ns = now_ns + kComputeWaitTimeoutNs;
       }
-      PostponeDeadlines(GetStatusMessage(status) == control::LocateCompute::kQueuedMessage
-                            ? now_ns
-                            : gateway_.FindDepartureTimeNs(route_.agent_address));
+      const bool is_queued =
+          GetStatusMessage(status).find(control::LocateCompute::kQueuedMessage) != std::string::npos;
+      const std::optional<int64_t> progress_ns =
+          is_queued ? now_ns : gateway_.FindDepartureTimeNs(route_.agent_address);
+      PostponeDeadlines(progress_ns);
       ServeWaitingClients(status);
+      if (progress_ns) ReportProgressToGateways(*progress_ns);
       if (waiting_clients_.empty()) break;
       io::SleepFor(kRetryDelayNs);
     }
@@ -196,6 +202,17 @@ void Database::PostponeDeadlines(std::optional<int64_t> progress_ns) {
   for (WaitingClient& waiting : waiting_clients_) {
     waiting.deadline_ns = std::max(waiting.deadline_ns, *progress_ns + kComputeWaitTimeoutNs);
   }
+}
+
+void Database::ReportProgressToGateways(int64_t progress_ns) {
+  const int64_t now_ns = io::GetMonotonicNs();
+  RefuseWaitingClients(
+      [&](const WaitingClient& waiting) {
+        return waiting.ticket_request_ns != 0 &&
+               now_ns - waiting.ticket_request_ns >= kProgressReportDelayNs &&
+               progress_ns >= waiting.ticket_request_ns - kMaxAttemptNs;
+      },
+      absl::UnavailableError(control::LocateCompute::kQueuedMessage));
 }
 
 absl::Status Database::OpenLink() {

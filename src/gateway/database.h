@@ -43,6 +43,7 @@ class Database : public std::enable_shared_from_this<Database> {
     std::string handover;
     std::optional<IdBlock> token_block;  // See Client::GetTokenBlock.
     int64_t idle_deadline_ns = 0;        // Set if it has lost its compute. Applies while it has no request.
+    int64_t ticket_request_ns = 0;       // Set for the login of an application gateway.
     std::string final_resumption;        // See AddEndedSession. The entry then stands for no client.
   };
 
@@ -73,6 +74,8 @@ class Database : public std::enable_shared_from_this<Database> {
   void RefuseClient(Client& client, const absl::Status& reason) const;
   // A wait behind the starts or failovers of other databases counts only from their last progress.
   void PostponeDeadlines(std::optional<int64_t> progress_ns);
+  // Refuses the logins of application gateways with the message that postpones their own deadlines.
+  void ReportProgressToGateways(int64_t progress_ns);
   void ServeWaitingClients(const absl::Status& last_attempt);
   // Keeps the links to a compute of `kept_generation`.
   void CloseLinks(const Error& error, std::optional<uint64_t> kept_generation = {});

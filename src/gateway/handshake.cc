@@ -141,12 +141,17 @@ Handshake::Step Handshake::StartAuthentication(std::string& output) {
   return Step::kNeedsVerifier;
 }
 
+bool Handshake::RequestsTicket() const {
+  return session_.claim || std::ranges::any_of(session_.parameters, [](const auto& parameter) {
+           return parameter.first == "options" && parameter.second.starts_with(pgwire::kLinkRequestOption);
+         });
+}
+
 void Handshake::StartReadOnlyLogin(const control::Route& route) {
   // A ticket would let its holder open the owner's ordinary sessions.
-  for (const auto& [name, value] : session_.parameters) {
-    if (name == "options" && value.starts_with(pgwire::kLinkRequestOption))
-      ThrowError(sqlstate::kInvalidAuthorizationSpecification,
-                 "an application gateway cannot use the read-only URL");
+  if (RequestsTicket()) {
+    ThrowError(sqlstate::kInvalidAuthorizationSpecification,
+               "an application gateway cannot use the read-only URL");
   }
   // The last options take precedence.
   session_.parameters.emplace_back("options", "--" + std::string(pgwire::kReadOnlyOption));

@@ -54,6 +54,8 @@ class Handshake {
   // After kNeedsVerifier or kAuthenticated.
   control::DatabaseId GetDatabaseId() const { return database_id_; }
   const pgwire::TrustedOpenSession& GetSession() const { return session_; }
+  // Whether the login is that of an application gateway, for a pgwire::LinkTicket.
+  bool RequestsTicket() const;
   // True if the password was checked against a route's verifier, and `route` has another.
   bool HasOutdatedVerifier(const control::Route& route) const {
     return session_.owner_name.empty() && verifier_ != route.verifier;
