@@ -33,6 +33,8 @@ class DdlSession {
   virtual void SetRowCount(uint64_t /*row_count*/) {}
   // True after BEGIN, and within a query string of several statements.
   virtual bool IsInTransactionBlock() const = 0;
+  // Whether a commit would commit no other statement.
+  virtual bool IsOnlyStatement() const { return !IsInTransactionBlock(); }
   // Whether an open cursor or portal of the session reads the table.
   virtual bool IsReadByCursor(Oid /*table_oid*/) const { return false; }
   // Severity WARNING if the SQLSTATE's class is not 00, 42 or 2B, and otherwise NOTICE.

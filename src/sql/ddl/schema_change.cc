@@ -41,7 +41,7 @@ BindContext SchemaChange::MakeBindContext() const {
 }
 
 void SchemaChange::RequireNoTransactionBlock(std::string_view command) const {
-  if (session_.IsInTransactionBlock()) {
+  if (!session_.IsOnlyStatement()) {
     ThrowError(sqlstate::kActiveSqlTransaction, "{} cannot run inside a transaction block", command);
   }
 }

@@ -46,6 +46,10 @@ struct ActiveSession {
   }
   // Also true after the first statement of a pipeline.
   bool IsInTransactionBlock() const { return !AllowsTransactionControl() || block.HasRunStatement(); }
+  // False also behind a statement of a pipeline that has not used the database, such as SET.
+  bool IsOnlyStatement() const {
+    return !IsInTransactionBlock() && block.GetExecuteCount() <= (script ? 0 : 1);
+  }
 
   void SendNotice(const Error& notice);
   void SendWarning(SqlState state, std::string message);

@@ -195,6 +195,7 @@ char Session::BecomeReady() {
   ActivityState state = ActivityState::kIdle;
   if (ActiveSession* session = data_.active) {
     session->block.MarkCommitsReported();
+    session->block.ResetExecuteCount();
     if (session->script) {
       session->unnamed_portal.reset();
       session->script.reset();

@@ -249,6 +249,7 @@ Progress Session::Execute(std::string_view portal_name, uint64_t row_limit) {
   }
   if (!portal_name.empty() && data_.active->unnamed_portal)
     OpenIfUnstartedQuery(*data_.active->unnamed_portal);
+  data_.active->block.CountExecute();
   StartStatement(portal, row_limit);
   return ContinueExecute();
 }

@@ -427,6 +427,7 @@ void TransactionBlock::End(bool is_committed) {
   scope_.reset();
   state_ = State::kNone;
   has_run_statement_ = has_parse_locks_ = false;
+  ResetExecuteCount();
   savepoints_.clear();
   savepoint_reservation_.reset();
   memory::AccountScope::EndTransaction();

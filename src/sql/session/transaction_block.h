@@ -59,6 +59,10 @@ class TransactionBlock {
   // True once a statement of this transaction has completed, so that it may hold locks.
   bool HasRunStatement() const { return has_run_statement_; }
   void CountStatement() { has_run_statement_ = state_ != State::kNone; }
+  // The Execute messages since the last end of a transaction or request, up to 2.
+  int GetExecuteCount() const { return execute_count_; }
+  void CountExecute() { execute_count_ = execute_count_ == 0 ? 1 : 2; }
+  void ResetExecuteCount() { execute_count_ = 0; }
   // True once a Parse message has locked tables in this transaction.
   bool HasParseLocks() const { return has_parse_locks_; }
   void MarkParseLocks() { has_parse_locks_ = true; }
@@ -193,6 +197,7 @@ class TransactionBlock {
   bool is_deferrable_ = false;  // It has no effect, because every snapshot is safe for a reader.
   bool has_run_statement_ : 1 = false;
   bool has_parse_locks_ : 1 = false;
+  uint8_t execute_count_ : 2 = 0;
   bool has_unreported_commit_ = false;
   int64_t savepoint_serial_ = 0;
   std::vector<Savepoint> savepoints_;

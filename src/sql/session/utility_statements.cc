@@ -34,6 +34,7 @@ class SchemaChangeSession final : public DdlSession {
             GetInnerBindOptions(portal_).variables};
   }
   bool IsInTransactionBlock() const override { return session_.IsInTransactionBlock(); }
+  bool IsOnlyStatement() const override { return session_.IsOnlyStatement(); }
   void SetRowCount(uint64_t row_count) override { portal_.row_count = row_count; }
   bool IsReadByCursor(Oid table_oid) const override {
     return std::ranges::any_of(session_.named_portals, [&](const std::unique_ptr<Portal>& portal) {
@@ -162,7 +163,7 @@ void StartShow(ActiveSession& session, Portal& portal) {
 void ExecuteDiscard(ActiveSession& session, Portal& portal, ast::DiscardStatement::Scope scope) {
   using Scope = ast::DiscardStatement::Scope;
   if (scope == Scope::kAll) {
-    if (session.IsInTransactionBlock()) {
+    if (!session.IsOnlyStatement()) {
       ThrowError(sqlstate::kActiveSqlTransaction, "DISCARD ALL cannot run inside a transaction block");
     }
     CloseCursor(session, "");

@@ -93,6 +93,16 @@ EXCHANGES = {
         + SYNC,
         "1 2 C(BEGIN) 1 2 E(22012) Z(E) E(25P02) Z(E) 1 2 C(ROLLBACK) Z(I)",
     ),
+    "statements_that_must_begin_a_pipeline": (
+        b"".join(b"".join(map(make_extended_query, texts)) + SYNC for texts in (
+            ["SET lock_timeout = 1000", "DISCARD ALL"], ["RESET ALL", "VACUUM t"],
+            ["SET lock_timeout = 1000", "CREATE INDEX CONCURRENTLY ON t (id)"],
+            ["SET lock_timeout = 1000", "COMMIT", "DISCARD ALL", "DISCARD ALL", "VACUUM t"]))
+        + make_extended_query("SET lock_timeout = 1000") + make_query("DISCARD ALL") + make_query("VACUUM t"),
+        "1 2 C(SET) 1 2 E(25001) Z(I) 1 2 C(RESET) 1 2 E(25001) Z(I) 1 2 C(SET) 1 2 E(25001) Z(I) "
+        "1 2 C(SET) 1 2 N(25P01) C(COMMIT) 1 2 C(DISCARD ALL) 1 2 C(DISCARD ALL) 1 2 C(VACUUM) Z(I) "
+        "1 2 C(SET) E(25001) Z(I) C(VACUUM) Z(I)",
+    ),
     "warnings": (
         make_query("COMMIT")
         + make_query("BEGIN; BEGIN; ROLLBACK")
