@@ -1,7 +1,6 @@
 """The open bugs of resizing and memory, which the README lists."""
 
 import contextlib
-import time
 
 import psycopg
 import pytest

@@ -59,7 +59,8 @@ def test_a_login_waits_while_other_starts_delay_its_compute(start_cluster, tmp_p
             cluster.run("node", "start", "agent-1")
             logins = [executor.submit(get_connection_error, url) for url in urls]
             local_logins = [executor.submit(get_connection_error, url) for url in local_urls]
-            wait_until(lambda: all(sum(login.done() for login in each) >= 64 for each in (logins, local_logins)))
+            wait_until(lambda: all(sum(login.done() for login in each) >= 64
+                                   for each in (logins, local_logins)))
             time.sleep(2)
         assert [login.result() for login in logins].count("") == 1
         assert [login.result() == "" for login in local_logins] == [login.result() == "" for login in logins]

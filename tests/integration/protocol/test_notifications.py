@@ -156,7 +156,7 @@ def test_temporary_tables_are_dropped_after_a_crash(start_cluster):
 
     with contextlib.closing(psycopg.connect(url, autocommit=True)) as connection:
         connection.execute("CREATE TEMP TABLE t AS SELECT 1")
-        # The session then ends with its compute, and its settings are too long for its gateway to report that.
+        # The session then ends with its compute, with settings too long for its gateway to report.
         connection.execute(f"LISTEN jobs; SET app.claims = '{'x' * 5000}'")
         cluster.signal_compute("a")
         wait_until(lambda: count_schemas() == 0, timeout_seconds=90)

@@ -62,7 +62,8 @@ def test_a_disconnect_is_noticed_beside_many_stalled_clients(start_cluster):
     url = start_cluster("--gateways", "1").create_database("shop")
     backlog = (make_extended_query("SELECT 1 --" + "x" * 1000) + SYNC) * 400
     with contextlib.ExitStack() as stack:
-        holder, closed, *clients = [stack.enter_context(contextlib.closing(WireClient(url))) for _ in range(35)]
+        holder, closed, *clients = [stack.enter_context(contextlib.closing(WireClient(url)))
+                                    for _ in range(35)]
         holder.exchange(make_query("SELECT pg_advisory_lock(1)"))
         closed.exchange(make_query("SELECT pg_advisory_lock(2)"))
         for client in *clients, closed:

@@ -320,7 +320,8 @@ def test_termination_without_a_quorum_survives_a_crash(cluster, database, connec
 def test_temporary_tables_end_with_their_sessions_in_a_crash(cluster, database, url, connect):
     name, database_url = database
     resumed = connect(url, "CREATE TEMP TABLE cart AS SELECT 7")
-    listener, leaving = connect(url, "CREATE TEMP TABLE cart (); LISTEN orders"), connect(url, "CREATE TEMP TABLE cart ()")
+    listener = connect(url, "CREATE TEMP TABLE cart (); LISTEN orders")
+    leaving = connect(url, "CREATE TEMP TABLE cart ()")
     # No compute can start without storage, so that client leaves before its session has resumed.
     with pause_storage_nodes(cluster, 6):
         cluster.signal_compute(name)
@@ -328,7 +329,8 @@ def test_temporary_tables_end_with_their_sessions_in_a_crash(cluster, database, 
         leaving.close()
     assert "D(7)" in resumed.exchange(make_query("TABLE cart"))
     # Unclaimed tables are dropped after 30 s.
-    wait_until(lambda: query_value(database_url, "SELECT count(*) FROM pg_class WHERE relname = 'cart'") == 1, 20)
+    count_query = "SELECT count(*) FROM pg_class WHERE relname = 'cart'"
+    wait_until(lambda: query_value(database_url, count_query) == 1, 20)
     assert "D(7)" in resumed.exchange(make_query("TABLE cart"))
 
 
