@@ -144,7 +144,7 @@ void ProtocolSession::FailRequest(Failure failure) {
                                                  : sql::LostBlock::kFailedByServer);
   std::optional<Error> fatal_error = failure.commit_point ? std::nullopt : session_.GetTerminationError();
   if (!fatal_error && (!is_state_known || (is_reset && !session_.IsInBlock())))
-    fatal_error = MakeUnknownStateError(error);
+    fatal_error = session_.GetTerminationError().value_or(MakeUnknownStateError(error));
   if (!fatal_error && is_block_abandoned && session_.IsBlockLost()) fatal_error = MakeAbandonedBlockError();
   if (is_rollback_to && session_.IsBlockLost() && refused_rollback_count_ < kAbandonedBlockRollbackCount)
     ++refused_rollback_count_;

@@ -109,7 +109,7 @@ def test_commit_that_changes_the_session_waits_for_its_outcome(cluster, database
             client.send(make_query(f"{text}; COMMIT"))
         assert local.exchange(COMMIT) == "S(TimeZone=UTC) E(08007) Z(I)"
         assert "D(t)" in local.exchange(make_query(f"SELECT pg_terminate_backend({victim.process_id})"))
-        assert victim.receive().endswith("EOF")
+        assert victim.receive() == "E(57P01) EOF"
     for client, (query, expected) in zip(changers, checks.values()):
         assert client.receive().endswith("C(COMMIT) Z(I)")
         assert expected in client.exchange(make_query(query))
