@@ -83,6 +83,7 @@ bool Connection::ReceiveRecalledLocked(std::string_view input) {
   if (state_.GetRequest() != State::Request::kRecalling || input.size() != returned_input_bytes_)
     return false;
   returned_input_bytes_ = 0;
+  link_->GetInputPrefixesLocked().Remove(GetId());
   GetBuffersLocked().arrived.insert(0, input);
   link_->ChargeBuffersLocked(*buffers_);
   SubmitLocked();
@@ -92,6 +93,7 @@ bool Connection::ReceiveRecalledLocked(std::string_view input) {
 void Connection::DropReturnedInputLocked() {
   if (returned_input_bytes_ == 0) return;
   returned_input_bytes_ = 0;
+  if (link_ != nullptr) link_->GetInputPrefixesLocked().Remove(GetId());
   if (buffers_ != nullptr) buffers_->arrived.clear();
   if (state_.GetRequest() == State::Request::kRecalling) SubmitLocked();
 }

@@ -6,10 +6,33 @@
 #include "compute/link.h"
 #include "compute/link_server.h"
 #include "compute/request_text.h"
+#include "compute/transaction_control.h"
 
 namespace tusker::compute {
 
 using io::WaitEvent;
+
+namespace {
+
+// Of the first statement in `input` whose client waits for it. That is not a BEGIN that the gateway has
+// answered, unless nothing follows.
+std::string_view FindQueuedText(const sql::Session& session, std::string_view input) {
+  std::string_view text;
+  for (bool is_answered = false; !input.empty() && (text.empty() || is_answered);) {
+    const std::string_view message = ConsumeMessage(input);
+    const char type = message[0];
+    if (type == 'Q' || type == 'P' || (type == 'B' && text.empty()))
+      text = GetStatementText(session, message);
+    if (type == pgwire::kAnsweredBeginType) is_answered = true;
+    if (is_answered && (type == 'Q' || type == 'S') && !input.empty()) {
+      is_answered = false;
+      text = {};
+    }
+  }
+  return text;
+}
+
+}  // namespace
 
 std::optional<sql::SessionClient::Wait> Connection::FindWait() {
   const std::lock_guard change_lock(link_change_lock_);
@@ -29,10 +52,17 @@ std::string Connection::PeekQueuedText(size_t max_bytes) {
   const std::lock_guard change_lock(link_change_lock_);
   if (link_ == nullptr) return {};
   const std::lock_guard lock(link_->GetLock());
-  if (!state_.IsQueued() || buffers_ == nullptr || !buffers_->input.empty() || IsCopyingIn() ||
+  if (!state_.IsQueued() || (buffers_ != nullptr && !buffers_->input.empty()) || IsCopyingIn() ||
       IsDiscardingMessage())
     return {};
-  return std::string(FindRequestText(buffers_->arrived).substr(0, max_bytes));
+  std::string_view input = buffers_ != nullptr ? buffers_->arrived : std::string_view();
+  if (returned_input_bytes_ > 0) {
+    InputPrefixes& prefixes = link_->GetInputPrefixesLocked();
+    if (link_->CanRequestInputPrefix() && prefixes.TryAdd(GetId()))
+      link_->SendLocked({pgwire::RecordKind::kInputPrefix, GetId()});
+    input = prefixes.Find(GetId());
+  }
+  return std::string(FindQueuedText(GetSession(), input).substr(0, max_bytes));
 }
 
 WaitEvent Connection::GetWaitEventLocked() const {

@@ -33,7 +33,8 @@ Link::Link(LinkServer& server, std::shared_ptr<LinkGrant> grant)
       grant_(std::move(grant)),
       transaction_queue_(std::in_place, server.GetTransactionGate()),
       reservation_(server.GetAccountant(), memory::Consumer::kLinks),
-      routed_reads_(server.GetAccountant()) {}
+      routed_reads_(server.GetAccountant()),
+      input_prefixes_(server.GetAccountant()) {}
 
 void Link::Start(std::unique_ptr<io::Stream> stream) {
   io::EventLoop& loop = *io::EventLoop::GetCurrent();
@@ -58,6 +59,7 @@ void Link::HandleMessage(const rpc::Message& message) {
     const auto hello = Decode<pgwire::LinkHello>(message.payload);
     has_hello_ =
         message.type == pgwire::LinkHello::kType && hello && hello->database_id == server_.GetDatabaseId();
+    can_request_input_prefix_ = has_hello_ && hello->sends_input_prefix;
     can_return_input_ = has_hello_ && hello->stores_returned_input;
     if (has_hello_ && grant_ == nullptr) {
       server_.GetGrants().RaiseLoginVersion(hello->login_version);
@@ -123,6 +125,10 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
     std::erase(sessions_to_cancel_, record.session_id);
   if (record.kind == pgwire::RecordKind::kSessionState) {
     connection.ReceiveStateRequestLocked();
+    return true;
+  }
+  if (record.kind == pgwire::RecordKind::kInputPrefix) {
+    input_prefixes_.Store(record.session_id, record.payload);
     return true;
   }
   if (record.kind == pgwire::RecordKind::kRoutedRead)

@@ -15,6 +15,7 @@
 
 #include "common/spin_lock.h"
 #include "compute/connection.h"
+#include "compute/input_prefixes.h"
 #include "compute/job.h"
 #include "compute/link_grants.h"
 #include "compute/routed_reads.h"
@@ -110,6 +111,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   int& GetOverdrawnLoginCountLocked() { return overdrawn_login_count_; }
   auto& GetDiscardedMessagesLocked() { return discarded_messages_; }
   RoutedReads& GetRoutedReadsLocked() { return routed_reads_; }
+  InputPrefixes& GetInputPrefixesLocked() { return input_prefixes_; }
+  bool CanRequestInputPrefix() const { return can_request_input_prefix_; }
   void HoldOutputLocked(Connection& connection);
   // Until it is removed, calls the running connection's TrySendCompletedRepliesLocked every few milliseconds.
   void AddCompletedRepliesLocked(Connection& connection);
@@ -183,6 +186,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool has_hello_ = false;
   pgwire::GatewayProcess gateway_process_;
   bool can_return_input_ = false;
+  bool can_request_input_prefix_ = false;
   std::string sending_batch_;
   BatchParts sending_parts_;  // They precede sending_batch_.
   io::TimerId hold_timer_;
@@ -236,6 +240,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   int64_t buffered_bytes_ = 0;
   memory::Reservation reservation_;
   RoutedReads routed_reads_;
+  InputPrefixes input_prefixes_;
 };
 
 }  // namespace tusker::compute

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "compute/link_server.h"
+#include "compute/monitoring/session_list.h"
 #include "compute/testing/client_messages.h"
 #include "io/fiber.h"
 #include "rpc/channel.h"
@@ -27,7 +28,8 @@ class TestGateway {
     };
     channel_ =
         rpc::Channel::Connect(io::MakeSystemEnvironment(loop), address, kClusterKey, std::move(handlers));
-    channel_->Send(pgwire::LinkHello{.database_id = kDatabaseId, .stores_returned_input = true});
+    channel_->Send(pgwire::LinkHello{
+        .database_id = kDatabaseId, .stores_returned_input = true, .sends_input_prefix = true});
   }
 
   void Open(SessionId id) {
@@ -99,6 +101,8 @@ class TestGateway {
       }
       Client& client = clients_[record->session_id];
       (record->kind == RecordKind::kReturnedData ? client.returned_input : client.output) += record->payload;
+      if (record->kind == RecordKind::kInputPrefix)
+        SendRecord({record->kind, record->session_id, 0, client.returned_input});
       if (record->kind == RecordKind::kRecall)
         SendRecord(
             {RecordKind::kReturnedData, record->session_id, 0, std::exchange(client.returned_input, {})});
@@ -227,6 +231,33 @@ TEST_F(LinkTest, InputWaitsInTheGatewayWhileMemoryIsShort) {
     EXPECT_EQ(gateway.Receive(kLastId - 1), "E(57P01)");
     EXPECT_EQ(gateway.Receive(kLastId), "");
     EXPECT_EQ(gateway.Query(1, "SELECT v FROM t"), fmt::format("T D({}) C(SELECT 1) Z(I)", kLastId - 4));
+  });
+}
+
+TEST_F(LinkTest, SessionListShowsTheQueryOfARequestInTheGateway) {
+  constexpr SessionId kLastId = 300;
+  RunWithGateway([&](TestGateway& gateway) {
+    for (SessionId id = 3; id <= kLastId; ++id) gateway.Open(id);
+    gateway.Send(kLastId, MakeParse("clear", "DELETE FROM t") + MakeMessage('S'));
+    gateway.Receive(kLastId);
+    gateway.Query(1, "BEGIN; UPDATE t SET v = 0");
+    memory::Accountant& accountant = database_.GetDatabase().GetAccountant();
+    accountant.SetAdmissionCap(0);
+    for (SessionId id = 3; id < kLastId - 1; ++id)
+      gateway.Send(id, MakeQuery(fmt::format("{:>1000}", "UPDATE t SET v = v + 1")));
+    gateway.Send(kLastId - 1,
+                 MakeMessage(pgwire::kAnsweredBeginType) + MakeQuery("BEGIN") + MakeQuery("TABLE t"));
+    gateway.Send(kLastId, MakeBind("", "clear") + MakeExecute("") + MakeMessage('S'));
+    gateway.WaitForReturnedInput(kLastId, 1);
+    std::map<SessionId, std::string> texts;
+    for (int attempt = 0; attempt < 100 && texts[kLastId].empty(); ++attempt) {
+      for (const auto& session : ListSessions(database_.GetDatabase(), kLastId).sessions)
+        texts[session.pid] = session.statement_text;
+    }
+    EXPECT_EQ(texts[kLastId - 2], "UPDATE t SET v = v + $1");
+    EXPECT_EQ(texts[kLastId - 1], "TABLE t");
+    EXPECT_EQ(texts[kLastId], "DELETE FROM t");
+    accountant.SetAdmissionCap(memory::Accountant::kUnlimited);
   });
 }
 

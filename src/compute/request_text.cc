@@ -18,14 +18,6 @@ std::string_view ConsumeMessage(std::string_view& input) {
   return message;
 }
 
-std::string_view FindRequestText(std::string_view input) {
-  const std::string_view message = ConsumeMessage(input);
-  if (message.size() <= pgwire::kMessageHeaderBytes || (message[0] != 'Q' && message[0] != 'P')) return {};
-  std::string_view text = message.substr(pgwire::kMessageHeaderBytes);
-  if (message[0] == 'P') text.remove_prefix(std::min(text.find('\0'), text.size() - 1) + 1);
-  return text.substr(0, text.find('\0'));
-}
-
 ParseMessage ReadParseMessage(pgwire::MessageReader& body) {
   ParseMessage parse{body.ReadString(), body.ReadString()};
   parse.parameter_types.resize(body.ReadUint16());

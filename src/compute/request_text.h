@@ -15,9 +15,6 @@ namespace tusker::compute {
 // Removes the first message from `input`, and returns what has arrived of it.
 std::string_view ConsumeMessage(std::string_view& input);
 
-// What has arrived of the SQL, if `input` starts with a Query or a Parse message.
-std::string_view FindRequestText(std::string_view input);
-
 struct ParseMessage {
   std::string_view name;
   std::string_view text;

@@ -527,6 +527,10 @@ void Client::HandleRecord(const pgwire::LinkRecord& record) {
     returned_input_.append(record.payload);
     return;
   }
+  if (record.kind == pgwire::RecordKind::kInputPrefix) {
+    return link_->Send(
+        {record.kind, id_, 0, std::string_view(returned_input_).substr(0, pgwire::kMaxInputPrefixBytes)});
+  }
   if (record.kind == pgwire::RecordKind::kRecall)
     return link_->Send({pgwire::RecordKind::kReturnedData, id_, 0, std::exchange(returned_input_, {})});
   if (link_->IsPaused() && record.kind != pgwire::RecordKind::kData) {

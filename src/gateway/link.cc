@@ -42,7 +42,8 @@ std::shared_ptr<Link> Link::Connect(const io::Environment& environment, const pg
   link->channel_->Send(pgwire::LinkHello{.database_id = ticket.database_id,
                                          .stores_returned_input = true,
                                          .stores_session_state = true,
-                                         .process = process});
+                                         .process = process,
+                                         .sends_input_prefix = true});
   link->handshake_ended_.WaitUntil(deadline_ns);
   if (!link->IsOpen()) return nullptr;
   link->StartIdleTimer();

@@ -78,7 +78,9 @@ struct LinkHello {
   uint64_t login_version = 0;  // From the controller, whose assignments do not pass an agent that is down.
   bool stores_session_state = false;  // The gateway knows kSessionState.
   GatewayProcess process;
-  TUSKER_FIELDS(database_id, stores_returned_input, login_version, stores_session_state, process)
+  bool sends_input_prefix = false;  // The gateway knows kInputPrefix.
+  TUSKER_FIELDS(database_id, stores_returned_input, login_version, stores_session_state, process,
+                sends_input_prefix)
 };
 
 // The gateway has sent the client AuthenticationOk, and adds BackendKeyData before the compute's answer. That
@@ -151,7 +153,12 @@ enum class RecordKind : uint8_t {
   // To a compute of protocol version 5: a RoutedRead. It ends with one of these without a payload, or with
   // the session's next input.
   kRoutedRead,
+  // From the compute, without a payload: answered with up to kMaxInputPrefixBytes of the returned input,
+  // which stays in the gateway.
+  kInputPrefix,
 };
+
+inline constexpr size_t kMaxInputPrefixBytes = 1200;
 
 // A request that has been running on a replica for a while.
 struct RoutedRead {
@@ -189,7 +196,7 @@ inline std::optional<LinkRecord> ReadRecord(ByteReader& batch) {
   record.session_id = batch.Read<uint32_t>();
   record.credit_bytes = batch.Read<uint32_t>();
   record.payload = batch.ReadBytes(batch.Read<uint32_t>());
-  if (record.kind > RecordKind::kRoutedRead) batch.Invalidate();
+  if (record.kind > RecordKind::kInputPrefix) batch.Invalidate();
   if (!batch.IsValid()) return std::nullopt;
   return record;
 }

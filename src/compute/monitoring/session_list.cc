@@ -28,6 +28,7 @@ std::string RemoveComments(std::string_view text) {
 }
 
 constexpr size_t kMaxBlockingPidCount = 8;
+constexpr int64_t kGatewayReplyDelayNs = 50 * kMillisecond;
 
 enum class Rank : uint8_t { kRootBlocker, kWaitingBlocker, kNotIdle, kIdle };
 
@@ -35,6 +36,15 @@ std::optional<sql::ActivityRow> FindActivity(sql::Database& database, uint32_t p
   std::optional<sql::ActivityRow> row;
   database.VisitSession(pid, [&](sql::SessionData& session) { row = sql::ReadActivity(session); });
   return row;
+}
+
+// If the request waits in its gateway, the first call only asks for its text.
+std::string PeekText(sql::Database& database, uint32_t pid) {
+  std::string text;
+  database.VisitSession(pid, [&](sql::SessionData& session) {
+    text = session.client.PeekQueuedText(sql::kMaxQueryTextBytes + 1);
+  });
+  return text;
 }
 
 Rank GetRank(const sql::ActivityRow& row, bool is_blocker) {
@@ -74,14 +84,20 @@ control::SessionList ListSessions(sql::Database& database, size_t max_count) {
     selected.pop_back();
   }
   std::ranges::sort_heap(selected);
+  bool has_missing_text = false;
+  for (const auto& [rank, state_change_us, pid] : selected) {
+    io::YieldIfNeeded();
+    const std::optional<sql::ActivityRow> row = FindActivity(database, pid);
+    has_missing_text |=
+        row && row->wait_event == io::WaitEvent::kAdmission && PeekText(database, pid).empty();
+  }
+  if (has_missing_text) io::SleepFor(kGatewayReplyDelayNs);
   for (const auto& [rank, state_change_us, pid] : selected) {
     io::YieldAfterLongStep();
     std::optional<sql::ActivityRow> row = FindActivity(database, pid);
     if (!row) continue;
     if (row->is_request_queued) {
-      database.VisitSession(pid, [&](sql::SessionData& session) {
-        row->statement_text = session.client.PeekQueuedText(sql::kMaxQueryTextBytes + 1);
-      });
+      row->statement_text = PeekText(database, pid);
     } else if (row->statement_text.empty()) {
       row->statement_text = database.GetPlanCache().FindText(row->statement_id, sql::kMaxQueryTextBytes + 1);
     }
