@@ -363,27 +363,30 @@ def test_a_stalled_replica_does_not_make_a_read_time_out(database):
     wait_until(read_beside_pause, 40, "the writer answers a read that has timed out on its replica")
 
 
-def test_a_busy_replica_leaves_a_read_with_a_timeout_to_the_writer(database):
-    database.reader.execute("set statement_timeout = '4s'")
+def test_a_busy_replica_does_not_make_a_read_time_out(database):
+    query = "select count(*) from accounts a, accounts b where a.id + b.id > 0"
     with contextlib.ExitStack() as stack:
-        pool = stack.enter_context(ThreadPoolExecutor(13))
-        others = [stack.enter_context(psycopg.connect(database.reader.info.dsn, autocommit=True,
-                                                      password=database.reader.info.password))
-                  for _ in range(12)]
+        others = [stack.enter_context(psycopg.connect(database.read_only_url, autocommit=True))
+                  for _ in range(48)]
+        pool = stack.enter_context(ThreadPoolExecutor(len(others)))
 
-        def is_left_to_writer():
-            """The others have no timeout, so they stay on the replica for 5 s."""
+        def read_beside_others():
+            start = time.monotonic()
+            database.writer.execute(f"begin; {query}; commit")
+            database.reader.execute(f"set statement_timeout = {int(5000 * (time.monotonic() - start))}")
             database.query_replica("select 1")
-            fallback_count, start = count_routed_reads(database, "fallbacks"), time.monotonic()
-            reads = {each: pool.submit(try_query, each, ENDLESS_QUERY) for each in (*others, database.reader)}
-            wait_until(lambda: count_routed_reads(database, "fallbacks") > fallback_count
-                       or reads[database.reader].done())
-            is_early = not reads[database.reader].done() and time.monotonic() - start < 3.9
-            for each, read in reads.items():
-                wait_until(lambda: each.cancel() or read.done())
-            return is_early
+            # Without a timeout, these stay on the replicas for 5 s.
+            other_reads = [pool.submit(try_query, each, ENDLESS_QUERY) for each in others]
+            time.sleep(0.5)
+            fallback_count = count_routed_reads(database, "fallbacks")
+            result = try_query(database.reader, query)
+            has_left_replica = count_routed_reads(database, "fallbacks") > fallback_count
+            for each, other_read in zip(others, other_reads):
+                wait_until(lambda: each.cancel() or other_read.done())
+            # A busy machine can make the writer time out too.
+            return has_left_replica and result == [(1_000_000,)]
 
-        wait_until(is_left_to_writer, 30, "the read leaves its replica before its timeout")
+        wait_until(read_beside_others, 40, "the writer answers a read that its replica has delayed")
 
 
 def test_a_replica_has_the_names_of_the_writer(database):

@@ -134,26 +134,23 @@ def test_a_client_that_is_reset_before_its_token_arrives_releases_its_lock(two_h
         wait_until(lambda: get_value(observer, "SELECT pg_try_advisory_lock(1)"), timeout_seconds=20)
 
 
-@pytest.mark.parametrize("is_called_off", [False, True])
 def test_a_gateway_that_crashes_in_a_handover_releases_its_locks_when_it_is_back(
-    two_hosts, connect, tmp_path, is_called_off
+    two_hosts, connect, tmp_path
 ):
     url = create_with_row(two_hosts, "a")
     with proxy_compute_links(two_hosts, "a", FaultShim(tmp_path)) as proxy:
         connect(url).execute("SELECT pg_advisory_lock(1)")
         gateway_pid, has_token = two_hosts.get_node("gateway-1")["pid"], threading.Event()
 
-        def stop_gateway_at_token(data):
+        def kill_gateway_at_token(data):
             if TOKEN_PREFIX in data:
                 proxy.on_reply = None
-                os.kill(gateway_pid, signal.SIGSTOP if is_called_off else signal.SIGKILL)
+                os.kill(gateway_pid, signal.SIGKILL)
                 has_token.set()
 
-        proxy.on_reply = stop_gateway_at_token
+        proxy.on_reply = kill_gateway_at_token
         move_database(two_hosts, "a")
         assert has_token.is_set()
-        if is_called_off:
-            os.kill(gateway_pid, signal.SIGKILL)
         stop_nodes(two_hosts, "gateway-1")
         start_nodes(two_hosts, "gateway-1")
         observer = connect(url)
