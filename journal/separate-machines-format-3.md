@@ -66,7 +66,7 @@ committed in a loop and held 200 idle sessions. **No session closed, every answe
 | Its host is cut off | **4.0 and 3.4 s** | About 25 and 8 s |
 
 The target's 10 ms cannot be checked here: even in the best stretch, the p99 was 100 to 170 ms. The machines were also contended. Other tenants took 1.6 to 2.3 of the 8 vCPUs of one compute host, which is the one that took over
-after both partitions, and an idle statement took 13 ms. The 46,545 failed transactions all had 08007 or the crash's 40001. Of the latter, the benchmark did not count 279 as `crash_rollback`, which was not investigated.
+after both partitions, and an idle statement took 13 ms. The 46,545 failed transactions all had 08007 or 40001. Of the latter, 279 were [not the crash's](bugs/protocol/unexplained-errors-on-separate-machines.md).
 
 `bench read-scaling --sessions 1000 --peak-seconds 6`, with a host of 8 vCPUs for each of the four computes, and one client machine with two gateways. No read was stale.
 

@@ -8,4 +8,7 @@ Found by the independent test of the core.
 
 **Fix.** Schedules give way too, after the minimums, and the state reserves its memory, which neighbors' caches give up as for a schedule. If the host still cannot grant the units, the remaining sessions end with 57P02 after 15 s without growth. That timeout is shared, since a gateway resumes only a few at a time.
 
+**Rejected later.** Keeping the idle ones in their gateway until their next request. No compute would know them, so `pg_terminate_backend`, idle timeouts and connection limits would miss them, and their temporary tables and marks would expire anyway.
+A longer timeout only delays the requests of the sessions that wait behind them.
+
 **Tests.** `test_late_sessions_take_their_units_back_from_a_reservation` and `test_sessions_that_find_no_room_after_a_crash_end` in `test_delayed_shrink.py`, and `HostBudgetTest.BusyNeighborGivesItsCacheToResumingSessions`.

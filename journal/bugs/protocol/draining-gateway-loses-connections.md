@@ -15,6 +15,9 @@ Found by the independent test of the operator's tools.
   2. Open during requests of over 20 ms (849b01f6): an earlier cancel request was still lost.
   3. Open during every request (42571805): each close first dropped SYNs for 10 ms or more, and each dropped SYN costs a TCP retransmission timeout. With one query every 18 ms, the independent test of this fix
      saw 27 to 33 of 60 psycopg logins take 1 to 7 s, 12 to 19 fail, and psql take up to 19.5 s. 15 of 130 cancel requests sent immediately after their query were lost. That was worse than the bug.
-- **Cost.** A connection that meets the filter takes a second longer, once in a drain. An application gateway exits 0.5 s later.
+- **Examined by reading, and not built.** asyncpg takes an unexpected answer to its SSL request for a connection error, while libpq would read `N` and a 57P03 as usual. But asyncpg's cancel requests begin with the same bytes.
+  That answer is safe only while no request runs, which a gateway in use cannot wait for, and a refused cancel request fails that connection's next query. postgres.js tries its next host after a close without an error, and libpq does not,
+  so that would need a guess of the driver from its startup packet.
+- **Cost.** A connection that meets the filter takes a second longer, once in a drain. With psycopg 3.1.7 it fails instead, as the independent test of the record of clients' requests found: that driver polls libpq before its socket has connected. An application gateway exits 0.5 s later.
 - **Tests.** `test_draining_gateway_serves_the_connections_that_it_has_not_yet_accepted`, `test_draining_gateway_cancels_and_opens_no_session`, `test_drained_gateway_answers_pending_connections_before_it_exits`,
   and the expected failure `test_asyncpg_passes_a_draining_gateway`.
