@@ -12,6 +12,7 @@ from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from history import replacement_load
 from history.checker import Report, check_round
 from history.faulty_archive import FaultyArchive, start_faulty_archive
 from history.nemesis import (ARCHIVE_FAULT_WEIGHTS, RECOVERY_TIMEOUT_SECONDS, REPLICA_FAULT_WEIGHTS,
@@ -53,6 +54,7 @@ class Campaign:
             cluster.create_database("template")
             url = cluster.run("db", "clone", "template", DATABASE_NAME).stdout.strip()
             cluster.drop_database("template")
+            replacement_load.create_table(url)
         else:
             url = cluster.create_database(DATABASE_NAME)
         if options.has_read_replicas():

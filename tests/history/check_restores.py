@@ -48,8 +48,7 @@ def check_restores(record: Round, committed_ids: set[int], final_state: Database
     readers: list[Transaction] = []
     for restore in record.restores:
         if restore.state is None:
-            if not restore.may_fail:
-                yield Violation("restore-failure", str(restore.error))
+            yield Violation("restore-failure", str(restore.error))
             continue
         for violation in _check_contents(record, committed_ids, restore.time, restore.state):
             yield Violation(f"restore-{violation.kind}", f"at {restore.time}: {violation.description}")

@@ -131,7 +131,6 @@ class Restore:
     time: float
     state: DatabaseState | None = None
     error: str | None = None
-    may_fail: bool = False  # A fault interrupted it, and its failure has changed nothing.
 
 
 @dataclass(slots=True)

@@ -9,6 +9,7 @@ from history import schema
 from history.cluster_control import ClusterControl
 from history.faulty_archive import FaultyArchive
 from history.records import Restore, Round
+from history.replacement_load import ReplacementLoad, check_histories, read_row_ids
 from history.session import run_with_retries
 from support.cluster import Cluster, wait_until
 
@@ -18,7 +19,7 @@ ROTATION_TIMEOUT_SECONDS = 180
 
 
 class Restorer:
-    """Adds to `record.restores`. No client may be running."""
+    """Adds to `record.restores`. No client of the round may be running."""
 
     def __init__(self, cluster: Cluster, database_name: str, record: Round) -> None:
         self._cluster = cluster
@@ -74,29 +75,30 @@ class Restorer:
             self._restore_copy(cluster, f"{self._name}.{control.database_status['id']}", restore, "latest")
 
     def restore_in_place(self, url: str) -> None:
-        """Kills the controller meanwhile, and afterwards returns to the replaced database."""
+        """Clients commit meanwhile, and the controller is killed. Returns to the replaced database."""
         cluster = self._cluster
         control = ClusterControl(cluster, self._name)
         control.refresh()
         restore, moment = self._add_restore()
         command = cluster.make_command("db", "restore", self._name, "--at", moment, "--in-place")
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-            assert process.stderr
-            restore.error = process.stderr.readline()
-            time.sleep(self._random.uniform(0, 0.5))
-            control.kill(control.get_names("controller"))
-            cluster.run("up")
-            restore.error += process.stderr.read()[-2000:]
-        wait_until(lambda: all(database["state"] != "creating"
-                               for database in cluster.run_json("db", "list")["databases"]), TIMEOUT_SECONDS)
-        old_id, new_id = control.database_status["id"], cluster.get_database_status(self._name)["id"]
-        if (process.returncode == 0) != (new_id != old_id):
-            restore.error += f"status {process.returncode}; the id was {old_id}, and is {new_id}"
-        elif process.returncode == 0:
-            self._read_state(restore, url)
-        else:
-            # The controller may have died before it had called the storage nodes.
-            restore.may_fail = "the seeding was lost" in restore.error
-        if new_id != old_id:
-            cluster.drop_database(f"{self._name}.{new_id}")
-            cluster.run("db", "undrop", f"{self._name}.{old_id}")
+        load = ReplacementLoad(url)
+        with load.run_clients():
+            with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+                assert process.stderr
+                output = process.stderr.readline()
+                time.sleep(self._random.uniform(0, 0.5))
+                control.kill(control.get_names("controller"))
+                cluster.run("up")
+                output += process.stderr.read()[-2000:]
+            old_id, new_id = control.database_status["id"], cluster.get_database_status(self._name)["id"]
+            if process.returncode != 0 or new_id == old_id:
+                restore.error = f"{output}status {process.returncode}; the id was {old_id}, and is {new_id}"
+                return
+            load.wait_for_commit(is_in_replaced_database=False)
+        self._read_state(restore, url)
+        restored_ids = read_row_ids(url)
+        cluster.drop_database(f"{self._name}.{new_id}")
+        cluster.run("db", "undrop", f"{self._name}.{old_id}")
+        if problems := list(check_histories(load.commits, read_row_ids(url), restored_ids)):
+            restore.state, restore.error = None, "; ".join(problems[:10])
+        load.clear_table()

@@ -9,6 +9,7 @@ from history.onsale import REQUIRED_CHECKS
 from history.records import (ACCOUNTS_PER_BRANCH, ESCROW_LIMIT, TICKET_QUOTA, DatabaseState, Fault,
                              ResourceSample, Restore, Round, SizeSample, Statement, Transaction,
                              encode_record, get_history_path, write_round)
+from history.replacement_load import Commit, check_histories
 
 READ_COMMITTED = "read committed"
 X, Y = 1, 2
@@ -480,3 +481,14 @@ def test_bookings_must_obey_their_policy_and_constraint(expected, fields):
     record = make_round(transactions, receipt_ids=[1, 2] if transactions[1].has_receipt else [1])
     record.final_state.bookings = [(each.id, *each.booking) for each in transactions if each.has_receipt]
     assert get_violation_kinds(record) == expected
+
+
+@pytest.mark.parametrize("start, replaced_ids, restored_ids, expected_problem", [
+    (0, {1}, {2}, None), (0, set(), {2}, "is lost"), (0, {1}, set(), "is lost"),
+    (0, {1}, {1, 2}, "both databases"), (3, {1}, {2}, "began after")])
+def test_a_restore_in_place_must_leave_two_consecutive_histories(
+    start, replaced_ids, restored_ids, expected_problem
+):
+    commits = [Commit(1, start, 4, True), Commit(2, 1, 2, False)]
+    problems = list(check_histories(commits, replaced_ids, restored_ids))
+    assert [expected_problem in problem for problem in problems] == [True] * bool(expected_problem)

@@ -15,7 +15,9 @@ Each such round also restores in a new cluster with only the newest key, and in 
 
 The bookings found nothing in either release, so only `test_bookings_must_obey_their_policy_and_constraint` shows that their checks can fail.
 
-**Not covered.** A restore in place beside running clients: the checker assumes one history, so `test_restore_fencing.py` has that. Clock differences stay in `test_every_restore_of_a_faulty_history_is_exact_or_fails`.
+The round's checker assumes one history, so the restore in place has clients and checks of its own, in `replacement_load.py`.
+
+**Not covered.** Clock differences stay in `test_every_restore_of_a_faulty_history_is_exact_or_fails`.
 
 **Cost.** One test of 67 s on a loaded machine.
 
