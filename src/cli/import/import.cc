@@ -223,9 +223,15 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
   }
   const std::vector<std::string> unverified_index_names =
       CompareSourceIndexes(options.source_url, index_names);
-  if (options.only_checks) return std::nullopt;
+  if (options.only_checks) {
+    if (unverified_index_names.empty()) return std::nullopt;
+    fmt::print(
+        stderr,
+        "Note: the source cannot evaluate index {} for this user, so it is checked in a temporary copy.\n",
+        unverified_index_names.front());
+  }
 
-  StagingDatabase staging(api, settings);
+  StagingDatabase staging(api, options.only_checks ? trial_settings : settings);
   {
     const std::unique_ptr<Connection> target = OpenImportSession(staging.GetUrl());
     RequireKnownFailures(CreateObjects(*target, schema.before_data), problems);
@@ -235,6 +241,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     RequireKnownFailures(CreateObjectsOnRows(*target, schema.after_data, evaluation_settings), problems);
     RequireKnownDefinitions(*target, definitions);
     RequireZoneIndependentIndexes(*target, unverified_index_names, evaluation_settings);
+    if (options.only_checks) return std::nullopt;
     RequireKnownFailures(ApplyRestrictions(*target, restrictions), problems);
     target->Execute(evaluation_settings + "ANALYZE");
     RequireKnownFailures(ApplyDefaults(*target, defaults), problems);

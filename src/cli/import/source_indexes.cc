@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -12,6 +13,11 @@ namespace tusker::cli {
 namespace {
 
 using bench::Connection;
+
+// The first two are 26 hours apart, so every date differs in one of them.
+constexpr const char* kOtherZones[] = {"Etc/GMT-14", "Etc/GMT+12", "Asia/Kathmandu"};
+constexpr char kZoneProblem[] =
+    "depends on the time zone, and the source cannot show under which it was written";
 
 struct RoutineIndex {
   std::string name;
@@ -108,6 +114,17 @@ std::optional<bool> HasEvaluatedEntries(Connection& source, const RoutineIndex& 
              .GetInteger() != 0;
 }
 
+// Changes the time zone until the transaction is rolled back to a savepoint.
+bool DependsOnTimeZone(Connection& source, const RoutineIndex& index) {
+  // The text of a timestamptz would depend on the zone by itself.
+  const std::string query = fmt::format("SELECT sum(hashtext(md5(record_send(ROW(ctid, {}))))) FROM {}",
+                                        absl::StrJoin(index.keys, ", "), index.FormatEvaluatedRows());
+  const std::string digest = source.Execute(query).GetText();
+  return std::ranges::any_of(kOtherZones, [&](const char* zone) {
+    return source.Execute(fmt::format("SET LOCAL TimeZone = '{}'; {}", zone, query)).GetText() != digest;
+  });
+}
+
 [[noreturn]] void ThrowIndexError(std::string_view name, std::string_view problem) {
   throw std::runtime_error(fmt::format(
       "nothing was imported, because index {} {}. Add the application's settings to the URL, as in "
@@ -153,7 +170,13 @@ std::vector<std::string> CompareSourceIndexes(const std::string& url,
           fmt::format("has other entries than its routine gives under the source's defaults (time zone {})",
                       zone.GetText(0, 0)));
     const bool is_zone_in_url = zone.GetInteger(0, 1) != 0;
-    if (!has_entries.has_value() && !is_zone_in_url) unverified_names.push_back(index.name);
+    if (has_entries.has_value() || is_zone_in_url) continue;
+    try {
+      if (DependsOnTimeZone(*source, index)) ThrowIndexError(index.name, kZoneProblem);
+    } catch (const bench::SqlError&) {
+      unverified_names.push_back(index.name);
+    }
+    source->Execute("ROLLBACK TO comparison");
   }
   return unverified_names;
 }
@@ -165,14 +188,12 @@ void RequireZoneIndependentIndexes(Connection& target, const std::vector<std::st
         SELECT format('SELECT FROM tusker_check(%s::oid) WHERE object_name = %L', indrelid, relname)
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = $1::regclass)",
                                                            {name});
-    // The first two are 26 hours apart, so every date differs in one of them.
-    for (const char* const zone : {"Etc/GMT-14", "Etc/GMT+12", "Asia/Kathmandu"}) {
+    for (const char* const zone : kOtherZones) {
       if (target
               .Execute(
                   fmt::format("{}SET LOCAL TimeZone = '{}'; {}", evaluation_settings, zone, check.GetText()))
               .GetRowCount() > 0)
-        ThrowIndexError(name,
-                        "depends on the time zone, and the source cannot show under which it was written");
+        ThrowIndexError(name, kZoneProblem);
     }
   }
 }

@@ -15,7 +15,8 @@ std::set<std::string> ListIndexNames(bench::Connection& connection);
 // A routine that claims to be immutable can depend on the session's time zone, or on another setting. The
 // copy builds its indexes under the defaults of `url`, so those among `index_names` that call a routine must
 // have the entries that these defaults give. Otherwise the application's queries would miss rows in the copy.
-// Returns the names of those that lookups cannot compare, unless `url` sets the time zone.
+// One that lookups cannot compare must not depend on the time zone, unless `url` sets that. Returns the names
+// of those for which the source cannot show this either.
 std::vector<std::string> CompareSourceIndexes(const std::string& url,
                                               const std::set<std::string>& index_names);
 

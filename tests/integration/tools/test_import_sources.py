@@ -196,7 +196,8 @@ DAY_SCHEMA = """
 def test_an_index_of_another_time_zone_is_named(run_import, reference_url, definition):
     application_url = reference_url + "?options=-cTimeZone%3DAmerica/New_York"
     run_psql(application_url, DAY_SCHEMA + f"CREATE INDEX by_day ON closing {definition}")
-    check_refusal(run_import, reference_url, "index public.by_day")
+    for flags in [], ["--check"]:
+        check_refusal(run_import, reference_url, "index public.by_day", *flags)
     check_equal_copy(run_import, application_url, "SELECT id FROM closing WHERE get_day(at) = '2027-01-01'")
 
 
@@ -222,7 +223,9 @@ def test_a_user_who_cannot_execute_the_routine_of_an_index_imports_it(run_import
         REVOKE EXECUTE ON FUNCTION get_key, get_day FROM PUBLIC;
         CREATE INDEX ON closing (get_key(note)); CREATE INDEX by_day ON closing (get_day(at))""")
     url = reference_url.replace("//tusker", f"//{user}")
-    check_refusal(run_import, url, "index public.by_day depends on the time zone", "--allow-live-source")
+    for flag in "--check", "--allow-live-source":
+        check_refusal(run_import, url, "index public.by_day depends on the time zone", flag)
     run_psql(reference_url, "DROP INDEX by_day")
-    result = run_import(url, "--allow-live-source")
-    assert result.returncode == 0, result.stderr
+    for flag in "--check", "--allow-live-source":
+        result = run_import(url, flag)
+        assert result.returncode == 0, result.stderr

@@ -1,0 +1,13 @@
+# `db import --check` accepted a source that the import then refused
+
+**Found by** the review of [the check of indexes](dump-and-import-ignore-application-time-zone.md).
+
+**Symptom.** With a `brin` index on a routine that depends on the time zone, or a user without `EXECUTE` on it, `--check` printed "The database can be imported", and the import failed after it had copied every table.
+
+**Cause.** An index that lookups cannot compare was only checked in the copy, which `--check` does not make.
+
+**Fix.** The source computes a digest of the keys in each zone. It hashes their binary form, since the text of a `timestamptz` differs by itself. Only if that fails is the copy needed, and `--check` then makes and discards one.
+
+**Cost.** Four scans of the source's table for each such index, in place of three checks of the copy's. Not measured.
+
+**Tests.** `test_an_index_of_another_time_zone_is_named` and `test_a_user_who_cannot_execute_the_routine_of_an_index_imports_it`.
