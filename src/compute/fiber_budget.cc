@@ -37,7 +37,9 @@ int64_t GetUsableHeadroomBytes(const memory::Accountant& accountant) {
 FiberBudget::FiberBudget(memory::Accountant& accountant)
     : accountant_(accountant),
       max_stack_count_(GetMaxStackCount()),
-      reservation_(accountant, memory::Consumer::kStacks) {}
+      reservation_(accountant, memory::Consumer::kStacks) {
+  accountant.SetStackChargeBytes(kStackChargeBytes);
+}
 
 void FiberBudget::AddParkedJob() {
   const std::lock_guard lock(mutex_);
@@ -61,7 +63,7 @@ void FiberBudget::RemoveParkedJob() {
 void FiberBudget::UpdateHeadroom() {
   if (IsMutationEnabled("admit_without_room_for_stacks")) return;
   const int64_t kept_bytes = std::min(kMiB, accountant_.GetCapBytes() / kStackShareDivisor);
-  const int64_t bytes = GetUsableHeadroomBytes(accountant_);
+  const int64_t bytes = GetUsableHeadroomBytes(accountant_) - accountant_.GetTrimmedStackBytes();
   headroom_ = bytes < kept_bytes           ? Headroom::kForNone
               : bytes < kept_bytes * 3 / 2 ? Headroom::kForHolders
                                            : Headroom::kForAll;

@@ -12,6 +12,7 @@
 #include "common/error.h"
 #include "common/units.h"
 #include "io/fiber_set.h"
+#include "io/fiber_stack.h"
 
 #if defined(__has_feature)
 #define TUSKER_HAS_FEATURE(feature) __has_feature(feature)
@@ -41,7 +42,6 @@ using boost::context::detail::jump_fcontext;
 using boost::context::detail::make_fcontext;
 using boost::context::detail::transfer_t;
 
-constexpr size_t kGuardBytes = 64 * kKiB;
 // The top of a stack, where a parked fiber has its frames.
 [[maybe_unused]] constexpr size_t kSanitizedBytes = 256 * kKiB;
 constexpr size_t kMinFreeStackBytes = 512 * kKiB;
@@ -58,15 +58,6 @@ constexpr int64_t kSlowSliceNs = 8 * kTimeSliceNs;
 
 constinit thread_local Fiber* current_fiber = nullptr;
 constinit thread_local int calls_until_clock_read = kCallsPerClockRead;
-
-char* MapStack() {
-  void* memory = mmap(nullptr, kFiberStackBytes, PROT_READ | PROT_WRITE,
-                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
-  TUSKER_CHECK(memory != MAP_FAILED);
-  TUSKER_CHECK(mprotect(memory, kGuardBytes, PROT_NONE) == 0);
-  madvise(memory, kFiberStackBytes, MADV_NOHUGEPAGE);
-  return static_cast<char*>(memory);
-}
 
 }  // namespace
 
@@ -89,7 +80,7 @@ Fiber::~Fiber() {
       __lsan_unregister_root_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
   TUSKER_IF_ASAN(
       __asan_unpoison_memory_region(stack_bottom_ + kFiberStackBytes - kSanitizedBytes, kSanitizedBytes));
-  munmap(stack_bottom_, kFiberStackBytes);
+  UnmapStack(stack_bottom_);
 }
 
 Fiber* Fiber::GetCurrent() { return current_fiber; }
@@ -160,6 +151,16 @@ void Fiber::TrimStack() {
   if (lowest_frame_ >= retained_bottom) return;
   madvise(stack_bottom_, retained_bottom - stack_bottom_, MADV_DONTNEED);
   lowest_frame_ = retained_bottom;
+}
+
+size_t Fiber::ReleaseUnusedStack() {
+  // For the frames of this function and of madvise.
+  constexpr size_t kMarginBytes = 2 * kKiB;
+  constexpr size_t kPageBytes = 4 * kKiB;
+  const auto* frame = static_cast<const char*>(__builtin_frame_address(0));
+  const size_t unused_bytes = (frame - stack_bottom_ - kMarginBytes) / kPageBytes * kPageBytes;
+  madvise(stack_bottom_, unused_bytes, MADV_DONTNEED);
+  return kFiberStackBytes - unused_bytes;
 }
 
 size_t Fiber::MeasureFreeStackBytes() {

@@ -9,6 +9,8 @@ memory::AccountScope* GetAccountScope() {
   return fiber != nullptr ? fiber->account_scope : nullptr;
 }
 
+size_t ReleaseUnusedStack() { return Fiber::GetCurrent()->ReleaseUnusedStack(); }
+
 void SetAccountScope(memory::AccountScope* scope) { Fiber::GetCurrent()->account_scope = scope; }
 
 buffer::MissScope* ExchangeMissScope(buffer::MissScope* scope) {

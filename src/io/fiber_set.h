@@ -37,6 +37,8 @@ class Fiber {
   // The fiber must be the current one.
   void Park();
 
+  // See io::ReleaseUnusedStack. The fiber must be the current one.
+  size_t ReleaseUnusedStack();
   // Returns the unused bytes below the caller's frame.
   size_t MeasureFreeStackBytes();
   // The fiber must be the current one.

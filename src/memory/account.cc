@@ -1,5 +1,7 @@
 #include "memory/account.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <exception>
 #include <utility>
@@ -11,7 +13,6 @@
 #include "io/fiber_local.h"
 #include "memory/accountant.h"
 #include "memory/arbiter.h"
-#include "memory/lost_memory_exception.h"
 
 namespace tusker::memory {
 namespace {
@@ -226,31 +227,46 @@ void AccountScope::Add(int64_t bytes) {
 void AccountScope::ExtendBudget(int64_t bytes) {
   std::exception_ptr exception;
   try {
-    while (!IsCovered(swapped_bytes_ + bytes)) {
-      const int64_t required_bytes = RoundUpToStep(held_bytes_ + swapped_bytes_ + bytes);
-      Claim& claim = GetClaim();
-      claim.ThrowIfFailed();
-      CheckOverdraft();
-      const Claim::Outcome outcome = accountant_.GetArbiter().Extend(
-          claim, {required_bytes, required_bytes, GetRetainedBytes(), CanRerunAfterOutput(),
-                  CountSwappableBytes(), is_spilling_});
-      if (outcome == Claim::Outcome::kRerun) Rerun(required_bytes);
-      if (outcome == Claim::Outcome::kSwapOut) SwapOut();
-    }
-    if (swap_image_ != nullptr) ReadSwapImage();
+    do {
+      WaitForBudget(bytes);
+      if (swap_image_ != nullptr) ChargeAndReadSwapImage();
+    } while (!IsCovered(bytes));
     return;
   } catch (...) {
     if (swap_image_ == nullptr) throw;
     exception = std::current_exception();  // A fiber must not park inside a catch block.
   }
-  RestoreOrDiscardSwapImage();
-  try {
-    std::rethrow_exception(exception);
-  } catch (Error& error) {
-    if (HasLostMemory() && !IsMutationEnabled("continue_with_lost_memory"))
-      throw LostMemoryException(std::move(error));
-    throw;
+  FailWhileSwappedOut(exception);
+}
+
+void AccountScope::WaitForBudget(int64_t bytes) {
+  const absl::Cleanup recharge_stack = [this] { RechargeStack(); };
+  while (!IsCovered(swapped_bytes_ + bytes)) {
+    const int64_t required_bytes = RoundUpToStep(held_bytes_ + swapped_bytes_ + bytes);
+    Claim& claim = GetClaim();
+    claim.ThrowIfFailed();
+    CheckOverdraft();
+    const Claim::Outcome outcome =
+        accountant_.GetArbiter().Extend(claim, {required_bytes, required_bytes, GetRetainedBytes(),
+                                                CanRerunAfterOutput(), CountSwappableBytes(), is_spilling_});
+    if (outcome == Claim::Outcome::kRerun) Rerun(required_bytes);
+    if (outcome == Claim::Outcome::kSwapOut) SwapOut();
   }
+}
+
+bool AccountScope::CanRequestBudgetAgain() const {
+  return HasClaim() && !is_urgent_ && io::InterruptionScope::IsInterruptible() &&
+         !IsMutationEnabled("keep_budget_without_memory");
+}
+
+void AccountScope::RequestBudgetAgain(int64_t bytes) {
+  CountRarePath("memory.budget_requested_again");
+  SetHeldBytes(held_bytes_ - bytes);
+  const absl::Cleanup count_bytes = [&] { SetHeldBytes(held_bytes_ + bytes); };
+  // Any budget keeps its precedence over the statements that have not begun.
+  accountant_.GetArbiter().Trim(GetClaim(), std::max<int64_t>(held_bytes_, 1));
+  // With an image, `bytes` are swapped_bytes_.
+  swap_image_ != nullptr ? WaitForBudget(0) : ExtendBudget(bytes);
 }
 
 bool AccountScope::TryAdd(int64_t bytes) {

@@ -7,13 +7,16 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <exception>
 #include <functional>
 #include <memory>
 
+#include "common/sqlstate.h"
 #include "memory/accountant.h"
 
 namespace tusker::memory {
 
+class ErrorHandlerScope;
 class RerunScope;
 class SwapImage;
 class SwappableBuffer;
@@ -85,7 +88,8 @@ class AccountScope {
   // Call it during a lock wait that keeps the stack. Parks until `wait_ended` is set, or the statement has
   // nothing left to swap out. Call SwapIn after the wait, which parks and throws like Reservation::Grow.
   static void SwapOutOnRequest(io::Event& wait_ended);
-  static void SwapIn();
+  // If the wait has failed with `exception`, this throws that.
+  static void SwapIn(const std::exception_ptr& exception);
   // True if the statement has failed without getting its swapped memory back. No exception handler may
   // continue it, and no cursor that it may have advanced may be read.
   static bool HasLostMemory();
@@ -143,6 +147,8 @@ class AccountScope {
 
  private:
   friend class Accountant;
+  friend class Arbiter;
+  friend class ErrorHandlerScope;
   friend class InheritedStateScope;
   friend class LockWaitScope;
   friend class Reservation;
@@ -154,13 +160,31 @@ class AccountScope {
 
   // Waits until the budget covers `bytes` more, and nothing is swapped out.
   void ExtendBudget(int64_t bytes);
+  // Waits until the budget covers `bytes` more, and what is swapped out. May swap out.
+  void WaitForBudget(int64_t bytes);
+  // The statement counts `bytes` whose charge has not succeeded. Returns their budget, and waits for it
+  // again.
+  bool CanRequestBudgetAgain() const;
+  void RequestBudgetAgain(int64_t bytes);
+
   // What SwapOut would release now. Zero if the statement can be rerun instead.
   int64_t CountSwappableBytes() const;
   void SwapOut();
   // Requires a budget for swapped_bytes_.
+  void ChargeAndReadSwapImage();
+  // Requires held_bytes_ and the charge to include swapped_bytes_.
   void ReadSwapImage();
-  // Before an exception leaves a wait.
+  // Throws `exception`, which has ended a wait while swap_image_ exists, or a LostMemoryException for it.
+  [[noreturn]] void FailWhileSwappedOut(std::exception_ptr exception);
+  bool HasHandler(const std::exception_ptr& exception) const;
+  // Does not wait for other statements.
   void RestoreOrDiscardSwapImage();
+
+  // Call it in each iteration of a wait that keeps the stack, and RechargeStack after the wait. Releases the
+  // stack's unused pages and their charge if the arbiter's queue stands still.
+  static void TrimStackOnRequest();
+  bool CanTrimStack() const;
+  void RechargeStack();
 
   bool IsCovered(int64_t bytes) const;
   void SetHeldBytes(int64_t bytes);
@@ -186,8 +210,11 @@ class AccountScope {
   int64_t largest_allocation_bytes_ = 0;
   std::unique_ptr<SwapImage> swap_image_;
   int64_t swapped_bytes_ = 0;  // Reserved by their owners, but neither held nor charged.
+  int64_t trimmed_stack_bytes_ = 0;
+  bool is_stack_trimmed_ = false;
   RerunScope* rerun_scope_ = nullptr;
-  bool is_awaiting_memory_ = false;  // Or it waits for AdmitResumption.
+  const ErrorHandlerScope* error_handler_ = nullptr;  // The innermost one.
+  bool is_awaiting_memory_ = false;                   // Or it waits for AdmitResumption.
   bool is_awaiting_lock_ = false;
   bool has_pending_reply_ = false;
   bool is_urgent_ = false;
@@ -242,6 +269,23 @@ class RerunScope {
   int64_t required_bytes_ = 0;
   RerunQueue* queue_ = nullptr;
   bool has_written_ = false;
+};
+
+// A region whose errors a handler catches if `is_handled`. A statement that gets such an error while it is
+// swapped out waits for its memory. With any other error it ends at once.
+class ErrorHandlerScope {
+ public:
+  explicit ErrorHandlerScope(absl::FunctionRef<bool(SqlState)> is_handled);
+  ErrorHandlerScope(const ErrorHandlerScope&) = delete;
+  ErrorHandlerScope& operator=(const ErrorHandlerScope&) = delete;
+  ~ErrorHandlerScope();
+
+ private:
+  friend class AccountScope;
+
+  AccountScope* const scope_;
+  const absl::FunctionRef<bool(SqlState)> is_handled_;
+  const ErrorHandlerScope* outer_ = nullptr;
 };
 
 // Tells the arbiter that the calling fiber waits for another transaction, and so will free no memory by

@@ -12,13 +12,15 @@
 #include "io/fiber_local.h"
 #include "memory/account.h"
 #include "memory/arbiter.h"
+#include "memory/lost_memory_exception.h"
+#include "memory/mapped_region.h"
 
 namespace tusker::memory {
 namespace {
 
 constexpr int64_t kRequestPollIntervalNs = 100 * kMillisecond;
-// How long a statement that has failed waits for the memory that its exception handlers could read.
-constexpr int64_t kRestoreTimeoutNs = 500 * kMillisecond;
+// Thousands of lock waiters together poll no more often than this.
+constexpr int64_t kPollIntervalPerStackNs = 200 * kMicrosecond;
 
 // Runs the I/O of a swap. Memory may be exhausted, and only this frees it. So the file's buffer draws on the
 // fixed reserve, for one statement at a time, instead of on the budget of the calling statement.
@@ -47,15 +49,64 @@ bool AccountScope::HasLostMemory() {
 
 void AccountScope::SwapOutOnRequest(io::Event& wait_ended) {
   AccountScope* const scope = io::GetAccountScope();
-  while (scope != nullptr && scope->CountSwappableBytes() > 0 &&
-         !wait_ended.WaitUntil(io::GetMonotonicNs() + kRequestPollIntervalNs)) {
-    if (scope->accountant_.GetArbiter().IsSwapRequested()) scope->SwapOut();
+  if (scope == nullptr) return;
+  const Accountant& accountant = scope->accountant_;
+  while (scope->CountSwappableBytes() > 0 || scope->CanTrimStack()) {
+    const int64_t interval_ns = scope->CountSwappableBytes() > 0
+                                    ? 0
+                                    : accountant.GetUsedBytes(Consumer::kStacks) /
+                                          accountant.stack_charge_bytes_ * kPollIntervalPerStackNs;
+    if (wait_ended.WaitUntil(io::GetMonotonicNs() + std::max(interval_ns, kRequestPollIntervalNs))) return;
+    if (!accountant.GetArbiter().IsSwapRequested()) continue;
+    if (scope->CountSwappableBytes() > 0) scope->SwapOut();
+    TrimStackOnRequest();
   }
 }
 
-void AccountScope::SwapIn() {
-  if (AccountScope* const scope = io::GetAccountScope(); scope != nullptr && scope->swap_image_ != nullptr)
-    scope->ExtendBudget(0);
+void AccountScope::SwapIn(const std::exception_ptr& exception) {
+  AccountScope* const scope = io::GetAccountScope();
+  if (exception) {
+    if (scope != nullptr) scope->RechargeStack();
+    if (scope != nullptr && scope->swap_image_ != nullptr) scope->FailWhileSwappedOut(exception);
+    std::rethrow_exception(exception);
+  }
+  if (scope == nullptr) return;
+  const int64_t stack_bytes = scope->trimmed_stack_bytes_;
+  // Hundreds may wake at once, while another statement has the memory into which their stacks would grow.
+  if (scope->swap_image_ != nullptr ||
+      (stack_bytes > 0 && scope->accountant_.GetHeadroomBytes() < stack_bytes + kMiB)) {
+    scope->GetClaim();
+    scope->ExtendBudget(stack_bytes);
+  }
+  scope->RechargeStack();
+}
+
+bool AccountScope::CanTrimStack() const {
+  return !is_stack_trimmed_ && accountant_.stack_charge_bytes_ > 0 &&
+         io::InterruptionScope::IsInterruptible() && !CanRerun();
+}
+
+void AccountScope::TrimStackOnRequest() {
+  AccountScope* const scope = io::GetAccountScope();
+  if (scope == nullptr || !scope->accountant_.GetArbiter().IsSwapRequested() || !scope->CanTrimStack())
+    return;
+  CountRarePath("memory.stack_trimmed");
+  Accountant& accountant = scope->accountant_;
+  const auto resident_bytes =
+      static_cast<int64_t>(io::ReleaseUnusedStack() + kSystemPageBytes);  // A page table.
+  // A fiber that is no job of a worker has no charge.
+  const int64_t charged_bytes =
+      std::min(accountant.stack_charge_bytes_.load(), accountant.GetUsedBytes(Consumer::kStacks));
+  scope->is_stack_trimmed_ = true;
+  scope->trimmed_stack_bytes_ = std::max<int64_t>(charged_bytes - resident_bytes, 0);
+  accountant.trimmed_stack_bytes_ += scope->trimmed_stack_bytes_;
+  accountant.Release(Consumer::kStacks, scope->trimmed_stack_bytes_);
+}
+
+void AccountScope::RechargeStack() {
+  if (!std::exchange(is_stack_trimmed_, false)) return;
+  accountant_.ForceCharge(Consumer::kStacks, trimmed_stack_bytes_);
+  accountant_.trimmed_stack_bytes_ -= std::exchange(trimmed_stack_bytes_, 0);
 }
 
 int64_t AccountScope::CountSwappableBytes() const {
@@ -89,7 +140,7 @@ void AccountScope::SwapOut() {
   accountant_.GetArbiter().Trim(claim, held_bytes_);
 }
 
-void AccountScope::ReadSwapImage() {
+void AccountScope::ChargeAndReadSwapImage() {
   SetHeldBytes(held_bytes_ + swapped_bytes_);
   try {
     if (!accountant_.TryCharge(Consumer::kOperators, swapped_bytes_))
@@ -98,9 +149,46 @@ void AccountScope::ReadSwapImage() {
     SetHeldBytes(held_bytes_ - swapped_bytes_);
     throw;
   }
+  ReadSwapImage();
+}
+
+void AccountScope::ReadSwapImage() {
   swapped_bytes_ = 0;
   RunSwapIo(accountant_, accountant_.GetArbiter().GetSwapMutex(), [this] { swap_image_->Read(); });
   swap_image_ = nullptr;
+}
+
+bool AccountScope::HasHandler(const std::exception_ptr& exception) const {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const Error& error) {
+    for (const ErrorHandlerScope* handler = error_handler_; handler != nullptr; handler = handler->outer_) {
+      if (handler->is_handled_(error.sqlstate)) return true;
+    }
+    return false;
+  } catch (...) {
+    return false;
+  }
+}
+
+void AccountScope::FailWhileSwappedOut(std::exception_ptr exception) {
+  // Without swapped_bytes_, it is the read of the image that has failed.
+  if (swapped_bytes_ > 0 && HasHandler(exception) && !IsMutationEnabled("skip_handlers_while_swapped")) {
+    try {
+      WaitForBudget(0);
+      ChargeAndReadSwapImage();
+    } catch (...) {
+      exception = std::current_exception();
+    }
+  }
+  if (swap_image_ != nullptr) RestoreOrDiscardSwapImage();
+  try {
+    std::rethrow_exception(exception);
+  } catch (Error& error) {
+    if (HasLostMemory() && !IsMutationEnabled("continue_with_lost_memory"))
+      throw LostMemoryException(std::move(error));
+    throw;
+  }
 }
 
 void AccountScope::RestoreOrDiscardSwapImage() {
@@ -111,8 +199,9 @@ void AccountScope::RestoreOrDiscardSwapImage() {
     const int64_t required_bytes = held_bytes_ + swapped_bytes_;
     if (!is_rerun && swapped_bytes_ > 0 &&
         accountant_.GetArbiter().Extend(claim, {required_bytes, required_bytes, Claim::kAllBytes},
-                                        io::GetMonotonicNs() + kRestoreTimeoutNs) ==
-            Claim::Outcome::kGranted) {
+                                        /*deadline_ns=*/io::GetMonotonicNs()) == Claim::Outcome::kGranted &&
+        accountant_.TryChargeOrReclaim(Consumer::kOperators, swapped_bytes_, /*spares_working_set=*/false)) {
+      SetHeldBytes(required_bytes);
       return ReadSwapImage();
     }
   } catch (const Error&) {
@@ -125,6 +214,15 @@ void AccountScope::RestoreOrDiscardSwapImage() {
   // The pages are not resident, and their owners release this charge next.
   accountant_.ForceCharge(Consumer::kOperators, swapped_bytes_);
   SetHeldBytes(held_bytes_ + std::exchange(swapped_bytes_, 0));
+}
+
+ErrorHandlerScope::ErrorHandlerScope(absl::FunctionRef<bool(SqlState)> is_handled)
+    : scope_(io::GetAccountScope()), is_handled_(is_handled) {
+  if (scope_ != nullptr) outer_ = std::exchange(scope_->error_handler_, this);
+}
+
+ErrorHandlerScope::~ErrorHandlerScope() {
+  if (scope_ != nullptr) scope_->error_handler_ = outer_;
 }
 
 }  // namespace tusker::memory

@@ -265,7 +265,8 @@ bool Accountant::IsShort() const {
 
 bool Accountant::HasRoomForNewWork(int64_t bytes, bool yields_to_waiter) const {
   // The budgets of running statements do not count: they end, and the next ones get what is left.
-  return kFixedReserveBytes + GetFixedBytes() + (yields_to_waiter ? arbiter_->GetHeadBytes() : 0) + bytes <=
+  return kFixedReserveBytes + GetFixedBytes() + GetTrimmedStackBytes() +
+             (yields_to_waiter ? arbiter_->GetHeadBytes() : 0) + bytes <=
          std::min(GetAdmissionCapBytes(), max_cap_bytes_.load());
 }
 
@@ -368,7 +369,10 @@ bool Accountant::TryChargeOrReclaim(Consumer consumer, int64_t bytes, bool spare
 
 void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_bytes, AccountScope* scope) {
   waiting_bytes_ += bytes;
-  const absl::Cleanup stop_waiting = [&] { waiting_bytes_ -= bytes; };
+  const absl::Cleanup stop_waiting = [&] {
+    waiting_bytes_ -= bytes;
+    if (scope != nullptr) scope->RechargeStack();
+  };
   const int64_t timeout_ns =
       std::min(held_bytes > 0 || consumer == Consumer::kOperators ? kHolderTimeoutNs : kNewWorkTimeoutNs,
                max_stall_ns_.load());
@@ -377,6 +381,7 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
   const int64_t start_ns = scope != nullptr ? scope->GetStartNs() : now_ns;
   int64_t progress_ns = now_ns;
   int64_t growth_ns = now_ns;
+  int64_t grant_ns = now_ns;  // Of the statement's budget.
   int64_t max_free_bytes = GetFreeBytes();
   for (int64_t cap_bytes = GetCapBytes();; now_ns = io::GetMonotonicNs()) {
     if (std::exchange(cap_bytes, GetCapBytes()) < GetCapBytes()) growth_ns = now_ns;
@@ -394,6 +399,17 @@ void Accountant::WaitAndCharge(Consumer consumer, int64_t bytes, int64_t held_by
     // Small statements that hold memory while they wait could otherwise keep each other from finishing.
     if (is_granted && now_ns - growth_ns >= 2 * kGrowthTimeoutNs && scope != nullptr && scope->CanRerun())
       scope->Rerun(std::max(scope->held_bytes_, AccountScope::kMaxSmallBytes));
+    // The capacity has fallen since the grant. While the statement counts as running, no other gives way.
+    if (is_granted && has_budget && now_ns - std::max(growth_ns, grant_ns) >= 2 * kGrowthTimeoutNs &&
+        scope->CanRequestBudgetAgain()) {
+      waiting_bytes_ -= bytes;
+      const absl::Cleanup resume_waiting = [&] { waiting_bytes_ += bytes; };
+      scope->RequestBudgetAgain(bytes);
+      grant_ns = io::GetMonotonicNs();
+      progress_ns += grant_ns - now_ns;
+      continue;
+    }
+    AccountScope::TrimStackOnRequest();
 
     if (!is_granted || cap_bytes < max_cap_bytes || GetFreeBytes() > max_free_bytes + kMiB ||
         (!has_budget && arbiter_->CountRunningClaims() > 0)) {

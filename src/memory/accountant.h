@@ -217,6 +217,11 @@ class Accountant {
     swap_file_factory_ = std::move(factory);
   }
 
+  // What Consumer::kStacks is charged for each statement that waits. Without it, no stack is trimmed.
+  void SetStackChargeBytes(int64_t bytes) { stack_charge_bytes_ = bytes; }
+  // The part of that charge which waiting statements have given up. New work must not count on it.
+  int64_t GetTrimmedStackBytes() const { return trimmed_stack_bytes_.load(std::memory_order_relaxed); }
+
   // Freed memory is not returned to the system at once, so the process can grow by every byte that is
   // charged, whatever has been released. `handler` is therefore called, by whoever charges, once `bytes` more
   // have been charged. It measures the process, adjusts Consumer::kRuntime, and sets the next interval. It
@@ -308,6 +313,8 @@ class Accountant {
   std::atomic<int64_t> protected_pool_bytes_{0};
   std::atomic<int64_t> faulting_bytes_{0};
   std::atomic<int64_t> measured_bytes_{0};
+  std::atomic<int64_t> stack_charge_bytes_{0};
+  std::atomic<int64_t> trimmed_stack_bytes_{0};
   RecentMaximum new_work_bytes_;
   RecentMaximum stack_shortage_;
   RecentMaximum entitled_cap_bytes_;

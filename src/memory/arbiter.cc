@@ -49,6 +49,8 @@ constexpr int64_t kMaxHeadStartNs = 5 * kSecond;
 constexpr int64_t kMaxUnpinnedBytes = kMiB;
 // Long enough for the size controller to return the allocator's free pages.
 constexpr int64_t kPurgeTimeoutNs = 400 * kMillisecond;
+// A smaller decrease of the fixed memory does not postpone a refusal.
+constexpr int64_t kMinFixedDecreaseBytes = 64 * kKiB;
 
 int64_t GetPinnedShareBytes(int64_t max_cap_bytes) {
   return std::max(kBonusBytes, max_cap_bytes / kPinnedShareDivisor);
@@ -126,6 +128,7 @@ Outcome Arbiter::Extend(Claim& claim, BudgetRequest request, int64_t deadline_ns
     if (io::GetMonotonicNs() >= deadline_ns) return Outcome::kRefused;
     io::InterruptionScope::CheckInterruption();
     accountant_.CheckResumptionTimeout();
+    AccountScope::TrimStackOnRequest();
     const io::WaitEventScope wait_event(io::WaitEvent::kMemory);
     claim.decided.WaitUntil(
         lock, io::GetMonotonicNs() +
@@ -423,11 +426,16 @@ bool Arbiter::RefuseIfTooLarge(Pass& pass, Claim& claim) {
     }
     // Short statements and open transactions may still end. Even the permanent memory includes the
     // allocator's free pages, and what running statements have allocated without a reservation.
-    if (!claim.too_large_since_ns) claim.too_large_since_ns = pass.now_ns;
-    // So do the statements that have paused, until they have spilled.
+    // So the timeout restarts with each new minimum of that memory.
+    if (!claim.too_large_since_ns || pass.fixed_bytes <= claim.min_fixed_bytes - kMinFixedDecreaseBytes) {
+      claim.too_large_since_ns = pass.now_ns;
+      claim.min_fixed_bytes = pass.fixed_bytes;
+    }
+    // Paused statements count too until they have spilled, and a deadlock's victims until they have unwound.
     const HolderSummary holders = exceeds_maximum ? SummarizeHolders() : HolderSummary();
     const bool is_certain = exceeds_maximum && holders.running_count == 0 && holders.client_paced_bytes == 0;
-    if (pass.now_ns - std::max(*claim.too_large_since_ns, last_spill_ns_.load()) <
+    const int64_t victim_ns = IsMutationEnabled("refuse_before_victims_unwind") ? 0 : last_victim_ns_;
+    if (pass.now_ns - std::max({*claim.too_large_since_ns, last_spill_ns_.load(), victim_ns}) <
         (is_certain ? kPurgeTimeoutNs : kDeadlockTimeoutNs))
       return false;
     if (!claim.CanRerun() && !ListExcessWaiters().empty()) {

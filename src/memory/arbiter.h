@@ -95,7 +95,8 @@ struct Claim {
   int64_t wait_start_ns = 0;
   int64_t wait_end_ns = 0;
   std::optional<int64_t> too_large_since_ns;
-  WaitCallbacks callbacks;  // Empty if a fiber waits on `decided`.
+  int64_t min_fixed_bytes = 0;  // Since then.
+  WaitCallbacks callbacks;      // Empty if a fiber waits on `decided`.
   io::ConditionVariable decided;
 };
 
@@ -243,6 +244,7 @@ class Arbiter {
   const Claim* exempt_claim_ =
       nullptr;                  // Leads, because the one that pins most cannot go on. Guarded by mutex_.
   int64_t last_bypass_ns_ = 0;  // Guarded by mutex_.
+  int64_t last_victim_ns_ = 0;  // When FailAsDeadlocked was last called. Guarded by mutex_.
   // The last bypass that may have helped a holder to go on. Guarded by mutex_.
   int64_t last_relevant_bypass_ns_ = 0;
   uint64_t last_admission_serial_ = 0;  // Guarded by mutex_.

@@ -212,6 +212,7 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
 }
 
 void Arbiter::FailAsDeadlocked(Claim& claim) {
+  last_victim_ns_ = io::GetMonotonicNs();
   if (claim.request.can_rerun_after_output) {
     CountRarePath("memory.rerun_after_output");
     return EndWait(claim, Outcome::kRerun);

@@ -14,8 +14,13 @@
 
 namespace tusker::memory {
 
+class SwappableBuffer;
+
 // A bump allocator whose blocks are charged to a consumer. Not thread-safe. An allocation may park or throw
 // like Reservation::Grow. Constructing one allocates nothing.
+//
+// The larger blocks of Consumer::kOperators are a SwappableBuffer, so no other fiber may use them, and no
+// destructor may read them. Only AllocateResident and the objects that have a destructor are exempt.
 class Arena {
  public:
   // Not charged: for tests and tools.
@@ -32,6 +37,9 @@ class Arena {
     return std::exchange(position_, position_ + byte_count);
   }
 
+  // As Allocate, for memory that is never swapped out.
+  char* AllocateResident(size_t byte_count);
+
   std::string_view Copy(std::string_view bytes) {
     if (bytes.empty()) return "";
     return {static_cast<char*>(std::memcpy(Allocate(bytes.size()), bytes.data(), bytes.size())),
@@ -45,7 +53,7 @@ class Arena {
     if constexpr (std::is_trivially_destructible_v<T>) {
       return new (Allocate(sizeof(T))) T(std::forward<Arguments>(arguments)...);
     } else {
-      char* memory = Allocate(sizeof(Cleanup) + sizeof(T));
+      char* memory = AllocateResident(sizeof(Cleanup) + sizeof(T));
       T* object = new (memory + sizeof(Cleanup)) T(std::forward<Arguments>(arguments)...);
       cleanups_ = new (memory) Cleanup{[](void* pointer) { static_cast<T*>(pointer)->~T(); }, cleanups_};
       return object;
@@ -76,6 +84,7 @@ class Arena {
   struct Block {
     Block* previous;
     size_t size_bytes;
+    SwappableBuffer* swappable_buffer = nullptr;  // From the start to the resident allocations, at the end.
   };
   struct Cleanup {
     void (*destroy)(void*);  // The object follows this struct.

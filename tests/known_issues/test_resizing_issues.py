@@ -15,42 +15,28 @@ def connect(url):
     return psycopg.connect(url, autocommit=True, sslmode="disable")
 
 
-@expect_known_issue("the stacks of hundreds of waiting procedures leave no room for one that fits alone")
-def test_hundreds_of_procedures_that_fit_alone_finish_together(start_cluster):
-    url = start_cluster("--gateways", "1").create_database("shop", 1, 1)
-    block = b"""DO $$ BEGIN COMMIT; PERFORM pg_advisory_xact_lock_shared(0);
-                PERFORM repeat(repeat('x', 1000), 12000 + (random() * 0)::int); END $$"""
+def run_together(url, block, session_count):
+    """Returns the SQLSTATEs of sessions that all go on with `block` once they have got lock 0."""
     with contextlib.ExitStack() as stack:
-        holder, *sessions = (stack.enter_context(contextlib.closing(connect(url))) for _ in range(401))
+        holder, *sessions = (
+            stack.enter_context(contextlib.closing(connect(url))) for _ in range(session_count + 1))
         holder.execute(block)
         holder.execute("SELECT pg_advisory_lock(0)")
         for session in sessions:
             session.pgconn.send_query(block)
-        wait_until(lambda: holder.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount == len(sessions))
+            while session.pgconn.flush():
+                time.sleep(0.001)
+        wait_until(lambda: holder.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount == session_count, 60)
         holder.execute("SELECT pg_advisory_unlock(0)")
-        sqlstates = {session.pgconn.get_result().error_field(ord("C")) for session in sessions}
-    assert None in sqlstates and sqlstates <= {None, b"40P01", b"53200"}
-    check_known_issue(sqlstates != {None}, str(sqlstates))
+        return {session.pgconn.get_result().error_field(ord("C")) for session in sessions}
 
 
-@expect_known_issue("a waiting procedure's small values are not swapped out")
-def test_procedures_with_many_small_values_finish_together(start_cluster):
+@expect_known_issue("a waiting procedure keeps its text, its plans and about 45 KiB of other memory")
+@pytest.mark.parametrize("session_count, literal_bytes", [(400, 1), (4, 600_000)])
+def test_procedures_that_need_most_of_the_cap_finish_together(start_cluster, session_count, literal_bytes):
     url = start_cluster("--gateways", "1").create_database("shop", 1, 1)
-    block = b"""DO $$ BEGIN COMMIT;
-                  PERFORM array_agg(CASE WHEN n = 8000 THEN wait_and_grow()
-                  ELSE repeat('a', 1000 + n * 0) END) IS NULL FROM generate_series(1, 8000) n;
-                END $$"""
-    with contextlib.ExitStack() as stack:
-        holder, *sessions = (stack.enter_context(contextlib.closing(connect(url))) for _ in range(4))
-        holder.execute("""CREATE FUNCTION wait_and_grow() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
-            PERFORM pg_advisory_xact_lock_shared(0);
-            PERFORM repeat(repeat('b', 1000), 24000 + (random() * 0)::int) < 'a'; RETURN ''; END $$""")
-        holder.execute(block)
-        holder.execute("SELECT pg_advisory_lock(0)")
-        for count, session in enumerate(sessions, 1):
-            session.pgconn.send_query(block)
-            wait_until(lambda: holder.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount == count)
-        holder.execute("SELECT pg_advisory_unlock(0)")
-        sqlstates = {session.pgconn.get_result().error_field(ord("C")) for session in sessions}
+    block = b"""DO $$ BEGIN COMMIT; PERFORM repeat(repeat('x', 1000),
+                31000 + length(pg_advisory_xact_lock_shared(0)::text)) < '%s'; END $$""" % (b"x" * literal_bytes)
+    sqlstates = run_together(url, block, session_count)
     assert None in sqlstates and sqlstates <= {None, b"40P01", b"53200"}
     check_known_issue(sqlstates != {None}, str(sqlstates))

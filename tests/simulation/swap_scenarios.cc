@@ -57,18 +57,24 @@ class StampedBuffer {
   memory::SwappableBuffer swappable_;
 };
 
+// What happens to the first two statements. Only kNone adds more.
+enum class Fault : uint8_t {
+  kNone,
+  kCancel,        // The first times out while the second holds the memory that it has given up.
+  kHandledError,  // Likewise, but its lock wait fails, and it has a handler for that.
+  kLostCapacity,  // The second fits beside the first when it gets its budget, but not when it is charged.
+};
+
 class SwapRun {
  public:
-  // With `cancels_first`, the first statement times out while the second holds the memory that it has given
-  // up.
-  SwapRun(uint64_t seed, bool cancels_first)
-      : scheduler_(seed), generator_(scheduler_.GetGenerator()), cancels_first_(cancels_first) {}
+  SwapRun(uint64_t seed, Fault fault)
+      : scheduler_(seed), generator_(scheduler_.GetGenerator()), fault_(fault) {}
 
   void Run() {
     accountant_.AddReclaimer(&cache_, Accountant::kBufferPoolReclaimOrder);
     accountant_.SetSwapFileFactory([] { return std::make_unique<SparseSwapFile>(); });
     scheduler_.RunOnFiber(process_, [this] { cache_.Fill(); });
-    ends_.resize(cancels_first_ ? 2 : generator_.DrawUniform(2, 24));
+    ends_.resize(fault_ != Fault::kNone ? 2 : generator_.DrawUniform(2, 24));
     for (size_t index = 0; index < ends_.size(); ++index)
       process_.SpawnFiber([=, this] { RunSession(index); });
     if (!scheduler_.RunUntil([this] { return ended_count_ == ends_.size(); }, 300 * kSecond))
@@ -90,7 +96,7 @@ class SwapRun {
     if (index > 0) first_has_memory_.Wait();
     if (!is_in_pair) io::SleepFor(generator_.DrawLogarithmic(kMillisecond, 2 * kSecond));
     Timeout timeout{io::kNoDeadline};
-    if (is_in_pair ? cancels_first_ && index == 0 : generator_.DrawOneIn(5))
+    if (is_in_pair ? fault_ == Fault::kCancel && index == 0 : generator_.DrawOneIn(5))
       timeout.deadline_ns = io::GetMonotonicNs() + generator_.DrawUniform(3 * kSecond, 8 * kSecond);
     {
       const io::InterruptionScope interruption(&timeout);
@@ -135,42 +141,115 @@ class SwapRun {
 
   // The first two statements do not fit together, and the first waits for the second one's lock.
   void RunPairStatement(size_t index, std::list<StampedBuffer>& buffers) {
-    buffers.emplace_back(accountant_, kCapacityBytes * 2 / 3);
+    const bool loses_capacity = fault_ == Fault::kLostCapacity && index == 1;
+    if (loses_capacity) {
+      accountant_.SetMeasureHandler([this](int64_t) {
+        if (residual_.GetBytes() == 0) residual_.ForceGrow(kCapacityBytes / 4);
+      });
+      accountant_.SetMeasureInterval(0);
+    }
+    buffers.emplace_back(accountant_, loses_capacity ? kCapacityBytes * 3 / 10 : kCapacityBytes * 2 / 3);
     first_has_memory_.Set();
-    if (index == 0) return WaitForLock(1);
-    if (!cancels_first_) return;
+    if (index == 0) return fault_ == Fault::kHandledError ? HandleLockTimeout() : WaitForLock(1);
+    if (fault_ == Fault::kNone) return;
     ends_[index].Set();
     io::SleepFor(10 * kSecond);
   }
 
-  void WaitForLock(size_t holder_index) {
+  void HandleLockTimeout() {
+    const auto is_handled = [](SqlState state) { return state == sqlstate::kLockNotAvailable; };
+    try {
+      const memory::ErrorHandlerScope handler(is_handled);
+      WaitForLock(1, std::make_exception_ptr(Error(sqlstate::kLockNotAvailable, "lock timeout")));
+    } catch (const Error& error) {
+      if (is_handled(error.sqlstate)) return;
+    }
+    ReportViolation("the handler has not run");
+  }
+
+  void WaitForLock(size_t holder_index, const std::exception_ptr& exception = nullptr) {
     {
       const memory::LockWaitScope lock_wait;
       AccountScope::SwapOutOnRequest(ends_[holder_index]);
       ends_[holder_index].Wait();
     }
-    AccountScope::SwapIn();
+    AccountScope::SwapIn(exception);
   }
 
   Scheduler scheduler_;
   Generator& generator_;
-  const bool cancels_first_;
+  const Fault fault_;
   Process& process_ = scheduler_.StartProcess("compute");
   Accountant accountant_{kCapBytes};
   GreedyCache cache_{accountant_};
+  memory::Reservation residual_{accountant_, Consumer::kRuntime};
   io::Event first_has_memory_;
   std::deque<io::Event> ends_;
   size_t ended_count_ = 0;
 };
 
+// Queries that have sent rows wait with their stacks, which leave no room for any of them. Most are rerun
+// after the timeout. The timeouts of the others end before those have unwound.
+void RunSlowUnwinding(uint64_t seed) {
+  constexpr int kRerunnableCount = 100;
+  constexpr int kUnrepeatableCount = 4;
+  class RegionWithSentRows final : public memory::RerunScope {
+   public:
+    explicit RegionWithSentRows(bool is_repeatable) : is_repeatable_(is_repeatable) {}
+
+   private:
+    bool CanRerun() const override { return false; }
+    bool CanRerunAfterOutput() const override { return is_repeatable_; }
+    void ThrowRerun() const override { throw Rerun{}; }
+
+    const bool is_repeatable_;
+  };
+  struct NoInterruption {
+    void CheckInterruption() const {}
+  };
+  Scheduler& scheduler = *new Scheduler(seed);
+  Accountant& accountant = *new Accountant(kCapBytes);
+  Process& process = scheduler.StartProcess("compute");
+  int ended_count = 0;
+  for (int index = 0; index < kRerunnableCount + kUnrepeatableCount; ++index) {
+    process.SpawnFiber([&, index] {
+      const NoInterruption source;
+      const io::InterruptionScope interruption(&source);
+      memory::Account account;
+      const AccountScope scope(accountant, account, io::GetMonotonicNs());
+      memory::Reservation stack(accountant, Consumer::kStacks);
+      stack.ForceGrow(200 * kKiB);
+      io::SleepFor(kMillisecond + std::max(index + 1 - kRerunnableCount, 0) * 100 * kMillisecond);
+      bool is_undone = false;
+      try {
+        const RegionWithSentRows region(index < kRerunnableCount);
+        memory::Reservation(accountant, Consumer::kOperators).Grow(kCapacityBytes * 3 / 4);
+      } catch (const Rerun&) {
+        is_undone = true;
+      } catch (const Error& error) {
+        ReportViolation("a query failed with {}", error.sqlstate.GetCode());
+      }
+      if (is_undone) io::SleepFor(kSecond);
+      ++ended_count;
+    });
+  }
+  if (!scheduler.RunUntil([&] { return ended_count == kRerunnableCount + kUnrepeatableCount; },
+                          300 * kSecond))
+    ReportViolation("only {} queries have ended", ended_count);
+}
+
 }  // namespace
 
 std::vector<Scenario> ListSwapScenarios() {
-  const auto make_body = [](bool cancels_first) {
-    return [=](uint64_t seed) { (new SwapRun(seed, cancels_first))->Run(); };
+  const auto make_body = [](Fault fault) {
+    return [=](uint64_t seed) { (new SwapRun(seed, fault))->Run(); };
   };
-  return {{"grow_after_lock_waits", "never_swap_statements", make_body(/*cancels_first=*/false)},
-          {"cancel_swapped_statement", "continue_with_lost_memory", make_body(/*cancels_first=*/true)}};
+  return {
+      {"grow_after_lock_waits", "never_swap_statements", make_body(Fault::kNone)},
+      {"cancel_swapped_statement", "continue_with_lost_memory", make_body(Fault::kCancel)},
+      {"handle_error_of_swapped_statement", "skip_handlers_while_swapped", make_body(Fault::kHandledError)},
+      {"lose_capacity_after_grant", "keep_budget_without_memory", make_body(Fault::kLostCapacity)},
+      {"unwind_victims_slowly", "refuse_before_victims_unwind", RunSlowUnwinding}};
 }
 
 }  // namespace tusker::simulation

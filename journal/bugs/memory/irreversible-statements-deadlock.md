@@ -23,8 +23,8 @@ The first version reserved the swap file's buffer like any other memory. With 40
 **What remains.** A waiter keeps its stack and its small allocations, so hundreds of them leave less room than a statement has alone. At 1 unit, 100 procedures of 24 MB finish, and so do 250 of 16 MB, but 235 of 250 of 24 MB get 40P01. So do a few with an `array_agg`, a hash table or a long text, as the independent test of the fixes of memory showed.
 Arena blocks of small allocations were not marked, because they hold pointers that destructors follow, and those would be zero after a discarded swap. An idle cursor is state of its session, as in ce991b7.
 
-In one run of CI, one of ten queries of `pg_locks` got 53200 among 240 other waiters, in `test_hundreds_of_queries_send_rows_then_wait_and_then_grow`. That is probably this remainder, but it was not traced.
-The fix had added those ten to the test, and required them to succeed. They were taken out again, so the bug is open, and the test has its earlier counts.
+In one run of CI, one of ten queries of `pg_locks` got 53200 among 240 other waiters, in `test_hundreds_of_queries_send_rows_then_wait_and_then_grow`. That had another cause (`refusal-before-victims-unwind.md`).
+Most of the remainder is fixed in `small-values-and-stacks-deadlock.md`.
 
 **Cost.** A write and a read of the swapped bytes, only where the queue has stood still for 0.5 s. Each large arena allocation links one list node. Speed was not measured.
 

@@ -96,7 +96,8 @@ class ExecutionState final : public SubqueryRunner {
   template <typename T, typename... Arguments>
   T* New(Arguments&&... arguments) {
     static_assert(alignof(T) <= 8);
-    char* memory = Allocate(sizeof(Cleanup) + sizeof(T));
+    constexpr size_t kBytes = (sizeof(Cleanup) + sizeof(T) + 7) & ~size_t{7};
+    char* memory = kBytes > inline_memory_.size() ? arena_.AllocateResident(kBytes) : Allocate(kBytes);
     T* object = new (memory + sizeof(Cleanup)) T(std::forward<Arguments>(arguments)...);
     cleanups_ = new (memory) Cleanup{[](void* pointer) { static_cast<T*>(pointer)->~T(); }, cleanups_};
     return object;

@@ -28,9 +28,11 @@ KeyTable::Entry* KeyTable::Insert(const EqualityKey& key, uint32_t hash, uint64_
 void KeyTable::Grow() {
   const size_t slot_count = slot_count_ * (slot_count_ < 4096 ? 4 : 2);
   reservation_.Grow(static_cast<int64_t>(slot_count * sizeof(uint64_t)) - reservation_.GetBytes());
+  swappable_slots_.unlink();
   allocated_slots_.reset();
   allocated_slots_ = std::make_unique<uint64_t[]>(slot_count);
   slots_ = allocated_slots_.get();
+  swappable_slots_.Mark({reinterpret_cast<char*>(slots_), slot_count * sizeof(uint64_t)});
   slot_count_ = slot_count;
   for (Entry* entry = first_; entry != nullptr; entry = entry->next) {
     size_t index = GetFirstIndex(entry->hash);
@@ -56,6 +58,7 @@ bool KeyTable::CheckBudget() {
 
 void KeyTable::Clear() {
   arena_.Reset();
+  swappable_slots_.unlink();
   allocated_slots_.reset();
   reservation_.Shrink(reservation_.GetBytes());
   inline_slots_.fill(0);

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "memory/arena.h"
+#include "memory/swappable_buffer.h"
 #include "sql/executor/equality_key.h"
 
 namespace tusker::sql {
@@ -77,6 +78,7 @@ class KeyTable {
   memory::Reservation reservation_;
   std::array<uint64_t, kInlineSlotCount> inline_slots_{};
   std::unique_ptr<uint64_t[]> allocated_slots_;
+  memory::SwappableBuffer swappable_slots_;
   uint64_t* slots_ = inline_slots_.data();
   size_t slot_count_ = kInlineSlotCount;
   size_t entry_count_ = 0;

@@ -9,6 +9,7 @@
 #include "sql/plpgsql/diagnostics.h"
 #include "sql/plpgsql/query_runner.h"
 #include "sql/types/array.h"
+#include "sql/types/scratch_memory.h"
 
 namespace tusker::sql::plpgsql {
 namespace {
@@ -117,8 +118,13 @@ class Interpreter {
 
   Flow RunStatements(StatementList statements) {
     io::CheckStackDepth();
+    // That charge cannot be swapped out, so it must not last until a later statement waits.
+    ScratchMemoryScope* const scratch_memory = ScratchMemoryScope::GetCurrent();
+    const int64_t scratch_bytes = scratch_memory != nullptr ? scratch_memory->GetReservedBytes() : 0;
     for (const Statement* statement : statements) {
-      if (const Flow flow = RunStatement(*statement); flow != Flow::kNext) return flow;
+      const Flow flow = RunStatement(*statement);
+      if (scratch_memory != nullptr) scratch_memory->ShrinkTo(scratch_bytes);
+      if (flow != Flow::kNext) return flow;
     }
     return Flow::kNext;
   }

@@ -16,6 +16,15 @@ class ScratchMemoryScope {
   ~ScratchMemoryScope();
 
   static void Reserve(size_t buffer_bytes);
+  // The calling fiber's, or null.
+  static ScratchMemoryScope* GetCurrent();
+
+  int64_t GetReservedBytes() const { return reservation_.GetBytes(); }
+  // Call it when the buffers are gone that were made since GetReservedBytes returned `bytes`.
+  void ShrinkTo(int64_t bytes) {
+    if (reservation_.GetBytes() > bytes) [[unlikely]]
+      reservation_.Shrink(reservation_.GetBytes() - bytes);
+  }
 
  private:
   memory::Reservation reservation_;

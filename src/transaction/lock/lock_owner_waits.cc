@@ -58,8 +58,7 @@ void LockOwner::AwaitLock() {
   } catch (...) {
     exception = std::current_exception();  // A fiber must not park inside a catch block.
   }
-  memory::AccountScope::SwapIn();
-  if (exception) std::rethrow_exception(exception);
+  memory::AccountScope::SwapIn(exception);
 }
 
 void LockOwner::ParkUntilWaitEnds(bool may_swap_out) {

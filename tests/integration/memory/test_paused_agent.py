@@ -42,3 +42,14 @@ def test_databases_share_the_budget_while_the_agent_is_paused(start_cluster):
         finally:
             cluster.signal_node("agent-1", signal.SIGCONT)
         shop.execute(LARGE_QUERY)
+
+
+def test_statement_gets_memory_while_the_agent_is_paused(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    with connect(cluster.create_database("shop"), options="-c statement_timeout=60s") as connection:
+        cluster.signal_node("agent-1", signal.SIGSTOP)
+        try:
+            query = "SELECT length(repeat(repeat('x', 1000), 200000 + (random() * 0)::int))"
+            assert get_value(connection, query) == 200_000_000
+        finally:
+            cluster.signal_node("agent-1", signal.SIGCONT)

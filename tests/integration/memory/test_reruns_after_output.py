@@ -14,8 +14,9 @@ pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="meas
 
 SESSION_COUNT = 250
 ROW_COUNT = 300
-# It differs in a second run. The function hides that, since it is declared STABLE.
+# Both differ in a second run. The function hides that, since it is declared STABLE.
 CHANGING_VALUE = "get_time()"
+LOCK_COUNT = "(SELECT count(*) FROM pg_locks)"
 # It sends 200 KB of rows, waits for a lock, and then needs more memory than the others leave.
 QUERY = (
     "SELECT n, repeat(md5({value}::text), 30), CASE WHEN n = 200 THEN "
@@ -33,7 +34,7 @@ def test_hundreds_of_queries_send_rows_then_wait_and_then_grow(cluster, database
         (b"%d" % n, hashlib.md5(b"%d" % n).hexdigest().encode() * 30) for n in range(1, ROW_COUNT + 1)]
 
     def run_query(session, index):
-        value = CHANGING_VALUE if index % 25 == 24 else "n"
+        value = {23: LOCK_COUNT, 24: CHANGING_VALUE}.get(index % 25, "n")
         text = QUERY.format(value=value).encode()
         session.send_query_params(text, []) if index % 3 else session.send_query(text)
         result = yield
@@ -59,7 +60,8 @@ def test_hundreds_of_queries_send_rows_then_wait_and_then_grow(cluster, database
             while loop.run_until_quiet(1) > 0:
                 assert time.monotonic() < deadline, outcomes
     command_status = b"SELECT %d" % ROW_COUNT
-    assert outcomes.pop(("n", command_status)) == SESSION_COUNT - 10
+    assert outcomes.pop(("n", command_status)) == SESSION_COUNT - 20
+    assert outcomes.pop((LOCK_COUNT, command_status)) == 10
     # The rows of two different runs must never make up one result.
     error_count = outcomes.pop((CHANGING_VALUE, b"40P01"))
     assert error_count + outcomes.pop((CHANGING_VALUE, command_status), 0) == 10

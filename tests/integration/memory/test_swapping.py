@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from test_memory_progress import connect, get_value
+from test_memory_progress import connect, get_value, open_sessions
 
 from support.cap_monitor import CapMonitor
 from support.cluster import BIN_DIRECTORY, wait_until
@@ -32,6 +32,11 @@ SCHEMA = """
     LANGUAGE plpgsql AS $$
     BEGIN INSERT INTO visit VALUES (seed); COMMIT;
       hash := hash_after_wait(seed, first_kb, second_kb);
+    END $$"""
+# It takes the memory of a waiter that holds as much, and keeps it.
+SLEEPER_BLOCK = """DO $$ DECLARE first text; BEGIN
+      COMMIT; first := repeat(repeat('x', 1024), 16000 + (random() * 0)::int);
+      INSERT INTO visit VALUES ('sleeper'); COMMIT; PERFORM pg_sleep(600);
     END $$"""
 
 
@@ -76,9 +81,10 @@ def holder(cluster, database_name, database_url):
         yield connection
 
 
-@pytest.mark.parametrize("run", [call_procedure, copy_row, fetch_from_cursor])
-def test_statements_that_fit_alone_finish_together(database_url, holder, run):
-    session_count, first_kb, second_kb = 4, 5000, 13_000
+@pytest.mark.parametrize("run, session_count, first_kb", [
+    (call_procedure, 2, 13_000), (call_procedure, 4, 5000), (copy_row, 4, 5000), (fetch_from_cursor, 4, 5000)])
+def test_statements_that_fit_alone_finish_together(database_url, holder, run, session_count, first_kb):
+    second_kb = 13_000
     seeds = [f"seed {index}" for index in range(session_count)]
     with ThreadPoolExecutor(session_count) as executor:
         calls = [executor.submit(run_statement, database_url, run, seed, first_kb, second_kb)
@@ -88,6 +94,78 @@ def test_statements_that_fit_alone_finish_together(database_url, holder, run):
         finally:
             holder.execute("SELECT pg_advisory_unlock(0)")
     assert [call.result() for call in calls] == [compute_hash(seed, first_kb) for seed in seeds]
+
+
+# Each keeps megabytes in small allocations while it calls wait_and_grow.
+SMALL_ALLOCATION_QUERIES = {
+    "array": """SELECT md5(array_agg(CASE WHEN n = 4000 THEN wait_and_grow()
+        ELSE repeat(md5(n::text), 32) END)::text) FROM generate_series(1, 4000) n""",
+    "hash_table": """SELECT sum(hashtext(value))::text FROM (SELECT DISTINCT CASE WHEN n = 4000
+        THEN wait_and_grow() ELSE repeat(md5((n % 3000)::text), 32) END AS value
+        FROM generate_series(1, 4000) n) AS distinct_values""",
+    "json_variable": "hash_json_after_wait()",
+}
+
+
+@pytest.mark.parametrize("query", SMALL_ALLOCATION_QUERIES.values(), ids=SMALL_ALLOCATION_QUERIES)
+def test_procedures_with_many_small_values_finish_together(database_url, holder, query):
+    session_count = 5
+    holder.execute(f"""
+        CREATE FUNCTION wait_and_grow() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM pg_advisory_xact_lock_shared(0);
+          PERFORM repeat(repeat('b', 1000), 33000 + (random() * 0)::int) < 'a'; RETURN ''; END $$;
+        CREATE FUNCTION hash_json_after_wait() RETURNS text LANGUAGE plpgsql AS $$ DECLARE value jsonb; BEGIN
+          value := (SELECT jsonb_agg(jsonb_build_object('n', n, 'hash', md5(n::text)))
+                    FROM generate_series(1, 15000) n);
+          RETURN wait_and_grow() || md5(value::text); END $$;
+        CREATE PROCEDURE commit_and_query(INOUT result text) LANGUAGE plpgsql AS $$
+        BEGIN COMMIT; result := ({query}); END $$""")
+    call_text = "CALL commit_and_query(NULL)"
+    expected_result = get_value(holder, call_text)
+    with ThreadPoolExecutor(session_count) as executor:
+        calls = []
+        try:
+            for _ in range(session_count):
+                calls.append(executor.submit(run_statement, database_url, get_value, call_text))
+                wait_for_lock_waiters(holder, len(calls))
+        finally:
+            holder.execute("SELECT pg_advisory_unlock(0)")
+    assert [call.result() for call in calls] == [expected_result] * session_count
+
+
+@pytest.mark.heavy
+def test_hundreds_of_procedures_that_fit_alone_finish_together(database_url, holder):
+    block = b"""DO $$ BEGIN COMMIT; PERFORM pg_advisory_xact_lock_shared(0);
+                PERFORM repeat(repeat('x', 1000), 12000 + (random() * 0)::int); END $$"""
+    with open_sessions(database_url, 400) as sessions:
+        for session in sessions:
+            session.send_query(block)
+        wait_for_lock_waiters(holder, len(sessions))
+        holder.execute("SELECT pg_advisory_unlock(0)")
+        assert {session.get_result().error_message for session in sessions} == {b""}
+
+
+def test_lock_holder_gets_the_unused_stacks_of_its_waiters(database_url, holder):
+    with open_sessions(database_url, 400) as sessions:
+        for session in sessions:
+            session.send_query(b"DO $$ BEGIN COMMIT; PERFORM pg_advisory_xact_lock_shared(0); END $$")
+        wait_for_lock_waiters(holder, len(sessions))
+        assert call_procedure(holder, "holder", 11_000, 1) == compute_hash("holder", 11_000)
+        holder.execute("SELECT pg_advisory_unlock(0)")
+        assert {session.get_result().error_message for session in sessions} == {b""}
+
+
+def test_lock_timeout_of_a_swapped_statement_does_not_wait_for_memory(database_url, holder):
+    with connect(database_url) as waiter, connect(database_url) as other, ThreadPoolExecutor() as executor:
+        waiter.execute("SET lock_timeout = '4s'")
+        call = executor.submit(call_procedure, waiter, "waiter", 16_000, 1)
+        wait_for_lock_waiters(holder, 1)
+        sleep = executor.submit(other.execute, SLEEPER_BLOCK)
+        try:
+            assert isinstance(call.exception(60), psycopg.errors.LockNotAvailable)
+            assert not sleep.done()
+        finally:
+            other.cancel()
 
 
 def test_lock_holder_gets_the_memory_of_its_waiter(database_url, holder):
@@ -108,16 +186,12 @@ def test_error_during_a_swap_leaves_variables_or_ends_the_statement(database_url
                  BEGIN PERFORM pg_advisory_xact_lock_shared(0);
                  EXCEPTION WHEN lock_not_available THEN INSERT INTO visit VALUES ('waiter', md5(first)); END;
                END $$"""
-    sleeper = """DO $$ DECLARE first text; BEGIN
-                   COMMIT; first := repeat(repeat('x', 1024), 16000 + (random() * 0)::int);
-                   INSERT INTO visit VALUES ('sleeper'); COMMIT; PERFORM pg_sleep(600);
-                 END $$"""
     with connect(database_url) as waiter, connect(database_url) as other, ThreadPoolExecutor() as executor:
         waiter.execute(f"SET lock_timeout = '{0 if is_canceled else 4}s'")
         waiter.execute("DECLARE held CURSOR WITH HOLD FOR SELECT 7")
         call = executor.submit(waiter.execute, block)
         wait_for_lock_waiters(holder, 1)
-        executor.submit(other.execute, sleeper)
+        executor.submit(other.execute, SLEEPER_BLOCK)
         try:
             wait_until(lambda: get_value(holder, "SELECT count(*) FROM visit WHERE seed = 'sleeper'"))
             (waiter if is_canceled else other).cancel()

@@ -9,7 +9,7 @@ from support.cluster import BIN_DIRECTORY, wait_until
 
 pytestmark = pytest.mark.skipif("san" in BIN_DIRECTORY.parent.name, reason="measures real memory")
 
-ROW_COUNT = 80_000  # 70 MiB.
+ROW_COUNT = 100_000  # 88 MiB.
 
 
 def test_replica_reads_grow_the_database(start_cluster):

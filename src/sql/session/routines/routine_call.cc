@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/fiber.h"
+#include "memory/account.h"
 #include "sql/parser/ast_routine.h"
 #include "sql/session/database.h"
 #include "sql/session/portal_runner.h"
@@ -325,6 +326,7 @@ std::optional<Error> RoutineCall::RunSubtransaction(absl::FunctionRef<void()> bo
   };
   std::optional<Error> handled_error;
   try {
+    const memory::ErrorHandlerScope handler(is_handled);
     body();
     return std::nullopt;
   } catch (Error& error) {
