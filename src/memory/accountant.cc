@@ -198,9 +198,11 @@ int64_t Accountant::GetReachableCapBytes() const {
                   scope != nullptr ? GetMaxCapBytes(scope->GetStartNs()) : max_cap_bytes_.load());
 }
 
-void Accountant::WaitForSessionState(int64_t bytes) {
+void Accountant::WaitForSessionState(int64_t bytes, bool counts_cursors) {
   const auto get_state_bytes = [&] {
-    return GetUsedBytes(Consumer::kSessions) + GetUsedBytes(Consumer::kPlans) + bytes;
+    const int64_t cursor_bytes =
+        counts_cursors ? std::max<int64_t>(GetUsedBytes(Consumer::kOperators) - GetStatementBytes(), 0) : 0;
+    return GetUsedBytes(Consumer::kSessions) + GetUsedBytes(Consumer::kPlans) + cursor_bytes + bytes;
   };
   // The permanent memory includes what running statements have allocated, so it does not decide alone.
   const auto exceeds_cap = [&](int64_t cap_bytes) {
@@ -212,9 +214,9 @@ void Accountant::WaitForSessionState(int64_t bytes) {
     if (exceeds_cap(max_cap_bytes)) Reclaim(get_state_bytes(), kBufferPoolReclaimOrder);
     if (exceeds_cap(max_cap_bytes)) {
       ThrowError(sqlstate::kOutOfMemory,
-                 "out of memory: {} bytes for sessions and their prepared statements do not fit the cap at "
+                 "out of memory: {} bytes for sessions and their {} do not fit the cap at "
                  "max_units ({} bytes)",
-                 get_state_bytes(), max_cap_bytes);
+                 get_state_bytes(), counts_cursors ? "cursors" : "prepared statements", max_cap_bytes);
     }
   }
   Reservation(*this, Consumer::kSessions).Grow(bytes);

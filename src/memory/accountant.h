@@ -147,8 +147,8 @@ class Accountant {
   int64_t GetReachableCapBytes() const;
   // Call it before ForceGrow adds about `bytes` to the lasting state of a session. Parks like
   // Reservation::Grow, and throws 53200 at once if the sessions' state would leave no room for the statements
-  // that remove it.
-  void WaitForSessionState(int64_t bytes);
+  // that remove it. With `counts_cursors`, that state includes the operators and rows of idle cursors.
+  void WaitForSessionState(int64_t bytes, bool counts_cursors = false);
   // The cap above the present maximum that waiting work is entitled to by an earlier maximum, or zero.
   int64_t GetEntitledCapBytes() const { return entitled_cap_bytes_.Get(); }
 

@@ -26,7 +26,8 @@ def run_together(url, block, session_count):
             session.pgconn.send_query(block)
             while session.pgconn.flush():
                 time.sleep(0.001)
-        wait_until(lambda: holder.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount == session_count, 60)
+        waiter_query = "SELECT FROM pg_locks WHERE NOT granted"
+        wait_until(lambda: holder.execute(waiter_query).rowcount == session_count, 60)
         holder.execute("SELECT pg_advisory_unlock(0)")
         return {session.pgconn.get_result().error_field(ord("C")) for session in sessions}
 
@@ -36,7 +37,8 @@ def run_together(url, block, session_count):
 def test_procedures_that_need_most_of_the_cap_finish_together(start_cluster, session_count, literal_bytes):
     url = start_cluster("--gateways", "1").create_database("shop", 1, 1)
     block = b"""DO $$ BEGIN COMMIT; PERFORM repeat(repeat('x', 1000),
-                31000 + length(pg_advisory_xact_lock_shared(0)::text)) < '%s'; END $$""" % (b"x" * literal_bytes)
+                31000 + length(pg_advisory_xact_lock_shared(0)::text))
+                < '%s'; END $$""" % (b"x" * literal_bytes)
     sqlstates = run_together(url, block, session_count)
     assert None in sqlstates and sqlstates <= {None, b"40P01", b"53200"}
     check_known_issue(sqlstates != {None}, str(sqlstates))

@@ -113,6 +113,12 @@ void DeclareCursor(ActiveSession& session, Portal& portal) {
   if (!statement.with_hold && !session.IsInTransactionBlock()) {
     ThrowError(sqlstate::kNoActiveSqlTransaction, "DECLARE CURSOR can only be used in transaction blocks");
   }
+  // Cursors grow in small steps, which would take the memory that CLOSE needs. The first few of a block only
+  // wait for memory, like the rest of an open transaction's state.
+  constexpr size_t kMaxUncheckedCursorCount = 8;
+  constexpr int64_t kSmallCursorBytes = 16 << 10;
+  if (statement.with_hold || session.named_portals.size() >= kMaxUncheckedCursorCount)
+    session.data.database.GetAccountant().WaitForSessionState(kSmallCursorBytes, /*counts_cursors=*/true);
   BeginEngineStatement(session, portal);
   RequireCurrentUtilityParameterTypes(session, portal);
   std::shared_ptr<const CachedPlan> plan =

@@ -82,7 +82,8 @@ def holder(cluster, database_name, database_url):
 
 
 @pytest.mark.parametrize("run, session_count, first_kb", [
-    (call_procedure, 2, 13_000), (call_procedure, 4, 5000), (copy_row, 4, 5000), (fetch_from_cursor, 4, 5000)])
+    (call_procedure, 2, 13_000), (call_procedure, 4, 5000),
+    (copy_row, 4, 5000), (fetch_from_cursor, 4, 5000)])
 def test_statements_that_fit_alone_finish_together(database_url, holder, run, session_count, first_kb):
     second_kb = 13_000
     seeds = [f"seed {index}" for index in range(session_count)]

@@ -1,0 +1,11 @@
+# Idle cursors filled the cap, and no request got a reply
+
+Found by the independent test of the core.
+
+**Symptom.** At 1 unit, five sessions leaked 4,300 cursors `WITH HOLD`. Then `CLOSE ALL`, `SELECT 1` and `pg_terminate_backend` got no reply.
+
+**Cause.** A cursor keeps 11 to 27 KB, which it reserves as a small statement, from the headroom that all small statements need. Prepared statements are refused before they reach that, but cursors were not.
+
+**Fix.** `DECLARE` passes the same check, which for it also counts idle cursors' operators and rows. The first eight cursors of a block without `WITH HOLD` are exempt, so that thousands of short transactions wait for each other instead of failing.
+
+**Test.** `test_idle_cursors.py`.
