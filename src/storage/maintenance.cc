@@ -30,7 +30,8 @@ void Maintenance::RequestReview() {
         context_.options.retry_delay_ns * (1 + std::ssize(volume_copies_) / kVolumesPerDelay);
     if (!context_.fibers.Sleep(delay_ns)) return;
     is_review_scheduled_ = false;
-    if (context_.journal->IsDiskFull()) RequestDiskSpace(DiskShortage::kWriteRefused);
+    if (context_.journal->IsDiskFull() || context_.reserve.IsDepleted())
+      RequestDiskSpace(DiskShortage::kSpaceLow);
     ReclaimRedoMemory();
     ReclaimJournalSpace();
     StartTrimmingRetainedLogs();
@@ -82,15 +83,20 @@ void Maintenance::ReclaimJournalSpace() {
   const JournalOptions& options = context_.options.journal;
   context_.is_journal_over_target = oldest_batch_number <= journal.FindLastBatchBeyond(options.target_bytes);
   if (oldest_batch_number > journal.FindLastBatchBeyond(options.target_bytes * 3 / 4) ||
-      journal.IsDiskFull() || context_.reserve.IsLent())
+      context_.IsDiskFull() || context_.reserve.IsLent())
     return;
 
   // What no checkpoint can release raises the limit. Otherwise each copy would cause the next one. After a
   // restart every volume has a tail that is not known to be committed, until its writer returns.
   int64_t pinned_bytes = 0;
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
-    // The tail of a volume that is checkpointing is about to commit, and is not copied.
-    if (!volume_copy->IsCheckpointing()) pinned_bytes += volume_copy->GetStored().GetPinnedJournalBytes();
+    const StoredVolume& stored = volume_copy->GetStored();
+    if (volume_copy->IsCheckpointBlocked()) {
+      pinned_bytes += stored.GetPinnedJournalBytes() + stored.GetCheckpointableBytes();
+    } else if (!volume_copy
+                    ->IsCheckpointing()) {  // Otherwise its tail is about to commit, and is not copied.
+      pinned_bytes += stored.GetPinnedJournalBytes();
+    }
   }
   const int64_t limit_bytes =
       std::max({options.target_bytes * 3 / 4, 3 * last_copied_bytes_, 3 * pinned_bytes});
@@ -101,9 +107,8 @@ void Maintenance::ReclaimJournalSpace() {
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
     StoredVolume& stored = volume_copy->GetStored();
     if (stored.GetOldestBatchNumber() > last_batch_to_release) continue;
-    // A checkpoint that fails for a damaged page must not hold the journal for good.
     if (stored.GetCheckpointableBytes() >= context_.options.copy_forward_bytes &&
-        stored.GetPages().GetDamagedPages().GetDamagedCount() == 0) {
+        !volume_copy->IsCheckpointBlocked()) {
       volume_copy->StartCheckpoint();
       if (volume_copy->IsCheckpointing()) continue;
     }
@@ -134,9 +139,14 @@ void Maintenance::RequestDiskSpace(DiskShortage shortage) {
   has_pending_refusal_ = shortage == DiskShortage::kWriteRefused;
   context_.fibers.Start([this] {
     do {
-      ReclaimDiskSpace(has_pending_refusal_);
+      ReclaimDiskSpace(has_pending_refusal_ || context_.IsDiskFull());
       has_pending_refusal_ = false;  // A write that was refused meanwhile may succeed now.
-    } while (context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns) && has_pending_refusal_);
+      if (context_.reserve.IsDepleted()) {
+        context_.reserve.Replenish();
+        RequestReview();  // Resumes the appends.
+      }
+    } while (context_.fibers.Sleep(context_.options.journal.disk_full_retry_ns) &&
+             (has_pending_refusal_ || context_.journal->IsDiskFull() || context_.reserve.IsDepleted()));
     is_reclaiming_disk_space_ = false;
   });
 }
@@ -150,6 +160,7 @@ void Maintenance::ReclaimDiskSpace(bool was_write_refused) {
   if (!was_write_refused ||
       earlier_file_bytes - context_.retention.file_bytes >= context_.options.reserve_bytes)
     return;
+  for (const auto& [volume_id, volume_copy] : volume_copies_) volume_copy->StartFreeingPages();
   UpdateRoomForHolds();
   if (context_.retention.has_room_for_holds) return;
   // Without its oldest file a log is of no use to the archive, so one volume gives up all of them.

@@ -41,6 +41,11 @@ struct NodeContext {
       : environment(node_environment), options(std::move(node_options)) {}
 
   bool IsUnderMemoryPressure() const { return redo_bytes > options.redo_memory_bytes / 2; }
+  // True while appends wait for disk space. Each loan pays for the journal's queue, so that must not fill
+  // again before the reserve has.
+  bool IsDiskFull() const {
+    return journal->IsDiskFull() || (reserve.IsDepleted() && !journal->HasPrewrittenSpare());
+  }
 
   const io::Environment environment;
   const StorageNodeOptions options;
@@ -116,7 +121,8 @@ struct NodeContext {
   // Has the node review its memory and its journal soon.
   std::function<void()> request_maintenance;
   // Has the node remove retained log that the archive does not need, while space is low. If that frees
-  // little for a refused write, one volume also gives up the log that the archive lacks.
+  // little for a refused write, one volume also gives up the log that the archive lacks, and all look for
+  // pages to free.
   std::function<void(DiskShortage)> request_disk_space;
   // While space is low, frees the pages that earlier page copies have replaced. Parks.
   std::function<void()> fold_replaced_pages;

@@ -357,12 +357,19 @@ TEST(NodeLimitsTest, ANodeThatOneTableHasFilledRecoversAfterItsDrop) {
   EXPECT_EQ(FindFailure(8, body), "");
 }
 
-void DropATableOnAFullNode(size_t volume_count, bool restarts, uint64_t seed) {
+enum class DropFault : uint8_t { kNone, kRestartInLoan, kRestartAndRefill, kNewWriter };
+
+void DropATableOnAFullNode(size_t volume_count, DropFault fault, uint64_t seed) {
   ClusterOptions options = MakeSmallClusterOptions();
   options.node.reserve_bytes = 256 * kKiB;
   options.node.retention.max_bytes = seed % 2 == 0 ? 16 * kKiB : 16 * kMiB;
+  // Such a journal only grows, so each record needs free space.
+  if (fault == DropFault::kNewWriter) {
+    options.node.journal.segment_bytes = options.node.journal.target_bytes = 64 * kMiB;
+    options.node.journal.prewrite_after_batch_count = INT64_MAX;
+  }
   Cluster& cluster = Cluster::Start(seed, options);
-  const std::vector<Writer*> writers = OpenManyVolumes(cluster, volume_count);
+  std::vector<Writer*> writers = OpenManyVolumes(cluster, volume_count);
   Node& node = cluster.GetNode('A');
   node.disk.SetCapacity(6 * kMiB + static_cast<int64_t>(seed % 16) * 20 * kKiB);
   // The table spans several leaves of the page map.
@@ -375,14 +382,21 @@ void DropATableOnAFullNode(size_t volume_count, bool restarts, uint64_t seed) {
     CommitPages(cluster, *writers[index], 1, 60, kIncompressible, 8000);
   cluster.GetScheduler().RunFor(kSecond);
   if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
+  const auto fill_disk = [&] { node.disk.SetCapacity(node.disk.MeasureUsedBytes()); };
+  if (fault == DropFault::kNewWriter) {
+    fill_disk();
+    cluster.CrashWriter(*writers[0]);
+    writers[0] = &OpenPlainWriter(cluster, cluster.MakeWriterOptions(2));
+  }
   for (page::PageId leaf = 0; leaf < kLeafCount; ++leaf)
     CommitPages(cluster, *writers[0], leaf * 512 + 1, 80, '\0', 1);
-  if (restarts) {
+  if (fault == DropFault::kRestartInLoan || fault == DropFault::kRestartAndRefill) {
     cluster.RequireProgress("the reserve is lent",
                             [] { return GetRarePathCount("freed_pages_fetched") > 0; });
     cluster.GetScheduler().RunFor(static_cast<int64_t>(1 + seed % 16 * 6) * kMillisecond);
     CrashNodes(cluster, "A", seed % 3 == 0 ? CrashKind::kPowerLoss : CrashKind::kProcess);
     StartNodes(cluster, "A");
+    if (fault == DropFault::kRestartAndRefill) fill_disk();
   }
   cluster.RequireCatchUp(*writers[0], node);
   cluster.RequireProgress("the space returns",
@@ -391,21 +405,20 @@ void DropATableOnAFullNode(size_t volume_count, bool restarts, uint64_t seed) {
 }
 
 TEST(NodeLimitsTest, ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace) {
-  EXPECT_EQ(FindFailure(4, std::bind_front(DropATableOnAFullNode, 1, /*restarts=*/false)), "");
-  EXPECT_EQ(FindFailure(64, std::bind_front(DropATableOnAFullNode, 4, /*restarts=*/false)), "");
+  EXPECT_EQ(FindFailure(4, std::bind_front(DropATableOnAFullNode, 1, DropFault::kNone)), "");
+  EXPECT_EQ(FindFailure(64, std::bind_front(DropATableOnAFullNode, 4, DropFault::kNone)), "");
 }
 
 TEST(NodeLimitsTest, ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent) {
-  EXPECT_EQ(FindFailure(16, std::bind_front(DropATableOnAFullNode, 4, /*restarts=*/true)), "");
+  EXPECT_EQ(FindFailure(16, std::bind_front(DropATableOnAFullNode, 4, DropFault::kRestartInLoan)), "");
 }
 
-// This is a known issue (see the README), so it is expected to fail.
-TEST(NodeLimitsTest, ARestartWhileADropFreesANodeSometimesLeavesItFull) {
-#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-  GTEST_SKIP() << "the search takes too long under a sanitizer";
-#endif
-  const std::string failure = FindFailure(600, std::bind_front(DropATableOnAFullNode, 4, /*restarts=*/true));
-  EXPECT_NE(failure.find("node A catches up"), std::string::npos) << failure;
+TEST(NodeLimitsTest, ADropFreesANodeThatRestartsAndLosesTheSpaceThatItHasFreed) {
+  EXPECT_EQ(FindFailure(16, std::bind_front(DropATableOnAFullNode, 4, DropFault::kRestartAndRefill)), "");
+}
+
+TEST(NodeLimitsTest, ADropFreesANodeThatHasNoRoomForThePromiseToANewWriter) {
+  EXPECT_EQ(FindFailure(4, std::bind_front(DropATableOnAFullNode, 1, DropFault::kNewWriter)), "");
 }
 
 // Too few pages of each volume change for an ordinary fold, and each page copy has only one step.

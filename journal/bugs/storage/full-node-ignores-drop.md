@@ -27,15 +27,12 @@ checkpoint. The page map and the journal get the space for that from a reserve f
 | Half of the disk was retained log, which a volume dropped only when its own append failed. | A full node removes all that is neither required nor unarchived. |
 
 The independent test of that fix killed a node during a loan, and it restarted without its reserve. A loan now only empties the file, and a start takes it back. The file's name is synced, which it never was.
-If the start finds far more bytes in run files than in pages, the volume borrows the reserve once for its folds.
+That left [further causes](restart-in-loan-keeps-node-full.md).
 
 The freed pages are now also requested as of the copy's own last commit at least, because an image hides the redo that the copy has stored.
 
 **Failed attempts.** Only keeping the other checkpoints and catch-ups back did not help. The last two causes each showed only once the others were fixed. A journal that writes only the borrower's records was rejected:
 the borrower's checkpoint can wait for a slot that another holds, which waits for the journal.
-
-**Open.** With such a restart, 2 of 128 seeds still stay full. In one, the journal grew to 17 times its size behind the failing checkpoints, and took the reserve. In the other, the volume never borrowed it: its
-peers were no longer smaller, and its start had found no excess of run files. Checking for that excess at any time failed in 7 of 200 seeds, and was dropped. `ARestartWhileADropFreesANodeSometimesLeavesItFull` expects the failure.
 
 **Cost.** During a loan, the other volumes on that node do not checkpoint.
 

@@ -162,8 +162,10 @@ bool FillGap(VolumeCopy& volume_copy) {
     volume_copy.HandleFullDisk();
     return false;
   }
-  volume_copy.SetNeedsPageCopy(false);
-  return !sources.empty() && CopyPages(volume_copy, std::move(sources));
+  const bool has_progressed = !sources.empty() && CopyPages(volume_copy, std::move(sources));
+  // A peer that supplies no pages may still have the log.
+  if (!volume_copy.IsOutOfSpace()) volume_copy.SetPageCopyLsn(0);
+  return has_progressed;
 }
 
 }  // namespace

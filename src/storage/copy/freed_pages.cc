@@ -9,6 +9,21 @@
 namespace tusker::storage {
 namespace {
 
+// Removes those that an earlier attempt has stored: their folds would take space and free none. `images` are
+// of one leaf, and ascend.
+void RemoveStoredBlanks(StoredVolume& stored, Lsn checkpoint_lsn, std::vector<PageImage>& images) {
+  PageStore& store = stored.GetPages().GetStore();
+  const std::vector<page::PageId> newer_ids =
+      store.ListPagesAfter(checkpoint_lsn, images.front().page_id, kMapFanout)
+          .value_or(std::vector<page::PageId>());
+  std::erase_if(images, [&](const PageImage& image) {
+    if (!std::ranges::binary_search(newer_ids, image.page_id)) return false;
+    const absl::StatusOr<BlockPointer> block = store.Read(image.page_id, nullptr);
+    return block.ok() && IsBlank(**block) &&
+           page::GetPageLsn((*block)->bytes) >= page::GetPageLsn(image.block->bytes);
+  });
+}
+
 // Needs the store's writer role.
 absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
   StoredVolume& stored = volume_copy.GetStored();
@@ -25,6 +40,8 @@ absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
   for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
     std::vector<PageImage> freed_pages;
     for (request.end_page_id = (page_id | (kMapFanout - 1)) + 1; page_id < request.end_page_id;) {
+      // Only the writer's history shows whether a recovery has abandoned the peer's.
+      if (!volume_copy.IsAttached()) return absl::CancelledError("the copy has no writer");
       request.credentials = volume_copy.MakePeerCredentials();
       request.first_page_id = page_id;
       const auto images = FetchPages(volume_copy, source.peer, request, page_id);
@@ -35,7 +52,10 @@ absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
       context.repair_rate.Pace(images->size() * page::kPageBytes);
     }
     if (freed_pages.empty()) continue;
-    volume_copy.SetNeedsPageCopy(request.min_lsn > stored.GetLog().GetEndLsn());
+    volume_copy.SetPageCopyLsn(request.min_lsn);
+    context.background_workers.Run(
+        [&] { RemoveStoredBlanks(stored, request.changed_after_lsn, freed_pages); });
+    if (freed_pages.empty()) continue;
     TUSKER_RETURN_IF_ERROR(context.background_workers.Call(
         [&] { return stored.GetPages().StorePeerImages(freed_pages, request.min_lsn); }));
     if (++leaf_count % leaves_per_publication != 0) continue;
@@ -45,45 +65,48 @@ absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
   return leaf_count == 0 ? absl::OkStatus() : stored.PublishPages();
 }
 
-// Runs `body` with the disk reserve and the store's writer role. The loan comes first, because the holder of
-// that role may be waiting for the journal.
-absl::Status RunWithReserve(VolumeCopy& volume_copy, absl::FunctionRef<absl::Status()> body) {
+// The other volumes go on as soon as there is room. If they fill it before the folds have ended, the copy
+// borrows the reserve again. Without a `source`, it only folds.
+absl::Status FreePages(VolumeCopy& volume_copy, const std::optional<Source>& source) {
+  StoredVolume& stored = volume_copy.GetStored();
   NodeContext& context = volume_copy.GetContext();
-  while (!context.reserve.TryLend(volume_copy.GetStored().GetId())) {
-    if (!context.fibers.Sleep(context.options.journal.disk_full_retry_ns))
-      return absl::CancelledError("the node is stopping");
-  }
+  // The loan comes first, because the holder of the store's writer role may be waiting for the journal.
+  if (!context.reserve.TryLend()) return absl::OkStatus();
   const absl::Cleanup end_loan = [&] {
     context.reserve.EndLoan();
     context.request_maintenance();
   };
-  const std::lock_guard store_lock(volume_copy.GetStored().GetStoreMutex());
-  TUSKER_RETURN_IF_ERROR(volume_copy.GetStored().GetPages().CheckRunning());
-  return body();
+  CountRarePath("freed_pages_fetched");
+  // The writer's attachment may be waiting for the journal too.
+  const int64_t deadline_ns = context.fibers.GetNowNs() + context.options.peer_timeout_ns;
+  while (source.has_value() && !volume_copy.IsAttached() && context.fibers.GetNowNs() < deadline_ns &&
+         context.fibers.Sleep(context.options.retry_delay_ns)) {
+  }
+  const std::lock_guard store_lock(stored.GetStoreMutex());
+  TUSKER_RETURN_IF_ERROR(stored.GetPages().CheckRunning());
+  context.reserve.AssignLoan(stored.GetId());
+  const absl::Status status = source.has_value() ? StoreFreedPages(volume_copy, *source) : absl::OkStatus();
+  return status.ok() || IsRecoverableStoreError(status) ? stored.ReclaimSpace() : status;
 }
 
-// The other volumes go on as soon as there is room. They may fill it before the folds have ended.
-// Without a `source`, it only folds.
-absl::Status FreePages(VolumeCopy& volume_copy, const Source* source) {
-  StoredVolume& stored = volume_copy.GetStored();
+std::optional<Source> FindSmallerCopy(VolumeCopy& volume_copy) {
+  const StoredVolume& stored = volume_copy.GetStored();
   NodeContext& context = volume_copy.GetContext();
-  bool has_room = false;
-  const auto reclaim_space = [&] {
-    absl::Status status = stored.ReclaimSpace();
-    has_room = !stored.IsSpaceLow();
-    return status;
-  };
-  TUSKER_RETURN_IF_ERROR(RunWithReserve(volume_copy, [&] {
-    const absl::Status status = source != nullptr ? StoreFreedPages(volume_copy, *source) : absl::OkStatus();
-    return status.ok() || IsRecoverableStoreError(status) ? reclaim_space() : status;
-  }));
-  while (has_room) {
-    while (stored.GetPages().GetStore().IsMerging() && context.fibers.Sleep(context.options.retry_delay_ns)) {
-    }
-    if (!context.fibers.Sleep(context.options.peer_timeout_ns) || !stored.IsSpaceLow()) break;
-    TUSKER_RETURN_IF_ERROR(RunWithReserve(volume_copy, reclaim_space));
+  if (!volume_copy.IsAttached() && !context.journal->IsDiskFull()) return std::nullopt;
+  for (const Source& source : FindSources(volume_copy, stored.GetRecord().checkpoint.end_lsn)) {
+    if (source.range.stored_bytes.has_value() &&
+        *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes())
+      return source;
   }
-  return absl::OkStatus();
+  return std::nullopt;
+}
+
+// A restart or another volume's writes may have come between the publication of freed pages and their folds.
+bool HasReclaimableSpace(VolumeCopy& volume_copy) {
+  NodeContext& context = volume_copy.GetContext();
+  PageStore& store = volume_copy.GetStored().GetPages().GetStore();
+  return std::cmp_greater(context.background_workers.Call([&] { return store.EstimateReclaimableBytes(); }),
+                          context.options.reserve_bytes);
 }
 
 }  // namespace
@@ -91,23 +114,19 @@ absl::Status FreePages(VolumeCopy& volume_copy, const Source* source) {
 void FetchFreedPages(VolumeCopy& volume_copy) {
   StoredVolume& stored = volume_copy.GetStored();
   NodeContext& context = volume_copy.GetContext();
-  // While the journal is full, no failing checkpoint starts this again.
-  do {
-    const std::vector<Source> sources = FindSources(volume_copy, stored.GetRecord().checkpoint.end_lsn);
-    const auto smaller = std::ranges::find_if(sources, [&](const Source& source) {
-      return source.range.stored_bytes.has_value() &&
-             *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes();
-    });
-    const Source* const source = smaller != sources.end() && volume_copy.IsAttached() ? &*smaller : nullptr;
-    // A restart may have come between the publication of freed pages and their folds.
-    if ((!stored.TakeUnfoldedFlag() && source == nullptr) || !stored.HasWholePages() ||
-        volume_copy.LacksPageFile() || volume_copy.IsShuttingDown())
-      continue;
-    CountRarePath("freed_pages_fetched");
-    const absl::Status status = FreePages(volume_copy, source);
-    if (!status.ok() && !IsRecoverableStoreError(status)) context.fail(status);
-  } while (context.fibers.Sleep(context.options.peer_timeout_ns) && context.journal->IsDiskFull() &&
-           !volume_copy.IsShuttingDown());
+  const auto has_pages = [&] {
+    return stored.HasWholePages() && !volume_copy.LacksPageFile() && !volume_copy.IsShuttingDown();
+  };
+  if (has_pages() && (volume_copy.IsOutOfSpace() || stored.IsSpaceLow())) {
+    const std::optional<Source> source = FindSmallerCopy(volume_copy);
+    if (source.has_value() || HasReclaimableSpace(volume_copy)) {
+      while (context.reserve.IsLent() && context.fibers.Sleep(context.options.journal.disk_full_retry_ns)) {
+      }
+      const absl::Status status = has_pages() ? FreePages(volume_copy, source) : absl::OkStatus();
+      if (!status.ok() && !IsRecoverableStoreError(status)) context.fail(status);
+    }
+  }
+  context.fibers.Sleep(context.options.peer_timeout_ns);  // Delays the next call.
 }
 
 }  // namespace tusker::storage

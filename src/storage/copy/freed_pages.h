@@ -6,7 +6,8 @@ namespace tusker::storage {
 
 class VolumeCopy;
 
-// Once a peer's copy is the smaller one, takes only the freed pages from there. Parks.
+// Once a peer's copy is the smaller one, takes only the freed pages from there. It stores and folds them
+// with the disk reserve. Parks.
 void FetchFreedPages(VolumeCopy& volume_copy);
 
 }  // namespace tusker::storage

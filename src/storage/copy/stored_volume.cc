@@ -30,11 +30,6 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
                                                                    : replayed.record_batch_number) {
   if (record_.required_log.has_value()) retained_log_.RequireFrom(GetRequiredLsn());
   if (!HasWholePages()) pages_->DisablePages();
-  if (record_.root.runs != nullptr) {
-    uint64_t file_bytes = 0;
-    for (const RunFileRecord& file : record_.root.runs->ListFiles()) file_bytes += GetRunFileBytes(file);
-    has_unfolded_pages_ = file_bytes > GetStoredBytes() + context.options.reserve_bytes;
-  }
   pages_->GetDamagedPages().RaiseStoredLsn(record_.page_copy_progress.GetMaxLsn());
   for (auto& [start_lsn, replayed_frame] : replayed.frames) {
     if (start_lsn != log_.GetEndLsn() ||
@@ -46,6 +41,13 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
     log_.MarkFlushed(frame.sequence, replayed_frame.batch_number);
     RaiseCommitPoint(std::min(replayed_frame.record.commit_point, frame.GetEndLsn()));
   }
+}
+
+uint64_t StoredVolume::ComputeRunFileBytes() const {
+  if (record_.root.runs == nullptr) return 0;
+  uint64_t file_bytes = 0;
+  for (const RunFileRecord& file : record_.root.runs->ListFiles()) file_bytes += GetRunFileBytes(file);
+  return file_bytes;
 }
 
 Lsn StoredVolume::FindMatchingEnd(const History& history) const {

@@ -36,6 +36,8 @@ class StoredVolume {
   uint64_t GetStoredBytes() const {
     return HasWholePages() ? record_.root.block_count * page::kPageBytes : record_.required_log->sliced_bytes;
   }
+  // Of the files that the record lists.
+  uint64_t ComputeRunFileBytes() const;
   Lsn GetRequiredLsn() const {
     return record_.required_log.has_value() ? record_.required_log->start.end_lsn : 0;
   }
@@ -103,9 +105,6 @@ class StoredVolume {
 
   // True if ReclaimSpace may free something: after a start, a page copy, or a call that has left merges.
   bool MayHaveReplacedPages() const { return may_have_replaced_pages_; }
-  // True if the run files of the start exceed their pages by more than the disk reserve, until it is taken.
-  bool HasUnfoldedPages() const { return has_unfolded_pages_; }
-  bool TakeUnfoldedFlag() { return std::exchange(has_unfolded_pages_, false); }
   void MarkPagesReplaced() { may_have_replaced_pages_ = true; }
 
   // Grants the page store's writer role, which the calls below need. They park.
@@ -158,7 +157,6 @@ class StoredVolume {
   Lsn known_commit_point_;
   bool has_unreadable_log_ = false;
   bool may_have_replaced_pages_ = true;
-  bool has_unfolded_pages_ = false;
   bool is_deleted_ = false;
   bool are_page_files_deleted_ = false;
   Semaphore store_mutex_{1};

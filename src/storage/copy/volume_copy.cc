@@ -43,8 +43,7 @@ VolumeCopy::VolumeCopy(NodeContext& context, VolumeId volume_id, ReplayedVolume 
                    stored_.GetRecord().root.page_id_limit > 0),
       early_frames_(context.early_frame_bytes),
       log_rate_(kLogBurstNs) {
-  needs_page_copy_ =
-      stored_.HasUnfoldedPages() && stored_.GetRecord().root.runs->max_lsn > stored_.GetLog().GetEndLsn();
+  if (const auto& runs = stored_.GetRecord().root.runs; runs != nullptr) page_copy_lsn_ = runs->max_lsn;
   ChooseCheckpointThreshold();
 }
 
@@ -95,7 +94,7 @@ uint64_t VolumeCopy::GetLagBytes() const {
 
 // The two slowest of six copies always trail the commit point by the batches that they are writing.
 bool VolumeCopy::IsLagging() const {
-  return GetTrust() != Trust::kTrusted || is_catching_up_ || context_.journal->IsDiskFull() ||
+  return GetTrust() != Trust::kTrusted || is_catching_up_ || context_.IsDiskFull() ||
          context_.journal->IsStalled() || IsWaitingForDiskSpace() ||
          std::cmp_greater(GetLagBytes(), kMaxUnflushedBatches * context_.options.journal.max_batch_bytes);
 }
@@ -258,7 +257,7 @@ bool VolumeCopy::HasRoomForFrames() const {
   if (unflushed_bytes >= kMaxUnflushedBatches * options.journal.max_batch_bytes) return false;
   // On a full disk, the reserve must suffice for the queued records and those of a volume that frees pages.
   const Journal& journal = *context_.journal;
-  if (journal.IsDiskFull() || (context_.reserve.IsLent() && !journal.HasPrewrittenSpare()) ||
+  if (context_.IsDiskFull() || (context_.reserve.IsLent() && !journal.HasPrewrittenSpare()) ||
       (unflushed_bytes > 0 && journal.GetQueuedBytes() > options.reserve_bytes / 2))
     return false;
   if (stored_.GetRedoBytes() < GetRedoLimitBytes() && !is_waiting_for_journal_ && !IsPinningJournal())
@@ -338,7 +337,6 @@ void VolumeCopy::Advance() {
   spool_.ReleaseReplayedLog();
   if (spool_.HasFullChunk()) StartBackgroundTask(context_.spool_tasks, is_spooling_, SpoolLog);
   if (HasDamagedPages()) StartRepair();
-  if (context_.journal->IsDiskFull()) StartFreeingPages();
   if (needs_scrub_ && IsAttached()) StartScrub();
   if (IsCheckpointDue()) StartCheckpoint();
   StartSliceMonitor();
@@ -521,7 +519,6 @@ void VolumeCopy::HandlePublication() {
 void VolumeCopy::HandleFullDisk() {
   is_out_of_space_ = true;
   context_.request_disk_space(DiskShortage::kWriteRefused);
-  StartFreeingPages();
 }
 
 void VolumeCopy::FoldReplacedPages() {
@@ -537,8 +534,10 @@ void VolumeCopy::FoldReplacedPages() {
 }
 
 void VolumeCopy::StartFreeingPages() {
-  if (std::cmp_greater(stored_.GetStoredBytes(), context_.options.reserve_bytes) ||
-      stored_.HasUnfoldedPages())
+  // A page copy makes room by itself, unless it waits for the journal.
+  if (is_fetching_freed_pages_ || (is_copying_pages_ && !context_.IsDiskFull())) return;
+  if (std::cmp_greater(std::max(stored_.GetStoredBytes(), stored_.ComputeRunFileBytes()),
+                       context_.options.reserve_bytes))
     StartBackgroundTask(context_.freed_page_tasks, is_fetching_freed_pages_, FetchFreedPages);
 }
 

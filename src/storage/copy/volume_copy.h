@@ -43,9 +43,10 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   void FoldReplacedPages();
   // True if a checkpoint has failed for a damaged page since the last call.
   bool TakeDamagedCheckpointFlag() { return std::exchange(has_checkpoint_found_damage_, false); }
-  // It has stored pages as freed whose earlier redo is in the gap, and would fill the disk again.
-  bool NeedsPageCopy() const { return needs_page_copy_; }
-  void SetNeedsPageCopy(bool needs_page_copy) { needs_page_copy_ = needs_page_copy; }
+  // True if it has pages, such as freed ones, that are ahead of its log. Their earlier redo would fill the
+  // disk again.
+  bool NeedsPageCopy() const { return page_copy_lsn_ > stored_.GetLog().GetEndLsn(); }
+  void SetPageCopyLsn(Lsn lsn) { page_copy_lsn_ = lsn; }
   // One of these follows each checkpoint or page copy that has succeeded, or that the disk has refused. The
   // first parks.
   void HandlePublication();
@@ -94,8 +95,12 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   // Called periodically. The age of the redo counts from the first call that finds some.
   void StartCheckpointIfRedoIsOld();
   bool IsCheckpointing() const { return is_checkpointing_; }
+  // True if a checkpoint would fail, or wait for as long as a page copy takes.
+  bool IsCheckpointBlocked() const { return is_copying_pages_ || lacks_page_file_ || HasDamagedPages(); }
   void StartRepair();
   void StartPublication();
+  // For a full disk. Does nothing if the copy is smaller than the disk reserve.
+  void StartFreeingPages();
   // Does nothing unless the copy has no writer, and a large tail that it does not know to be committed.
   void StartSettlingTail();
   // Parks until the scrub and its repairs have ended.
@@ -144,7 +149,6 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool IsCheckpointUrgent() const;
   void RunCheckpoint();
   void ChooseCheckpointThreshold();
-  void StartFreeingPages();
 
   NodeContext& context_;
   StoredVolume stored_;
@@ -179,7 +183,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   int64_t checkpoint_threshold_bytes_ = 0;
   int64_t checkpoint_deadline_ns_ = io::kNoDeadline;
   bool was_active_ = false;
-  bool needs_page_copy_ = false;
+  Lsn page_copy_lsn_ = 0;
   bool has_checkpoint_found_damage_ = false;
   bool is_out_of_space_ = false;  // The disk refused the latest checkpoint or page copy.
   bool is_copying_pages_ = false;

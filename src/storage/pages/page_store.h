@@ -30,6 +30,9 @@ class PageStore {
                                                                   size_t max_count) = 0;
   // Fails with kDataLoss unless the disk now yields the locations of the leaf's kMapFanout pages.
   virtual absl::Status CheckLeafIntact(uint32_t leaf_index) = 0;
+  // The space that a publication and the merges of SetSpaceLow would return: that of freed pages, and of
+  // entries that merges have replaced.
+  virtual uint64_t EstimateReclaimableBytes() = 0;
 
   // These park, and need the writer's role. Update makes changes current, and Flush makes them durable. Once
   // the journal holds its result, FreeSupersededSpace gives up the old versions. After kResourceExhausted

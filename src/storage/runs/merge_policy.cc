@@ -72,15 +72,17 @@ class MergePlanner {
     if (std::ranges::count_if(constraints_.running_plans, &MergePlan::is_fold) >= kMaxFoldsPerVolume)
       return std::nullopt;
     std::optional<uint32_t> best_index;
-    double best_urgency = 1;
+    std::pair<uint64_t, double> best_rank;
     for (const auto& [index, partition] : layout_.partitions) {
-      const double urgency = ComputeFoldUrgency(index, partition);
-      if (urgency < best_urgency || !CanFold(index)) continue;
-      best_urgency = urgency;
+      // The publication of each fold takes space, so those that return the most come first.
+      const std::pair rank(constraints_.is_space_low ? EstimateFreedBytes(index, partition) : 0,
+                           ComputeFoldUrgency(index, partition));
+      if (rank.second < 1 || rank < best_rank || !CanFold(index)) continue;
+      best_rank = rank;
       best_index = index;
     }
     if (!best_index.has_value()) return std::nullopt;
-    return MakeFoldPlan(*best_index, Compression::kFast, best_urgency);
+    return MakeFoldPlan(*best_index, Compression::kFast, best_rank.second);
   }
 
   std::optional<MergePlan> PlanDenseMerge() const {
@@ -98,6 +100,16 @@ class MergePlanner {
         return MakeRunPlan(index, index + 1);
     }
     return std::nullopt;
+  }
+
+  uint64_t EstimateGarbageBytes() const {
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < layout_.runs.size(); ++index) {
+      if (NeedsRewrite(index)) byte_count += garbage_bytes_[index];
+    }
+    for (const auto& [index, partition] : layout_.partitions)
+      byte_count += EstimateFreedBytes(index, partition);
+    return byte_count;
   }
 
  private:
@@ -225,9 +237,26 @@ class MergePlanner {
     const double max_bytes = jitter * static_cast<double>(options_.max_delta_bytes) /
                              (constraints_.is_space_low ? kLowSpaceFoldDivisor : 1) *
                              std::max(partition.page_count, page_capacity / kMinFoldedPageDivisor);
-    const double max_freed_count = std::max(partition.page_count, page_capacity / kMinFreedPageDivisor);
     return std::max({urgency, static_cast<double>(usage->second.byte_count) / std::max(max_bytes, 1.0),
-                     usage->second.freed_page_count / std::max(max_freed_count, 1.0)});
+                     ComputeFreedPageUrgency(index, partition, usage->second)});
+  }
+
+  double ComputeFreedPageUrgency(uint32_t index, const Partition& partition,
+                                 const PartitionUsage& usage) const {
+    const auto page_capacity = static_cast<uint32_t>(volume_.partitioning.GetPageCapacity(index));
+    const double max_freed_count = std::max(partition.page_count, page_capacity / kMinFreedPageDivisor);
+    return usage.freed_page_count / std::max(max_freed_count, 1.0);
+  }
+
+  // Zero unless the partition's freed pages make a fold due.
+  uint64_t EstimateFreedBytes(uint32_t index, const Partition& partition) const {
+    const auto position = unfolded_usage_.find(index);
+    if (position == unfolded_usage_.end()) return 0;
+    const PartitionUsage& usage = position->second;
+    if (ComputeFreedPageUrgency(index, partition, usage) < 1) return 0;
+    const uint64_t partition_bytes = usage.byte_count + SumFileBytes(partition.bases, /*is_dense=*/false) +
+                                     SumFileBytes(partition.bases, /*is_dense=*/true);
+    return partition_bytes * usage.freed_page_count / (usage.freed_page_count + partition.page_count);
   }
 
   const RunVolume& volume_;
@@ -244,6 +273,11 @@ class MergePlanner {
 };
 
 }  // namespace
+
+uint64_t EstimateGarbageBytes(const RunVolume& volume, const RunLayout& layout) {
+  const MergeConstraints constraints{.is_space_low = true};
+  return MergePlanner(volume, layout, constraints).EstimateGarbageBytes();
+}
 
 std::optional<MergePlan> PlanMerge(const RunVolume& volume, const RunLayout& layout,
                                    const MergeConstraints& constraints) {

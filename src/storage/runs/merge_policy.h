@@ -27,6 +27,10 @@ double ComputeMergeSpeedup(const RunOptions& options, const MergePlan& plan, siz
 // False if a dense pass would gain too little to read the directories for. Never parks.
 bool IsWorthDensePass(const RunOptions& options, const RunLayout& layout);
 
+// What merges would free while space is low, apart from replaced versions of live pages. Parks like
+// PlanMerge.
+uint64_t EstimateGarbageBytes(const RunVolume& volume, const RunLayout& layout);
+
 // Parks to read the directories of the runs.
 std::optional<MergePlan> PlanMerge(const RunVolume& volume, const RunLayout& layout,
                                    const MergeConstraints& constraints);

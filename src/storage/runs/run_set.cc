@@ -195,6 +195,13 @@ bool RunSet::HasSupersededFiles() const {
   return !superseded_files_.empty();
 }
 
+uint64_t RunSet::ComputeSupersededBytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t byte_count = 0;
+  for (const auto& [change_count, file] : superseded_files_) byte_count += GetRunFileBytes(file->GetRecord());
+  return byte_count;
+}
+
 std::vector<RunFileRecord> RunSet::TakeRemovableFiles() {
   std::vector<RunFileRecord> records;
   std::vector<RunFilePointer> files;  // Closed after the lock is released.

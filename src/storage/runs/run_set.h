@@ -59,6 +59,7 @@ class RunSet {
   bool HasUnflushedChanges() const { return change_count_ != flushed_change_count_; }
   // Whether a publication would release a file.
   bool HasSupersededFiles() const;
+  uint64_t ComputeSupersededBytes() const;
 
   // Forgets the released files that nothing reads any more, and returns their records.
   std::vector<RunFileRecord> TakeRemovableFiles();

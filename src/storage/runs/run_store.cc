@@ -120,6 +120,13 @@ absl::Status RunStore::CheckLeafIntact(uint32_t leaf_index) {
                                          lost_ids.front(), volume_.volume_id));
 }
 
+uint64_t RunStore::EstimateReclaimableBytes() {
+  const std::shared_ptr<State> state = LoadState().value_or(nullptr);
+  if (state == nullptr) return 0;
+  const RunSet& files = state->GetFiles();
+  return files.ComputeSupersededBytes() + EstimateGarbageBytes(volume_, files.CopyLayout());
+}
+
 std::optional<EncodedPage> RunStore::EncodeUpdate(const PageUpdate& update) const {
   const BlockPointer base =
       update.base == nullptr && update.records.front().redo.previous_lsn == 0 ? GetZeroBlock() : update.base;

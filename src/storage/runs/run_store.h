@@ -28,6 +28,7 @@ class RunStore : public PageStore {
                                                            size_t max_count) override;
   absl::StatusOr<std::vector<page::PageId>> ListLostPages(uint64_t first_page_id, size_t max_count) override;
   absl::Status CheckLeafIntact(uint32_t leaf_index) override;
+  uint64_t EstimateReclaimableBytes() override;
 
   // Each update must have a base. Unless one is a repair, they are sorted in a buffer, and may become current
   // only with the next WriteRun or Flush. An error of any of the three discards the whole buffer, so the

@@ -15,7 +15,7 @@
 
 namespace tusker::storage {
 
-// Every call but IsLent parks.
+// Every call parks, except for IsLent, IsDepleted and AssignLoan.
 class DiskReserve {
  public:
   DiskReserve(io::Disk& disk, const StorageNodeOptions& options) : disk_(disk), options_(options) {}
@@ -39,14 +39,14 @@ class DiskReserve {
   void Release() {
     const std::lock_guard lock(mutex_);
     disk_.Remove(GetPath()).IgnoreError();
-    is_allocated_ = false;
+    is_allocated_ = is_depleted_ = false;
   }
 
-  // Releases the reserve for one volume: until EndLoan, the others must not take space. Returns false if
-  // another has it.
-  bool TryLend(VolumeId volume_id) {
+  // Releases the reserve for the journal's queued records. Until EndLoan, only the volume of AssignLoan may
+  // write pages. Returns false if it is lent already.
+  bool TryLend() {
     if (IsLent()) return false;
-    borrower_id_ = volume_id;
+    borrower_id_ = kUnassignedBorrowerId;
     const std::lock_guard lock(mutex_);
     is_allocated_ = false;
     // The empty file tells a start that the loan was interrupted.
@@ -56,31 +56,32 @@ class DiskReserve {
     }
     return true;
   }
+  void AssignLoan(VolumeId volume_id) { borrower_id_ = volume_id; }
 
-  // For a start. Takes back a loan that was interrupted, except for what the journal's first records need.
-  void EndInterruptedLoan() {
-    const auto file = disk_.Open(GetPath(), {.read_only = true});
-    if (!file.ok()) return;
-    // Only the name is synced, so a power loss may have kept only the size.
-    if (const uint64_t size_bytes = (*file)->GetSize().value_or(0); size_bytes != 0)
-      return AllocateFile(size_bytes);
-    const uint64_t reserve_bytes = options_.reserve_bytes;
-    const uint64_t free_bytes = GetFreeBytes();
-    lent_bytes_ =
-        std::min(reserve_bytes, free_bytes - std::min(free_bytes, reserve_bytes / kJournalShareDivisor));
-    EndLoan();
-  }
-
-  // Takes back as much of the loan as is free, before the other volumes can.
+  // Takes back as much of the reserve as is free, before the other volumes can.
   void EndLoan() {
     const std::lock_guard lock(mutex_);
-    const uint64_t free_bytes = GetFreeBytes();
-    if (const uint64_t byte_count = std::min(lent_bytes_.exchange(0), free_bytes); byte_count > 0)
-      AllocateFile(byte_count);
+    ExtendFile(/*unused_bytes=*/0);
+    lent_bytes_ = 0;
     borrower_id_ = 0;
   }
 
+  // For a start. Takes back a loan that was interrupted, except for what the journal's first records need.
+  void EndInterruptedLoan() {
+    // Only the name is synced, so a power loss may have kept only the size.
+    if (const uint64_t size_bytes = FindFileBytes().value_or(0); size_bytes != 0) AllocateFile(size_bytes);
+    if (!is_allocated_) ExtendFile(options_.reserve_bytes / kJournalShareDivisor);
+  }
+
+  // Takes the free space that a depleted reserve lacks.
+  void Replenish() {
+    const std::lock_guard lock(mutex_);
+    if (is_depleted_ && !IsLent()) ExtendFile(/*unused_bytes=*/0);
+  }
+
   bool IsLent() const { return borrower_id_ != 0; }
+  // True while the disk has no room to take all of a loan back.
+  bool IsDepleted() const { return is_depleted_; }
   // For a write of pages. Fails like a full disk while the reserve is lent to another volume, or if the write
   // would leave the journal too little of the loan to publish it. Parks only for the borrower.
   absl::Status CheckWrite(VolumeId volume_id, uint64_t byte_count) const {
@@ -93,6 +94,27 @@ class DiskReserve {
 
  private:
   static constexpr uint64_t kJournalShareDivisor = 8;
+  static constexpr VolumeId kUnassignedBorrowerId = UINT64_MAX;
+
+  std::optional<uint64_t> FindFileBytes() const {
+    const auto file = disk_.Open(GetPath(), {.read_only = true});
+    return file.ok() ? std::optional((*file)->GetSize().value_or(0)) : std::nullopt;
+  }
+
+  // Grows an existing file toward the reserve's size, and leaves `unused_bytes` of the disk free.
+  void ExtendFile(uint64_t unused_bytes) {
+    const uint64_t reserve_bytes = options_.reserve_bytes;
+    const std::optional<uint64_t> size_bytes = FindFileBytes();
+    if (!size_bytes.has_value()) {
+      is_depleted_ = false;
+      return;
+    }
+    const uint64_t free_bytes = std::min(GetFreeBytes(), reserve_bytes + unused_bytes);
+    const uint64_t byte_count =
+        std::min(reserve_bytes, *size_bytes + free_bytes - std::min(free_bytes, unused_bytes));
+    if (byte_count > *size_bytes) AllocateFile(byte_count);
+    is_depleted_ = byte_count < reserve_bytes;
+  }
 
   void AllocateFile(uint64_t byte_count) {
     const auto file = disk_.Open(GetPath(), {.create = true});
@@ -107,6 +129,7 @@ class DiskReserve {
   const StorageNodeOptions& options_;
   Semaphore mutex_{1};  // Keeps the removal from overtaking an allocation.
   bool is_allocated_ = false;
+  bool is_depleted_ = false;
   std::atomic<VolumeId> borrower_id_{0};
   std::atomic<uint64_t> lent_bytes_{0};
 };

@@ -377,7 +377,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
   const Journal& journal = *context_.journal;
   NodeStatus status{.name = context_.options.name, .boot_id = context_.boot_id};
   status.journal_bytes = journal.GetFileBytes();
-  status.is_disk_full = journal.IsDiskFull();
+  status.is_disk_full = context_.IsDiskFull();
   uint64_t unconverted_count = 0;
   uint64_t unconverted_bytes = 0;
   for (const auto& [volume_id, volume_copy] : volumes_.GetVolumeCopies()) {
