@@ -231,6 +231,28 @@ TEST(StoredStateTest, AFormat2CopyWithALostMapDirectoryIsMigrated) {
   });
 }
 
+TEST(StoredStateTest, AllPagesUnderADamagedMapLeafAreRepairedTogether) {
+  RunSteps(2, [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.migration_step_page_count = 1;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    for (const page::PageId page_id : {1, 511}) CommitPages(cluster, writer, page_id, 1, 'a');
+    cluster.GetScheduler().RunFor(kSecond);
+    Node& node = cluster.GetNode('A');
+    ConvertToPageFiles(cluster, node);
+    // The file ends with the leaf and the directory of the delta layer.
+    const std::string path = "/data/pages/1.pages";
+    node.disk.FlipBit(path, node.disk.MeasureUsedBytes(path) - 2 * page::kPageBytes);
+    StartNodes(cluster, "A");
+    cluster.RequireProgress("the page file is converted",
+                            [&] { return GetNodeCounter(node, "unconverted_volumes") == 0; });
+    if (const int64_t count = GetRarePathCount("migration_postponed"); count == 0 || count > 20)
+      FailRun("the migration was postponed {} times", count);
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+  });
+}
+
 TEST(StoredStateTest, RandomFaultsDuringTheMigrationBreakNoPromise) {
   RunSteps(80, RunRandomFaultsInUpgrade);
 }

@@ -123,9 +123,21 @@ absl::StatusOr<PageFile::Leaves> PageFile::ReadLeaves(uint32_t leaf_index, Cache
   Leaves leaves;
   for (const MapLayer layer : {kImageLayer, kDeltaLayer}) {
     TUSKER_ASSIGN_OR_RETURN(const Location location, LocateLeaf(layer, leaf_index, policy));
-    TUSKER_ASSIGN_OR_RETURN(leaves[layer], ReadMapBlock(kLeafKinds[layer], leaf_index, location, policy));
+    absl::StatusOr<BlockPointer> leaf = ReadMapBlock(kLeafKinds[layer], leaf_index, location, policy);
+    if (absl::IsDataLoss(leaf.status())) {
+      const std::lock_guard lock(mutex_);
+      damaged_leaf_indexes_.insert(leaf_index);
+    }
+    TUSKER_ASSIGN_OR_RETURN(leaves[layer], std::move(leaf));
   }
+  const std::lock_guard lock(mutex_);
+  damaged_leaf_indexes_.erase(leaf_index);
   return leaves;
+}
+
+bool PageFile::IsLeafDamaged(uint32_t leaf_index) {
+  const std::lock_guard lock(mutex_);
+  return damaged_leaf_indexes_.contains(leaf_index);
 }
 
 absl::StatusOr<BlockPointer> PageFile::ReadImage(page::PageId page_id, Location location) {
@@ -183,7 +195,9 @@ absl::StatusOr<std::vector<page::PageId>> PageFile::ListPagesAfter(Lsn lsn, uint
       const absl::StatusOr<Location> location = LocateLeaf(layer, leaf_index, CachePolicy::kFill);
       return location.ok() && location->lsn <= lsn;
     };
-    if (is_unchanged(kImageLayer) && is_unchanged(kDeltaLayer)) {
+    // The directory's LSN does not show that a leaf has become unreadable.
+    const bool has_lost_pages = lsn == kLostLsn - 1 && IsLeafDamaged(leaf_index);
+    if (!has_lost_pages && is_unchanged(kImageLayer) && is_unchanged(kDeltaLayer)) {
       page_id = end_page_id;
       continue;
     }

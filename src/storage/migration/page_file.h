@@ -5,6 +5,8 @@
 // its block's checksum.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <array>
 
 #include "storage/runs/run_file.h"
@@ -58,6 +60,7 @@ class PageFile final : public BottomLayer {
                                             CachePolicy policy);
   absl::StatusOr<Location> LocateLeaf(MapLayer layer, uint32_t leaf_index, CachePolicy policy);
   absl::StatusOr<Leaves> ReadLeaves(uint32_t leaf_index, CachePolicy policy = CachePolicy::kFill);
+  bool IsLeafDamaged(uint32_t leaf_index);
   absl::StatusOr<BlockPointer> ReadImage(page::PageId page_id, Location location);
   absl::Status ApplyStoredDelta(page::PageId page_id, uint32_t slot, Block& image);
   void PunchSlots(std::vector<uint32_t> slots);
@@ -75,6 +78,7 @@ class PageFile final : public BottomLayer {
   // The map block whose read failed last. Up to 262,144 pages are under it, and each would read it again.
   uint32_t failed_slot_ = Location::kNoSlot;
   int64_t retry_time_ns_ = 0;
+  absl::btree_set<uint32_t> damaged_leaf_indexes_;  // Whose latest read has failed.
 };
 
 }  // namespace tusker::storage

@@ -172,6 +172,8 @@ class RunMerge {
   bool HasNewerImage(page::PageId page_id) {
     std::vector<RunFilePointer> files =
         environment_.list_files(environment_.volume.partitioning.GetPartitionIndex(page_id));
+    // A fold has taken the partition from the inputs meanwhile, so its base file has the page.
+    if (!plan_.is_fold && std::ranges::find_first_of(files, plan_.inputs) == files.end()) return true;
     std::erase_if(files,
                   [&](const RunFilePointer& file) { return file->GetRecord().sequence <= plan_.sequence; });
     if (files != newer_files_) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "common/check.h"
 #include "common/fault_injection.h"
@@ -82,23 +83,30 @@ absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& r
     if (is_listed(cursors)) page_ids.push_back(cursors.front()->GetEntry().page_id);
     return page_ids.size() < max_count;
   };
+  // One index block of a run can cover many partitions, so the cursors outlive each.
+  std::map<RunFilePointer, RunCursor> cursors_by_file;
   for (auto index = run_set.FindPartition(partitioning.GetPartitionIndex(range.first_page_id));
        index.has_value() && partitioning.GetFirstPageId(*index) < range.end_page_id &&
        page_ids.size() < max_count;
        index = run_set.FindPartition(uint64_t{*index} + 1)) {
     const std::vector<RunFilePointer> files = run_set.ListFiles(*index);
     if (std::ranges::none_of(files, filter)) continue;
-    ScanRange part = range;
-    part.first_page_id = std::max(range.first_page_id, partitioning.GetFirstPageId(*index));
-    part.end_page_id = std::min(range.end_page_id, partitioning.GetEndPageId(*index));
-    TUSKER_RETURN_IF_ERROR(ScanPages(files, part, visit_page));
+    std::erase_if(cursors_by_file,
+                  [&](const auto& item) { return std::ranges::count(files, item.first) == 0; });
+    std::vector<RunCursor*> cursors;
+    cursors.reserve(files.size());
+    for (const RunFilePointer& file : files)
+      cursors.push_back(&cursors_by_file.try_emplace(file, *file, range.policy, range.min_lsn).first->second);
+    TUSKER_RETURN_IF_ERROR(
+        ScanPages(cursors, std::max(range.first_page_id, partitioning.GetFirstPageId(*index)),
+                  std::min(range.end_page_id, partitioning.GetEndPageId(*index)), visit_page));
   }
   return page_ids;
 }
 
 absl::StatusOr<std::vector<page::PageId>> RunStore::ListPagesAfter(Lsn lsn, uint64_t first_page_id,
                                                                    size_t max_count) {
-  return ListPages({.first_page_id = first_page_id, .min_lsn = lsn}, std::bind_front(HasEntryAfter, lsn),
+  return ListPages({.first_page_id = first_page_id, .min_lsn = lsn + 1}, std::bind_front(HasEntryAfter, lsn),
                    max_count, IsAnyFile);
 }
 

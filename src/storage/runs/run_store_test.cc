@@ -19,6 +19,8 @@ void IgnoreProgress(int64_t, double) {}
 
 class RunStoreTest : public testing::Test {
  protected:
+  explicit RunStoreTest(int64_t cache_bytes = 128 * page::kPageBytes) : cache_(cache_bytes) {}
+
   // Merges run on other threads than `body`.
   void RunWithStore(absl::FunctionRef<void()> body) {
     io::RunOnFiber(thread_.GetLoop(), [&] {
@@ -97,7 +99,7 @@ class RunStoreTest : public testing::Test {
   const TemporaryDirectory directory_;
   io::LoopThread thread_{"store"};
   FiberScope fibers_{thread_.GetLoop()};
-  BlockCache cache_{128 * page::kPageBytes};
+  BlockCache cache_;
   StorageNodeOptions options_{
       .runs = {.pages_per_partition = 128, .write_bytes = 16 * kKiB, .max_open_file_count = 8}};
   StoreResources resources_{io::GetSystemDisk(), fibers_, cache_, options_, directory_.GetPath()};
@@ -133,6 +135,52 @@ TEST_F(RunStoreTest, WritingARunReadsNothing) {
     WriteRedo(kPageCount, 10);
     fibers_.Join();
     EXPECT_EQ(resources_.read_count, 1);  // The compactor reads the first run's directory.
+  });
+}
+
+class UncachedRunStoreTest : public RunStoreTest {
+ protected:
+  UncachedRunStoreTest() : RunStoreTest(/*cache_bytes=*/0) {}
+};
+
+TEST_F(UncachedRunStoreTest, AListingReadsTheIndexOfARunOnceForAllPartitions) {
+  options_.runs.pages_per_partition = 16;
+  RunWithStore([&] {
+    // After the last page, the others go to a run instead of base files.
+    WriteRun(kPageCount, [&](page::PageId page_id) {
+      return page_id + 1 == kPageCount ? std::optional(model_.MakeRedo(page_id, 1, 10)) : std::nullopt;
+    });
+    WriteRedo(kPageCount, 10);
+    PublishAndReopen();
+    resources_.read_count = 0;
+    EXPECT_EQ(store_->ListPagesAfter(0, 0, SIZE_MAX).value().size(), kPageCount);
+    EXPECT_LT(resources_.read_count, 10);
+  });
+}
+
+// The deltas of a merge lose their image if that is in a page file which is converted meanwhile.
+TEST_F(RunStoreTest, AMergeReportsNoDamageInAPartitionThatAFoldHasTakenOver) {
+  RunWithStore([&] {
+    model_.MakeRedo(0, 1, 10);  // The store gets only the later redo.
+    WriteRedo(1, 10);
+    const StoreRoot root = PublishAndReopen();
+    options_.max_delta_bytes = 0;
+    const RunVolume volume{run_resources_, kVolumeId, kLineageId, root.runs->partitioning};
+    const RunSet files(volume, root);
+    const MergePlan plan{.inputs = files.ListFiles(0), .partition_indexes = {0}, .sequence = 1};
+    for (const bool is_folded : {false, true}) {
+      int list_count = 0;
+      bool has_damage = false;
+      const auto list_files = [&](uint32_t) {
+        return ++list_count > 1 && is_folded ? std::vector<RunFilePointer>() : plan.inputs;
+      };
+      RunWriter writer(volume, [](int64_t, int64_t) {});
+      const absl::Status status = MergeRuns({volume, store_->GetCache(), list_files, [] { return false; },
+                                             [&](page::PageId) { has_damage = true; }},
+                                            plan, writer);
+      EXPECT_EQ(status.ok(), is_folded) << status;
+      EXPECT_EQ(has_damage, !is_folded);
+    }
   });
 }
 
