@@ -93,6 +93,7 @@ paths:
       description: >
         `configured_min_units` and `configured_max_units` are the stored bounds, which the compute may not have yet. `schedule_risk` says why its host may not
         honor its schedules. `read_only_salt` is the salt of the read-only login, once every gateway supports it.
+        `password_fingerprint` changes with the owner's password.
       responses: *responses
     patch:
       summary: Change the bounds and options of the size, or the storage quota

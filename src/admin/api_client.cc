@@ -11,6 +11,7 @@
 #include "io/fiber.h"
 #include "io/parallel.h"
 #include "io/sync.h"
+#include "pgwire/password_fingerprint.h"
 #include "service/database_url.h"
 
 namespace tusker::admin {
@@ -346,7 +347,21 @@ std::string ApiClient::RotatePassword(const std::string& name) {
       throw std::runtime_error(
           "another command has replaced the password again; \"tusker db url\" prints its URL");
   }
+  if (IsPasswordReplaced(name, url))
+    throw std::runtime_error("another command has replaced the password again");
   return url;
+}
+
+bool ApiClient::IsPasswordReplaced(const std::string& name, const std::string& url) {
+  std::string fingerprint;
+  try {
+    const service::HttpResponse response = Send("GET", GetDatabasePath(name), nullptr, "", /*timeout_ns=*/0);
+    if (!IsRefusal(response)) fingerprint = ParseReply(response).value("password_fingerprint", "");
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "warning: cannot check that the password is still current: {}\n", error.what());
+  }
+  return !fingerprint.empty() &&
+         !pgwire::MatchesPasswordFingerprint(service::GetUrlPassword(url), fingerprint);
 }
 
 std::string ApiClient::GetSavedUrl(const std::string& name) {
@@ -362,8 +377,15 @@ std::string ApiClient::GetSavedUrl(const std::string& name) {
     throw std::runtime_error(fmt::format(
         "no URL is saved for database \"{}\"; if it exists, \"tusker db password\" makes a new one", name));
   }
-  return service::RequireTlsOffLoopback(
-      ReadTextFile(GetUrlPath(name)));  // An older release saved no sslmode.
+  const std::string url = ReadTextFile(GetUrlPath(name));
+  if (IsPasswordReplaced(name, url)) {
+    throw std::runtime_error(
+        fmt::format("the URL that is saved here no longer has the password of database \"{}\"; get it from "
+                    "the machine that "
+                    "replaced the password, or make a new one with \"tusker db password\"",
+                    name));
+  }
+  return service::RequireTlsOffLoopback(url);  // An older release saved no sslmode.
 }
 
 std::string ApiClient::GetDroppedUrlPath(const std::string& name, const json& reply) const {

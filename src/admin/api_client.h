@@ -48,6 +48,7 @@ class ApiClient {
   // Like SeedDatabase, for a restore of NAME or NAME.ID to `time` in place of the database NAME, which it
   // returns.
   std::string RestoreInPlace(const std::string& reference, const std::string& time);
+  // Throws if a controller knows that its password has been replaced.
   std::string GetSavedUrl(const std::string& name);
   // `reference` is NAME or NAME.ID. The second returns the name.
   void DropDatabase(const std::string& reference, bool purges, bool accepts_data_loss = false);
@@ -83,6 +84,8 @@ class ApiClient {
   // A password change or a rename is kept in a file likewise. This updates the saved URL if the controller
   // has applied it.
   void RecoverUrlChange(const std::string& name, int64_t timeout_ns);
+  // False also if no controller can tell at once.
+  bool IsPasswordReplaced(const std::string& name, const std::string& url);
   void RenameSavedUrl(const std::string& name, const std::string& new_name);
   std::string SaveUrl(const std::string& name, const nlohmann::json& reply);
   std::string GetUrlPath(const std::string& name, const std::string& suffix = ".url") const;

@@ -349,6 +349,7 @@ class DatabaseCommands {
   }
   void PrintStatus() {
     json status = GetApi().Call("GET", GetPath());
+    status.erase("password_fingerprint");
     status["backups"] = DescribeBackups(status);
     try {
       if (status.contains("archive_retention_seconds"))

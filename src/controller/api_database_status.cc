@@ -9,6 +9,7 @@
 #include "controller/name_reuse.h"
 #include "controller/standby_manager.h"
 #include "io/parallel.h"
+#include "pgwire/password_fingerprint.h"
 #include "pgwire/read_only_login.h"
 #include "storage_protocol/copy_comparison.h"
 
@@ -171,6 +172,9 @@ Api::Result Api::GetDatabase(const Call& call) {
                entry.second.protocol_version < pgwire::kReadOnlyLoginPeerVersion;
       }))
     description["read_only_salt"] = EncodeBase64(record.verifier.salt);
+  // The record of an etcd snapshot may have an earlier password.
+  if (store_.IsRecordCurrent(record.assignment.database_id))
+    description["password_fingerprint"] = pgwire::MakePasswordFingerprint(record.verifier);
   if (json slices = slices_.DescribeSlices(record.assignment.database_id); !slices.is_null())
     description["slices"] = std::move(slices);
   if (std::string obstacle = slices_.GetSlicingObstacle(record.assignment.database_id); !obstacle.empty())

@@ -11,6 +11,11 @@ std::string RequireTlsOffLoopback(const std::string& url) {
                                                                               : url + "?sslmode=require";
 }
 
+std::string GetUrlPassword(const std::string& url) {
+  const std::string prefix = url.substr(0, url.find('@'));
+  return prefix.substr(prefix.rfind(':') + 1);
+}
+
 std::string ReplaceDatabaseName(std::string url, const std::string& name) {
   const size_t name_offset = url.find('/', url.find('@')) + 1;
   return url.replace(name_offset, url.find('?') - name_offset, name);

@@ -9,6 +9,7 @@ namespace tusker::service {
 // accepts a peer that offers no TLS.
 std::string RequireTlsOffLoopback(const std::string& url);
 
+std::string GetUrlPassword(const std::string& url);
 std::string ReplaceDatabaseName(std::string url, const std::string& name);
 
 }  // namespace tusker::service

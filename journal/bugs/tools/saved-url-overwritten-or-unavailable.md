@@ -7,5 +7,5 @@ Found by the independent test of the fixes in `../access/password-change-unconfi
 - **Causes.** Each repetition saved the URL again. The recovery of an unfinished creation could throw.
 - **Fix.** The URL is saved once, under a lock that also covers the request, and a waiting command fails if another has replaced it. `db url` warns and prints the saved URL if the
   recovery fails. A name that is too long goes straight to the controller.
-- **Cost.** The first requests of one machine's `db password` commands run one at a time. A change from another machine is not noticed.
+- **Cost.** The first requests of one machine's `db password` commands run one at a time.
 - **Tests.** `test_a_waiting_password_change_does_not_overwrite_a_later_one` and `test_a_saved_url_needs_no_controller_after_a_failed_creation`.

@@ -1,12 +1,14 @@
 """The URLs that the commands print protect the connection."""
 
 import contextlib
+import signal
 import socket
+import subprocess
 import threading
 
 import psycopg
 import pytest
-from control_plane_support import query_value
+from control_plane_support import make_api_caller, query_value, signal_all
 
 
 def start_with_remote_address(start_cluster, *controller_flags):
@@ -46,3 +48,23 @@ def test_a_rename_keeps_the_configured_sslmode(start_cluster):
     assert url.endswith("/a?sslmode=verify-full")
     cluster.run("db", "rename", "a", "renamed")
     assert cluster.run("db", "url", "renamed").stdout.strip() == url.replace("/a?", "/renamed?")
+
+
+def test_a_url_whose_password_another_machine_has_replaced_is_not_printed(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    query_value(cluster.create_database("a"), "SELECT 1")
+    call_leader = make_api_caller(cluster)
+    pids = [cluster.get_database_status("a")["pid"], cluster.get_node("agent-1")["pid"]]
+    signal_all(pids, signal.SIGSTOP)
+    with subprocess.Popen(cluster.make_command("db", "password", "a"), text=True, stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE) as process:
+        try:
+            assert "waiting" in process.stderr.readline()
+            call_leader("POST", "/v1/databases/a/password")
+        finally:
+            signal_all(pids, signal.SIGCONT)
+        output, errors = process.communicate(timeout=60)
+    assert output == "" and "replaced the password again" in errors
+    result = cluster.run("db", "url", "a", check=False)
+    assert result.stdout == "" and "no longer has the password" in result.stderr
+    assert cluster.run("db", "password", "a").stdout == cluster.run("db", "url", "a").stdout
