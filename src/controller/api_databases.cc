@@ -95,18 +95,29 @@ Api::Result Api::RenameDatabase(const Call& call) {
 }
 
 Api::Result Api::RecoverDatabase(const Call& call) {
+  const archive::RecoveryMarker marker{random_.GenerateUint64()};
+  const int64_t term = store_.GetTerm();
+  control::DatabaseId announced_id = 0;
   const auto announce_recovery = [&](const DatabaseRecord& record) {
-    const absl::Status status = archives_.AnnounceRecovery(record);
-    if (status.ok()) return absl::OkStatus();
+    const absl::Status status = archives_.AnnounceRecovery(record, marker);
+    if (status.ok()) {
+      announced_id = record.assignment.database_id;
+      return absl::OkStatus();
+    }
     return absl::FailedPreconditionError(fmt::format(
         "the recovery has not begun, because the archive cannot record it: {}. If the cluster were then "
         "lost, a restore to \"latest\" would have the commits that it abandons. Repair the archive or, if "
         "it is lost for good, restart the controllers with a new one",
         GetStatusMessage(status)));
   };
-  return MakeEmptyReply(fleet_.StartRecovery(call.arguments[0],
-                                             GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1),
-                                             call.receipt, announce_recovery));
+  const absl::Status status = fleet_.StartRecovery(
+      call.arguments[0], GetOptionalInteger(call.body, "max_rollback_nodes").value_or(-1), call.receipt,
+      announce_recovery);
+  // In another term, a write that seemed to fail may have been stored.
+  if (const DatabaseRecord* const record = store_.FindDatabase(announced_id);
+      !status.ok() && term == store_.GetTerm() && record != nullptr && !record->IsRecoveryOutcomeUnknown())
+    archives_.WithdrawRecovery(announced_id, marker);
+  return MakeEmptyReply(status);
 }
 
 Api::Result Api::RebuildDatabase(const Call& call) {

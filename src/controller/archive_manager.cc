@@ -370,7 +370,8 @@ bool ArchiveManager::HasArchive(const DatabaseRecord& record) const {
   return NeedsArchiver(record) || (HasVolume(record) && catalog_.HasEntry(record.assignment.database_id));
 }
 
-absl::Status ArchiveManager::AnnounceRecovery(const DatabaseRecord& record) {
+absl::Status ArchiveManager::AnnounceRecovery(const DatabaseRecord& record,
+                                              const archive::RecoveryMarker& marker) {
   if (!IsEnabled()) return absl::OkStatus();
   const int64_t deadline_ns = io::GetMonotonicNs() + kRecoveryMarkerTimeoutNs;
   while (!NeedsArchiver(record) && !catalog_.IsLoaded()) {
@@ -385,18 +386,23 @@ absl::Status ArchiveManager::AnnounceRecovery(const DatabaseRecord& record) {
     io::Event finished;
   };
   const auto write = std::make_shared<Write>();
-  environment_.loop.SpawnFiber(
-      [write, objects = archive::OpenVolumeStore(backend_, record.assignment.database_id),
-       name = archive::RecoveryMarker{environment_.random.GenerateUint64()}.FormatName()] {
-        // A new archive has no catalog until the leader's first SaveCatalog.
-        while (absl::IsNotFound(write->status = objects.WriteObject(name, "")) && !write->is_abandoned)
-          io::SleepFor(kRecoveryMarkerRetryNs);
-        write->finished.Set();
-        // A marker without a recovery only makes a restore ask for the time of the archive's end.
-        if (write->is_abandoned || !write->status.ok()) objects.RemoveObject(name).IgnoreError();
-      });
+  environment_.loop.SpawnFiber([write,
+                                objects = archive::OpenVolumeStore(backend_, record.assignment.database_id),
+                                name = marker.FormatName()] {
+    // A new archive has no catalog until the leader's first SaveCatalog.
+    while (absl::IsNotFound(write->status = objects.WriteObject(name, "")) && !write->is_abandoned)
+      io::SleepFor(kRecoveryMarkerRetryNs);
+    write->finished.Set();
+    // A marker without a recovery only makes a restore ask for the time of the archive's end.
+    if (write->is_abandoned || !write->status.ok()) objects.RemoveObject(name).IgnoreError();
+  });
   write->is_abandoned = !write->finished.WaitUntil(deadline_ns);
   return write->status;
+}
+
+void ArchiveManager::WithdrawRecovery(control::DatabaseId id, const archive::RecoveryMarker& marker) {
+  environment_.loop.SpawnFiber([objects = archive::OpenVolumeStore(backend_, id),
+                                name = marker.FormatName()] { objects.RemoveObject(name).IgnoreError(); });
 }
 
 void ArchiveManager::MarkRecoveries() {

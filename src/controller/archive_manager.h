@@ -51,7 +51,9 @@ class ArchiveManager {
   absl::Status PreparePurge(const DatabaseRecord& record);
   // Records in the archive that a forced recovery is about to begin. Otherwise a restore after the loss of
   // the cluster could not tell that the archive ends in abandoned commits. Has a timeout.
-  absl::Status AnnounceRecovery(const DatabaseRecord& record);
+  absl::Status AnnounceRecovery(const DatabaseRecord& record, const archive::RecoveryMarker& marker);
+  // For a recovery that was announced and then not stored. Does not park.
+  void WithdrawRecovery(control::DatabaseId id, const archive::RecoveryMarker& marker);
   // Records in the archive which forced recoveries are under way, and what the others have abandoned.
   void MarkRecoveries();
   // A `request_key` identifies the repetitions of one request. With one, both return MakeProgressError if

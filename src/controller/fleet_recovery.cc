@@ -23,6 +23,7 @@ absl::Status Fleet::StartRecovery(const std::string& name, int max_rollback_node
                         : "a recovery cannot help, because the volume is open: " + stall +
                               "; if its commits are lost for good, run \"tusker db restart\" first");
     }
+    if (!store_.IsRecordCurrent(record.assignment.database_id)) return MakeUnauditedError();
     TUSKER_RETURN_IF_ERROR(announce(record));
     LogWarning("database {} may open with max_rollback_nodes {}", name, max_rollback_nodes);
     record.assignment.opening_max_rollback_nodes = max_rollback_nodes;

@@ -4,8 +4,17 @@ import os
 import re
 import signal
 import subprocess
+import urllib.error
 
-from control_plane_support import create_with_row, list_databases, make_api_caller, query_value, start_nodes
+import pytest
+from control_plane_support import (
+    create_with_row,
+    list_databases,
+    make_api_caller,
+    query_value,
+    start_nodes,
+    stop_nodes,
+)
 from test_archive import IDS_SQL, get_restore_error, get_time, insert_and_archive, list_ranges, read_restored
 from test_lost_commits import archive_a_commit_and_roll_back_its_copies
 from test_restore_in_place import FILLER_SQL, make_arguments
@@ -65,6 +74,16 @@ def test_latest_knows_of_a_recovery_after_the_loss_of_the_cluster(start_cluster,
     wait_until(lambda: not list(tmp_path.glob("*/recovery-*")), 60)
     assert read_restored(cluster, "latest") == [1]
     assert read_restored(empty_cluster, "latest") == [1]
+
+
+def test_a_refused_recovery_leaves_no_marker(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path)
+    create_with_row(cluster, "source")
+    stop_nodes(cluster, "controller-1", *(f"storage-{number}" for number in (3, 4, 5, 6)))
+    start_nodes(cluster, "controller-1")
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        make_api_caller(cluster)("POST", "/v1/databases/source/recover", {"max_rollback_nodes": 1})
+    assert not list(tmp_path.glob("*/recovery-*"))
 
 
 def test_an_interrupted_restore_keeps_the_url_of_the_replaced_database(start_cluster):

@@ -70,12 +70,18 @@ def test_cancelling_an_interrupted_clone_spares_a_dropped_namesake(slow_cluster,
     slow_cluster.run("db", "drop", "shop")
     node_names = [f"storage-{number + 1}" for number in range(stopped_node_count)]
     with run_clone(slow_cluster, "shop"):
-        # The restart leaves too few nodes with the clone for the next leader to finish it.
+        databases = call_api(slow_cluster, "GET", "/v1/databases")["databases"]
+        [clone_id] = [database["id"] for database in databases if database["state"] == "creating"]
         stop_nodes(slow_cluster, "controller-1", "storage-6", *node_names)
         start_nodes(slow_cluster, "storage-6", "controller-1")
-    # Four nodes prove that no client has used the clone. With three, only the operator can delete it.
+    # Four nodes prove that no client has used the clone, so the leader resumes it, and deletes it when it
+    # fails. With three, only the operator can delete it.
     if stopped_node_count == 3:
         slow_cluster.run("db", "drop", "shop", "--purge", "--yes")
+    else:
+        wait_until(lambda: call_api(slow_cluster, "GET", f"/v1/creations/{clone_id}")["done_bytes"])
+        stop_nodes(slow_cluster, "storage-6")
+        node_names.append("storage-6")
     wait_until(lambda: not list_databases(slow_cluster, "creating"))
     assert "ambiguous" in get_error(slow_cluster, "db", "drop", "shop", "--purge", "--yes")
     start_nodes(slow_cluster, *node_names)
