@@ -165,6 +165,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
   }
   auditor_.WaitForInventory();
   if (!store_.IsLeader()) return store_.GetElection().GetStandbyReason();
+  TUSKER_RETURN_IF_ERROR(store_.GetElection().ConfirmLeadershipIfStale());
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   call.query = ParseQuery(target.second);
   call.body = ParseBody(request.body);

@@ -146,11 +146,12 @@ Api::Result Api::CreateToken(const Call& call) {
       std::ranges::find(kTokenScopeNames, absl::AsciiStrToLower(call.body.at("scope").get<std::string>()));
   if (scope == kTokenScopeNames.end())
     return absl::InvalidArgumentError("scope must be read, resize or admin");
-  const TokenRecord record{call.body.at("name"), static_cast<TokenScope>(scope - kTokenScopeNames.begin()),
-                           call.body.value("database", ""),
-                           io::EventLoop::GetCurrent()->GetClock().GetWallTimeUs()};
+  TokenRecord record{call.body.at("name"), static_cast<TokenScope>(scope - kTokenScopeNames.begin()),
+                     call.body.value("database", ""),
+                     io::EventLoop::GetCurrent()->GetClock().GetWallTimeUs()};
   if (call.body.contains("database") && record.database_pattern.empty())
     return absl::InvalidArgumentError("database is empty; omit it for a token that covers the whole cluster");
+  TUSKER_ASSIGN_OR_RETURN(record.state_version_us, rollbacks_.GetVersionOfTerm());
   TUSKER_ASSIGN_OR_RETURN(const std::string token,
                           call.is_applied ? tokens_.GetCreatedToken(record.name, call.password)
                                           : tokens_.CreateToken(record, call.password, call.receipt));

@@ -65,7 +65,8 @@ Api::Result Api::RestoreDatabase(const Call& call) {
       }
       request.replaced_id = replaced->assignment.database_id;
       // The new database inherits the record's password, which may be a snapshot's.
-      if (!store_.IsRecordCurrent(request.replaced_id) && name == request.name) {
+      if (!store_.IsRecordCurrent(request.replaced_id) &&
+          DatabaseReference::Parse(request.name).id != request.replaced_id) {
         return absl::UnavailableError(fmt::format("{}; if they are lost for good, restore it as {}",
                                                   GetStatusMessage(MakeUnauditedError()),
                                                   FormatQualifiedName(name, request.replaced_id)));

@@ -84,7 +84,8 @@ absl::Status Controller::Start() {
     slices_.AdvanceVolumes();
   });
   RunWhileLeading(500 * kMillisecond, [this] { auditor_.AuditIfDue(); });
-  // These three act on unaudited records too, so the inventory must first replace those of an old backup.
+  // These three act on records that are only current, so the inventory must first replace those of an old
+  // backup.
   RunWhileLeading(100 * kMillisecond, [this] {
     auditor_.WaitForInventory();
     fleet_.ReleaseWithheldAssignments();

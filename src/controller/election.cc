@@ -65,6 +65,7 @@ absl::StatusOr<Election::Keys> Election::ReadKeys() {
 }
 
 absl::Status Election::KeepClaim(int64_t revision) {
+  const int64_t start_ns = io::GetMonotonicNs();
   TUSKER_ASSIGN_OR_RETURN(const Keys keys, ReadKeys());
   if (keys.leader.revision != revision) return absl::AbortedError("the lease has expired or was revoked");
   if (keys.ping.value.ends_with(kConnectedSuffix) && handlers_.is_cut_off()) {
@@ -72,6 +73,7 @@ absl::Status Election::KeepClaim(int64_t revision) {
     return absl::AbortedError("this controller reaches too few nodes, and " + keys.ping.value);
   }
   if (keys.ping.revision != 0) TUSKER_RETURN_IF_ERROR(etcd_.DeleteRange(kPingKey, ""));
+  confirmation_time_ns_ = start_ns;
   if (io::GetMonotonicNs() - renewal_time_ns_ < kRenewIntervalNs) return absl::OkStatus();
   renewal_time_ns_ = io::GetMonotonicNs();
   return etcd_.RenewLease(lease_id_);
@@ -158,6 +160,11 @@ absl::Status Election::CheckStandbysAreUpgraded(std::string_view feature) {
         feature, name));
   }
   return absl::OkStatus();
+}
+
+absl::Status Election::ConfirmLeadershipIfStale() {
+  if (io::GetMonotonicNs() - confirmation_time_ns_ < kLeaderTimeoutNs / 2) return absl::OkStatus();
+  return ConfirmLeadership().ok() ? absl::OkStatus() : MakeNotLeaderError();
 }
 
 absl::Status Election::ConfirmLeadership() {

@@ -39,6 +39,9 @@ class Election {
   absl::Status GetStandbyReason() const;
   // Succeeds only if etcd says, after this call began, that this controller leads.
   absl::Status ConfirmLeadership();
+  // The same, but only if it is long enough since the last confirmation for a successor to lead, as after a
+  // pause.
+  absl::Status ConfirmLeadershipIfStale();
   // Fails while a controller of 0.2.0 or earlier stands by. If it led again, it might discard or misapply
   // `feature`. Parks.
   absl::Status CheckStandbysAreUpgraded(std::string_view feature);
@@ -63,6 +66,7 @@ class Election {
   int64_t term_ = 0;
   int64_t lease_id_ = 0;
   int64_t renewal_time_ns_ = 0;
+  int64_t confirmation_time_ns_ = 0;  // The start of the last KeepClaim that has found the claim.
   int64_t next_claim_time_ns_ = 0;
   absl::Status last_status_ = absl::UnavailableError("etcd has not answered yet");
 

@@ -100,7 +100,8 @@ absl::Status Fleet::ReplaceDatabase(const Creation& creation) {
 void Fleet::ReleaseWithheldAssignments() {
   std::vector<DatabaseRecord> records;
   for (const auto& [id, record] : store_.GetDatabases()) {
-    if (record.state == DatabaseState::kReady && record.is_assignment_withheld) records.push_back(record);
+    if (record.state == DatabaseState::kReady && record.is_assignment_withheld && store_.IsRecordCurrent(id))
+      records.push_back(record);
   }
   io::ForEachConcurrently(records.size(), kMaxConcurrentCheckCount, [&](size_t index) {
     const DatabaseRecord& record = records[index];

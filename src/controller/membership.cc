@@ -187,6 +187,7 @@ absl::Status Membership::StartRebuild(const std::string& name, const Receipt& re
               "\"tusker node drain\" replaces the others; with fewer, acknowledged commits may be missing",
               survivor_count, name, storage::kReadQuorum));
         }
+        if (!store_.IsRecordCurrent(record.assignment.database_id)) return MakeUnauditedError();
         TUSKER_ASSIGN_OR_RETURN(record.next_members,
                                 ReplaceDownMembers(fleet_.GetStorageLoads().ListCandidates(), members));
         record.is_rebuilding = true;
@@ -229,7 +230,8 @@ void Membership::ChangeVolumesWithoutWriters() {
                 [&](const auto& entry) { return store_.FindDatabase(entry.first) == nullptr; });
   for (const auto& [id, record] : store_.GetDatabases()) {
     // Opening a volume under an old record would fence the writer of a database that was undropped since.
-    if (MustOpenVolume(record) && (record.is_rebuilding || store_.IsAudited(id)) &&
+    if (MustOpenVolume(record) &&
+        (record.is_rebuilding ? store_.IsRecordCurrent(id) : store_.IsAudited(id)) &&
         !open_volumes_.contains(id))
       waiting_volumes.emplace_back(attempt_times_ns_[id], id, record.is_rebuilding || record.needs_fencing);
   }

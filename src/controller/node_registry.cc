@@ -415,11 +415,18 @@ bool NodeRegistry::CheckIsAudited(control::DatabaseId id) {
   return store_.IsAudited(id);
 }
 
+bool NodeRegistry::CheckIsAuditedOrInRepair(const DatabaseRecord& record) {
+  const control::DatabaseId id = record.assignment.database_id;
+  const bool is_in_repair = record.is_rebuilding || record.assignment.opening_max_rollback_nodes.has_value();
+  return (is_in_repair && store_.IsRecordCurrent(id)) || CheckIsAudited(id);
+}
+
 void NodeRegistry::PublishAuditedRecords() {
   control::RouteUpdate update = MakeRouteUpdate(false);
   for (const control::DatabaseId id : std::exchange(unaudited_ids_, {})) {
     const DatabaseRecord* const record = store_.FindDatabase(id);
-    if (record == nullptr || record->state != DatabaseState::kReady || !CheckIsAudited(id)) continue;
+    if (record == nullptr || record->state != DatabaseState::kReady || !CheckIsAuditedOrInRepair(*record))
+      continue;
     // Such an update would undo a handover that its agent has committed, or stop a newer compute.
     if (store_.FindTentativeChange(id) != nullptr || IsRetained(id)) {
       unaudited_ids_.insert(id);
@@ -450,10 +457,8 @@ void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& hos
       replica_hosts_[id].insert(host);
     }
     if (database.host != host || database.is_assignment_withheld) continue;
-    // A volume that is under repair has too few copies for an audit. An older agent would skip the retained
-    // id.
-    if (!database.is_rebuilding && !database.assignment.opening_max_rollback_nodes && CanReconcile(host) &&
-        !CheckIsAudited(id)) {
+    // An older agent would skip the retained id.
+    if (CanReconcile(host) && !CheckIsAuditedOrInRepair(database)) {
       update.retained_database_ids.push_back(id);
       continue;
     }

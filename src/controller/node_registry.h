@@ -162,6 +162,8 @@ class NodeRegistry {
   bool HasStorageNodes() const;
   // If not, PublishAuditedRecords sends the record later.
   bool CheckIsAudited(control::DatabaseId id);
+  // A volume that is under repair has too few copies for an audit, so a current record is enough.
+  bool CheckIsAuditedOrInRepair(const DatabaseRecord& record);
   // False if the record is missing, or predates the compute that serves under `generation`.
   bool HasRecord(control::DatabaseId id, uint64_t generation) const;
   void SendToGateways(const control::RouteUpdate& update);

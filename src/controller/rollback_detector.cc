@@ -23,7 +23,7 @@ absl::Status RollbackDetector::WaitForFirstComparison() {
       if (HasUnaskedNode()) TUSKER_RETURN_IF_ERROR(CompareMarkers());
     }
     const StorageNodeCounts counts = CountStorageNodes();
-    const bool has_quorum = 2 * counts.answered_count >= counts.total_count;
+    const bool has_quorum = counts.HasReadQuorum();
     // Otherwise the only markers may be those of agents that etcd does not know, which have yet to register.
     if (has_quorum && counts.total_count > 0 && counts.old_release_count == 0) return absl::OkStatus();
     if (io::GetMonotonicNs() - nodes_.GetLeadershipStartNs() >= control::kHeartbeatTimeoutNs) {
@@ -196,9 +196,9 @@ absl::Status RollbackDetector::HandleMarker(const storage::StateMarker& marker) 
   const Period gap = found != record_.term_gaps.end() ? *found : Period{record_.version_us, INT64_MAX};
   LogWarning("etcd has lost its changes from time {} to {} us: revoking again what was revoked since",
              gap.start_time_us, marker.version_us);
-  // The marker cannot list a token that was created after it.
+  // The marker cannot list a token that was created after the rollback.
   TUSKER_RETURN_IF_ERROR(
-      tokens_.RevokeUnlistedTokens(marker.token_digests, /*max_create_time_us=*/marker.version_us));
+      tokens_.RevokeUnlistedTokens(marker.token_digests, /*max_state_version_us=*/gap.start_time_us));
   Record record = record_;
   TUSKER_ASSIGN_OR_RETURN(const std::vector<uint64_t> stored_digests, tokens_.ListTokenDigests());
   std::vector<Period>& periods = record.lost_periods;
@@ -239,13 +239,30 @@ absl::Status RollbackDetector::StoreRecord(Record record) {
   return absl::OkStatus();
 }
 
-absl::Status RollbackDetector::PublishMarker() {
-  const uint64_t change_count = usage_.GetChangeCount();
+absl::StatusOr<int64_t> RollbackDetector::GetVersionOfTerm() {
+  const std::lock_guard lock(mutex_);
+  TUSKER_RETURN_IF_ERROR(CompareMarkers());
+  if (!has_raised_version_) TUSKER_RETURN_IF_ERROR(RaiseVersion());
+  return record_.version_us;
+}
+
+absl::Status RollbackDetector::RaiseVersion() {
   Record record = record_;
   record.version_us = std::max(record.version_us + 1, clock_.GetWallTimeUs());
   if (!has_raised_version_) record.term_gaps.push_back({record_.version_us, record.version_us});
   TUSKER_RETURN_IF_ERROR(StoreRecord(std::move(record)));
   has_raised_version_ = true;
+  return absl::OkStatus();
+}
+
+absl::Status RollbackDetector::PublishMarker() {
+  // The version must not pass that of a lost marker which has yet to be seen, as it could on a slow clock.
+  if (const StorageNodeCounts counts = CountStorageNodes(); !counts.HasReadQuorum()) {
+    return absl::UnavailableError(fmt::format("only {} of {} storage nodes have answered this leader",
+                                              counts.answered_count, counts.total_count));
+  }
+  const uint64_t change_count = usage_.GetChangeCount();
+  TUSKER_RETURN_IF_ERROR(RaiseVersion());
   // Listed after the write, so that it has every valid token of a snapshot with a lower version.
   storage::StateMarker marker{record_.version_us};
   TUSKER_ASSIGN_OR_RETURN(marker.token_digests, tokens_.ListTokenDigests());

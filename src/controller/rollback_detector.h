@@ -42,6 +42,9 @@ class RollbackDetector {
   void RequestPublication() { is_publication_requested_ = true; }
   // Whether etcd may have lost changes from after `time_us`. True if no node can tell.
   absl::StatusOr<bool> MayHaveLostChangesSince(int64_t time_us);
+  // A version that this leader has stored. It places a new token after every rollback, whatever the clocks
+  // show.
+  absl::StatusOr<int64_t> GetVersionOfTerm();
   // Those from which etcd has lost changes, oldest first.
   absl::StatusOr<std::vector<Period>> ListLostPeriods();
 
@@ -61,12 +64,15 @@ class RollbackDetector {
     int answered_count = 0;
     int current_count = 0;      // With a marker that has the last change of the tokens.
     int old_release_count = 0;  // Of the answered ones. These cannot keep a marker.
+
+    bool HasReadQuorum() const { return 2 * answered_count >= total_count; }
   };
 
   // These require mutex_.
   absl::Status CompareMarkers();
   absl::Status HandleMarker(const storage::StateMarker& marker);
   absl::Status StoreRecord(Record record);
+  absl::Status RaiseVersion();
   absl::Status PublishMarker();
   absl::StatusOr<storage::StateMarker> ExchangeMarker(const std::string& name,
                                                       const storage::ExchangeStateMarker& request);

@@ -143,11 +143,12 @@ absl::StatusOr<std::vector<uint64_t>> TokenStore::ListTokenDigests() {
 }
 
 absl::Status TokenStore::RevokeUnlistedTokens(const std::vector<uint64_t>& digests,
-                                              int64_t max_create_time_us) {
+                                              int64_t max_state_version_us) {
   const std::lock_guard lock(change_mutex_);
   TUSKER_ASSIGN_OR_RETURN(const std::vector<TokenRecord> records, ListTokens());
   for (const TokenRecord& record : records) {
-    if (record.create_time_us <= max_create_time_us && std::ranges::count(digests, GetDigest(record)) == 0)
+    if (record.state_version_us <= max_state_version_us &&
+        std::ranges::count(digests, GetDigest(record)) == 0)
       TUSKER_RETURN_IF_ERROR(RevokeLocked(record.name, {}));
   }
   return absl::OkStatus();

@@ -24,8 +24,9 @@ struct TokenRecord {
   TokenScope scope = TokenScope::kRead;
   std::string database_pattern;  // A glob. Empty: the whole cluster.
   int64_t create_time_us = 0;
-  std::string token_hash;  // SHA-256. Empty once the token is revoked.
-  TUSKER_FIELDS(name, scope, database_pattern, create_time_us, token_hash)
+  std::string token_hash;        // SHA-256. Empty once the token is revoked.
+  int64_t state_version_us = 0;  // See RollbackDetector::GetVersionOfTerm.
+  TUSKER_FIELDS(name, scope, database_pattern, create_time_us, token_hash, state_version_us)
 
   bool CoversDatabase(const std::string& database_name) const;
   // The error does not contain `database_name`, which the token's holder may not know.
@@ -49,7 +50,7 @@ class TokenStore {
 
   // For storage::StateMarker.
   absl::StatusOr<std::vector<uint64_t>> ListTokenDigests();
-  absl::Status RevokeUnlistedTokens(const std::vector<uint64_t>& digests, int64_t max_create_time_us);
+  absl::Status RevokeUnlistedTokens(const std::vector<uint64_t>& digests, int64_t max_state_version_us);
 
  private:
   // The revision is zero if there is no entry.

@@ -13,6 +13,7 @@ from control_plane_support import create_with_row, list_databases, query_value, 
 from fault_support import FaultShim, Proxy
 from test_fleet_reports import make_request_sender
 from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
+from test_restore_clocks import set_clock_offset
 from test_restore_points import get_time
 from test_tokens import create_token, run_with_token
 
@@ -95,6 +96,23 @@ def test_a_revoked_token_is_refused_while_the_nodes_that_know_it_are_down(start_
     start_nodes(cluster, STORAGE_NAMES[2])
     assert "missing or wrong" in run_with_token(cluster, tokens["revoked"], "db", "list").stderr
     assert run_with_token(cluster, tokens["kept"], "db", "list").returncode == 0
+
+
+def test_a_token_of_a_leader_with_a_fast_clock_stays_revoked(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1")
+    # Without nodes that keep markers, the fast clock does not raise the version.
+    stop_nodes(cluster, "agent-1", *STORAGE_NAMES)
+    set_clock_offset(cluster, "controller-1", 3600, tmp_path)
+    token = create_token(cluster, "contractor", "--scope", "admin")
+    stop_nodes(cluster, "controller-1")
+    save_snapshot(cluster)
+    start_nodes(cluster, *STORAGE_NAMES, "controller-1", "agent-1")
+    wait_until(lambda: cluster.get_node("agent-1")["state"] == "up")
+    cluster.run("token", "revoke", "contractor")
+    replace_etcd(cluster, restores_snapshot=True)
+    assert "missing or wrong" in run_with_token(cluster, token, "db", "list").stderr
+    new_token = create_token(cluster, "new", "--scope", "read")
+    assert run_with_token(cluster, new_token, "db", "list").returncode == 0
 
 
 def test_only_a_rollback_marks_usage_as_incomplete(start_cluster):
@@ -289,3 +307,34 @@ def test_a_lost_database_that_a_snapshot_lacks_can_be_restored_and_blocks_no_oth
     wait_until(lambda: make_request_sender(cluster)("GET", "/v1/databases/missing") == 404)
     cluster.run("db", "restore", f"lost.{status['id']}", "--at", "latest", "--in-place")
     assert query_value(url, "TABLE t") == 1
+
+
+def test_a_snapshot_from_during_a_rebuild_stops_no_database(start_cluster, tmp_path):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "9", "--no-archive")
+    url = create_with_row(cluster, "shop")
+    members = cluster.get_database_status("shop")["storage_nodes"]
+    nodes = cluster.get_nodes("storage")
+    lost_names = {node["zone"]: node["name"] for node in nodes if node["name"] in members}.values()
+    shim = FaultShim(tmp_path)
+    with contextlib.ExitStack() as stack:
+        proxies = {node["name"]: stack.enter_context(Proxy(node["address"])) for node in nodes}
+        stop_nodes(cluster, *lost_names)
+        send_request = make_request_sender(cluster)
+        wait_until(lambda: send_request("POST", "/v1/databases/shop/rebuild") == 200)
+        cluster.signal_node("controller-1", signal.SIGSTOP)
+        save_snapshot(cluster)
+        cluster.signal_node("controller-1", signal.SIGCONT)
+        wait_until(lambda: cluster.get_database_status("shop")["state"] == "ready", 60)
+        with psycopg.connect(url, autocommit=True) as session:
+            pid = cluster.get_database_status("shop")["pid"]
+            for proxy in proxies.values():
+                shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+                proxy.is_open.clear()
+            replace_etcd(cluster, restores_snapshot=True, environment=shim.get_environment())
+            wait_until(lambda: cluster.get_node("agent-1")["state"] == "up")
+            time.sleep(3)  # Three rounds of the rebuilds.
+            for proxy in proxies.values():
+                proxy.is_open.set()
+            wait_until(lambda: send_request("PATCH", "/v1/databases/shop", {"max_units": 3}) == 200)
+            assert cluster.get_database_status("shop")["pid"] == pid
+            session.execute("INSERT INTO t VALUES (2)")

@@ -293,3 +293,19 @@ def test_a_clone_has_its_own_resize_history(cluster, database_name):
     wait_until(lambda: 3 in list_sizes(name))
     assert 7 not in list_sizes(name)
     cluster.drop_database(name)
+
+
+def test_a_deposed_leader_does_not_answer_from_its_old_records(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--controllers", "2")
+    cluster.create_database("shop")
+    leader = find_leader(cluster)
+    [successor] = [node for node in cluster.get_nodes("controller") if node["name"] != leader["name"]]
+    token = (cluster.data_directory / "token").read_text().strip()
+    with contextlib.closing(http.client.HTTPConnection(leader["address"], timeout=60)) as api:
+        os.kill(leader["pid"], signal.SIGSTOP)
+        try:
+            wait_until(lambda: read_metric(successor, "tusker_controller_is_leader"))
+            api.request("GET", "/v1/databases", headers={"Authorization": f"Bearer {token}"})
+        finally:
+            os.kill(leader["pid"], signal.SIGCONT)
+        assert api.getresponse().status == 503
