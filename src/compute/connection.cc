@@ -277,6 +277,7 @@ void Connection::Run() {
     case Work::kHandOver:
     case Work::kDelete:
       GetSession().ReleaseMark(GetMarkDelayNs());
+      buffers.account.DiscardPausedImage();
       GetSession().Close();
       buffers.undo = nullptr;
       buffers.account.Clear();  // The accountant may be destroyed once the link has no connection.

@@ -41,7 +41,10 @@ int64_t RoundUpToStep(int64_t bytes) {
 Account::Account() = default;
 Account::~Account() = default;
 
-void Account::Clear() { claim_.reset(); }
+void Account::Clear() {
+  TUSKER_CHECK(claim_ == nullptr || claim_->paused_image == nullptr);  // A cursor might go on with zeros.
+  claim_.reset();
+}
 
 AccountScope::AccountScope(Accountant& accountant, Account& account, int64_t start_ns)
     : accountant_(accountant), account_(account), start_ns_(start_ns) {
@@ -158,7 +161,7 @@ void AccountScope::SetSpilling(bool is_spilling) {
 void AccountScope::ReturnUnusedBudget() {
   if (!HasClaim()) return;
   last_allocation_.Shrink(last_allocation_.GetBytes());
-  if (held_bytes_ <= kMaxSmallBytes) return EndStatement();
+  if (held_bytes_ <= kMaxSmallBytes && GetClaim().paused_image == nullptr) return EndStatement();
   accountant_.GetArbiter().Trim(GetClaim(), held_bytes_);
 }
 

@@ -31,6 +31,9 @@ class Account {
 
   bool IsEmpty() const { return claim_ == nullptr; }
   void Clear();
+  // Call it before the buffers of a paused statement are freed. If they are swapped out, they stay zero, and
+  // AccountScope::HasLostMemory becomes true.
+  void DiscardPausedImage();
 
  private:
   friend class AccountScope;
@@ -90,6 +93,11 @@ class AccountScope {
   static void SwapOutOnRequest(io::Event& wait_ended);
   // If the wait has failed with `exception`, this throws that.
   static void SwapIn(const std::exception_ptr& exception);
+  // For a statement that is about to wait for its client, without a stack. Afterwards nothing may use or free
+  // its buffers before one of the next two calls. The first parks and throws like Reservation::Grow.
+  static void SwapOutPausedStatement();
+  static void SwapInPausedStatement();
+  static void DiscardPausedImage();
   // True if the statement has failed without getting its swapped memory back. No exception handler may
   // continue it, and no cursor that it may have advanced may be read.
   static bool HasLostMemory();

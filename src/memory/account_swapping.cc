@@ -21,6 +21,8 @@ namespace {
 constexpr int64_t kRequestPollIntervalNs = 100 * kMillisecond;
 // Thousands of lock waiters together poll no more often than this.
 constexpr int64_t kPollIntervalPerStackNs = 200 * kMicrosecond;
+// A paused statement with less keeps it, since its client may read on at any moment.
+constexpr int64_t kMinPausedSwapBytes = 256 * kKiB;
 
 // Runs the I/O of a swap. Memory may be exhausted, and only this frees it. So the file's buffer draws on the
 // fixed reserve, for one statement at a time, instead of on the budget of the calling statement.
@@ -79,6 +81,42 @@ void AccountScope::SwapIn(const std::exception_ptr& exception) {
     scope->ExtendBudget(stack_bytes);
   }
   scope->RechargeStack();
+}
+
+void AccountScope::SwapOutPausedStatement() {
+  AccountScope* const scope = io::GetAccountScope();
+  if (scope == nullptr || scope->CountSwappableBytes() < kMinPausedSwapBytes) return;
+  scope->SwapOut();
+  Claim& claim = scope->GetClaim();
+  claim.paused_image = std::move(scope->swap_image_);
+  claim.paused_swapped_bytes = std::exchange(scope->swapped_bytes_, 0);
+}
+
+void AccountScope::SwapInPausedStatement() {
+  AccountScope* const scope = io::GetAccountScope();
+  if (scope == nullptr || !scope->HasClaim() || scope->GetClaim().paused_image == nullptr) return;
+  Claim& claim = scope->GetClaim();
+  scope->swap_image_ = std::move(claim.paused_image);
+  scope->swapped_bytes_ = std::exchange(claim.paused_swapped_bytes, 0);
+  scope->ExtendBudget(0);
+}
+
+void AccountScope::DiscardPausedImage() {
+  AccountScope* const scope = io::GetAccountScope();
+  if (scope == nullptr || !scope->HasClaim() || scope->GetClaim().paused_image == nullptr) return;
+  scope->account_.DiscardPausedImage();
+  scope->held_bytes_ = scope->GetClaim().held_bytes;
+}
+
+void Account::DiscardPausedImage() {
+  if (claim_ == nullptr || claim_->paused_image == nullptr) return;
+  CountRarePath("memory.swap_image_discarded");
+  claim_->paused_image = nullptr;
+  claim_->has_lost_memory = true;
+  // The pages are not resident, and their owners release this charge next.
+  const int64_t bytes = std::exchange(claim_->paused_swapped_bytes, 0);
+  claim_->arbiter.GetAccountant().ForceCharge(Consumer::kOperators, bytes);
+  claim_->arbiter.SetHeldBytes(*claim_, claim_->held_bytes + bytes);
 }
 
 bool AccountScope::CanTrimStack() const {

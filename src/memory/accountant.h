@@ -244,6 +244,7 @@ class Accountant {
   int64_t GetMeasuredBytes() const { return measured_bytes_; }
 
  private:
+  friend class Account;
   friend class AccountScope;
   friend class Arbiter;
   friend class InheritedStateScope;

@@ -75,8 +75,10 @@ struct Claim {
   int64_t unspillable_bytes = 0;
   int64_t pinned_bytes = 0;
 
-  // Only the owner uses these three.
+  // Only the owner uses these five.
   SwappableBufferList swappable_buffers;
+  std::unique_ptr<SwapImage> paused_image;  // See AccountScope::SwapOutPausedStatement.
+  int64_t paused_swapped_bytes = 0;
   bool has_swap_failed = false;
   bool has_lost_memory = false;
 
@@ -125,6 +127,7 @@ class Arbiter {
   bool Admit(Claim& claim, BudgetRequest request, WaitCallbacks callbacks);
   void Trim(Claim& claim, int64_t budget_bytes);
   void RecordSpill();
+  Accountant& GetAccountant() const { return accountant_; }
   void RecordSwap() { last_swap_ns_ = io::GetMonotonicNs(); }
   // Call it when a limit has changed.
   void Review();

@@ -82,6 +82,7 @@ void ActiveSession::EndPortals(int64_t first_serial, bool is_committed) {
 }
 
 void ActiveSession::CloseFailedPortals() {
+  memory::AccountScope::DiscardPausedImage();
   if (running_portal != nullptr && std::exchange(running_portal->is_waiting_for_lock, false)) {
     try {
       running_portal->transaction->FinishLockWait();

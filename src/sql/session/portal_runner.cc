@@ -285,6 +285,8 @@ Progress ContinuePortal(ActiveSession& session, Portal& portal, size_t output_ma
   }
   if (is_paused && session.data.client.ShouldSpillResult()) {
     SpillResult(session, portal);
+    // The disk may have no room for the whole result, and a cursor computes only the requested rows.
+    memory::AccountScope::SwapOutPausedStatement();
     return Progress::kOutputFull;
   }
   switch (portal.source) {
@@ -353,6 +355,7 @@ Progress RunPortal(ActiveSession& session) {
     return Progress::kWaitingForLock;
   }
   const io::InterruptionScope interruption(&session.data.engine_state);
+  memory::AccountScope::SwapInPausedStatement();
   const size_t output_mark = client.GetOutputMark();
   const ScratchMemoryScope scratch_memory(session.data.database.GetAccountant());
   StatementRerunScope rerun_scope(portal);

@@ -78,6 +78,42 @@ def test_unread_part_of_a_result_frees_its_memory(cluster, database_name, databa
             assert read_row_ids(reader) == ([13], "TC22012Z" if is_cursor else "C22012Z")
 
 
+# It keeps a value of 20 MB, and its filter prevents reading ahead.
+LARGE_STATE_QUERY = """
+    SELECT n, repeat(substr(state, 32 * n - 31, 32), 6250) FROM (
+      SELECT rpad(string_agg(md5(n::text), '' ORDER BY n), 20000000, 'x') AS state
+      FROM generate_series(1, 500) n) AS large, generate_series(1, 501) n WHERE n % 501 > 0"""
+
+
+@pytest.mark.parametrize("text, messages", [
+    (LARGE_STATE_QUERY, "TCZ"),
+    (f"COPY ({LARGE_STATE_QUERY}) TO STDOUT", "HcCZ"),
+    (f"BEGIN; DECLARE c CURSOR FOR {LARGE_STATE_QUERY}; FETCH 499 c; FETCH c; COMMIT", "CCTCTCCZ"),
+], ids=["query", "copy", "fetch"])
+def test_paused_reader_that_cannot_spill_its_result_delays_nobody(start_cluster, tmp_path, text, messages):
+    cluster, shim = start_cluster("--gateways", "1"), FaultShim(tmp_path)
+    shim.restart_node(cluster, "agent-1")
+    url = cluster.create_database("a", min_units=2, max_units=2)
+    shim.set_fault("free-bytes", 100 * 2**20)
+    with connect(url) as connection:
+        connection.execute(f"SET statement_timeout = '{STALL_TIMEOUT_SECONDS}s'")
+        for ending in "disconnect", "cancel", "read":
+            with contextlib.closing(WireClient(url)) as reader:
+                reader.send(make_query(text))
+                assert select.select([reader.socket], [], [], STALL_TIMEOUT_SECONDS)[0]
+                assert get_value(connection, "SELECT length(repeat('x', 30000000 + (random() * 0)::int))")
+                if ending == "cancel":
+                    connection.execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity"
+                                       " WHERE pid <> pg_backend_pid()")
+                    row_ids, others = read_row_ids(reader)
+                    assert row_ids == list(range(1, len(row_ids) + 1)) and others.endswith("C57014Z")
+                elif ending == "read":
+                    assert read_row_ids(reader) == (list(range(1, 501)), messages)
+            wait_until(lambda: get_value(connection, "SELECT count(*) FROM pg_stat_activity") == 1)
+        used_bytes_by_consumer = dict(connection.execute("TABLE tusker_memory").fetchall())
+        assert 0 <= used_bytes_by_consumer["operators"] < 2**20
+
+
 def test_paused_fetch_does_not_search_for_unrequested_rows(cluster, database_name, database_url):
     cluster.resize_database(database_name, 2, 2)
     with contextlib.closing(WireClient(database_url)) as reader:
