@@ -31,6 +31,7 @@ LoginRole::LoginRole(std::string owner_url)
   url_ = fmt::format("{}{}user={}&password={}&sslmode={}", owner_url_,
                      owner_url_.find('?') == std::string::npos ? '?' : '&', name_, password,
                      ssl_mode != nullptr ? ssl_mode : "require");
+  if (ssl_mode != nullptr) url_ += "&channel_binding=prefer";  // The owner's URL may require it, and so TLS.
 }
 
 LoginRole::~LoginRole() {

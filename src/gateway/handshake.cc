@@ -96,7 +96,7 @@ void Handshake::ParseStartupParameters(uint32_t version, std::string_view parame
       database_name_ = value;
     } else if (name.starts_with("_pq_.")) {
       unknown_extensions.push_back(name);
-    } else {
+    } else if (name != "channel_binding") {  // asyncpg and postgres.js send that part of a URL as a setting.
       session_.parameters.emplace_back(name, value);
     }
   }

@@ -7,14 +7,6 @@ from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 
 
-@expect_known_issue("a printed URL asks for TLS, but not for proof of the server's identity")
-def test_a_printed_url_authenticates_the_server(start_cluster):
-    cluster = start_cluster("--gateways", "1", "--node-flag", "controller:--client-address=db.invalid:5433")
-    url = cluster.run("db", "create", "shop").stdout
-    assert "sslmode=" in url
-    check_known_issue("verify" not in url and "channel_binding" not in url, "any certificate is accepted")
-
-
 @expect_known_issue("only its host has a second copy of an hour's usage")
 def test_the_usage_of_a_host_that_is_gone_survives_a_restore_of_etcd(start_cluster):
     cluster = start_cluster("--gateways", "1", "--node-flag", "agent:--usage-report-seconds=1")

@@ -3,8 +3,10 @@
 import contextlib
 import signal
 import socket
+import ssl
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -32,7 +34,7 @@ def test_every_url_of_a_remote_address_requires_tls(start_cluster):
     cluster = start_with_remote_address(start_cluster)
     commands = [("create", "a"), ("clone", "a", "b"), ("password", "a")]
     urls = [cluster.run("db", *command).stdout.strip() for command in commands]
-    assert all(url.endswith("?sslmode=require") for url in urls)
+    assert all(url.endswith("?sslmode=require&channel_binding=require") for url in urls)
     (cluster.data_directory / "urls/a.url").write_text(urls[2].split("?")[0])  # As an older release saved it.
     assert cluster.run("db", "url", "a").stdout.strip() == urls[2]
     assert query_value(replace_address(urls[2], cluster.port), "SELECT current_database()") == "a"
@@ -40,6 +42,27 @@ def test_every_url_of_a_remote_address_requires_tls(start_cluster):
         threading.Thread(target=refuse_tls, args=[listener], daemon=True).start()
         with pytest.raises(psycopg.OperationalError, match="SSL was required"):
             psycopg.connect(replace_address(urls[2], listener.getsockname()[1]), gssencmode="disable")
+
+
+def accept_any_login(listener, cluster):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cluster.data_directory / "etcd.crt", cluster.data_directory / "etcd.key")
+    with listener.accept()[0] as peer:
+        peer.recv(8)
+        peer.sendall(b"S")
+        with context.wrap_socket(peer, server_side=True) as encrypted_peer:
+            encrypted_peer.recv(1000)
+            encrypted_peer.sendall(b"R\0\0\0\x08\0\0\0\0Z\0\0\0\x05I")  # AuthenticationOk, ReadyForQuery.
+            encrypted_peer.recv(1000)
+
+
+def test_a_printed_url_refuses_a_server_that_does_not_know_the_password(start_cluster):
+    cluster = start_with_remote_address(start_cluster)
+    url = cluster.run("db", "create", "a").stdout.strip()
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as executor:
+        executor.submit(accept_any_login, listener, cluster)
+        with pytest.raises(psycopg.OperationalError, match="channel binding required"):
+            psycopg.connect(replace_address(url, listener.getsockname()[1]), gssencmode="disable").close()
 
 
 def test_a_rename_keeps_the_configured_sslmode(start_cluster):
