@@ -146,7 +146,7 @@ size_t Client::ContinueHandshake(std::string_view input) {
     if (auto verifiers = slot_.ChargeLoginQuery(handshake_->GetDatabaseId(), now_ns)) {
       shared_login_ = std::make_unique<SharedLogin>(SharedLogin{std::move(verifiers), now_ns});
       shared_login_->timer =
-          gateway_.GetLoop().RunAfter(SharedVerifiers::kQueryIntervalNs, [this] { PollSharedVerifiers(); });
+          gateway_.GetLoop().RunAfter(SharedVerifiers::GetPollDelayNs(0), [this] { PollSharedVerifiers(); });
     } else {
       gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
     }
@@ -157,7 +157,7 @@ size_t Client::ContinueHandshake(std::string_view input) {
     const auto name = std::ranges::find(session.parameters, "application_name",
                                         &std::pair<std::string, std::string>::first);
     slot_.AssignToDatabase(handshake_->GetDatabaseId(), session.owner_name.empty(),
-                           name != session.parameters.end() ? name->second : "");
+                           name != session.parameters.end() ? name->second : "", gateway_.GetDatabaseCount());
     gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
   }
   return input_bytes - input.size();
@@ -169,9 +169,10 @@ void Client::PollSharedVerifiers() {
   if (is_closing_) return;
   if (login.verifiers->HasReplyAfter(login.arrival_ns)) return OfferMechanisms();
   login.query_ns = gateway_.GetLoop().GetClock().GetMonotonicNs();
-  if (!login.verifiers->TryBeginQuery(login.query_ns)) {
+  if (!slot_.TryBeginSharedQuery(handshake_->GetDatabaseId(), login.query_ns)) {
     login.timer =
-        gateway_.GetLoop().RunAfter(SharedVerifiers::kQueryIntervalNs, [this] { PollSharedVerifiers(); });
+        gateway_.GetLoop().RunAfter(SharedVerifiers::GetPollDelayNs(login.query_ns - login.arrival_ns),
+                                    [this] { PollSharedVerifiers(); });
     return;
   }
   try {
@@ -205,6 +206,7 @@ void Client::HandleLoginReply(const pgwire::LinkRecord& record) {
     // The compute of an older release does not know that query.
     if (!verifiers)
       return Fail(Error(sqlstate::kTooManyConnections, "too many failed logins of this database's roles"));
+    gateway_.GetSlots().SetRoleCount(handshake_->GetDatabaseId(), std::ssize(*verifiers));
     shared_login_->verifiers->StoreReply(shared_login_->query_ns, *verifiers);
   }
   OfferMechanisms();

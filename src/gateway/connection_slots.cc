@@ -1,5 +1,7 @@
 #include "gateway/connection_slots.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 
 namespace tusker::gateway {
@@ -10,8 +12,10 @@ constexpr int64_t kExtraHandshakeCount = 256;
 // A fixed share would be too small for an on-sale or too large for 3,000 databases. With this ratio, one
 // database gets 8/9 of the slots, the next 8/9 of the rest, and so on.
 constexpr int64_t kMaxSessionsPerFreeSlot = 8;
-// With the 20 shared queries, a compute gets at most 200 a second.
-constexpr int64_t kFailedLoginQueriesPerSecond = 180;
+// Single and shared ones together.
+constexpr int64_t kFailedLoginQueriesPerSecond = 200;
+// A shared query counts as one more for each so many roles in its reply.
+constexpr int64_t kRolesPerQuery = 100;
 
 }  // namespace
 
@@ -22,7 +26,7 @@ ConnectionSlots::Slot::~Slot() {
   }
   ++slots_.free_count_;
   SessionCounts& counts = slots_.session_counts_[*database_id_];
-  counts.owner_count -= is_owner_;
+  if (is_owner_ && --counts.owner_count == 0) --slots_.connected_owner_count_;
   if (reserve_name_) counts.reserve_users.Remove(*reserve_name_);
   if (--counts.total_count == 0) slots_.session_counts_.erase(*database_id_);
 }
@@ -32,46 +36,67 @@ std::shared_ptr<SharedVerifiers> ConnectionSlots::Slot::ChargeLoginQuery(control
   // The burst covers every handshake that can be open at once, so valid logins alone never reach the limit.
   const int64_t burst_count = slots_.max_session_count_ + kExtraHandshakeCount;
   const int64_t burst_ns = burst_count * kSecond / kFailedLoginQueriesPerSecond;
-  TokenBucket& bucket = slots_.login_query_buckets_.try_emplace(database_id, burst_ns).first->second;
-  if (bucket.GetReadyTimeNs() > now_ns) {
-    std::weak_ptr<SharedVerifiers>& entry = slots_.shared_verifiers_[database_id];
-    std::shared_ptr<SharedVerifiers> verifiers = entry.lock();
-    if (verifiers == nullptr) entry = verifiers = std::make_shared<SharedVerifiers>(now_ns);
+  LoginQueries& queries =
+      slots_.login_queries_.try_emplace(database_id, LoginQueries{TokenBucket(burst_ns)}).first->second;
+  // A single query would take the turn of the logins that wait.
+  if (std::shared_ptr<SharedVerifiers> verifiers = queries.shared_verifiers.lock()) return verifiers;
+  if (queries.bucket.GetReadyTimeNs() > now_ns) {
+    auto verifiers = std::make_shared<SharedVerifiers>();
+    queries.shared_verifiers = verifiers;
     return verifiers;
   }
-  bucket.Consume(1, kFailedLoginQueriesPerSecond, now_ns);
+  queries.bucket.Consume(1, kFailedLoginQueriesPerSecond, now_ns);
   has_login_query_ = true;
   return nullptr;
 }
 
-bool ConnectionSlots::HasFreeSlot(const SessionCounts& counts, bool is_owner) const {
+bool ConnectionSlots::Slot::TryBeginSharedQuery(control::DatabaseId database_id, int64_t now_ns) {
+  LoginQueries& queries = slots_.login_queries_.at(database_id);
+  if (queries.bucket.GetReadyTimeNs() > now_ns || now_ns < queries.next_shared_query_ns) return false;
+  const int64_t weight = 1 + queries.role_count / kRolesPerQuery;
+  queries.bucket.Consume(weight, kFailedLoginQueriesPerSecond, now_ns);
+  queries.next_shared_query_ns = now_ns + weight * kSecond / kFailedLoginQueriesPerSecond;
+  return true;
+}
+
+void ConnectionSlots::SetRoleCount(control::DatabaseId database_id, int64_t role_count) {
+  login_queries_.at(database_id).role_count = role_count;
+}
+
+int64_t ConnectionSlots::CountFirstSessionSlots(int64_t database_count) const {
+  // Thousands of idle databases must not take what a busy one leaves for the others' roles.
+  const int64_t max_count = std::max(max_session_count_ / 32, std::min<int64_t>(max_session_count_ / 8, 16));
+  return std::max<int64_t>(1, std::min(database_count - connected_owner_count_, max_count));
+}
+
+bool ConnectionSlots::HasFreeSlot(const SessionCounts& counts, bool is_owner, int64_t kept_count) const {
   constexpr int64_t kReserveCount = pgwire::kOwnerReserveCount;
   // Other databases' sessions can reduce the share below what the database's roles already have.
-  // The last slot is for an owner without a session, so that no single database can take the whole reserve.
   if (is_owner && counts.owner_count == 0) return free_count_ > 0;
-  if (is_owner && counts.owner_count < kReserveCount) return free_count_ > 1;
+  if (is_owner && counts.owner_count < kReserveCount) return free_count_ > kept_count;
   const int64_t reserved_count = is_owner ? 0 : kReserveCount;
-  return free_count_ > kReserveCount &&
+  return free_count_ > kept_count + kReserveCount - 1 &&
          counts.total_count + reserved_count < kMaxSessionsPerFreeSlot * (free_count_ - reserved_count);
 }
 
 void ConnectionSlots::Slot::AssignToDatabase(control::DatabaseId database_id, bool is_owner,
-                                             std::string_view application_name) {
-  if (has_login_query_) slots_.login_query_buckets_.at(database_id).Refund(1, kFailedLoginQueriesPerSecond);
+                                             std::string_view application_name, int64_t database_count) {
+  if (has_login_query_) slots_.login_queries_.at(database_id).bucket.Refund(1, kFailedLoginQueriesPerSecond);
   const auto entry = slots_.session_counts_.find(database_id);
   SessionCounts counts = entry == slots_.session_counts_.end() ? SessionCounts() : entry->second;
   const pgwire::ReserveUsers::Name name = pgwire::ReserveUsers::MakeName(application_name);
-  if (!slots_.HasFreeSlot(counts, is_owner) &&
-      !(is_owner && slots_.free_count_ > 1 && counts.reserve_users.AdmitsFurtherName(name))) {
+  const int64_t kept_count = slots_.CountFirstSessionSlots(database_count);
+  if (!slots_.HasFreeSlot(counts, is_owner, kept_count) &&
+      !(is_owner && slots_.free_count_ > kept_count && counts.reserve_users.AdmitsFurtherName(name))) {
     ThrowError(
         sqlstate::kTooManyConnections,
         "too many connections: the database has {} on this gateway, which keeps its last {} for others",
         counts.total_count, slots_.free_count_);
   }
-  if (!slots_.HasFreeSlot(counts, /*is_owner=*/false) && counts.reserve_users.TryAdd(name))
+  if (!slots_.HasFreeSlot(counts, /*is_owner=*/false, kept_count) && counts.reserve_users.TryAdd(name))
     reserve_name_ = name;
   ++counts.total_count;
-  counts.owner_count += is_owner;
+  if (is_owner && counts.owner_count++ == 0) ++slots_.connected_owner_count_;
   slots_.session_counts_[database_id] = std::move(counts);
   is_owner_ = is_owner;
   --slots_.free_count_;

@@ -70,24 +70,29 @@ TEST(ConnectionSlotsTest, OnlyFailedLoginsCountTowardTheLimitOfLoginQueries) {
     return count;
   };
   EXPECT_EQ(count_admitted_queries(0), 1257);
-  EXPECT_EQ(count_admitted_queries(kSecond), 180);
+  EXPECT_EQ(count_admitted_queries(kSecond), 200);
 }
 
-TEST(ConnectionSlotsTest, LoginsPastTheLimitShareTwentyQueriesASecond) {
-  ConnectionSlots slots(0);
-  std::vector<std::shared_ptr<SharedVerifiers>> waiting_logins;
-  int query_count = 0;
-  for (int64_t now_ns = 0; now_ns < 2 * kSecond; now_ns += kMillisecond) {
-    for (int index = 0; index < 300; ++index) {
-      std::shared_ptr<SharedVerifiers> verifiers =
-          ConnectionSlots::Slot(slots, 0).ChargeLoginQuery(1, now_ns);
-      if (verifiers == nullptr) continue;
-      query_count += verifiers->TryBeginQuery(now_ns);
-      waiting_logins = {verifiers};
+TEST(ConnectionSlotsTest, LoginsPastTheLimitShareAllOfItsQueries) {
+  for (const auto& [role_count, expected_count] : {std::pair(10, 400), std::pair(990, 40)}) {
+    ConnectionSlots slots(0);
+    std::shared_ptr<SharedVerifiers> verifiers;
+    while (verifiers == nullptr) verifiers = ConnectionSlots::Slot(slots, 0).ChargeLoginQuery(1, 0);
+    slots.SetRoleCount(1, role_count);
+    int query_count = 0;
+    for (int64_t now_ns = kMillisecond; now_ns <= 2 * kSecond; now_ns += kMillisecond) {
+      for (int index = 0; index < 30; ++index) {
+        ConnectionSlots::Slot slot(slots, 0);
+        ASSERT_EQ(slot.ChargeLoginQuery(1, now_ns), verifiers);
+        query_count += slot.TryBeginSharedQuery(1, now_ns);
+      }
     }
+    EXPECT_EQ(query_count, expected_count);
   }
-  EXPECT_EQ(query_count, 39);
-  SharedVerifiers& verifiers = *waiting_logins.at(0);
+}
+
+TEST(ConnectionSlotsTest, ALoginUsesOnlyASharedQueryThatBeganAfterIt) {
+  SharedVerifiers verifiers;
   verifiers.StoreReply(20, {{"app", "new"}});
   verifiers.StoreReply(10, {{"app", "old"}});
   EXPECT_EQ(verifiers.FindVerifier("app"), "new");

@@ -79,6 +79,7 @@ class Gateway {
   SendQueue& GetSendQueue() { return send_queue_; }
   StatePool& GetStatePool() { return state_pool_; }
   ConnectionSlots& GetSlots() { return slots_; }
+  int64_t GetDatabaseCount() const { return std::ssize(database_ids_); }
   // The clients that are stalled with an enlarged input backlog.
   int& GetEnlargedBacklogCount() { return enlarged_backlog_count_; }
   Counters& GetCounters() { return counters_; }

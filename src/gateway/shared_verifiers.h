@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -16,16 +17,11 @@ namespace tusker::gateway {
 // Exists while logins of its database wait for it.
 class SharedVerifiers {
  public:
-  static constexpr int64_t kQueryIntervalNs = 50 * kMillisecond;
-
-  explicit SharedVerifiers(int64_t now_ns) : last_query_ns_(now_ns) {}
-
-  // True at most once in kQueryIntervalNs. The caller then sends the query, but may vanish before the reply.
-  bool TryBeginQuery(int64_t now_ns) {
-    if (now_ns - last_query_ns_ < kQueryIntervalNs) return false;
-    last_query_ns_ = now_ns;
-    return true;
+  // The time until a login that has waited for `waited_ns` looks again. It grows, since a compute may hang.
+  static int64_t GetPollDelayNs(int64_t waited_ns) {
+    return std::clamp(waited_ns / 4, 2 * kMillisecond, 50 * kMillisecond);
   }
+
   void StoreReply(int64_t query_ns, const pgwire::RoleVerifiers& verifiers) {
     if (query_ns < answered_query_ns_) return;
     answered_query_ns_ = query_ns;
@@ -39,7 +35,6 @@ class SharedVerifiers {
   }
 
  private:
-  int64_t last_query_ns_;
   int64_t answered_query_ns_ = INT64_MIN;
   absl::flat_hash_map<std::string, std::string> verifiers_;
 };

@@ -20,7 +20,9 @@ metric, because a client can no longer count refusals: a reply that showed wheth
 | A limit for each address | Clients share the address of a load balancer. |
 | A cache of the roles that have logged in | It misses a role's first login, and accepts a replaced password. |
 
-**Cost.** During a flood a role's login takes 50 to 150 ms longer, by design, not measured. A login query without a name is new in the link
+Such a flood still [delayed every login](flood-delays-role-logins.md).
+
+**Cost.** A login query without a name is new in the link
 protocol. An older compute answers it with nothing, and the login then gets 53300 as before.
 
 **Tests.** `test_unauthenticated_logins_cause_a_bounded_number_of_lookups`, `connection_slots_test.cc`.

@@ -30,8 +30,7 @@ bool ConnectionLimits::CheckLogin(const CatalogSnapshot& catalog, Oid role_oid,
   ThrowError(sqlstate::kTooManyConnections, "too many connections for database \"{}\"", database_name);
 }
 
-void ConnectionLimits::AddReserveUser(uint32_t process_id, std::string_view application_name) {
-  const pgwire::ReserveUsers::Name name = pgwire::ReserveUsers::MakeName(application_name);
+void ConnectionLimits::AddReserveUser(uint32_t process_id, pgwire::ReserveUsers::Name name) {
   if (reserve_users_.TryAdd(name)) reserve_names_.emplace(process_id, name);
 }
 

@@ -9,6 +9,10 @@
 
 namespace tusker::sql {
 
+// A reset value that no statement can assign, so that it moves with the session. A session that uses the
+// owner's reserve has its pgwire::ReserveUsers::Name in it.
+inline constexpr std::string_view kReserveSettingName = "owner_reserve_name";
+
 // Counts the sessions of clients by the role that logged in. Not thread-safe.
 class ConnectionLimits {
  public:
@@ -19,7 +23,7 @@ class ConnectionLimits {
   bool CheckLogin(const CatalogSnapshot& catalog, Oid role_oid, std::string_view application_name,
                   std::string_view database_name) const;
   void AddSession(Oid role_oid);
-  void AddReserveUser(uint32_t process_id, std::string_view application_name);
+  void AddReserveUser(uint32_t process_id, pgwire::ReserveUsers::Name name);
   void RemoveSession(uint32_t process_id, Oid role_oid);
 
  private:

@@ -1,5 +1,7 @@
 #include "sql/session/database.h"
 
+#include <absl/strings/numbers.h>
+
 #include "io/clock.h"
 #include "io/fiber.h"
 #include "sql/session/active_session.h"
@@ -119,14 +121,20 @@ void Database::AddSession(SessionData& session) {
   const SessionClient::Origin origin = session.client.GetOrigin();
   const std::lock_guard lock(mutex_);
   const std::string_view application_name = session.settings->Find("application_name").value_or("");
-  const bool uses_reserve = origin == SessionClient::Origin::kLogin &&
-                            connection_limits_.CheckLogin(*catalog, role_oid, application_name, name_);
+  if (origin == SessionClient::Origin::kLogin &&
+      connection_limits_.CheckLogin(*catalog, role_oid, application_name, name_)) {
+    session.settings = session.settings->WithResetValue(
+        kReserveSettingName, std::to_string(pgwire::ReserveUsers::MakeName(application_name)));
+  }
   const auto [entry, is_new] =
       sessions_.emplace(session.engine_state.GetSessionId(), RegisteredSession{&session});
   if (!is_new) ThrowError(sqlstate::kTooManyConnections, "process id {} is in use", entry->first);
   if (origin != SessionClient::Origin::kInternal)
     connection_limits_.AddSession(entry->second.counted_role_oid.emplace(role_oid));
-  if (uses_reserve) connection_limits_.AddReserveUser(entry->first, application_name);
+  if (pgwire::ReserveUsers::Name name = 0;
+      origin != SessionClient::Origin::kInternal &&
+      absl::SimpleAtoi(std::string(session.settings->Find(kReserveSettingName).value_or("")), &name))
+    connection_limits_.AddReserveUser(entry->first, name);
   ++session_count_;
 }
 

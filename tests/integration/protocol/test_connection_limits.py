@@ -45,6 +45,15 @@ def test_the_owner_ends_the_sessions_of_a_role_that_fills_the_gateway(start_clus
     wait_until(lambda: not get_connection_error(make_role_url(url)))
 
 
+def test_other_tenants_leave_each_owner_a_connection(start_cluster, stack):
+    cluster = start_cluster("--gateways", "1", "--node-flag", "gateway:--max-connections=40")
+    urls = [cluster.create_database(f"tenant{index}") for index in range(5)]
+    for url in urls:
+        for application_name in "shop", "psql":
+            sessions = connect_until_refused(stack, f"{url}?application_name={application_name}", "too many")
+            assert sessions or application_name == "psql"
+
+
 def test_the_limit_of_a_role_follows_its_logins(database_url, connection, stack):
     connection.execute("CREATE ROLE clerk")
     connection.execute("CREATE USER app PASSWORD 'secret' CONNECTION LIMIT 2 IN ROLE clerk")
@@ -80,6 +89,29 @@ def test_the_operator_can_log_in_beside_an_application_that_uses_the_owners_url(
     for application_name in "shop", "psql":
         url = psycopg.conninfo.make_conninfo(database_url, application_name=application_name)
         assert connect_until_refused(stack, url, "connections for database")
+
+
+def test_an_application_gets_no_further_reserved_session_after_a_move_or_crash(start_cluster, stack):
+    cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
+    url = cluster.create_database("shop") + "?application_name=shop"
+    sessions = [stack.enter_context(psycopg.connect(url, autocommit=True))]
+    sessions[0].execute("ALTER DATABASE shop CONNECTION LIMIT 2")
+    sessions += connect_until_refused(stack, url, "connections for database")
+    other_host = ({"agent-1", "agent-2"} - {cluster.get_database_status("shop")["host"]}).pop()
+
+    def is_resumed(session):
+        with contextlib.suppress(psycopg.errors.TransactionResolutionUnknown):
+            return session.execute("SELECT count(*) FROM pg_stat_activity").fetchone() == (5,)
+
+    for interrupt in (lambda: cluster.run("db", "move", "shop", "--host", other_host),
+                      lambda: cluster.signal_compute("shop")):
+        for session in sessions:
+            session.execute("RESET ALL")
+        interrupt()
+        for session in sessions:
+            wait_until(lambda: is_resumed(session))
+        assert "connections for database" in get_connection_error(url)
+    assert not get_connection_error(url.replace("=shop", "=psql"))
 
 
 def test_a_limit_of_zero_survives_a_restart_and_admits_the_owner(
