@@ -21,7 +21,7 @@ A healthy database whose `CHECK` refuses duplicates by reading its own table was
 | Add these constraints after the rows, and do not evaluate them | Chosen. |
 
 **Fix.** The script drops each such constraint before the rows and adds it afterwards, under `tusker.restore_mode`, which skips the scan. A table's owner could already get that effect by replacing the routine.
-A server without the mode evaluates it read-only first, and leaves it `NOT VALID` with a warning if that fails. Generated columns are computed again once all rows are there.
+A server without the mode evaluates it read-only first, and leaves it `NOT VALID` with a warning if that fails. Tables with such a generated column are loaded last, through a spool file, since its routine may raise an error for a missing row. The columns are computed again once all rows are there.
 In that mode `tusker_check` ignores `FORCE`, as an index build in a restore does, so any error of the verification now fails the dump.
 A definition that contains `pg_dump`'s data comment no longer disables the insertions: the filter skips as many of those lines as the definitions have.
 
@@ -30,3 +30,6 @@ A definition that contains `pg_dump`'s data comment no longer disables the inser
 **Cost.** The dump no longer scans a table for such a constraint. A restore scans a table once more for each generated column if one calls a routine, and in PostgreSQL twice for each such constraint. Not measured.
 
 **Tests.** `test_constraints_that_call_routines_are_restored_without_running_them`, `test_a_constraint_that_pg_dump_creates_after_the_rows_is_restored`, `test_a_generated_column_that_reads_a_later_table_is_restored` and `test_an_index_that_reads_a_protected_table_is_verified`.
+
+**What remains.** The script fails if a generated column's routine raises an error for a row that is still missing, in its own table or a later one with such a column. Neither server lets `COPY` skip the computation.
+Swapping the user's routines during the load would put every such dump at risk, and was not tried.

@@ -7,19 +7,21 @@
 namespace tusker::cli {
 namespace {
 
+constexpr int kMaxPassCount = 10'000;
+
 constexpr char kTablesQuery[] = R"(
-    SELECT quote_literal(array_agg(DISTINCT c.oid::regclass::text))
+    SELECT c.oid::regclass::text, quote_literal(c.oid::regclass::text), count(attrelid)
     FROM pg_depend LEFT JOIN pg_constraint k ON classid = 'pg_constraint'::regclass AND objid = k.oid AND contype = 'c'
       LEFT JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND objid = d.oid
       LEFT JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum AND attgenerated <> ''
       JOIN pg_class c ON c.oid = coalesce(conrelid, attrelid)
-    WHERE refclassid = 'pg_proc'::regclass AND relpersistence <> 't')";
+    WHERE refclassid = 'pg_proc'::regclass AND relpersistence <> 't' GROUP BY c.oid ORDER BY 1)";
 
 // The script reads the definitions from its own server, since pg_dump creates some constraints after the
 // rows, and may have another snapshot.
 constexpr char kBeforeRows[] = R"(
 CREATE TEMPORARY TABLE tusker_deferred_table AS
-SELECT to_regclass(name)::oid AS table_oid, name AS table_name FROM unnest({}::text[]) name;
+SELECT to_regclass(name)::oid AS table_oid, name AS table_name FROM unnest(ARRAY[{}]) name;
 CREATE TEMPORARY TABLE tusker_deferred_check AS
 SELECT table_name, conname::text AS name, pg_get_constraintdef(k.oid) AS definition,
   pg_get_expr(conbin, conrelid) AS expression, obj_description(k.oid, 'pg_constraint') AS description
@@ -56,8 +58,8 @@ DECLARE
   row_count int8;
   has_changed bool;
 BEGIN
-  -- One column's routine may read another column.
-  FOR pass IN 1..(SELECT pg_catalog.count(*) FROM pg_temp.tusker_deferred_column) LOOP
+  -- A routine may read another generated value, as for the path of a row in a tree.
+  FOR pass IN 1..{1} LOOP
     has_changed := false;
     FOR item IN SELECT * FROM pg_temp.tusker_deferred_column LOOP
       EXECUTE pg_catalog.format('UPDATE %1$s SET %2$I = DEFAULT%3$s WHERE %2$I::text IS DISTINCT FROM %4$s::text',
@@ -66,9 +68,12 @@ BEGIN
       has_changed := has_changed OR row_count > 0;
     END LOOP;
     EXIT WHEN NOT has_changed;
+    IF pass = {1} THEN
+      RAISE 'generated columns still change after % passes', pass;
+    END IF;
   END LOOP;
   PERFORM pg_catalog.set_config('search_path', '', false);
-  is_trusted := EXISTS (SELECT FROM pg_settings WHERE name = '{}' AND vartype = 'bool');
+  is_trusted := EXISTS (SELECT FROM pg_settings WHERE name = '{0}' AND vartype = 'bool');
   FOR item IN SELECT * FROM pg_temp.tusker_deferred_column WHERE is_not_null LOOP
     EXECUTE format('ALTER TABLE %s ALTER %I SET NOT NULL', item.table_name, item.name);
   END LOOP;
@@ -97,10 +102,18 @@ DROP TABLE pg_temp.tusker_deferred_table, pg_temp.tusker_deferred_check, pg_temp
 
 }  // namespace
 
-DeferredEvaluation ReadDeferredEvaluation(bench::Connection& source) {
-  const std::string table_names = source.Execute(kTablesQuery).GetText();
-  if (table_names.empty()) return {};
-  return {fmt::format(kBeforeRows, table_names), fmt::format(kAfterRows, pgwire::kRestoreSettingName)};
+DeferredEvaluation ReadDeferredEvaluation(bench::Connection& source, bool is_verified) {
+  const bench::QueryResult tables = source.Execute(kTablesQuery);
+  if (tables.GetRowCount() == 0) return {};
+  DeferredEvaluation deferred;
+  std::string literals;
+  for (int row = 0; row < tables.GetRowCount(); ++row) {
+    literals += fmt::format("{}{}", row == 0 ? "" : ", ", tables.GetText(row, 1));
+    if (tables.GetInteger(row, 2) > 0) deferred.late_table_names.emplace_back(tables.GetText(row, 0));
+  }
+  deferred.before_rows = fmt::format(kBeforeRows, literals);
+  deferred.after_rows = fmt::format(kAfterRows, pgwire::kRestoreSettingName, is_verified ? kMaxPassCount : 0);
+  return deferred;
 }
 
 }  // namespace tusker::cli

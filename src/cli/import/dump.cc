@@ -14,6 +14,7 @@
 #include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
 #include "common/crypto.h"
+#include "common/units.h"
 #include "io/disk.h"
 #include "io/random.h"
 #include "pgwire/restore_setting.h"
@@ -124,6 +125,32 @@ class BypassingRole {
   std::string name_;
 };
 
+// It has no name once it is open, so a killed command leaves nothing.
+class SpoolFile {
+ public:
+  explicit SpoolFile(const std::string& path)
+      : file_(admin::ThrowOnError(io::GetSystemDisk().Open(path, {.create = true}))) {
+    std::filesystem::remove(path);
+  }
+
+  void Append(std::string_view text) {
+    admin::ThrowOnError(file_->Write(std::exchange(size_bytes_, size_bytes_ + text.size()), text));
+  }
+  void CopyTo(absl::FunctionRef<void(std::string_view)> write) const {
+    std::string buffer;
+    for (uint64_t offset = 0; offset < size_bytes_; offset += buffer.size()) {
+      buffer.resize(std::min<uint64_t>(kMiB, size_bytes_ - offset));
+      if (admin::ThrowOnError(file_->Read(offset, buffer)) != buffer.size())
+        throw std::runtime_error("the dump's temporary file was truncated");
+      write(buffer);
+    }
+  }
+
+ private:
+  const std::unique_ptr<io::File> file_;
+  uint64_t size_bytes_ = 0;
+};
+
 // An empty `zone` is the default.
 std::unique_ptr<bench::Connection> OpenSessionInTimeZone(const std::string& url, const std::string& zone) {
   std::unique_ptr<bench::Connection> session = OpenEvaluationSession(url);
@@ -181,9 +208,11 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
   std::string statements;
   {
     const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
-    const DeferredEvaluation deferred = ReadDeferredEvaluation(*source);
+    const DeferredEvaluation deferred =
+        ReadDeferredEvaluation(*source, /*is_verified=*/!options.skips_verification);
     insertions.before_rows.insert(0, deferred.before_rows);
     insertions.after_rows = deferred.after_rows;
+    insertions.late_table_names = deferred.late_table_names;
     if (HasOverloadOfBuiltInFunction(*source))
       insertions.after_rows += "SELECT pg_catalog.set_config('search_path', '', false);\n";
     statements = ReadDatabaseStatements(*source);
@@ -200,7 +229,10 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
   const auto write = [&](std::string_view text) {
     admin::ThrowOnError(file->Write(std::exchange(size_bytes, size_bytes + text.size()), text));
   };
-  DumpFilter filter(insertions, CountDataCommentsInDefinitions(url), write);
+  SpoolFile late_rows(partial_path + "-rows");
+  DumpFilter filter(
+      insertions, CountDataCommentsInDefinitions(url),
+      {write, [&](std::string_view rows) { late_rows.Append(rows); }, [&] { late_rows.CopyTo(write); }});
   RunPgDump(url, reader_role.MakeDumpArguments(), [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
   // This follows pg_dump, so that it covers the rows that were written after the choice of the zone.

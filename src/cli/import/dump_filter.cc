@@ -1,5 +1,6 @@
 #include "cli/import/dump_filter.h"
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace tusker::cli {
@@ -9,36 +10,56 @@ void DumpFilter::AddOutput(std::string_view output) {
   size_t end_offset = pending_.size();
   pending_ += output;
   while ((end_offset = pending_.find('\n', end_offset)) != std::string::npos) {
-    const std::string_view line = std::string_view(pending_).substr(start_offset, end_offset - start_offset);
-    end_offset += HandleLine(start_offset, line) + 1;
+    ++end_offset;
+    HandleLine(std::string_view(pending_).substr(start_offset, end_offset - start_offset));
     start_offset = end_offset;
   }
-  write_(std::string_view(pending_).substr(0, start_offset));
   pending_.erase(0, start_offset);
+  Flush();
 }
 
-size_t DumpFilter::HandleLine(size_t offset, std::string_view line) {
-  const auto enter_section = [&](Section section, size_t insertion_offset, std::string_view statements) {
-    section_ = section;
-    pending_.insert(insertion_offset, statements);
-    return statements.size();
-  };
-  if (section_ == Section::kSettings && line == "SET row_security = off;")
-    return enter_section(Section::kDefinitions, offset + line.size() + 1, insertions_.after_settings);
-  if (section_ == Section::kDefinitions && line.starts_with(kDataCommentPrefix) && data_comment_count_-- == 0)
-    return enter_section(Section::kBetweenTables, offset, insertions_.before_rows);
-  if (section_ == Section::kBetweenTables && line.starts_with("-- Name: "))
-    return enter_section(Section::kRest, offset, insertions_.after_rows);
-  if (section_ == Section::kBetweenTables && line.starts_with("COPY ")) section_ = Section::kRows;
-  if (section_ == Section::kRows && line == "\\.") section_ = Section::kBetweenTables;
-  return 0;
+void DumpFilter::HandleLine(std::string_view line) {
+  if (section_ == Section::kDefinitions && line.starts_with(kDataCommentPrefix) &&
+      data_comment_count_-- == 0) {
+    section_ = Section::kBetweenTables;
+    ready_ += insertions_.before_rows;
+  } else if (section_ == Section::kBetweenTables && line.starts_with("-- Name: ")) {
+    EndRows();
+  } else if (section_ == Section::kBetweenTables && line.starts_with("COPY ")) {
+    const bool is_late = std::ranges::any_of(insertions_.late_table_names, [&](const std::string& name) {
+      return line.starts_with("COPY " + name + " ");
+    });
+    section_ = is_late ? Section::kLateRows : Section::kRows;
+  }
+  (section_ == Section::kLateRows ? late_rows_ : ready_) += line;
+  if (section_ == Section::kSettings && line == "SET row_security = off;\n") {
+    section_ = Section::kDefinitions;
+    ready_ += insertions_.after_settings;
+  } else if ((section_ == Section::kRows || section_ == Section::kLateRows) && line == "\\.\n") {
+    section_ = Section::kBetweenTables;
+  }
+}
+
+void DumpFilter::EndRows() {
+  section_ = Section::kRest;
+  Flush();
+  output_.write_late_rows();
+  ready_ += insertions_.after_rows;
+}
+
+void DumpFilter::Flush() {
+  output_.write(ready_);
+  ready_.clear();
+  if (!late_rows_.empty()) output_.save_late_rows(late_rows_);
+  late_rows_.clear();
 }
 
 void DumpFilter::Finish() {
   if (section_ == Section::kSettings)
     throw std::runtime_error("the output of pg_dump lacks its usual settings");
-  write_(pending_);
-  if (section_ == Section::kBetweenTables) write_(insertions_.after_rows);
+  ready_ += pending_;
+  if (section_ == Section::kBetweenTables) EndRows();
+  Flush();
 }
 
 }  // namespace tusker::cli

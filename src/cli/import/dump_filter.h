@@ -1,9 +1,11 @@
-// Inserts statements between the sections of pg_dump's script.
+// Inserts statements between the sections of pg_dump's script, and moves some tables' rows to the end of
+// theirs.
 #pragma once
 
 #include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace tusker::cli {
 
@@ -17,12 +19,18 @@ class DumpFilter {
     // A script without tables gets neither of these.
     std::string before_rows;
     std::string after_rows;
+    std::vector<std::string> late_table_names;  // Qualified and quoted. Their rows follow the others'.
+  };
+  struct Output {
+    std::function<void(std::string_view)> write;
+    std::function<void(std::string_view)> save_late_rows;
+    std::function<void()> write_late_rows;  // All that were saved.
   };
 
   // `data_comment_count` is the number of lines in the definitions that start with kDataCommentPrefix.
-  DumpFilter(Insertions insertions, int data_comment_count, std::function<void(std::string_view)> write)
+  DumpFilter(Insertions insertions, int data_comment_count, Output output)
       : insertions_(std::move(insertions)),
-        write_(std::move(write)),
+        output_(std::move(output)),
         data_comment_count_(data_comment_count) {}
 
   void AddOutput(std::string_view output);
@@ -30,16 +38,20 @@ class DumpFilter {
   void Finish();
 
  private:
-  enum class Section { kSettings, kDefinitions, kBetweenTables, kRows, kRest };
+  enum class Section { kSettings, kDefinitions, kBetweenTables, kRows, kLateRows, kRest };
 
-  // `line` starts at `offset` in `pending_`. Returns the length of what it has inserted.
-  size_t HandleLine(size_t offset, std::string_view line);
+  // `line` ends with its newline.
+  void HandleLine(std::string_view line);
+  void EndRows();
+  void Flush();
 
   const Insertions insertions_;
-  const std::function<void(std::string_view)> write_;
+  const Output output_;
   int data_comment_count_;  // Of those that are still to come.
   Section section_ = Section::kSettings;
   std::string pending_;  // An incomplete line.
+  std::string ready_;
+  std::string late_rows_;
 };
 
 }  // namespace tusker::cli

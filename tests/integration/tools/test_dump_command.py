@@ -170,12 +170,31 @@ def test_a_generated_column_that_reads_a_later_table_is_restored(
     run_psql(database_url, PROTECTED_TABLE + """
         CREATE TABLE seat (id int GENERATED ALWAYS AS IDENTITY, zone_id int,
           zone_name varchar(9) NOT NULL GENERATED ALWAYS AS (get_zone(zone_id)) STORED);
-        INSERT INTO seat (zone_id) VALUES (1)""")
+        INSERT INTO seat (zone_id) VALUES (1);
+        CREATE FUNCTION get_seat_zone(int) RETURNS text LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN RETURN (SELECT zone_name FROM public.seat WHERE id = $1); END';
+        CREATE TABLE sale (seat_id int,
+          zone text NOT NULL GENERATED ALWAYS AS (get_seat_zone(seat_id)) STORED);
+        INSERT INTO sale VALUES (1);
+        CREATE FUNCTION require_zone(int) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$DECLARE result text;
+          BEGIN SELECT name INTO STRICT result FROM public.zone WHERE id = $1; RETURN result; END$$;
+        CREATE TABLE "Gate" (id int, note text, zone text GENERATED ALWAYS AS (require_zone(id)) STORED);
+        INSERT INTO "Gate" SELECT 1, repeat(n::text, 200) FROM generate_series(1, 4000) n""")
     url = restore_dump()
     run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
-    script = "TABLE seat; SELECT is_nullable FROM information_schema.columns WHERE column_name = 'zone_name'"
+    script = """TABLE seat; TABLE sale; SELECT zone, count(DISTINCT note) FROM "Gate" GROUP BY 1;
+        SELECT is_nullable FROM information_schema.columns WHERE table_name = 'sale' ORDER BY column_name"""
     for each_url in url, reference_url:
         assert run_psql(each_url, script) == run_psql(database_url, script)
+
+
+def test_a_generated_column_that_reads_its_own_values_is_restored(database_url, restore_dump):
+    run_psql(database_url, """
+        CREATE FUNCTION get_depth(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN RETURN coalesce((SELECT depth + 1 FROM public.area WHERE id = $1), 0); END';
+        CREATE TABLE area (id int PRIMARY KEY, depth int GENERATED ALWAYS AS (get_depth(id + 1)) STORED);
+        DO 'BEGIN FOR n IN REVERSE 5..1 LOOP INSERT INTO area VALUES (n); END LOOP; END'""")
+    assert query_value(restore_dump(), "SELECT array_agg(depth ORDER BY id) FROM area") == [4, 3, 2, 1, 0]
 
 
 def test_an_index_that_reads_a_protected_table_is_verified(
