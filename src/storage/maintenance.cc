@@ -131,12 +131,9 @@ void Maintenance::StartTrimmingRetainedLogs() {
 }
 
 void Maintenance::RequestDiskSpace(DiskShortage shortage) {
-  if (is_reclaiming_disk_space_) {
-    if (shortage == DiskShortage::kWriteRefused) has_pending_refusal_ = true;
-    return;
-  }
-  is_reclaiming_disk_space_ = true;
-  has_pending_refusal_ = shortage == DiskShortage::kWriteRefused;
+  // A loan refuses the other volumes' writes whatever the free space, which must not cause the next one.
+  if (shortage == DiskShortage::kWriteRefused && !context_.reserve.IsLent()) has_pending_refusal_ = true;
+  if (std::exchange(is_reclaiming_disk_space_, true)) return;
   context_.fibers.Start([this] {
     do {
       ReclaimDiskSpace(has_pending_refusal_ || context_.IsDiskFull());
