@@ -421,6 +421,44 @@ TEST(NodeLimitsTest, ADropFreesANodeThatHasNoRoomForThePromiseToANewWriter) {
   EXPECT_EQ(FindFailure(4, std::bind_front(DropATableOnAFullNode, 1, DropFault::kNewWriter)), "");
 }
 
+// Node B has only the drop, and node A also the redo that uses the pages again. An image hides all stored
+// redo.
+TEST(NodeLimitsTest, AFullNodeTakesNoFreedPagesFromAPeerThatIsBehindIt) {
+  const auto body = [](uint64_t seed) {
+    constexpr size_t kPageCount = 80;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.reserve_bytes = 256 * kKiB;
+    options.node.retention.max_bytes = 0;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    Node& stale_peer = cluster.GetNode('B');
+    CommitPages(cluster, writer, 1, kPageCount, kIncompressible, 8000);
+    cluster.GetScheduler().RunFor(kSecond);
+    for (const char name : std::string_view("BCDEF"))
+      cluster.GetNetwork().SetBlocked(node.host, cluster.GetNode(name).host, true);
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes());
+    CommitPages(cluster, writer, 1, kPageCount, '\0', 1);
+    cluster.RequireProgress("node B shrinks",
+                            [&] { return Cluster::GetStatus(stale_peer)->stored_bytes == 0; });
+    cluster.GetNetwork().SetBlocked(writer.host, stale_peer.host, true);
+    const page::Lsn lsn = CommitPages(cluster, writer, 1, kPageCount, 'b', 10);
+    cluster.RequireProgress("node A has the log",
+                            [&] { return Cluster::GetStatus(node)->commit_point >= lsn; });
+
+    const int64_t page_bytes = node.disk.MeasureUsedBytes("/pages/");
+    cluster.GetNetwork().SetBlocked(node.host, stale_peer.host, false);
+    cluster.GetScheduler().RunFor(2 * kSecond);
+    if (GetRarePathCount("freed_pages_fetched") == 0) FailRun("node A did not ask for freed pages");
+    if (node.disk.MeasureUsedBytes("/pages/") < page_bytes) FailRun("node A took freed pages from node B");
+    cluster.GetNetwork().Heal();
+    node.disk.SetCapacity(64 * kMiB);
+    CommitPages(cluster, writer, 1, 1, 'c');
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 // Too few pages of each volume change for an ordinary fold, and each page copy has only one step.
 TEST(NodeLimitsTest, ManySmallCopiesCatchUpWithLittleFreeSpace) {
   const auto body = [](uint64_t seed) {

@@ -131,6 +131,19 @@ void RestartInFormat2(Cluster& cluster, const std::vector<ControlPlane*>& contro
   for (ControlPlane* control_plane : control_planes) control_plane->GetWriter().process.SetPaused(false);
 }
 
+// Once the volume has a new writer, no peer repairs a copy that has missed its retirement. The controller
+// deletes such copies.
+void DeleteDamagedRetiredCopy(Cluster& cluster, const ControlPlane& control_plane, const Node& node) {
+  const std::optional<storage::VolumeStatus> status = control_plane.GetStatus(node);
+  if (!status.has_value() || status->damaged_page_count == 0 ||
+      control_plane.GetMemberNames().find(node.member.name) != std::string::npos)
+    return;
+  cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+    channels.Call(node.member.address, storage::DeleteVolumeRequest{status->volume_id}, kSecond)
+        .IgnoreError();
+  });
+}
+
 void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = false,
                        std::vector<DataKeys> data_keys_by_boot = {}, bool is_upgrade = false) {
   Generator options_generator(~seed);
@@ -173,6 +186,8 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = fa
   VerifyThatDamageWasInjected();
   for (const char name : is_upgrade ? control_planes.front()->GetMemberNames() : "") {
     cluster.RequireProgress("the page files are converted", [&] {
+      for (ControlPlane* control_plane : control_planes)
+        DeleteDamagedRetiredCopy(cluster, *control_plane, cluster.GetNode(name));
       return GetNodeCounter(cluster.GetNode(name), "unconverted_volumes") == 0;
     });
   }

@@ -1,9 +1,9 @@
 // Directed schedules for run files and their merges.
 #include <gtest/gtest.h>
 
+#include "io/parallel.h"
 #include "page/redo.h"
 #include "tests/simulation/page_workload.h"
-#include "tests/simulation/random_run.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/script.h"
 #include "tests/simulation/volume_script.h"
@@ -166,10 +166,39 @@ TEST(RunFilesTest, ARunWithADamagedIndexOfSparsePagesIsReplacedInTime) {
   EXPECT_EQ(FindFailure(kIsSanitized ? 1 : 2, body), "");
 }
 
-// In these seeds, repaired pages that no checkpoint can free yet take a quarter of the redo memory.
+// Several slow reads of each page fail, so the later ones report it again after its repair. A checkpoint
+// skips such pages, whose replacements take more than a quarter of the redo memory.
 TEST(RunFilesTest, ARepairDoesNotWaitForACheckpointThatNeedsIt) {
-  const auto body = [](uint64_t index) { RunRandomFaultsWithReadErrors(index == 0 ? 8000132 : 8002584); };
-  EXPECT_EQ(FindFailure(2, body), "");
+  const auto body = [](uint64_t seed) {
+    constexpr int64_t kPageCount = 8;
+    constexpr size_t kReaderCount = 16;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.SetRedoMemory(96 * kKiB);
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 1, kPageCount, 'a', 100);
+    cluster.GetScheduler().RunFor(kSecond);
+    node.disk.SetUnreadablePaths("/data/pages/");
+    node.disk.SetMaxLatency(100 * kMillisecond);
+    node.disk.SetFull(true);  // So that no checkpoint stores a replacement before the next report.
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      io::ForEachConcurrently(kReaderCount, kReaderCount, [&](size_t) {
+        channels.Call(node.member.address, storage::PageHashesRequest{kVolumeId, 1}, kProgressTimeoutNs)
+            .IgnoreError();
+      });
+    });
+    if (GetRarePathCount("page_found_damaged") <= kPageCount ||
+        GetRarePathCount("repair_waits_for_checkpoint") == 0)
+      FailRun("no repaired page was reported again, or the repair did not reach its limit");
+    node.disk.SetUnreadablePaths("");
+    node.disk.SetMaxLatency(options.max_disk_latency_ns);
+    node.disk.SetFull(false);
+    cluster.RequireProgress("every page is repaired",
+                            [&] { return Cluster::GetStatus(node)->damaged_page_count == 0; });
+    cluster.VerifyCopies(writer, cluster.GetMembers(kAllNames));
+  };
+  EXPECT_EQ(FindFailure(kIsSanitized ? 1 : 4, body), "");
 }
 
 // The frozen redo formats all pages but the last, so a checkpoint does not free their newer replacements. It

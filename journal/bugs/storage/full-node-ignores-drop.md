@@ -30,6 +30,7 @@ The independent test of that fix killed a node during a loan, and it restarted w
 That left [further causes](restart-in-loan-keeps-node-full.md).
 
 The freed pages are now also requested as of the copy's own last commit at least, because an image hides the redo that the copy has stored.
+`AFullNodeTakesNoFreedPagesFromAPeerThatIsBehindIt` checks that rule. A wrong page would also need a checkpoint that stores redo beyond its own LSN, which that test does not arrange.
 
 **Failed attempts.** Only keeping the other checkpoints and catch-ups back did not help. The last two causes each showed only once the others were fixed. A journal that writes only the borrower's records was rejected:
 the borrower's checkpoint can wait for a slot that another holds, which waits for the journal.

@@ -14,6 +14,9 @@ The seeds have partitions of 4 pages, or steps of 3 pages. With the defaults of 
 
 **Checks.** Each fix changes the schedule before the damage. So seed 10008071 was also run with its fix active only from shortly after the damage, and passed with 264,662 damaged ids.
 
+**A wrong check.** In 10,000 further seeds, 20000339 failed because the scenario required a node to convert a damaged copy that had missed its retirement, and which no peer repairs under a later writer.
+The controller deletes such a copy. The scenario now does so too, for damaged ones only.
+
 **Cost.** None measured.
 
 **Tests.** `RunStoreTest.AMergeReportsNoDamageInAPartitionThatAFoldHasTakenOver`, `StoredStateTest.AllPagesUnderADamagedMapLeafAreRepairedTogether` and `UncachedRunStoreTest.AListingReadsTheIndexOfARunOnceForAllPartitions`.

@@ -13,6 +13,6 @@ A trace of the stalled checkpoints showed two reasons, each with three pages tha
 **Cost.** Such pages can exceed the quarter.
 
 **Test.** `RunFilesTest.ARepairContinuesWhileReplacementsAreNewerThanTheFrozenRedo` is a directed schedule for the first reason. Without the fix, 16 of its 32 pages stay damaged. Its first version passed without the fix: it healed the network right after the last commit, probably before the peers knew that commit point.
-`RunFilesTest.ARepairDoesNotWaitForACheckpointThatNeedsIt` replays the two seeds of the second reason, so a change of the random schedule can make it miss that case.
+`RunFilesTest.ARepairDoesNotWaitForACheckpointThatNeedsIt` is one for the second reason: several slow reads of each page fail, some after its repair. Without the fix, 8 of 8 seeds fail.
 
 The fix does not merely change the schedules: the traces of 8000132 and 8001080 are the same with and without it up to a wait of the repair for a checkpoint. With it, seeds 8000000 to 8001999 of both scenarios pass.
