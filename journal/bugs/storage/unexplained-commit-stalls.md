@@ -1,14 +1,25 @@
-# Three commit stalls that were each seen once (open)
 
-**Found by** measurements on separate machines and of the baseline. None has a test, because none has repeated.
+## Second attempt, with `tusker_slow_commits`
 
-| Stall | Attempt | Result |
-| --- | --- | --- |
-| 52 commits over 1 s [after etcd restarted empty](../../separate-machines.md), with 1,200 databases | The same fault three times, with 13 databases that each committed about 80 times a second | The slowest of 32,293 commits took 30 ms, and 25 ms without the fault. |
-| Every commit took 1.04 s [under a long purge](../../purge-backpressure.md) | Four updates of 300,000 indexed rows under an old snapshot, then its end | The slowest commit took 124 ms during the updates, and 31 ms in the 25 s after. |
-| 5.6 s [with idle storage nodes](../../baseline.md#the-worst-window) | None of its own. The runs above kept their data in memory, which leaves out the suspected disk. | No stall in about 90,000 commits. |
+One machine of 32 cores, at a load average of 44 to 129 from other work. Three databases each committed about 150 times a second, half of the clients with 20 KB of rows, beside 20 to 100 idle ones. Stolen CPU time was not recorded.
 
-The attempts ran on one machine, and were far smaller than the original runs, so they exclude nothing at that scale.
+| Case | Data on | Slowest commit | Where the time went |
+| --- | --- | --- | --- |
+| No fault | tmpfs | 20 and 68 ms | |
+| etcd and the controller restart empty, twice | tmpfs | 33 and 11 ms | |
+| A zone returns from a pause or a kill of 20 s, twice each | tmpfs | 17 to 22 ms | |
+| The storage nodes and the controller go from 0.2.0 to this code, one at a time | tmpfs | 8 to 19 ms | |
+| No fault | The shared disk | 247 ms | Not queried |
+| A zone is down, twice | The shared disk | 473 and 847 ms | `journal_write_ms` of 455 to 780 in five of the six slowest commits |
+| A zone returns | The shared disk | 870 ms | `journal_write_ms` 601, `transfer_ms` 265 |
+| A zone returns, and the next one is killed at once | The shared disk | 1,076 ms | `transfer_ms` up to 858, and `node_wait_ms` up to 383 with the reason `gap` |
 
-**Likely causes.** The second matches `PurgeWorker::WaitIfOverloaded`, which holds a writer for at most 1 s by design. Its threshold has been raised since, and the attempt was not built to reach it.
-For the third, a node now logs each journal write that takes over 200 ms, which would show a slow disk.
+The agents were restarted with `tusker node stop`, which ends their computes, so the run does not cover the upgrade of a running compute.
+
+**The long purge is reproduced.** 200 clients each updated an indexed column of ten rows, in a table of 200,000 rows at a fixed 2 units, for 120 s on tmpfs. After 45 s the wait event `Purge` appeared, and then led in three of the four later periods of 15 s.
+Throughput fell from 1,900 to between 485 and 776 transactions/s, the median rose from 103 to 442 ms, and the slowest took 910 ms. No flush of the log took over 32 ms.
+So that stall is the [backpressure](../../purge-backpressure.md) of a purge that cannot keep up. Each client then gets one share of the purge's rate, and 1 s is the wait's limit. Without the wait, undo grows without a bound, so it stays. The manual now describes it.
+
+**The others.** Commits slowed by a factor of 12 to 50 only when the nodes shared a busy disk, and the view then named the journal's writes. That fits the stall with idle storage nodes, but does not prove its cause.
+A node that stops before the previous one is `current` adds a wait for the gap, which fits the stall in a rolling upgrade. The stall after etcd restarted empty, and that of a returning zone, were seen with over 1,000 databases on separate machines,
+and did not repeat at this scale. No wait that is a defect was found.
