@@ -114,8 +114,8 @@ std::string DescribeDifference(const bench::QueryResult& columns, const Digest& 
   return fmt::format("its {} rows differ from the {} of the source", actual.row_count, expected.row_count);
 }
 
-int64_t CopyTable(Connection& source, Connection& target, const std::string& table,
-                  const std::string& evaluation_settings) {
+Digest CopyTable(Connection& source, Connection& target, const std::string& table,
+                 const std::string& evaluation_settings) {
   // Waiting behind a schema change, which itself waits for BeginSnapshot's lock, would never end.
   source.Execute(fmt::format("LOCK TABLE {} IN ACCESS SHARE MODE NOWAIT", table));
   const bench::QueryResult columns = source.ExecuteUnnamed(R"(
@@ -124,7 +124,7 @@ int64_t CopyTable(Connection& source, Connection& target, const std::string& tab
                                                            {table});
   StartCopy(target, fmt::format("{}COPY {} FROM STDIN", evaluation_settings, table), PGRES_COPY_IN);
   std::string line;
-  const Digest expected = ReadTable(source, "ONLY " + table, [&](const Fields& fields) {
+  Digest expected = ReadTable(source, "ONLY " + table, [&](const Fields& fields) {
     FormatStoredFields(columns, fields, line);
     RequireSuccess(target,
                    PQputCopyData(target.GetHandle(), line.data(), static_cast<int>(line.size())) == 1);
@@ -133,7 +133,24 @@ int64_t CopyTable(Connection& source, Connection& target, const std::string& tab
   FinishCopy(target);
   if (const Digest actual = ReadTable(target, table, [](const Fields&) {}); actual != expected)
     throw std::runtime_error(DescribeDifference(columns, expected, actual));
-  return expected.row_count;
+  return expected;
+}
+
+// The routine of one table's constraint or generated column may have written to a table that was verified.
+void RequireUnchangedTables(Connection& target, const std::vector<std::string>& tables,
+                            const std::vector<Digest>& digests) {
+  const bench::QueryResult calls = target.Execute(R"(
+      SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND (classid = 'pg_constraint'::regclass
+        OR classid = 'pg_attrdef'::regclass AND objid IN (SELECT d.oid FROM pg_attrdef d
+          JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '')) LIMIT 1)");
+  if (calls.GetRowCount() == 0) return;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    if (ReadTable(target, tables[index], [](const Fields&) {}) == digests[index]) continue;
+    throw std::runtime_error(fmt::format(
+        "nothing was imported, because the routine of a constraint or generated column changes table {} when "
+        "the rows are loaded. Make that constraint NOT VALID in the source, or replace it with a trigger",
+        tables[index]));
+  }
 }
 
 }  // namespace
@@ -178,6 +195,7 @@ CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
   const int table_count = static_cast<int>(tables.size());
   std::atomic<int> next_index = 0;
   std::atomic<int64_t> row_count = 0;
+  std::vector<Digest> digests(tables.size());
   std::mutex source_mutex;
   // Another session counts the rows, so that a read which misses some cannot confirm itself.
   const auto count_source_rows = [&](const std::string& table) {
@@ -191,7 +209,8 @@ CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '{}'", options.snapshot));
     for (int index = next_index++; index < table_count; index = next_index++) {
       try {
-        const int64_t copied_count = CopyTable(*reader, *writer, tables[index], options.evaluation_settings);
+        digests[index] = CopyTable(*reader, *writer, tables[index], options.evaluation_settings);
+        const int64_t copied_count = digests[index].row_count;
         if (const int64_t expected_count = count_source_rows(tables[index]); copied_count != expected_count)
           throw std::runtime_error(
               fmt::format("{} rows were read, and the source has {}", copied_count, expected_count));
@@ -206,6 +225,7 @@ CopyTotals CopyTables(Connection& source, const CopyOptions& options) {
   std::vector<std::future<void>> jobs(std::min(options.job_count, table_count));
   for (std::future<void>& job : jobs) job = std::async(std::launch::async, copy_remaining_tables);
   for (std::future<void>& job : jobs) job.get();
+  RequireUnchangedTables(*OpenImportSession(options.target_url), tables, digests);
   return {table_count, row_count};
 }
 

@@ -229,3 +229,15 @@ def test_a_user_who_cannot_execute_the_routine_of_an_index_imports_it(run_import
     for flag in "--check", "--allow-live-source":
         result = run_import(url, flag)
         assert result.returncode == 0, result.stderr
+
+
+def test_a_constraint_that_writes_to_a_copied_table_is_refused(run_import, reference_url):
+    run_psql(reference_url, """
+        CREATE TABLE audit AS SELECT generate_series(1, 1000) AS id;
+        CREATE FUNCTION log_seat(int) RETURNS bool LANGUAGE sql
+          AS 'INSERT INTO public.audit VALUES ($1) RETURNING true';
+        CREATE TABLE seat (id int CONSTRAINT logged CHECK (log_seat(id))); INSERT INTO seat VALUES (1);
+        ANALYZE""")
+    check_refusal(run_import, reference_url, "changes table public.audit", "--jobs=1")
+    run_psql(reference_url, "ALTER TABLE seat DROP CONSTRAINT logged, ADD CHECK (log_seat(id)) NOT VALID")
+    check_equal_copy(run_import, reference_url, "SELECT count(*) FROM audit")
