@@ -49,21 +49,10 @@ def run_after_lock_wait(waiter, statement, holder, holder_ending):
         return outcome.result()
 
 
-@expect_known_issue("a routine's parameter of type name does not take its argument's collation")
-def test_parameter_of_type_name_has_its_arguments_collation(connection):
-    connection.execute("""CREATE FUNCTION fold(name) RETURNS text LANGUAGE plpgsql
-        AS 'BEGIN RETURN lower($1); END'""")
-    check_outcome(get_outcome(connection, "SELECT fold('É'::text::name)"), "é", "É")
-
-
-@expect_known_issue("a routine reads its enum literals again after RENAME VALUE")
-def test_routine_keeps_its_enum_literal(connection):
-    connection.execute("""
-        CREATE TYPE state AS ENUM ('free');
-        CREATE FUNCTION get_state() RETURNS state LANGUAGE plpgsql AS $$BEGIN RETURN 'free'::state; END$$""")
-    connection.execute("SELECT get_state()")
-    connection.execute("ALTER TYPE state RENAME VALUE 'free' TO 'open'")
-    check_outcome(get_outcome(connection, "SELECT get_state()"), "open", "22P02")
+@expect_known_issue("an SQL-standard body takes its arguments' collation")
+def test_standard_body_ignores_its_arguments_collation(connection):
+    connection.execute("CREATE FUNCTION fold(text) RETURNS text RETURN lower($1)")
+    check_outcome(get_outcome(connection, """SELECT fold('É' COLLATE "C")"""), "é", "É")
 
 
 @expect_known_issue("at READ COMMITTED, a set-returning SQL function that PostgreSQL inlines is called again")
@@ -135,12 +124,14 @@ def test_earlier_standard_body_keeps_its_table():
 
 
 @needs_ce991b7
-@expect_known_issue("a generated column keeps the values of an earlier release's functions")
-def test_earlier_generated_value_matches_its_expression():
+@expect_known_issue("a generated column that a foreign key references keeps an earlier release's values")
+def test_referenced_generated_value_matches_its_expression():
     def prepare(connection):
         connection.execute("""
             CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
-            CREATE TABLE person (name text COLLATE "C", folded text GENERATED ALWAYS AS (fold(name)) STORED);
+            CREATE TABLE person (name text COLLATE "C",
+                                 folded text GENERATED ALWAYS AS (fold(name)) STORED UNIQUE);
+            CREATE TABLE ticket (folded text REFERENCES person (folded));
             INSERT INTO person VALUES (U&'\\00C9')""")
 
     with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:

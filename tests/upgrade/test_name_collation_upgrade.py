@@ -70,7 +70,8 @@ def test_stored_conflict_target_with_a_cast_to_name_matches_its_index():
 
 def test_indexes_on_other_names_have_their_rows():
     keys = ["fold_result(label)", "fold_item(label)", "fold_field(label)", "lower(to_name(label))",
-            "lower((to_names(label))[1])", 'lower(label::name || (label COLLATE "default"))']
+            "lower((to_names(label))[1])", 'lower(label::name || (label COLLATE "default"))',
+            "fold_parameter(label)", "fold_variable(label)", "fold_column(label)", "fold_cast_item(label)"]
 
     def prepare(connection):
         connection.execute("""
@@ -83,6 +84,13 @@ def test_indexes_on_other_names_have_their_rows():
               RETURN (SELECT lower(x) FROM to_name($1) x);
             CREATE FUNCTION fold_field(text) RETURNS text IMMUTABLE LANGUAGE sql
               AS $$SELECT lower(x) FROM json_to_record(json_build_object('x', $1)) j (x name)$$;
+            CREATE FUNCTION fold_parameter(name) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+            CREATE FUNCTION fold_variable(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+              AS 'DECLARE login name := $1; BEGIN RETURN lower(login); END';
+            CREATE FUNCTION fold_column(text) RETURNS text IMMUTABLE
+              RETURN (SELECT lower(x) FROM (SELECT $1::name COLLATE "default" AS x) source);
+            CREATE FUNCTION fold_cast_item(text) RETURNS text IMMUTABLE
+              RETURN (SELECT lower(x) FROM CAST($1 AS name) x);
             CREATE TABLE person AS SELECT 'É' AS label""")
         for key in keys:
             connection.execute(f"CREATE UNIQUE INDEX ON person ({key})")
@@ -107,3 +115,25 @@ def test_index_on_a_nested_call_with_an_ascii_name_is_rebuilt():
         wait_until(lambda: is_index_used(connection, "buyer", "get_key(login) = 'Émile'", 500))
         check_duplicate_is_refused(connection, "buyer")
         assert connection.execute("SELECT * FROM tusker_check('buyer')").fetchall() == []
+
+
+def test_views_with_a_default_collation_beside_a_cast_to_name_keep_their_rows():
+    queries = ["""SELECT upper(x) FROM (SELECT (x COLLATE "default")::name FROM t) s""",
+               """SELECT upper(x) FROM (SELECT (x COLLATE "default")::name::text FROM t) s""",
+               """SELECT upper(unnest(ARRAY[x])::name || (x COLLATE "default")) FROM t""",
+               """SELECT upper((to_names(x))[1]) || upper(list_names(x)) FROM t""",
+               """SELECT upper((to_names(x))[1]) || (x COLLATE "default") FROM t""",
+               """SELECT upper(to_names[1]) || upper(y) FROM t, to_names(x), CAST(x AS name) y"""]
+    expected = []
+
+    def prepare(connection):
+        connection.execute("""
+            CREATE TABLE t AS SELECT 'é' AS x;
+            CREATE FUNCTION to_names(text) RETURNS name[] RETURN ARRAY[$1]::name[];
+            CREATE FUNCTION list_names(text) RETURNS SETOF name LANGUAGE sql AS 'SELECT $1'""")
+        for index, query in enumerate(queries):
+            connection.execute(f"CREATE VIEW v{index} AS {query}")
+            expected.append(connection.execute(f"TABLE v{index}").fetchall())
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        assert [connection.execute(f"TABLE v{index}").fetchall() for index in range(len(queries))] == expected

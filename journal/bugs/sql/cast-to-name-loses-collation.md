@@ -12,6 +12,11 @@ Found by the independent comparison of single sessions with PostgreSQL.
   - The added `COLLATE "C"` overrode a `COLLATE "default"` in the same expression, so a view changed its rows, and an index on a routine with an SQL-standard body missed rows.
     There the cast now becomes `COALESCE(cast, NULL::name)`, whose "C" is implicit. Only comparing the index would have left the view wrong. `test_stored_cast_to_name_does_not_override_an_explicit_collation` covers it.
   - A stored `ON CONFLICT` target still got the `COLLATE`, and failed with 42P10. It now stays unchanged, like its index. `test_stored_conflict_target_with_a_cast_to_name_matches_its_index` covers it.
-- **What remains.** A name still has "C" as a routine's parameter or variable, a record's field, an item of `FROM`, a routine's set or array, and a column of `CREATE TABLE AS`.
+  - A third test found that `COALESCE` renamed a view's column and refused a set-returning function, and that a subquery's column with `COLLATE "default"` changed the keys of an index.
+    The wrapper is now `GREATEST`, a cast that names its column gets none, and an index on a routine with that clause is compared with its table.
+- **Second fix.** Parameters and variables of a string body, fields, items of `FROM`, routines' sets and arrays, and columns of `CREATE TABLE AS` now follow PostgreSQL too. Indexes on such routines are compared, and
+  generated columns are [repaired](../upgrades/generated-columns-keep-stale-values.md). A stored item of `FROM` gets the `GREATEST`, because no `COLLATE` can stand there. A set cannot, and takes the new meaning.
+- **What remains.** PostgreSQL binds an SQL-standard body before it knows the arguments, so a `text` parameter there never has "C". Here it does, as in 0.2.0. Changing that would leave 0.2.0's unique indexes
+  with keys that neither set of rules reproduces, so they would refuse writes until `REINDEX`.
 - **Cost.** An object whose text has such a cast is stored with version 2, which 0.2.0 refuses. All others keep version 1. Speed was not measured.
 - **Test.** `tests/differential/scripts/name_collation.sql`, and `test_stored_casts_to_name_keep_their_meaning` on data of 0.2.0.

@@ -1,6 +1,6 @@
 # What still cannot be repaired or refused after an upgrade
 
-[The first fix](earlier-definitions-keep-wrong-meaning.md) left cases in which data of an earlier release keeps a wrong meaning. This is a second attempt at them. They stay open.
+[The first fix](earlier-definitions-keep-wrong-meaning.md) left cases in which data of an earlier release keeps a wrong meaning. This is a second attempt at them. They stay open, except for [generated columns](generated-columns-keep-stale-values.md).
 
 **SQL-standard bodies of ce991b7.** We created both forms on that release and read the catalog. It stores `RETURN (SELECT id FROM seat)` as `SELECT (SELECT id FROM seat)`, and a `BEGIN ATOMIC` body as the
 user's text. Its descriptor has no field for the form. Each is therefore also a valid string body, which must follow `search_path`. Binding or refusing by the look of the text would break working functions.

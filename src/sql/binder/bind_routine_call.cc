@@ -195,8 +195,11 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   const RowShape fields =
       CopyRowShape(GetResultFields(routine, resolved, written_arguments, from_item), arena_);
   candidate.signature->result_fields = fields;
+  const bool has_collations = GetCharacterLocale() != CharacterLocale::kAscii;
   candidate.signature->has_ascii_collation =
-      GetCharacterLocale() != CharacterLocale::kAscii && HasAsciiCollation(statement_, written_arguments);
+      has_collations && HasAsciiCollation(statement_, written_arguments);
+  candidate.signature->has_default_collation = has_collations && !context_.ignores_routine_collations &&
+                                               HasDefaultCollation(statement_, written_arguments);
   candidate.signature->ignores_collations = context_.ignores_routine_collations;
   candidate.signature->output_argument_indexes = CopyArray(output_indexes);
   if (routine.returns_set || from_item != nullptr) {

@@ -5,6 +5,15 @@
 #include "sql/binder/statement_binder.h"
 
 namespace tusker::sql {
+namespace {
+
+// Of a StatementVariable or a RowField.
+CollationKind GetCollationKind(const auto& variable) {
+  if (variable.has_ascii_collation) return CollationKind::kImplicitAscii;
+  return variable.has_default_collation ? CollationKind::kImplicitDefault : CollationKind::kDefault;
+}
+
+}  // namespace
 
 // The queries of views and the expressions of tables have a root scope of their own.
 bool RoutineBinder::AreVariablesVisible() const {
@@ -19,8 +28,7 @@ BoundExpression* RoutineBinder::FindVariable(std::string_view label, std::string
     if (variables[index].label != label || variables[index].name != name) continue;
     BoundExpression* parameter = MakeNode(ExpressionKind::kParameter, variables[index].type, {});
     parameter->index = variables[index].alias_of_index >= 0 ? variables[index].alias_of_index : index;
-    if (variables[index].has_ascii_collation && !context_.ignores_routine_collations)
-      parameter->collate_clause = CollationKind::kImplicitAscii;
+    if (!context_.ignores_routine_collations) parameter->collate_clause = GetCollationKind(variables[index]);
     parameter->location = location;
     return parameter;
   }
@@ -90,7 +98,9 @@ const BoundExpression* RoutineBinder::FindRecordShape(const BoundExpression& exp
 
 RowField RoutineBinder::DescribeField(std::string_view name, BoundExpression* value) {
   const RowShape nested = DescribeRecordShape(binder_.names.FindRecordShape(*value));
-  return {name, value->type, HasAsciiCollation(statement_, {&value, 1}), 0, nested.data(), nested.size()};
+  const bool is_ascii = HasAsciiCollation(statement_, {&value, 1});
+  return {
+      name, value->type, is_ascii, 0, nested.data(), nested.size(), !is_ascii && IsNameType(value->type.oid)};
 }
 
 RowShape RoutineBinder::DescribeRecordShape(const BoundExpression* shape) {
@@ -111,8 +121,7 @@ const BoundExpression* RoutineBinder::MakeRecordShape(RowShape fields) {
   for (const RowField& field : fields) {
     const BoundExpression* nested = MakeRecordShape(field.GetNestedFields());
     BoundExpression* value = nested != nullptr ? CopyNode(*nested) : MakeConstant(arena_, field.type, {});
-    if (field.has_ascii_collation && !context_.ignores_routine_collations)
-      value->collate_clause = CollationKind::kImplicitAscii;
+    if (!context_.ignores_routine_collations) value->collate_clause = GetCollationKind(field);
     outputs.push_back({arena_.Copy(field.name), value});
   }
   if (outputs.empty()) return nullptr;

@@ -118,7 +118,7 @@ std::unique_ptr<BoundStatement> MakeExpressionStatement(const Table* table, cons
   if (table == nullptr) return statement;
   for (const Column& column : table->columns) {
     statement->AddColumn(statement->arena.Copy(column.name), column.GetType());
-    statement->columns.back().has_ascii_collation = column.collation_oid != 0 || IsNameType(column.type_oid);
+    statement->columns.back().has_ascii_collation = column.HasAsciiCollation();
   }
   return statement;
 }

@@ -62,8 +62,14 @@ enum class ExpressionKind : uint8_t {
 };
 
 // All collations order by bytes, and differ only in whether letters outside ASCII have case and classes. Of
-// two operands, the one with the higher value decides.
-enum class CollationKind : uint8_t { kDefault, kImplicitAscii, kExplicitDefault, kExplicitAscii };
+// two operands, the one with the higher value decides. kImplicitDefault replaces the "C" of type name.
+enum class CollationKind : uint8_t {
+  kDefault,
+  kImplicitDefault,
+  kImplicitAscii,
+  kExplicitDefault,
+  kExplicitAscii
+};
 
 struct BoundExpression {
   ExpressionKind kind = ExpressionKind::kConstant;

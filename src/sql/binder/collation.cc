@@ -18,12 +18,13 @@ bool HasCollatableOperand(std::span<BoundExpression* const> operands) {
 
 // Whether `operand` has "C" from its column, its subquery or its type, and not from its arguments.
 bool HasOwnAsciiCollation(const BoundStatement& statement, const BoundExpression& operand) {
+  if (statement.has_ascii_names && operand.type.oid == oid::kName) return true;
+  if (operand.collate_clause == CollationKind::kImplicitDefault) return false;
   if (operand.kind == ExpressionKind::kColumn) return statement.columns[operand.index].has_ascii_collation;
   if (operand.subquery != nullptr)
     return HasAsciiCollation(statement, {&operand.subquery->outputs[0].expression, 1});
   const RoutineSignature* routine = operand.function != nullptr ? operand.function->routine : nullptr;
-  if (routine != nullptr && (routine->ignores_collations || IsArrayType(operand.type.oid)))
-    return IsNameType(operand.type.oid);
+  if (routine != nullptr) return IsNameType(operand.type.oid) && !routine->has_default_collation;
   return IsNameType(operand.type.oid) && !HasCollatableOperand(operand.arguments);
 }
 
@@ -57,9 +58,13 @@ bool HasAsciiCollation(const BoundStatement& statement, std::span<BoundExpressio
   return kind == CollationKind::kImplicitAscii || kind == CollationKind::kExplicitAscii;
 }
 
+bool HasDefaultCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands) {
+  return HasCollatableOperand(operands) && !HasAsciiCollation(statement, operands);
+}
+
 bool HasAsciiResult(const BoundStatement& statement, const Function& function, Oid result_type,
                     std::span<BoundExpression* const> arguments) {
-  if (function.routine != nullptr && IsNameType(result_type)) return true;
+  if (function.routine != nullptr && IsNameType(result_type)) return !function.routine->has_default_collation;
   return HasCollatableOperand(arguments) ? HasAsciiCollation(statement, arguments) : IsNameType(result_type);
 }
 

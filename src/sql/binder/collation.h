@@ -13,8 +13,10 @@ CollationKind ResolveCollateClause(std::string_view name, Oid type);
 // Whether an operation on `operands` has a collation such as "C", by PostgreSQL's rules of derivation.
 bool HasAsciiCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands);
 
-// The same for the column of a call in FROM, or of a set. A routine's names have "C" there: stored text could
-// not keep that meaning with a COLLATE.
+// Whether it has the default collation. An operation without a collatable operand has neither.
+bool HasDefaultCollation(const BoundStatement& statement, std::span<BoundExpression* const> operands);
+
+// Whether the column of a call in FROM, or of a set, has a collation such as "C".
 bool HasAsciiResult(const BoundStatement& statement, const Function& function, Oid result_type,
                     std::span<BoundExpression* const> arguments);
 

@@ -64,7 +64,7 @@ BoundFrom* FromBinder::MakeTableItem(const Table& table, std::string_view alias)
   item->table = &table;
   for (const Column& column : table.columns) {
     ColumnOrigin& origin = origins_[AddColumn(column.name, column.GetType(), ColumnRole::kInput, item)];
-    statement_.columns.back().has_ascii_collation |= column.collation_oid != 0;
+    statement_.columns.back().has_ascii_collation = column.HasAsciiCollation();
     origin.table_oid = table.oid;
     origin.column_number = static_cast<int16_t>(++item->column_count);
   }
@@ -252,7 +252,7 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
             : BoundSetCall{nullptr, CopyArray(call.arguments),
                            AddColumn(call_names[index], call.arguments[0]->type, ColumnRole::kInput, item)};
     if (function == nullptr && !context_.ignores_routine_collations)
-      statement_.columns[item->calls[index].first_column].has_ascii_collation |=
+      statement_.columns[item->calls[index].first_column].has_ascii_collation =
           HasAsciiCollation(statement_, call.arguments);
     const bool has_named_columns = function != nullptr && !function->output_columns.empty();
     if (calls.size() == 1 && !has_named_columns) statement_.columns[item->first_column].name = item->alias;

@@ -83,7 +83,9 @@ void StatementBinder::CheckImmutable(BoundExpression& expression, std::string_vi
 
 StatementBinder::StatementBinder(const BindContext& bind_context, const BindOptions& bind_options,
                                  BoundStatement& result)
-    : BindState{bind_context, bind_options, result}, BinderPart(*this, *this) {}
+    : BindState{bind_context, bind_options, result}, BinderPart(*this, *this) {
+  result.has_ascii_names = bind_context.ignores_routine_collations;
+}
 
 void StatementBinder::BindStatement(const ast::Query& query) {
   TUSKER_CHECK(!options_.allows_parameters || options_.literals.empty());

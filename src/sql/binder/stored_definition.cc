@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/binder/bind_error.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/routine_uses.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
@@ -17,15 +18,20 @@ using DefinitionKind = StoredDefinition::Kind;
 // Each parameter as $n, name and routine.name.
 class ParameterVariables {
  public:
-  // The `arguments` of a call give the types of polymorphic parameters.
+  // A `call` gives the types of polymorphic parameters, and the collation of names.
   ParameterVariables(const Routine& routine, const CatalogSnapshot& catalog, memory::Arena& arena,
-                     std::span<BoundExpression* const> arguments = {}) {
+                     const BoundExpression* call = nullptr) {
     int number = 0;
     for (const RoutineParameter& parameter : routine.parameters) {
       if (!IsInputMode(parameter.mode)) continue;
       StatementVariable variable{.name = arena.Copy(fmt::format("${}", ++number)),
                                  .type = parameter.type.oid};
-      if (!arguments.empty()) variable.type = arguments[number - 1]->type.oid;
+      if (call != nullptr) {
+        variable.type = call->arguments[number - 1]->type.oid;
+        variable.has_default_collation = routine.body_form == RoutineBodyForm::kString &&
+                                         call->function->routine->has_default_collation &&
+                                         IsNameType(variable.type.oid);
+      }
       if (const Table* table = catalog.FindTable(parameter.type.table_oid))
         variable.fields = CopyRowShape(GetRowFields(*table), arena);
       list_.push_back(variable);
@@ -238,7 +244,7 @@ std::unique_ptr<BoundStatement> BindInlinableBody(const BoundExpression& call, B
     if (statements.size() != 1 || statements[0]->kind != ast::StatementKind::kQuery) return nullptr;
     const ast::Query& query = *statements[0]->As<ast::QueryStatement>().query;
     if (!IsLoneExpression(query)) return nullptr;
-    const ParameterVariables parameters(routine, *context.catalog, arena, call.arguments);
+    const ParameterVariables parameters(routine, *context.catalog, arena, &call);
     std::unique_ptr<BoundStatement> body =
         BindQuery(query, context, {.variables = parameters.GetVariables()});
     if (body->query->outputs.size() != 1) return nullptr;

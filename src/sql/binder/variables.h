@@ -15,6 +15,7 @@ struct StatementVariable {
   RowShape fields;  // Of a record. Empty if nothing has been assigned to it.
   bool has_ascii_collation = false;
   int alias_of_index = -1;  // An earlier element for the same variable, so that GROUP BY can match the two.
+  bool has_default_collation = false;  // Of a name, which otherwise has "C".
 };
 
 // What a name means that is both a variable and a column.

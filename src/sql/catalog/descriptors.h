@@ -66,11 +66,17 @@ struct Column {
   std::string comment;
   bool is_counter = false;  // Concurrent increments do not wait for each other. See transaction/increment.h.
   int dimension_count = 0;  // Of an array, if its declaration gave it. Only pg_attribute shows it.
+  // False if an earlier release may have computed its generated values. See outdated_indexes.h.
+  bool has_current_functions = false;
   TUSKER_FIELDS(name, type_oid, typmod, collation_oid, is_not_null, is_dropped, default_sequence_oid,
                 default_expression, identity, generation_expression, missing_value, default_oid, comment,
-                is_counter, dimension_count)
+                is_counter, dimension_count, has_current_functions)
 
   Type GetType() const { return Type{type_oid, typmod}; }
+  bool HasAsciiCollation() const {
+    if (collation_oid != 0) return collation_oid != kDefaultCollationOid;
+    return type_oid == oid::kName || type_oid == oid::kNameArray;
+  }
 };
 
 enum class ExclusionOperator : uint8_t { kNone, kEqual, kNotEqual, kOverlaps, kAdjacent };

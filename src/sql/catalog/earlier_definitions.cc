@@ -147,6 +147,26 @@ bool MarkUnknownSchemas(const CatalogSnapshot& catalog, ViewDefinition& view) {
 // In a database of 0.1.0, all collations are the same.
 bool HasCollations() { return GetCharacterLocale() != CharacterLocale::kAscii; }
 
+bool IsName(RoutineType type) { return type.oid == oid::kName || type.oid == oid::kNameArray; }
+
+// Those that the stored call `node` may mean.
+std::vector<const Routine*> FindCalledRoutines(const CatalogSnapshot& catalog, const ast::Expression& node) {
+  if (node.names.size() == 1) return {};
+  std::vector<const Routine*> routines =
+      FindRoutines(catalog, node.names[node.names.size() - 2], node.names.back(), {});
+  std::erase_if(routines, [&](const Routine* routine) {
+    return !node.text.empty() && node.text != std::to_string(routine->oid);
+  });
+  return routines;
+}
+
+// `node` is a cast or a call.
+bool IsNameArray(const CatalogSnapshot& catalog, const ast::Expression& node) {
+  if (node.kind == ast::ExpressionKind::kCast) return node.type->is_array;
+  const std::vector<const Routine*> routines = FindCalledRoutines(catalog, node);
+  return !routines.empty() && routines[0]->result_type.oid == oid::kNameArray;
+}
+
 // Whether `node` is of type name, and now takes the collation of an argument.
 bool DerivesNameCollation(const CatalogSnapshot& catalog, const ast::Expression& node) {
   using Kind = ast::ExpressionKind;
@@ -162,14 +182,9 @@ bool DerivesNameCollation(const CatalogSnapshot& catalog, const ast::Expression&
     return type.name == "name" && (type.schema.empty() || type.schema == "pg_catalog");
   }
   if (node.names.size() == 1 || node.names.front() == "pg_catalog") return node.names.back() == "name";
-  std::vector<const Routine*> routines =
-      FindRoutines(catalog, node.names[node.names.size() - 2], node.names.back(), {});
-  std::erase_if(routines, [&](const Routine* routine) {
-    return !node.text.empty() && node.text != std::to_string(routine->oid);
-  });
-  return !routines.empty() && std::ranges::all_of(routines, [](const Routine* routine) {
-    return routine->result_type.oid == oid::kName && !routine->returns_set;
-  });
+  const std::vector<const Routine*> routines = FindCalledRoutines(catalog, node);
+  return !routines.empty() &&
+         std::ranges::all_of(routines, [](const Routine* routine) { return IsName(routine->result_type); });
 }
 
 enum class TextForm : uint8_t { kExpression, kIndexExpression, kQueries };
@@ -184,20 +199,39 @@ ast::Expression MakeExplicitAsciiNode(const ast::Expression& node, memory::Arena
   return collated;
 }
 
-// Returns `COALESCE(node, NULL::name)`, whose collation "C" an explicit COLLATE overrides.
-ast::Expression MakeImplicitAsciiNode(const ast::Expression& node, memory::Arena& arena) {
-  const bool is_array = node.kind == ast::ExpressionKind::kCast && node.type->is_array;
-  ast::Expression* coalesce =
-      ParseExpression(is_array ? "COALESCE(NULL, NULL::name[])" : "COALESCE(NULL, NULL::name)", arena);
-  *coalesce->arguments[0] = node;
-  return *coalesce;
+// Returns `GREATEST(node, NULL::name)`, whose collation "C" an explicit COLLATE overrides.
+ast::Expression MakeImplicitAsciiNode(const ast::Expression& node, bool is_array, memory::Arena& arena) {
+  ast::Expression* greatest = ParseExpression("GREATEST(NULL, NULL::name)", arena);
+  greatest->arguments[1]->type->is_array = is_array;
+  *greatest->arguments[0] = node;
+  return *greatest;
+}
+
+// Whether `root` is `node` under only casts and COLLATE clauses, so that `node` gives a column its name.
+bool IsWrapperOf(const ast::Expression* root, const ast::Expression* node) {
+  while (root != node &&
+         (root->kind == ast::ExpressionKind::kCollate || root->kind == ast::ExpressionKind::kCast))
+    root = root->arguments[0];
+  return root == node;
+}
+
+// Whether the only call of `item` derives a name's collation, and gives the same row and column name as an
+// argument of MakeImplicitAsciiNode.
+bool CanWrapItem(const CatalogSnapshot& catalog, const ast::FromItem& item) {
+  const ast::Expression& call = *item.calls[0];
+  if (!DerivesNameCollation(catalog, call)) return false;
+  if (call.kind == ast::ExpressionKind::kCast) return !item.alias.empty();
+  return std::ranges::none_of(FindCalledRoutines(catalog, call), [](const Routine* routine) {
+    return routine->returns_set ||
+           std::ranges::any_of(routine->parameters, IsOutputMode, &RoutineParameter::mode);
+  });
 }
 
 // Returns `text` with the collation "C" on each such node that has no COLLATE, or nothing if there is none.
 std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, const std::string& text,
                                              TextForm form) {
   const auto may_be_called = [&](const auto& entry) {
-    return entry.second->result_type.oid == oid::kName && text.find(entry.second->name) != std::string::npos;
+    return IsName(entry.second->result_type) && text.find(entry.second->name) != std::string::npos;
   };
   if (text.find("::name") == std::string::npos && text.find(".name") == std::string::npos &&
       text.find("name(") == std::string::npos && text.find("\"name\"") == std::string::npos &&
@@ -206,6 +240,7 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
     return std::nullopt;
   memory::Arena arena;
   std::set<const ast::Expression*> skipped_nodes;
+  std::set<const ast::Expression*> item_nodes;  // No COLLATE can stand in FROM.
   std::vector<ast::Expression*> nodes;
   std::map<const ast::Expression*, const ast::Expression*> root_by_node;
   std::set<const ast::Expression*> roots_with_default_collation;
@@ -219,7 +254,10 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
     target_walker.Walk(query.on_conflict->index_predicate);
   };
   walker.visit_item = [&](ast::FromItem& item) {
-    skipped_nodes.insert(item.calls.begin(), item.calls.end());
+    if (item.calls.size() != 1 || !CanWrapItem(catalog, item))
+      return skipped_nodes.insert(item.calls.begin(), item.calls.end());
+    item_nodes.insert(item.calls[0]);
+    if (item.alias.empty()) item.alias = item.calls[0]->names.back();
   };
   walker.visit_expression = [&](ast::Expression& node) {
     const ast::Expression* root = root_by_node.try_emplace(&node, &node).first->second;
@@ -249,10 +287,11 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
   for (ast::Expression* node : nodes) {
     // An explicit "C" would override another COLLATE in the same expression.
     const ast::Expression* root = root_by_node.at(node);
-    if (!roots_with_default_collation.contains(root)) {
+    const bool is_item = item_nodes.contains(node);
+    if (!is_item && (!roots_with_default_collation.contains(root) || node == root)) {
       *node = MakeExplicitAsciiNode(*node, arena);
-    } else if (node != root) {
-      *node = MakeImplicitAsciiNode(*node, arena);
+    } else if (is_item || !IsWrapperOf(root, node)) {
+      *node = MakeImplicitAsciiNode(*node, IsNameArray(catalog, *node), arena);
     }
   }
   if (expression != nullptr) return DeparseExpression(*expression);
@@ -287,17 +326,34 @@ void VisitTexts(Routine& routine, TextVisitor visit) {
     visit(parameter.default_expression, TextForm::kExpression);
 }
 
-// `body` is in lower case.
-bool MayCastToName(const std::string& body) {
+// In a cast, a column definition or the declaration of a variable. `body` is in lower case.
+bool MayUseNameType(const std::string& body) {
   Lexer lexer(body);
   std::string_view previous;
+  std::string_view before_previous;
   for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd; token = lexer.ReadToken()) {
     const bool is_name = token.text == "name" || token.text == "\"name\"";
-    if ((is_name && (previous == ":" || previous == "as")) || (previous == "name" && token.text == "("))
+    const bool follows_variable =
+        previous == "constant" ||
+        ((before_previous == "declare" || before_previous == ";") && previous != "return");
+    if ((is_name && (previous == ":" || previous == "as" || follows_variable)) ||
+        (previous == "name" && token.text == "("))
       return true;
-    if (token.text != "pg_catalog" && token.text != ".") previous = token.text;
+    if (token.text != "pg_catalog" && token.text != ".")
+      before_previous = std::exchange(previous, token.text);
   }
   return false;
+}
+
+// Whether a name in `routine` may have had "C" up to 0.2.0, and another collation now. `body` is in lower
+// case.
+bool MayHaveChangedName(const Routine& routine, const std::string& body) {
+  const auto contains = [&](std::string_view word) { return body.find(word) != std::string::npos; };
+  // AddNameCollations keeps the meaning of a stored cast, but not of every item of FROM.
+  const bool is_string = routine.body_form == RoutineBodyForm::kString;
+  return IsName(routine.result_type) || (is_string && std::ranges::any_of(routine.GetInputTypes(), IsName)) ||
+         contains("\"default\"") || contains("c.utf8") ||
+         ((is_string || contains("from")) && MayUseNameType(body));
 }
 
 // Whether an index that was built under `semantics_version` may call a routine, directly or not, whose string
@@ -313,10 +369,9 @@ bool MayReachChangedBody(const CatalogSnapshot& catalog, const Index& index, uin
           !visited_oids.insert(oid).second)
         continue;
       const std::string& body = bodies.emplace_back(absl::AsciiStrToLower(routine->body));
-      if (HasCollations() && routine->result_type.oid == oid::kName) return true;
-      if (routine->body_form == RoutineBodyForm::kString &&
-          ((semantics_version == 0 && body.find("nullif") != std::string::npos) ||
-           (HasCollations() && MayCastToName(body))))
+      if ((HasCollations() && MayHaveChangedName(*routine, body)) ||
+          (routine->body_form == RoutineBodyForm::kString && semantics_version == 0 &&
+           body.find("nullif") != std::string::npos))
         return true;
     }
   }

@@ -55,6 +55,14 @@ bool ContainsNode(const std::string& text, bool (*is_match)(const ast::Expressio
   return is_found;
 }
 
+// Only the databases that 0.1.0 created have this locale, in which all collations are the same.
+bool IsAsciiDatabase() { return GetCharacterLocale() == CharacterLocale::kAscii; }
+
+bool MayHaveChangedResult(const CatalogSnapshot& catalog, const std::string& text) {
+  return CallsRoutine(catalog, text) || ContainsNode(text, MayUseBackReference) ||
+         ContainsNode(text, IsAsciiDatabase() ? IsChangedFunction : MayHaveChangedCollation);
+}
+
 }  // namespace
 
 bool CallsRoutine(const CatalogSnapshot& catalog, std::string_view text) {
@@ -76,13 +84,18 @@ bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index) {
       std::ranges::any_of(index.keys, calls_routine, &IndexKey::expression))
     return true;
   if (index.has_current_functions) return false;
-  const auto has_changed = [&](const std::string& text) {
-    // Only the databases that 0.1.0 created have this locale, in which all collations are the same.
-    const bool is_ascii = GetCharacterLocale() == CharacterLocale::kAscii;
-    return calls_routine(text) || ContainsNode(text, MayUseBackReference) ||
-           ContainsNode(text, is_ascii ? IsChangedFunction : MayHaveChangedCollation);
-  };
+  const auto has_changed = [&](const std::string& text) { return MayHaveChangedResult(catalog, text); };
   return has_changed(index.predicate) || std::ranges::any_of(index.keys, has_changed, &IndexKey::expression);
+}
+
+bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Column& column) {
+  return !column.has_current_functions && !column.is_dropped &&
+         MayHaveChangedResult(catalog, column.generation_expression);
+}
+
+bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Column& column) {
+  return CallsRoutine(catalog, column.generation_expression) ||
+         (!IsAsciiDatabase() && !ContainsNode(column.generation_expression, MayUseBackReference));
 }
 
 bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index) {

@@ -16,6 +16,13 @@ bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index);
 // Whether it may also miss a duplicate. See table/unique_index_upgrade.h.
 bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index);
 
+// Whether an earlier release may have computed other values for a generated column, for the same reasons. See
+// ddl/generated_column_upgrade.h.
+bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Column& column);
+// Whether BindContext::ignores_routine_collations is the way to find its earlier values. Otherwise it calls a
+// built-in function whose earlier version is gone, and no routine that could have been replaced.
+bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Column& column);
+
 // `text` is a stored expression, or empty.
 bool CallsRoutine(const CatalogSnapshot& catalog, std::string_view text);
 // In a key or the predicate.

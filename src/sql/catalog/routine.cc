@@ -39,7 +39,11 @@ std::vector<RowField> GetRowFields(const Table& table) {
   std::vector<RowField> fields;
   for (const Column& column : table.columns) {
     if (!column.is_dropped)
-      fields.push_back({column.name, column.GetType(), column.collation_oid != 0, table.oid});
+      fields.push_back({.name = column.name,
+                        .type = column.GetType(),
+                        .has_ascii_collation = column.collation_oid != 0 && column.HasAsciiCollation(),
+                        .table_oid = table.oid,
+                        .has_default_collation = column.collation_oid == kDefaultCollationOid});
   }
   return fields;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/collation.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
@@ -81,6 +82,7 @@ void SetGenerationExpression(const SchemaChange& change, Table& table, int colum
       StoreExpression(change, expression,
                       {ExpressionUsage::kGenerated, &table, 0, column.GetType(), column.name})
           .text;
+  column.has_current_functions = true;
   column.default_oid = change.AllocateOid();
 }
 
@@ -109,7 +111,8 @@ Oid ResolveCollation(const SchemaChange& change, std::string_view name, Oid type
                FormatTypeName(type, &change.GetContext().functions));
   }
   for (const Collation& collation : kCollations) {
-    if (collation.name == name) return collation.oid == kDefaultCollationOid ? 0 : collation.oid;
+    if (collation.name == name)
+      return collation.oid == kDefaultCollationOid && !IsNameType(type) ? 0 : collation.oid;
   }
   ThrowNotSupported(fmt::format("the collation \"{}\"", name));
 }

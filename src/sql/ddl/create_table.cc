@@ -91,6 +91,7 @@ void CopyColumns(const SchemaChange& change, const LikeSource& source, Table& ta
     if (!clause.includes_comments) column.comment.clear();
     column.missing_value.reset();
     column.is_counter = false;
+    column.has_current_functions = true;
     const bool has_default = column.default_sequence_oid != 0 || !column.default_expression.empty() ||
                              !column.generation_expression.empty();
     column.default_oid = has_default ? change.AllocateOid() : 0;

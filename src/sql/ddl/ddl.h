@@ -16,6 +16,7 @@ struct Statement;
 }  // namespace ast
 
 struct ExecutionContext;
+struct GeneratedColumnUpgrade;
 struct IndexUpgrade;
 struct StatementVariables;
 
@@ -46,6 +47,8 @@ class DdlSession {
   virtual std::string ValidateSetting(const std::string& name, const std::string& value) = 0;
   // Null except in the session that upgrades an earlier release's index, whose REINDEX runs UpgradeIndex.
   virtual IndexUpgrade* FindIndexUpgrade() { return nullptr; }
+  // Likewise for UpgradeGeneratedColumn.
+  virtual GeneratedColumnUpgrade* FindGeneratedColumnUpgrade() { return nullptr; }
 
  protected:
   ~DdlSession() = default;

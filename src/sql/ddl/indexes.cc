@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/ddl/columns.h"
+#include "sql/ddl/generated_column_upgrade.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/index_upgrade.h"
 #include "sql/ddl/statements.h"
@@ -217,6 +218,8 @@ void CreateIndex(SchemaChange& change, const ast::CreateIndexStatement& statemen
 }
 
 void Reindex(SchemaChange& change, const ast::ReindexStatement& statement) {
+  if (GeneratedColumnUpgrade* upgrade = change.GetSession().FindGeneratedColumnUpgrade())
+    return UpgradeGeneratedColumn(change, *upgrade);
   if (IndexUpgrade* upgrade = change.GetSession().FindIndexUpgrade()) return UpgradeIndex(change, *upgrade);
   const ast::ObjectName& object = statement.object;
   if (statement.is_concurrent) ThrowNotSupported("REINDEX CONCURRENTLY");

@@ -91,8 +91,10 @@ void AppendOutputColumns(const BoundStatement& statement, ast::NameList names, T
     AppendColumn(table, {.name = std::string(index < names.size() ? names[index] : output.name),
                          .type_oid = output.expression->type.oid,
                          .typmod = output.expression->type.typmod});
-    if (output.expression->type.oid != oid::kName && HasAsciiCollation(statement, {&output.expression, 1}))
-      table.columns.back().collation_oid = kCCollationOid;
+    Column& column = table.columns.back();
+    const bool is_ascii = HasAsciiCollation(statement, {&output.expression, 1});
+    if (is_ascii != column.HasAsciiCollation())
+      column.collation_oid = is_ascii ? kCCollationOid : kDefaultCollationOid;
   }
 }
 

@@ -18,11 +18,13 @@ struct RowField {
   // The fields of a field that is itself a record, if they are known.
   const RowField* nested_fields = nullptr;
   size_t nested_count = 0;
+  bool has_default_collation = false;  // Of a name, which otherwise has "C".
 
   std::span<const RowField> GetNestedFields() const { return {nested_fields, nested_count}; }
   bool operator==(const RowField& other) const {
     return name == other.name && type == other.type && has_ascii_collation == other.has_ascii_collation &&
-           table_oid == other.table_oid && std::ranges::equal(GetNestedFields(), other.GetNestedFields());
+           has_default_collation == other.has_default_collation && table_oid == other.table_oid &&
+           std::ranges::equal(GetNestedFields(), other.GetNestedFields());
   }
 };
 
@@ -55,8 +57,9 @@ struct RoutineSignature {
   RowShape result_fields;               // Empty unless the result is a record whose fields are known.
   // Of a procedure: for each of result_fields, the index of its argument in the CALL, or -1 if it is omitted.
   std::span<const int> output_argument_indexes;
-  bool has_ascii_collation = false;  // Of the arguments together. Parameters and variables inherit it.
-  bool ignores_collations = false;   // See BindContext::ignores_routine_collations.
+  bool has_ascii_collation = false;    // Of the arguments together. Parameters and variables inherit it.
+  bool has_default_collation = false;  // Likewise. Without a collatable argument, a name keeps its "C".
+  bool ignores_collations = false;     // See BindContext::ignores_routine_collations.
 };
 
 }  // namespace tusker::sql

@@ -203,6 +203,8 @@ const Program& CompileRoutine(const Routine& routine, const CallProperties& call
   program.routine_oid = routine.oid;
   program.argument_types = builder.CopyArray<Type>({call.argument_types.begin(), call.argument_types.end()});
   program.has_ascii_collation = call.has_ascii_collation;
+  // PostgreSQL binds an SQL-standard body before it knows the arguments.
+  program.has_default_collation = call.has_default_collation && routine.body_form == RoutineBodyForm::kString;
   program.is_sql = routine.language == RoutineLanguage::kSql;
   program.description =
       arena.Copy(program.is_sql ? fmt::format("SQL function \"{}\"", routine.name)

@@ -19,6 +19,7 @@ inline constexpr RowField kTriggerInputs[] = {
 struct CallProperties {
   std::span<const Type> argument_types;  // One for each input parameter. They decide the polymorphic types.
   bool has_ascii_collation = false;
+  bool has_default_collation = false;
   const Table* trigger_table = nullptr;  // That of NEW and OLD.
   bool is_validation = false;            // There is no call: the routine is being created.
   bool ignores_collations = false;       // See BindContext::ignores_routine_collations.

@@ -39,13 +39,15 @@ Variable CopyType(const Names& names, const ProgramBuilder& builder) {
             .is_dynamic = source.is_dynamic,
             .is_cursor = source.is_cursor,
             .has_ascii_collation = source.has_ascii_collation,
+            .has_default_collation = source.has_default_collation,
             .source = source.source};
   }
   if (names.size() == 1) ThrowError(sqlstate::kSyntaxError, "variable \"{}\" does not exist", names[0]);
   const Table& table = GetTable(std::span(names).first(names.size() - 1), builder.GetContext());
   const Column& column = table.columns[table.GetColumnIndex(names.back())];
   return {.type = column.GetType(),
-          .has_ascii_collation = column.collation_oid != 0,
+          .has_ascii_collation = column.HasAsciiCollation(),
+          .has_default_collation = column.collation_oid == kDefaultCollationOid,
           .source = builder.MakeTypeSource(table, column.name, ClassifyTableName(names.size() - 1))};
 }
 
@@ -106,6 +108,7 @@ Variable ParseVariable(TokenStream& tokens, std::string_view name, ProgramBuilde
   if (tokens.Accept("collate")) {
     variable.has_ascii_collation = ResolveCollateClause(ReadDottedName(tokens).back(), variable.type.oid) ==
                                    CollationKind::kExplicitAscii;
+    variable.has_default_collation = !variable.has_ascii_collation && IsNameType(variable.type.oid);
   }
   variable.is_not_null = tokens.Accept("not");
   if (variable.is_not_null) tokens.Expect("null");

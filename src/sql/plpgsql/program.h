@@ -63,6 +63,7 @@ struct Variable {
   bool is_not_null = false;
   bool is_cursor = false;
   bool has_ascii_collation = false;
+  bool has_default_collation = false;  // Of a name, which otherwise has "C".
   const TypeSource* source = nullptr;  // Also null for NEW and OLD, whose table cannot change in a trigger.
   const Fragment* initializer = nullptr;
   const Fragment* cursor_query = nullptr;  // Of a bound cursor.
@@ -168,7 +169,8 @@ struct Program {
 
   Type result_type = oid::kVoid;  // Record for a trigger.
   bool returns_set = false;
-  bool has_ascii_collation = false;  // Of the call's arguments, and so the default for variables.
+  bool has_ascii_collation = false;    // Of the call's arguments, and so the default for variables.
+  bool has_default_collation = false;  // Likewise.
   bool is_strict = false;
   bool is_volatile = true;
   bool is_security_definer = false;

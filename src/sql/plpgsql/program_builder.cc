@@ -4,6 +4,7 @@
 
 #include "sql/binder/bind_error.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/collation.h"
 #include "sql/catalog/catalog_function_context.h"
 #include "sql/catalog/routine.h"
 #include "sql/parser/parser.h"
@@ -119,7 +120,8 @@ Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Ta
     return {.name = name,
             .type = type,
             .is_dynamic = type.oid == oid::kRecord,
-            .has_ascii_collation = program_.has_ascii_collation};
+            .has_ascii_collation = program_.has_ascii_collation,
+            .has_default_collation = program_.has_default_collation && IsNameType(type.oid)};
   return {.name = name,
           .type = oid::kRecord,
           .fields = CopyRowShape(GetRowFields(*table), arena_),
@@ -155,6 +157,7 @@ Fragment* ProgramBuilder::MakeFragment(std::string_view text) {
     }
     variables.push_back({arena_.Copy(label), arena_.Copy(name), variables_[slot].type,
                          variables_[slot].fields, variables_[slot].has_ascii_collation});
+    variables.back().has_default_collation = variables_[slot].has_default_collation;
     if (const auto earlier = std::ranges::find(slots, slot); earlier != slots.end())
       variables.back().alias_of_index = static_cast<int>(earlier - slots.begin());
     slots.push_back(slot);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "common/scoped_assignment.h"
 #include "common/units.h"
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/outdated_indexes.h"
@@ -45,7 +46,7 @@ std::string MakeCallerQuery(const CatalogSnapshot& catalog, const Settings& sett
 
 // Whether the rows violate the index, or its expression fails on them.
 bool IsPermanent(const Error& error) {
-  constexpr std::string_view kClasses[] = {"0A", "20", "21", "22", "23", "2F", "3F", "42", "54", "P0"};
+  constexpr std::string_view kClasses[] = {"0A", "20", "21", "22", "23", "2B", "2F", "3F", "42", "54", "P0"};
   return std::ranges::count(kClasses, error.sqlstate.GetCode().substr(0, 2)) > 0;
 }
 
@@ -59,9 +60,14 @@ void OutdatedIndexRebuilder::Start(io::EventLoop& loop) {
       pending_indexes_[index.oid].setting_queries = {
           MakeDefaultQuery(catalog->FindSchema(table->schema_oid)->name), ""};
     }
+    if (IsTemporarySchema(*catalog, table->schema_oid)) continue;
+    for (int index = 0; index < std::ssize(table->columns); ++index) {
+      if (IsGeneratedColumnOutdated(*catalog, table->columns[index]))
+        pending_columns_.push_back({oid, index});
+    }
   }
   has_pending_indexes_ = !pending_indexes_.empty();
-  if (has_pending_indexes_) fiber_.Spawn(loop, [this] { UpgradeIndexes(); });
+  if (has_pending_indexes_ || !pending_columns_.empty()) fiber_.Spawn(loop, [this] { UpgradeIndexes(); });
 }
 
 void OutdatedIndexRebuilder::Stop() {
@@ -107,7 +113,12 @@ void OutdatedIndexRebuilder::UpgradeIndexes() {
     for (auto next = pending_indexes_.begin(); next != pending_indexes_.end() && !is_stopping_;)
       needs_retry |= !TryCandidates(lock, (next++)->first);
     has_pending_indexes_ = !pending_indexes_.empty();
-    if (!has_pending_indexes_ || is_stopping_) return;
+    lock.unlock();
+    for (auto column = pending_columns_.begin(); column != pending_columns_.end();)
+      column = TryColumnUpgrade(*column) ? pending_columns_.erase(column) : column + 1;
+    lock.lock();
+    needs_retry |= !pending_columns_.empty();
+    if ((!has_pending_indexes_ && !needs_retry) || is_stopping_) return;
     if (!needs_retry) {
       changed_.Wait(lock, [this] { return has_new_candidates_ || is_stopping_; });
     } else if (!has_new_candidates_) {
@@ -144,20 +155,7 @@ OutdatedIndexRebuilder::Outcome OutdatedIndexRebuilder::TryUpgrade(const std::st
   const std::string name = FormatQualifiedName(*catalog, table->schema_oid, index->name);
   std::string reason = "its entries were computed under other settings, or by another version of a routine";
   try {
-    // The parameters override the database's defaults. Other statements queue behind the lock request.
-    LocalSession session(database_, "tusker",
-                         {{"lock_timeout", "200ms"}, {"default_transaction_isolation", "read committed"}});
-    const absl::Cleanup forget_session = [this] {
-      const std::lock_guard lock(mutex_);
-      process_id_ = 0;
-    };
-    {
-      const std::lock_guard lock(mutex_);
-      if (is_stopping_) return Outcome::kInterrupted;
-      process_id_ = session.GetProcessId();
-    }
-    session.RunAndDiscard(setting_query);
-    session.RunAndDiscard("REINDEX INDEX " + name);
+    if (!RunInOwnSession(setting_query, "REINDEX INDEX " + name)) return Outcome::kInterrupted;
     if (upgrade_.agreement != IndexAgreement::kNone) {
       LogInfo("{} index {}, which an earlier release had built",
               upgrade_.agreement == IndexAgreement::kCurrentEntries ? "verified" : "rebuilt", name);
@@ -176,6 +174,52 @@ OutdatedIndexRebuilder::Outcome OutdatedIndexRebuilder::TryUpgrade(const std::st
       "that uses its table, or REINDEX succeeds: {}",
       name, reason);
   return Outcome::kWrongSettings;
+}
+
+bool OutdatedIndexRebuilder::TryColumnUpgrade(GeneratedColumnUpgrade& upgrade) {
+  const std::shared_ptr<const CatalogSnapshot> catalog = database_.GetCatalog().GetSnapshot();
+  const Table* table = catalog->FindTable(upgrade.table_oid);
+  if (table == nullptr || !IsGeneratedColumnOutdated(*catalog, table->columns[upgrade.column_index]))
+    return true;
+  const std::string table_name = FormatQualifiedName(*catalog, table->schema_oid, table->name);
+  const std::string name = table_name + "." + QuoteIdentifier(table->columns[upgrade.column_index].name);
+  const ScopedAssignment column_upgrade(column_upgrade_, &upgrade);
+  try {
+    if (!RunInOwnSession(MakeDefaultQuery(catalog->FindSchema(table->schema_oid)->name),
+                         "REINDEX TABLE " + table_name))
+      return false;
+  } catch (const Error& error) {
+    LogWarning("could not repair generated column {}, whose stale values tusker_check reports: {}", name,
+               error.message);
+    return IsPermanent(error);
+  }
+  LogInfo("verified generated column {} of an earlier release, and repaired {} rows", name,
+          upgrade.repaired_count);
+  if (upgrade.unexplained_count > 0) {
+    LogWarning(
+        "generated column {} keeps {} values that its expression does not give under the default settings, "
+        "which tusker_check reports",
+        name, upgrade.unexplained_count);
+  }
+  return true;
+}
+
+bool OutdatedIndexRebuilder::RunInOwnSession(const std::string& setting_query, const std::string& statement) {
+  // The parameters override the database's defaults. Other statements queue behind the lock request.
+  LocalSession session(database_, "tusker",
+                       {{"lock_timeout", "200ms"}, {"default_transaction_isolation", "read committed"}});
+  const absl::Cleanup forget_session = [this] {
+    const std::lock_guard lock(mutex_);
+    process_id_ = 0;
+  };
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopping_) return false;
+    process_id_ = session.GetProcessId();
+  }
+  session.RunAndDiscard(setting_query);
+  session.RunAndDiscard(statement);
+  return true;
 }
 
 }  // namespace tusker::sql

@@ -11,6 +11,7 @@
 #include "io/sync.h"
 #include "sql/binder/bound_statement.h"
 #include "sql/catalog/catalog_snapshot.h"
+#include "sql/ddl/generated_column_upgrade.h"
 #include "sql/ddl/index_upgrade.h"
 #include "sql/session/settings.h"
 
@@ -20,7 +21,8 @@ class Database;
 
 // Upgrades the indexes of catalog/outdated_indexes.h after a compute's start. It looks for settings that
 // reproduce an index's entries: first the database's defaults, and then those of the sessions that use the
-// table. It has a fiber only if there are such indexes. Thread-safe.
+// table. It also upgrades the outdated generated columns. It has a fiber only if there is such work.
+// Thread-safe.
 class OutdatedIndexRebuilder {
  public:
   explicit OutdatedIndexRebuilder(Database& database) : database_(database) {}
@@ -32,6 +34,8 @@ class OutdatedIndexRebuilder {
   void RecordCaller(const BoundStatement& statement, const Settings& settings, SearchPath search_path);
   // Null unless `process_id` is that of the rebuilder's own session.
   IndexUpgrade* FindUpgrade(uint32_t process_id);
+  // Only for that session. Null while it upgrades an index.
+  GeneratedColumnUpgrade* FindColumnUpgrade() { return column_upgrade_; }
 
  private:
   struct PendingIndex {
@@ -45,6 +49,10 @@ class OutdatedIndexRebuilder {
   // Tries the index's remaining candidates. Returns false if it has to be called again after a delay.
   bool TryCandidates(std::unique_lock<std::mutex>& lock, Oid index_oid);
   Outcome TryUpgrade(const std::string& setting_query);
+  // Returns false if it has to be called again after a delay.
+  bool TryColumnUpgrade(GeneratedColumnUpgrade& upgrade);
+  // Runs `statement` in a new session after `setting_query`. Returns false if the rebuilder is stopping.
+  bool RunInOwnSession(const std::string& setting_query, const std::string& statement);
 
   Database& database_;
   std::atomic<bool> has_pending_indexes_{false};
@@ -54,7 +62,10 @@ class OutdatedIndexRebuilder {
   uint32_t process_id_ = 0;                      // Of the session that runs REINDEX.
   bool has_new_candidates_ = false;
   bool is_stopping_ = false;
-  IndexUpgrade upgrade_;  // Only for the fiber and its session.
+  // Only for the fiber and its session.
+  IndexUpgrade upgrade_;
+  std::vector<GeneratedColumnUpgrade> pending_columns_;
+  GeneratedColumnUpgrade* column_upgrade_ = nullptr;
   io::FiberGroup fiber_;
 };
 

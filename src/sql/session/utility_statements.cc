@@ -68,6 +68,12 @@ class SchemaChangeSession final : public DdlSession {
         session_.data.engine_state.GetSessionId());
   }
 
+  GeneratedColumnUpgrade* FindGeneratedColumnUpgrade() override {
+    return FindIndexUpgrade() != nullptr
+               ? session_.data.database.GetOutdatedIndexRebuilder().FindColumnUpgrade()
+               : nullptr;
+  }
+
   bool HasCommitted() const { return has_committed_; }
 
  private:

@@ -31,10 +31,11 @@ std::string FormatIncludeClause(const Table& table, const Index& index) {
 
 // Empty for the collation that the key has anyway, and otherwise starts with a space.
 std::string FormatKeyCollation(const Table& table, const IndexKey& key) {
-  const Oid column_oid = key.column_index >= 0 ? table.columns[key.column_index].collation_oid : 0;
+  const Oid own_oid = key.column_index >= 0
+                          ? GetCollationOid(key.type_oid, table.columns[key.column_index].collation_oid)
+                          : kDefaultCollationOid;
   for (const Collation& collation : kCollations) {
-    if (key.collation_oid == collation.oid && IsCollatable(key.type_oid) &&
-        collation.oid != (column_oid != 0 ? column_oid : kDefaultCollationOid))
+    if (key.collation_oid == collation.oid && IsCollatable(key.type_oid) && collation.oid != own_oid)
       return " COLLATE " + QuoteIdentifier(collation.name);
   }
   return "";

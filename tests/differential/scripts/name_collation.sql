@@ -20,3 +20,35 @@ SELECT lower(a), lower(login) FROM renamed;
 ALTER TABLE person ADD folded text GENERATED ALWAYS AS (lower(label::name) || lower(login)) STORED;
 SELECT folded FROM person;
 SELECT lower(x) FROM json_to_record('{"x": "É"}') j (x name);
+-- Parameters and variables take the collation of the call's arguments.
+CREATE FUNCTION fold_parameter(name) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN lower($1); END';
+CREATE FUNCTION fold_in_sql(name) RETURNS text IMMUTABLE RETURN lower($1);
+CREATE FUNCTION fold_any(anyelement) RETURNS text LANGUAGE sql AS 'SELECT lower($1)';
+SELECT fold_parameter(label::name), fold_parameter(label), fold_parameter(code), fold_parameter(login), fold_parameter('É') FROM person;
+SELECT fold_in_sql(label::name), fold_in_sql(label), fold_in_sql(code), fold_in_sql(login), fold_in_sql('É') FROM person;
+SELECT fold_any(label::name), fold_any(login), fold_parameter(login COLLATE "default") FROM person;
+CREATE FUNCTION fold_variables(anyelement) RETURNS text LANGUAGE plpgsql AS $$DECLARE a name := 'É'; b name[] := '{É}'; c person.login%TYPE := 'É'; d a%TYPE := 'É'; e name COLLATE "default" := 'É'; f name COLLATE "C" := 'É'; BEGIN RETURN concat(lower(a), lower(b[1]), lower(c), lower(d), lower(e), lower(f), fold_parameter(a)); END$$;
+SELECT fold_variables(label), fold_variables(code), fold_variables(1) FROM person;
+CREATE FUNCTION fold_defaulted(number int, label text DEFAULT 'É') RETURNS name LANGUAGE sql AS 'SELECT label';
+SELECT lower(fold_defaulted(1)), lower(fold_defaulted(1, 'É')), lower(to_name('É'));
+CREATE FUNCTION fold_both(name, text) RETURNS text LANGUAGE sql AS 'SELECT lower($1) || lower($2)';
+SELECT fold_both('É', 'É'), fold_both('É', label), fold_both(label, 'É') FROM person;
+-- Fields, items of FROM, sets and arrays.
+CREATE FUNCTION fold_fields() RETURNS text LANGUAGE plpgsql AS $$DECLARE r record; p person; BEGIN SELECT label::name AS a, login INTO r FROM person; SELECT * INTO p FROM person; RETURN concat(lower(r.a), lower(r.login), lower(p.login)); END$$;
+SELECT fold_fields();
+SELECT lower((r).a), lower((r).login) FROM (SELECT s AS r FROM (SELECT label::name AS a, login FROM person) s OFFSET 0) t;
+CREATE FUNCTION to_names(text) RETURNS name[] LANGUAGE sql AS 'SELECT ARRAY[$1]::name[]';
+CREATE FUNCTION list_names(text) RETURNS SETOF name LANGUAGE plpgsql AS 'BEGIN RETURN NEXT $1; END';
+CREATE FUNCTION split_name(text, OUT a name, OUT b int) LANGUAGE sql AS 'SELECT $1, 1';
+SELECT lower(a), lower(b), lower(c), lower(d), lower(e) FROM person, to_name(label) a, to_name(code) b, CAST(label AS name) c, list_names(label) d, unnest(to_names(label)) e;
+SELECT lower((to_names(label))[1]), lower((to_names(code))[1]), lower(list_names(label)), lower((split_name(label)).a) FROM person;
+SELECT lower(a) FROM person, split_name(label);
+-- Columns.
+CREATE TABLE copied AS SELECT label::name AS a, login, aliases FROM person;
+ALTER TABLE copied ADD b name COLLATE "default" DEFAULT 'É', ADD c text GENERATED ALWAYS AS (fold_in_sql(a) || fold_in_sql(login)) STORED;
+SELECT lower(a), lower(login), lower(aliases[1]), lower(b), c, lower((copied).a) FROM copied;
+SELECT attname, attcollation FROM pg_attribute WHERE attrelid = 'copied'::regclass AND attnum > 0 ORDER BY attnum;
+CREATE UNIQUE INDEX ON copied (a);
+CREATE INDEX ON copied (login COLLATE "default", b COLLATE "C");
+SELECT indexdef FROM pg_indexes WHERE tablename = 'copied' AND indexdef !~ 'a_idx' ORDER BY 1;
+INSERT INTO copied (a) VALUES ('É') ON CONFLICT (a COLLATE "default") DO NOTHING;

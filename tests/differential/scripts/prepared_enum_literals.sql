@@ -31,3 +31,10 @@ ANALYZE seat;
 EXECUTE find_free;
 EXECUTE add_free;
 EXECUTE get_free;
+-- A routine's string body keeps no enum literal once its plan is gone.
+CREATE TYPE seat_state AS ENUM ('free');
+CREATE FUNCTION get_state() RETURNS seat_state LANGUAGE plpgsql AS $$BEGIN RETURN 'free'::seat_state; END$$;
+SELECT get_state();
+ALTER TYPE seat_state RENAME VALUE 'free' TO 'open';
+DISCARD PLANS;
+SELECT get_state();

@@ -21,6 +21,7 @@ void AppendRowShape(std::string& key, RowShape fields) {
     AppendLengthPrefixed(key, field.name);
     Append<Type>(key, field.type);
     key.push_back(static_cast<char>(field.has_ascii_collation));
+    key.push_back(static_cast<char>(field.has_default_collation));
     AppendVarint(key, field.table_oid);
     AppendRowShape(key, field.GetNestedFields());
   }
@@ -39,6 +40,7 @@ void MakeStatementKey(const plpgsql::StatementRequest& request, std::string_view
     AppendLengthPrefixed(key, variable.name);
     Append<Type>(key, variable.type);
     key.push_back(static_cast<char>(variable.has_ascii_collation));
+    key.push_back(static_cast<char>(variable.has_default_collation));
     AppendVarint(key, variable.alias_of_index + 1);
     AppendRowShape(key, variable.fields);
   }
@@ -54,7 +56,8 @@ const StatementVariables* CopyVariables(const StatementVariables& source, memory
     const StatementVariable& variable = source.variables[index];
     copies[index] = {
         arena.Copy(variable.label),           arena.Copy(variable.name),    variable.type,
-        CopyRowShape(variable.fields, arena), variable.has_ascii_collation, variable.alias_of_index};
+        CopyRowShape(variable.fields, arena), variable.has_ascii_collation, variable.alias_of_index,
+        variable.has_default_collation};
   }
   return arena.New<StatementVariables>(
       StatementVariables{copies, source.conflict, source.is_standard_body, source.ignores_collations});
@@ -69,6 +72,7 @@ std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, 
   AppendLengthPrefixed(key_buffer, session.data.settings->search_path);
   for (const Type type : call.argument_types) Append<Oid>(key_buffer, type.oid);
   key_buffer.push_back(static_cast<char>(call.has_ascii_collation));
+  key_buffer.push_back(static_cast<char>(call.has_default_collation));
   key_buffer.push_back(static_cast<char>(call.ignores_collations));
   key_buffer.push_back(static_cast<char>(are_settings_applied));
   key_buffer.push_back(static_cast<char>(plpgsql::GetDefaultVariableConflict(session.context)));
@@ -117,6 +121,7 @@ const plpgsql::Program& RoutineCall::LoadBody(const plpgsql::Program& program) {
   body_entry_ = AcquireProgram(session_, program.routine_oid,
                                {.argument_types = program.argument_types,
                                 .has_ascii_collation = program.has_ascii_collation,
+                                .has_default_collation = program.has_default_collation,
                                 .trigger_table = trigger_table_,
                                 .ignores_collations = ignores_collations_},
                                workspace_->scanned.key, /*are_settings_applied=*/true);

@@ -78,6 +78,7 @@ const plpgsql::Program& RoutineCall::LoadProgram(const RoutineSignature& signatu
   program_entry_ = AcquireProgram(session_, signature.oid,
                                   {.argument_types = argument_types,
                                    .has_ascii_collation = signature.has_ascii_collation,
+                                   .has_default_collation = signature.has_default_collation,
                                    .trigger_table = trigger_table_,
                                    .ignores_collations = ignores_collations_},
                                   workspace_->scanned.key);
