@@ -57,13 +57,6 @@ uint64_t GetNodeCounter(const Node& node, const std::string& name) {
 
 std::string FindFailure(uint64_t seed_count, const RunBody& body) {
   std::string failure;
-  if (getenv("FIRST")) {  // TEMPORARY
-    RunSeeds({.first_seed = std::stoull(getenv("FIRST")), .seed_count = std::stoull(getenv("COUNT")), .job_count = 6, .is_verbose = getenv("VERBOSE") != nullptr}, body, [&](const RunResult& result) {
-      if (result.outcome != RunResult::Outcome::kPassed) { failure += fmt::format("{} ", result.seed); if (getenv("SHOW")) fmt::print("SEED {}\n{}\n", result.seed, result.output); }
-      return true;
-    });
-    return failure;
-  }
   RunSeeds({.first_seed = 0, .seed_count = seed_count, .job_count = 4}, body, [&](const RunResult& result) {
     if (result.outcome != RunResult::Outcome::kPassed && failure.empty())
       failure = fmt::format("seed {} failed:\n{}", result.seed, result.output);
