@@ -239,6 +239,13 @@ void Agent::DescribeBudget(control::Heartbeat& heartbeat) {
   std::erase_if(movable_ids_, [&](control::DatabaseId id) {
     return FindCompute(id) == nullptr || budget_.GetShare(id).HasUnmetRequest();
   });
+  // A reservation goes before a busy neighbor's warm cache.
+  for (const control::DatabaseId id : budget_.ListBlockers()) {
+    if (FindCompute(id) != nullptr && movable_ids_.size() < kMaxMovableCount &&
+        std::ranges::count(movable_ids_, id) == 0)
+      movable_ids_.push_back(id);
+  }
+  heartbeat.blocked_schedule_ids = budget_.ListBlockedSchedules();
   // A compute without room for its sessions fails over. A neighbor that moved for the same shortage could
   // take the room on the host to which it returns.
   const auto awaits_failover = [&](const auto& entry) {

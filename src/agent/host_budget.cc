@@ -336,6 +336,38 @@ std::map<DatabaseId, int> HostBudget::PlanSizes(bool skips_unyielding) const {
   return sizes;
 }
 
+std::vector<DatabaseId> HostBudget::ListBlockers() const {
+  Resources free = budget_;
+  bool has_unmet_reservation = false;
+  for (const auto& [id, share] : shares_) {
+    free.units -= std::max(share.held_units, share.GetGuaranteedUnits()) - 1;
+    free.bytes -= share.GetCommittedBytes();
+    has_unmet_reservation |=
+        share.held_units < std::max(share.min_units - share.yielded_units, share.scheduled_units);
+  }
+  std::vector<DatabaseId> ids;
+  if (!has_unmet_reservation || (free.units >= 0 && free.bytes >= 0)) return ids;
+  for (const auto& [id, share] : shares_) {
+    // A compute that still loads its state cannot move.
+    if (share.is_unyielding && share.state_units == 0 && share.assigned_schedule_units == 0)
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<DatabaseId> HostBudget::ListBlockedSchedules() const {
+  const bool has_blocker = std::ranges::any_of(std::views::values(shares_), &Share::is_unyielding);
+  const Resources uncommitted = GetUncommitted();
+  const bool is_blocked = has_blocker && (uncommitted.units < 0 || uncommitted.bytes < 0);
+  std::vector<DatabaseId> ids;
+  for (const auto& [id, share] : shares_) {
+    if (share.scheduled_units < share.assigned_schedule_units ||
+        (is_blocked && share.held_units < share.scheduled_units))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
 int64_t HostBudget::GetMaxCapBytes(DatabaseId id) const {
   const Share& share = shares_.at(id);
   int units = budget_.units + 1;

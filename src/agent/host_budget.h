@@ -87,6 +87,11 @@ class HostBudget {
   std::map<control::DatabaseId, int64_t> PlanMemoryLimits(
       const std::map<control::DatabaseId, int>& sizes) const;
 
+  // The databases that keep units which another's minimum size or schedule lacks, and that do not shrink.
+  std::vector<control::DatabaseId> ListBlockers() const;
+  // The schedules that lack units while there is such a database, or that have given way to one's state.
+  std::vector<control::DatabaseId> ListBlockedSchedules() const;
+
   const Share& GetShare(control::DatabaseId id) const { return shares_.at(id); }
   const std::map<control::DatabaseId, Share>& GetShares() const { return shares_; }
   Resources GetBudget() const { return budget_; }

@@ -106,7 +106,8 @@ struct Heartbeat {
   // What is neither granted nor reserved.
   int free_units = 0;
   int64_t free_bytes = 0;
-  // While the host is short: idle databases whose departure would help, the best first.
+  // While the host is short: idle databases whose departure would help, the best first, and then busy ones
+  // that keep the units of a reservation.
   std::vector<DatabaseId> movable_ids;
   int64_t budget_bytes = 0;
   std::vector<ComputeFault> faults;  // Always all of them, so that a lost report needs no repair.
@@ -120,9 +121,11 @@ struct Heartbeat {
   // The previous heartbeat showed that this node's wall clock minus the controller's is between these.
   int64_t min_clock_offset_us = 0;
   int64_t max_clock_offset_us = 0;
+  // The databases whose schedules lack units that a neighbor does not give up.
+  std::vector<DatabaseId> blocked_schedule_ids;
   TUSKER_FIELDS(changed_computes, short_units, short_bytes, free_units, free_bytes, movable_ids, budget_bytes,
                 faults, has_unreported_usage, movable_bytes, silent_hosts, linked_computes, warm_replicas,
-                min_clock_offset_us, max_clock_offset_us)
+                min_clock_offset_us, max_clock_offset_us, blocked_schedule_ids)
 };
 
 // What one database has used in one hour, as one meter has counted it so far.

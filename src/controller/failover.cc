@@ -269,6 +269,13 @@ absl::Status Failover::MoveOffDeadHost(const Probe& probe) {
            IsMutationEnabled("fail_over_to_silent_host");
   };
   absl::StatusOr<std::string> host = hosts_.ChooseHost(current.assignment, is_responsive);
+  // Its catalog and its sessions may need its whole last size, and would take that from a schedule.
+  control::Assignment demand = current.assignment;
+  demand.min_units = std::max(demand.min_units, probe.compute.granted_units);
+  if (host.ok() && *host != current.standby.host && !hosts_.CheckSchedulesKeepRoom(*host, demand).ok()) {
+    const absl::StatusOr<std::string> other_host = hosts_.ChooseHost(demand, is_responsive);
+    if (other_host.ok() && hosts_.CheckHostHasRoom(*other_host, demand).ok()) host = other_host;
+  }
   if (!host.ok() && hosts_.CanReturnToSource(current) && is_responsive(current.move_source_host))
     host = current.move_source_host;
   TUSKER_RETURN_IF_ERROR(host.status());

@@ -98,8 +98,14 @@ absl::Status HostChooser::CheckSchedulesKeepRoom(const std::string& host,
 }
 
 std::string HostChooser::DescribeScheduleRisk(const DatabaseRecord& record) const {
-  return HasSchedule(record.assignment) ? GetStatusMessage(CheckHostHasRoom(record.host, record.assignment))
-                                        : "";
+  if (!HasSchedule(record.assignment)) return "";
+  if (const absl::Status status = CheckHostHasRoom(record.host, record.assignment); !status.ok())
+    return GetStatusMessage(status);
+  if (std::ranges::count(nodes_.GetLastHeartbeat(record.host).blocked_schedule_ids,
+                         record.assignment.database_id) == 0)
+    return "";
+  return fmt::format("the sessions, statements or catalog of another database hold its units of host {}",
+                     record.host);
 }
 
 std::vector<const control::Assignment*> HostChooser::ListReservations(const std::string& host,

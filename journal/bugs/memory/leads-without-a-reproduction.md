@@ -9,4 +9,6 @@
 | The cap is passed by charges that precede their memory | Not reproduced: the cap monitor found nothing in a run of all tests of memory. |
 | A replica loads its catalog without a guard | It has had one since `delayed-shrink-after-cold-start.md`. |
 | After a crash, temporary tables keep their space for 30 s | Reproduced, and [fixed](../protocol/ended-session-keeps-temporary-tables.md). |
+| A scheduled database had 2 of its 3 units in `test_ten_onsales_share_a_host_that_is_too_small` | Not reproduced in four runs, at a load average of about 50 on 32 cores. A neighbor that does not shrink is now made up for, or moved. |
+| 20,000 messages of 1.7 KB hung a compute of 2 units, and an oversized statement took 60 s to be refused | Not reproduced. `test_20000_sessions` sends that flood, and passed. So did ten runs of `test_unreserved_allocations_stay_under_the_cap`, each within 2 s. |
 | A spilled recursive `UNION` is slow; the purge's slack falls with a shrink; oscillation on a short host | Not tried. |

@@ -5,6 +5,7 @@ import signal
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -155,9 +156,12 @@ def test_idle_neighbor_moves_when_the_host_is_short(start_cluster):
             busy.execute("SELECT count(*) FROM generate_series(1, 3000000)")
             return busy.execute("SELECT units FROM tusker_status").fetchone()[0] > 1
 
+        idle_pid = cluster.get_database_status("idle")["pid"]
         wait_until(grow_under_load, 60)
+        assert not Path(f"/proc/{idle_pid}/exe").exists()
         assert cluster.get_database_status("busy")["host"] == host
-        assert cluster.get_database_status("idle")["host"] != host
+        # The agent frees the units when it commits the move, before its reply tells the controller.
+        wait_until(lambda: cluster.get_database_status("idle")["host"] != host)
         assert idle.execute("SHOW application_name").fetchone() == ("kept",)
 
 
