@@ -72,8 +72,38 @@ def test_procedure_uses_its_row_after_a_concurrent_migration(connection, other):
     other.execute("BEGIN; LOCK counter")
     block = """DO $$DECLARE item seat%ROWTYPE; BEGIN
         SELECT * INTO item FROM seat; COMMIT; PERFORM FROM counter; INSERT INTO seat SELECT item.*; END$$"""
-    outcome = run_after_lock_wait(connection, block, other, "ALTER TABLE seat DROP note; COMMIT")
+    outcome = run_after_lock_wait(connection, block, other, "ALTER TABLE seat DROP note, ADD fee int; COMMIT")
     check_outcome(outcome, "DO", "0A000")
+
+
+@expect_known_issue("an xid8 is held as a signed integer")
+def test_largest_xid8_is_accepted(connection):
+    check_outcome(get_outcome(connection, f"SELECT '{2**64 - 1}'::xid8 > '1'"), True, "0A000")
+
+
+@expect_known_issue("a query that has sent its notices cannot be rerun")
+def test_query_with_many_notices_gets_no_conflict(connection, other):
+    connection.execute(f"""{COUNTER}; CREATE FUNCTION report(is_last bool) RETURNS int LANGUAGE plpgsql AS $$
+        BEGIN
+          RAISE NOTICE '%', repeat('x', 65536); PERFORM n FROM counter;
+          IF is_last THEN {INCREMENT}; END IF; RETURN 1;
+        END$$""")
+    other.execute(f"BEGIN; {INCREMENT}")
+    query = "SELECT report(number = 40) FROM generate_series(1, 40) number"
+    check_outcome(run_after_lock_wait(connection, query, other, "COMMIT"), 1, "40001")
+
+
+@expect_known_issue("a lone function whose setval cannot be repeated is not rerun")
+def test_lone_function_with_setval_gets_no_conflict(connection, other):
+    connection.execute(f"""{COUNTER}; CREATE SEQUENCE ticket;
+        CREATE FUNCTION increment() RETURNS int LANGUAGE plpgsql AS $$
+        DECLARE old_value int; BEGIN
+          SELECT n INTO old_value FROM counter; PERFORM setval('ticket', old_value + 10);
+          UPDATE counter SET n = old_value + 1; RETURN old_value + 1;
+        END$$""")
+    other.execute(f"BEGIN; {INCREMENT}")
+    ending = "SELECT nextval('ticket') FROM generate_series(1, 5); COMMIT"
+    check_outcome(run_after_lock_wait(connection, "SELECT increment()", other, ending), 2, "40001")
 
 
 @expect_known_issue("a binary ctid is a handle, which expires")

@@ -1,6 +1,7 @@
 """Transaction ids, and the sessions that retain old versions."""
 
 import psycopg
+import pytest
 
 
 def test_backend_xmin_and_xid_name_the_oldest_sessions(connection, database_url):
@@ -26,3 +27,5 @@ def test_xid8_without_a_signed_form_is_refused(connection):
 
     assert convert(2**63 - 1).get_value(0, 0) == str(2**63 - 1).encode()
     assert convert(2**63).error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"0A000"
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute(f"SELECT '{2**64 - 1}'::xid8")

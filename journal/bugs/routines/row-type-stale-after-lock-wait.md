@@ -57,3 +57,7 @@ A function that reads one row by key into a `%ROWTYPE` variable and returns it t
 variable takes 2.87 to 3.41 µs, against 2.43 to 2.97 µs. Each figure is the best of 15 statements of 10,000 calls, in three alternating runs on an overloaded machine.
 
 **Tests.** `test_table_types_during_call.py` and `test_row_type_beside_migration.py` in `tests/integration/sql`.
+
+**An earlier row after `DROP COLUMN` or `RENAME COLUMN`.** Using it whole failed with 0A000. A program now records the column index of each field, and a statement gets the remaining columns under their current names.
+That needs a row from before the first change, and no added or recomputed column: `DROP fee, ADD fee int` is invisible in the names, so an added column could hide which one a field came from.
+A column that has taken another field's name still fails, because an assignment to that name could mean either. `test_earlier_row_loses_a_dropped_column` covers it.

@@ -50,6 +50,7 @@ struct TypeSource {
   uint32_t tree_id = 0;  // A rewrite or TRUNCATE replaces it. 0 for a view.
   int64_t dropped_column_count = 0;
   uint32_t conversion_count = 0;
+  std::span<const int> column_indexes;  // Of the fields of the row type.
 };
 
 struct Variable {

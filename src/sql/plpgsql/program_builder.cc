@@ -131,10 +131,15 @@ Variable ProgramBuilder::MakeVariable(std::string_view name, Type type, const Ta
 const TypeSource* ProgramBuilder::MakeTypeSource(const Table& table, std::string_view column_name,
                                                  TableReference reference) const {
   if (table.oid < kFirstUserObjectOid || table.kind == TableKind::kVirtual) return nullptr;
+  std::vector<int> column_indexes;
+  for (int index = 0; column_name.empty() && index < std::ssize(table.columns); ++index) {
+    if (!table.columns[index].is_dropped) column_indexes.push_back(index);
+  }
   return arena_.New<TypeSource>(
       TypeSource{table.oid, arena_.Copy(context_.catalog->FindSchema(table.schema_oid)->name),
                  arena_.Copy(table.name), arena_.Copy(column_name), reference, table.tree_id,
-                 std::ranges::count_if(table.columns, &Column::is_dropped), table.conversion_count});
+                 std::ranges::count_if(table.columns, &Column::is_dropped), table.conversion_count,
+                 CopyArray(column_indexes)});
 }
 
 // Only the binder can tell a variable from a column or an alias, so this lists every name that may be one.

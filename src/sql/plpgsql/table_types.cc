@@ -194,6 +194,12 @@ TypedValue TableTypes::ExtendToCurrentFields(Slot slot, TypedValue row, size_t a
   if (change != nullptr && !row.value.IsNull() && HaveSameNames(row.fields, change->current_fields) &&
       !HaveCompatibleColumns(row.fields, change->current_fields))
     return WidenFields(slot, row, change->current_fields);
+  // A row that was assigned after a change may be meant for the columns of either version.
+  if (change != nullptr && assigned_column_count == 0 && !row.value.IsNull() &&
+      !HaveSameNames(row.fields, change->current_fields)) {
+    if (const std::optional<TypedValue> remaining = SelectRemainingFields(slot, row, change->current_fields))
+      return *remaining;
+  }
   if (change == nullptr || row.value.IsNull() || row.fields.size() >= change->current_fields.size()) {
     RequireCurrentFields(slot, row.fields);
     return row;
@@ -214,6 +220,36 @@ TypedValue TableTypes::ExtendToCurrentFields(Slot slot, TypedValue row, size_t a
     if (index < assigned_column_count && !values[index].IsNull()) ThrowOutdatedVariable(slot);
   }
   return {PackRecord(fields, values.data(), arena), row.type, fields};
+}
+
+// Returns nothing unless `row` has the declared fields, and the table's columns have only been dropped or
+// renamed.
+std::optional<TypedValue> TableTypes::SelectRemainingFields(Slot slot, TypedValue row,
+                                                            RowShape fields) const {
+  const Variable& variable = program_.variables[slot];
+  const TypeSource& source = *variable.source;
+  const std::shared_ptr<const CatalogSnapshot> catalog = functions_.GetCatalogTransaction().GetSnapshot();
+  const Table* table = FindCurrentTable(source, *catalog, functions_);
+  if (table == nullptr || table->kind != TableKind::kTable || table->oid != source.table_oid ||
+      table->conversion_count != source.conversion_count || !HasColumns(*table, fields) ||
+      std::ssize(table->columns) != std::ssize(source.column_indexes) + source.dropped_column_count ||
+      !HaveSameColumns(row.fields, variable.fields))
+    return std::nullopt;
+  memory::Arena& arena = host_.GetScratchArena();
+  const auto earlier_values = UnpackRecord(row.value, arena).values;
+  std::vector<Value> values;
+  for (size_t index = 0; index < row.fields.size(); ++index) {
+    const Column& column = table->columns[source.column_indexes[index]];
+    if (column.is_dropped) continue;
+    // If it has taken another field's name, an assignment to that name may have been meant for it.
+    const bool has_other_name = column.name != row.fields[index].name &&
+                                std::ranges::count(row.fields, column.name, &RowField::name) > 0;
+    if (has_other_name || column.type_oid != row.fields[index].type.oid) return std::nullopt;
+    values.push_back(earlier_values[index]);
+  }
+  // A rollback may have brought back a column that was dropped when the routine was compiled.
+  if (values.size() != fields.size()) return std::nullopt;
+  return TypedValue{PackRecord(fields, values.data(), arena), row.type, fields};
 }
 
 TypedValue TableTypes::WidenFields(Slot slot, TypedValue row, RowShape fields) const {

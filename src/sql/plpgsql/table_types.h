@@ -46,8 +46,9 @@ class TableTypes {
   // The number of columns of the variable's table, or 0 if they have never changed.
   size_t GetChangedColumnCount(Slot slot) const;
   // Returns `row`, a variable's value, with the columns that were appended to its table. They have the values
-  // that ADD COLUMN gave the stored rows. Or returns it with the columns' wider types. Throws after any other
-  // change. `assigned_column_count` is the result of GetChangedColumnCount when the row was assigned.
+  // that ADD COLUMN gave the stored rows. Or returns it with the columns' wider types, or with the current
+  // names of its remaining columns. Throws after any other change. `assigned_column_count` is the result of
+  // GetChangedColumnCount when the row was assigned.
   TypedValue ExtendToCurrentFields(Slot slot, TypedValue row, size_t assigned_column_count) const;
   // `converted` is `source` as `target`, which is a column as the variable knows it. Throws if that
   // conversion has lost something that the column's current type would keep. With `is_element`, they are
@@ -67,6 +68,7 @@ class TableTypes {
   void CompareResult(RowShape fields, const CatalogSnapshot& catalog);
   void TryRerun(Oid declared_table_oid, Oid current_table_oid);
   const Change* FindChange(Slot slot) const;
+  std::optional<TypedValue> SelectRemainingFields(Slot slot, TypedValue row, RowShape fields) const;
   TypedValue WidenFields(Slot slot, TypedValue row, RowShape fields) const;
   [[noreturn]] void ThrowOutdatedVariable(Slot slot) const;
 

@@ -89,6 +89,11 @@ int64_t ParseInteger(Oid type, std::string_view text) {
   int64_t value = 0;
   const auto [end, error] = std::from_chars(number.begin(), number.end(), value);
   bool is_in_range = error != std::errc::result_out_of_range;
+  if (uint64_t bits = 0; type == oid::kXid8 && !is_in_range &&
+                         std::from_chars(number.begin(), number.end(), bits).ec == std::errc()) {
+    is_in_range = true;
+    value = static_cast<int64_t>(bits);
+  }
   if (type == oid::kInt2) {
     is_in_range &= value == static_cast<int16_t>(value);
   } else if (type == oid::kInt4) {

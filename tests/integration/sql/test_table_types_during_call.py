@@ -131,6 +131,20 @@ def test_earlier_row_takes_wider_types(connection, run_during_migration, stateme
     assert connection.execute("TABLE seats ORDER BY 1").fetchall() == [(0, 80, 5), (0, 100, 5)]
 
 
+@pytest.mark.parametrize("statement", WHOLE_ROW_USES)
+def test_earlier_row_loses_a_dropped_column(connection, run_during_migration, statement):
+    body = make_body(f"seat := ROW(0, 80, 5); COMMIT; {statement}")
+    run_during_migration(f"{DROP}; ALTER TABLE seats RENAME fee TO tax", "DO " + body)
+    assert connection.execute("TABLE seats ORDER BY 1").fetchall() == [(80, 5), (100, 5)]
+
+
+def test_earlier_row_takes_the_new_column_names(connection):
+    connection.execute(DROP)
+    connection.execute("DO " + make_body(
+        f"{READ}; ALTER TABLE seats RENAME fee TO tax; INSERT INTO audit SELECT to_jsonb(seat)"))
+    assert connection.execute("TABLE audit").fetchall() == [({"price": 100, "tax": 5},)]
+
+
 @pytest.mark.parametrize("migration", [migration for migration in MIGRATIONS if migration != ADD] + [
     "ALTER TABLE seats ALTER price TYPE bigint USING price * 100",
     f"{RENAME}; {ADD}",
