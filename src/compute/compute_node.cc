@@ -205,12 +205,9 @@ void ComputeNode::AddMonitoringHandlers(control::AgentClient::Handlers& handlers
     return list;
   };
   handlers.signal_session = [this](uint32_t pid, bool terminates) {
-    bool is_found = false;
-    io::RunOnFiber(background_loop_, [&] {
-      is_found = terminates ? database_->TerminateAndMarkSession(pid) : database_->CancelStatement(pid);
-      if (is_found && terminates) database_->GetEngine().GetSessionMarks().WaitForTerminations();
-    });
-    return is_found;
+    absl::Status status;
+    io::RunOnFiber(background_loop_, [&] { status = link_server_->SignalSession(pid, terminates); });
+    return status;
   };
 }
 

@@ -8,8 +8,6 @@
 #include "io/fiber.h"
 #include "io/random.h"
 #include "sql/session/session_file.h"
-#include "transaction/engine.h"
-#include "transaction/outcome/session_marks.h"
 #include "volume/volume.h"
 
 namespace tusker::compute {
@@ -177,7 +175,6 @@ void DetachedSessions::Load(buffer::RecordFileReader& file) {
     auto* const connection = new Connection(database_, stored.id);
     std::optional<Error> error = connection->LoadInput(file, stored.input_bytes);
     const sql::SessionImage& image = reader.BeginSession();
-    const int64_t backend_start_us = image.backend_start_us;
     if (!error) error = connection->Load(image, reader);
     reader.FinishSession();
     if (error) {
@@ -188,9 +185,6 @@ void DetachedSessions::Load(buffer::RecordFileReader& file) {
       continue;
     }
     if (stored.is_request_canceled) connection->CancelDetachedRequest();
-    // The previous compute has accepted terminations until its exit.
-    if (database_.GetEngine().GetSessionMarks().WasTerminatedWhileDetached(stored.id, backend_start_us))
-      database_.TerminateSession(stored.id);
     entries.push_back({connection, std::move(stored.token),
                        stored.gateway_user_name.empty()
                            ? nullptr

@@ -6,6 +6,7 @@
 #include "common/status.h"
 #include "compute/link.h"
 #include "transaction/engine.h"
+#include "transaction/outcome/session_marks.h"
 
 namespace tusker::compute {
 namespace {
@@ -131,6 +132,14 @@ size_t LinkServer::ExchangeExtraWindow(size_t held_bytes, size_t requested_bytes
   }
   extra_window_bytes_ -= change_bytes;
   return held_bytes;
+}
+
+absl::Status LinkServer::SignalSession(pgwire::SessionId id, bool terminates) {
+  if (const std::lock_guard lock(mutex_); refuses_links_) return absl::AbortedError("the database is moving");
+  if (!(terminates ? database_.TerminateAndMarkSession(id) : database_.CancelStatement(id)))
+    return absl::NotFoundError(fmt::format("no session has pid {}", id));
+  if (terminates) database_.GetEngine().GetSessionMarks().WaitForTerminations();
+  return absl::OkStatus();
 }
 
 void LinkServer::TerminateSessionsAfter(int64_t delay_ns, std::vector<uint32_t> session_ids) {

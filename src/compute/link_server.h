@@ -92,6 +92,9 @@ class LinkServer final : private volume::VolumeListener {
   // Input windows above the initial credit come from one budget, because credit cannot be taken back from a
   // session that goes idle. Returns `requested_bytes`, or `held_bytes` if the budget is spent.
   size_t ExchangeExtraWindow(size_t held_bytes, size_t requested_bytes);
+  // For `db cancel` and `db terminate`. Parks. Call it on the loop of HandOverSessions. Returns kAborted once
+  // a handover detaches the sessions, because the next compute could load this one without the signal.
+  absl::Status SignalSession(pgwire::SessionId id, bool terminates);
   void TerminateSessionsAfter(int64_t delay_ns, std::vector<uint32_t> session_ids);
   void RemoveLink(Link& link);
 

@@ -316,11 +316,10 @@ TEST_F(LinkTest, UncreditedRecordsMayOverlapWithinALimit) {
   });
 }
 
-TEST_F(LinkTest, SessionThatIsTerminatedAfterItWasSavedEndsOnTheNextCompute) {
-  sql::Database& database = database_.GetDatabase();
+TEST_F(LinkTest, SavedSessionIsSignaledOnlyOnTheNextCompute) {
   std::optional<LinkServer> server;
   const auto start_server = [&] {
-    server.emplace(scheduler_, database, database_.GetEngine().GetPool(), GetVolume(),
+    server.emplace(scheduler_, database_.GetDatabase(), database_.GetEngine().GetPool(), GetVolume(),
                    LinkServerOptions{kDatabaseId, kClusterKey});
   };
   start_server();
@@ -328,22 +327,18 @@ TEST_F(LinkTest, SessionThatIsTerminatedAfterItWasSavedEndsOnTheNextCompute) {
   io::RunOnFiber(thread_.GetLoop(), [&] {
     TestGateway gateway(thread_.GetLoop(), address_);
     gateway.Open(1);
-    gateway.Open(2);
     while (!server->HandOverSessions([](SessionId) { return false; }, [] { return 1; }).ok())
       io::SleepFor(kMillisecond);
-    EXPECT_TRUE(database.TerminateAndMarkSession(1));
+    for (const bool terminates : {false, true})
+      EXPECT_TRUE(absl::IsAborted(server->SignalSession(1, terminates)));
   });
 
   start_server();
-  io::RunOnFiber(thread_.GetLoop(), [&] { server->LoadSessions([](int) {}); });
-  const auto is_usable = [&](SessionId id) {
-    bool is_terminated = false;
-    return database.VisitSession(id, [&](sql::SessionData& session) {
-      is_terminated = session.activity.termination_reason != sql::TerminationReason::kNone;
-    }) && !is_terminated;
-  };
-  EXPECT_FALSE(is_usable(1));
-  EXPECT_TRUE(is_usable(2));
+  io::RunOnFiber(thread_.GetLoop(), [&] {
+    server->LoadSessions([](int) {});
+    EXPECT_TRUE(server->SignalSession(1, /*terminates=*/true).ok());
+    while (server->GetDetachedSessions().GetCount() > 0) io::SleepFor(kMillisecond);
+  });
 }
 
 // Nothing can release memory during a load, and the usual wait is a minute for each session.

@@ -317,8 +317,8 @@ void AgentClient::AnswerSessionCall(rpc::Channel& channel, const rpc::Message& m
   });
   rpc::AnswerCall<SignalSession>(
       channel, message, [this](const SignalSession& request) -> absl::StatusOr<Acknowledgement> {
-        if (handlers_.signal_session(request.pid, request.terminates)) return Acknowledgement();
-        return absl::NotFoundError("no session has pid " + std::to_string(request.pid));
+        TUSKER_RETURN_IF_ERROR(handlers_.signal_session(request.pid, request.terminates));
+        return Acknowledgement();
       });
 }
 

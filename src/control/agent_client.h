@@ -49,9 +49,9 @@ class AgentClient {
     std::function<SpaceUsage()> get_space_usage;
     std::function<uint64_t()> get_activity_version;
     std::function<ComputeActivity()> get_activity;
-    // These two run on a fiber. The second returns false if there is no such session.
+    // These two run on a fiber.
     std::function<SessionList(size_t max_count)> list_sessions;
-    std::function<bool(uint32_t pid, bool terminates)> signal_session;
+    std::function<absl::Status(uint32_t pid, bool terminates)> signal_session;
   };
 
   // Create it before opening the volume, so that status output can say what the compute waits for.

@@ -3,9 +3,8 @@
 Found by the independent test of the record of clients' requests.
 
 - **Symptom.** Up to 33 of 183 sessions that the command had ended committed an `INSERT` on the next compute.
-- **Cause.** The old compute accepts the command until it exits, also for a session that it has already saved. Only a resumption from a gateway's copy read the [mark](../protocol/crash-forgets-termination.md) of that termination.
-- **Fix.** The load reads it too.
-- **Rejected.** Refusing the command in that interval would give the operator an error for something that can be done.
-- **Cost.** One lookup for each loaded session. Not measured.
-- **Remains.** `db cancel` in that interval does not reach a request that was saved with its session. A driver's cancel request does, since it waits in the gateway.
-- **Test.** `SessionThatIsTerminatedAfterItWasSavedEndsOnTheNextCompute`.
+- **Cause.** The old compute accepted the command until its exit, also for a session that it had already saved. `db cancel` had the same interval.
+- **Fix.** From the moment at which it detaches the sessions, the compute answers both as one that does not serve, so that the command goes to the next compute.
+- **Failed first.** The load read the termination's [mark](../protocol/crash-forgets-termination.md). The script that had shown the bug still found 4 of 177. The probable cause is that no mark is written while the saved sessions fill the log.
+- **Cost.** Those commands wait for the move.
+- **Test.** `SavedSessionIsSignaledOnlyOnTheNextCompute`.
