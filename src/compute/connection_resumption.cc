@@ -32,7 +32,10 @@ int64_t Connection::GetMarkDelayNs() {
 void Connection::SendStateChangesLocked(std::string_view changes) {
   std::string discard;
   if (state_.IsTerminating() && link_->StoresSessionState()) {
-    pgwire::AppendStateChange(discard, pgwire::StateKind::kDiscard);
+    std::string message;
+    if (const auto error = GetSession().GetTerminationError())
+      pgwire::AppendErrorMessage(message, pgwire::Severity::kFatal, *error);
+    pgwire::AppendStateChange(discard, pgwire::StateKind::kDiscard, message);
     changes = discard;
   }
   if (!changes.empty()) link_->SendLocked({pgwire::RecordKind::kSessionState, GetId(), 0, changes});

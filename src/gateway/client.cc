@@ -609,7 +609,7 @@ void Client::Fail(const Error& error) {
   if (!is_inside_message_ && !is_closing_) {
     std::string message;
     pgwire::AppendErrorMessage(message, pgwire::Severity::kFatal, error);
-    stream_->Write(message);
+    stream_->Write(copy_.GetTerminationMessage() != nullptr ? *copy_.GetTerminationMessage() : message);
   }
   CloseSession();
   CloseWhenSent();

@@ -48,6 +48,8 @@ void SessionCopy::ApplyChanges(std::string_view changes) {
 
 void SessionCopy::ApplyChange(const pgwire::StateChange& change) {
   const StateKind kind = change.GetKind();
+  if (kind == StateKind::kDiscard && !change.value.empty())
+    termination_message_ = std::make_unique<std::string>(change.value);
   if (!is_complete_ && kind != StateKind::kReset) return;
   switch (kind) {
     case StateKind::kReset:

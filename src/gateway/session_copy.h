@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -65,6 +66,8 @@ class SessionCopy {
   bool IsComplete() const { return is_complete_; }
   // It also matches the replies so far, and the session has no state that only its compute can hold.
   bool IsResumable() const { return is_complete_ && !has_unconfirmed_changes_ && !is_unresumable_; }
+  // The FATAL message that the compute owes the client of a terminated session, or null.
+  const std::string* GetTerminationMessage() const { return termination_message_.get(); }
   // An upper bound of the size of EncodeEntries.
   size_t GetSizeBytes() const { return size_bytes_; }
   // Returns pgwire::ResumeSession::state.
@@ -88,6 +91,7 @@ class SessionCopy {
   // These change with most transactions, and no other session has the same.
   std::string sequence_values_;
   std::string transaction_;
+  std::unique_ptr<std::string> termination_message_;
   uint32_t size_bytes_ = 0;  // As if nothing were shared.
   bool is_complete_ = false;
   bool is_unresumable_ = false;

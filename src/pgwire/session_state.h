@@ -27,8 +27,9 @@ inline constexpr std::string_view kTemporarySchemaMarker = "pg_temp_";
 
 // The first byte of a key.
 enum class StateKind : char {
-  kReset = 'R',    // Removes every entry. The whole state follows.
-  kDiscard = 'X',  // The copy is incomplete until the next kReset.
+  kReset = 'R',  // Removes every entry. The whole state follows.
+  // The copy is incomplete until the next kReset. A value is the FATAL message of a terminated session.
+  kDiscard = 'X',
   kSettings = 'S',
   kStatement = 'N',  // The rest of the key is the statement's name.
   kSequenceValues = 'V',

@@ -314,7 +314,7 @@ def test_termination_without_a_quorum_survives_a_crash(cluster, database, connec
         cluster.signal_compute(name)
     finally:
         start_nodes(cluster, *node_names)
-    assert victim.receive().endswith("EOF")
+    assert victim.receive() == "E(57P01) EOF"
 
 
 def test_temporary_tables_end_with_their_sessions_in_a_crash(cluster, database, url, connect):
