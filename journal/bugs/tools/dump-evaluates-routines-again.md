@@ -25,6 +25,9 @@ A server without the mode evaluates it read-only first, and leaves it `NOT VALID
 In that mode `tusker_check` ignores `FORCE`, as an index build in a restore does, so any error of the verification now fails the dump.
 A definition that contains `pg_dump`'s data comment no longer disables the insertions: the filter skips as many of those lines as the definitions have.
 
+**What failed.** An independent test of the first version found that one pass for each column restores wrong paths in a tree, so the passes now end only when nothing changes. A plain `CHECK` of a generated column failed during the load, so it is deferred too.
+The comparison ran the expression's text under the database's search path, where an overload replaced a built-in function; a temporary view now binds it beforehand.
+
 **Wrong guess.** The owner cannot lack `EXECUTE` in Tusker, so a temporary `GRANT` for the verification was removed again.
 
 **Cost.** The dump no longer scans a table for such a constraint. A restore scans a table once more for each generated column if one calls a routine, and in PostgreSQL twice for each such constraint. Not measured.

@@ -8,6 +8,8 @@
 
 **Fix.** The source computes a digest of the keys in each zone. It hashes their binary form, since the text of a `timestamptz` differs by itself. Only if that fails is the copy needed, and `--check` then makes and discards one.
 
+**What failed.** The first version changed the zone within one session. An independent test showed that a PL/pgSQL routine keeps its literals' values in its cached plan, so all digests agreed. Each zone now has a session, on one snapshot.
+
 **Cost.** Four scans of the source's table for each such index, in place of three checks of the copy's. Not measured.
 
 **Tests.** `test_an_index_of_another_time_zone_is_named` and `test_a_user_who_cannot_execute_the_routine_of_an_index_imports_it`.

@@ -23,13 +23,15 @@ constexpr char kBeforeRows[] = R"(
 CREATE TEMPORARY TABLE tusker_deferred_table AS
 SELECT to_regclass(name)::oid AS table_oid, name AS table_name FROM unnest(ARRAY[{}]) name;
 CREATE TEMPORARY TABLE tusker_deferred_check AS
-SELECT table_name, conname::text AS name, pg_get_constraintdef(k.oid) AS definition,
-  pg_get_expr(conbin, conrelid) AS expression, obj_description(k.oid, 'pg_constraint') AS description
+SELECT table_oid, table_name, conname::text AS name, pg_get_constraintdef(k.oid) AS definition,
+  obj_description(k.oid, 'pg_constraint') AS description
 FROM pg_temp.tusker_deferred_table JOIN pg_constraint k ON conrelid = table_oid
-WHERE contype = 'c' AND convalidated AND k.oid IN (
-  SELECT objid FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND refclassid = 'pg_proc'::regclass);
+WHERE contype = 'c' AND convalidated AND (k.oid IN (
+    SELECT objid FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND refclassid = 'pg_proc'::regclass)
+  OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attgenerated <> '' AND attnum = ANY (conkey)));
 CREATE TEMPORARY TABLE tusker_deferred_column AS
 SELECT table_name, attname::text AS name, attnotnull AS is_not_null,
+  format('pg_temp.tusker_stale_rows_%s_%s', attrelid, attnum) AS view_name,
   format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod)) AS expression,
   -- PostgreSQL 15 computes a column again only if the statement assigns one of its inputs.
   (SELECT string_agg(format(', %1$I = %1$I', i.attname), '') FROM pg_attribute i WHERE i.attrelid = table_oid
@@ -43,8 +45,13 @@ BEGIN
   FOR item IN SELECT * FROM pg_temp.tusker_deferred_check LOOP
     EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', item.table_name, item.name);
   END LOOP;
-  FOR item IN SELECT * FROM pg_temp.tusker_deferred_column WHERE is_not_null LOOP
-    EXECUTE format('ALTER TABLE %s ALTER %I DROP NOT NULL', item.table_name, item.name);
+  FOR item IN SELECT * FROM pg_temp.tusker_deferred_column LOOP
+    IF item.is_not_null THEN
+      EXECUTE format('ALTER TABLE %s ALTER %I DROP NOT NULL', item.table_name, item.name);
+    END IF;
+    -- A view keeps the expression's meaning under the database's search path.
+    EXECUTE format('CREATE VIEW %s AS SELECT ctid AS row_id FROM %s WHERE %I::text IS DISTINCT FROM %s::text',
+      item.view_name, item.table_name, item.name, item.expression);
   END LOOP;
 END $$;
 )";
@@ -62,8 +69,8 @@ BEGIN
   FOR pass IN 1..{1} LOOP
     has_changed := false;
     FOR item IN SELECT * FROM pg_temp.tusker_deferred_column LOOP
-      EXECUTE pg_catalog.format('UPDATE %1$s SET %2$I = DEFAULT%3$s WHERE %2$I::text IS DISTINCT FROM %4$s::text',
-        item.table_name, item.name, item.inputs, item.expression);
+      EXECUTE pg_catalog.format('UPDATE %s SET %I = DEFAULT%s WHERE ctid IN (SELECT row_id FROM %s)',
+        item.table_name, item.name, item.inputs, item.view_name);
       GET DIAGNOSTICS row_count = ROW_COUNT;
       has_changed := has_changed OR row_count > 0;
     END LOOP;
@@ -74,8 +81,11 @@ BEGIN
   END LOOP;
   PERFORM pg_catalog.set_config('search_path', '', false);
   is_trusted := EXISTS (SELECT FROM pg_settings WHERE name = '{0}' AND vartype = 'bool');
-  FOR item IN SELECT * FROM pg_temp.tusker_deferred_column WHERE is_not_null LOOP
-    EXECUTE format('ALTER TABLE %s ALTER %I SET NOT NULL', item.table_name, item.name);
+  FOR item IN SELECT * FROM pg_temp.tusker_deferred_column LOOP
+    EXECUTE format('DROP VIEW %s', item.view_name);
+    IF item.is_not_null THEN
+      EXECUTE format('ALTER TABLE %s ALTER %I SET NOT NULL', item.table_name, item.name);
+    END IF;
   END LOOP;
   FOR item IN SELECT * FROM pg_temp.tusker_deferred_check LOOP
     EXECUTE format('ALTER TABLE %s ADD CONSTRAINT %I %s %s', item.table_name, item.name, item.definition,
@@ -87,7 +97,8 @@ BEGIN
     BEGIN
       BEGIN
         SET LOCAL transaction_read_only = on;
-        EXECUTE pg_catalog.format('SELECT pg_catalog.count(%s) FROM %s', item.expression, item.table_name);
+        EXECUTE (SELECT pg_catalog.format('SELECT pg_catalog.count(%s) FROM %s', pg_catalog.pg_get_expr(conbin, conrelid),
+          item.table_name) FROM pg_catalog.pg_constraint WHERE conrelid = item.table_oid AND conname = item.name);
         RAISE SQLSTATE 'TU000'; -- Only a rollback ends the read-only mode.
       EXCEPTION WHEN SQLSTATE 'TU000' THEN NULL;
       END;

@@ -114,15 +114,21 @@ std::optional<bool> HasEvaluatedEntries(Connection& source, const RoutineIndex& 
              .GetInteger() != 0;
 }
 
-// Changes the time zone until the transaction is rolled back to a savepoint.
-bool DependsOnTimeZone(Connection& source, const RoutineIndex& index) {
-  // The text of a timestamptz would depend on the zone by itself.
-  const std::string query = fmt::format("SELECT sum(hashtext(md5(record_send(ROW(ctid, {}))))) FROM {}",
-                                        absl::StrJoin(index.keys, ", "), index.FormatEvaluatedRows());
-  const std::string digest = source.Execute(query).GetText();
-  return std::ranges::any_of(kOtherZones, [&](const char* zone) {
-    return source.Execute(fmt::format("SET LOCAL TimeZone = '{}'; {}", zone, query)).GetText() != digest;
-  });
+// Each zone gets a session of its own, because a routine's cached plan keeps the values of its literals.
+bool DependsOnTimeZone(const std::string& url, const std::string& snapshot, const RoutineIndex& index) {
+  const auto read_digest = [&](const char* zone) -> std::string {
+    const std::unique_ptr<Connection> source = OpenEvaluationSession(url);
+    if (zone != nullptr) source->Execute(fmt::format("SET TimeZone = '{}'", zone));
+    // The text of a timestamptz would depend on the zone by itself.
+    return source
+        ->Execute(fmt::format(R"(
+        BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '{}'; SET lock_timeout = '3s';
+        SELECT sum(hashtext(md5(record_send(ROW(ctid, {}))))) FROM {})",
+                              snapshot, absl::StrJoin(index.keys, ", "), index.FormatEvaluatedRows()))
+        .GetText();
+  };
+  const std::string digest = read_digest(nullptr);
+  return std::ranges::any_of(kOtherZones, [&](const char* zone) { return read_digest(zone) != digest; });
 }
 
 [[noreturn]] void ThrowIndexError(std::string_view name, std::string_view problem) {
@@ -154,6 +160,7 @@ std::vector<std::string> CompareSourceIndexes(const std::string& url,
   const bench::QueryResult zone =
       source->Execute("SELECT setting, (source = 'client')::int FROM pg_settings WHERE name = 'TimeZone'");
   std::vector<std::string> unverified_names;
+  const std::string snapshot = source->Execute("SELECT pg_export_snapshot()").GetText();
   source->Execute("SAVEPOINT comparison");
   for (const RoutineIndex& index : ListRoutineIndexes(*source)) {
     if (!index_names.contains(index.name)) continue;
@@ -172,11 +179,10 @@ std::vector<std::string> CompareSourceIndexes(const std::string& url,
     const bool is_zone_in_url = zone.GetInteger(0, 1) != 0;
     if (has_entries.has_value() || is_zone_in_url) continue;
     try {
-      if (DependsOnTimeZone(*source, index)) ThrowIndexError(index.name, kZoneProblem);
+      if (DependsOnTimeZone(url, snapshot, index)) ThrowIndexError(index.name, kZoneProblem);
     } catch (const bench::SqlError&) {
       unverified_names.push_back(index.name);
     }
-    source->Execute("ROLLBACK TO comparison");
   }
   return unverified_names;
 }

@@ -192,7 +192,8 @@ def test_a_generated_column_that_reads_its_own_values_is_restored(database_url, 
     run_psql(database_url, """
         CREATE FUNCTION get_depth(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
           AS 'BEGIN RETURN coalesce((SELECT depth + 1 FROM public.area WHERE id = $1), 0); END';
-        CREATE TABLE area (id int PRIMARY KEY, depth int GENERATED ALWAYS AS (get_depth(id + 1)) STORED);
+        CREATE TABLE area (id int PRIMARY KEY, depth int GENERATED ALWAYS AS (get_depth(id + 1)) STORED,
+          CHECK (depth = 5 - id));
         DO 'BEGIN FOR n IN REVERSE 5..1 LOOP INSERT INTO area VALUES (n); END LOOP; END'""")
     assert query_value(restore_dump(), "SELECT array_agg(depth ORDER BY id) FROM area") == [4, 3, 2, 1, 0]
 
@@ -216,10 +217,13 @@ def test_an_overload_does_not_replace_a_built_in_function(database_url, restore_
         CREATE TABLE basket (items int[] CHECK (is_valid())); INSERT INTO basket VALUES ('{}');
         CREATE TABLE note (line text); INSERT INTO note VALUES ('--'), ('-- Name: a; Type: INDEX');
         CREATE UNIQUE INDEX ON basket (array_length(items, 1));
+        CREATE TABLE box (items int[],
+          size int GENERATED ALWAYS AS (get_one() / array_length(items, 1)) STORED);
+        INSERT INTO box VALUES ('{1}');
         CREATE VIEW size AS SELECT array_length(items, 1) FROM basket;
         CREATE FUNCTION array_length(int[], int, int DEFAULT 0) RETURNS int LANGUAGE sql IMMUTABLE
           AS 'SELECT 0'""")
-    script = "INSERT INTO basket VALUES ('{}'); TABLE size; TABLE note"
+    script = "INSERT INTO basket VALUES ('{}'); TABLE size; TABLE note; TABLE box"
     assert run_psql(restore_dump(), script) == run_psql(database_url, script)
 
 
