@@ -201,6 +201,7 @@ class Arbiter {
   bool TryBypass(const Pass& pass, const HolderSummary& holders, Claim& claim, int64_t stall_ns);
   // Returns true if some waiting holder can go on at its own maximum. Exempts one if the leader cannot.
   bool UnblockHolder(const Pass& pass);
+  void ExemptFittingWaiter(const Pass& pass);
   // Returns true if some waiter gives up its memory.
   bool SwapOutWaiters(const Pass& pass);
   void BreakDeadlock(const Pass& pass, const HolderSummary& holders);

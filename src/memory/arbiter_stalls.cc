@@ -150,6 +150,25 @@ bool Arbiter::UnblockHolder(const Pass& pass) {
   return best != nullptr;
 }
 
+// The waiters that fit wait for a leader that does not, and the idle holders in its way may wait for their
+// locks. The oldest transaction is the likeliest to have those.
+void Arbiter::ExemptFittingWaiter(const Pass& pass) {
+  if (pass.now_ns - std::max({last_progress_ns_, last_relevant_bypass_ns_, last_growth_ns_}) <
+          kExemptionDelayNs ||
+      IsMutationEnabled("wait_for_blocked_leader"))
+    return;
+  const Claim* oldest = nullptr;
+  for (const Claim* claim : pass.blocked_claims) {
+    if (!claim->is_deferred && !claim->too_large_since_ns &&
+        Fits(*claim, claim->request.required_bytes, pass.limit_bytes - pass.fixed_bytes) &&
+        (oldest == nullptr || claim->start_ns < oldest->start_ns))
+      oldest = claim;
+  }
+  if (oldest == nullptr) return;
+  CountRarePath("memory.waiter_exempted");
+  exempt_claim_ = oldest;
+}
+
 // Nothing runs, so no waiter gets memory unless another gives up its own. The largest keeps it, since it has
 // the least to gain, unless the host needs its units or the others have given way in vain.
 bool Arbiter::SwapOutWaiters(const Pass& pass) {
@@ -177,7 +196,7 @@ void Arbiter::BreakDeadlock(const Pass& pass, const HolderSummary& holders) {
       return claim->budget_bytes > 0 && !claim->is_deferred;
     });
     if (holder == pass.blocked_claims.end() || (holders.idle_count > 0 && !accountant_.HasStackShortage()))
-      return;
+      return ExemptFittingWaiter(pass);
     head = *holder;
   }
   const int64_t free_bytes = pass.limit_bytes - pass.fixed_bytes - budget_bytes_;

@@ -188,6 +188,54 @@ class SwapRun {
   size_t ended_count_ = 0;
 };
 
+struct NoInterruption {
+  void CheckInterruption() const {}
+};
+
+// A lock's holder fits, but must leave the memory to the waiter that pins most. That one lacks the memory of
+// a statement that waits for the lock, and that can swap out nothing.
+void RunBlockedLeader(uint64_t seed) {
+  constexpr int kLockWaiterIndex = 0;
+  constexpr int kLockHolderIndex = 1;
+  constexpr int kLeaderIndex = 2;
+  constexpr int kStatementCount = 20;
+  Scheduler& scheduler = *new Scheduler(seed);
+  Accountant& accountant = *new Accountant(kCapBytes);
+  Process& process = scheduler.StartProcess("compute");
+  io::Event lock_released;
+  int ended_count = 0;
+  const auto run_statement = [&](int index) {
+    memory::Reservation reservation(accountant, Consumer::kOperators);
+    if (index == kLockWaiterIndex) {
+      reservation.Grow(kCapacityBytes / 2);
+      io::SleepFor(1500 * kMillisecond);
+      const memory::LockWaitScope lock_wait;
+      return lock_released.Wait();
+    }
+    reservation.Grow(index == kLeaderIndex ? 256 * kKiB : 16 * kKiB);
+    io::SleepFor(50 * kMillisecond);
+    reservation.Grow(index == kLeaderIndex ? kCapacityBytes * 3 / 4 : kCapacityBytes / 8);
+    if (index == kLockHolderIndex) lock_released.Set();
+  };
+  for (int index = 0; index < kStatementCount; ++index) {
+    process.SpawnFiber([&, index] {
+      io::SleepFor(index * kMillisecond);
+      const NoInterruption source;
+      const io::InterruptionScope interruption(&source);
+      memory::Account account;
+      const AccountScope scope(accountant, account, io::GetMonotonicNs());
+      try {
+        run_statement(index);
+      } catch (const Error& error) {
+        ReportViolation("a statement failed with {}", error.sqlstate.GetCode());
+      }
+      ++ended_count;
+    });
+  }
+  if (!scheduler.RunUntil([&] { return ended_count == kStatementCount; }, 120 * kSecond))
+    ReportViolation("only {} statements have ended", ended_count);
+}
+
 // Queries that have sent rows wait with their stacks, which leave no room for any of them. Most are rerun
 // after the timeout. The timeouts of the others end before those have unwound.
 void RunSlowUnwinding(uint64_t seed) {
@@ -203,9 +251,6 @@ void RunSlowUnwinding(uint64_t seed) {
     void ThrowRerun() const override { throw Rerun{}; }
 
     const bool is_repeatable_;
-  };
-  struct NoInterruption {
-    void CheckInterruption() const {}
   };
   Scheduler& scheduler = *new Scheduler(seed);
   Accountant& accountant = *new Accountant(kCapBytes);
@@ -249,7 +294,8 @@ std::vector<Scenario> ListSwapScenarios() {
       {"cancel_swapped_statement", "continue_with_lost_memory", make_body(Fault::kCancel)},
       {"handle_error_of_swapped_statement", "skip_handlers_while_swapped", make_body(Fault::kHandledError)},
       {"lose_capacity_after_grant", "keep_budget_without_memory", make_body(Fault::kLostCapacity)},
-      {"unwind_victims_slowly", "refuse_before_victims_unwind", RunSlowUnwinding}};
+      {"unwind_victims_slowly", "refuse_before_victims_unwind", RunSlowUnwinding},
+      {"hold_lock_behind_blocked_leader", "wait_for_blocked_leader", RunBlockedLeader}};
 }
 
 }  // namespace tusker::simulation
