@@ -7,5 +7,6 @@ Found by the independent test of the core.
 **Cause.** A cursor keeps 11 to 27 KB, which it reserves as a small statement, from the headroom that all small statements need. Prepared statements are refused before they reach that, but cursors were not.
 
 **Fix.** `DECLARE` passes the same check, which for it also counts idle cursors' operators and rows. The first eight cursors of a block without `WITH HOLD` are exempt, so that thousands of short transactions wait for each other instead of failing.
+The independent test of this fix showed that named portals, which asyncpg opens as cursors, did the same. Bind now has that check too.
 
 **Test.** `test_idle_cursors.py`.

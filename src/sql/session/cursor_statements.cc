@@ -108,17 +108,21 @@ void StoreFetchedRows(ActiveSession& session, Portal& fetch, Portal& cursor) {
 
 }  // namespace
 
+// Cursors grow in small steps, which would take the memory that CLOSE needs. The first few of a block only
+// wait for memory, like the rest of an open transaction's state.
+void WaitForCursorMemory(const ActiveSession& session, bool is_holdable) {
+  constexpr size_t kMaxUncheckedCursorCount = 8;
+  constexpr int64_t kSmallCursorBytes = 16 << 10;
+  if (is_holdable || session.named_portals.size() >= kMaxUncheckedCursorCount)
+    session.data.database.GetAccountant().WaitForSessionState(kSmallCursorBytes, /*counts_cursors=*/true);
+}
+
 void DeclareCursor(ActiveSession& session, Portal& portal) {
   const auto& statement = portal.syntax->As<ast::DeclareCursorStatement>();
   if (!statement.with_hold && !session.IsInTransactionBlock()) {
     ThrowError(sqlstate::kNoActiveSqlTransaction, "DECLARE CURSOR can only be used in transaction blocks");
   }
-  // Cursors grow in small steps, which would take the memory that CLOSE needs. The first few of a block only
-  // wait for memory, like the rest of an open transaction's state.
-  constexpr size_t kMaxUncheckedCursorCount = 8;
-  constexpr int64_t kSmallCursorBytes = 16 << 10;
-  if (statement.with_hold || session.named_portals.size() >= kMaxUncheckedCursorCount)
-    session.data.database.GetAccountant().WaitForSessionState(kSmallCursorBytes, /*counts_cursors=*/true);
+  WaitForCursorMemory(session, statement.with_hold);
   BeginEngineStatement(session, portal);
   RequireCurrentUtilityParameterTypes(session, portal);
   std::shared_ptr<const CachedPlan> plan =

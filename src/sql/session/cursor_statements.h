@@ -34,4 +34,8 @@ bool IsUnstartedQuery(const Portal& portal);
 // snapshot, so that it shows no later change.
 void OpenBoundQuery(ActiveSession& session, Portal& portal);
 
+// Call it before a client's cursor or named portal is created. Parks and throws like
+// Accountant::WaitForSessionState.
+void WaitForCursorMemory(const ActiveSession& session, bool is_holdable);
+
 }  // namespace tusker::sql

@@ -186,6 +186,8 @@ void Session::Bind(const BindRequest& request) {
   RequireUsableTransaction(session, statement->syntax);
   if (statement->returns_rows) ValidateFormatCount(request.result_formats, statement->columns.size());
   if (!request.portal_name.empty()) ValidateUtf8(request.portal_name);
+  if (!request.portal_name.empty() && statement->returns_rows)
+    WaitForCursorMemory(session, /*is_holdable=*/false);
 
   if (request.statement_name.empty() && data_.unnamed_copy == UnnamedCopy::kParsed &&
       !IsBegin(statement->syntax))

@@ -5,6 +5,7 @@ import contextlib
 import psycopg
 import pytest
 from test_memory_progress import STALL_TIMEOUT_SECONDS, connect, get_value
+from wire_client import SYNC, WireClient, make_bind, make_execute, make_parse, make_query
 
 from support.cluster import BIN_DIRECTORY
 
@@ -33,3 +34,22 @@ def test_leaked_cursors_leave_room_for_other_statements(
             assert get_value(observer, "SELECT count(*) FROM pg_stat_activity") > len(sessions)
         sessions[0].execute("CLOSE ALL")
         sessions[0].execute(f"DECLARE c CURSOR {query}")
+
+
+def test_leaked_portals_leave_room_for_other_statements(cluster, database_name, database_url):
+    cluster.resize_database(database_name, 1, 1)
+
+    def open_portals(client):
+        """Yields their errors."""
+        client.exchange(make_query(f"BEGIN; SET statement_timeout = '{STALL_TIMEOUT_SECONDS}s'"))
+        client.exchange(make_parse("rows", "SELECT generate_series(1, 10)") + SYNC)
+        for index in range(900):
+            client.send(make_bind(f"p{index}", "rows") + make_execute(f"p{index}", 1) + SYNC)
+            yield from (body for message_type, body in client.read_messages("Z", 1) if message_type == "E")
+
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(contextlib.closing(WireClient(database_url))) for _ in range(8)]
+        error = next(error for client in clients for error in open_portals(client))
+        assert b"C53200" in error and b"sessions and their cursors" in error
+        with connect(database_url, options=f"-c statement_timeout={STALL_TIMEOUT_SECONDS}s") as observer:
+            assert get_value(observer, "SELECT count(*) FROM pg_stat_activity") > len(clients)
