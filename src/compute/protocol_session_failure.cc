@@ -25,7 +25,7 @@ constexpr int kAbandonedBlockRollbackCount = 2;
 Error MakeAbandonedBlockError() {
   return Error(sqlstate::kCrashShutdown,
                "terminating connection because it stays in a transaction that the server has lost")
-      .WithDetail("A statement other than ROLLBACK or COMMIT has followed a second failed ROLLBACK TO.");
+      .WithDetail("New work has followed a second failed ROLLBACK TO.");
 }
 
 // Whether `replies`, through a ReadyForQuery, answer a request that has only begun a block.
@@ -107,9 +107,8 @@ void ProtocolSession::FailRequest(Failure failure) {
   const bool is_rollback_to = StartsWithRollbackTo(GetFailedText(failure));
   // A driver that ignores the error of ROLLBACK TO may keep its savepoint depth, never send ROLLBACK, and
   // return the connection to its pool.
-  const bool is_block_abandoned =
-      refused_rollback_count_ == kAbandonedBlockRollbackCount && !failure.commit_point && !is_rollback_to &&
-      !GetFailedText(failure).empty() && ClassifyControlText(GetFailedText(failure)) <= ControlKind::kBegin;
+  const bool is_block_abandoned = refused_rollback_count_ == kAbandonedBlockRollbackCount &&
+                                  !failure.commit_point && StartsWithNewWork(GetFailedText(failure));
   // A driver may not raise the error of such a statement, and a savepoint lets it go on after any error.
   const bool loses_block = failure.commit_point ? session_.HasBlockWork() &&
                                                       (!failure.has_read_data || session_.HasUsedSavepoint())

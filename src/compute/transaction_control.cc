@@ -181,6 +181,13 @@ bool StartsWithRollbackTo(std::string_view text) {
   return IsWord(IsAnyWord(token, {"work", "transaction"}) ? lexer.ReadToken() : token, "to");
 }
 
+bool StartsWithNewWork(std::string_view text) {
+  sql::Lexer lexer(text);
+  const sql::Token token = SkipEmptyStatements(lexer);
+  return token.kind != sql::TokenKind::kEnd &&
+         !IsAnyWord(token, {"rollback", "commit", "end", "abort", "release", "close", "deallocate"});
+}
+
 SavepointPrefix FindSavepointPrefix(std::string_view text) {
   SavepointPrefix prefix;
   sql::Lexer lexer(text);

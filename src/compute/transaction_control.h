@@ -46,6 +46,8 @@ std::optional<ControlKind> PredictControlKind(const sql::Session& session, std::
 std::string_view GetTargetText(const sql::Session& session, std::string_view message);
 
 bool StartsWithRollbackTo(std::string_view text);
+// False for an empty text, and for the statements with which a driver leaves a transaction or a savepoint.
+bool StartsWithNewWork(std::string_view text);
 
 // The SAVEPOINT, RELEASE and ROLLBACK TO statements with which a text begins. The text may be incomplete.
 struct SavepointPrefix {

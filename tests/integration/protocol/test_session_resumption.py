@@ -491,13 +491,17 @@ def test_commit_after_a_saved_query_string_does_not_get_40001(cluster, database,
 def test_only_a_session_that_abandons_its_lost_block_ends(cluster, database, connect):
     """TypeORM keeps its savepoint depth after a failed ROLLBACK TO, and its pool gets the open block."""
     name, url = database
-    clients = pooled, careful, pipelining = [connect(url, "BEGIN; SAVEPOINT nested") for _ in range(3)]
+    next_requests = [make_extended_query("SELECT set_config('app.tenant', '7', false)") + SYNC, *map(
+        make_query, ("SELECT 1", "SET ROLE NONE", "SET LOCAL app.tenant = 7", "DISCARD ALL", "BEGIN"))]
+    clients = careful, pipelining, *pooled = [connect(url, "BEGIN; SAVEPOINT nested")
+                                              for _ in range(2 + len(next_requests))]
     crash_compute(cluster, name)
     wait_for_sessions(url, *clients)
     rollback_to, select = make_query("ROLLBACK TO nested"), make_query("SELECT 1")
     for client in clients:
         assert client.exchange(rollback_to + select, count=2) == "E(40001) Z(E) E(25P02) Z(E)"
-    assert pooled.exchange(rollback_to + select, count=2) == "E(40001) Z(E) E(57P02) EOF"
+    for client, request in zip(pooled, next_requests):
+        assert client.exchange(rollback_to + request, count=2) == "E(40001) Z(E) E(57P02) EOF"
     assert careful.exchange(rollback_to * 4 + make_query("RELEASE nested"), count=5).count("Z(E)") == 5
     assert careful.exchange(make_query("ROLLBACK") + select, count=2).endswith("C(SELECT 1) Z(I)")
     # For this client, the second ROLLBACK TO belongs to another transaction.
