@@ -52,11 +52,13 @@ std::string Connection::PeekQueuedText(size_t max_bytes) {
   const std::lock_guard change_lock(link_change_lock_);
   if (link_ == nullptr) return {};
   const std::lock_guard lock(link_->GetLock());
-  if (!state_.IsQueued() || (buffers_ != nullptr && !buffers_->input.empty()) || IsCopyingIn() ||
-      IsDiscardingMessage())
-    return {};
+  const bool is_awaiting_admission =
+      IsWaitingForLockLocked() && buffers_ != nullptr && buffers_->is_awaiting_admission;
+  if (!(state_.IsQueued() || is_awaiting_admission) || !IsBeforeStatement()) return {};
   std::string_view input = buffers_ != nullptr ? buffers_->arrived : std::string_view();
-  if (returned_input_bytes_ > 0) {
+  if (buffers_ != nullptr && !buffers_->input.empty()) {
+    input = buffers_->input;
+  } else if (returned_input_bytes_ > 0) {
     InputPrefixes& prefixes = link_->GetInputPrefixesLocked();
     if (link_->CanRequestInputPrefix() && prefixes.TryAdd(GetId()))
       link_->SendLocked({pgwire::RecordKind::kInputPrefix, GetId()});

@@ -261,6 +261,27 @@ TEST_F(LinkTest, SessionListShowsTheQueryOfARequestInTheGateway) {
   });
 }
 
+TEST_F(LinkTest, SessionListShowsTheQueryOfALongMessageThatWaitsForMemory) {
+  RunWithGateway([&](TestGateway& gateway) {
+    gateway.Open(3);
+    gateway.Query(3, "BEGIN; UPDATE t SET v = 0");
+    gateway.Query(1, "BEGIN; TABLE t");
+    memory::Accountant& accountant = database_.GetDatabase().GetAccountant();
+    accountant.SetAdmissionCap(0);
+    const std::string request = MakeQuery("DELETE FROM t" + std::string(400'000, ' '));
+    gateway.Send(1, request.substr(0, pgwire::kInitialInputCreditBytes / 2));
+    std::string text;
+    for (int attempt = 0; attempt < 2000 && !text.starts_with("DELETE"); ++attempt) {
+      io::SleepFor(5 * kMillisecond);
+      for (const auto& session : ListSessions(database_.GetDatabase(), 3).sessions) {
+        if (session.pid == 1 && session.wait == "Memory:Reservation") text = session.statement_text;
+      }
+    }
+    EXPECT_TRUE(text.starts_with("DELETE FROM t")) << text;
+    accountant.SetAdmissionCap(memory::Accountant::kUnlimited);
+  });
+}
+
 TEST_F(LinkTest, CancelTerminateAndIdleTimeout) {
   RunWithGateway([&](TestGateway& gateway) {
     gateway.Send(1, MakeQuery("SELECT pg_sleep(600)"));

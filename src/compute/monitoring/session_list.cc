@@ -96,7 +96,9 @@ control::SessionList ListSessions(sql::Database& database, size_t max_count) {
     io::YieldAfterLongStep();
     std::optional<sql::ActivityRow> row = FindActivity(database, pid);
     if (!row) continue;
-    if (row->is_request_queued) {
+    // A long message waits for memory before its statement begins.
+    if (row->is_request_queued ||
+        (row->wait_event == io::WaitEvent::kMemory && row->statement_text.empty())) {
       row->statement_text = PeekText(database, pid);
     } else if (row->statement_text.empty()) {
       row->statement_text = database.GetPlanCache().FindText(row->statement_id, sql::kMaxQueryTextBytes + 1);
