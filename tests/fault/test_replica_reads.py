@@ -389,6 +389,20 @@ def test_a_busy_replica_does_not_make_a_read_time_out(database):
         wait_until(read_beside_others, 40, "the writer answers a read that its replica has delayed")
 
 
+def test_a_statement_whose_parse_was_canceled_keeps_its_result_type(database):
+    reader = database.reader.pgconn
+    with database.writer.transaction():
+        database.writer.execute("lock table counter")
+        database.reader.execute("set statement_timeout = 50")
+        assert reader.prepare(b"get_value", b"select value from counter").error_field(ord("C")) == b"57014"
+    database.reader.execute("reset statement_timeout")
+    database.query_replica("select value from counter")
+    database.read_on_replica(lambda: reader.exec_prepared(b"get_value", []).get_value(0, 0))
+    database.writer.execute("alter table counter alter value type text")
+    database.query_replica("select value from counter")
+    assert reader.exec_prepared(b"get_value", []).error_field(ord("C")) == b"0A000"
+
+
 def test_a_replica_has_the_names_of_the_writer(database):
     query = "select to_regclass('tusker_status')::oid, to_regclass('pg_stat_activity')::oid"
     with database.writer.transaction():

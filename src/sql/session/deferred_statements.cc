@@ -4,9 +4,11 @@
 
 #include "io/fiber.h"
 #include "sql/session/database.h"
+#include "sql/session/replica_eligibility.h"
 #include "sql/session/statement_preparation.h"
 #include "sql/types/format.h"
 #include "sql/types/scratch_memory.h"
+#include "transaction/engine.h"
 
 namespace tusker::sql {
 namespace {
@@ -65,6 +67,8 @@ void RemoveDeferredStatement(SessionData& session, std::string_view name) {
 void PrepareDeferredStatement(ActiveSession& session, std::string_view name) {
   const NamedStatement* named = session.data.statements.Find(name);
   if (named == nullptr || !named->IsDeferred()) return;
+  // The writer has to keep the description that the client gets, so that a later change of it is an error.
+  if (session.data.database.GetEngine().IsReplica()) ThrowNeedsWriter();
   const ScratchMemoryScope scratch_memory(session.data.database.GetAccountant());
   session.data.AddStatement(
       name, PrepareStatement(session, named->statement->text, named->statement->parameter_types),
