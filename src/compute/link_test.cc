@@ -263,12 +263,12 @@ TEST_F(LinkTest, SessionListShowsTheQueryOfARequestInTheGateway) {
 
 TEST_F(LinkTest, SessionListShowsTheQueryOfALongMessageThatWaitsForMemory) {
   RunWithGateway([&](TestGateway& gateway) {
-    gateway.Open(3);
-    gateway.Query(3, "BEGIN; UPDATE t SET v = 0");
-    gateway.Query(1, "BEGIN; TABLE t");
     memory::Accountant& accountant = database_.GetDatabase().GetAccountant();
-    accountant.SetAdmissionCap(0);
     const std::string request = MakeQuery("DELETE FROM t" + std::string(400'000, ' '));
+    // The first long message is admitted in any case.
+    gateway.Send(2, request.substr(0, 10'000));
+    gateway.Query(1, "BEGIN; TABLE t");
+    accountant.SetAdmissionCap(0);
     gateway.Send(1, request.substr(0, pgwire::kInitialInputCreditBytes / 2));
     std::string text;
     for (int attempt = 0; attempt < 2000 && !text.starts_with("DELETE"); ++attempt) {

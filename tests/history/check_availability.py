@@ -101,9 +101,13 @@ def _check_quorum_loss(record: Round, fault: Fault) -> Iterator[Violation]:
                            and transaction.workload not in SIDE_WORKLOADS)
         # A request sent after the timeout has expired must fail at once.
         deadline = max(error_deadline, transaction.last_request_time + TIMEOUT_MARGIN_SECONDS)
-        if transaction.changes_session and transaction.start <= error_deadline:
-            deadline += SESSION_END_GRACE_SECONDS
-        if transaction.is_writer() and deadline < min(transaction.end, fault.healing):
+        is_late = deadline < min(transaction.end, fault.healing)
+        # Only its true reply or the end of its session may come later, whenever the fault heals.
+        if (is_late and transaction.changes_session and transaction.last_request_time <= error_deadline
+                and (transaction.outcome == "acknowledged" or transaction.sqlstate in ("57P01", "57P02"))):
+            deadline = error_deadline + SESSION_END_GRACE_SECONDS
+            is_late = deadline < transaction.end
+        if transaction.is_writer() and is_late:
             yield Violation("late-error", f"no reply by {deadline:.2f}: {transaction.describe()}{context}")
     if read_count == 0 and fault.healing - fault.injected > MAX_STALL_SECONDS:
         yield Violation("stalled-reads", f"no read succeeded in the second half{context}")

@@ -32,7 +32,7 @@ A login has the same choice. A writer without its read lease cannot know whether
 ## Cost
 
 Such a request, and the requests that share its held output, get no error at `commit_timeout`. The wait is bounded, because clients rely on getting some answer: after 15 s more the session ends as before. Terminating the session ends that further wait. It first got 57P02 then, which the history check reported, and now gets 57P01.
-A replaced writer refuses a login 15 s later. The history's `late-error` check allows those 15 s to a transaction that changes its session, and no longer allows its 57P02 earlier.
+A replaced writer refuses a login 15 s later. The history's `late-error` check allows those 15 s only to the acknowledgement or the FATAL error of a transaction that changes its session, and no longer allows its 57P02 earlier.
 
 A connection that TypeORM has returned to its pool stays in its failed block until its next use, which gets the FATAL error. Until then it postpones a move, like any open block.
 

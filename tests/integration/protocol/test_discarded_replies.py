@@ -118,16 +118,25 @@ def test_commit_that_changes_the_session_waits_for_its_outcome(cluster, database
 def test_long_outage_ends_only_sessions_whose_state_is_unknown(cluster, database_url, connect):
     texts = ["SET app.tenant = 2", "SELECT pg_advisory_lock(1)", "LISTEN jobs"]
     changers, reader = [connect("BEGIN", INSERT) for _ in texts], connect("CREATE USER app PASSWORD 'secret'")
-    setter = connect()
+    setters = {request: connect("SET app.tenant = 1") for request in (
+        make_query("SET app.tenant = 2") + SELECT, make_extended_query("SET app.tenant = 2") + SYNC + SELECT,
+        make_query("RESET ALL") + SELECT)}
+    caller, temporary = connect(), connect("SET app.tenant = 1", "CREATE TEMP TABLE scratch ()")
     with ThreadPoolExecutor() as executor, pause_quorum(cluster):
         for client, text in zip(changers, texts):
             client.send(make_query(f"{text}; COMMIT"))
+        temporary.send(make_query("DISCARD ALL"))
         with lose_read_lease(cluster, reader):
-            setter.send(make_query("SELECT set_config('app.tenant', '2', false)"))
+            caller.send(make_query("SELECT set_config('app.tenant', '2', false)"))
+            for request, client in setters.items():
+                client.send(request)
             for login in [executor.submit(psycopg.connect, database_url, **parameters)
                           for parameters in ({}, {"user": "app", "password": "secret"})]:
                 assert "the login cannot be confirmed" in str(login.exception())
-            assert [client.receive() for client in (*changers, setter)] == ["E(57P02) EOF"] * 4
+            assert [client.receive() for client in (*changers, caller, temporary)] == ["E(57P02) EOF"] * 5
+            # The first reply may leave before the query runs.
+            for client in setters.values():
+                assert client.receive().endswith(("E(57P02) EOF", "C(SET) Z(I)", "C(RESET) Z(I)"))
             assert reader.exchange(SELECT) == "E(58000) Z(I)"
 
 
@@ -239,7 +248,9 @@ def test_reset_takes_effect_although_other_replies_are_discarded(cluster, connec
                 make_query("RESET ALL") + SELECT: ""}
     clients = [connect("SET app.tenant = 1") for _ in settings]
     plain, reader = connect("SET app.tenant = 1"), connect()
+    temporary = connect("SET app.tenant = 1", "CREATE TEMP TABLE scratch ()")
     with lose_read_lease(cluster, reader):
+        temporary.send(make_query("DISCARD ALL"))
         for client, request in zip(clients, settings):
             client.send(request)
         assert plain.exchange(make_query("DISCARD ALL")) == "C(DISCARD ALL) Z(I)"
@@ -247,6 +258,11 @@ def test_reset_takes_effect_although_other_replies_are_discarded(cluster, connec
     for client, expected in zip(clients, settings.values()):
         assert "E(" not in client.receive(count=2).split("Z(I)")[0]
         assert f"D({expected})" in client.exchange(make_query("SHOW app.tenant"))
+    # It is a write, which storage may have refused.
+    if not (replies := temporary.receive()).endswith("E(57P02) EOF"):
+        assert replies == "C(DISCARD ALL) Z(I)"
+        assert "D(|t)" in temporary.exchange(
+            make_query("SELECT current_setting('app.tenant'), to_regclass('scratch') IS NULL"))
 
 
 def test_login_waits_for_the_read_lease(cluster, database_url, connect):
