@@ -1,6 +1,7 @@
 """The open bugs of resizing and memory, which the README lists."""
 
 import contextlib
+import time
 
 import psycopg
 import pytest
