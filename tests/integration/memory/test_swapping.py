@@ -134,6 +134,22 @@ def test_procedures_with_many_small_values_finish_together(database_url, holder,
     assert [call.result() for call in calls] == [expected_result] * session_count
 
 
+def test_procedures_that_keep_half_of_the_cap_in_small_values_finish_together(database_url, holder):
+    block = b"""DO $$ BEGIN COMMIT;
+                  PERFORM array_agg(CASE WHEN n = 8000 THEN wait_and_grow()
+                  ELSE repeat('a', 1000 + n * 0) END) IS NULL FROM generate_series(1, 8000) n;
+                END $$"""
+    holder.execute("""CREATE FUNCTION wait_and_grow() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_advisory_xact_lock_shared(0);
+        PERFORM repeat(repeat('b', 1000), 24000 + (random() * 0)::int) < 'a'; RETURN ''; END $$""")
+    with open_sessions(database_url, 3) as sessions:
+        for count, session in enumerate(sessions, 1):
+            session.send_query(block)
+            wait_for_lock_waiters(holder, count)
+        holder.execute("SELECT pg_advisory_unlock(0)")
+        assert {session.get_result().error_message for session in sessions} == {b""}
+
+
 @pytest.mark.heavy
 def test_hundreds_of_procedures_that_fit_alone_finish_together(database_url, holder):
     block = b"""DO $$ BEGIN COMMIT; PERFORM pg_advisory_xact_lock_shared(0);
