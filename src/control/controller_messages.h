@@ -31,8 +31,10 @@ struct RegisterNode {
   int64_t budget_bytes = 0;  // Of an agent. An older one reports it only in its heartbeats.
   // Those whose computes the agent has not found running. Its disk may be a copy of another host's.
   std::vector<DatabaseId> started_database_ids;
+  // The host and port at which a gateway's clients get channel binding, or empty if they get none.
+  std::string channel_binding_address;
   TUSKER_FIELDS(name, role, zone, address, budget_units, storage_nodes, gateway_index, serving_generations,
-                supports_replicas, budget_bytes, started_database_ids)
+                supports_replicas, budget_bytes, started_database_ids, channel_binding_address)
 };
 
 struct ComputeSummary {

@@ -1,4 +1,5 @@
 // The API's routes that create, change and drop databases.
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "common/status.h"
@@ -21,6 +22,17 @@ absl::StatusOr<json> MakeHandoverReply(const absl::Status& status) {
   return MakeEmptyReply(status);
 }
 
+// Whether each of `addresses` is that of a gateway, and all gateways offer channel binding. Any other may be
+// that of a proxy which ends TLS.
+bool OffersChannelBinding(const StateStore& store, const std::string& addresses) {
+  std::set<std::string> gateway_addresses;
+  for (const auto& [name, node] : store.GetNodes()) {
+    if (node.role == control::NodeRole::kGateway) gateway_addresses.insert(node.channel_binding_address);
+  }
+  const std::set<std::string> url_addresses = absl::StrSplit(addresses, ',');
+  return !gateway_addresses.contains("") && std::ranges::includes(gateway_addresses, url_addresses);
+}
+
 }  // namespace
 
 Api::Result Api::MakeUrlReply(const std::string& name, const std::string& password) const {
@@ -29,10 +41,14 @@ Api::Result Api::MakeUrlReply(const std::string& name, const std::string& passwo
 }
 
 std::string Api::FormatUrl(const control::Assignment& assignment, const std::string& password) const {
-  const std::string url = fmt::format("postgresql://{}:{}@{}/{}", assignment.owner_name, password,
-                                      url_options_.address, assignment.database_name);
-  return url_options_.ssl_mode.empty() ? service::RequireTlsOffLoopback(url)
-                                       : url + "?sslmode=" + url_options_.ssl_mode;
+  std::string url = fmt::format("postgresql://{}:{}@{}/{}", assignment.owner_name, password,
+                                url_options_.address, assignment.database_name);
+  url = url_options_.ssl_mode.empty() ? service::RequireTlsOffLoopback(url)
+                                      : url + "?sslmode=" + url_options_.ssl_mode;
+  // That mode alone accepts any server.
+  if (url.ends_with("?sslmode=require") && OffersChannelBinding(store_, url_options_.address))
+    url += "&channel_binding=require";
+  return url;
 }
 
 Api::Result Api::CreateDatabase(const Call& call) {

@@ -337,6 +337,7 @@ absl::Status NodeRegistry::Register(const std::shared_ptr<rpc::Channel>& channel
   record.budget_bytes = request.budget_bytes;
   record.protocol_version = channel->GetPeerVersion();
   record.supports_replicas = request.supports_replicas;
+  record.channel_binding_address = request.channel_binding_address;
   if (stored == nullptr && request.role == NodeRole::kGateway) {
     std::set<uint32_t> used_indexes;
     for (const control::GatewayPeer& peer : MakeRouteUpdate(false).gateways) used_indexes.insert(peer.index);

@@ -201,8 +201,9 @@ struct NodeRecord {
   int64_t budget_bytes = 0;  // Zero if the agent is of an older release.
   // Those under which an agent that has lost this name may still run a database.
   DatabaseGenerations shared_generations;
+  std::string channel_binding_address;  // See control::RegisterNode.
   TUSKER_FIELDS(name, role, zone, address, budget_units, gateway_index, is_draining, protocol_version,
-                supports_replicas, budget_bytes, shared_generations)
+                supports_replicas, budget_bytes, shared_generations, channel_binding_address)
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -70,9 +70,17 @@ absl::Status Gateway::JoinCluster() {
       control::ControllerClient::Handlers{on_message, std::bind_front(&Gateway::MakeHeartbeat, this),
                                           [this](control::RegisterNode& request) {
                                             if (routes_received_.IsSet()) request.gateway_index = own_index_;
+                                            request.channel_binding_address = GetChannelBindingAddress();
                                           }});
   routes_received_.Wait();
   return absl::OkStatus();
+}
+
+std::string Gateway::GetChannelBindingAddress() const {
+  if (!certificate_.has_value() || GetCertificateHash().empty()) return "";
+  // The address for clients usually names every interface.
+  return options_.peer_address.substr(0, options_.peer_address.rfind(':')) + ":" +
+         options_.client_address.substr(options_.client_address.rfind(':') + 1);
 }
 
 control::Heartbeat Gateway::MakeHeartbeat(bool is_first) {

@@ -125,6 +125,7 @@ class Gateway {
   void AdvanceDrain();
   void AcceptClient(std::unique_ptr<io::Stream> stream);
   void HandleMessage(rpc::Channel& channel, const rpc::Message& message);
+  std::string GetChannelBindingAddress() const;
   control::Heartbeat MakeHeartbeat(bool is_first);
   void ApplyRoutes(const control::RouteUpdate& update);
   void ApplyRoute(const control::Route& route);

@@ -7,9 +7,8 @@ namespace tusker::service {
 std::string RequireTlsOffLoopback(const std::string& url) {
   const size_t address_offset = url.find('@') + 1;
   const std::string address = url.substr(address_offset, url.find('/', address_offset) - address_offset);
-  return url.find('?') != std::string::npos || io::IsLoopbackAddress(address)
-             ? url
-             : url + "?sslmode=require&channel_binding=require";
+  return url.find('?') != std::string::npos || io::IsLoopbackAddress(address) ? url
+                                                                              : url + "?sslmode=require";
 }
 
 std::string GetUrlPassword(const std::string& url) {

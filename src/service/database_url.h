@@ -5,9 +5,8 @@
 
 namespace tusker::service {
 
-// Adds sslmode=require and channel_binding=require, unless `url` has parameters or its address is on
-// loopback. Without the first, a client accepts a peer that offers no TLS, and without the second one that
-// relays its login.
+// Adds sslmode=require, unless `url` has parameters or its address is on loopback. Without it, a client
+// accepts a peer that offers no TLS.
 std::string RequireTlsOffLoopback(const std::string& url);
 
 std::string GetUrlPassword(const std::string& url);

@@ -1,4 +1,4 @@
-"""Each driver connects with the URL that is printed for a remote address."""
+"""Each driver connects with a printed URL that requires channel binding."""
 
 import sys
 
@@ -16,6 +16,16 @@ POSTGRES_JS_SCRIPT = """
 SEQUELIZE_SCRIPT = """
     const database = new (require("sequelize"))(process.env.DATABASE_URL, {logging: false});
     database.query("SELECT 1 AS n").then(([[{n}]]) => console.log(n)).then(() => database.close())"""
+TYPEORM_SCRIPT = """
+    const source = new (require("typeorm").DataSource)({type: "postgres", url: process.env.DATABASE_URL});
+    source.initialize().then(() => source.query("SELECT 1 AS n"))
+      .then(([{n}]) => console.log(n)).then(() => source.destroy())"""
+PRISMA_SCRIPT = """
+    const {PrismaPg} = require("@prisma/adapter-pg");
+    new PrismaPg({connectionString: process.env.DATABASE_URL}).connect().then(async (adapter) => {
+      console.log((await adapter.queryRaw({sql: "SELECT 1", args: [], argTypes: []})).rows[0][0]);
+      await adapter.dispose();
+    })"""
 ASYNCPG_SCRIPT = """
 import asyncio, asyncpg, os
 async def main():
@@ -37,17 +47,20 @@ COMMANDS = {
     "postgres.js": ["node", "-e", POSTGRES_JS_SCRIPT],
     "node-postgres": ["node", "-e", NODE_PG_SCRIPT],
     "sequelize": ["node", "-e", SEQUELIZE_SCRIPT],
+    "typeorm": ["node", "-e", TYPEORM_SCRIPT],
+    "prisma": ["node", "-e", PRISMA_SCRIPT],
     "rails": ["ruby", "-e", RAILS_SCRIPT],
 }
+NODE_PG_NAMES = ("node-postgres", "sequelize", "typeorm", "prisma")
 
 
 def test_every_driver_connects(tmp_path, monkeypatch):
-    with Cluster("--gateways", "1", "--node-flag=controller:--client-address=db.invalid:5433") as cluster:
-        url = cluster.run("db", "create", "shop").stdout.strip()
-        url = url.replace("db.invalid:5433", f"localhost:{cluster.port}")
+    with Cluster("--gateways", "1", "--node-flag=controller:--client-sslmode=require") as cluster:
+        url = cluster.create_database("shop").replace("127.0.0.1", "localhost")
+        assert url.endswith("channel_binding=require")
         workspace = Workspace(tmp_path / "clients", url)
         for name, command in COMMANDS.items():
             with monkeypatch.context() as patch:
-                if name in ("node-postgres", "sequelize"):  # They verify the certificate in every mode.
+                if name in NODE_PG_NAMES:  # They verify the certificate in every mode.
                     patch.setenv("NODE_EXTRA_CA_CERTS", str(cluster.data_directory / "gateway.crt"))
                 assert workspace.run(*command) == "1\n", name

@@ -2,7 +2,7 @@
 
 **Symptom.** URLs had no `sslmode`. The gateway refuses remote plaintext, but only the client can refuse another peer that offers no TLS.
 
-**Fix.** A URL whose address is not on loopback has `sslmode=require&channel_binding=require`, also one that an older release saved. A rename keeps the parameters.
+**Fix.** A URL whose address is not on loopback has `sslmode=require`, also one that an older release saved. A new one also has `channel_binding=require` if each of its addresses is that of a gateway, and all gateways have registered with channel binding. A rename keeps the parameters.
 
 | Parameter | Result |
 | --- | --- |
@@ -14,6 +14,7 @@ With such a URL, psql 18, psycopg 2 and 3, asyncpg, Ruby's pg and postgres.js co
 
 **Limit.** asyncpg and postgres.js implement no channel binding, so no URL authenticates the server for them without an authority on the client. Refusing their login would only keep them from the real server.
 
-**Cost.** Behind a load balancer that ends TLS, libpq refuses the default URL, and the controllers need `--client-sslmode`.
+**Attempt that failed.** The first version always added the parameter. An independent test showed that such a URL failed with an Ed25519 certificate, through a proxy that ends TLS, and for two drivers through a gateway of 0.2.0.
+The controller cannot see what is at another address, so a URL with a load balancer's has no channel binding.
 
 **Tests.** `test_printed_urls.py`, `test_driver_urls.py`.

@@ -214,12 +214,13 @@ def test_a_clone_of_a_recovering_source_survives_a_change_of_leader(start_cluste
 def test_a_new_database_survives_a_change_of_leader(start_cluster, action, storage_names):
     """A restarted storage node knows as little of the new volume as one that was never called."""
     cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=1")
-    run_psql(create_with_row(cluster, "source"), FILLER_SQL)
+    run_psql(create_with_row(cluster, "source"), f"{FILLER_SQL}; {FILLER_SQL.replace('filler', 'second')}")
     command = cluster.make_command("db", *action, "target", "--archive-retention", "0")
     names = ["controller-1", *storage_names]
     pids = [node["pid"] for node in cluster.get_nodes() if node["name"] in names]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         next(line for line in process.stderr if "of about" in line)
+        assert "target" in list_databases(cluster, "creating")
         signal_all(pids)
         start_nodes(cluster, *names)
         url, errors = process.communicate(timeout=120)

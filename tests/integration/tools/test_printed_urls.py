@@ -10,7 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from control_plane_support import make_api_caller, query_value, signal_all
+from control_plane_support import make_api_caller, query_value, signal_all, start_nodes, stop_nodes
+
+from support.cluster import wait_until
 
 
 def start_with_remote_address(start_cluster, *controller_flags):
@@ -34,7 +36,7 @@ def test_every_url_of_a_remote_address_requires_tls(start_cluster):
     cluster = start_with_remote_address(start_cluster)
     commands = [("create", "a"), ("clone", "a", "b"), ("password", "a")]
     urls = [cluster.run("db", *command).stdout.strip() for command in commands]
-    assert all(url.endswith("?sslmode=require&channel_binding=require") for url in urls)
+    assert all(url.endswith("?sslmode=require") for url in urls)
     (cluster.data_directory / "urls/a.url").write_text(urls[2].split("?")[0])  # As an older release saved it.
     assert cluster.run("db", "url", "a").stdout.strip() == urls[2]
     assert query_value(replace_address(urls[2], cluster.port), "SELECT current_database()") == "a"
@@ -57,12 +59,26 @@ def accept_any_login(listener, cluster):
 
 
 def test_a_printed_url_refuses_a_server_that_does_not_know_the_password(start_cluster):
-    cluster = start_with_remote_address(start_cluster)
-    url = cluster.run("db", "create", "a").stdout.strip()
+    cluster = start_cluster("--gateways", "1", "--node-flag=controller:--client-sslmode=require")
+    url = cluster.create_database("a")
+    assert query_value(url, "SELECT 1") == 1
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as executor:
         executor.submit(accept_any_login, listener, cluster)
         with pytest.raises(psycopg.OperationalError, match="channel binding required"):
-            psycopg.connect(replace_address(url, listener.getsockname()[1]), gssencmode="disable").close()
+            psycopg.connect(url, port=listener.getsockname()[1], gssencmode="disable").close()
+
+
+def test_a_url_requires_no_channel_binding_while_one_gateway_offers_none(start_cluster):
+    cluster = start_cluster("--gateways", "2", "--node-flag=controller:--client-sslmode=require")
+    stop_nodes(cluster, "gateway-2")
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=localhost",
+                    "-keyout", "gateway.key", "-out", "gateway.crt"], cwd=cluster.data_directory, check=True)
+    start_nodes(cluster, "gateway-2")
+    wait_until(lambda: cluster.get_node("gateway-2")["state"] == "up")
+    cluster.create_database("a")
+    wait_until(lambda: cluster.run("db", "password", "a").stdout.endswith("?sslmode=require\n"))
+    stop_nodes(cluster, "gateway-1")
+    assert query_value(cluster.run("db", "url", "a").stdout.strip(), "SELECT 1") == 1
 
 
 def test_a_rename_keeps_the_configured_sslmode(start_cluster):

@@ -14,7 +14,8 @@ public class JdbcCheck {
   public static void main(String[] arguments) throws Exception {
     URI url = new URI(arguments[0]);
     String[] credentials = url.getUserInfo().split(":", 2);
-    String jdbcUrl = "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() + "?sslmode=require";
+    String jdbcUrl = "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() +
+        "?sslmode=require&channel_binding=require";  // As in a printed URL.
     try (Connection connection = DriverManager.getConnection(jdbcUrl, credentials[0], credentials[1])) {
       assert connection.isValid(60);
       checkTypes(connection);
