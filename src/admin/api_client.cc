@@ -108,9 +108,13 @@ service::HttpResponse ApiClient::Send(const std::string& method, const std::stri
                                      idempotency_key};
   int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
   absl::StatusOr<service::HttpResponse> response;
+  // The last refusal by a leader in this round of the controllers, which says more than a standby's.
+  std::optional<service::HttpResponse> leader_response;
+  size_t leader_index = 0;
   io::RunOnFiber(thread_.GetLoop(), [&] {
     for (size_t attempt_count = 1;; ++attempt_count) {
       const size_t index = controller_index_;
+      if (index == leader_index) leader_response.reset();
       // A controller that hangs must not use up the request's timeout while another one leads.
       const bool needs_probe = controllers_.size() > 1;
       if (needs_probe)
@@ -120,6 +124,10 @@ service::HttpResponse ApiClient::Send(const std::string& method, const std::stri
             request, method == "GET" ? std::max(timeout_ns, kProbeTimeoutNs) : kRequestTimeoutNs);
         if (may_have_arrived != nullptr && !service::IsUnsentRequestError(response.status()))
           *may_have_arrived = true;
+        if (response.ok()) {
+          leader_response = *response;
+          leader_index = index;
+        }
       }
       if (!IsUnavailable(response)) return;
       if (const auto reason = FindProgressReason(response)) {
@@ -129,7 +137,10 @@ service::HttpResponse ApiClient::Send(const std::string& method, const std::stri
         continue;
       }
       controller_index_ = (index + 1) % controllers_.size();
-      if (attempt_count >= controllers_.size() && io::GetMonotonicNs() >= deadline_ns) return;
+      if (attempt_count >= controllers_.size() && io::GetMonotonicNs() >= deadline_ns) {
+        if (leader_response) response = *leader_response;
+        return;
+      }
       io::SleepFor(kPollIntervalNs);
     }
   });

@@ -146,7 +146,7 @@ void Auditor::Audit(const storage::NodeStatusRequest& request, std::vector<stora
 
 Auditor::Inventory Auditor::TakeInventory(const storage::NodeStatusRequest& request,
                                           std::vector<storage::Member> nodes) {
-  Inventory inventory;
+  Inventory inventory{.is_complete = request.includes_all_volumes};
   while (!nodes.empty()) {
     // A record that is newer than etcd's may have members that etcd does not know.
     std::vector<storage::Member> discovered_nodes;
@@ -186,19 +186,12 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
     // Fewer copies could not be opened. They are those of nodes that were replaced before a purge.
     const bool is_known_or_openable =
         store_.FindDatabase(id) != nullptr || copies.size() >= storage::kReadQuorum;
-    const size_t silent_count = std::ranges::count_if(
-        newest.status.members,
-        [&](const storage::Member& member) { return !inventory.answering_names.contains(member.name); });
-    // An adoption publishes the record, and the silent members may have replaced its password or state since.
-    if (is_known_or_openable &&
-        (silent_count == 0 || CountUsedCopies(copies, newest.status.members) >= storage::kReadQuorum)) {
-      sources.push_back(&newest);
-    } else if (store_.FindDatabase(id) == nullptr && nodes_.IsRetained(id)) {
-      // Its compute runs, so it was not purged. It needs a record to keep its name, or to be purged or
-      // restored.
-      sources.push_back(&newest);
+    const size_t silent_count = inventory.CountSilentNodes(newest.status.members);
+    // A compute that runs shows that there was no purge either.
+    if (is_known_or_openable || nodes_.IsRetained(id)) sources.push_back(&newest);
+    // The silent members may have replaced the record's password or state since.
+    if (!is_known_or_openable || !inventory.HasNewestRecord(id, newest.status.members))
       unconfirmed_ids.insert(id);
-    }
     if (is_known_or_openable || copies.size() + silent_count >= storage::kReadQuorum)
       newer_versions_.emplace(newest.status.database_name, std::pair(id, version));
   }
@@ -247,6 +240,11 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
                record.assignment.database_name != holder->assignment.database_name;
       });
       if (newer != records.end() && !fleet_.ReleaseOutdatedName(*newer).ok()) return;
+      // Its rename would publish the holder's record, although silent nodes may have one with another name.
+      if (newer == records.end() && holder != nullptr &&
+          !store_.IsRecordCurrent(holder->assignment.database_id) &&
+          !inventory.HasNewestRecord(holder->assignment.database_id, holder->assignment.members))
+        continue;
     }
     io::ForEachConcurrently(batch.size(), kMaxFiberCount, [&](size_t index) {
       const DatabaseRecord& record = batch[index];
@@ -264,6 +262,18 @@ size_t Auditor::CountUsedCopies(const std::vector<Copy>& copies,
   return std::ranges::count_if(copies, [&](const Copy& copy) {
     return storage::FindMember(members, copy.node.name) != nullptr && IsUsedCopy(copy.status);
   });
+}
+
+size_t Auditor::Inventory::CountSilentNodes(const std::vector<storage::Member>& members) const {
+  return std::ranges::count_if(
+      members, [&](const storage::Member& member) { return !answering_names.contains(member.name); });
+}
+
+bool Auditor::Inventory::HasNewestRecord(control::DatabaseId id,
+                                         const std::vector<storage::Member>& members) const {
+  const auto copies = volumes.find(id);
+  if (copies == volumes.end()) return is_complete && CountSilentNodes(members) == 0;
+  return CountSilentNodes(members) == 0 || CountUsedCopies(copies->second, members) >= storage::kReadQuorum;
 }
 
 absl::Status Auditor::RegisterNodesOf(const DatabaseRecord& record) {

@@ -38,9 +38,14 @@ class Auditor {
     storage::VolumeStatus status;
   };
   struct Inventory {
+    bool is_complete = false;  // The nodes were asked for all volumes.
     std::set<std::string> polled_names;
     std::set<std::string> answering_names;
     std::map<control::DatabaseId, std::vector<Copy>> volumes;
+
+    size_t CountSilentNodes(const std::vector<storage::Member>& members) const;
+    // False if those of `members` that have not answered may have a newer record than all that have.
+    bool HasNewestRecord(control::DatabaseId id, const std::vector<storage::Member>& members) const;
   };
 
   // `extra_nodes` are polled even if they are unknown or believed to be down.

@@ -210,15 +210,26 @@ absl::Status Fleet::ReleaseOutdatedName(const DatabaseRecord& newer_record) {
   return store_.PutDatabase(std::move(record), {});
 }
 
-absl::Status Fleet::StoreUnconfirmedRecord(const DatabaseRecord& record) {
-  const control::Assignment& assignment = record.assignment;
-  const auto lock = LockName(assignment.database_name);
-  if (record.state != DatabaseState::kReady ||
-      store_.FindDatabaseOrTombstone(assignment.database_id) != nullptr ||
-      !CheckNameIsFree(assignment.database_name).ok())
+absl::Status Fleet::StoreUnconfirmedRecord(DatabaseRecord record) {
+  const control::DatabaseId id = record.assignment.database_id;
+  const std::string name = record.assignment.database_name;
+  const auto lock = LockName(name);
+  const DatabaseRecord* const holder = store_.FindLiveDatabase(name);
+  const bool has_name =
+      record.state != DatabaseState::kReady ||
+      (holder != nullptr ? holder->assignment.database_id == id : CheckNameIsFree(name).ok());
+  if (!has_name || GetStoredVersion(id) >= record.version || store_.GetTombstones().contains(id))
     return absl::OkStatus();
-  LogWarning("restoring the unconfirmed record of database {}", assignment.database_name);
-  return store_.PutDatabase(record);
+  std::set<std::string> hosts = {record.host};
+  if (const DatabaseRecord* stored = store_.FindDatabase(id)) {
+    hosts.insert(stored->host);
+    RestorePrewarmStatements(*stored, record);
+  }
+  LogWarning("restoring the unconfirmed record of database {}", name);
+  store_.ForgetAudit(id);
+  TUSKER_RETURN_IF_ERROR(store_.PutDatabase(std::move(record)));
+  for (const std::string& host : hosts) nodes_.ResendAssignments(host);
+  return absl::OkStatus();
 }
 
 absl::Status Fleet::AdoptRecord(DatabaseRecord record) {

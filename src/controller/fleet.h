@@ -137,8 +137,9 @@ class Fleet {
   // Stores and publishes `record`, unless GetStoredVersion is at least its version. If two ready databases
   // then have one name, the one with the lower version gets its id appended.
   absl::Status AdoptRecord(DatabaseRecord record);
-  // Stores the record of an unknown database if its name is free. It is published once it is audited.
-  absl::Status StoreUnconfirmedRecord(const DatabaseRecord& record);
+  // Like AdoptRecord, but as if the record were a snapshot's: it is published only once it is audited. Does
+  // nothing if another database has its name.
+  absl::Status StoreUnconfirmedRecord(DatabaseRecord record);
   // Frees the name of a record that AdoptRecord is about to replace. Nothing is published, and neither its
   // version nor its generation changes.
   absl::Status ReleaseOutdatedName(const DatabaseRecord& newer_record);

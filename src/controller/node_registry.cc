@@ -442,6 +442,10 @@ void NodeRegistry::PublishAuditedRecords() {
   if (!update.routes.empty()) SendToGateways(update);
 }
 
+void NodeRegistry::ResendAssignments(const std::string& host) {
+  if (const auto& agent = states_[host].channel) SendAssignments(*agent, host);
+}
+
 void NodeRegistry::SendAssignments(rpc::Channel& channel, const std::string& host) {
   // An etcd without storage nodes has lost its state, and none of the agent's storage nodes has answered.
   control::HostUpdate update{.is_complete = HasStorageNodes()};

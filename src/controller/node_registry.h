@@ -73,6 +73,8 @@ class NodeRegistry {
   // An unaudited record may be from a snapshot, and would bring back a password or a dropped database. So its
   // hosts keep what they have. This sends the records that have been audited since, without waiting.
   void PublishAuditedRecords();
+  // Sends an agent that is connected what it gets when it registers.
+  void ResendAssignments(const std::string& host);
   // Tells a host, without waiting, that a database which it may expect does not come. A standby stays.
   void WithdrawAssignment(control::DatabaseId id, const std::string& host);
   control::Route MakeRoute(const DatabaseRecord& record);

@@ -5,8 +5,12 @@
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | `db password` reached three storage nodes, and after a restore the leader reached the other three. The previous password returned for good. | Three nodes stored a password, and three confirmed a record. | It needs four. |
-| One node answered with a record that was newer than the snapshot's, but older than that of the other five. It was published, so a database that had been dropped and undropped stopped serving. The same attempt with a replaced password failed: the password stayed refused. | Any newer record of a known database was adopted, and an adoption publishes. | An adoption needs three used copies, or an answer from every member. |
+| One node answered with a record that was newer than the snapshot's, but older than that of the other five. It was published, so a database that had been dropped and undropped stopped serving. The same attempt with a replaced password failed: the password stayed refused. | Any newer record of a known database was adopted, and an adoption publishes. | With fewer than three used copies and a silent member, the record is stored but not published. |
+
+**A mistake on the way,** found by the independent test of this fix. At first such a record was ignored. A restore in place then inherited the snapshot's password, although two nodes had the new one.
+And the snapshot's name stayed taken, so the adoption of that name's next holder renamed and published the stale record, which locked out the database's clients.
+That could already happen with all six nodes silent. A record now waits for a name whose holder is unconfirmed.
 
 **Cost.** `db password` is refused with three nodes down, when no commit is possible either.
 
-**Tests.** `test_a_password_is_not_replaced_without_the_storage_nodes[3]`, `test_one_lagging_copy_does_not_undo_an_undrop`.
+**Tests.** `test_a_password_is_not_replaced_without_the_storage_nodes[3]`, `test_one_lagging_copy_does_not_undo_an_undrop`, `test_a_reused_name_does_not_publish_the_record_of_its_previous_holder`, `test_a_restore_in_place_keeps_the_password_that_two_surviving_nodes_have`.

@@ -6,8 +6,6 @@
 
 **Fix.** A repair needs a current record: three used copies without a newer one. So do `db rebuild`, the release of a withheld assignment, and a restore in place that names another database's id.
 
-**What remains,** by reading. If an adopted record takes the name of a database whose own nodes are silent, that one is renamed to `NAME-ID` at once, which restarts its compute.
-
 **Cost.** None. A rebuild needs those three copies anyway.
 
 **Test.** `test_a_snapshot_from_during_a_rebuild_stops_no_database`.

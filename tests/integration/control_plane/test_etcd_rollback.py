@@ -9,7 +9,8 @@ import time
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, list_databases, query_value, start_nodes, stop_nodes
+from control_plane_support import (call_api, create_with_row, list_databases, query_value, start_nodes,
+                                   stop_nodes)
 from fault_support import FaultShim, Proxy
 from test_fleet_reports import make_request_sender
 from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
@@ -74,7 +75,7 @@ def test_a_revoked_token_is_refused_before_the_agents_that_a_snapshot_lacks_regi
 
 
 def test_a_revocation_is_not_confirmed_before_most_storage_nodes_have_it(start_cluster):
-    cluster = start_cluster("--gateways", "1")
+    cluster = start_cluster("--gateways", "1", "--controllers", "3")
     token = create_token(cluster, "contractor", "--scope", "admin")
     stop_nodes(cluster, *STORAGE_NAMES[:3])
     result = cluster.run("token", "revoke", "contractor", check=False)
@@ -338,3 +339,50 @@ def test_a_snapshot_from_during_a_rebuild_stops_no_database(start_cluster, tmp_p
             wait_until(lambda: send_request("PATCH", "/v1/databases/shop", {"max_units": 3}) == 200)
             assert cluster.get_database_status("shop")["pid"] == pid
             session.execute("INSERT INTO t VALUES (2)")
+
+
+@pytest.mark.parametrize("silent_count", [4, 6])
+def test_a_reused_name_does_not_publish_the_record_of_its_previous_holder(start_cluster, tmp_path,
+                                                                          silent_count):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12", "--no-archive")
+    create_with_row(cluster, "shop")
+    save_snapshot(cluster)
+    cluster.run("db", "rename", "shop", "reports")
+    url = cluster.run("db", "password", "reports").stdout.strip()
+    members = cluster.get_database_status("reports")["storage_nodes"]
+    stop_nodes(cluster, *members)  # So the next database gets the other six.
+    wait_until(lambda: not any(node["state"] == "up" and node["name"] in members
+                               for node in call_api(cluster, "GET", "/v1/nodes")["nodes"]))
+    new_url = create_with_row(cluster, "shop", 2)
+    start_nodes(cluster, *members)
+    shim = FaultShim(tmp_path)
+    with contextlib.ExitStack() as stack, psycopg.connect(url, autocommit=True) as session:
+        proxies = [stack.enter_context(Proxy(cluster.get_node(name)["address"]))
+                   for name in members[:silent_count]]
+        for proxy in proxies:
+            shim.set_fault(f"port-{proxy.target_port}", proxy.port)
+            proxy.is_open.clear()
+        replace_etcd(cluster, restores_snapshot=True, environment=shim.get_environment())
+        wait_until(lambda: all(cluster.get_node(name)["state"] == "up" for name in ("agent-1", "gateway-1")))
+        wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+        assert [query_value(each, "TABLE t") for each in (url, new_url)] == [1, 2]
+        for proxy in proxies:
+            proxy.is_open.set()
+        send_request = make_request_sender(cluster)
+        for name in "reports", "shop":
+            wait_until(lambda: send_request("PATCH", f"/v1/databases/{name}", {"max_units": 3}) == 200)
+        assert [query_value(each, "TABLE t") for each in (url, new_url)] == [1, 2]
+        assert session.execute("TABLE t").fetchall() == [(1,)]
+
+
+def test_a_restore_in_place_keeps_the_password_that_two_surviving_nodes_have(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12")
+    create_with_row(cluster, "shop")
+    cluster.run("db", "restore", "shop", "--at", "latest", "--to", "copy")  # So the archive has the row.
+    save_snapshot(cluster)
+    url = cluster.run("db", "password", "shop").stdout.strip()
+    status = cluster.get_database_status("shop")
+    stop_nodes(cluster, "controller-1", *status["storage_nodes"][:4])
+    replace_etcd(cluster, restores_snapshot=True)
+    cluster.run("db", "restore", f"shop.{status['id']}", "--at", "latest", "--in-place")
+    assert query_value(url, "TABLE t") == 1

@@ -1,0 +1,11 @@
+# A standby's "does not lead" hid why the leader refused a command
+
+**Found by** the independent test of the revocation of tokens, in two of four commands.
+
+**Cause.** The command line tries the controllers in turn while they answer HTTP 503, and reported whichever answer came last.
+
+**Fix.** It reports the leader's answer from the last round.
+
+**Cost.** None.
+
+**Test.** `test_a_revocation_is_not_confirmed_before_most_storage_nodes_have_it`, with three controllers. Without the fix it fails only if a standby answers last.
