@@ -38,8 +38,7 @@ FiberBudget::FiberBudget(memory::Accountant& accountant)
     : accountant_(accountant),
       max_stack_count_(GetMaxStackCount()),
       reservation_(accountant, memory::Consumer::kStacks) {
-  // Trimmed stacks would make up for that mutation in the simulator, whose stacks are shallow.
-  if (!IsMutationEnabled("admit_without_room_for_stacks")) accountant.SetStackChargeBytes(kStackChargeBytes);
+  accountant.SetStackChargeBytes(kStackChargeBytes);
 }
 
 void FiberBudget::AddParkedJob() {

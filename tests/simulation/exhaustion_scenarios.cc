@@ -44,6 +44,7 @@ class ExhaustionRun {
   // Every session sends a message above the base window, whose parser needs a budget. After the first have
   // been admitted, forced charges take all of the capacity.
   void RunMessageFlood() {
+    accountant_.SetStackChargeBytes(0);  // Admission alone must leave room, as for stacks too deep to trim.
     for (int64_t count = generator_.DrawUniform(300, 400); count > 0; --count)
       StartSession([this](Session& session) { RunMessage(session); });
     scheduler_.RunFor(kMillisecond * 3 / 2);

@@ -44,6 +44,11 @@ void StoreRemainingRows(ActiveSession& session, Portal& cursor) {
       [&] { ReopenCursor(session, cursor); });
   TUSKER_CHECK(outcome == RunOutcome::kCompleted);
   cursor.position = position;
+  // Nothing reclaims or swaps out these rows, so they stay in memory only while the operators need little.
+  const memory::Accountant& accountant = session.data.database.GetAccountant();
+  if (cursor.stored_rows != nullptr &&
+      accountant.GetUsedBytes(memory::Consumer::kOperators) > accountant.GetOperatorBudgetBytes())
+    cursor.stored_rows->TrySpill();
 }
 
 // False for an error that tells of the session or the server, and not of the query's rows.
