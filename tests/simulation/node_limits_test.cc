@@ -459,6 +459,35 @@ TEST(NodeLimitsTest, AFullNodeTakesNoFreedPagesFromAPeerThatIsBehindIt) {
   EXPECT_EQ(FindFailure(2, body), "");
 }
 
+// Nearly every page is repaired. Each checkpoint starts several merges, which leave each other no room.
+TEST(NodeLimitsTest, FoldsThatHaveFailedTogetherAreRepeatedInTurn) {
+  const auto body = [](uint64_t seed) {
+    constexpr size_t kPageCount = 256;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    options.node.runs.pages_per_partition = 64;
+    options.node.runs.runs_in_first_tier = 4;
+    options.node.max_delta_bytes = 4000;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 0, kPageCount, kIncompressible, 8000);
+    cluster.GetScheduler().RunFor(3 * kSecond);
+    CrashNodes(cluster, "A");
+    for (const auto& [path, content] : node.disk.TakeSnapshot()) {
+      for (uint64_t offset = 8000; path.ends_with(".run") && offset + 12 * kKiB < content.size_bytes;
+           offset += 4000)
+        node.disk.FlipBit(path, offset);
+    }
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes() + (1000 + static_cast<int64_t>(seed) * 25) * kKiB);
+    StartNodes(cluster, "A");
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+    if (GetRarePathCount("page_repaired") < 200)
+      FailRun("only {} pages were repaired", GetRarePathCount("page_repaired"));
+  };
+  EXPECT_EQ(FindFailure(8, body), "");
+}
+
 // Too few pages of each volume change for an ordinary fold, and each page copy has only one step.
 TEST(NodeLimitsTest, ManySmallCopiesCatchUpWithLittleFreeSpace) {
   const auto body = [](uint64_t seed) {

@@ -71,9 +71,11 @@ void Compactor::ReviewUntilIdle() {
     }
     // A plan stays in `constraints_` until here, because PlanMerge may have a layout from before its end.
     for (const auto& [plan, status] : std::exchange(finished_merges_, {})) {
-      if (!status.ok() && plan->is_fold)
+      // A merge from before the space was low may have failed for the space that others took.
+      const bool has_failed = !status.ok() && (plan->runs_alone || !is_space_low_);
+      if (has_failed && plan->is_fold)
         constraints_.failed_partition_indexes.insert(plan->partition_indexes.front());
-      if (!status.ok() && !plan->is_fold)
+      if (has_failed && !plan->is_fold)
         constraints_.failed_file_numbers.insert(plan->inputs.back()->GetRecord().number);
       constraints_.running_plans.erase(plan);
       needs_plan = true;
@@ -113,6 +115,7 @@ bool Compactor::StartMerges() {
     }
     if (next_plan->compression == Compression::kDense)
       constraints_.dense_partition_index = uint64_t{next_plan->partition_indexes.front()} + 1;
+    next_plan->runs_alone = constraints_.is_space_low;
     const auto plan =
         constraints_.running_plans.insert(constraints_.running_plans.end(), *std::move(next_plan));
     resources_.store.fibers.Start([this, owner = shared_from_this(), plan] {

@@ -14,7 +14,8 @@ struct MergePlan {
   std::vector<uint32_t> partition_indexes;       // Ascending. A fold has one.
   uint64_t sequence = 0;                         // The output includes the runs through this one.
   Compression compression = Compression::kFast;  // A fold with kDense rewrites every other image.
-  double urgency = 1;  // Of a fold: how many times its threshold the partition has reached.
+  double urgency = 1;       // Of a fold: how many times its threshold the partition has reached.
+  bool runs_alone = false;  // See MergeConstraints::is_space_low.
 };
 
 struct MergeEnvironment {
