@@ -137,3 +137,24 @@ def test_views_with_a_default_collation_beside_a_cast_to_name_keep_their_rows():
 
     with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
         assert [connection.execute(f"TABLE v{index}").fetchall() for index in range(len(queries))] == expected
+
+
+def test_indexes_on_changed_types_refuse_duplicates():
+    keys = ["flag::char(1)", "fold_dynamic(label)", "fold_array(label)",
+            "lower(aliases[1] || label)", "lower((aliases || label::name)[2])"]
+
+    def prepare(connection):
+        connection.execute("""
+            CREATE FUNCTION fold_dynamic(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+              DECLARE key text; BEGIN EXECUTE 'SELECT lower($1::name)' INTO key USING $1; RETURN key; END$$;
+            CREATE FUNCTION fold_array(text) RETURNS text IMMUTABLE
+              RETURN lower(array_to_string('{x}'::name[], ',') || $1);
+            CREATE TABLE person AS SELECT ''::"char" AS flag, 'É' AS label, '{É}'::name[] AS aliases""")
+        for index, key in enumerate(keys):
+            connection.execute(f"CREATE TABLE t{index} AS TABLE person")
+            connection.execute(f"CREATE UNIQUE INDEX ON t{index} (({key}))")
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        for index, key in enumerate(keys):
+            insert = f"INSERT INTO t{index} TABLE person ON CONFLICT DO NOTHING"
+            assert connection.execute(insert).rowcount == 0, key

@@ -14,6 +14,8 @@ Found by the independent comparison of single sessions with PostgreSQL.
   - A stored `ON CONFLICT` target still got the `COLLATE`, and failed with 42P10. It now stays unchanged, like its index. `test_stored_conflict_target_with_a_cast_to_name_matches_its_index` covers it.
   - A third test found that `COALESCE` renamed a view's column and refused a set-returning function, and that a subquery's column with `COLLATE "default"` changed the keys of an index.
     The wrapper is now `GREATEST`, a cast that names its column gets none, and an index on a routine with that clause is compared with its table.
+  - It also found stale indexes on a `name[]`, on a cast inside `EXECUTE`, and on a cast of an [empty `"char"`](empty-char-equals-empty-string.md). They now count as outdated.
+    We rejected counting every index of 0.2.0 on an expression: until its comparison, an outdated index is written by ce991b7's rules, and a unique one is rebuilt by its first writer.
 - **Second fix.** Parameters and variables of a string body, fields, items of `FROM`, routines' sets and arrays, and columns of `CREATE TABLE AS` now follow PostgreSQL too. Indexes on such routines are compared, and
   generated columns are [repaired](../upgrades/generated-columns-keep-stale-values.md). A stored item of `FROM` gets the `GREATEST`, because no `COLLATE` can stand there. A set cannot, and takes the new meaning.
 - **What remains.** PostgreSQL binds an SQL-standard body before it knows the arguments, so a `text` parameter there never has "C". Here it does, as in 0.2.0. Changing that would leave 0.2.0's unique indexes

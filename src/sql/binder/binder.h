@@ -28,8 +28,8 @@ struct BindContext {
   NameBindings* bindings = nullptr;
   const Table* defined_view = nullptr;  // The view whose own query is being bound, if any.
   // For the keys of an index that an earlier release built: parameters, variables and their fields have the
-  // default collation, every name has "C", and NULLIF widens its first argument. It passes on to the
-  // routines that are called, at any depth.
+  // default collation, every name has "C" but no array of names, and NULLIF widens its first argument. It
+  // passes on to the routines that are called, at any depth.
   bool ignores_routine_collations = false;
 };
 

@@ -18,7 +18,7 @@ bool HasCollatableOperand(std::span<BoundExpression* const> operands) {
 
 // Whether `operand` has "C" from its column, its subquery or its type, and not from its arguments.
 bool HasOwnAsciiCollation(const BoundStatement& statement, const BoundExpression& operand) {
-  if (statement.has_ascii_names && operand.type.oid == oid::kName) return true;
+  if (statement.has_ascii_names && IsNameType(operand.type.oid)) return operand.type.oid == oid::kName;
   if (operand.collate_clause == CollationKind::kImplicitDefault) return false;
   if (operand.kind == ExpressionKind::kColumn) return statement.columns[operand.index].has_ascii_collation;
   if (operand.subquery != nullptr)

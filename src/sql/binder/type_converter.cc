@@ -192,9 +192,6 @@ BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type tar
   }
   BoundExpression* result = MakeNode(Kind::kCast, target, {expression});
   result->is_explicit = is_explicit;
-  if (IsNameType(target.oid) && context_.ignores_routine_collations && is_explicit &&
-      !HasAsciiCollation(statement_, {&result, 1}))
-    result->collate_clause = CollationKind::kImplicitAscii;
   return result;
 }
 

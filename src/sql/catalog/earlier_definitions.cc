@@ -352,7 +352,8 @@ bool MayHaveChangedName(const Routine& routine, const std::string& body) {
   // AddNameCollations keeps the meaning of a stored cast, but not of every item of FROM.
   const bool is_string = routine.body_form == RoutineBodyForm::kString;
   return IsName(routine.result_type) || (is_string && std::ranges::any_of(routine.GetInputTypes(), IsName)) ||
-         contains("\"default\"") || contains("c.utf8") ||
+         contains("\"default\"") || contains("c.utf8") || contains("name[]") ||
+         (contains("execute") && contains("name")) ||
          ((is_string || contains("from")) && MayUseNameType(body));
 }
 
@@ -370,12 +371,18 @@ bool MayReachChangedBody(const CatalogSnapshot& catalog, const Index& index, uin
         continue;
       const std::string& body = bodies.emplace_back(absl::AsciiStrToLower(routine->body));
       if ((HasCollations() && MayHaveChangedName(*routine, body)) ||
+          body.find("\"char\"") != std::string::npos ||
           (routine->body_form == RoutineBodyForm::kString && semantics_version == 0 &&
            body.find("nullif") != std::string::npos))
         return true;
     }
   }
   return false;
+}
+
+bool MayIndexChangedType(const CatalogSnapshot& catalog, const Table& table, const Index& index) {
+  const auto uses_type = [&](const std::string& text) { return MayUseChangedType(catalog, table, text); };
+  return uses_type(index.predicate) || std::ranges::any_of(index.keys, uses_type, &IndexKey::expression);
 }
 
 // These return whether the object has changed.
@@ -411,7 +418,8 @@ bool UpgradeObject(const CatalogSnapshot& catalog, Table& table) {
     const auto has_changed_name = [&](const std::string& text) {
       return HasCollations() && AddNameCollations(catalog, text, TextForm::kIndexExpression).has_value();
     };
-    if (MayReachChangedBody(catalog, index, table.semantics_version) || has_changed_name(index.predicate) ||
+    if (MayReachChangedBody(catalog, index, table.semantics_version) ||
+        MayIndexChangedType(catalog, table, index) || has_changed_name(index.predicate) ||
         std::ranges::any_of(index.keys, has_changed_name, &IndexKey::expression))
       has_changed |= std::exchange(index.has_current_functions, false);
   }
@@ -431,7 +439,8 @@ bool HasNameCollationToAdd(const CatalogSnapshot& catalog, Object& object) {
 
 uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Table& table) {
   const bool has_changed_index = std::ranges::any_of(table.indexes, [&](const Index& index) {
-    return MayReachChangedBody(catalog, index, /*semantics_version=*/1);
+    return MayReachChangedBody(catalog, index, /*semantics_version=*/1) ||
+           MayIndexChangedType(catalog, table, index);
   });
   return has_changed_index || HasNameCollationToAdd(catalog, table) ? 2 : 1;
 }

@@ -46,6 +46,10 @@ bool MayUseBackReference(const ast::Expression& node) {
          }) != pattern->text.end();
 }
 
+bool IsCastToBpchar(const ast::Expression& node) {
+  return node.kind == ast::ExpressionKind::kCast && node.type->name.name == "bpchar";
+}
+
 bool ContainsNode(const std::string& text, bool (*is_match)(const ast::Expression&)) {
   if (text.empty()) return false;
   memory::Arena arena;
@@ -58,8 +62,9 @@ bool ContainsNode(const std::string& text, bool (*is_match)(const ast::Expressio
 // Only the databases that 0.1.0 created have this locale, in which all collations are the same.
 bool IsAsciiDatabase() { return GetCharacterLocale() == CharacterLocale::kAscii; }
 
-bool MayHaveChangedResult(const CatalogSnapshot& catalog, const std::string& text) {
-  return CallsRoutine(catalog, text) || ContainsNode(text, MayUseBackReference) ||
+bool MayHaveChangedResult(const CatalogSnapshot& catalog, const Table& table, const std::string& text) {
+  return CallsRoutine(catalog, text) || MayUseChangedType(catalog, table, text) ||
+         ContainsNode(text, MayUseBackReference) ||
          ContainsNode(text, IsAsciiDatabase() ? IsChangedFunction : MayHaveChangedCollation);
 }
 
@@ -77,6 +82,19 @@ bool CallsRoutine(const CatalogSnapshot& catalog, const Index& index) {
          });
 }
 
+bool MayUseChangedType(const CatalogSnapshot& catalog, const Table& table, const std::string& text) {
+  const auto may_use_type = [&](Oid type_oid, std::string_view type_name) {
+    return text.find(type_name) != std::string::npos ||
+           std::ranges::any_of(table.columns, [&](const Column& column) {
+             return column.type_oid == type_oid && !column.is_dropped &&
+                    std::ranges::count(FindReferences(catalog, text).column_names, column.name) > 0;
+           });
+  };
+  return (!IsAsciiDatabase() && may_use_type(oid::kNameArray, "::name[]")) ||
+         (may_use_type(oid::kChar, "\"char\"") &&
+          (ContainsNode(text, IsCastToBpchar) || CallsRoutine(catalog, text)));
+}
+
 bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index) {
   if (!index.is_valid) return false;
   const auto calls_routine = [&](const std::string& text) { return CallsRoutine(catalog, text); };
@@ -84,13 +102,17 @@ bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index) {
       std::ranges::any_of(index.keys, calls_routine, &IndexKey::expression))
     return true;
   if (index.has_current_functions) return false;
-  const auto has_changed = [&](const std::string& text) { return MayHaveChangedResult(catalog, text); };
+  const Table* table = catalog.FindIndex(index.oid).table;
+  const Table no_columns;  // For an index that is being created or has been dropped.
+  const auto has_changed = [&](const std::string& text) {
+    return MayHaveChangedResult(catalog, table != nullptr ? *table : no_columns, text);
+  };
   return has_changed(index.predicate) || std::ranges::any_of(index.keys, has_changed, &IndexKey::expression);
 }
 
-bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Column& column) {
+bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Table& table, const Column& column) {
   return !column.has_current_functions && !column.is_dropped &&
-         MayHaveChangedResult(catalog, column.generation_expression);
+         MayHaveChangedResult(catalog, table, column.generation_expression);
 }
 
 bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Column& column) {

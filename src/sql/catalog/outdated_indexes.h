@@ -18,10 +18,14 @@ bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index);
 
 // Whether an earlier release may have computed other values for a generated column, for the same reasons. See
 // ddl/generated_column_upgrade.h.
-bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Column& column);
+bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Table& table, const Column& column);
 // Whether BindContext::ignores_routine_collations is the way to find its earlier values. Otherwise it calls a
 // built-in function whose earlier version is gone, and no routine that could have been replaced.
 bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Column& column);
+
+// Whether `text`, a stored expression of `table`, may use a type whose rules have changed since 0.2.0: name[]
+// now has the collation "C", and an empty "char" as bpchar no longer equals ''.
+bool MayUseChangedType(const CatalogSnapshot& catalog, const Table& table, const std::string& text);
 
 // `text` is a stored expression, or empty.
 bool CallsRoutine(const CatalogSnapshot& catalog, std::string_view text);

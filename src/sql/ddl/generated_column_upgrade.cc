@@ -150,7 +150,7 @@ void UpgradeGeneratedColumn(SchemaChange& change, GeneratedColumnUpgrade& upgrad
     change.Lock(upgrade.table_oid, TableLockMode::kRowExclusive);
     const TablePointer table = change.FindTable(upgrade.table_oid);
     if (table == nullptr ||
-        !IsGeneratedColumnOutdated(*change.GetCatalog(), table->columns[upgrade.column_index]))
+        !IsGeneratedColumnOutdated(*change.GetCatalog(), *table, table->columns[upgrade.column_index]))
       return;
     RequireReadable(change.GetContext().catalog, *table);
     ColumnRepairer repairer(change.GetContext(), *table, upgrade.column_index);

@@ -62,7 +62,7 @@ void OutdatedIndexRebuilder::Start(io::EventLoop& loop) {
     }
     if (IsTemporarySchema(*catalog, table->schema_oid)) continue;
     for (int index = 0; index < std::ssize(table->columns); ++index) {
-      if (IsGeneratedColumnOutdated(*catalog, table->columns[index]))
+      if (IsGeneratedColumnOutdated(*catalog, *table, table->columns[index]))
         pending_columns_.push_back({oid, index});
     }
   }
@@ -179,7 +179,7 @@ OutdatedIndexRebuilder::Outcome OutdatedIndexRebuilder::TryUpgrade(const std::st
 bool OutdatedIndexRebuilder::TryColumnUpgrade(GeneratedColumnUpgrade& upgrade) {
   const std::shared_ptr<const CatalogSnapshot> catalog = database_.GetCatalog().GetSnapshot();
   const Table* table = catalog->FindTable(upgrade.table_oid);
-  if (table == nullptr || !IsGeneratedColumnOutdated(*catalog, table->columns[upgrade.column_index]))
+  if (table == nullptr || !IsGeneratedColumnOutdated(*catalog, *table, table->columns[upgrade.column_index]))
     return true;
   const std::string table_name = FormatQualifiedName(*catalog, table->schema_oid, table->name);
   const std::string name = table_name + "." + QuoteIdentifier(table->columns[upgrade.column_index].name);
