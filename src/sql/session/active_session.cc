@@ -91,6 +91,11 @@ void ActiveSession::CloseFailedPortals() {
     }
     if (running_portal->is_used_by_parse) ClosePortal(*running_portal);
   }
+  // Its client may lack rows that the cursor has passed.
+  if (running_portal != nullptr && running_portal->may_have_moved_cursor) {
+    if (Portal* cursor = FindPortal(running_portal->syntax->As<ast::FetchStatement>().name))
+      ClosePortal(*cursor);
+  }
   VisitOpenPortals(*this, [this](Portal& portal) {
     const bool may_have_lost_memory = portal.workspace != nullptr && memory::AccountScope::HasLostMemory();
     if (portal.is_producing || &portal == running_portal || may_have_lost_memory) ClosePortal(portal);

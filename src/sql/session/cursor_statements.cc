@@ -185,6 +185,7 @@ void StartFetch(ActiveSession& session, Portal& portal) {
     ResumeCursor(cursor);
     portal.undo_frame = session.block.BeginStatementFrame();
   }
+  portal.may_have_moved_cursor = true;
   PlanFetch(statement, portal, cursor);
   if (statement.is_move) {
     uint64_t row_count = 0;

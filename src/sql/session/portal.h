@@ -105,8 +105,9 @@ struct Portal {
   bool has_terminated_session : 1 = false;     // Its statement ends once the marks of that are durable.
   bool is_exhausted = false;                   // produced_count is final.
   bool is_fetching_backward : 1 = false;
-  bool is_used_by_parse : 1 = false;  // See Session::LockTablesForParse.
-  int text_offset = 0;                // Of `text` in the query string.
+  bool may_have_moved_cursor : 1 = false;  // Of a FETCH or MOVE, until its statement ends.
+  bool is_used_by_parse : 1 = false;       // See Session::LockTablesForParse.
+  int text_offset = 0;                     // Of `text` in the query string.
   UndoFrame undo_frame;
   // The number of savepoints that its transaction had made before it. -1 once that transaction has committed.
   int64_t savepoint_serial = 0;

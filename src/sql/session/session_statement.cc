@@ -141,6 +141,7 @@ void Session::EndStatement() {
   if (session.running_portal->has_terminated_session)
     data_.database.GetEngine().GetSessionMarks().WaitForTerminations();
   if (session.running_portal->transaction != nullptr) session.block.CountStatement();
+  session.running_portal->may_have_moved_cursor = false;
   session.running_portal = nullptr;
   session.RemoveClosedPortals();
   if (session.named_portals.empty()) session.context.ReleaseSnapshots();
