@@ -11,4 +11,5 @@ Found by the review of the manual against its promises.
   `catalog/listed_version.cc` now takes back every other commit, except to the objects that an own change refers to, and those whose old version refers to something that an own change has removed.
   PostgreSQL lists dangling references there instead. A generator of concurrent random DDL, which read every system table after each batch, found one crash before the fix was committed:
   `information_schema.columns` looked a dropped view up by a name that the transaction had reused.
+  The independent test then found an own view listed as not updatable, because it called a newer function. The objects that own views and policies name now stay too.
 - **Test.** `tests/isolation/scripts/system_catalogs.txt`, which also runs on PostgreSQL.

@@ -8,8 +8,9 @@ Found by the review of the manual against its promises.
 - **Failed.** The first version listed the forms that need the rerun instead. The independent test of the fix found eight more that PostgreSQL evaluates again, such as a lateral `VALUES`, which lost an update. A second test found that an `EXISTS` inside a merged lateral subquery still counted as a join.
 - **Second fix.** `planner/postgresql_pull_up.cc` now states PostgreSQL 15's rules for the subqueries that it joins and the lateral items that it scans. A statement that locks rows does not merge such an item, joins a nested `EXISTS` where PostgreSQL does,
   and runs again only for the columns of the items that need it. We compared 1,079 statements, 500 of them generated, with PostgreSQL 15 and 18 after a lock wait. Before, 218 differed from 15, and now 37 do, none of them new.
+  The independent test of that fix found that a `UNION ALL` of constants kept its row, although PostgreSQL has no scan there that could. A changed column that is compared with one now causes a rerun.
 - **What remains.** Four of those get 0A000 for `TABLESAMPLE`. The others give the answer for the row's newest version, which PostgreSQL gives if the statement starts after the commit:
-  a set-returning SQL function that PostgreSQL inlines, a volatile `IN`, a computed `LIMIT` in `EXISTS`, and a kept partner beside an item that needs a rerun. For a lateral `UNION ALL`, PostgreSQL returns one arm's row twice, which we do not copy.
+  a set-returning SQL function that PostgreSQL inlines, a volatile `IN`, a computed `LIMIT` in `EXISTS`, and a kept partner beside an item that needs a rerun. For a `UNION ALL` without a join condition, PostgreSQL returns one arm's row twice, which we do not copy.
   PostgreSQL 15 and 18 differ from each other for a correlated `IN` and for `IN (VALUES ...)`.
 - **Cost.** In a statement that locks rows, some lateral subqueries are no longer merged. Not measured.
 - **Test.** `tests/isolation/scripts/changed_rows.txt`, which also runs on PostgreSQL.

@@ -7,8 +7,11 @@
 
 #include "io/fiber.h"
 #include "sql/catalog/earlier_definitions.h"
+#include "sql/catalog/expression_references.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/syntax_walker.h"
+#include "sql/parser/parser.h"
 
 namespace tusker::sql {
 namespace {
@@ -51,6 +54,29 @@ void AppendReferences(const ObjectPrivileges& privileges, std::vector<Oid>& oids
   if (privileges.grants.has_value()) append_grantees(*privileges.grants);
   for (const auto& [kind, grants] : privileges.default_grants) append_grantees(grants);
   oids.insert(oids.end(), privileges.owner_parent_oids.begin(), privileges.owner_parent_oids.end());
+}
+
+// Appends the objects that the view or the policies of `table` name. The system tables bind those texts.
+void AppendNamedObjects(const CatalogSnapshot& catalog, const Table& table, std::vector<Oid>& oids) {
+  SyntaxWalker walker;
+  walker.visit_expression = [&](const ast::Expression& node) {
+    oids.push_back(FindNamedObject(catalog, {}, node));
+  };
+  walker.visit_item = [&](const ast::FromItem& item) {
+    if (!item.table.schema.empty())
+      oids.push_back(catalog.FindRelationOid(item.table.schema, item.table.name, {}));
+  };
+  const auto walk_text = [&](const std::string& text, bool is_query) {
+    // Stored text names every object with its schema.
+    if (text.find('.') == std::string::npos) return;
+    memory::Arena arena;
+    is_query ? walker.Walk(*ParseQuery(text, arena)) : walker.Walk(ParseExpression(text, arena));
+  };
+  if (table.view.has_value()) walk_text(table.view->query, /*is_query=*/true);
+  for (const Policy& policy : table.policies) {
+    for (const std::string* text : {&policy.using_query, &policy.check_query})
+      walk_text(*text, /*is_query=*/true);
+  }
 }
 
 // The OIDs that the descriptors of the object `oid` hold. Some may be 0 or built in.
@@ -110,7 +136,9 @@ OidSet ListKeptObjects(const CatalogSnapshot& current, std::span<const CatalogCh
     io::YieldIfNeeded();
     const Oid oid = pending_oids.back();
     pending_oids.pop_back();
-    for (const Oid referenced_oid : ListReferences(current, oid)) {
+    std::vector<Oid> referenced_oids = ListReferences(current, oid);
+    if (const Table* table = current.FindTable(oid)) AppendNamedObjects(current, *table, referenced_oids);
+    for (const Oid referenced_oid : referenced_oids) {
       if (reverted_oids.contains(referenced_oid)) keep(referenced_oid);
     }
     if (const auto found = dependents_by_oid.find(oid); found != dependents_by_oid.end())

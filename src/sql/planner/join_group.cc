@@ -66,8 +66,14 @@ ColumnSet GetReevaluatedColumns(const JoinGroup& group) {
   for (const JoinItem& item : group.items) remaining.push_back(&item);
   const auto add_if_reevaluated = [&](const JoinItem* item) {
     // A recheck may set the columns of a left join to NULL.
-    if (item->keeps_partner && (item->type != JoinType::kLeft || !item->columns.Intersects(columns)))
+    if (item->keeps_partner && !item->has_row_without_scan &&
+        (item->type != JoinType::kLeft || !item->columns.Intersects(columns)))
       return false;
+    for (const ExpressionList* conjuncts : {&group.conjuncts, &group.pushed_conjuncts}) {
+      for (const BoundExpression* conjunct : *conjuncts) {
+        if (item->has_row_without_scan && item->columns.IsUsedBy(*conjunct)) columns.AddColumnsOf(*conjunct);
+      }
+    }
     columns.Add(item->outer_columns);
     for (const BoundExpression* condition : item->conditions) columns.AddColumnsOf(*condition);
     return true;
@@ -309,6 +315,7 @@ class GroupBuilder {
       item.plan = PlanLeafItem(context_, from, item.outer_columns);
     }
     item.keeps_partner = item.outer_columns.IsEmpty() || is_scan;
+    item.has_row_without_scan = may_recheck_rows_ && !is_scan && HasRowWithoutScan(from);
     AddItem(group, std::move(item));
   }
 
@@ -386,6 +393,8 @@ class GroupBuilder {
       return is_correlated;
     });
     item.outer_columns = GetGroupOuterColumns(*item.group);
+    item.has_row_without_scan = item.type != JoinType::kAnti &&
+                                std::ranges::any_of(item.group->items, &JoinItem::has_row_without_scan);
     AddItem(group, std::move(item));
   }
 

@@ -30,6 +30,7 @@ struct JoinItem {
   // Whether PostgreSQL is known to pair a changed row with the same row of this item. It evaluates others
   // again, such as a subquery that is a join only here, or a lateral one that it turns into expressions.
   bool keeps_partner = false;
+  bool has_row_without_scan = false;  // See HasRowWithoutScan. Also if a nested item has one.
 };
 
 struct JoinGroup {

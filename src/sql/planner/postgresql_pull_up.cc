@@ -140,6 +140,12 @@ bool IsJoinInPostgresql(const BoundExpression& conjunct, const BoundQuery& paren
          !IsVolatileExpression(query.where) && !IsUsedInFrom(columns, query.from) && ContainsScan(query.from);
 }
 
+bool HasRowWithoutScan(const BoundFrom& from) {
+  const BoundQuery* query = FindInlinedQuery(from);
+  return (from.kind == FromKind::kSetOperation || (query != nullptr && query->from == nullptr)) &&
+         !ContainsScan(&from);
+}
+
 bool IsScanInPostgresql(const BoundFrom& from, const BoundQuery& parent, const BoundFrom* outer_join,
                         const CatalogSnapshot& catalog) {
   if (from.kind == FromKind::kFunctions) return !CanInlineFunction(from, catalog);

@@ -18,6 +18,10 @@ bool IsPlainExistsQuery(const BoundQuery& query);
 // anti-join.
 bool IsJoinInPostgresql(const BoundExpression& conjunct, const BoundQuery& parent);
 
+// Whether `from` is a subquery without FROM, or a UNION ALL that has an arm without a scan. No scan keeps
+// such a row, so a changed row can meet another.
+bool HasRowWithoutScan(const BoundFrom& from);
+
 // Whether the item `from` of `parent` stays a scan. `outer_join` is the innermost outer join of `parent`
 // around it, or null.
 bool IsScanInPostgresql(const BoundFrom& from, const BoundQuery& parent, const BoundFrom* outer_join,
