@@ -23,7 +23,7 @@ The destructors of `src/sql`, `src/transaction` and `src/btree` were read for ac
 **Result.** All 400 finish. So do six procedures of 28 MB each beside a hash join, a grouping, a window, a recursive query, a sort, an array variable or a `RETURNING` list of 2 to 4 MB, with the results that they have alone.
 
 **What remains.** A waiter keeps about 45 KiB, its text, its plans and the stored rows of its cursors. 400 leave room for a statement of 24 MB, but not of 31 MB.
-In the independent test of the core, 25 sessions mix 19 kinds of statement, some of which need 30 MB. At a load average near 200, about 7% still got 40P01 or 53200. Lock waiters kept up to 5 MB each there, whose owners were not traced.
+In the independent test of the core, 25 sessions mix 19 kinds of statement, some of which need 30 MB. In five runs on a loaded machine, 2 to 8% still got 40P01 or 53200. Lock waiters kept up to 5 MB each there, whose owners were not traced.
 
 **Cost.** Lock waiters that cannot be undone poll for a stall, together at most 5,000 times a second. Speed was not measured.
 
