@@ -421,6 +421,33 @@ TEST(NodeLimitsTest, ADropFreesANodeThatHasNoRoomForThePromiseToANewWriter) {
   EXPECT_EQ(FindFailure(4, std::bind_front(DropATableOnAFullNode, 1, DropFault::kNewWriter)), "");
 }
 
+// With interleaved pages this is a known issue (see the README), so that case is expected to fail.
+TEST(NodeLimitsTest, ADropFreesAFullNodeOnlyIfItEmptiesHalfOfAPartition) {
+  const auto body = [](bool is_interleaved, uint64_t seed) {
+    constexpr page::PageId kPageCount = 640;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.reserve_bytes = 256 * kKiB;
+    options.node.runs.pages_per_partition = 64;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 0, kPageCount, kIncompressible, 8000);
+    cluster.GetScheduler().RunFor(3 * kSecond);
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes());
+    CommitPages(cluster, writer, kPageCount, 80, kIncompressible, 8000);
+    cluster.GetScheduler().RunFor(kSecond);
+    if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
+    for (page::PageId page_id = 0; page_id < kPageCount; ++page_id) {
+      if (is_interleaved ? page_id % 5 < 2 : page_id < kPageCount * 2 / 5)
+        CommitPages(cluster, writer, page_id, 1, '\0', 1);
+    }
+    cluster.RequireCatchUp(writer, node);
+  };
+  EXPECT_EQ(FindFailure(1, std::bind_front(body, /*is_interleaved=*/false)), "");
+  const std::string failure = FindFailure(1, std::bind_front(body, /*is_interleaved=*/true));
+  EXPECT_NE(failure.find("expected that node A catches up"), std::string::npos) << failure;
+}
+
 // Node B has only the drop, and node A also the redo that uses the pages again. An image hides all stored
 // redo.
 TEST(NodeLimitsTest, AFullNodeTakesNoFreedPagesFromAPeerThatIsBehindIt) {
