@@ -44,7 +44,8 @@ def test_stale_values_are_repaired_without_other_changes():
 def test_values_of_a_routine_with_a_name_are_repaired():
     def prepare(connection):
         connection.execute("""
-            CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1::name)';
+            CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+            CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold_case($1::name)';
             CREATE TABLE person (label text, folded text GENERATED ALWAYS AS (fold(label)) STORED
                                    UNIQUE DEFERRABLE INITIALLY DEFERRED);
             INSERT INTO person VALUES ('É')""")

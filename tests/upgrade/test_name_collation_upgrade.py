@@ -141,7 +141,8 @@ def test_views_with_a_default_collation_beside_a_cast_to_name_keep_their_rows():
 
 def test_indexes_on_changed_types_refuse_duplicates():
     keys = ["flag::char(1)", "fold_dynamic(label)", "fold_array(label)",
-            "lower(aliases[1] || label)", "lower((aliases || label::name)[2])"]
+            "lower(aliases[1] || label)", "lower((aliases || label::name)[2])",
+            "(split_label(label)).key", "fold_by_cursor(label)", "fold_nested(label)"]
 
     def prepare(connection):
         connection.execute("""
@@ -149,6 +150,14 @@ def test_indexes_on_changed_types_refuse_duplicates():
               DECLARE key text; BEGIN EXECUTE 'SELECT lower($1::name)' INTO key USING $1; RETURN key; END$$;
             CREATE FUNCTION fold_array(text) RETURNS text IMMUTABLE
               RETURN lower(array_to_string('{x}'::name[], ',') || $1);
+            CREATE FUNCTION split_label(text, OUT login name, OUT key text) IMMUTABLE LANGUAGE plpgsql
+              AS 'BEGIN login := $1; key := lower(login); END';
+            CREATE FUNCTION fold_by_cursor(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+              DECLARE c CURSOR (login name) FOR SELECT lower(login); key text;
+              BEGIN OPEN c($1); FETCH c INTO key; CLOSE c; RETURN key; END$$;
+            CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+            CREATE FUNCTION fold_nested(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+              AS 'DECLARE logins _name := ARRAY[$1]; BEGIN RETURN fold(logins[1]); END';
             CREATE TABLE person AS SELECT ''::"char" AS flag, 'É' AS label, '{É}'::name[] AS aliases""")
         for index, key in enumerate(keys):
             connection.execute(f"CREATE TABLE t{index} AS TABLE person")

@@ -198,9 +198,9 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
   const bool has_collations = GetCharacterLocale() != CharacterLocale::kAscii;
   candidate.signature->has_ascii_collation =
       has_collations && HasAsciiCollation(statement_, written_arguments);
-  candidate.signature->has_default_collation = has_collations && !context_.ignores_routine_collations &&
+  candidate.signature->has_default_collation = has_collations && context_.rules == BindingRules::kCurrent &&
                                                HasDefaultCollation(statement_, written_arguments);
-  candidate.signature->ignores_collations = context_.ignores_routine_collations;
+  candidate.signature->rules = context_.rules;
   candidate.signature->output_argument_indexes = CopyArray(output_indexes);
   if (routine.returns_set || from_item != nullptr) {
     std::vector<OutputColumn> columns;

@@ -28,7 +28,7 @@ BoundExpression* RoutineBinder::FindVariable(std::string_view label, std::string
     if (variables[index].label != label || variables[index].name != name) continue;
     BoundExpression* parameter = MakeNode(ExpressionKind::kParameter, variables[index].type, {});
     parameter->index = variables[index].alias_of_index >= 0 ? variables[index].alias_of_index : index;
-    if (!context_.ignores_routine_collations) parameter->collate_clause = GetCollationKind(variables[index]);
+    if (!context_.IgnoresRoutineCollations()) parameter->collate_clause = GetCollationKind(variables[index]);
     parameter->location = location;
     return parameter;
   }
@@ -121,7 +121,7 @@ const BoundExpression* RoutineBinder::MakeRecordShape(RowShape fields) {
   for (const RowField& field : fields) {
     const BoundExpression* nested = MakeRecordShape(field.GetNestedFields());
     BoundExpression* value = nested != nullptr ? CopyNode(*nested) : MakeConstant(arena_, field.type, {});
-    if (!context_.ignores_routine_collations) value->collate_clause = GetCollationKind(field);
+    if (!context_.IgnoresRoutineCollations()) value->collate_clause = GetCollationKind(field);
     outputs.push_back({arena_.Copy(field.name), value});
   }
   if (outputs.empty()) return nullptr;

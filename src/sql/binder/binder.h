@@ -27,10 +27,9 @@ struct BindContext {
   // needs no privileges, and need not be able to modify or lock its targets.
   NameBindings* bindings = nullptr;
   const Table* defined_view = nullptr;  // The view whose own query is being bound, if any.
-  // For the keys of an index that an earlier release built: parameters, variables and their fields have the
-  // default collation, every name has "C" but no array of names, and NULLIF widens its first argument. It
-  // passes on to the routines that are called, at any depth.
-  bool ignores_routine_collations = false;
+  BindingRules rules = BindingRules::kCurrent;
+
+  bool IgnoresRoutineCollations() const { return rules == BindingRules::kNoRoutineCollations; }
 };
 
 // For the syntax trees of text that the catalog stores.

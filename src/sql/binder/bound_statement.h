@@ -80,7 +80,7 @@ struct BoundStatement {
   const Function* procedure = nullptr;  // Of the query of a CALL.
   bool has_modification = false;        // Also in a CTE.
   bool has_row_locks = false;
-  bool has_ascii_names = false;  // See BindContext::ignores_routine_collations.
+  bool has_ascii_names = false;  // See BindingRules::kAsciiNames.
   bool has_hidden_rows = false;  // Policies restrict one of its scans.
   // A constant depends on the session or the clock, as 'now'::timestamptz and '12:00'::timestamptz do. A
   // prepared statement keeps such a constant, but other sessions and later statements must not get its plan.

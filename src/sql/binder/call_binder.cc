@@ -274,7 +274,7 @@ BoundSetCall CallBinder::AddSetCallColumns(const ResolvedCall& call, ColumnRole 
   const RowShape fields = function.routine != nullptr ? function.routine->result_fields : RowShape();
   for (size_t index = 0; index < fields.size(); ++index) {
     statement_.columns[bound.first_column + index].has_ascii_collation |=
-        fields[index].has_ascii_collation && !context_.ignores_routine_collations;
+        fields[index].has_ascii_collation && !context_.IgnoresRoutineCollations();
     origins_[bound.first_column + index].record_shape =
         binder_.routines.MakeRecordShape(fields[index].GetNestedFields());
   }

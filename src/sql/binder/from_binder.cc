@@ -251,7 +251,7 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
             ? binder_.calls.AddSetCallColumns(call, ColumnRole::kInput, item)
             : BoundSetCall{nullptr, CopyArray(call.arguments),
                            AddColumn(call_names[index], call.arguments[0]->type, ColumnRole::kInput, item)};
-    if (function == nullptr && !context_.ignores_routine_collations)
+    if (function == nullptr && !context_.IgnoresRoutineCollations())
       statement_.columns[item->calls[index].first_column].has_ascii_collation =
           HasAsciiCollation(statement_, call.arguments);
     const bool has_named_columns = function != nullptr && !function->output_columns.empty();

@@ -529,7 +529,7 @@ BoundExpression* NameResolver::MakeField(BoundExpression* record, const BoundExp
   BoundExpression* field = MakeNode(Kind::kFunction, shape.arguments[index]->type,
                                     {record, MakeInteger(oid::kInt4, static_cast<int64_t>(index))});
   field->function = &kSelectField;
-  if (context_.ignores_routine_collations) return field;
+  if (context_.IgnoresRoutineCollations()) return field;
   if (HasAsciiCollation(statement_, shape.arguments.subspan(index, 1))) {
     field->collate_clause = CollationKind::kImplicitAscii;
   } else if (IsNameType(field->type.oid)) {

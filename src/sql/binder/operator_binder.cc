@@ -269,7 +269,7 @@ BoundExpression* OperatorBinder::MakeNullIf(const ast::Expression& syntax, Bound
   const Oid compared_type =
       FindOperator("=", left->type.oid, right->type.oid, syntax.location).argument_types[0];
   if (compared_type != left->type.oid && HaveCrossTypeOperators(left->type.oid, compared_type) &&
-      syntax.text != kWideningNullIfPrefix && !context_.ignores_routine_collations) {
+      syntax.text != kWideningNullIfPrefix && context_.rules < BindingRules::kWideningNullIf) {
     Bindings bindings;
     left = MakeReusable(left, bindings);
     return ApplyBindings(bindings, MakeNode(Kind::kCase, left->type,

@@ -84,7 +84,7 @@ void StatementBinder::CheckImmutable(BoundExpression& expression, std::string_vi
 StatementBinder::StatementBinder(const BindContext& bind_context, const BindOptions& bind_options,
                                  BoundStatement& result)
     : BindState{bind_context, bind_options, result}, BinderPart(*this, *this) {
-  result.has_ascii_names = bind_context.ignores_routine_collations;
+  result.has_ascii_names = bind_context.rules != BindingRules::kCurrent;
 }
 
 void StatementBinder::BindStatement(const ast::Query& query) {

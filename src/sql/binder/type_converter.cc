@@ -186,7 +186,7 @@ BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type tar
     BoundExpression* constant = CopyNode(*expression);
     constant->type = target;
     if (expression->type.oid == oid::kName && constant->collate_clause == CollationKind::kDefault &&
-        !context_.ignores_routine_collations)
+        !context_.IgnoresRoutineCollations())
       constant->collate_clause = CollationKind::kImplicitAscii;
     return constant;
   }

@@ -25,8 +25,8 @@ enum class VariableConflict : uint8_t { kError, kUseVariable, kUseColumn };
 struct StatementVariables {
   std::span<const StatementVariable> variables;
   VariableConflict conflict = VariableConflict::kError;
-  bool is_standard_body = false;    // The statement is stored text, which is bound without a search path.
-  bool ignores_collations = false;  // See BindContext::ignores_routine_collations.
+  bool is_standard_body = false;  // The statement is stored text, which is bound without a search path.
+  BindingRules rules = BindingRules::kCurrent;
 };
 
 }  // namespace tusker::sql

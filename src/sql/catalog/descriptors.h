@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "sql/functions/binding_rules.h"
 #include "sql/types/type.h"
 #include "sql/types/type_context.h"
 
@@ -125,9 +126,10 @@ struct Index {
   // Maps the key of each row that has an entry to the entry's key. 0 unless the predicate calls a routine,
   // or if an earlier release built the index. See table/stale_entry_finder.h.
   uint32_t reverse_tree_id = 0;
+  BindingRules earlier_rules = BindingRules::kNoRoutineCollations;  // Unless has_current_functions.
   TUSKER_FIELDS(oid, name, tree_id, keys, included_columns, predicate, is_primary, is_unique,
                 is_nulls_not_distinct, is_valid, comment, is_ready, storage_options, is_replica_identity,
-                method, is_unbuilt, has_current_functions, reverse_tree_id)
+                method, is_unbuilt, has_current_functions, reverse_tree_id, earlier_rules)
 
   // Empty if is_primary.
   std::vector<uint32_t> ListOwnTrees() const;

@@ -326,21 +326,15 @@ void VisitTexts(Routine& routine, TextVisitor visit) {
     visit(parameter.default_expression, TextForm::kExpression);
 }
 
-// In a cast, a column definition or the declaration of a variable. `body` is in lower case.
+// Whether `body`, which is in lower case, has the type's name as a word, also inside a string.
 bool MayUseNameType(const std::string& body) {
-  Lexer lexer(body);
-  std::string_view previous;
-  std::string_view before_previous;
-  for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd; token = lexer.ReadToken()) {
-    const bool is_name = token.text == "name" || token.text == "\"name\"";
-    const bool follows_variable =
-        previous == "constant" ||
-        ((before_previous == "declare" || before_previous == ";") && previous != "return");
-    if ((is_name && (previous == ":" || previous == "as" || follows_variable)) ||
-        (previous == "name" && token.text == "("))
-      return true;
-    if (token.text != "pg_catalog" && token.text != ".")
-      before_previous = std::exchange(previous, token.text);
+  const auto is_separator = [](char character) {
+    return !absl::ascii_isalnum(character) && character != '_';
+  };
+  for (auto word = body.begin(); word != body.end();) {
+    const auto end = std::find_if(word, body.end(), is_separator);
+    if (const std::string_view text(word, end); text == "name" || text == "_name") return true;
+    word = std::find_if_not(end, body.end(), is_separator);
   }
   return false;
 }
@@ -351,10 +345,10 @@ bool MayHaveChangedName(const Routine& routine, const std::string& body) {
   const auto contains = [&](std::string_view word) { return body.find(word) != std::string::npos; };
   // AddNameCollations keeps the meaning of a stored cast, but not of every item of FROM.
   const bool is_string = routine.body_form == RoutineBodyForm::kString;
-  return IsName(routine.result_type) || (is_string && std::ranges::any_of(routine.GetInputTypes(), IsName)) ||
-         contains("\"default\"") || contains("c.utf8") || contains("name[]") ||
-         (contains("execute") && contains("name")) ||
-         ((is_string || contains("from")) && MayUseNameType(body));
+  return IsName(routine.result_type) ||
+         std::ranges::any_of(routine.parameters, IsName, &RoutineParameter::type) ||
+         contains("\"default\"") || contains("c.utf8") ||
+         ((is_string || contains("from") || contains("name[]") || contains("_name")) && MayUseNameType(body));
 }
 
 // Whether an index that was built under `semantics_version` may call a routine, directly or not, whose string
@@ -386,6 +380,12 @@ bool MayIndexChangedType(const CatalogSnapshot& catalog, const Table& table, con
 }
 
 // These return whether the object has changed.
+bool MarkIndexOutdated(Index& index, uint32_t semantics_version) {
+  if (!std::exchange(index.has_current_functions, false)) return false;
+  index.earlier_rules = semantics_version == 0 ? BindingRules::kWideningNullIf : BindingRules::kAsciiNames;
+  return true;
+}
+
 template <typename Object>
 bool UpgradeTexts(const CatalogSnapshot& catalog, Object& object) {
   bool has_changed = false;
@@ -421,7 +421,7 @@ bool UpgradeObject(const CatalogSnapshot& catalog, Table& table) {
     if (MayReachChangedBody(catalog, index, table.semantics_version) ||
         MayIndexChangedType(catalog, table, index) || has_changed_name(index.predicate) ||
         std::ranges::any_of(index.keys, has_changed_name, &IndexKey::expression))
-      has_changed |= std::exchange(index.has_current_functions, false);
+      has_changed |= MarkIndexOutdated(index, table.semantics_version);
   }
   return has_changed;
 }

@@ -90,7 +90,8 @@ bool MayUseChangedType(const CatalogSnapshot& catalog, const Table& table, const
                     std::ranges::count(FindReferences(catalog, text).column_names, column.name) > 0;
            });
   };
-  return (!IsAsciiDatabase() && may_use_type(oid::kNameArray, "::name[]")) ||
+  return (!IsAsciiDatabase() &&
+          (may_use_type(oid::kNameArray, "::name[]") || text.find("::_name") != std::string::npos)) ||
          (may_use_type(oid::kChar, "\"char\"") &&
           (ContainsNode(text, IsCastToBpchar) || CallsRoutine(catalog, text)));
 }

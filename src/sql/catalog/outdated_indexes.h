@@ -19,7 +19,7 @@ bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index);
 // Whether an earlier release may have computed other values for a generated column, for the same reasons. See
 // ddl/generated_column_upgrade.h.
 bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Table& table, const Column& column);
-// Whether BindContext::ignores_routine_collations is the way to find its earlier values. Otherwise it calls a
+// Whether earlier BindingRules are the way to find its earlier values. Otherwise it calls a
 // built-in function whose earlier version is gone, and no routine that could have been replaced.
 bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Column& column);
 

@@ -47,13 +47,16 @@ class ColumnRepairer {
                    ->expression;
     BindContext bind_context = MakeStoredExpressionContext(context);
     if (!CanReproduceEarlierValues(*bind_context.catalog, column)) return;
-    bind_context.ignores_routine_collations = true;
     statement_ = MakeExpressionStatement(&table_, bind_context);
-    earlier_ = CompileExpression(
-        *BindExpression(column.generation_expression,
-                        {ExpressionUsage::kGenerated, &table_, 0, column.GetType(), column.name},
-                        bind_context, *statement_),
-        statement_->arena);
+    const ExpressionRequest request{ExpressionUsage::kGenerated, &table_, 0, column.GetType(), column.name};
+    // Each row may be from another release.
+    for (const BindingRules rules :
+         {BindingRules::kAsciiNames, BindingRules::kWideningNullIf, BindingRules::kNoRoutineCollations}) {
+      bind_context.rules = rules;
+      earlier_.push_back(
+          CompileExpression(*BindExpression(column.generation_expression, request, bind_context, *statement_),
+                            statement_->arena));
+    }
   }
 
   // Returns the keys of a batch of stale rows from `first_key` on, and counts the others that differ.
@@ -103,8 +106,11 @@ class ColumnRepairer {
     arena_.Reset();
     program_.DecodeRow(row, row_);
     if (IsStored(current_->Evaluate(state_))) return ValueState::kCurrent;
-    return earlier_ == nullptr || IsStored(earlier_->Evaluate(state_)) ? ValueState::kStale
-                                                                       : ValueState::kUnexplained;
+    const auto gives_value = [&](const CompiledExpression* earlier) {
+      return IsStored(earlier->Evaluate(state_));
+    };
+    return earlier_.empty() || std::ranges::any_of(earlier_, gives_value) ? ValueState::kStale
+                                                                          : ValueState::kUnexplained;
   }
 
   bool IsStored(Value value) {
@@ -137,7 +143,8 @@ class ColumnRepairer {
   transaction::RowBuilder builder_;
   std::unique_ptr<BoundStatement> statement_;
   const CompiledExpression* current_ = nullptr;
-  const CompiledExpression* earlier_ = nullptr;  // Null if every other value counts as an earlier release's.
+  std::vector<const CompiledExpression*>
+      earlier_;  // Empty if every other value counts as an earlier release's.
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "memory/arena.h"
+#include "sql/functions/binding_rules.h"
 #include "sql/types/type.h"
 
 namespace tusker::sql {
@@ -59,7 +60,7 @@ struct RoutineSignature {
   std::span<const int> output_argument_indexes;
   bool has_ascii_collation = false;    // Of the arguments together. Parameters and variables inherit it.
   bool has_default_collation = false;  // Likewise. Without a collatable argument, a name keeps its "C".
-  bool ignores_collations = false;     // See BindContext::ignores_routine_collations.
+  BindingRules rules = BindingRules::kCurrent;
 };
 
 }  // namespace tusker::sql

@@ -22,7 +22,7 @@ struct CallProperties {
   bool has_default_collation = false;
   const Table* trigger_table = nullptr;  // That of NEW and OLD.
   bool is_validation = false;            // There is no call: the routine is being created.
-  bool ignores_collations = false;       // See BindContext::ignores_routine_collations.
+  BindingRules rules = BindingRules::kCurrent;
 };
 
 // From the setting plpgsql.variable_conflict.

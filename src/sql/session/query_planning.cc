@@ -133,8 +133,7 @@ std::shared_ptr<CachedPlan> BindAndPlan(ActiveSession& session, const ast::Query
   memory::Arena arena(database.GetAccountant(), memory::Consumer::kPlans);
   for (bool has_refreshed = false;;) {
     SessionBindContext bind(session);
-    bind.context.ignores_routine_collations =
-        bind_options.variables != nullptr && bind_options.variables->ignores_collations;
+    if (bind_options.variables != nullptr) bind.context.rules = bind_options.variables->rules;
     std::unique_ptr<BoundStatement> bound;
     try {
       bound = BindQuery(query, bind.context, bind_options);

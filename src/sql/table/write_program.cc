@@ -145,7 +145,7 @@ ExtensionCalls WriteProgram::TakeExtensionCalls(const CatalogSnapshot& catalog) 
 
 IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context) {
   // Until such an index is rebuilt, its entries keep their meaning.
-  context.ignores_routine_collations = !index.has_current_functions;
+  context.rules = index.has_current_functions ? BindingRules::kCurrent : index.earlier_rules;
   IndexProgram program{.index = &index,
                        .input_columns = index.included_columns,
                        .is_referenceable = index.is_unique && index.predicate.empty(),

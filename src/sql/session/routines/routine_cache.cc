@@ -34,7 +34,7 @@ void MakeStatementKey(const plpgsql::StatementRequest& request, std::string_view
   AppendLengthPrefixed(key, search_path);
   key.push_back(static_cast<char>(request.variables.conflict));
   key.push_back(static_cast<char>(request.variables.is_standard_body));
-  key.push_back(static_cast<char>(request.variables.ignores_collations));
+  key.push_back(static_cast<char>(request.variables.rules));
   for (const StatementVariable& variable : request.variables.variables) {
     AppendLengthPrefixed(key, variable.label);
     AppendLengthPrefixed(key, variable.name);
@@ -49,7 +49,7 @@ void MakeStatementKey(const plpgsql::StatementRequest& request, std::string_view
 
 const StatementVariables* CopyVariables(const StatementVariables& source, memory::Arena& arena) {
   static constexpr StatementVariables kNoVariables;
-  if (source.variables.empty() && !source.is_standard_body && !source.ignores_collations)
+  if (source.variables.empty() && !source.is_standard_body && source.rules == BindingRules::kCurrent)
     return &kNoVariables;
   const std::span<StatementVariable> copies = arena.NewArray<StatementVariable>(source.variables.size());
   for (size_t index = 0; index < copies.size(); ++index) {
@@ -60,7 +60,7 @@ const StatementVariables* CopyVariables(const StatementVariables& source, memory
         variable.has_default_collation};
   }
   return arena.New<StatementVariables>(
-      StatementVariables{copies, source.conflict, source.is_standard_body, source.ignores_collations});
+      StatementVariables{copies, source.conflict, source.is_standard_body, source.rules});
 }
 
 std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, Oid routine_oid,
@@ -73,7 +73,7 @@ std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, 
   for (const Type type : call.argument_types) Append<Oid>(key_buffer, type.oid);
   key_buffer.push_back(static_cast<char>(call.has_ascii_collation));
   key_buffer.push_back(static_cast<char>(call.has_default_collation));
-  key_buffer.push_back(static_cast<char>(call.ignores_collations));
+  key_buffer.push_back(static_cast<char>(call.rules));
   key_buffer.push_back(static_cast<char>(are_settings_applied));
   key_buffer.push_back(static_cast<char>(plpgsql::GetDefaultVariableConflict(session.context)));
   key_buffer.push_back(kProgramKeySuffix);
@@ -83,7 +83,7 @@ std::shared_ptr<PreparedStatement> FindOrCompileProgram(ActiveSession& session, 
     return entry;
 
   SessionBindContext bind(session);
-  bind.context.ignores_routine_collations = call.ignores_collations;
+  bind.context.rules = call.rules;
   const Routine* routine = bind.context.catalog->FindRoutine(routine_oid);
   if (routine == nullptr)
     ThrowError(sqlstate::kUndefinedFunction, "function with OID {} has been dropped", routine_oid);
@@ -123,7 +123,7 @@ const plpgsql::Program& RoutineCall::LoadBody(const plpgsql::Program& program) {
                                 .has_ascii_collation = program.has_ascii_collation,
                                 .has_default_collation = program.has_default_collation,
                                 .trigger_table = trigger_table_,
-                                .ignores_collations = ignores_collations_},
+                                .rules = rules_},
                                workspace_->scanned.key, /*are_settings_applied=*/true);
   return *body_entry_->program;
 }

@@ -74,13 +74,13 @@ RoutineCall::~RoutineCall() {
 
 const plpgsql::Program& RoutineCall::LoadProgram(const RoutineSignature& signature,
                                                  std::span<const Type> argument_types) {
-  ignores_collations_ = signature.ignores_collations;
+  rules_ = signature.rules;
   program_entry_ = AcquireProgram(session_, signature.oid,
                                   {.argument_types = argument_types,
                                    .has_ascii_collation = signature.has_ascii_collation,
                                    .has_default_collation = signature.has_default_collation,
                                    .trigger_table = trigger_table_,
-                                   .ignores_collations = ignores_collations_},
+                                   .rules = rules_},
                                   workspace_->scanned.key);
   return *program_entry_->program;
 }
@@ -184,7 +184,7 @@ StatementResult RoutineCall::Execute(const plpgsql::StatementRequest& request, p
   allows_transaction_control_ &= request.allows_transaction_control;
   StatementResult result;
   plpgsql::StatementRequest own_request = request;
-  own_request.variables.ignores_collations = ignores_collations_;
+  own_request.variables.rules = rules_;
   for (const auto& statement : PrepareRoutineStatements(session_, own_request, workspace_->scanned.key)) {
     if (statement->syntax == nullptr) {
       result = RunQuery(*statement, request.values, sink);

@@ -65,7 +65,7 @@ class RoutineCall final : public plpgsql::Host {
   bool is_in_security_definer_ = caller_ != nullptr && caller_->is_in_security_definer_;
   bool is_volatile_ = true;
   bool accepts_earlier_spellings_ = false;
-  bool ignores_collations_ = false;
+  BindingRules rules_ = BindingRules::kCurrent;
   bool is_changing_schema_ = false;
   ObjectPool<Workspace>::Entry* workspace_ = nullptr;
   std::shared_ptr<PreparedStatement> program_entry_;
