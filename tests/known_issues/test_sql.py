@@ -9,7 +9,7 @@ import pytest
 from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 from upgrade.restart import open_upgraded_database
-from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY
+from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY
 
 needs_ce991b7 = pytest.mark.skipif("TUSKER_FORMAT_2_BIN_DIR" not in os.environ,
                                    reason="TUSKER_FORMAT_2_BIN_DIR does not name ce991b7")
@@ -180,3 +180,15 @@ def test_earlier_unique_index_on_replaced_routine_accepts_writes():
 
     with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
         check_outcome(get_outcome(connection, "INSERT INTO seat VALUES (2)"), "INSERT 0 1", "55000")
+
+
+@pytest.mark.skipif("TUSKER_FORMAT_3_BIN_DIR" not in os.environ,
+                    reason="TUSKER_FORMAT_3_BIN_DIR does not name 3571bf99")
+@expect_known_issue("a stored check on an array of names takes the new collation")
+def test_earlier_check_on_names_keeps_its_meaning():
+    def prepare(connection):
+        connection.execute("""CREATE TABLE person (logins name[] CHECK (lower(logins::text) <> logins::text));
+            INSERT INTO person VALUES ('{É}')""")
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        check_outcome(get_outcome(connection, "UPDATE person SET logins = logins"), "UPDATE 1", "23514")

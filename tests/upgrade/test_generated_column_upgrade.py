@@ -48,8 +48,10 @@ def test_values_of_a_routine_with_a_name_are_repaired():
             CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold_case($1::name)';
             CREATE TABLE person (label text, folded text GENERATED ALWAYS AS (fold(label)) STORED
                                    UNIQUE DEFERRABLE INITIALLY DEFERRED);
-            INSERT INTO person VALUES ('É')""")
+            CREATE TABLE flag (value "char", is_empty bool GENERATED ALWAYS AS (value::char(1) = '') STORED);
+            INSERT INTO person VALUES ('É'); INSERT INTO flag VALUES ('')""")
 
     with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
         wait_until(lambda: connection.execute("SELECT folded FROM person").fetchall() == [("é",)])
         assert count_wrong_values(connection, "person") == 0
+        wait_until(lambda: count_wrong_values(connection, "flag") == 0)

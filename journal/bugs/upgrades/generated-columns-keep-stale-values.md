@@ -4,8 +4,8 @@ Found by the review of the manual against its promises. [An earlier attempt](ear
 
 - **Symptom.** After an upgrade, `folded = fold(name)` was false for a column `folded GENERATED ALWAYS AS (fold(name))`.
 - **Cause.** Routines' collations and some built-in functions have changed, and only indexes were rebuilt.
-- **Fix.** A column now records whether this release has computed or verified its values. The fiber that upgrades indexes scans each other column that calls a routine or a changed function, once.
-  It computes a value again if the earlier rules give the stored one, so the values of a replaced routine stay, as in PostgreSQL. Without a routine, nothing can have been replaced, so every differing value is repaired.
+- **Fix.** A column now records whether this release has computed or verified its values. The fiber that upgrades indexes scans every other generated column once.
+  It computes a value again if the earlier rules give the stored one, so the values of a replaced routine stay, as in PostgreSQL. With a changed built-in function and no routine, every differing value is repaired.
 - **The earlier objections.** Triggers do not fire, as in PostgreSQL's `ALTER COLUMN ... SET EXPRESSION`. The new field spares later starts the scan. An update can move a stale row behind the batches, so only a scan that finds none ends the repair.
 - **What remains.** A column that a foreign key references is only reported, since `ON UPDATE SET NULL` would lose data. So is one whose new value violates a constraint, and a value that a routine computed
   with a built-in function of 0.1.0. Queries read the old values until the repair ends.

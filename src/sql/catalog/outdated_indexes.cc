@@ -111,14 +111,15 @@ bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index) {
   return has_changed(index.predicate) || std::ranges::any_of(index.keys, has_changed, &IndexKey::expression);
 }
 
-bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Table& table, const Column& column) {
-  return !column.has_current_functions && !column.is_dropped &&
-         MayHaveChangedResult(catalog, table, column.generation_expression);
+bool IsGeneratedColumnOutdated(const Column& column) {
+  return !column.has_current_functions && !column.is_dropped && !column.generation_expression.empty();
 }
 
-bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Column& column) {
-  return CallsRoutine(catalog, column.generation_expression) ||
-         (!IsAsciiDatabase() && !ContainsNode(column.generation_expression, MayUseBackReference));
+bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Table& table, const Column& column) {
+  const std::string& text = column.generation_expression;
+  return CallsRoutine(catalog, text) ||
+         !(ContainsNode(text, MayUseBackReference) || MayUseChangedType(catalog, table, text) ||
+           (IsAsciiDatabase() && ContainsNode(text, IsChangedFunction)));
 }
 
 bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index) {

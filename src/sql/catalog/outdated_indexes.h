@@ -16,12 +16,12 @@ bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index);
 // Whether it may also miss a duplicate. See table/unique_index_upgrade.h.
 bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index);
 
-// Whether an earlier release may have computed other values for a generated column, for the same reasons. See
+// Whether an earlier release may have computed the values of a generated column. See
 // ddl/generated_column_upgrade.h.
-bool IsGeneratedColumnOutdated(const CatalogSnapshot& catalog, const Table& table, const Column& column);
+bool IsGeneratedColumnOutdated(const Column& column);
 // Whether earlier BindingRules are the way to find its earlier values. Otherwise it calls a
 // built-in function whose earlier version is gone, and no routine that could have been replaced.
-bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Column& column);
+bool CanReproduceEarlierValues(const CatalogSnapshot& catalog, const Table& table, const Column& column);
 
 // Whether `text`, a stored expression of `table`, may use a type whose rules have changed since 0.2.0: name[]
 // now has the collation "C", and an empty "char" as bpchar no longer equals ''.

@@ -46,7 +46,7 @@ class ColumnRepairer {
                                  &WriteProgram::GeneratedColumn::column_index)
                    ->expression;
     BindContext bind_context = MakeStoredExpressionContext(context);
-    if (!CanReproduceEarlierValues(*bind_context.catalog, column)) return;
+    if (!CanReproduceEarlierValues(*bind_context.catalog, table_, column)) return;
     statement_ = MakeExpressionStatement(&table_, bind_context);
     const ExpressionRequest request{ExpressionUsage::kGenerated, &table_, 0, column.GetType(), column.name};
     // Each row may be from another release.
@@ -156,9 +156,7 @@ void UpgradeGeneratedColumn(SchemaChange& change, GeneratedColumnUpgrade& upgrad
   for (std::string first_key;; change.CommitAndBegin()) {
     change.Lock(upgrade.table_oid, TableLockMode::kRowExclusive);
     const TablePointer table = change.FindTable(upgrade.table_oid);
-    if (table == nullptr ||
-        !IsGeneratedColumnOutdated(*change.GetCatalog(), *table, table->columns[upgrade.column_index]))
-      return;
+    if (table == nullptr || !IsGeneratedColumnOutdated(table->columns[upgrade.column_index])) return;
     RequireReadable(change.GetContext().catalog, *table);
     ColumnRepairer repairer(change.GetContext(), *table, upgrade.column_index);
     int64_t unexplained_count = 0;

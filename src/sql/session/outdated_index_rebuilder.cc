@@ -62,8 +62,7 @@ void OutdatedIndexRebuilder::Start(io::EventLoop& loop) {
     }
     if (IsTemporarySchema(*catalog, table->schema_oid)) continue;
     for (int index = 0; index < std::ssize(table->columns); ++index) {
-      if (IsGeneratedColumnOutdated(*catalog, *table, table->columns[index]))
-        pending_columns_.push_back({oid, index});
+      if (IsGeneratedColumnOutdated(table->columns[index])) pending_columns_.push_back({oid, index});
     }
   }
   has_pending_indexes_ = !pending_indexes_.empty();
@@ -179,8 +178,7 @@ OutdatedIndexRebuilder::Outcome OutdatedIndexRebuilder::TryUpgrade(const std::st
 bool OutdatedIndexRebuilder::TryColumnUpgrade(GeneratedColumnUpgrade& upgrade) {
   const std::shared_ptr<const CatalogSnapshot> catalog = database_.GetCatalog().GetSnapshot();
   const Table* table = catalog->FindTable(upgrade.table_oid);
-  if (table == nullptr || !IsGeneratedColumnOutdated(*catalog, *table, table->columns[upgrade.column_index]))
-    return true;
+  if (table == nullptr || !IsGeneratedColumnOutdated(table->columns[upgrade.column_index])) return true;
   const std::string table_name = FormatQualifiedName(*catalog, table->schema_oid, table->name);
   const std::string name = table_name + "." + QuoteIdentifier(table->columns[upgrade.column_index].name);
   const ScopedAssignment column_upgrade(column_upgrade_, &upgrade);
