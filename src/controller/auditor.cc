@@ -210,12 +210,11 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
              GetStatusMessage(record.status()));
   });
 
-  std::erase_if(records, [&](const DatabaseRecord& record) {
-    if (!unconfirmed_ids.contains(record.assignment.database_id)) return false;
-    // After an error, the next inventory tries again.
-    if (RegisterNodesOf(record).ok()) fleet_.StoreUnconfirmedRecord(record).IgnoreError();
-    return true;
-  });
+  const auto is_confirmed = [&](const DatabaseRecord& record) {
+    return !unconfirmed_ids.contains(record.assignment.database_id);
+  };
+  // Those get a name that both claim.
+  std::ranges::stable_partition(records, is_confirmed);
 
   // A record waits while another database has its name, because that one's newer record may free it. Those
   // that remain really conflict, and change two records each, so they go one at a time.
@@ -249,7 +248,8 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
     io::ForEachConcurrently(batch.size(), kMaxFiberCount, [&](size_t index) {
       const DatabaseRecord& record = batch[index];
       absl::Status status = RegisterNodesOf(record);
-      if (status.ok()) status = fleet_.AdoptRecord(record);
+      if (status.ok())
+        status = is_confirmed(record) ? fleet_.AdoptRecord(record) : fleet_.StoreUnconfirmedRecord(record);
       if (!status.ok())
         LogWarning("cannot restore database {}: {}", record.assignment.database_name,
                    GetStatusMessage(status));

@@ -341,6 +341,15 @@ def test_a_snapshot_from_during_a_rebuild_stops_no_database(start_cluster, tmp_p
             session.execute("INSERT INTO t VALUES (2)")
 
 
+def create_on_other_nodes(cluster, name, excluded_names):
+    stop_nodes(cluster, *excluded_names)
+    wait_until(lambda: not any(node["state"] == "up" and node["name"] in excluded_names
+                               for node in call_api(cluster, "GET", "/v1/nodes")["nodes"]))
+    url = create_with_row(cluster, name, 2)
+    start_nodes(cluster, *excluded_names)
+    return url
+
+
 @pytest.mark.parametrize("silent_count", [4, 6])
 def test_a_reused_name_does_not_publish_the_record_of_its_previous_holder(start_cluster, tmp_path,
                                                                           silent_count):
@@ -350,11 +359,7 @@ def test_a_reused_name_does_not_publish_the_record_of_its_previous_holder(start_
     cluster.run("db", "rename", "shop", "reports")
     url = cluster.run("db", "password", "reports").stdout.strip()
     members = cluster.get_database_status("reports")["storage_nodes"]
-    stop_nodes(cluster, *members)  # So the next database gets the other six.
-    wait_until(lambda: not any(node["state"] == "up" and node["name"] in members
-                               for node in call_api(cluster, "GET", "/v1/nodes")["nodes"]))
-    new_url = create_with_row(cluster, "shop", 2)
-    start_nodes(cluster, *members)
+    new_url = create_on_other_nodes(cluster, "shop", members)
     shim = FaultShim(tmp_path)
     with contextlib.ExitStack() as stack, psycopg.connect(url, autocommit=True) as session:
         proxies = [stack.enter_context(Proxy(cluster.get_node(name)["address"]))
@@ -386,3 +391,19 @@ def test_a_restore_in_place_keeps_the_password_that_two_surviving_nodes_have(sta
     replace_etcd(cluster, restores_snapshot=True)
     cluster.run("db", "restore", f"shop.{status['id']}", "--at", "latest", "--in-place")
     assert query_value(url, "TABLE t") == 1
+
+
+def test_swapped_names_are_restored_although_one_database_has_lost_four_nodes(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12", "--no-archive")
+    cluster.create_database("shop")
+    members = cluster.get_database_status("shop")["storage_nodes"]
+    create_on_other_nodes(cluster, "next", members)
+    save_snapshot(cluster)
+    for names in ("shop", "old"), ("next", "shop"), ("old", "next"):
+        cluster.run("db", "rename", *names)
+    retired, live = (cluster.get_database_status(name) for name in ("next", "shop"))
+    stop_nodes(cluster, "controller-1", *members[:4])
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+    for name, status in ("next", retired), ("shop", live):
+        assert cluster.get_database_status(name)["id"] == status["id"]
