@@ -159,7 +159,10 @@ void Maintenance::ReclaimDiskSpace(bool was_write_refused) {
     return;
   for (const auto& [volume_id, volume_copy] : volume_copies_) volume_copy->StartFreeingPages();
   UpdateRoomForHolds();
-  if (context_.retention.has_room_for_holds) return;
+  // Less than `file_bytes` would make little room, and could still leave a gap in the archive.
+  if (context_.retention.has_room_for_holds ||
+      ComputeRemovableLogBytes() < context_.options.retention.file_bytes)
+    return;
   // Without its oldest file a log is of no use to the archive, so one volume gives up all of them.
   const std::shared_ptr<VolumeCopy> largest = FindLargestRetainedLog(/*keeps_unarchived_log=*/false);
   if (largest == nullptr) return;
@@ -172,6 +175,15 @@ void Maintenance::ReclaimDiskSpace(bool was_write_refused) {
 
 void Maintenance::FoldReplacedPages() {
   VisitVolumeCopies([](VolumeCopy& volume_copy) { volume_copy.FoldReplacedPages(); });
+}
+
+int64_t Maintenance::ComputeRemovableLogBytes() const {
+  int64_t byte_count = 0;
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    const RetainedLog& log = volume_copy->GetStored().GetRetainedLog();
+    if (log.CanRemoveOldestFile(0)) byte_count += log.GetFileBytes();
+  }
+  return byte_count;
 }
 
 std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog(bool keeps_unarchived_log) const {

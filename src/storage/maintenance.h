@@ -34,6 +34,8 @@ class Maintenance {
   void StartTrimmingRetainedLogs();
   // Parks.
   void ReclaimDiskSpace(bool was_write_refused);
+  // Of the retained logs whose oldest file can be removed.
+  int64_t ComputeRemovableLogBytes() const;
   // Among those whose oldest file can be removed. Returns null if there is none.
   std::shared_ptr<VolumeCopy> FindLargestRetainedLog(bool keeps_unarchived_log) const;
   // Returns false if no volume can spare one. Parks.

@@ -139,6 +139,23 @@ class ArchiverScript {
     }
   }
 
+  void KeepSmallHeldLogOnAFullDisk() {
+    volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(1);
+    options.volume_id = kVolumeId + 1;
+    cluster_.CreateVolume(options.volume_id);
+    Writer& neighbor = OpenPlainWriter(cluster_, options);
+    CallNode(storage::AssignArchiveTasksRequest{.holds = {{kVolumeId}}});
+    CommitPages(cluster_, writer_, 1, 20, 'a');
+    cluster_.GetScheduler().RunFor(kSecond);
+    const int64_t byte_count = node_.disk.MeasureUsedBytes("/retained/1-");
+    node_.disk.SetFull(true);
+    CommitPages(cluster_, neighbor, 1, 200, 'b');
+    cluster_.GetScheduler().RunFor(2 * kSecond);
+    if (byte_count == 0 || GetRarePathCount("simulator.write_refused") == 0)
+      FailRun("no log was held, or no write was refused");
+    if (node_.disk.MeasureUsedBytes("/retained/1-") != byte_count) FailRun("the held log was removed");
+  }
+
   // The node restarts with less log than its limit, and exceeds that before a controller repeats the hold.
   void RestartWithoutController(bool has_room) {
     CommitPages(cluster_, writer_, 1, 1, 'a');
@@ -348,6 +365,15 @@ TEST(ArchiverTest, HeldLogIsRemovedOnlyIfThePagesOfAnotherVolumeNeedItsSpace) {
     ClusterOptions options = ArchiverScript::MakeOptions();
     options.node.retention.max_bytes = 64 * kMiB;
     ArchiverScript(seed, options).RebuildTwoVolumesBesideHeldLog(/*has_room=*/seed % 2 == 0);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(ArchiverTest, AFullDiskKeepsHeldLogThatIsTooSmallToMakeRoom) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = ArchiverScript::MakeOptions();
+    options.node.retention.file_bytes = 256 * kKiB;
+    ArchiverScript(seed, options).KeepSmallHeldLogOnAFullDisk();
   };
   EXPECT_EQ(FindFailure(2, body), "");
 }

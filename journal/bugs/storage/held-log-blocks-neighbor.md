@@ -11,6 +11,9 @@ Each further refusal takes one more volume. Low space alone no longer removes un
 **Rejected.** Counting the other volumes' pages before the fetch: an empty node learns of a volume only when its writer attaches. Removing one file of the largest log at a time: a log without its oldest file is useless
 to the archive, so that would end the holds of several volumes for the space of one.
 
+**What failed.** The independent test of this fix filled all six disks for 4 s during an outage of the archive. The rule then removed an idle database's 1.2 MiB too, which made no room and left a gap in its archive.
+It now stops once all removable logs together are smaller than one file, 16 MiB. Above that, a brief full disk on every node can leave a gap that the age limit would not have left yet.
+
 **Cost.** On the reproduction's disk, the page copy first runs until the disk is full. Both copies were current after 18 s, in one run on a loaded machine.
 
-**Test.** `ArchiverTest.HeldLogIsRemovedOnlyIfThePagesOfAnotherVolumeNeedItsSpace`.
+**Tests.** `ArchiverTest.HeldLogIsRemovedOnlyIfThePagesOfAnotherVolumeNeedItsSpace` and `AFullDiskKeepsHeldLogThatIsTooSmallToMakeRoom`.
