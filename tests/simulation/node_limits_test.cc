@@ -411,6 +411,15 @@ TEST(NodeLimitsTest, ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace) {
 
 TEST(NodeLimitsTest, ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent) {
   EXPECT_EQ(FindFailure(16, std::bind_front(DropATableOnAFullNode, 4, DropFault::kRestartInLoan)), "");
+#if !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+  // Each of these has left the node full. See journal/bugs/storage/restart-in-loan-keeps-node-full.md.
+  static constexpr uint64_t kSeeds[] = {57,  82,  111, 114, 170, 172, 186, 249, 253,
+                                        255, 271, 296, 297, 299, 329, 364, 393};
+  const auto body = [](uint64_t index) {
+    DropATableOnAFullNode(4, DropFault::kRestartInLoan, kSeeds[index]);
+  };
+  EXPECT_EQ(FindFailure(std::size(kSeeds), body), "");
+#endif
 }
 
 TEST(NodeLimitsTest, ADropFreesANodeThatRestartsAndLosesTheSpaceThatItHasFreed) {

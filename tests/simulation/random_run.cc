@@ -191,6 +191,7 @@ void RunRandomSchedule(uint64_t seed, bool has_read_errors, bool has_slices = fa
       return GetNodeCounter(cluster.GetNode(name), "unconverted_volumes") == 0;
     });
   }
+  VerifyThatDamageWasInjected();
 }
 
 }  // namespace

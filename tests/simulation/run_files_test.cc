@@ -4,6 +4,7 @@
 #include "io/parallel.h"
 #include "page/redo.h"
 #include "tests/simulation/page_workload.h"
+#include "tests/simulation/random_run.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/script.h"
 #include "tests/simulation/volume_script.h"
@@ -199,6 +200,12 @@ TEST(RunFilesTest, ARepairDoesNotWaitForACheckpointThatNeedsIt) {
     cluster.VerifyCopies(writer, cluster.GetMembers(kAllNames));
   };
   EXPECT_EQ(FindFailure(kIsSanitized ? 1 : 4, body), "");
+}
+
+// These seeds first showed that wait.
+TEST(RunFilesTest, RepairsEndUnderRandomReadErrors) {
+  const auto body = [](uint64_t index) { RunRandomFaultsWithReadErrors(index == 0 ? 8000132 : 8002584); };
+  EXPECT_EQ(FindFailure(2, body), "");
 }
 
 // The frozen redo formats all pages but the last, so a checkpoint does not free their newer replacements. It
