@@ -238,12 +238,15 @@ void Auditor::AdoptNewerRecords(const Inventory& inventory) {
         return holder != nullptr && record.assignment.database_id == holder->assignment.database_id &&
                record.assignment.database_name != holder->assignment.database_name;
       });
-      if (newer != records.end() && !fleet_.ReleaseOutdatedName(*newer).ok()) return;
-      // Its rename would publish the holder's record, although silent nodes may have one with another name.
-      if (newer == records.end() && holder != nullptr &&
+      if (newer != records.end() &&
+          !fleet_.ReleaseOutdatedName(newer->assignment.database_id, newer->version).ok())
+        return;
+      // An ordinary rename would publish the holder's record, although silent nodes may have a newer one.
+      if (newer == records.end() && holder != nullptr && is_confirmed(batch[0]) &&
           !store_.IsRecordCurrent(holder->assignment.database_id) &&
-          !inventory.HasNewestRecord(holder->assignment.database_id, holder->assignment.members))
-        continue;
+          !inventory.HasNewestRecord(holder->assignment.database_id, holder->assignment.members) &&
+          !fleet_.ReleaseOutdatedName(holder->assignment.database_id, batch[0].version).ok())
+        return;
     }
     io::ForEachConcurrently(batch.size(), kMaxFiberCount, [&](size_t index) {
       const DatabaseRecord& record = batch[index];
@@ -339,6 +342,16 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
   if (const TentativeChange* change = store_.FindTentativeChange(id);
       change != nullptr && promised_generation >= change->record.assignment.generation)
     return absl::AbortedError("its handover has yet to be finished");
+  // No newer record has replaced it, so two databases really had one name. A compute learns its name at its
+  // start.
+  if (record->has_unpublished_name) {
+    DatabaseRecord renamed = *record;
+    renamed.has_unpublished_name = false;
+    renamed.assignment.generation = std::max(fleet_.MakeGeneration(renamed), promised_generation + 1);
+    ++renamed.version;
+    TUSKER_RETURN_IF_ERROR(fleet_.AdoptRecord(std::move(renamed)));
+    return absl::AbortedError("the next round checks the renamed record");
+  }
   // A writer has opened the volume under a change that reached neither this etcd nor these storage nodes.
   const int64_t term = store_.GetTerm();
   if (promised_generation > (record->state == DatabaseState::kCreating ? 0 : record->GetMaxGeneration())) {

@@ -195,18 +195,18 @@ uint64_t Fleet::GetStoredVersion(control::DatabaseId id) const {
   return store_.GetTombstones().contains(id) ? UINT64_MAX : record->version;
 }
 
-absl::Status Fleet::ReleaseOutdatedName(const DatabaseRecord& newer_record) {
-  const control::DatabaseId id = newer_record.assignment.database_id;
+absl::Status Fleet::ReleaseOutdatedName(control::DatabaseId id, uint64_t newer_version) {
   const DatabaseRecord* stored = store_.FindDatabase(id);
   if (stored == nullptr) return absl::OkStatus();
   const std::string name = stored->assignment.database_name;
   const auto lock = LockName(name);
   stored = store_.FindDatabase(id);
-  if (stored == nullptr || stored->assignment.database_name != name ||
-      stored->version >= newer_record.version)
+  if (stored == nullptr || stored->assignment.database_name != name || stored->version >= newer_version)
     return absl::OkStatus();
   DatabaseRecord record = *stored;
   record.assignment.database_name = AppendIdToName(name, id);
+  record.has_unpublished_name = true;
+  UpdateNameHistory(*stored, record, GetWallTimeUs());
   return store_.PutDatabase(std::move(record), {});
 }
 

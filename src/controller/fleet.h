@@ -140,9 +140,9 @@ class Fleet {
   // Like AdoptRecord, but as if the record were a snapshot's: it is published only once it is audited. Does
   // nothing if another database has its name.
   absl::Status StoreUnconfirmedRecord(DatabaseRecord record);
-  // Frees the name of a record that AdoptRecord is about to replace. Nothing is published, and neither its
-  // version nor its generation changes.
-  absl::Status ReleaseOutdatedName(const DatabaseRecord& newer_record);
+  // Frees the name of a record whose version is below `newer_version`, and which a newer one may replace.
+  // Nothing is published, and neither its version nor its generation changes.
+  absl::Status ReleaseOutdatedName(control::DatabaseId id, uint64_t newer_version);
   // A copy's record must have a higher version to replace what etcd has.
   uint64_t GetStoredVersion(control::DatabaseId id) const;
   // The next generation of the database. It is at least the wall-clock time in milliseconds, so one that

@@ -109,13 +109,15 @@ struct DatabaseRecord {
   // Storage nodes that were down when they ceased to be members, and so may return with a copy. The latest
   // ones.
   std::vector<std::string> absent_member_names;
+  // See Fleet::ReleaseOutdatedName. Its audit gives it a new generation.
+  bool has_unpublished_name = false;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
                 is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
                 undecided_host, read_replicas, recovery_history, lost_prewarm_schedule_ids, seeding,
-                absent_member_names)
+                absent_member_names, has_unpublished_name)
 
   // The standby first.
   std::vector<const StandbyRecord*> ListReplicas() const {

@@ -9,9 +9,9 @@
 
 **A mistake on the way,** found by the independent test of this fix. At first such a record was ignored. A restore in place then inherited the snapshot's password, although two nodes had the new one.
 And the snapshot's name stayed taken, so the adoption of that name's next holder renamed and published the stale record, which locked out the database's clients.
-That could already happen with all six nodes silent. A record now waits for a name whose holder is unconfirmed.
+That could already happen with all six nodes silent. Letting the record wait for such a name left it without a failover if the holder was lost for good. So the holder is now renamed in etcd only, and gets its new generation if its audit finds no newer record.
 The next test found that two swapped names then waited for each other, because unconfirmed records were handled apart from the others. Both kinds now pass through one resolution of names.
 
 **Cost.** `db password` is refused with three nodes down, when no commit is possible either.
 
-**Tests.** `test_a_password_is_not_replaced_without_the_storage_nodes[3]`, `test_one_lagging_copy_does_not_undo_an_undrop`, `test_a_reused_name_does_not_publish_the_record_of_its_previous_holder`, `test_a_restore_in_place_keeps_the_password_that_two_surviving_nodes_have`, `test_swapped_names_are_restored_although_one_database_has_lost_four_nodes`.
+**Tests.** `test_a_password_is_not_replaced_without_the_storage_nodes[3]`, `test_one_lagging_copy_does_not_undo_an_undrop`, `test_a_reused_name_does_not_publish_the_record_of_its_previous_holder`, `test_a_restore_in_place_keeps_the_password_that_two_surviving_nodes_have`, `test_swapped_names_are_restored_although_one_database_has_lost_four_nodes`, `test_a_silent_database_that_really_shares_its_name_serves_under_its_id`.

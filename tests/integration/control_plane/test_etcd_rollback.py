@@ -370,12 +370,12 @@ def test_a_reused_name_does_not_publish_the_record_of_its_previous_holder(start_
         replace_etcd(cluster, restores_snapshot=True, environment=shim.get_environment())
         wait_until(lambda: all(cluster.get_node(name)["state"] == "up" for name in ("agent-1", "gateway-1")))
         wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+        send_request = make_request_sender(cluster)
+        wait_until(lambda: send_request("PATCH", "/v1/databases/shop", {"max_units": 3}) == 200)
         assert [query_value(each, "TABLE t") for each in (url, new_url)] == [1, 2]
         for proxy in proxies:
             proxy.is_open.set()
-        send_request = make_request_sender(cluster)
-        for name in "reports", "shop":
-            wait_until(lambda: send_request("PATCH", f"/v1/databases/{name}", {"max_units": 3}) == 200)
+        wait_until(lambda: send_request("PATCH", "/v1/databases/reports", {"max_units": 3}) == 200)
         assert [query_value(each, "TABLE t") for each in (url, new_url)] == [1, 2]
         assert session.execute("TABLE t").fetchall() == [(1,)]
 
@@ -407,3 +407,20 @@ def test_swapped_names_are_restored_although_one_database_has_lost_four_nodes(st
     wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
     for name, status in ("next", retired), ("shop", live):
         assert cluster.get_database_status(name)["id"] == status["id"]
+
+
+def test_a_silent_database_that_really_shares_its_name_serves_under_its_id(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12", "--no-archive")
+    url = create_with_row(cluster, "shop")
+    status = cluster.get_database_status("shop")
+    save_snapshot(cluster)
+    stop_nodes(cluster, *status["storage_nodes"])
+    cluster.run("db", "drop", "shop")  # No storage node learns of it.
+    new_url = create_with_row(cluster, "shop", 2)
+    replace_etcd(cluster, restores_snapshot=True)
+    name = f"shop-{status['id']}"
+    wait_until(lambda: cluster.run("db", "status", name, check=False).returncode == 0)
+    assert query_value(new_url, "TABLE t") == 2
+    start_nodes(cluster, *status["storage_nodes"])
+    wait_until(lambda: cluster.get_database_status(name)["state"] == "ready")
+    assert query_value(f"{url}-{status['id']}", "SELECT current_database() || id FROM t") == name + "1"
