@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "compute/link_server.h"
 #include "compute/monitoring/session_list.h"
@@ -75,6 +76,7 @@ class TestGateway {
   }
 
   size_t GetUnreadBytes(SessionId id) { return clients_[id].output.size(); }
+  bool HasReturnedInput(SessionId id) { return !clients_[id].returned_input.empty(); }
   void WaitForReturnedInput(SessionId id, size_t size_bytes) {
     while (clients_[id].returned_input.size() < size_bytes) changed_.Wait();
   }
@@ -235,28 +237,34 @@ TEST_F(LinkTest, InputWaitsInTheGatewayWhileMemoryIsShort) {
 }
 
 TEST_F(LinkTest, SessionListShowsTheQueryOfARequestInTheGateway) {
-  constexpr SessionId kLastId = 300;
+  constexpr SessionId kLastId = 600;
+  const std::string padding(900, ' ');
+  const std::pair<std::string, std::string> cases[] = {
+      {MakeQuery("UPDATE t SET v = v + 1" + padding), "UPDATE t SET v = v + $1"},
+      {MakeMessage(pgwire::kAnsweredBeginType) + MakeQuery("BEGIN") + MakeQuery("TRUNCATE t" + padding),
+       "TRUNCATE t"},
+      {MakeBind("", "clear") + MakeExecute("") + MakeMessage('S'), "DELETE FROM t"}};
   RunWithGateway([&](TestGateway& gateway) {
-    for (SessionId id = 3; id <= kLastId; ++id) gateway.Open(id);
-    gateway.Send(kLastId, MakeParse("clear", "DELETE FROM t") + MakeMessage('S'));
-    gateway.Receive(kLastId);
+    for (SessionId id = 3; id <= kLastId; ++id) {
+      gateway.Open(id);
+      gateway.Send(id, MakeParse("clear", "DELETE FROM t") + MakeMessage('S'));
+      gateway.Receive(id);
+    }
     gateway.Query(1, "BEGIN; UPDATE t SET v = 0");
     memory::Accountant& accountant = database_.GetDatabase().GetAccountant();
     accountant.SetAdmissionCap(0);
-    for (SessionId id = 3; id < kLastId - 1; ++id)
-      gateway.Send(id, MakeQuery(fmt::format("{:>1000}", "UPDATE t SET v = v + 1")));
-    gateway.Send(kLastId - 1,
-                 MakeMessage(pgwire::kAnsweredBeginType) + MakeQuery("BEGIN") + MakeQuery("TABLE t"));
-    gateway.Send(kLastId, MakeBind("", "clear") + MakeExecute("") + MakeMessage('S'));
-    gateway.WaitForReturnedInput(kLastId, 1);
-    std::map<SessionId, std::string> texts;
-    for (int attempt = 0; attempt < 100 && texts[kLastId].empty(); ++attempt) {
-      for (const auto& session : ListSessions(database_.GetDatabase(), kLastId).sessions)
-        texts[session.pid] = session.statement_text;
+    // The compute keeps a request whenever it holds little input, so which ones it returns depends on timing.
+    for (SessionId id = 3; id <= kLastId; ++id) gateway.Send(id, cases[id % std::size(cases)].first);
+    std::set<std::string> shown_texts;
+    for (int attempt = 0; attempt < 200 && shown_texts.size() < std::size(cases); ++attempt) {
+      io::SleepFor(10 * kMillisecond);
+      for (const auto& session : ListSessions(database_.GetDatabase(), kLastId).sessions) {
+        const std::string& expected = cases[session.pid % std::size(cases)].second;
+        if (gateway.HasReturnedInput(session.pid) && session.statement_text.starts_with(expected))
+          shown_texts.insert(expected);
+      }
     }
-    EXPECT_EQ(texts[kLastId - 2], "UPDATE t SET v = v + $1");
-    EXPECT_EQ(texts[kLastId - 1], "TABLE t");
-    EXPECT_EQ(texts[kLastId], "DELETE FROM t");
+    EXPECT_EQ(shown_texts.size(), std::size(cases)) << testing::PrintToString(shown_texts);
     accountant.SetAdmissionCap(memory::Accountant::kUnlimited);
   });
 }
