@@ -9,6 +9,7 @@
 **Fix.** The source computes a digest of the keys in each zone. It hashes their binary form, since the text of a `timestamptz` differs by itself. Only if that fails is the copy needed, and `--check` then makes and discards one.
 
 **What failed.** The first version changed the zone within one session. An independent test showed that a PL/pgSQL routine keeps its literals' values in its cached plan, so all digests agreed. Each zone now has a session, on one snapshot.
+A second one found that a partial `brin` index whose predicate no row satisfies in the default zone passed: two counts of 0 agreed, although neither came from the index. Without a key to look up, the count's plan must now scan the index, or the zones are compared.
 
 **Cost.** Four scans of the source's table for each such index, in place of three checks of the copy's. Not measured.
 

@@ -81,9 +81,11 @@ std::string FormatLookupQuery(const RoutineIndex& index, std::string_view null_f
 }
 
 // Whether the plan of `query` scans the index, and leaves none of the scan's conditions to evaluation.
-bool IsAnsweredByIndex(Connection& source, const RoutineIndex& index, const std::string& query) {
+// With `is_lookup`, only the scans of its subplan count.
+bool IsAnsweredByIndex(Connection& source, const RoutineIndex& index, const std::string& query,
+                       bool is_lookup) {
   const bench::QueryResult plan = source.Execute("EXPLAIN (COSTS OFF) " + query);
-  bool is_in_subplan = false;
+  bool is_in_subplan = !is_lookup;
   bool has_scan = false;
   for (int row = 0; row < plan.GetRowCount(); ++row) {
     const std::string_view line = plan.GetText(row);
@@ -103,15 +105,21 @@ std::optional<bool> HasEvaluatedEntries(Connection& source, const RoutineIndex& 
                                  absl::StrJoin(index.keys, "), num_nulls("), index.FormatEvaluatedRows()));
   for (int row = 0; row < null_flags.GetRowCount(); ++row) {
     const std::string query = FormatLookupQuery(index, null_flags.GetText(row));
-    if (!IsAnsweredByIndex(source, index, query)) return std::nullopt;
+    if (!IsAnsweredByIndex(source, index, query, /*is_lookup=*/true)) return std::nullopt;
     if (source.Execute(query).GetRowCount() > 0) return false;
   }
   // A partial index can also have entries of rows that its predicate now excludes.
-  return source
-             .Execute(fmt::format(
-                 "SELECT ((SELECT count(*) FROM ONLY {} WHERE {}) = (SELECT count(*) FROM {}))::int",
-                 index.table, index.predicate, index.FormatEvaluatedRows()))
-             .GetInteger() != 0;
+  const std::string count_query =
+      fmt::format("SELECT count(*) FROM ONLY {} WHERE {}", index.table, index.predicate);
+  if (source
+          .Execute(fmt::format("SELECT (({}) = (SELECT count(*) FROM {}))::int", count_query,
+                               index.FormatEvaluatedRows()))
+          .GetInteger() == 0)
+    return false;
+  // Without a key to look up, only count_query can have read the index.
+  if (null_flags.GetRowCount() == 0 && !IsAnsweredByIndex(source, index, count_query, /*is_lookup=*/false))
+    return std::nullopt;
+  return true;
 }
 
 // Each zone gets a session of its own, because a routine's cached plan keeps the values of its literals.
