@@ -19,4 +19,7 @@ So the end of each seeding raises the version that the agents and storage nodes 
 
 **Cost.** One more write to etcd before each clone and restore, and at most one a second after them. Not measured.
 
+**The test's data.** Commit 18377fd8, whose message is about channel binding, also doubled the source's data in `test_a_new_database_survives_a_change_of_leader`.
+It added back the assertion that the database is still `creating` when the nodes are killed. The copy runs at 1 MiB a second, and twice the data keeps it from ending before the kill on a loaded machine. No assertion or timeout was loosened.
+
 **Tests.** `test_a_new_database_survives_a_change_of_leader`, `test_clones_beyond_the_limit_of_a_node_wait_for_their_turn` and `test_a_restore_of_etcd_does_not_repeat_a_clone_that_has_ended`.
