@@ -27,6 +27,7 @@ A definition that contains `pg_dump`'s data comment no longer disables the inser
 
 **What failed.** An independent test of the first version found that one pass for each column restores wrong paths in a tree, so the passes now end only when nothing changes. A plain `CHECK` of a generated column failed during the load, so it is deferred too.
 The comparison ran the expression's text under the database's search path, where an overload replaced a built-in function; a temporary view now binds it beforehand.
+A second test found that PostgreSQL refused the comparison if the column and its input had different collations, a regression. Both sides now have `COLLATE "C"`.
 
 **Wrong guess.** The owner cannot lack `EXECUTE` in Tusker, so a temporary `GRANT` for the verification was removed again.
 
@@ -36,3 +37,7 @@ The comparison ran the expression's text under the database's search path, where
 
 **What remains.** The script fails if a generated column's routine raises an error for a row that is still missing, in its own table or a later one with such a column. Neither server lets `COPY` skip the computation.
 Swapping the user's routines during the load would put every such dump at risk, and was not tried.
+Those tables are loaded in the order of their names, since a routine's body does not declare what it reads. One with a newline in its name is not loaded last.
+
+A chain of generated values, such as a running total, takes one pass for each link, and each call scans the table because its indexes come later. The second test measured 1.9 s for 200 rows and 13.6 s for 400. The script fails after 10,000 passes.
+No fix was tried. Creating the indexes first would leave the time quadratic, and a unique index could refuse the intermediate values.

@@ -50,7 +50,8 @@ BEGIN
       EXECUTE format('ALTER TABLE %s ALTER %I DROP NOT NULL', item.table_name, item.name);
     END IF;
     -- A view keeps the expression's meaning under the database's search path.
-    EXECUTE format('CREATE VIEW %s AS SELECT ctid AS row_id FROM %s WHERE %I::text IS DISTINCT FROM %s::text',
+    EXECUTE format('CREATE VIEW %s AS SELECT ctid AS row_id FROM %s
+        WHERE %I::text COLLATE pg_catalog."C" IS DISTINCT FROM %s::text COLLATE pg_catalog."C"',
       item.view_name, item.table_name, item.name, item.expression);
   END LOOP;
 END $$;

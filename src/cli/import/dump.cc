@@ -10,6 +10,7 @@
 #include "cli/import/deferred_evaluation.h"
 #include "cli/import/dump_filter.h"
 #include "cli/import/dump_verification.h"
+#include "cli/import/generated_digests.h"
 #include "cli/import/pg_dump.h"
 #include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
@@ -119,6 +120,11 @@ class BypassingRole {
   std::vector<std::string> MakeDumpArguments() const {
     return name_.empty() ? std::vector<std::string>() : std::vector{"--role=" + name_};
   }
+  std::unique_ptr<bench::Connection> OpenSession() const {
+    std::unique_ptr<bench::Connection> session = OpenImportSession(url_);
+    if (!name_.empty()) session->Execute("SET ROLE " + name_);
+    return session;
+  }
 
  private:
   const std::string url_;
@@ -217,6 +223,10 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
       insertions.after_rows += "SELECT pg_catalog.set_config('search_path', '', false);\n";
     statements = ReadDatabaseStatements(*source);
   }
+  const GeneratedDigests digests(*reader_role.OpenSession(), options.skips_verification
+                                                                 ? std::vector<std::string>()
+                                                                 : insertions.late_table_names);
+  insertions.after_rows += digests.FormatComputation();
   insertions.after_settings += fmt::format("SET {} = on;\n", pgwire::kRestoreSettingName);
   statements += fmt::format("RESET {};\n", pgwire::kRestoreSettingName);
   // No other command can have this name open.
@@ -235,6 +245,7 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
       {write, [&](std::string_view rows) { late_rows.Append(rows); }, [&] { late_rows.CopyTo(write); }});
   RunPgDump(url, reader_role.MakeDumpArguments(), [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
+  statements += digests.ReadComparison(*reader_role.OpenSession());
   // This follows pg_dump, so that it covers the rows that were written after the choice of the zone.
   if (!options.skips_verification)
     RequireReproducibleObjects(*OpenSessionInTimeZone(url, time_zone), reader_role.GetName());

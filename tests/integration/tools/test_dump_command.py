@@ -198,6 +198,49 @@ def test_a_generated_column_that_reads_its_own_values_is_restored(database_url, 
     assert query_value(restore_dump(), "SELECT array_agg(depth ORDER BY id) FROM area") == [4, 3, 2, 1, 0]
 
 
+def test_a_generated_column_with_another_collation_than_its_input_is_restored(
+    database_url, restore_dump, reference_url, tmp_path
+):
+    run_psql(database_url, """
+        CREATE FUNCTION make_code(text) RETURNS text LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN RETURN upper($1); END';
+        CREATE TABLE zone (name text COLLATE "C",
+          code text COLLATE "POSIX" GENERATED ALWAYS AS (make_code(name)) STORED);
+        INSERT INTO zone VALUES ('a')""")
+    url = restore_dump()
+    run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    for each_url in url, reference_url:
+        assert query_value(each_url, "SELECT code FROM zone") == "A"
+
+
+@pytest.mark.parametrize("new_price", [10, 20])
+def test_a_script_fails_only_if_it_computes_other_generated_values(
+    cluster, database_name, database_url, reference_url, tmp_path, new_price
+):
+    run_psql(database_url, f"""
+        ALTER DATABASE {database_name} SET TimeZone = 'Asia/Tokyo';
+        ALTER DATABASE {database_name} SET IntervalStyle = 'iso_8601';
+        CREATE TABLE price AS SELECT 10 AS amount;
+        CREATE FUNCTION get_price(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN coalesce(
+          (SELECT paid FROM public.sale WHERE id = $1), (SELECT amount FROM public.price)); END$$;
+        CREATE TYPE state AS ENUM ('open');
+        CREATE TABLE sale (id int, paid int GENERATED ALWAYS AS (get_price(id)) STORED,
+          at timestamptz DEFAULT now(), "it's $$ %" interval DEFAULT '1 day', rate float8 DEFAULT 0.1,
+          code bytea DEFAULT 'a', details jsonb DEFAULT '[1, "a"]', states state[] DEFAULT '{{open}}');
+        CREATE TABLE refund (id int, paid int GENERATED ALWAYS AS (get_price(id)) STORED);
+        INSERT INTO sale VALUES (1); UPDATE price SET amount = {new_price}; INSERT INTO sale VALUES (2);
+        ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY""")
+    cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
+    run_psql(database_url, "DROP TABLE price, sale, refund; DROP FUNCTION get_price; DROP TYPE state")
+    for url, flags in (database_url, []), (reference_url, ["-1"]):
+        command = ["psql", "-X", "-v", "ON_ERROR_STOP=1", *flags, "-f", tmp_path / "dump.sql", url]
+        result = subprocess.run(command, capture_output=True, text=True)
+        if new_price == 10:
+            assert result.returncode == 0, result.stderr
+        else:
+            assert result.returncode != 0 and "public.sale has other generated values" in result.stderr
+
+
 def test_an_index_that_reads_a_protected_table_is_verified(
     cluster, database_name, database_url, restore_dump, tmp_path
 ):
