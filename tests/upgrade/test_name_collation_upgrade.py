@@ -167,3 +167,17 @@ def test_indexes_on_changed_types_refuse_duplicates():
         for index, key in enumerate(keys):
             insert = f"INSERT INTO t{index} TABLE person ON CONFLICT DO NOTHING"
             assert connection.execute(insert).rowcount == 0, key
+
+
+def test_writers_do_not_rebuild_a_unique_index_on_a_routine_without_names():
+    definition = """CREATE OR REPLACE FUNCTION fold(email text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                    AS $$BEGIN IF email = 'a' THEN PERFORM pg_sleep({}); END IF; RETURN lower(email); END$$"""
+
+    def prepare(connection):
+        connection.execute(definition.format(0))
+        connection.execute("CREATE TABLE t AS SELECT 'a' AS email; CREATE UNIQUE INDEX ON t (fold(email))")
+        connection.execute(definition.format(600))  # As if the table were large.
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        connection.execute("SET statement_timeout = '20s'")
+        assert connection.execute("INSERT INTO t VALUES ('b')").rowcount == 1

@@ -18,7 +18,8 @@ Found by the independent comparison of single sessions with PostgreSQL.
     We rejected counting every index of 0.2.0 on built-in functions too: no query reads an outdated index, and a unique one is rebuilt by its first writer.
 - **Second fix.** Parameters and variables of a string body, fields, items of `FROM`, routines' sets and arrays, and columns of `CREATE TABLE AS` now follow PostgreSQL too. Indexes on such routines are compared, and
   generated columns are [repaired](../upgrades/generated-columns-keep-stale-values.md). A stored item of `FROM` gets the `GREATEST`, because no `COLLATE` can stand there. A set cannot, and takes the new meaning.
-- **Failed again.** The independent test of that fix found indexes on an `OUT` parameter, a cursor's parameter and `_name` that stayed stale, because the upgrade looked for patterns of tokens. Now every earlier index that calls a routine is compared, at the cost of a scan that blocks its writers.
+- **Failed again.** The independent test of that fix found indexes on an `OUT` parameter, a cursor's parameter and `_name` that stayed stale, because the upgrade looked for patterns of tokens. Now the word anywhere in a body suffices.
+  Comparing every earlier index that calls a routine was tried and undone. In the next test's upgrade, the writers of an ordinary unique index each began its rebuild, and with a `statement_timeout` of 1 s all 545 failed. Writers of two such tables deadlocked. That remains for the indexes that are compared.
   It also found that the only earlier rules were ce991b7's, which do not reproduce 0.2.0's values if a routine passes a name on. `BindingRules` now has one value for each release, and an outdated index stores its own.
 - **What remains.** PostgreSQL binds an SQL-standard body before it knows the arguments, so a `text` parameter there never has "C". Here it does, as in 0.2.0. A stored view or check on a `name[]`, or with `ROWS FROM`, takes the new meaning.
 - **Cost.** An object whose text has such a cast is stored with version 2, which 0.2.0 refuses. All others keep version 1. Speed was not measured.

@@ -326,6 +326,54 @@ void VisitTexts(Routine& routine, TextVisitor visit) {
     visit(parameter.default_expression, TextForm::kExpression);
 }
 
+// Whether `body`, which is in lower case, has the type's name as a word, also inside a string.
+bool MayUseNameType(const std::string& body) {
+  const auto is_separator = [](char character) {
+    return !absl::ascii_isalnum(character) && character != '_';
+  };
+  for (auto word = body.begin(); word != body.end();) {
+    const auto end = std::find_if(word, body.end(), is_separator);
+    if (const std::string_view text(word, end); text == "name" || text == "_name") return true;
+    word = std::find_if_not(end, body.end(), is_separator);
+  }
+  return false;
+}
+
+// Whether a name in `routine` may have had "C" up to 0.2.0, and another collation now. `body` is in lower
+// case.
+bool MayHaveChangedName(const Routine& routine, const std::string& body) {
+  const auto contains = [&](std::string_view word) { return body.find(word) != std::string::npos; };
+  // AddNameCollations keeps the meaning of a stored cast, but not of every item of FROM.
+  const bool is_string = routine.body_form == RoutineBodyForm::kString;
+  return IsName(routine.result_type) ||
+         std::ranges::any_of(routine.parameters, IsName, &RoutineParameter::type) ||
+         contains("\"default\"") || contains("c.utf8") ||
+         ((is_string || contains("from") || contains("name[]") || contains("_name")) && MayUseNameType(body));
+}
+
+// Whether an index that was built under `semantics_version` may call a routine, directly or not, whose string
+// body or result has another meaning now. Judges by the names alone.
+bool MayReachChangedBody(const CatalogSnapshot& catalog, const Index& index, uint32_t semantics_version) {
+  if (!CallsRoutine(catalog, index)) return false;
+  std::vector<std::string> bodies = {absl::AsciiStrToLower(index.predicate)};
+  for (const IndexKey& key : index.keys) bodies.push_back(absl::AsciiStrToLower(key.expression));
+  std::set<Oid> visited_oids;
+  for (size_t position = 0; position < bodies.size(); ++position) {
+    for (const auto& [oid, routine] : catalog.GetRoutines()) {
+      if (bodies[position].find(absl::AsciiStrToLower(routine->name)) == std::string::npos ||
+          !visited_oids.insert(oid).second)
+        continue;
+      const std::string& body = bodies.emplace_back(absl::AsciiStrToLower(routine->body));
+      if ((HasCollations() && MayHaveChangedName(*routine, body)) ||
+          body.find("\"char\"") != std::string::npos ||
+          (routine->body_form == RoutineBodyForm::kString && semantics_version == 0 &&
+           body.find("nullif") != std::string::npos))
+        return true;
+    }
+  }
+  return false;
+}
+
 bool MayIndexChangedType(const CatalogSnapshot& catalog, const Table& table, const Index& index) {
   const auto uses_type = [&](const std::string& text) { return MayUseChangedType(catalog, table, text); };
   return uses_type(index.predicate) || std::ranges::any_of(index.keys, uses_type, &IndexKey::expression);
@@ -370,8 +418,8 @@ bool UpgradeObject(const CatalogSnapshot& catalog, Table& table) {
     const auto has_changed_name = [&](const std::string& text) {
       return HasCollations() && AddNameCollations(catalog, text, TextForm::kIndexExpression).has_value();
     };
-    if (CallsRoutine(catalog, index) || MayIndexChangedType(catalog, table, index) ||
-        has_changed_name(index.predicate) ||
+    if (MayReachChangedBody(catalog, index, table.semantics_version) ||
+        MayIndexChangedType(catalog, table, index) || has_changed_name(index.predicate) ||
         std::ranges::any_of(index.keys, has_changed_name, &IndexKey::expression))
       has_changed |= MarkIndexOutdated(index, table.semantics_version);
   }
@@ -391,7 +439,8 @@ bool HasNameCollationToAdd(const CatalogSnapshot& catalog, Object& object) {
 
 uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Table& table) {
   const bool has_changed_index = std::ranges::any_of(table.indexes, [&](const Index& index) {
-    return CallsRoutine(catalog, index) || MayIndexChangedType(catalog, table, index);
+    return MayReachChangedBody(catalog, index, /*semantics_version=*/1) ||
+           MayIndexChangedType(catalog, table, index);
   });
   return has_changed_index || HasNameCollationToAdd(catalog, table) ? 2 : 1;
 }
