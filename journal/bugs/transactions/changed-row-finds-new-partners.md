@@ -11,6 +11,7 @@ Found by the review of the manual against its promises.
   The independent test of that fix found that a `UNION ALL` of constants kept its row, although PostgreSQL has no scan there that could. A changed column that is compared with one now causes a rerun.
 - **What remains.** Four of those get 0A000 for `TABLESAMPLE`. The others give the answer for the row's newest version, which PostgreSQL gives if the statement starts after the commit:
   a set-returning SQL function that PostgreSQL inlines, a volatile `IN`, a computed `LIMIT` in `EXISTS`, and a kept partner beside an item that needs a rerun. For a `UNION ALL` without a join condition, PostgreSQL returns one arm's row twice, which we do not copy.
+  The last test found that the rerun for constants goes too far: PostgreSQL does keep the row of such a `UNION ALL` in a `WITH` query or with mixed types (8 of 60 cases). Those now give the answer for the newest version too.
   PostgreSQL 15 and 18 differ from each other for a correlated `IN` and for `IN (VALUES ...)`.
 - **Cost.** In a statement that locks rows, some lateral subqueries are no longer merged. Not measured.
 - **Test.** `tests/isolation/scripts/changed_rows.txt`, which also runs on PostgreSQL.
