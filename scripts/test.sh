@@ -72,7 +72,11 @@ install_clients() {
 }
 
 build_release() { build_variant release all -DTUSKER_BUILD_TESTS=ON; }
-run_timing_tests() { run_python_tests release "$worker_count" -m timing tests; }
+# The others saturate the disk, which the upgrades' timed comparisons of copies must read.
+run_timing_tests() {
+  run_python_tests release "$worker_count" -m timing tests/upgrade
+  run_python_tests release "$worker_count" -m timing --ignore tests/upgrade tests
+}
 run_release_unit_tests() { run_unit_tests release; }
 # These mostly wait for timeouts, so they get more workers. Still more would saturate the disk.
 run_untimed_tests() { run_python_tests release $((worker_count * 5 / 4)) -m 'not timing' tests; }
