@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -410,7 +411,8 @@ def test_a_replica_has_the_names_of_the_writer(database):
     assert database.query_replica(query) == expected
     counts = database.get_statement_counts()
     assert database.reader.execute("select current_database()").fetchone() == (database.name,)
-    assert database.get_statement_counts() == counts
+    # The second replica may be placed meanwhile, with a count of 0.
+    assert Counter(database.get_statement_counts()) == Counter(counts)
 
 
 def test_prepared_literals_have_the_values_of_the_writer(database):
