@@ -94,6 +94,10 @@ def test_a_restore_waits_for_the_directory_and_passes_over_a_damaged_image(start
         damage_file(path)
     empty_cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
     assert "the next restore uses an earlier image" in get_restore_error(empty_cluster, "latest")
+    # A leader's first listing creates a missing catalog. Its own entry shows that it is past that.
+    empty_cluster.create_database("witness")
+    witness_id = empty_cluster.get_database_status("witness")["id"]
+    wait_until(lambda: list(directory.glob(f"databases/*{witness_id}*")))
     directory.rename(tmp_path / "unmounted")
     with ThreadPoolExecutor(1) as executor:
         restore = executor.submit(read_restored, empty_cluster, "latest")
