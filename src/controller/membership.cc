@@ -167,6 +167,8 @@ absl::Status Membership::AdvanceChange(control::DatabaseId id) {
 }
 
 absl::Status Membership::StartRebuild(const std::string& name, const Receipt& receipt) {
+  // A node may have stopped or started since the periodic poll.
+  nodes_.PollStorageNodes();
   const auto lock = fleet_.LockName(name);
   TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord current, fleet_.GetReadyDatabase(name));
   return fleet_.UpdateLocked(

@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from control_plane_support import create_with_row, query_value, start_nodes, stop_nodes
-from test_fleet_reports import cut_off_node, list_addresses, wait_for_standby
+from test_fleet_reports import cut_off_node, list_addresses, make_request_sender, wait_for_standby
 from test_fleet_restore import STORAGE_NAMES
 
 from support.cluster import wait_until
@@ -58,6 +58,21 @@ def test_a_rebuild_says_that_its_survivors_have_restarted(start_cluster):
             assert any("restarted" in line for line in rebuild.stderr)
         finally:
             rebuild.kill()
+
+
+def test_a_rebuild_counts_the_nodes_that_are_up_at_its_request(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "9")
+    url = create_with_row(cluster, "shop")
+    members = cluster.get_database_status("shop")["storage_nodes"]
+    lost_names = {node["zone"]: node["name"] for node in cluster.get_nodes("storage")
+                  if node["name"] in members}.values()
+    wait_until(lambda: {copy["state"] for copy in cluster.get_database_status("shop")["copies"]}
+               == {"current"})
+    send_request = make_request_sender(cluster)
+    stop_nodes(cluster, *lost_names)
+    assert send_request("POST", "/v1/databases/shop/rebuild") == 200
+    wait_until(lambda: cluster.get_database_status("shop")["state"] == "ready", 60)
+    assert query_value(url, "TABLE t") == 1
 
 
 @pytest.mark.parametrize("is_agent_paused", [False, True])
