@@ -8,4 +8,5 @@
 
 **Cost.** None. A rebuild needs those three copies anyway.
 
-**Test.** `test_a_snapshot_from_during_a_rebuild_stops_no_database`.
+**Tests.** `test_a_snapshot_from_during_a_rebuild_stops_no_database`, `test_a_snapshot_with_a_withheld_assignment_starts_no_dropped_database` and `test_the_id_of_a_namesake_does_not_replace_an_unconfirmed_database`.
+The second compares etcd's record, because a release starts the compute only if its agent has registered by then.

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import time
+import urllib.error
 
 import psycopg
 import pytest
@@ -13,7 +14,7 @@ from control_plane_support import (call_api, create_with_row, list_databases, qu
                                    stop_nodes)
 from fault_support import FaultShim, Proxy
 from test_fleet_reports import make_request_sender
-from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
+from test_fleet_restore import STORAGE_NAMES, call_etcd, replace_etcd, save_snapshot
 from test_restore_clocks import set_clock_offset
 from test_restore_points import get_time
 from test_tokens import create_token, run_with_token
@@ -267,6 +268,54 @@ def test_a_new_leader_restores_a_database_with_lost_nodes_in_place_by_its_id(sta
     assert f"restore it as {reference}" in result.stderr
     cluster.run("db", "restore", reference, "--at", "latest", "--in-place")
     assert query_value(url, "TABLE t") == 1
+
+
+def test_the_id_of_a_namesake_does_not_replace_an_unconfirmed_database(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    create_with_row(cluster, "shop")
+    dropped_id = cluster.get_database_status("shop")["id"]
+    cluster.run("db", "drop", "shop")
+    create_with_row(cluster, "shop", 2)
+    live_id = cluster.get_database_status("shop")["id"]
+    stop_nodes(cluster, "controller-1", *STORAGE_NAMES[:4])
+    start_nodes(cluster, "controller-1")
+    body = {"time": "latest", "in_place": True}
+    with pytest.raises(urllib.error.HTTPError) as error:
+        call_api(cluster, "POST", f"/v1/databases/shop.{dropped_id}/restore", body)
+    assert error.value.code == 503 and f"restore it as shop.{live_id}" in error.value.read().decode()
+
+
+def test_a_snapshot_with_a_withheld_assignment_starts_no_dropped_database(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12")
+    create_with_row(cluster, "shop")
+    cluster.run("db", "restore", "shop", "--at", "latest", "--to", "copy")  # So the archive has the row.
+    replaced = cluster.get_database_status("shop")
+    # Without its agent and a quorum, the replaced database can be neither stopped nor fenced.
+    stop_nodes(cluster, "agent-1", *replaced["storage_nodes"][:3])
+    call_api(cluster, "POST", "/v1/databases/shop/restore", {"time": "latest", "in_place": True})
+    wait_until(lambda: "is not fenced" in cluster.get_database_status("shop").get("waiting_for", ""), 60)
+    key = "/tusker/databases/" + cluster.get_database_status("shop")["id"]
+
+    def read_record():
+        return json.loads(call_etcd(cluster, "get", key, "--write-out=json"))["kvs"][0]["value"]
+
+    withheld_record = read_record()
+    save_snapshot(cluster)
+    start_nodes(cluster, "agent-1")
+    wait_until(lambda: cluster.get_database_status("shop")["state"] == "ready", 60)
+    status = cluster.get_database_status("shop")
+    cluster.run("db", "drop", "shop")
+    compute_directory = cluster.data_directory / "nodes/agent-1/data/computes" / status["id"]
+    wait_until(lambda: not compute_directory.exists())
+    stop_nodes(cluster, "controller-1", *status["storage_nodes"])
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
+    wait_until(lambda: cluster.get_node("agent-1")["state"] == "up")
+    time.sleep(1)  # Several rounds of the releases.
+    assert read_record() == withheld_record and not compute_directory.exists()
+    start_nodes(cluster, *status["storage_nodes"])
+    wait_until(lambda: "shop" not in list_databases(cluster) | list_databases(cluster, "starting"))
+    assert not compute_directory.exists()
 
 
 def test_one_lagging_copy_does_not_undo_an_undrop(start_cluster, tmp_path):

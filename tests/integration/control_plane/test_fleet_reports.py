@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from control_plane_support import (call_api, create_with_row, find_leader, query_value, read_metric,
-                                   start_nodes, stop_nodes)
+                                   signal_all, start_nodes, stop_nodes)
 from fault_support import FaultShim, Proxy
 
 from support.clients import run_psql
@@ -101,7 +101,7 @@ def test_the_local_status_shows_a_standby_controller_that_hangs(start_cluster):
     cluster = start_cluster("--gateways", "1", "--controllers", "2")
     leader_name = find_leader(cluster)["name"]
     [standby] = [node for node in cluster.get_nodes("controller") if node["name"] != leader_name]
-    os.kill(standby["pid"], signal.SIGSTOP)
+    signal_all([standby["pid"]], signal.SIGSTOP)
     try:
         assert cluster.get_node(standby["name"])["state"] == "down"
     finally:
