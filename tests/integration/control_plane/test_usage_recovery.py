@@ -22,7 +22,9 @@ def test_a_closed_hour_survives_the_loss_of_etcd(start_cluster, tmp_path, restor
     cluster = start_cluster(*FLAGS, "--node-flag", "controller:--inventory-seconds=1")
     save_snapshot(cluster)
     cluster.create_database("shop", 8, 8)
-    wait_until(lambda: any(row["unit_seconds"] and row["stored_bytes"] for row in get_hourly_usage(cluster)))
+    # The size is that of the last checkpoint. The first is due after 30 s, or 60 s if the volume is not idle.
+    wait_until(lambda: any(row["unit_seconds"] and row["stored_bytes"] for row in get_hourly_usage(cluster)),
+               timeout_seconds=90)
     cluster.drop_database("shop")  # Nothing adds to its totals afterwards.
     set_clock_offset(cluster, "agent-1", 3600, tmp_path)
     directory = cluster.data_directory / "nodes/agent-1/data"
