@@ -16,6 +16,12 @@ constexpr int64_t kRetainedInventoryIntervalNs = 2 * kSecond;
 constexpr size_t kMaxFiberCount = 64;
 constexpr int64_t kTombstoneRetentionUs = 7 * 24 * 3600 * kSecond / kMicrosecond;
 
+// A rebuilt copy has no record until a leader sends one, and may have lost the newest. While the volume has
+// a quorum it still counts, since failovers would otherwise stop.
+bool CanConfirmRecord(const storage::VolumeStatus& copy, size_t silent_count) {
+  return copy.catalog_entry.version != 0 || silent_count <= storage::kMemberCount - storage::kWriteQuorum;
+}
+
 }  // namespace
 
 void Auditor::WaitForInventory(const std::vector<storage::Member>& storage_nodes) {
@@ -276,7 +282,10 @@ bool Auditor::Inventory::HasNewestRecord(control::DatabaseId id,
                                          const std::vector<storage::Member>& members) const {
   const auto copies = volumes.find(id);
   if (copies == volumes.end()) return is_complete && CountSilentNodes(members) == 0;
-  return CountSilentNodes(members) == 0 || CountUsedCopies(copies->second, members) >= storage::kReadQuorum;
+  const size_t silent_count = CountSilentNodes(members);
+  std::vector<Copy> voters = copies->second;
+  std::erase_if(voters, [&](const Copy& copy) { return !CanConfirmRecord(copy.status, silent_count); });
+  return silent_count == 0 || CountUsedCopies(voters, members) >= storage::kReadQuorum;
 }
 
 absl::Status Auditor::RegisterNodesOf(const DatabaseRecord& record) {
@@ -295,6 +304,9 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
   const DatabaseRecord* const record = store_.FindDatabase(id);
   if (record == nullptr || record->state == DatabaseState::kPurging) return absl::OkStatus();
   const std::vector<storage::Member>& members = record->assignment.members;
+  const size_t answer_count = std::ranges::count_if(members, [&](const storage::Member& member) {
+    return answering_names.contains(member.name) || !store_.FindNode(member.name);
+  });
   storage::Votes votes;
   uint64_t promised_generation = 0;
   for (const Copy& copy : copies) {
@@ -303,13 +315,13 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
       return absl::AbortedError("the record is old");
     }
     promised_generation = std::max(promised_generation, copy.status.promised_epoch.generation);
-    if (storage::FindMember(members, copy.node.name) != nullptr) votes.push_back({1, copy.status.trust, 1});
+    if (storage::FindMember(members, copy.node.name) != nullptr &&
+        (record->state == DatabaseState::kCreating ||
+         CanConfirmRecord(copy.status, members.size() - answer_count)))
+      votes.push_back({1, copy.status.trust, 1});
   }
   // An interrupted creation may have left too few copies to be sufficient. A volume that a writer has used,
   // and that can still be opened, has its promise on at least one of any four members.
-  const size_t answer_count = std::ranges::count_if(members, [&](const storage::Member& member) {
-    return answering_names.contains(member.name) || !store_.FindNode(member.name);
-  });
   const bool is_unused =
       record->state == DatabaseState::kCreating && answer_count > members.size() - storage::kReadQuorum;
   if (!is_unused &&

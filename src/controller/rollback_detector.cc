@@ -30,7 +30,7 @@ absl::Status RollbackDetector::WaitForFirstComparison() {
       if (has_quorum) return absl::OkStatus();
       return absl::UnavailableError(
           fmt::format("cannot tell whether the token was revoked, because only {} of {} storage nodes have "
-                      "answered this leader; the root token works meanwhile",
+                      "answered this leader with a list of tokens; the root token works meanwhile",
                       counts.answered_count, counts.total_count));
     }
     io::SleepFor(kRegistrationPollIntervalNs);
@@ -111,13 +111,21 @@ bool RollbackDetector::HasCurrentMarker(const std::string& name) const {
 
 RollbackDetector::StorageNodeCounts RollbackDetector::CountStorageNodes() const {
   StorageNodeCounts counts;
+  int empty_count = 0;
   for (const auto& [name, node] : store_.GetNodes()) {
     if (node.role != control::NodeRole::kStorage) continue;
     ++counts.total_count;
     counts.answered_count += marker_versions_us_.contains(name) || old_release_names_.contains(name) ? 1 : 0;
     counts.current_count += HasCurrentMarker(name) ? 1 : 0;
     counts.old_release_count += old_release_names_.contains(name) ? 1 : 0;
+    const auto version = marker_versions_us_.find(name);
+    empty_count += version != marker_versions_us_.end() && version->second == 0 ? 1 : 0;
   }
+  // A node with a new disk may have lost the marker that otherwise only silent nodes have. No node has one
+  // before the first publication.
+  const bool has_marker = empty_count + counts.old_release_count < counts.answered_count;
+  if (has_marker && !has_published_marker_ && counts.answered_count < counts.total_count)
+    counts.answered_count -= empty_count;
   return counts;
 }
 
@@ -151,7 +159,7 @@ absl::Status RollbackDetector::CompareMarkers() {
     record_ = std::move(record);
     revision_ = entries->empty() ? 0 : entries->front().revision;
     term_ = term;
-    has_raised_version_ = false;
+    has_raised_version_ = has_published_marker_ = false;
     compared_names_.clear();
     asked_names_.clear();
     marker_versions_us_.clear();
@@ -161,8 +169,11 @@ absl::Status RollbackDetector::CompareMarkers() {
   }
   std::vector<std::string> names = ListNodeNames();
   std::erase_if(names, [&](const std::string& name) {
-    // A storage node may return with an empty disk.
-    if (!nodes_.IsUp(name)) compared_names_.erase(name);
+    // A storage node may return with an empty disk, also before it is seen as down.
+    const storage::NodeStatus* const status = nodes_.FindStorageStatus(name);
+    const bool has_restarted =
+        status != nullptr && std::exchange(compared_boot_ids_[name], status->boot_id) != status->boot_id;
+    if (has_restarted || !nodes_.IsUp(name)) compared_names_.erase(name);
     // At first, an agent that is up may not have registered yet.
     return compared_names_.contains(name) ||
            (compared_term_ == term || IsStorageNode(name) ? !nodes_.IsUp(name)
@@ -281,6 +292,7 @@ absl::Status RollbackDetector::PublishMarker() {
     }
   });
   needs_publication_ = false;
+  has_published_marker_ = true;
   published_change_count_ = change_count;
   return absl::OkStatus();
 }

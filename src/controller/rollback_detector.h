@@ -61,7 +61,7 @@ class RollbackDetector {
 
   struct StorageNodeCounts {
     int total_count = 0;
-    int answered_count = 0;
+    int answered_count = 0;     // Without those whose lack of a marker may hide a revocation.
     int current_count = 0;      // With a marker that has the last change of the tokens.
     int old_release_count = 0;  // Of the answered ones. These cannot keep a marker.
 
@@ -95,6 +95,7 @@ class RollbackDetector {
   Record record_;
   int64_t revision_ = 0;
   bool has_raised_version_ = false;
+  bool has_published_marker_ = false;
   bool needs_publication_ = false;
   bool is_publication_requested_ = false;
   uint64_t published_change_count_ = 0;  // Of the ledger.
@@ -106,7 +107,8 @@ class RollbackDetector {
   std::set<std::string> old_release_names_;
   // No other node gets a marker, which would replace its evidence.
   std::set<std::string> compared_names_;
-  std::set<std::string> asked_names_;  // Also those that were up, and did not answer.
+  std::map<std::string, uint64_t> compared_boot_ids_;  // Of the storage nodes among them.
+  std::set<std::string> asked_names_;                  // Also those that were up, and did not answer.
 };
 
 }  // namespace tusker::controller
