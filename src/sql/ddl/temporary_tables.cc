@@ -65,14 +65,16 @@ void ApplyOnCommitActions(ExecutionContext& context) {
   }
 }
 
-void DropTemporarySchema(ExecutionContext& context) {
+bool DropTemporarySchema(ExecutionContext& context) {
   SilentSession session;
   const SchemaChange change(context, session);
   const std::string_view name = context.functions.GetTemporarySchemaName();
-  if (change.GetCatalog()->FindSchema(name) != nullptr)
+  const bool is_found = change.GetCatalog()->FindSchema(name) != nullptr;
+  if (is_found)
     ObjectDropper(change, /*is_cascade=*/true)
         .DropSchema(change.OpenSchema(name, TableLockMode::kAccessExclusive).oid);
   context.functions.SetTemporarySchemaName("");
+  return is_found;
 }
 
 }  // namespace tusker::sql

@@ -18,6 +18,7 @@
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
+#include "sql/session/temporary_schema_reaper.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -182,7 +183,10 @@ void ExecuteDiscard(ActiveSession& session, Portal& portal, ast::DiscardStatemen
   if ((scope == Scope::kAll || scope == Scope::kTemporary) &&
       !session.data.settings->temporary_schema.empty()) {
     BeginEngineStatement(session, portal, {.allows_stackless_wait = false});
-    DropTemporarySchema(session.block.GetScope().context);
+    std::string schema_name(session.data.settings->temporary_schema);
+    // In a block, a rollback could return the schema to the session.
+    if (!DropTemporarySchema(session.block.GetScope().context) && session.IsOnlyStatement())
+      session.data.database.GetTemporarySchemaReaper().ScheduleDrop(std::move(schema_name));
   }
   if (scope == Scope::kAll || scope == Scope::kSequences) {
     if (!session.data.sequence_values.empty()) session.data.RecordLastingChange();
