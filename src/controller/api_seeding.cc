@@ -64,6 +64,17 @@ Api::Result Api::RestoreDatabase(const Call& call) {
             "no database \"{0}\" serves, so none can be replaced; restore it with --to {0}", name));
       }
       request.replaced_id = replaced->assignment.database_id;
+      // NAME.ID also names a lost database that is to be replaced, and whose name may have been reused.
+      if (const DatabaseRecord* const source =
+              store_.FindDatabase(DatabaseReference::Parse(request.name).id.value_or(0));
+          source != nullptr && source != replaced && source->state == DatabaseState::kReady &&
+          !store_.IsAudited(source->assignment.database_id) &&
+          call.token.CoversDatabase(source->assignment.database_name)) {
+        return absl::FailedPreconditionError(fmt::format(
+            "\"{}\" is now another database; to replace the one whose storage nodes do not answer, restore "
+            "{}",
+            name, FormatQualifiedName(source->assignment.database_name, source->assignment.database_id)));
+      }
       // The new database inherits the record's password, which may be a snapshot's.
       if (!store_.IsRecordCurrent(request.replaced_id) &&
           DatabaseReference::Parse(request.name).id != request.replaced_id) {

@@ -429,6 +429,22 @@ def test_a_reused_name_does_not_publish_the_record_of_its_previous_holder(start_
         assert session.execute("TABLE t").fetchall() == [(1,)]
 
 
+def test_a_restore_of_a_lost_database_does_not_replace_the_next_holder_of_its_name(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12")
+    create_with_row(cluster, "shop")
+    cluster.run("db", "restore", "shop", "--at", "latest", "--to", "copy")  # So the archive has the row.
+    cluster.drop_database("copy")
+    cluster.run("db", "rename", "shop", "reports")
+    status = cluster.get_database_status("reports")
+    url = create_on_other_nodes(cluster, "shop", status["storage_nodes"])
+    stop_nodes(cluster, "controller-1", *status["storage_nodes"])
+    start_nodes(cluster, "controller-1")
+    wait_until(lambda: cluster.run("db", "resize", "shop", "--max-units", 3, check=False).returncode == 0)
+    result = cluster.run("db", "restore", f"shop.{status['id']}", "--at", "latest", "--in-place", check=False)
+    assert result.returncode == 1 and f"restore reports.{status['id']}" in result.stderr
+    assert query_value(url, "TABLE t") == 2
+
+
 def test_a_restore_in_place_keeps_the_password_that_two_surviving_nodes_have(start_cluster):
     cluster = start_cluster("--gateways", "1", "--storage-nodes", "12")
     create_with_row(cluster, "shop")
