@@ -41,16 +41,17 @@ class DirectoryBackend final : public Backend {
   }
 
   absl::StatusOr<std::optional<std::string>> FindBytes(const std::string& key) override {
-    return ConvertAbsence(io::ReadFile(disk_, GetPath(key)));
+    return FindPath([&] { return io::ReadFile(disk_, GetPath(key)); });
   }
 
   absl::StatusOr<bool> HasKey(const std::string& key) override {
-    TUSKER_ASSIGN_OR_RETURN(const auto file, ConvertAbsence(disk_.Open(GetPath(key), {})));
+    TUSKER_ASSIGN_OR_RETURN(const auto file, FindPath([&] { return disk_.Open(GetPath(key), {}); }));
     return file.has_value();
   }
 
   absl::StatusOr<ListingPage> ListPage(const ListingRequest& request) override {
-    TUSKER_ASSIGN_OR_RETURN(auto names, ConvertAbsence(disk_.ListDirectory(GetPath(request.prefix))));
+    const std::string directory = GetPath(request.prefix);
+    TUSKER_ASSIGN_OR_RETURN(auto names, FindPath([&] { return disk_.ListDirectory(directory); }));
     ListingPage page{std::move(names).value_or(std::vector<std::string>())};
     std::erase_if(page.names,
                   [&](const std::string& name) { return !name.starts_with(request.name_prefix); });
@@ -58,8 +59,11 @@ class DirectoryBackend final : public Backend {
   }
 
   absl::Status RemoveKey(const std::string& key) override {
-    const absl::Status status = disk_.Remove(GetPath(key));
-    return absl::IsNotFound(status) ? absl::OkStatus() : status;
+    const auto remove_file = [&]() -> absl::StatusOr<bool> {
+      TUSKER_RETURN_IF_ERROR(disk_.Remove(GetPath(key)));
+      return true;
+    };
+    return FindPath(remove_file).status();
   }
 
   absl::Status RemovePrefix(const std::string& prefix) override {
@@ -71,15 +75,25 @@ class DirectoryBackend final : public Backend {
  private:
   std::string GetPath(const std::string& key) const { return directory_ + "/" + key; }
   // Fails if the archive is not mounted.
-  absl::StatusOr<io::DiskSpace> GetCatalogSpace() { return disk_.GetSpace(GetPath(kCatalogPrefix)); }
-  // A file is absent only if the archive is mounted.
-  template <typename Value>
-  absl::StatusOr<std::optional<Value>> ConvertAbsence(absl::StatusOr<Value> result) {
-    if (result.ok()) return std::optional(*std::move(result));
-    if (!absl::IsNotFound(result.status())) return result.status();
-    if (const absl::Status status = GetCatalogSpace().status(); !status.ok())
-      return absl::UnavailableError(status.message());
-    return std::optional<Value>();
+  absl::StatusOr<io::DiskSpace> GetCatalogSpace() {
+    absl::StatusOr<io::DiskSpace> space = disk_.GetSpace(GetPath(kCatalogPrefix));
+    if (!absl::IsNotFound(space.status())) return space;
+    return absl::NotFoundError(GetStatusMessage(space.status()) +
+                               "; mount the archive or, only if it is lost for good, create that directory");
+  }
+  // A path that `access` does not find is absent only if the archive is mounted. It may have been mounted
+  // after the first attempt, so a second one follows the check.
+  template <typename Access, typename Value = typename std::invoke_result_t<Access>::value_type>
+  absl::StatusOr<std::optional<Value>> FindPath(Access access) {
+    absl::StatusOr<Value> result = access();
+    for (int attempt_count = 1; absl::IsNotFound(result.status()); ++attempt_count) {
+      if (const absl::Status status = GetCatalogSpace().status(); !status.ok())
+        return absl::UnavailableError(status.message());
+      if (attempt_count == 2) return std::optional<Value>();
+      result = access();
+    }
+    if (!result.ok()) return result.status();
+    return std::optional(*std::move(result));
   }
 
   // The process that created `directory` may have ended before it synced the parent.

@@ -53,9 +53,19 @@ absl::Status ArchiveCatalog::SaveChanges(int64_t confirmed_time_us) {
   return status;
 }
 
+absl::Status ArchiveCatalog::CreateIfNew() {
+  if (has_existed_) return absl::OkStatus();
+  TUSKER_ASSIGN_OR_RETURN(const bool has_record, store_.HasArchiveRecord(path_));
+  if (!has_record && !has_existed_) TUSKER_RETURN_IF_ERROR(backend_->CreateCatalog());
+  has_existed_ = true;
+  return absl::OkStatus();
+}
+
 absl::Status ArchiveCatalog::LoadEntries() {
   const int64_t term = store_.GetTerm();
-  if (term != term_) TUSKER_RETURN_IF_ERROR(backend_->CreateCatalog());
+  TUSKER_RETURN_IF_ERROR(CreateIfNew());
+  // A full etcd must not stop the archive. The next listing tries again.
+  if (recorded_term_ != term && store_.PutArchiveRecord(path_).ok()) recorded_term_ = term;
   std::vector<CatalogEntry> superseded_entries;
   TUSKER_ASSIGN_OR_RETURN(entries_, reader_.ListEntries(&superseded_entries));
   // Another cluster may be about to read or delete its own.

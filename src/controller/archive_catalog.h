@@ -8,8 +8,15 @@ namespace tusker::controller {
 // have. It also deletes the archive of a purged database, once that has expired.
 class ArchiveCatalog {
  public:
-  ArchiveCatalog(io::Clock& clock, StateStore& store, const std::shared_ptr<archive::Backend>& backend)
-      : clock_(clock), store_(store), backend_(backend), objects_(backend), reader_(clock, store, backend) {}
+  // `path` is that of the location of `backend`.
+  ArchiveCatalog(io::Clock& clock, StateStore& store, std::string path,
+                 const std::shared_ptr<archive::Backend>& backend)
+      : clock_(clock),
+        store_(store),
+        path_(std::move(path)),
+        backend_(backend),
+        objects_(backend),
+        reader_(clock, store, backend) {}
 
   bool IsLoaded() const { return term_ == store_.GetTerm(); }
   bool HasEntry(control::DatabaseId id) const { return entries_.contains(id); }
@@ -22,8 +29,8 @@ class ArchiveCatalog {
   std::vector<control::DatabaseId> TakeAddedIds() { return std::exchange(added_ids_, {}); }
 
   // These park.
-  // Creates the catalog, unless SaveChanges has run.
-  absl::Status CreateIfNew() const { return term_ == 0 ? backend_->CreateCatalog() : absl::OkStatus(); }
+  // Creates the catalog, unless it is known to have existed. A missing one is then not mounted, or lost.
+  absl::Status CreateIfNew();
   // True if the database has been purged, and its archive then deleted.
   absl::StatusOr<bool> HasExpired(control::DatabaseId id) const;
   // Reads the database's entry and name history back. Fails with kDataLoss if one is missing or damaged, and
@@ -53,10 +60,13 @@ class ArchiveCatalog {
 
   io::Clock& clock_;
   StateStore& store_;
+  const std::string path_;
   const std::shared_ptr<archive::Backend> backend_;
   const CatalogObjects objects_;
   const CatalogReader reader_;
-  int64_t term_ = 0;  // Of the members below.
+  bool has_existed_ = false;
+  int64_t recorded_term_ = 0;  // The last one in which etcd had the archive's record.
+  int64_t term_ = 0;           // Of the members below.
   CatalogReader::Entries entries_;
   std::vector<CatalogEntry> superseded_entries_;
   std::set<control::DatabaseId> damaged_ids_;

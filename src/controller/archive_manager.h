@@ -35,7 +35,7 @@ class ArchiveManager {
         location_(location),
         data_keys_(std::move(data_keys)),
         backend_(archive::OpenBackend(environment.disk, location)),
-        catalog_(environment.GetClock(), store, backend_),
+        catalog_(environment.GetClock(), store, location.path, backend_),
         description_jobs_(backend_, /*outage_timeout_ns=*/0),
         restore_jobs_(backend_, archive::kRestoreOutageTimeoutNs) {}
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <filesystem>
+
 #include "control/state_file.h"
 #include "io/fiber.h"
 
@@ -12,12 +14,17 @@ constexpr char kDatabasePrefix[] = "/tusker/databases/";
 constexpr char kTombstonePrefix[] = "/tusker/tombstones/";
 constexpr char kNodePrefix[] = "/tusker/nodes/";
 constexpr char kReceiptPrefix[] = "/tusker/receipts/";
+constexpr char kArchivePrefix[] = "/tusker/archives/";
 constexpr char kWriteProbeKey[] = "/tusker/write-probe";
 constexpr int kReceiptRetentionSeconds = 3600;
 
 std::string GetDatabaseKey(control::DatabaseId id) { return fmt::format("{}{:016x}", kDatabasePrefix, id); }
 
 std::string GetTombstoneKey(control::DatabaseId id) { return fmt::format("{}{:016x}", kTombstonePrefix, id); }
+
+std::string GetArchiveKey(const std::string& path) {
+  return kArchivePrefix + (std::filesystem::path(path) / "").lexically_normal().relative_path().string();
+}
 
 template <typename Record>
 absl::StatusOr<Record> DecodeEntry(const EtcdClient::Entry& entry) {
@@ -104,6 +111,16 @@ absl::StatusOr<std::optional<Receipt>> StateStore::FindReceipt(const std::string
   if (entries.empty()) return std::optional<Receipt>();
   TUSKER_ASSIGN_OR_RETURN(Receipt receipt, DecodeEntry<Receipt>(entries[0]));
   return std::optional(std::move(receipt));
+}
+
+absl::StatusOr<bool> StateStore::HasArchiveRecord(const std::string& path) {
+  TUSKER_ASSIGN_OR_RETURN(const auto entries, etcd_.ReadRange(GetArchiveKey(path), ""));
+  return !entries.empty();
+}
+
+absl::Status StateStore::PutArchiveRecord(const std::string& path) {
+  const std::string key = GetArchiveKey(path);
+  return etcd_.ApplyIfUnchanged({{key, 0}}, {{key, "created"}}).status();
 }
 
 absl::Status StateStore::Write(const std::vector<EtcdClient::Change>& record_changes,

@@ -96,6 +96,10 @@ class StateStore {
   // Changes a key that has no copy here, in one transaction with `receipt`. `revision` is the key's, or zero
   // if it is absent. The caller excludes concurrent changes of the key, since a conflict ends the leadership.
   absl::Status WriteUncachedKey(const EtcdClient::Change& change, int64_t revision, const Receipt& receipt);
+  // Whether the archive at `path` is known to have existed. Both go to etcd, and neither needs or ends the
+  // leadership, since such a record never changes.
+  absl::StatusOr<bool> HasArchiveRecord(const std::string& path);
+  absl::Status PutArchiveRecord(const std::string& path);
   // A lease that lasts for at least another hour.
   absl::StatusOr<int64_t> GetReceiptLease();
   // For a request that changes no record here.

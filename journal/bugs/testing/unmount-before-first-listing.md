@@ -4,9 +4,7 @@
 
 **Cause,** by reading. The first listing of each term creates a missing catalog, since a new archive has none. The test had moved the directory away before that listing.
 
-**Fix.** The test waits for a catalog entry of the new leader. Its assertions are unchanged.
-
-**What remains.** A leader cannot tell an unmounted directory from a new archive. That needs a record in etcd that the archive has existed.
+**Fix.** At first the test waited for a catalog entry of the new leader. It no longer needs to, since [a controller creates the catalog only once](../backups/new-leader-replaces-unmounted-archive.md), and the test's first restore has done that.
 
 **Cost.** None.
 

@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, query_value
+from control_plane_support import create_with_row, query_value, start_nodes, stop_nodes
 from test_archive import IDS_SQL, get_restore_error, insert_and_archive, list_ranges, read_restored
-from test_fleet_restore import replace_etcd, save_snapshot
+from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
 
 from support.clients import run_psql
 from support.cluster import wait_until
@@ -94,16 +94,33 @@ def test_a_restore_waits_for_the_directory_and_passes_over_a_damaged_image(start
         damage_file(path)
     empty_cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
     assert "the next restore uses an earlier image" in get_restore_error(empty_cluster, "latest")
-    # A leader's first listing creates a missing catalog. Its own entry shows that it is past that.
-    empty_cluster.create_database("witness")
-    witness_id = empty_cluster.get_database_status("witness")["id"]
-    wait_until(lambda: list(directory.glob(f"databases/*{witness_id}*")))
     directory.rename(tmp_path / "unmounted")
     with ThreadPoolExecutor(1) as executor:
         restore = executor.submit(read_restored, empty_cluster, "latest")
         time.sleep(2)
         (tmp_path / "unmounted").rename(directory)
         assert restore.result() == [1, 2]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_new_leader_does_not_replace_an_unmounted_archive(start_cluster, tmp_path, is_lost):
+    directory = tmp_path / "archive"
+    cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
+    create_with_row(cluster, "source")
+    wait_until(lambda: list(directory.glob("databases/source.*[0-9]")))
+    stop_nodes(cluster, "controller-1", *STORAGE_NAMES)
+    directory.rename(tmp_path / "unmounted")
+    directory.mkdir()
+    start_nodes(cluster, "controller-1", *STORAGE_NAMES)
+    wait_until(lambda: any(directory.iterdir())
+               or "mount the archive" in cluster.run("status", check=False).stderr)
+    assert not any(directory.iterdir())
+    if is_lost:
+        (directory / "databases").mkdir()
+    else:
+        (tmp_path / "unmounted").rename(directory)
+    wait_until(lambda: list(directory.glob("databases/source.*[0-9]")) and list_ranges(cluster), 60)
+    assert read_restored(cluster, "latest") == [1]
 
 
 def test_the_retention_of_an_etcd_snapshot_is_not_applied(start_cluster, tmp_path):

@@ -1,0 +1,26 @@
+# A new leader created an empty archive where the real one was not mounted
+
+**Found by** CI, through [a race in a test](../testing/unmount-before-first-listing.md). It was a known issue.
+
+**Symptom.** The controller created `databases` below the mount point, and reported a healthy archive. Storage nodes that saw the same directory archived there and released their log.
+
+**Cause.** The first listing of each term created a missing catalog, because nothing told a new archive from an unreachable one.
+
+**Fix.** etcd has one key for each location whose catalog has existed, `/tusker/archives/PATH`. With it, or once the process has seen the catalog, no controller creates it.
+The error names both remedies: mount the archive, or create the directory if it is lost. Each term writes a missing key, which covers an upgrade and a restored etcd. A full etcd delays only the key.
+
+The directory backend had two more instances, both found by reading:
+
+- A removal succeeded while the archive was unmounted. An expiry could thus keep an image and delete its pages.
+- A file counted as absent if the archive was mounted between the failed read and the check for the catalog. The read is now repeated after that check.
+
+The storage nodes never create the catalog. In S3 there is nothing to create, and a missing bucket is an error for every request but `HEAD`, whose reply has no error code.
+Its callers then list the objects, or keep waiting, so it was left alone.
+
+**Rejected.** Refusing to create the catalog whenever the cluster has databases. That breaks a first `--archive-dir` on an existing cluster.
+
+**What remains.** The first leader of a new cluster, of an emptied etcd, or after an upgrade from 0.2.0 has no key, and cannot tell the two cases apart.
+
+**Cost.** One read of etcd for each process, and one transaction for each term. A missing file takes two more system calls. A restart of the controller no longer replaces a lost archive.
+
+**Tests.** `test_a_new_leader_does_not_replace_an_unmounted_archive`, `UnmountTest.AnObjectIsFoundIfTheArchiveIsMountedDuringItsRead` and `UnmountTest.ARemovalFailsUntilTheArchiveIsMounted`.
