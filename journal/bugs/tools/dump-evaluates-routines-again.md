@@ -35,9 +35,5 @@ A second test found that PostgreSQL refused the comparison if the column and its
 
 **Tests.** `test_constraints_that_call_routines_are_restored_without_running_them`, `test_a_constraint_that_pg_dump_creates_after_the_rows_is_restored`, `test_a_generated_column_that_reads_a_later_table_is_restored` and `test_an_index_that_reads_a_protected_table_is_verified`.
 
-**What remains.** The script fails if a generated column's routine raises an error for a row that is still missing, in its own table or a later one with such a column. Neither server lets `COPY` skip the computation.
-Swapping the user's routines during the load would put every such dump at risk, and was not tried.
-Those tables are loaded in the order of their names, since a routine's body does not declare what it reads. One with a newline in its name is not loaded last.
-
-A chain of generated values, such as a running total, takes one pass for each link, and each call scans the table because its indexes come later. The second test measured 1.9 s for 200 rows and 13.6 s for 400. The script fails after 10,000 passes.
-No fix was tried. Creating the indexes first would leave the time quadratic, and a unique index could refuse the intermediate values.
+**What remained** of generated columns was a script that failed for a missing row, and cubic time for a running total (1.9 s for 200 rows and 13.6 s for 400).
+[The dump now has their values](dump-restores-other-generated-value.md), which replaced the spool file.

@@ -6,12 +6,32 @@
 
 **Cause.** The verification shows that the stored values are one fixed point of the routine. The script found another, and had nothing to compare it with, since `pg_dump` omits generated values.
 
-**Fix.** The script computes a digest of each such table, and fails at its end if the ordinary columns equal the source's and the generated ones do not.
+Three more symptoms had the same cause, and were known issues: the script failed if the routine raised an error for a row that came later, a running total took cubic time, and a table with a newline in its name was not loaded last.
 
-**Rejected.** One unconditional digest. It cannot come from `pg_dump`'s snapshot, so every dump under load would fail to load. The command reads it before and after `pg_dump`, and uses it only if both agree.
+**First fix.** The script compared a digest of each such table with the source's. The digest could not come from `pg_dump`'s snapshot, so it was read before and after, and used only if both agreed.
+A table that was written during the dump thus still got another value without an error.
 
-**Cost.** Two scans of each table whose generated column calls a routine in the dump, and one in the restore. Not measured.
+| Option | Verdict |
+| --- | --- |
+| One unconditional digest | Every dump under load would fail to load. |
+| A digest of each row, before and after `pg_dump` | It misses the rows that change all the time. |
+| Lock the tables until `pg_dump` has its snapshot | It stops their writers, and needs a second connection. |
+| Make `pg_dump` itself read the values | Chosen. |
 
-**Test.** `test_a_script_fails_only_if_it_computes_other_generated_values`.
+**Fix.** If a table has such a column, `pg_dump` runs under `tusker.restore_mode`, in which `COPY TO` appends the generated columns. The command removes them again from the other tables' rows.
+In that mode `COPY FROM` stores the owner's values for a column that calls a routine, which the owner could already get by replacing the routine. So a restore into Tusker calls no such routine, and is exact.
 
-**What remains.** A table whose rows change while the dump runs is not compared. The script cannot restore the original value, because neither server lets it write a generated column.
+A `psql` variable sends the same rows to a temporary table on any other server. The script inserts whole tables while that gives the source's values, then single rows whose value is already right, then any row that raises no error.
+Only after the last kind does it compute the columns again and compare them. The filter reads a `COPY` statement up to its closing quote, and compares names without their quotes.
+
+**What failed,** on paper. `\gset` cannot stand beside the rows, since `pg_dump` now writes `\restrict`; the variables are set before its text. Inserting a row on trial and rolling it back leaves dead rows that each later call of the routine scans, so a view of the temporary table evaluates it first.
+A `BEFORE` trigger sees null for a generated column and may change its inputs, so a table with triggers ignores the given values. A dump creates its triggers after the rows.
+
+**Cost.** The dump saves two scans of each such table, and its file grows by the values. PostgreSQL needs room for a temporary copy of each, and one comparison.
+On a loaded machine, a running total of 12,000 rows loaded into Tusker in 0.2 s and into PostgreSQL 15 in 35 s, each measured once.
+
+**Tests.** `test_a_generated_value_that_reads_itself_is_kept_or_fails_the_script`, `test_generated_columns_that_require_later_rows_are_restored`, `test_a_running_total_is_restored_with_a_linear_number_of_calls`,
+`test_generated_columns_are_restored_under_any_name` and `test_only_the_owner_in_restore_mode_copies_values_of_a_routine`.
+
+**What remains.** PostgreSQL lets nobody write a generated column. There the script fails for a value that no order gives, and for rows that each raise an error without the other.
+Each call scans the table, because the indexes come later, so a chain takes quadratic time, and up to cubic if its links do not follow the primary key. A source of 0.2.0 or earlier sends no values, so nothing is compared.

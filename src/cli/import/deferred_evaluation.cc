@@ -7,10 +7,8 @@
 namespace tusker::cli {
 namespace {
 
-constexpr int kMaxPassCount = 10'000;
-
 constexpr char kTablesQuery[] = R"(
-    SELECT c.oid::regclass::text, quote_literal(c.oid::regclass::text), count(attrelid)
+    SELECT quote_literal(c.oid::regclass::text)
     FROM pg_depend LEFT JOIN pg_constraint k ON classid = 'pg_constraint'::regclass AND objid = k.oid AND contype = 'c'
       LEFT JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND objid = d.oid
       LEFT JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum AND attgenerated <> ''
@@ -30,14 +28,9 @@ WHERE contype = 'c' AND convalidated AND (k.oid IN (
     SELECT objid FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND refclassid = 'pg_proc'::regclass)
   OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attgenerated <> '' AND attnum = ANY (conkey)));
 CREATE TEMPORARY TABLE tusker_deferred_column AS
-SELECT table_name, attname::text AS name, attnotnull AS is_not_null,
-  format('pg_temp.tusker_stale_rows_%s_%s', attrelid, attnum) AS view_name,
-  format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod)) AS expression,
-  -- PostgreSQL 15 computes a column again only if the statement assigns one of its inputs.
-  (SELECT string_agg(format(', %1$I = %1$I', i.attname), '') FROM pg_attribute i WHERE i.attrelid = table_oid
-    AND i.attnum > 0 AND NOT i.attisdropped AND i.attgenerated = '' AND i.attidentity <> 'a') AS inputs
-FROM pg_temp.tusker_deferred_table JOIN pg_attribute ON attrelid = table_oid AND attgenerated <> ''
-  JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum;
+SELECT table_name, attname::text AS name
+FROM pg_temp.tusker_deferred_table JOIN pg_attribute ON attrelid = table_oid AND attgenerated <> '' AND attnotnull
+  AND NOT attisdropped;
 DO $$
 DECLARE
   item record;
@@ -46,13 +39,7 @@ BEGIN
     EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', item.table_name, item.name);
   END LOOP;
   FOR item IN SELECT * FROM pg_temp.tusker_deferred_column LOOP
-    IF item.is_not_null THEN
-      EXECUTE format('ALTER TABLE %s ALTER %I DROP NOT NULL', item.table_name, item.name);
-    END IF;
-    -- A view keeps the expression's meaning under the database's search path.
-    EXECUTE format('CREATE VIEW %s AS SELECT ctid AS row_id FROM %s
-        WHERE %I::text COLLATE pg_catalog."C" IS DISTINCT FROM %s::text COLLATE pg_catalog."C"',
-      item.view_name, item.table_name, item.name, item.expression);
+    EXECUTE format('ALTER TABLE %s ALTER %I DROP NOT NULL', item.table_name, item.name);
   END LOOP;
 END $$;
 )";
@@ -63,30 +50,11 @@ DECLARE
   database_path text := pg_catalog.current_setting('search_path');
   is_trusted bool;
   item record;
-  row_count int8;
-  has_changed bool;
 BEGIN
-  -- A routine may read another generated value, as for the path of a row in a tree.
-  FOR pass IN 1..{1} LOOP
-    has_changed := false;
-    FOR item IN SELECT * FROM pg_temp.tusker_deferred_column LOOP
-      EXECUTE pg_catalog.format('UPDATE %s SET %I = DEFAULT%s WHERE ctid IN (SELECT row_id FROM %s)',
-        item.table_name, item.name, item.inputs, item.view_name);
-      GET DIAGNOSTICS row_count = ROW_COUNT;
-      has_changed := has_changed OR row_count > 0;
-    END LOOP;
-    EXIT WHEN NOT has_changed;
-    IF pass = {1} THEN
-      RAISE 'generated columns still change after % passes', pass;
-    END IF;
-  END LOOP;
   PERFORM pg_catalog.set_config('search_path', '', false);
-  is_trusted := EXISTS (SELECT FROM pg_settings WHERE name = '{0}' AND vartype = 'bool');
+  is_trusted := {};
   FOR item IN SELECT * FROM pg_temp.tusker_deferred_column LOOP
-    EXECUTE format('DROP VIEW %s', item.view_name);
-    IF item.is_not_null THEN
-      EXECUTE format('ALTER TABLE %s ALTER %I SET NOT NULL', item.table_name, item.name);
-    END IF;
+    EXECUTE format('ALTER TABLE %s ALTER %I SET NOT NULL', item.table_name, item.name);
   END LOOP;
   FOR item IN SELECT * FROM pg_temp.tusker_deferred_check LOOP
     EXECUTE format('ALTER TABLE %s ADD CONSTRAINT %I %s %s', item.table_name, item.name, item.definition,
@@ -114,18 +82,18 @@ DROP TABLE pg_temp.tusker_deferred_table, pg_temp.tusker_deferred_check, pg_temp
 
 }  // namespace
 
-DeferredEvaluation ReadDeferredEvaluation(bench::Connection& source, bool is_verified) {
+std::string FormatRestoreModeCondition() {
+  return fmt::format("EXISTS (SELECT FROM pg_catalog.pg_settings WHERE name = '{}' AND vartype = 'bool')",
+                     pgwire::kRestoreSettingName);
+}
+
+DeferredEvaluation ReadDeferredEvaluation(bench::Connection& source) {
   const bench::QueryResult tables = source.Execute(kTablesQuery);
   if (tables.GetRowCount() == 0) return {};
-  DeferredEvaluation deferred;
   std::string literals;
-  for (int row = 0; row < tables.GetRowCount(); ++row) {
-    literals += fmt::format("{}{}", row == 0 ? "" : ", ", tables.GetText(row, 1));
-    if (tables.GetInteger(row, 2) > 0) deferred.late_table_names.emplace_back(tables.GetText(row, 0));
-  }
-  deferred.before_rows = fmt::format(kBeforeRows, literals);
-  deferred.after_rows = fmt::format(kAfterRows, pgwire::kRestoreSettingName, is_verified ? kMaxPassCount : 0);
-  return deferred;
+  for (int row = 0; row < tables.GetRowCount(); ++row)
+    literals += fmt::format("{}{}", row == 0 ? "" : ", ", tables.GetText(row));
+  return {fmt::format(kBeforeRows, literals), fmt::format(kAfterRows, FormatRestoreModeCondition())};
 }
 
 }  // namespace tusker::cli

@@ -10,12 +10,11 @@
 #include "cli/import/deferred_evaluation.h"
 #include "cli/import/dump_filter.h"
 #include "cli/import/dump_verification.h"
-#include "cli/import/generated_digests.h"
+#include "cli/import/generated_values.h"
 #include "cli/import/pg_dump.h"
 #include "cli/import/source_settings.h"
 #include "cli/import/table_copy.h"
 #include "common/crypto.h"
-#include "common/units.h"
 #include "io/disk.h"
 #include "io/random.h"
 #include "pgwire/restore_setting.h"
@@ -120,41 +119,10 @@ class BypassingRole {
   std::vector<std::string> MakeDumpArguments() const {
     return name_.empty() ? std::vector<std::string>() : std::vector{"--role=" + name_};
   }
-  std::unique_ptr<bench::Connection> OpenSession() const {
-    std::unique_ptr<bench::Connection> session = OpenImportSession(url_);
-    if (!name_.empty()) session->Execute("SET ROLE " + name_);
-    return session;
-  }
 
  private:
   const std::string url_;
   std::string name_;
-};
-
-// It has no name once it is open, so a killed command leaves nothing.
-class SpoolFile {
- public:
-  explicit SpoolFile(const std::string& path)
-      : file_(admin::ThrowOnError(io::GetSystemDisk().Open(path, {.create = true}))) {
-    std::filesystem::remove(path);
-  }
-
-  void Append(std::string_view text) {
-    admin::ThrowOnError(file_->Write(std::exchange(size_bytes_, size_bytes_ + text.size()), text));
-  }
-  void CopyTo(absl::FunctionRef<void(std::string_view)> write) const {
-    std::string buffer;
-    for (uint64_t offset = 0; offset < size_bytes_; offset += buffer.size()) {
-      buffer.resize(std::min<uint64_t>(kMiB, size_bytes_ - offset));
-      if (admin::ThrowOnError(file_->Read(offset, buffer)) != buffer.size())
-        throw std::runtime_error("the dump's temporary file was truncated");
-      write(buffer);
-    }
-  }
-
- private:
-  const std::unique_ptr<io::File> file_;
-  uint64_t size_bytes_ = 0;
 };
 
 // An empty `zone` is the default.
@@ -212,21 +180,19 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
     time_zone = ChooseTimeZone(url, reader_role.GetName());
   DumpFilter::Insertions insertions = ReadEvaluationSettings(*OpenSessionInTimeZone(url, time_zone));
   std::string statements;
+  GeneratedValues generated;
   {
     const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
-    const DeferredEvaluation deferred =
-        ReadDeferredEvaluation(*source, /*is_verified=*/!options.skips_verification);
-    insertions.before_rows.insert(0, deferred.before_rows);
-    insertions.after_rows = deferred.after_rows;
-    insertions.late_table_names = deferred.late_table_names;
+    const DeferredEvaluation deferred = ReadDeferredEvaluation(*source);
+    generated = ReadGeneratedValues(*source, /*is_verified=*/!options.skips_verification);
+    insertions.before_rows.insert(0, deferred.before_rows + generated.before_rows);
+    insertions.after_rows = generated.after_rows + deferred.after_rows;
+    insertions.redirected_tables = generated.tables;
+    insertions.has_appended_columns = generated.are_dumped;
     if (HasOverloadOfBuiltInFunction(*source))
       insertions.after_rows += "SELECT pg_catalog.set_config('search_path', '', false);\n";
     statements = ReadDatabaseStatements(*source);
   }
-  const GeneratedDigests digests(*reader_role.OpenSession(), options.skips_verification
-                                                                 ? std::vector<std::string>()
-                                                                 : insertions.late_table_names);
-  insertions.after_rows += digests.FormatComputation();
   insertions.after_settings += fmt::format("SET {} = on;\n", pgwire::kRestoreSettingName);
   statements += fmt::format("RESET {};\n", pgwire::kRestoreSettingName);
   // No other command can have this name open.
@@ -239,13 +205,15 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
   const auto write = [&](std::string_view text) {
     admin::ThrowOnError(file->Write(std::exchange(size_bytes, size_bytes + text.size()), text));
   };
-  SpoolFile late_rows(partial_path + "-rows");
-  DumpFilter filter(
-      insertions, CountDataCommentsInDefinitions(url),
-      {write, [&](std::string_view rows) { late_rows.Append(rows); }, [&] { late_rows.CopyTo(write); }});
-  RunPgDump(url, reader_role.MakeDumpArguments(), [&](std::string_view output) { filter.AddOutput(output); });
+  write(generated.before_script);
+  DumpFilter filter(insertions, CountDataCommentsInDefinitions(url), write);
+  const std::string dump_url =
+      generated.are_dumped ? AddConnectionOption(url, fmt::format("-c {}=on", pgwire::kRestoreSettingName))
+                           : url;
+  RunPgDump(dump_url, reader_role.MakeDumpArguments(),
+            [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
-  statements += digests.ReadComparison(*reader_role.OpenSession());
+  statements += generated.after_script;
   // This follows pg_dump, so that it covers the rows that were written after the choice of the zone.
   if (!options.skips_verification)
     RequireReproducibleObjects(*OpenSessionInTimeZone(url, time_zone), reader_role.GetName());

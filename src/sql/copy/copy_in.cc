@@ -47,6 +47,7 @@ class CopyIn::Implementation {
         expects_header_(options_.header != CopyHeader::kAbsent) {
     for (const int index : target_.columns) types_.push_back(target_.table->columns[index].GetType());
     CompileExpressions(statement.where);
+    writer_.SetSuppliedColumns(target_.columns);
     writer_.BeginStatement(trigger_type::kInsert);
   }
 

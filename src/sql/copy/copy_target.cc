@@ -3,22 +3,12 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "pgwire/restore_setting.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/row_security.h"
 #include "sql/catalog/table_access.h"
 
 namespace tusker::sql {
-namespace {
-
-int ResolveColumn(const Table& table, std::string_view name) {
-  const int index = table.GetColumnIndex(name);
-  if (!table.columns[index].generation_expression.empty()) {
-    ThrowError(sqlstate::kInvalidColumnReference, "column \"{}\" is a generated column", name);
-  }
-  return index;
-}
-
-}  // namespace
 
 CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& statement) {
   using transaction::TableLockMode;
@@ -47,8 +37,14 @@ CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& s
     throw Error(sqlstate::kFeatureNotSupported, "COPY FROM not supported with row-level security")
         .WithHint("Use INSERT statements instead.");
 
+  const bool is_restore_mode = context.functions.FindSetting(pgwire::kRestoreSettingName) == "on";
+  const bool accepts_generated_columns =
+      is_restore_mode && statement.is_from &&
+      PrivilegeChecker(*target.catalog, context.functions).OwnsTable(table);
   for (const std::string_view name : statement.columns) {
-    const int index = ResolveColumn(table, name);
+    const int index = table.GetColumnIndex(name);
+    if (!table.columns[index].generation_expression.empty() && !accepts_generated_columns)
+      ThrowError(sqlstate::kInvalidColumnReference, "column \"{}\" is a generated column", name);
     if (std::count(target.columns.begin(), target.columns.end(), index) > 0) {
       ThrowError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
     }
@@ -57,6 +53,10 @@ CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& s
   for (size_t index = 0; statement.columns.empty() && index < table.columns.size(); ++index) {
     const Column& column = table.columns[index];
     if (!column.is_dropped && column.generation_expression.empty()) target.columns.push_back(index);
+  }
+  for (size_t index = 0; is_restore_mode && !statement.is_from && index < table.columns.size(); ++index) {
+    const Column& column = table.columns[index];
+    if (!column.is_dropped && !column.generation_expression.empty()) target.columns.push_back(index);
   }
   for (const int index : target.columns) target.column_names.push_back(table.columns[index].name);
   return target;

@@ -171,7 +171,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"transaction_timeout", kMilliseconds, "0", "Newer versions of pg_dump set it to 0.", kOnlyDefault},
     {"transform_null_equals", kBool, "off", "x = NULL means x IS NULL.", kOnlyDefault},
     {pgwire::kRestoreSettingName, kBool, "off",
-     "Existing rows count as valid for a CHECK that calls a routine."},
+     "Stored rows are trusted instead of the routines of CHECK constraints and generated columns."},
     {"vacuum_cost_delay", kMilliseconds, "0", kNoEffect},
     {"vacuum_cost_limit", kInteger, "200", kNoEffect},
     {"vacuum_cost_page_dirty", kInteger, "20", kNoEffect},

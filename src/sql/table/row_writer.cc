@@ -49,6 +49,7 @@ void RowWriter::Open(ExecutionContext& context, const Table& table, ConstraintEv
   row_ids_.Reset();
   failed_row_number_.reset();
   postpones_parent_checks_ = false;
+  supplied_columns_ = {};
   conflict_index_ = nullptr;
   missed_indexes_ = {};
   old_values_.resize(table.columns.size());
@@ -85,6 +86,8 @@ void RowWriter::CompleteRow(std::span<Value> row, const TriggerEvent* update) {
   EvaluationState state = MakeState(row);
   for (const WriteProgram::GeneratedColumn& generated : program_->generated_columns) {
     if (update != nullptr && !IsAssigned(*program_, *update, generated.column_index)) continue;
+    if (generated.calls_routines && std::ranges::count(supplied_columns_, generated.column_index) > 0)
+      continue;
     generated.calls.RequireExecution(*context_);
     row[generated.column_index] = generated.expression->Evaluate(state);
   }

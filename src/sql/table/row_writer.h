@@ -32,6 +32,9 @@ class RowWriter {
   bool CallsRoutines() const { return program_->CallsRoutines(); }
   void SetPolicyCheck(std::function<void(bool is_update)> check) { policy_check_ = std::move(check); }
   void PostponeParentChecks() { postpones_parent_checks_ = true; }
+  void SetSuppliedColumns(std::span<const int> columns) {
+    if (triggers_ == nullptr) supplied_columns_ = columns;
+  }
   bool FireBeforeInsert(std::span<Value> row) {
     return triggers_ == nullptr || triggers_->FireBeforeRow(*program_, {trigger_type::kInsert}, {}, row);
   }
@@ -127,6 +130,7 @@ class RowWriter {
   std::vector<ParentLookup> parent_lookups_;  // At least one for each foreign key.
   std::vector<std::string> deferred_keys_;    // Likewise: the key of this statement's last deferred check.
   bool postpones_parent_checks_ = false;
+  std::span<const int> supplied_columns_;
   std::function<void(bool is_update)> policy_check_;
   ConstraintEventQueue own_events_;
   ConstraintEventQueue* events_ = nullptr;

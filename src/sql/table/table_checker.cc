@@ -106,7 +106,8 @@ class TableChecker {
       if (!result.IsNull() && !result.GetBool())
         ReportProblem(check.constraint->name, "check is violated", key);
     }
-    for (const auto& [column, expression, input_columns, calls] : program_.generated_columns) {
+    for (const auto& [column, expression, input_columns, calls, calls_routines] :
+         program_.generated_columns) {
       entry_.builder.Reset();
       program_.AddColumn(column, row_[column], entry_.builder);
       program_.AddColumn(column, expression->Evaluate(state_), entry_.builder);

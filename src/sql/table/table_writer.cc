@@ -50,6 +50,8 @@ bool TableWriter::CallsRoutines() const { return writer_->CallsRoutines(); }
 
 void TableWriter::PostponeParentChecks() { writer_->PostponeParentChecks(); }
 
+void TableWriter::SetSuppliedColumns(std::span<const int> columns) { writer_->SetSuppliedColumns(columns); }
+
 bool TableWriter::FireBeforeInsert(std::span<Value> row) { return writer_->FireBeforeInsert(row); }
 
 void TableWriter::Insert(std::span<Value> row) {

@@ -46,6 +46,11 @@ class TableWriter {
   // before its constraints.
   void SetPolicyCheck(std::function<void(bool is_update)> check);
 
+  // The inserts keep the row's value for a generated column in `columns` whose expression calls a routine.
+  // With triggers, which can change its inputs, they do not. `columns` must outlive the writer. See
+  // pgwire::kRestoreSettingName.
+  void SetSuppliedColumns(std::span<const int> columns);
+
   // Call it once for each row, before any of the insert methods. Returns false if a trigger cancels the
   // insert. The values that triggers set stay valid until the next call.
   bool FireBeforeInsert(std::span<Value> row);

@@ -92,8 +92,10 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
     const ExpressionRequest request{
         .usage = ExpressionUsage::kGenerated, .target_type = column.GetType(), .column_name = column.name};
     GeneratedColumn& generated = generated_columns.emplace_back(GeneratedColumn{index});
+    const size_t earlier_call_count = statement_->routine_calls.size();
     generated.expression =
         Compile(column.generation_expression, request, bind_context, &generated.input_columns);
+    generated.calls_routines = statement_->routine_calls.size() > earlier_call_count;
     generated.calls = TakeExtensionCalls(*bind_context.catalog);
   }
   for (const Constraint& constraint : table.constraints) {

@@ -81,6 +81,7 @@ class WriteProgram : public DerivedState::Base {
     const CompiledExpression* expression = nullptr;
     std::vector<int> input_columns;
     ExtensionCalls calls;
+    bool calls_routines = false;
   };
 
   // Valid for as long as `table`, which must not change afterwards.

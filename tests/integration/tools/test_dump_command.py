@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import shlex
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -213,9 +215,17 @@ def test_a_generated_column_with_another_collation_than_its_input_is_restored(
         assert query_value(each_url, "SELECT code FROM zone") == "A"
 
 
+def wrap_pg_dump(directory, monkeypatch, url, sql):
+    """Runs `sql` before each later start of pg_dump."""
+    command = shlex.join(["psql", "-qX", "-c", sql, url])
+    (directory / "pg_dump").write_text(f'#!/bin/sh\n{command} && exec {shutil.which("pg_dump")} "$@"\n')
+    (directory / "pg_dump").chmod(0o755)
+    monkeypatch.setenv("PATH", str(directory), prepend=os.pathsep)
+
+
 @pytest.mark.parametrize("new_price", [10, 20])
-def test_a_script_fails_only_if_it_computes_other_generated_values(
-    cluster, database_name, database_url, reference_url, tmp_path, new_price
+def test_a_generated_value_that_reads_itself_is_kept_or_fails_the_script(
+    database_name, database_url, restore_dump, reference_url, tmp_path, monkeypatch, new_price
 ):
     run_psql(database_url, f"""
         ALTER DATABASE {database_name} SET TimeZone = 'Asia/Tokyo';
@@ -229,16 +239,137 @@ def test_a_script_fails_only_if_it_computes_other_generated_values(
           code bytea DEFAULT 'a', details jsonb DEFAULT '[1, "a"]', states state[] DEFAULT '{{open}}');
         CREATE TABLE refund (id int, paid int GENERATED ALWAYS AS (get_price(id)) STORED);
         INSERT INTO sale VALUES (1); UPDATE price SET amount = {new_price}; INSERT INTO sale VALUES (2);
+        CREATE POLICY everyone ON sale USING (true);
         ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY""")
+    # The table changes just before pg_dump takes its snapshot.
+    wrap_pg_dump(tmp_path, monkeypatch, database_url, "INSERT INTO sale SELECT max(id) + 1 FROM sale")
+    script = "TABLE sale; TABLE refund"
+    url = restore_dump()
+    assert run_psql(url, script) == run_psql(database_url, script)
+    command = ["psql", "-X", "-v", "ON_ERROR_STOP=1", "-1", "-f", tmp_path / "dump.sql", reference_url]
+    result = subprocess.run(command, capture_output=True, text=True)
+    if new_price == 10:
+        assert result.returncode == 0, result.stderr
+    else:
+        assert result.returncode != 0 and "public.sale has other generated values" in result.stderr
+
+
+def test_generated_columns_that_require_later_rows_are_restored(
+    database_url, restore_dump, reference_url, tmp_path
+):
+    run_psql(database_url, """
+        CREATE FUNCTION make_code(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
+        CREATE TABLE zone (id int, name text, code text GENERATED ALWAYS AS (make_code(name)) STORED);
+        CREATE FUNCTION get_name(int) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT AS $$DECLARE result text;
+          BEGIN SELECT name INTO STRICT result FROM (SELECT id, name FROM public.zone
+            UNION ALL SELECT id, name FROM public.area) names WHERE id = $1; RETURN result; END$$;
+        CREATE TABLE area (id int PRIMARY KEY, name text, parent_id int,
+          parent_name text GENERATED ALWAYS AS (get_name(parent_id)) STORED);
+        INSERT INTO zone VALUES (9, 'arena'); INSERT INTO area VALUES (2, 'hall', 9);
+        INSERT INTO area VALUES (1, 'stalls', 2), (3, 'balcony', 2)""")
+    url = restore_dump()
+    run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    script = "TABLE zone; TABLE area ORDER BY id"
+    for each_url in url, reference_url:
+        assert run_psql(each_url, script) == run_psql(database_url, script)
+
+
+def test_a_generated_value_that_no_order_of_insertion_gives_is_restored(
+    database_url, restore_dump, reference_url, tmp_path
+):
+    run_psql(database_url, """
+        CREATE FUNCTION count_others(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN RETURN (SELECT count(*) FROM public.seat WHERE id <> $1); END';
+        CREATE TABLE seat (id int, other_count int GENERATED ALWAYS AS (count_others(id)) STORED);
+        INSERT INTO seat VALUES (1), (2), (3); UPDATE seat SET id = id, other_count = DEFAULT""")
+    url = restore_dump()
+    run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    for each_url in url, reference_url:
+        assert query_value(each_url, "SELECT array_agg(other_count) FROM seat") == [2, 2, 2]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_running_total_is_restored_with_a_linear_number_of_calls(
+    cluster, database_name, database_url, reference_url, tmp_path, step
+):
+    row_count = 40
+    run_psql(database_url, f"""
+        CREATE FUNCTION get_total(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
+          RAISE WARNING 'get_total was called';
+          RETURN coalesce((SELECT total FROM public.ledger WHERE id = $1), 0); END$$;
+        CREATE TABLE ledger (id int PRIMARY KEY,
+          total int GENERATED ALWAYS AS (get_total(id - {step}) + 1) STORED);
+        DO 'BEGIN FOR n IN 1..{row_count} LOOP INSERT INTO ledger VALUES (n * {step}); END LOOP; END'""")
     cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
-    run_psql(database_url, "DROP TABLE price, sale, refund; DROP FUNCTION get_price; DROP TYPE state")
-    for url, flags in (database_url, []), (reference_url, ["-1"]):
-        command = ["psql", "-X", "-v", "ON_ERROR_STOP=1", *flags, "-f", tmp_path / "dump.sql", url]
-        result = subprocess.run(command, capture_output=True, text=True)
-        if new_price == 10:
-            assert result.returncode == 0, result.stderr
-        else:
-            assert result.returncode != 0 and "public.sale has other generated values" in result.stderr
+    run_psql(database_url, "DROP TABLE ledger; DROP FUNCTION get_total")
+    for url in database_url, reference_url:
+        command = ["psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", tmp_path / "dump.sql", url]
+        result = subprocess.run(command, capture_output=True, text=True, check=True)
+        assert query_value(url, "SELECT count(*) FROM ledger WHERE total = abs(id)") == row_count
+        assert result.stderr.count("get_total was called") <= 10 * row_count
+
+
+@pytest.mark.parametrize("flags", [[], ["--skip-verification"]])
+def test_generated_columns_are_restored_under_any_name(
+    database_url, restore_dump, reference_url, tmp_path, flags
+):
+    table = '"a.é (x)"."a""\n\\.\n\' :b $$ %s"'
+    run_psql(database_url, f"""
+        CREATE TABLE zone AS SELECT id, 'zone ' || id AS name FROM generate_series(1, 2) id;
+        CREATE FUNCTION get_zone(int) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$DECLARE result text;
+          BEGIN SELECT name INTO STRICT result FROM public.zone WHERE id = $1; RETURN result; END$$;
+        CREATE SCHEMA "a.é (x)";
+        CREATE TABLE {table} ("next\n"", %" int GENERATED ALWAYS AS (id + 1) STORED, dropped int, id int,
+          "user" text GENERATED ALWAYS AS (get_zone(id)) STORED, "row\tid" text);
+        INSERT INTO {table} (id, "row\tid") VALUES (1, E'a\\tb\\n'), (2, NULL), (2, NULL);
+        ALTER TABLE {table} DROP dropped;
+        CREATE TABLE plain (twice int GENERATED ALWAYS AS (id * 2) STORED, id int, note text);
+        INSERT INTO plain (id, note) VALUES (1, E'a\\tb'), (2, '');
+        CREATE TABLE constant (one int GENERATED ALWAYS AS (1) STORED); INSERT INTO constant DEFAULT VALUES;
+        CREATE FUNCTION get_one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+        CREATE TABLE lookup (one int GENERATED ALWAYS AS (get_one()) STORED);
+        INSERT INTO lookup DEFAULT VALUES""")
+    url = restore_dump(*flags)
+    run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    script = f"TABLE {table}; TABLE plain; TABLE constant; TABLE lookup"
+    for each_url in url, reference_url:
+        assert run_psql(each_url, script) == run_psql(database_url, script)
+
+
+def test_a_dump_fails_if_a_table_gets_a_generated_column_meanwhile(
+    cluster, database_name, database_url, tmp_path, monkeypatch
+):
+    run_psql(database_url, PROTECTED_TABLE + """
+        CREATE TABLE seat (id int, zone text GENERATED ALWAYS AS (get_zone(id)) STORED);
+        INSERT INTO seat VALUES (1)""")
+    wrap_pg_dump(tmp_path, monkeypatch, database_url,
+                 "ALTER TABLE seat ADD IF NOT EXISTS next_id int GENERATED ALWAYS AS (id + 1) STORED")
+    result = cluster.run("db", "dump", database_name, tmp_path / "dump.sql", check=False)
+    assert result.returncode == 1 and "table seat changed during the dump" in result.stderr
+
+
+def test_only_the_owner_in_restore_mode_copies_values_of_a_routine(connection):
+    def copy_row(row):
+        with connection.cursor().copy("COPY seat (id, code, next_id) FROM STDIN") as copy:
+            copy.write_row(row)
+
+    connection.execute("""
+        CREATE FUNCTION make_code(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT -$1';
+        CREATE TABLE seat (id int, code int GENERATED ALWAYS AS (make_code(id)) STORED,
+          next_id int GENERATED ALWAYS AS (id + 1) STORED);
+        CREATE ROLE clerk; GRANT ALL ON seat TO clerk""")
+    for settings in "RESET ROLE", "SET tusker.restore_mode = on; SET ROLE clerk":
+        connection.execute(settings)
+        with pytest.raises(psycopg.errors.InvalidColumnReference):
+            copy_row((1, 7, 7))
+    connection.execute("RESET ROLE")
+    copy_row((1, 7, 7))
+    connection.execute("""
+        INSERT INTO seat VALUES (2);
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER keep_row BEFORE INSERT ON seat FOR EACH ROW EXECUTE FUNCTION keep_row()""")
+    copy_row((3, 7, 7))
+    assert connection.execute("TABLE seat ORDER BY id").fetchall() == [(1, 7, 2), (2, -2, 3), (3, -3, 4)]
 
 
 def test_an_index_that_reads_a_protected_table_is_verified(
