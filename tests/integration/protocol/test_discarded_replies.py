@@ -16,6 +16,7 @@ from support.cluster import Cluster, wait_until
 INSERT = "INSERT INTO item VALUES (1)"
 COMMIT = make_query("COMMIT")
 SELECT = make_query("SELECT count(*) FROM item")
+UNKNOWN = "E(08007) Z(I)"
 
 
 @pytest.fixture(scope="module")
@@ -141,17 +142,21 @@ def test_long_outage_ends_only_sessions_whose_state_is_unknown(cluster, database
 
 
 def test_session_stays_while_rollback_to_is_refused_repeatedly(cluster, database_url, connect):
-    client = connect("BEGIN", "INSERT INTO item VALUES (7)", "SAVEPOINT nested", INSERT)
+    client = connect("BEGIN", "INSERT INTO item VALUES (7)", "SAVEPOINT nested",
+                     "INSERT INTO item VALUES (8)")
     writer, rollback = connect("BEGIN", INSERT), make_query("ROLLBACK TO nested")
     with pause_quorum(cluster):
-        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
-        wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
+        replies = [writer.exchange(COMMIT)]
+        assert replies == [UNKNOWN]
+        wait_until(lambda: replies.append(writer.exchange(make_query(INSERT))) or "E(58000) Z(I)" in replies)
         assert [client.exchange(rollback) for _ in range(4)] == ["E(58000) Z(E)"] * 4
     wait_for_quorum(database_url)
     client.exchange(rollback)
     is_saved = client.exchange(COMMIT) == "C(COMMIT) Z(I)"
     assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 7") == is_saved
-    assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 1") == 1
+    assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 8") == 0
+    # Each of the writer's attempts that got 08007 has saved a row.
+    assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 1") == replies.count(UNKNOWN)
 
 
 def test_session_stays_if_its_unconfirmed_commit_has_released_its_lock_again(cluster, connect):
@@ -241,7 +246,7 @@ def test_terminated_session_is_told_why_although_its_reply_is_discarded(cluster,
         assert victim.exchange(query) == "E(57P01) EOF"
 
 
-def test_reset_takes_effect_although_other_replies_are_discarded(cluster, connect):
+def test_reset_takes_effect_although_other_replies_are_discarded(cluster, database_url, connect):
     settings = {make_query("SET app.tenant = 2") + SELECT: "2",
                 make_extended_query("SET app.tenant = 2") + SYNC + SELECT: "2",
                 make_query("SELECT set_config('app.tenant', '2', false)") + SELECT: "2",
@@ -255,6 +260,7 @@ def test_reset_takes_effect_although_other_replies_are_discarded(cluster, connec
             client.send(request)
         assert plain.exchange(make_query("DISCARD ALL")) == "C(DISCARD ALL) Z(I)"
         assert [reader.exchange(SELECT) for _ in range(2)] == ["E(58000) Z(I)"] * 2
+    wait_for_quorum(database_url)
     for client, expected in zip(clients, settings.values()):
         assert "E(" not in client.receive(count=2).split("Z(I)")[0]
         assert f"D({expected})" in client.exchange(make_query("SHOW app.tenant"))

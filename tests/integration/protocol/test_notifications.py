@@ -8,7 +8,7 @@ import threading
 
 import psycopg
 import pytest
-from control_plane_support import move_database
+from control_plane_support import move_database, signal_all
 
 from support.cluster import wait_until
 
@@ -40,11 +40,12 @@ class Listener:
 
 @contextlib.contextmanager
 def pause_quorum(cluster):
-    with contextlib.ExitStack() as stack:
-        for name in ("storage-1", "storage-3", "storage-5"):
-            cluster.signal_node(name, signal.SIGSTOP)
-            stack.callback(cluster.signal_node, name, signal.SIGCONT)
+    pids = [cluster.get_node(name)["pid"] for name in ("storage-1", "storage-3", "storage-5")]
+    try:
+        signal_all(pids, signal.SIGSTOP)
         yield
+    finally:
+        signal_all(pids, signal.SIGCONT)
 
 
 def test_only_committed_notifications_arrive_once_and_in_order(database_url, connection):
