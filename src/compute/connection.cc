@@ -442,7 +442,7 @@ Connection::Result Connection::ProcessInput() {
     if (!has_failure) return ProcessMessages(buffers.input.size());
   }
   if (buffers.lane != Lane::kNormal || has_failure) {
-    if (const auto result = ProcessUrgentInput(TakePendingError())) return *result;
+    if (const auto result = ProcessUrgentInput()) return *result;
   }
   return ProcessMessages(buffers.input.size());
 }

@@ -255,9 +255,9 @@ class Connection final : public ProtocolSession, public Job {
   std::optional<Error> TakePendingError();
   // Of the first `input_bytes` of the input.
   Result ProcessMessages(size_t input_bytes);
-  // Runs only transaction control, and fails the first other statement with `error`, if there is one.
+  // Runs only transaction control, and fails the first other statement if an error is pending.
   // The rest of the input waits for another turn. Returns nothing if none of that applies.
-  std::optional<Result> ProcessUrgentInput(std::optional<Error> error);
+  std::optional<Result> ProcessUrgentInput();
   // Whether the incomplete message at the start of the input may be a statement that must not be interrupted.
   bool MayBeCleanup();
   // Gives the input that the turn has not consumed to a later turn.

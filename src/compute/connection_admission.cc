@@ -105,8 +105,10 @@ bool Connection::MayBeCleanup() {
   return kind ? *kind >= ControlKind::kCleanup : buffers_->admission_deadline_ns == 0;
 }
 
-std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<Error> error) {
+std::optional<Connection::Result> Connection::ProcessUrgentInput() {
   ConnectionBuffers& buffers = *buffers_;
+  const State::Failure failure = buffers.failure;
+  std::optional<Error> error = TakePendingError();
   bool has_progress = IsStatementPaused();
   Result result = Process({}, buffers.output);
   // A BEGIN always opens its block, or later requests would autocommit. The next statement then fails.
@@ -119,6 +121,10 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput(std::optional<E
          !(has_progress && IsBetweenTransactions());
        has_progress = true) {
     const size_t size_bytes = PeekMessageSize(buffers.input);
+    if (size_bytes > 0 && !IsDiscardingMessage() && MustFlushBefore(buffers.input[0], buffers.output)) {
+      if (error) buffers.failure = failure;  // For the next turn.
+      return Result{.status = Status::kOutputFull, .should_flush = true};
+    }
     const bool is_complete = size_bytes <= buffers.input.size();
     // The rest of a short message is on its way, and may make it a BEGIN or a COMMIT.
     if (size_bytes == 0 || IsDiscardingMessage() || (!is_complete && size_bytes <= kBaseWindowBytes)) break;

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "common/fault_injection.h"
 #include "compute/catch_error.h"
 #include "compute/request_text.h"
 #include "compute/transaction_control.h"
@@ -133,7 +134,8 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
     if (auto error = CatchError([&] { size_bytes = FindMessage(input.substr(consumed_bytes)); })) {
       return Terminate(*error, output);
     }
-    if (size_bytes == 0) break;
+    ends_batch = MustFlushBefore(input[consumed_bytes], output);
+    if (size_bytes == 0 || ends_batch) break;
     if (IsBetweenTransactions()) {
       is_separate_begin = (!output.empty() || input[consumed_bytes] == 'P') &&
                           StartsWithSeparateBegin(session_, input.substr(consumed_bytes));
@@ -156,6 +158,18 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   }
   should_flush_ |= has_pending_reply;
   return MakeResult(consumed_bytes, ends_batch);
+}
+
+bool ProtocolSession::MustFlushBefore(char type, std::string_view output) const {
+  if ((type != 'Q' && type != 'F') || ends_with_ready_ || mode_ != Mode::kReady ||
+      IsMutationEnabled("batch_query_with_extended_replies"))
+    return false;
+  bool ends_inside_request = false;
+  while (!output.empty()) {
+    if (const char reply_type = ConsumeMessage(output)[0]; reply_type != 'A')
+      ends_inside_request = reply_type != 'Z';
+  }
+  return ends_inside_request;
 }
 
 bool ProtocolSession::RunMessage(std::string_view message) {

@@ -87,6 +87,10 @@ class ProtocolSession : public ResultEncoder {
   bool IsStatementPaused() const { return mode_ == Mode::kPaused; }
   bool IsSkippingToSync() const { return mode_ == Mode::kSkippingToSync; }
   bool IsCopyingIn() const { return mode_ == Mode::kCopyIn; }
+  // Whether `output` has to leave before a message of `type` runs or fails. That is so for a Query that
+  // follows extended messages without a Sync: an error in place of their replies makes the client expect none
+  // to it.
+  bool MustFlushBefore(char type, std::string_view output) const;
 
  protected:
   ~ProtocolSession() = default;

@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <span>
 
 #include "compute/testing/client_messages.h"
 #include "sql/session/testing/test_database.h"
@@ -159,16 +160,21 @@ class PipelineClient {
   std::deque<std::string> EncodeRequests() {
     std::deque<std::string> parts;
     trace_.clear();
+    is_mixed_.clear();
     for (const Request& request : requests_) {
       std::string text;
       for (const Statement& statement : request) text += FormatStatement(statement) + ";";
-      const bool is_simple = Choose(2);
-      trace_ += fmt::format("{} {}\n", is_simple ? "Query" : "Sync", text);
+      const bool needs_sync = !is_mixed_.empty() && is_mixed_.back();
+      const bool is_simple = !needs_sync && Choose(2);
+      const bool is_mixed =
+          !needs_sync && !is_simple && request.size() > 1 && &request != &requests_.back() && Choose(3);
+      is_mixed_.push_back(is_mixed);
+      trace_ += fmt::format("{} {}\n", is_simple ? "Query" : is_mixed ? "Mixed" : "Sync", text);
       if (is_simple) {
         parts.push_back(MakeQuery(text));
         continue;
       }
-      for (const Statement& statement : request) {
+      for (const Statement& statement : std::span(request).first(request.size() - (is_mixed ? 1 : 0))) {
         parts.push_back(compute::MakeParse("", FormatStatement(statement)));
         parts.push_back(compute::MakeBind("", ""));
         // The documented end of a session with a BEGIN that is bound and has not run is tested elsewhere.
@@ -176,7 +182,7 @@ class PipelineClient {
         parts.back() += compute::MakeExecute("");
         if (Choose(4)) parts.push_back(MakeMessage('H'));
       }
-      parts.push_back(MakeMessage('S'));
+      parts.push_back(is_mixed ? MakeQuery(FormatStatement(request.back())) : MakeMessage('S'));
     }
     return parts;
   }
@@ -231,6 +237,17 @@ class PipelineClient {
     return is_open;
   }
 
+  // After an error for an extended message, everything up to the next Sync is one request.
+  void MergeSkippedRequest() {
+    const auto index = std::ssize(replies_) - 1;
+    if (index >= std::ssize(requests_) || !is_mixed_[index] ||
+        replies_.back().tags.size() + 1 >= requests_[index].size())
+      return;
+    std::ranges::copy(requests_[index + 1], std::back_inserter(requests_[index]));
+    requests_.erase(requests_.begin() + index + 1);
+    is_mixed_.erase(is_mixed_.begin() + index);
+  }
+
   void ParseReplies() {
     replies_.assign(1, {});
     for (std::string_view rest = output_; !rest.empty();) {
@@ -238,8 +255,10 @@ class PipelineClient {
       rest.remove_prefix(message.size());
       pgwire::MessageReader body(message.substr(pgwire::kMessageHeaderBytes));
       if (message[0] == 'C') replies_.back().tags.emplace_back(body.ReadString());
-      if (message[0] == 'E')
+      if (message[0] == 'E') {
         replies_.back().sqlstates.push_back(compute::SummarizeMessages(message).substr(2, 5));
+        MergeSkippedRequest();
+      }
       if (message[0] == 'S' && body.ReadString() == "application_name") reported_name_ = body.ReadString();
       if (message[0] != 'Z') continue;
       replies_.back().status = body.ReadByte();
@@ -383,6 +402,8 @@ class PipelineClient {
   sql::LocalSession observer_{database_.GetDatabase(), "tusker"};
   std::unique_ptr<CrashingSession> session_;
   std::vector<Request> requests_;
+  // For each request: whether its last statement is a Query, which follows the others without a Sync.
+  std::vector<bool> is_mixed_;
   std::vector<Reply> replies_;
   std::string output_;
   std::string trace_;
@@ -404,7 +425,8 @@ TEST(PipelineTest, RandomFaultsKeepEveryRule) {
 
 TEST(PipelineTest, EveryMutationIsCaught) {
   for (const char* name : {"skip_session_mark", "confirm_undelivered_replies", "commit_lost_block_silently",
-                           "concatenate_state_changes", "forget_skipped_begin", "omit_reverted_settings"}) {
+                           "concatenate_state_changes", "forget_skipped_begin", "omit_reverted_settings",
+                           "batch_query_with_extended_replies"}) {
     const Mutation mutation(name);
     std::string violation;
     for (uint64_t seed = 1; seed <= kSeedCount && violation.empty(); ++seed)

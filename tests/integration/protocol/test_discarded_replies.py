@@ -231,6 +231,20 @@ def test_executemany_works_again_after_its_reply_was_discarded(cluster, database
     insert_rows()
 
 
+def test_query_amid_extended_messages_is_answered_as_its_client_expects(cluster, database_url, connect):
+    """With autosave, JDBC sends its SAVEPOINT as a Query between BEGIN and a statement, and one Sync."""
+    read, savepoint = make_extended_query("TABLE item"), make_query("SAVEPOINT autosave")
+    saver, skipper = connect(), connect("BEGIN")
+    with lose_read_lease(cluster, connect()):
+        saver.send(make_extended_query("BEGIN") + savepoint + read + SYNC)
+        assert skipper.exchange(read + savepoint + read + SYNC) == "E(58000) Z(E)"
+        assert saver.receive(count=2) in ("1 2 C(BEGIN) E(58000) Z(E) E(58000) Z(E)",
+                                          "1 2 C(BEGIN) C(SAVEPOINT) Z(T) E(58000) Z(E)")
+    wait_for_quorum(database_url)
+    for client in saver, skipper:
+        assert client.exchange(make_query("ROLLBACK")) == "C(ROLLBACK) Z(I)"
+
+
 def test_terminating_a_session_needs_no_quorum(cluster, connect):
     owner, victim = connect(), connect()
     with pause_quorum(cluster):
