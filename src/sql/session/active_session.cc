@@ -97,7 +97,8 @@ void ActiveSession::CloseFailedPortals() {
       ClosePortal(*cursor);
   }
   VisitOpenPortals(*this, [this](Portal& portal) {
-    const bool may_have_lost_memory = portal.workspace != nullptr && memory::AccountScope::HasLostMemory();
+    const bool may_have_lost_memory =
+        portal.is_used_by_statement && portal.workspace != nullptr && memory::AccountScope::HasLostMemory();
     if (portal.is_producing || &portal == running_portal || may_have_lost_memory) ClosePortal(portal);
   });
 }

@@ -38,6 +38,7 @@ void ResumeCursor(Portal& cursor) {
 
 void StoreRemainingRows(ActiveSession& session, Portal& cursor) {
   const uint64_t position = cursor.position;
+  cursor.is_used_by_statement = true;
   ResumeCursor(cursor);
   const RunOutcome outcome = RunWithReruns(
       session, session.block.BeginStatementFrame(), [&] { SeekPortal(cursor, kPastLastRow); },
@@ -224,6 +225,7 @@ Portal& GetCursor(ActiveSession& session, std::string_view name) {
   if (cursor == nullptr) ThrowError(sqlstate::kInvalidCursorName, "cursor \"{}\" does not exist", name);
   if (cursor == session.running_portal)
     ThrowError(sqlstate::kInvalidCursorState, "cursor \"{}\" is running", name);
+  cursor->is_used_by_statement = true;
   return *cursor;
 }
 

@@ -107,7 +107,9 @@ struct Portal {
   bool is_fetching_backward : 1 = false;
   bool may_have_moved_cursor : 1 = false;  // Of a FETCH or MOVE, until its statement ends.
   bool is_used_by_parse : 1 = false;       // See Session::LockTablesForParse.
-  int text_offset = 0;                     // Of `text` in the query string.
+  // The running statement may have run its query, and so may have swapped out that query's buffers.
+  bool is_used_by_statement : 1 = true;
+  int text_offset = 0;  // Of `text` in the query string.
   UndoFrame undo_frame;
   // The number of savepoints that its transaction had made before it. -1 once that transaction has committed.
   int64_t savepoint_serial = 0;

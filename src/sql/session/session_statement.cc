@@ -144,6 +144,7 @@ void Session::EndStatement() {
   session.running_portal->may_have_moved_cursor = false;
   session.running_portal = nullptr;
   session.RemoveClosedPortals();
+  for (const auto& portal : session.named_portals) portal->is_used_by_statement = false;
   if (session.named_portals.empty()) session.context.ReleaseSnapshots();
   memory::AccountScope::EndStatement();
 }

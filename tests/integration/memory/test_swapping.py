@@ -222,6 +222,31 @@ def test_error_during_a_swap_leaves_variables_or_ends_the_statement(database_url
         assert hashes == ([] if is_canceled else [(compute_hash("waiter", 16_000),)])
 
 
+@pytest.mark.parametrize("is_fetch", [False, True], ids=["copy", "fetch"])
+def test_cancel_during_a_swap_keeps_the_cursors_that_it_has_not_used(database_url, holder, is_fetch):
+    with connect(database_url) as waiter, connect(database_url) as other, ThreadPoolExecutor() as executor:
+        waiter.execute("""BEGIN;
+            DECLARE idle CURSOR FOR SELECT repeat(n::text, 100000) FROM generate_series(1, 2) n; FETCH idle;
+            DECLARE fetched CURSOR FOR SELECT CASE WHEN n = 2 THEN hash_after_wait('waiter', 16000, 1) END
+              FROM generate_series(1, 3) n; FETCH fetched;
+            SAVEPOINT attempt""")
+        call = (executor.submit(waiter.execute, "FETCH fetched") if is_fetch
+                else executor.submit(copy_row, waiter, "waiter", 16_000, 1))
+        wait_for_lock_waiters(holder, 1)
+        sleep = executor.submit(other.execute, SLEEPER_BLOCK)
+        try:
+            wait_until(lambda: get_value(holder, "SELECT count(*) FROM visit WHERE seed = 'sleeper'"))
+            waiter.cancel()
+            assert isinstance(call.exception(60), psycopg.errors.QueryCanceled)
+        finally:
+            waiter.cancel()
+            wait_until(lambda: other.cancel() or sleep.done())
+        waiter.execute("ROLLBACK TO attempt")
+        names = {name for name, in waiter.execute("SELECT name FROM pg_cursors")}
+        assert names == ({"idle"} if is_fetch else {"idle", "fetched"})
+        assert get_value(waiter, "FETCH idle") == "2" * 100_000
+
+
 def test_databases_on_a_short_host_finish_together(start_cluster):
     cluster = start_cluster("--gateways", "1", "--host-units", "8")
     urls = [cluster.create_database(name) for name in ("shop", "neighbor")]
