@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <cstring>
+#include <string>
 
 #include "common/check.h"
 #include "common/units.h"
@@ -27,6 +28,8 @@ constexpr int64_t kMaxUnmeasuredChargeBytes = 64 * kKiB;
 // With less than this free, a purge is due as soon as the residual has grown by kMinPurgeGainBytes.
 constexpr int64_t kPurgeThresholdBytes = 4 * kMiB;
 constexpr int64_t kMinPurgeGainBytes = kMiB;
+// Added to the allocator's slack while statements hold much, for what they allocate between two measurements.
+constexpr int64_t kSlackMarginBytes = 2 * kMiB;
 // At most this share of the stacks' charge may cover the allocator's slack.
 constexpr int64_t kUntouchedStackDivisor = 4;
 
@@ -34,6 +37,24 @@ void PurgeAllocator() {
 #ifdef TUSKER_HAS_JEMALLOC
   static_assert(MALLCTL_ARENAS_ALL == 4096);
   TUSKER_CHECK(mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0) == 0);
+#endif
+}
+
+// jemalloc creates 2 MiB of its radix tree for each GiB of addresses that the heap enters, and reports them
+// as resident although it hardly touches them. Since addresses are random, a small heap would be charged for
+// that in some processes and not in others. This creates the tree for the addresses that the heap takes next.
+void ExtendAllocatorRadixTree() {
+#ifdef TUSKER_HAS_JEMALLOC
+  // Only the ends of an allocation enter the tree, so this must stay well below 1 GiB.
+  constexpr size_t kAddressRangeBytes = 512 * kMiB;
+  // Only the destruction of an arena unmaps its addresses.
+  unsigned arena_index = 0;
+  size_t index_bytes = sizeof arena_index;
+  if (mallctl("arenas.create", &arena_index, &index_bytes, nullptr, 0) != 0) return;
+  if (void* const block = mallocx(kAddressRangeBytes, MALLOCX_ARENA(arena_index) | MALLOCX_TCACHE_NONE))
+    dallocx(block, MALLOCX_TCACHE_NONE);
+  const std::string command = "arena." + std::to_string(arena_index) + ".destroy";
+  TUSKER_CHECK(mallctl(command.c_str(), nullptr, nullptr, nullptr, 0) == 0);
 #endif
 }
 
@@ -77,6 +98,7 @@ MemoryMonitor::MemoryMonitor(memory::Accountant& accountant)
     : accountant_(accountant),
 
       residual_(accountant, memory::Consumer::kRuntime) {
+  ExtendAllocatorRadixTree();
   Purge();
   // A reservation that is not yet touched hides as much residual. What the process starts with never goes.
   // The exception is the pool of a promoted standby.
@@ -115,7 +137,8 @@ void MemoryMonitor::UpdateResidual(int64_t pending_bytes) {
   const bool may_hide_slack = statement_bytes >= kMinMeasureIntervalBytes;
   int64_t known_bytes = min_residual_bytes_;
   if (may_hide_slack) {
-    const int64_t slack_bytes = MeasureAllocatorSlackBytes() - initial_slack_bytes_;
+    const int64_t margin_bytes = resident_bytes > 0 ? kSlackMarginBytes : 0;  // Sanitizers measure nothing.
+    const int64_t slack_bytes = MeasureAllocatorSlackBytes() - initial_slack_bytes_ + margin_bytes;
     // Parked stacks use less than their charge, and no statement touches the rest. The slack that they cover
     // was not counted when they were admitted, so counting it now would take all headroom from the statement.
     const int64_t max_residual_bytes = process_bytes - reserved_bytes + statement_bytes;

@@ -41,6 +41,29 @@ TEST(MemoryMonitorTest, ChargeWithPendingPageFaultHidesNoUnreservedMemory) {
   EXPECT_GT(accountant.GetUsedBytes(memory::Consumer::kRuntime), initial_bytes + kRegionBytes / 2);
 }
 
+TEST(MemoryMonitorTest, HeapThatEntersAnotherGibOfAddressesIsNotChargedForIt) {
+  if (MeasureProcessMemoryBytes() == 0) GTEST_SKIP() << "sanitizer builds measure no memory";
+  // Mappings descend. The next large one begins 1 MiB above a multiple of 1 GiB, far from the present heap.
+  constexpr size_t kFillerBytes = 4 * kGiB;
+  auto* const filler = static_cast<char*>(
+      mmap(nullptr, kFillerBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  ASSERT_NE(filler, MAP_FAILED);
+  const size_t gap_bytes = kGiB - reinterpret_cast<uintptr_t>(filler) % kGiB + kMiB;
+  munmap(filler, gap_bytes);
+
+  memory::Accountant accountant(1024 * kMiB);
+  MemoryMonitor monitor(accountant);
+  memory::Reservation charge(accountant, memory::Consumer::kOperators);
+  charge.ForceGrow(256 * kMiB);
+  monitor.Measure(/*pending_bytes=*/kMiB);
+  const int64_t initial_bytes = accountant.GetUsedBytes(memory::Consumer::kRuntime);
+  std::string untouched_block;
+  untouched_block.reserve(256 * kMiB);
+  monitor.Measure(/*pending_bytes=*/kMiB);
+  EXPECT_LT(accountant.GetUsedBytes(memory::Consumer::kRuntime) - initial_bytes, kMiB);
+  munmap(filler + gap_bytes, kFillerBytes - gap_bytes);
+}
+
 // Leaves about 16 MiB of slack that no purge can return, for as long as the result exists.
 std::vector<std::string> FragmentHeap() {
   std::vector<std::string> blocks(32 * kKiB, std::string(1000, 'x'));
