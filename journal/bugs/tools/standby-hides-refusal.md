@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_revocation_is_not_confirmed_before_most_storage_nodes_have_it`, with three controllers. Without the fix it fails only if a standby answers last.
+**Tests.** `test_leaders_refusal_is_reported_although_a_standby_answers_last`, whose mock of a leader answers after the command's timeout. `test_a_revocation_is_not_confirmed_before_most_storage_nodes_have_it` has three real controllers, and shows the bug only if a standby answers last.
