@@ -50,7 +50,8 @@ def test_failover_leaves_a_schedule_the_units_that_a_catalog_would_take(start_cl
     cluster = start_cluster("--gateways", "1", "--compute-hosts", "3", "--host-units", "10")
     create_on_host(cluster, "sale", "agent-2")
     create_on_host(cluster, "other", "agent-3", 3, 3)  # So that the sale's host is the least loaded.
-    with contextlib.closing(connect(create_on_host(cluster, "shop", "agent-1"))) as connection:
+    # Whatever its last size is, that fits beside the other database.
+    with contextlib.closing(connect(create_on_host(cluster, "shop", "agent-1", 1, 7))) as connection:
         create_large_catalog(connection)
     cluster.run("db", "schedule", "sale", "--at=+1h", "--units=10", "--for=1h")
     pid = cluster.get_database_status("shop")["pid"]

@@ -1,6 +1,7 @@
 """A long statement delays neither the replies before it, nor the notice of a disconnect behind it."""
 
 import contextlib
+import re
 import select
 import socket
 
@@ -76,4 +77,5 @@ def test_a_disconnect_is_noticed_beside_many_stalled_clients(start_cluster):
         wait_until(lambda: "D(t)" in holder.exchange(make_query("SELECT pg_try_advisory_lock(2)")), 20)
         holder.close()
         for client in clients:
-            assert client.receive(count=401).count("C(SELECT 1) Z(I)") == 401
+            # The gateway's ParameterStatus may come between any two messages.
+            assert re.sub(r" S\([^)]*\)", "", client.receive(count=401)).count("C(SELECT 1) Z(I)") == 401
