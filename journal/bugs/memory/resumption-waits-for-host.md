@@ -11,4 +11,4 @@ Found by the independent test of the core.
 **Rejected later.** Keeping the idle ones in their gateway until their next request. No compute would know them, so `pg_terminate_backend`, idle timeouts and connection limits would miss them, and their temporary tables and marks would expire anyway.
 A longer timeout only delays the requests of the sessions that wait behind them.
 
-**Tests.** `test_late_sessions_take_their_units_back_from_a_reservation` and `test_sessions_that_find_no_room_after_a_crash_end` in `test_delayed_shrink.py`, and `HostBudgetTest.BusyNeighborGivesItsCacheToResumingSessions`.
+**Tests.** `test_late_sessions_take_their_units_back_from_a_reservation` and `test_sessions_that_find_no_room_after_a_crash_end` in `test_delayed_shrink.py`, and `HostBudgetTest.BusyNeighborGivesItsCacheToResumingSessions`. `ResumptionMemoryTest.SessionWaitsForTheHostsGrant` has the timeout as an expected failure.

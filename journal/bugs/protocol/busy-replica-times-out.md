@@ -9,4 +9,5 @@ Found by the independent test of [the earlier fix](replica-read-is-invisible.md)
 - **Cost.** A busy replica gives the writer the reads that it delays by a tenth of their timeout, also those that it would have finished in time.
 - **Remains, and why.** Work that is lost late, to a stall or to a result of over 1 MiB, is either repeated beyond the timeout or ends in an error that the writer would not give. The first is 0.2.0's documented behavior.
   A host whose other processes take the CPU is noticed only if they delay the sampling thread too.
-- **Test.** `test_a_busy_replica_does_not_make_a_read_time_out`.
+  Meeting both needs the writer to run the read beside the replica from a tenth of the timeout on, which gives it the load that replicas are to take.
+- **Tests.** `test_a_busy_replica_does_not_make_a_read_time_out`, and the expected failure `test_read_whose_replica_fails_late_keeps_its_timeout`.

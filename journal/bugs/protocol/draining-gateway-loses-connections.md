@@ -18,6 +18,13 @@ Found by the independent test of the operator's tools.
 - **Examined by reading, and not built.** asyncpg takes an unexpected answer to its SSL request for a connection error, while libpq would read `N` and a 57P03 as usual. But asyncpg's cancel requests begin with the same bytes.
   That answer is safe only while no request runs, which a gateway in use cannot wait for, and a refused cancel request fails that connection's next query. postgres.js tries its next host after a close without an error, and libpq does not,
   so that would need a guess of the driver from its startup packet.
+- **Measured with two mock hosts.** No answer to the startup packet sends every driver to its next host, and 57P03 is the only one that does so for libpq:
+
+  | Answer | libpq 15 and 18 | JDBC 42.5.5 | asyncpg 0.27 | postgres.js 3.4.13 |
+  | --- | --- | --- | --- | --- |
+  | 57P03 | Next host | Next host | Fails | Fails |
+  | A close, or a reset | Fails | Next host | Fails | Next host |
+
 - **Cost.** A connection that meets the filter takes a second longer, once in a drain. With psycopg 3.1.7 it fails instead, as the independent test of the record of clients' requests found: that driver polls libpq before its socket has connected. An application gateway exits 0.5 s later.
 - **Tests.** `test_draining_gateway_serves_the_connections_that_it_has_not_yet_accepted`, `test_draining_gateway_cancels_and_opens_no_session`, `test_drained_gateway_answers_pending_connections_before_it_exits`,
   and the expected failure `test_asyncpg_passes_a_draining_gateway`.

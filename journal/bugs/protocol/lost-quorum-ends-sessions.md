@@ -48,3 +48,4 @@ A `DISCARD` that has to drop temporary tables is a write. Once writes are refuse
 
 `test_commit_that_changes_the_session_waits_for_its_outcome`, `test_reset_takes_effect_although_other_replies_are_discarded`, `test_login_waits_for_the_read_lease`, `test_long_outage_ends_only_sessions_whose_state_is_unknown`,
 `test_session_stays_while_rollback_to_is_refused_repeatedly`, `test_only_a_session_that_abandons_its_lost_block_ends`.
+What remains has the expected failures `test_commit_that_changes_its_session_fails_at_commit_timeout` and `test_discard_of_temporary_tables_keeps_its_session_without_a_quorum`.

@@ -14,4 +14,4 @@ everything back would be unbounded.
 
 **Cost.** The first row of such a query comes only when all have been computed. Not measured.
 
-**Tests.** `tests/isolation/test_large_output_reruns.py` and `scripts/cursor_reruns.txt`. The read-ahead has no test of its own.
+**Tests.** `tests/isolation/test_large_output_reruns.py` and `scripts/cursor_reruns.txt`. A spill file without room has the expected failure `test_locking_read_without_room_to_spill_gets_no_conflict`. The read-ahead has no test of its own.
