@@ -253,6 +253,36 @@ TEST(StoredStateTest, AllPagesUnderADamagedMapLeafAreRepairedTogether) {
   });
 }
 
+// The repair fills its memory, and fetches its last pages during the checkpoint that stores the others. The
+// volume is never idle, and has too little redo for another checkpoint.
+TEST(StoredStateTest, TheConversionResumesAfterARepairThatEndsDuringACheckpoint) {
+  RunSteps(4, [](uint64_t seed) {
+    constexpr size_t kPageCount = 24;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.checkpoint_bytes = options.node.redo_memory_bytes;
+    options.node.journal.target_bytes = 16 * kMiB;
+    options.node.page_fetches_per_volume = 1;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CommitPages(cluster, writer, 1, kPageCount, 'a');
+    cluster.GetScheduler().RunFor(kSecond);
+    Node& node = cluster.GetNode('A');
+    ConvertToPageFiles(cluster, node);
+    // Every second page also has a slot for its delta.
+    for (size_t slot = 1; slot <= kPageCount * 3 / 2; ++slot)
+      node.disk.FlipBit("/data/pages/1.pages", slot * page::kPageBytes + 100);
+    node.disk.SetMaxLatency(10 * kMillisecond);
+    StartNodes(cluster, "A");
+    for (int count = 0; GetNodeCounter(node, "unconverted_volumes") > 0; ++count) {
+      if (count == 100) FailRun("the page file is not converted");
+      CommitPages(cluster, writer, 1000, 1, 'b', 10);
+      cluster.GetScheduler().RunFor(options.node.idle_timeout_ns / 4);
+    }
+    if (GetRarePathCount("repair_waits_for_checkpoint") == 0) FailRun("the repair did not fill its memory");
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+  });
+}
+
 TEST(StoredStateTest, RandomFaultsDuringTheMigrationBreakNoPromise) {
   RunSteps(80, RunRandomFaultsInUpgrade);
 }

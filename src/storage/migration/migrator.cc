@@ -67,6 +67,7 @@ absl::Status Migrator::MigrateVolume(VolumeCopy& volume_copy, MigratingStore& st
   // An earlier attempt may have ended between a publication and its holes.
   uint64_t punched_limit =
       page_file.GetConvertedLimit() - std::min(page_file.GetConvertedLimit(), max_page_count);
+  StoreRepairedPages(volume_copy);
   for (bool has_freed_space = false;;) {
     const absl::StatusOr<io::DiskSpace> space =
         context_.environment.disk.GetSpace(context_.store_resources.directory);
@@ -89,6 +90,19 @@ absl::Status Migrator::MigrateVolume(VolumeCopy& volume_copy, MigratingStore& st
   workers.Run([&] { page_file.Remove(); });
   CountRarePath("page_file_converted");
   return absl::OkStatus();
+}
+
+// The conversion reads only the store. A repair that ends during a checkpoint starts no further one, so its
+// last pages would stay in memory until the redo is old.
+void Migrator::StoreRepairedPages(VolumeCopy& volume_copy) {
+  const DamagedPages& damaged_pages = volume_copy.GetStored().GetPages().GetDamagedPages();
+  // A full disk refuses the checkpoints until the conversion has made room.
+  const int64_t deadline_ns = context_.fibers.GetNowNs() + context_.options.peer_timeout_ns;
+  while (damaged_pages.GetMemoryBytes() > 0 && damaged_pages.GetDamagedCount() == 0 &&
+         context_.fibers.GetNowNs() < deadline_ns) {
+    volume_copy.StartCheckpoint();
+    if (!context_.fibers.Sleep(context_.options.retry_delay_ns)) return;
+  }
 }
 
 absl::Status Migrator::ConvertPages(VolumeCopy& volume_copy, MigratingStore& store, size_t page_count) {

@@ -19,6 +19,8 @@ class Migrator {
   // Returns false if some volume must be retried.
   bool MigrateVolumes();
   absl::Status MigrateVolume(VolumeCopy& volume_copy, MigratingStore& store);
+  // Waits at most `peer_timeout_ns` for a checkpoint that stores them.
+  void StoreRepairedPages(VolumeCopy& volume_copy);
   // Converts up to `page_count` pages, and publishes them.
   absl::Status ConvertPages(VolumeCopy& volume_copy, MigratingStore& store, size_t page_count);
 
