@@ -152,5 +152,29 @@ TEST(PageCopyTest, ARepairStaysWithinTheRedoMemoryWhileCheckpointsFail) {
   ExpectPasses([](uint64_t seed) { PageCopyScript(seed).RepairEveryPageOnAFullDisk(); }, 4);
 }
 
+// A search for as many pages as fit a reply would outlast the requester's timeout.
+TEST(PageCopyTest, ARequestForOneLeafDoesNotSearchTheRestOfASparseVolume) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    options.node.page_cache_bytes = 0;
+    options.node.pages_per_transfer = 64;
+    options.node.runs.pages_per_partition = 4;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    CrashNodes(cluster, "A");
+    for (page::PageId index = 0; index < 64; ++index) {
+      CommitPages(cluster, writer, index * 40'000, 1, kIncompressible, 8000);
+      cluster.GetScheduler().RunFor(kSecond);
+    }
+    for (const char name : std::string_view("BCDEF"))
+      cluster.GetNode(name).disk.SetMaxLatency(10 * kMillisecond);
+    StartNodes(cluster, "A");
+    cluster.RequireCatchUp(writer, cluster.GetNode('A'));
+    if (GetRarePathCount("pages_fetched_from_peer") == 0) FailRun("no pages were copied");
+  };
+  ExpectPasses(body, 2);
+}
+
 }  // namespace
 }  // namespace tusker::simulation

@@ -9,6 +9,7 @@ namespace tusker::storage {
 namespace {
 
 constexpr size_t kMaxFetchLogBytes = 8 * kMiB;
+constexpr size_t kProbedPageCount = 2;
 
 absl::Status CheckCredentials(const StoredVolume& stored, const PeerCredentials& credentials) {
   // What commits under a higher epoch may be missing from the log that the requester follows.
@@ -47,7 +48,14 @@ absl::Status CheckLeavesIntact(PageStore& store, page::PageId first_page_id,
 
 absl::StatusOr<FetchPagesReply> CollectPages(PageService& pages, const FetchPagesRequest& request,
                                              size_t max_page_count) {
-  auto page_ids = pages.ListPagesAfter(request.changed_after_lsn, request.first_page_id, max_page_count + 1);
+  const auto list_pages = [&](size_t max_count) {
+    return pages.ListPagesAfter(request.changed_after_lsn, request.first_page_id, max_count);
+  };
+  // The reply needs only one page after the range. If few have changed, each further one takes a search of
+  // other partitions.
+  auto page_ids = list_pages(kProbedPageCount);
+  if (page_ids.ok() && page_ids->size() == kProbedPageCount && page_ids->back() < request.end_page_id)
+    page_ids = list_pages(max_page_count + 1);
   if (!page_ids.ok()) return page_ids.status();
   FetchPagesReply reply{.page_ids = *std::move(page_ids), .next_page_id = kPageIdLimit};
   while (!reply.page_ids.empty() &&
