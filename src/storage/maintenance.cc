@@ -18,6 +18,7 @@ void Maintenance::Start() {
   is_review_scheduled_ = false;
   RequestReview();
   RecordActivity();
+  context_.fibers.Start([this] { AllocateReserve(); });
   for (const auto& [volume_id, volume_copy] : volume_copies_) volume_copy->StartSliceMonitor();
   if (context_.options.scrub_interval_ns > 0) context_.fibers.Start([this] { ScrubPeriodically(); });
 }
@@ -175,6 +176,16 @@ void Maintenance::ReclaimDiskSpace(bool was_write_refused) {
 
 void Maintenance::FoldReplacedPages() {
   VisitVolumeCopies([](VolumeCopy& volume_copy) { volume_copy.FoldReplacedPages(); });
+}
+
+void Maintenance::AllocateReserve() {
+  if (context_.reserve.IsAllocated()) return;
+  uint64_t stored_bytes = 0;
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    stored_bytes += volume_copy->GetStored().GetStoredBytes();
+    if (std::cmp_greater(stored_bytes, 2 * context_.options.reserve_bytes))
+      return context_.reserve.Allocate();
+  }
 }
 
 int64_t Maintenance::ComputeRemovableLogBytes() const {

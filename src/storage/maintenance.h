@@ -23,6 +23,7 @@ class Maintenance {
   void RecordActivity();
   void RequestDiskSpace(DiskShortage shortage);
   void FoldReplacedPages();
+  void AllocateReserve();
 
   // Parks.
   void ScrubVolumes(absl::FunctionRef<bool(VolumeId)> is_selected);

@@ -126,6 +126,8 @@ struct NodeContext {
   std::function<void(DiskShortage)> request_disk_space;
   // While space is low, frees the pages that earlier page copies have replaced. Parks.
   std::function<void()> fold_replaced_pages;
+  // Allocates the disk reserve if the node's volumes are large enough to need one. Parks.
+  std::function<void()> allocate_reserve;
   // Has the node look for idle volumes from now on.
   std::function<void()> note_activity;
   // Has a volume fetch its damaged pages.

@@ -106,7 +106,7 @@ struct StorageNodeOptions {
   // journal/bugs/storage/log-expiry-stalls-commits.md.
   int64_t reclaim_bytes_per_second = 32 * kMiB;
   int64_t reclaim_step_bytes = 512 * kKiB;
-  int64_t reserve_bytes = 16 * kMiB;  // See DiskReserve. A node has one once a volume is twice this large.
+  int64_t reserve_bytes = 16 * kMiB;  // See DiskReserve. A node has one once it stores twice as much.
   int64_t scrub_interval_ns = int64_t{24} * 3600 * kSecond;  // Zero: only on request.
   int64_t peer_timeout_ns = 2 * kSecond;
   int64_t retry_delay_ns = 20 * kMillisecond;  // Doubles up to peer_timeout_ns.

@@ -43,6 +43,7 @@ class RunningNode final : public StorageNode {
     context_.request_maintenance = [this] { maintenance_.RequestReview(); };
     context_.request_disk_space = [this](DiskShortage shortage) { maintenance_.RequestDiskSpace(shortage); };
     context_.fold_replaced_pages = [this] { maintenance_.FoldReplacedPages(); };
+    context_.allocate_reserve = [this] { maintenance_.AllocateReserve(); };
     context_.note_activity = [this] { maintenance_.RecordActivity(); };
     context_.start_repair = [this](VolumeId volume_id) {
       if (const std::shared_ptr<VolumeCopy> volume_copy = volumes_.Find(volume_id))

@@ -21,6 +21,15 @@ std::vector<Writer*> OpenManyVolumes(Cluster& cluster, size_t volume_count) {
   return writers;
 }
 
+void RequireBoundedJournal(const Cluster& cluster, const Node& node) {
+  const storage::JournalOptions& journal = cluster.GetOptions().node.journal;
+  // Half as much again, the batches in flight, a partly used segment at each end, and four spare ones.
+  const uint64_t max_bytes =
+      journal.target_bytes * 3 / 2 + 4 * journal.max_batch_bytes + 6 * journal.segment_bytes;
+  const uint64_t journal_bytes = node.server->GetStatus({}).journal_bytes;
+  if (journal_bytes > max_bytes) FailRun("the journal has {} bytes, above {}", journal_bytes, max_bytes);
+}
+
 TEST(NodeLimitsTest, TheJournalStaysBoundedWhileACheckpointIsSlow) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
@@ -28,17 +37,51 @@ TEST(NodeLimitsTest, TheJournalStaysBoundedWhileACheckpointIsSlow) {
     options.node.checkpoint_bytes = 4 * kMiB;
     Cluster& cluster = Cluster::Start(seed, options);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
-    const storage::JournalOptions& journal = options.node.journal;
-    // Half as much again, the batches in flight, a partly used segment at each end, and four spare ones.
-    const uint64_t max_bytes =
-        journal.target_bytes * 3 / 2 + 4 * journal.max_batch_bytes + 6 * journal.segment_bytes;
     // Each page has its own leaf of the map, so a checkpoint takes far longer than its log did.
     for (page::PageId index = 1; index <= 600; ++index) AppendPages(writer, index * 512, 1, 'a', 2000);
     cluster.RequireProgress("the load commits", [&] {
-      const uint64_t journal_bytes = cluster.GetNode('A').server->GetStatus({}).journal_bytes;
-      if (journal_bytes > max_bytes) FailRun("the journal has {} bytes, above {}", journal_bytes, max_bytes);
+      RequireBoundedJournal(cluster, cluster.GetNode('A'));
       return writer.volume->GetCommitPoint() == writer.volume->GetAppendedLsn();
     });
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+// A scrub holds the store until first the page copy and then a checkpoint wait for it.
+TEST(NodeLimitsTest, TheJournalStaysBoundedWhileACheckpointWaitsForAPageCopy) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    options.node.repair_bytes_per_second = 64 * kKiB;
+    options.node.idle_timeout_ns = kSecond;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, 2);
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, *writers[0], 1, 300, 'a');
+    cluster.GetScheduler().RunFor(5 * kSecond);
+    CommitPages(cluster, *writers[0], 1, 8, 'a');
+    cluster.RequireCatchUp(*writers[0], node);
+    cluster.GetNetwork().SetBlocked(writers[0]->host, node.host, true);
+    cluster.GetNetwork().ResetConnections(writers[0]->host, node.host);
+    CommitPages(cluster, *writers[0], 1, 300, 'b');
+    node.disk.SetMaxLatency(kSecond);
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      if (!channels.Call(node.member.address, storage::ScrubRequest{kVolumeId}, kSecond).ok())
+        FailRun("the scrub did not start");
+    });
+    cluster.GetNetwork().Heal();
+    CommitPages(cluster, *writers[0], 1, 1, 'b');
+    cluster.GetScheduler().RunFor(3 * options.node.idle_timeout_ns);
+    if (GetRarePathCount("pages_fetched_from_peer") > 0) FailRun("the page copy did not wait");
+    node.disk.SetMaxLatency(options.max_disk_latency_ns);
+    cluster.RequireProgress("the page copy starts",
+                            [] { return GetRarePathCount("pages_fetched_from_peer") > 0; });
+    for (int count = 0; count < 400; ++count) {
+      CommitPages(cluster, *writers[1], 1, 4, 'c');
+      cluster.GetScheduler().RunFor(10 * kMillisecond);
+      RequireBoundedJournal(cluster, node);
+    }
+    if (!Cluster::GetStatus(node)->is_catching_up) FailRun("the page copy has ended");
   };
   EXPECT_EQ(FindFailure(2, body), "");
 }
@@ -454,6 +497,63 @@ TEST(NodeLimitsTest, ADropFreesAFullNodeOnlyIfItEmptiesHalfOfAPartition) {
   };
   EXPECT_EQ(FindFailure(1, std::bind_front(body, /*is_interleaved=*/false)), "");
   const std::string failure = FindFailure(1, std::bind_front(body, /*is_interleaved=*/true));
+  EXPECT_NE(failure.find("expected that node A catches up"), std::string::npos) << failure;
+}
+
+// Without room for a new reserve this is a known issue (see the README), so that case is expected to fail.
+TEST(NodeLimitsTest, ADropFreesAFullNodeOnlyIfItCouldReplaceItsMissingReserve) {
+  const auto body = [](bool has_room_at_start, uint64_t seed) {
+    constexpr page::PageId kPageCount = 320;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.reserve_bytes = 256 * kKiB;
+    options.node.retention.max_bytes = 0;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 0, kPageCount, kIncompressible, 8000);
+    cluster.GetScheduler().RunFor(3 * kSecond);
+    CrashNodes(cluster, "A");
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool&) {
+      if (!node.disk.Remove("/data/reserve").ok()) FailRun("the node had no reserve");
+    });
+    if (!has_room_at_start) node.disk.SetCapacity(node.disk.MeasureUsedBytes() + 64 * kKiB);
+    StartNodes(cluster, "A");
+    cluster.GetScheduler().RunFor(kSecond);
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes());
+    CommitPages(cluster, writer, kPageCount, 80, kIncompressible, 8000);
+    cluster.GetScheduler().RunFor(kSecond);
+    if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
+    CommitPages(cluster, writer, 0, kPageCount, '\0', 1);
+    cluster.RequireCatchUp(writer, node);
+  };
+  EXPECT_EQ(FindFailure(1, std::bind_front(body, /*has_room_at_start=*/true)), "");
+  const std::string failure = FindFailure(1, std::bind_front(body, /*has_room_at_start=*/false));
+  EXPECT_NE(failure.find("expected that node A catches up"), std::string::npos) << failure;
+}
+
+// Every volume is below twice the reserve's size. With tables below that size itself this is a known issue
+// (see the README), so that case is expected to fail.
+TEST(NodeLimitsTest, DropsFreeAFullNodeWithSmallVolumesOnlyIfEachExceedsTheReserve) {
+  const auto body = [](size_t page_count, uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.reserve_bytes = 256 * kKiB;
+    options.node.retention.max_bytes = 0;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const std::vector<Writer*> writers = OpenManyVolumes(cluster, 6);
+    Node& node = cluster.GetNode('A');
+    for (Writer* writer : writers) CommitPages(cluster, *writer, 0, page_count, kIncompressible, 8000);
+    cluster.GetScheduler().RunFor(3 * kSecond);
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes());
+    for (int round = 0; round < 40; ++round) {
+      for (Writer* writer : writers) CommitPages(cluster, *writer, 100, 1, kIncompressible, 4000);
+    }
+    cluster.GetScheduler().RunFor(kSecond);
+    if (!Cluster::GetStatus(node)->is_lagging) FailRun("the disk did not fill");
+    for (Writer* writer : writers) CommitPages(cluster, *writer, 0, page_count, '\0', 1);
+    for (Writer* writer : writers) cluster.RequireCatchUp(*writer, node);
+  };
+  EXPECT_EQ(FindFailure(4, std::bind_front(body, /*page_count=*/48)), "");
+  const std::string failure = FindFailure(1, std::bind_front(body, /*page_count=*/16));
   EXPECT_NE(failure.find("expected that node A catches up"), std::string::npos) << failure;
 }
 

@@ -512,8 +512,7 @@ void VolumeCopy::StartCheckpointIfRedoIsOld() {
 void VolumeCopy::HandlePublication() {
   checkpoint_deadline_ns_ = io::kNoDeadline;
   is_out_of_space_ = false;
-  if (std::cmp_greater(stored_.GetStoredBytes(), 2 * context_.options.reserve_bytes) && !is_repairing_)
-    context_.reserve.Allocate();
+  if (!is_repairing_) context_.allocate_reserve();
 }
 
 void VolumeCopy::HandleFullDisk() {

@@ -15,7 +15,7 @@
 
 namespace tusker::storage {
 
-// Every call parks, except for IsLent, IsDepleted and AssignLoan.
+// Every call parks, except for IsAllocated, IsLent, IsDepleted and AssignLoan.
 class DiskReserve {
  public:
   DiskReserve(io::Disk& disk, const StorageNodeOptions& options) : disk_(disk), options_(options) {}
@@ -79,6 +79,7 @@ class DiskReserve {
     if (is_depleted_ && !IsLent()) ExtendFile(/*unused_bytes=*/0);
   }
 
+  bool IsAllocated() const { return is_allocated_; }
   bool IsLent() const { return borrower_id_ != 0; }
   // True while the disk has no room to take all of a loan back.
   bool IsDepleted() const { return is_depleted_; }
