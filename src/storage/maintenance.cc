@@ -5,6 +5,7 @@
 
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "storage/copy/held_log.h"
 #include "storage/pages/space_reclamation.h"
 
 namespace tusker::storage {
@@ -160,13 +161,14 @@ void Maintenance::ReclaimDiskSpace(bool was_write_refused) {
     return;
   for (const auto& [volume_id, volume_copy] : volume_copies_) volume_copy->StartFreeingPages();
   UpdateRoomForHolds();
-  // Less than `file_bytes` would make little room, and could still leave a gap in the archive.
+  // Less than `file_bytes` would make little room.
   if (context_.retention.has_room_for_holds ||
       ComputeRemovableLogBytes() < context_.options.retention.file_bytes)
     return;
   // Without its oldest file a log is of no use to the archive, so one volume gives up all of them.
   const std::shared_ptr<VolumeCopy> largest = FindLargestRetainedLog(/*keeps_unarchived_log=*/false);
-  if (largest == nullptr) return;
+  // If the peers' disks are full too, the write waits for space, or for the log's expiry.
+  if (largest == nullptr || !IsRetainedLogRedundant(*largest)) return;
   CountRarePath("unarchived_log_removed");
   LogWarning("volume {}: the disk is full, so this copy gives up the log that it keeps for the archive",
              largest->GetStored().GetId());

@@ -121,8 +121,8 @@ struct NodeContext {
   // Has the node review its memory and its journal soon.
   std::function<void()> request_maintenance;
   // Has the node remove retained log that the archive does not need, while space is low. If that frees
-  // little for a refused write, one volume also gives up the log that the archive lacks, and all look for
-  // pages to free.
+  // little for a refused write, one volume also gives up the log that the archive lacks if its peers keep
+  // that, and all look for pages to free.
   std::function<void(DiskShortage)> request_disk_space;
   // While space is low, frees the pages that earlier page copies have replaced. Parks.
   std::function<void()> fold_replaced_pages;

@@ -190,8 +190,10 @@ struct FetchLogReply {
   std::optional<uint64_t> stored_bytes;  // Of the peer's pages.
   // Set if the requested LSN is before this point of the log, through which the volume's slices are durable.
   std::optional<LogSummary> released;
-  std::optional<Lsn> archived_lsn;  // The peer keeps the log after it for the archive.
-  TUSKER_FIELDS(first_lsn, end_lsn, committed, frame, checksum, stored_bytes, released, archived_lsn)
+  std::optional<Lsn> archived_lsn;         // The peer keeps the log after it for the archive.
+  std::optional<bool> has_room_for_holds;  // Otherwise that log expires like any other.
+  TUSKER_FIELDS(first_lsn, end_lsn, committed, frame, checksum, stored_bytes, released, archived_lsn,
+                has_room_for_holds)
 };
 
 struct FetchLogRequest {

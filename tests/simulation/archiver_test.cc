@@ -118,14 +118,11 @@ class ArchiverScript {
 
   // The volume with the held log is rebuilt first, before the node knows the size of the other one.
   void RebuildTwoVolumesBesideHeldLog(bool has_room) {
-    volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(1);
-    options.volume_id = kVolumeId + 1;
-    cluster_.CreateVolume(options.volume_id);
-    Writer& neighbor = OpenPlainWriter(cluster_, options);
+    Writer& neighbor = OpenNeighbor();
     CommitPages(cluster_, neighbor, 1, 750, kIncompressible, 8000);
     HoldLogAndDeleteCopy();
     cluster_.GetNetwork().SetBlocked(neighbor.host, node_.host, true);
-    CallNode(storage::DeleteVolumeRequest{options.volume_id});
+    CallNode(storage::DeleteVolumeRequest{neighbor.options.volume_id});
     cluster_.GetScheduler().RunFor(kSecond);
     node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() + (has_room ? 28 : 12) * kMiB);
     for (Writer* writer : {&writer_, &neighbor}) {
@@ -140,10 +137,7 @@ class ArchiverScript {
   }
 
   void KeepSmallHeldLogOnAFullDisk() {
-    volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(1);
-    options.volume_id = kVolumeId + 1;
-    cluster_.CreateVolume(options.volume_id);
-    Writer& neighbor = OpenPlainWriter(cluster_, options);
+    Writer& neighbor = OpenNeighbor();
     CallNode(storage::AssignArchiveTasksRequest{.holds = {{kVolumeId}}});
     CommitPages(cluster_, writer_, 1, 20, 'a');
     cluster_.GetScheduler().RunFor(kSecond);
@@ -154,6 +148,54 @@ class ArchiverScript {
     if (byte_count == 0 || GetRarePathCount("simulator.write_refused") == 0)
       FailRun("no log was held, or no write was refused");
     if (node_.disk.MeasureUsedBytes("/retained/1-") != byte_count) FailRun("the held log was removed");
+  }
+
+  // The disks of the nodes `names` fill one after the other, and refuse another volume's pages for 4 s.
+  void FillDisksBesideHeldLog(std::string_view names, int64_t interval_ns) {
+    Writer& neighbor = OpenNeighbor();
+    StartArchiving();
+    HoldLog("ABCDEF", {{kVolumeId}});
+    CommitPages(cluster_, writer_, 100, 100, 'a', 8000);
+    cluster_.GetScheduler().RunFor(kSecond);
+    for (const char name : names) {
+      cluster_.GetNode(name).disk.SetFull(true);
+      AppendPages(neighbor, 1, 20, 'b');
+      cluster_.GetScheduler().RunFor(interval_ns);
+    }
+    cluster_.GetScheduler().RunFor(4 * kSecond);
+    const size_t holder_count = std::ranges::count_if(cluster_.GetNodes(), [](const Node& node) {
+      return node.disk.MeasureUsedBytes("/retained/1-") > 512 * kKiB;
+    });
+    if (names.size() <= 3 ? holder_count != 6 - names.size() : holder_count < 3)
+      FailRun("{} nodes keep the log after {} disks were full", holder_count, names.size());
+    for (Node& node : cluster_.GetNodes()) node.disk.SetFull(false);
+    CommitPages(cluster_, neighbor, 1, 1, 'c');
+    AssignTask();
+    SyncArchive();
+    if (!ListObjects<archive::GapMarker>().empty()) FailRun("the archive has a gap");
+  }
+
+  // The peers hold the log only from the start of the loan on, so that the full disk itself removes none.
+  void RefuseCheckpointsDuringLoan() {
+    Writer& neighbor = OpenNeighbor();
+    HoldLog("BCDEF", {});
+    HoldLog("A", {{kVolumeId}});
+    CommitPages(cluster_, writer_, 1, 20, 'a', 4000);
+    CommitPages(cluster_, neighbor, 1, 200, kIncompressible, 8000);
+    cluster_.GetScheduler().RunFor(kSecond);
+    node_.disk.SetFull(true);
+    CommitPages(cluster_, neighbor, 1, 200, '\0', 1);
+    cluster_.RequireProgress("the reserve is lent",
+                             [] { return GetRarePathCount("freed_pages_fetched") > 0; });
+    node_.disk.SetFull(false);
+    node_.disk.SetCapacity(node_.disk.MeasureUsedBytes() * 6 / 5);
+    cluster_.GetScheduler().RunFor(100 * kMillisecond);
+    HoldLog("BCDEF", {{kVolumeId}});
+    const int64_t earlier_count = GetRarePathCount("checkpoint_postponed");
+    CommitPages(cluster_, writer_, 1, 1, 'b');
+    cluster_.GetScheduler().RunFor(2 * kSecond);
+    if (GetRarePathCount("checkpoint_postponed") == earlier_count) FailRun("the loan refused no checkpoint");
+    if (node_.disk.MeasureUsedBytes("/retained/1-") == 0) FailRun("the held log was removed");
   }
 
   // The node restarts with less log than its limit, and exceeds that before a controller repeats the hold.
@@ -248,16 +290,24 @@ class ArchiverScript {
   }
 
  private:
+  Writer& OpenNeighbor() {
+    volume::QuorumVolumeOptions options = cluster_.MakeWriterOptions(1);
+    options.volume_id = kVolumeId + 1;
+    cluster_.CreateVolume(options.volume_id);
+    return OpenPlainWriter(cluster_, options);
+  }
+
+  // Also ends the nodes' archive tasks.
+  void HoldLog(std::string_view names, const std::vector<storage::LogHold>& holds) {
+    for (const char name : names) CallNode(storage::AssignArchiveTasksRequest{.holds = holds}, name);
+  }
+
   // Leaves the peers with 8 MB of held log, and none before it.
   void HoldLogAndDeleteCopy() {
-    const auto hold_log = [&](std::vector<storage::LogHold> holds) {
-      for (const char name : std::string_view("ABCDEF"))
-        CallNode(storage::AssignArchiveTasksRequest{.holds = holds}, name);
-    };
-    hold_log({});
+    HoldLog("ABCDEF", {});
     const page::Lsn archived_lsn = CommitPages(cluster_, writer_, 100, 250, 'a', 8000);
     cluster_.GetScheduler().RunFor(560 * kSecond);
-    hold_log({{kVolumeId, archived_lsn}});
+    HoldLog("ABCDEF", {{kVolumeId, archived_lsn}});
     for (char fill = 'b'; fill < 'f'; ++fill) CommitPages(cluster_, writer_, 100, 250, fill, 8000);
     cluster_.GetScheduler().RunFor(30 * kSecond);
     CallNode(storage::DeleteVolumeRequest{kVolumeId});
@@ -374,6 +424,28 @@ TEST(ArchiverTest, AFullDiskKeepsHeldLogThatIsTooSmallToMakeRoom) {
     ClusterOptions options = ArchiverScript::MakeOptions();
     options.node.retention.file_bytes = 256 * kKiB;
     ArchiverScript(seed, options).KeepSmallHeldLogOnAFullDisk();
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
+TEST(ArchiverTest, AFullDiskRemovesHeldLogOnlyIfThreePeersKeepIt) {
+  const auto body = [](std::string_view names, int64_t interval_ns, uint64_t seed) {
+    ClusterOptions options = ArchiverScript::MakeOptions();
+    options.node.retention.max_bytes = 64 * kMiB;
+    ArchiverScript(seed, options).FillDisksBesideHeldLog(names, interval_ns);
+  };
+  EXPECT_EQ(FindFailure(2, std::bind_front(body, "AB", 0)), "");
+  EXPECT_EQ(FindFailure(2, std::bind_front(body, "ABCDEF", 0)), "");
+  EXPECT_EQ(FindFailure(2, std::bind_front(body, "ABCDEF", kSecond)), "");
+}
+
+TEST(ArchiverTest, CheckpointsThatALoanRefusesRemoveNoHeldLog) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = ArchiverScript::MakeOptions();
+    options.node.retention.max_bytes = 64 * kMiB;
+    options.node.reserve_bytes = 256 * kKiB;
+    options.node.repair_bytes_per_second = 256 * kKiB;  // The loan then lasts for 6 s.
+    ArchiverScript(seed, options).RefuseCheckpointsDuringLoan();
   };
   EXPECT_EQ(FindFailure(2, body), "");
 }

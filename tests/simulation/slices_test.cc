@@ -127,6 +127,34 @@ TEST(SlicesTest, ManySmallCopiesCatchUpWithLittleFreeSpace) {
   EXPECT_EQ(FindFailure(2, body), "");
 }
 
+// Node G also has a copy of another volume, which is idle. So only the slices' writes are refused.
+TEST(SlicesTest, ARefusedWriteOfASliceRemovesTheRetainedLogOfAnotherVolume) {
+  const auto body = [](uint64_t seed) {
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 64 * kMiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const SlicedVolume volume = OpenSlicedVolume(cluster);
+    volume::QuorumVolumeOptions neighbor_options = cluster.MakeWriterOptions(1, "GHIJKL");
+    neighbor_options.volume_id = kVolumeId + 1;
+    const storage::CreateVolumeRequest request{kVolumeId + 1, "neighbor", cluster.GetMembers("GHIJKL")};
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      for (const storage::Member& member : request.members) {
+        if (!channels.Call(member.address, request, kSecond).ok()) FailRun("the volume was not created");
+      }
+    });
+    Writer& neighbor = OpenPlainWriter(cluster, neighbor_options);
+    for (int round = 0; round < 25; ++round) CommitPages(cluster, neighbor, 1, 10, 'a', 4000);
+    cluster.GetScheduler().RunFor(3 * kSecond);
+    Node& node = cluster.GetNode('G');
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes());
+    const page::Lsn lsn = CommitPages(cluster, volume.writer, 1, 20, kIncompressible, 8000);
+    cluster.RequireProgress("node G has the new pages", [&] {
+      return storage::FindCopyReport(volume.controller.GetStatus(), "G", 0).checkpoint_lsn >= lsn;
+    });
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 TEST(SlicesTest, TheLogIsLimitedWhileASliceCopyLags) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();

@@ -12,8 +12,9 @@ Each further refusal takes one more volume. Low space alone no longer removes un
 to the archive, so that would end the holds of several volumes for the space of one.
 
 **What failed.** The independent test of this fix filled all six disks for 4 s during an outage of the archive. The rule then removed an idle database's 1.2 MiB too, which made no room and left a gap in its archive.
-It now stops once all removable logs together are smaller than one file, 16 MiB. Above that, a brief full disk on every node can leave a gap that the age limit would not have left yet.
+It now stops once all removable logs together are smaller than one file, 16 MiB. Above that, it [still left a gap](full-disks-remove-unarchived-log.md).
 
 **Cost.** On the reproduction's disk, the page copy first runs until the disk is full. Both copies were current after 18 s, in one run on a loaded machine.
 
 **Tests.** `ArchiverTest.HeldLogIsRemovedOnlyIfThePagesOfAnotherVolumeNeedItsSpace` and `AFullDiskKeepsHeldLogThatIsTooSmallToMakeRoom`.
+`SlicesTest.ARefusedWriteOfASliceRemovesTheRetainedLogOfAnotherVolume` covers a slice.

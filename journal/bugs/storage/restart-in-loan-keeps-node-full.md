@@ -17,8 +17,9 @@ Samples of the disk's use by directory, every 5 ms, separated the causes.
 **Failed attempts.** An earlier attempt checked for the excess of run files at any time, and failed in 7 of 200 seeds, probably because each needless loan used up reserve. The fixes of the first, third, fourth and fifth rows left 1 of 300 seeds, and
 with the journal's fix 9 of 900, which showed the rest. Taking freed pages without an attachment was rejected: a returning peer may hold a history that `db recover` has abandoned.
 
-A review of this fix found that a loan refuses the other volumes' checkpoints, which would count as a full disk and could start the next loan. Refusals during a loan no longer count. That has no test.
+A review of this fix found that a loan refuses the other volumes' checkpoints, which would count as a full disk and could start the next loan. Refusals during a loan no longer count.
 
 **Cost.** A node polls its free space every 200 ms while it is full. A copy that restarts with a repaired page ahead of its log fetches pages where log would do.
 
 **Tests.** `NodeLimitsTest.ADropFreesANodeThatRestartsAndLosesTheSpaceThatItHasFreed` and `ADropFreesANodeThatHasNoRoomForThePromiseToANewWriter`. The original schedule passed 600 seeds.
+`TheJournalStaysBoundedWhileACheckpointWaitsForAPageCopy` covers the seventh row; without its fix the journal reaches 15 MB instead of 256 KiB. `ArchiverTest.CheckpointsThatALoanRefusesRemoveNoHeldLog` covers the refusals during a loan.

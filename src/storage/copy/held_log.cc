@@ -7,6 +7,7 @@ namespace tusker::storage {
 namespace {
 
 constexpr int kMaxHeldLogFailureCount = 3;  // In a row. The rebuild of the copy waits for these attempts.
+constexpr int kMinHolderCount = 3;          // One of them survives the loss of a zone.
 
 // The lowest LSN from which one of `sources` keeps log for the archive.
 Lsn FindHeldLogStart(const std::vector<Source>& sources) {
@@ -62,6 +63,19 @@ void CopyHeldLog(VolumeCopy& volume_copy, std::vector<Source> sources, Lsn end_l
   }
   status.Update(retained_log.Sync());
   if (!status.ok() && !IsRecoverableStoreError(status)) context.fail(status);
+}
+
+bool IsRetainedLogRedundant(VolumeCopy& volume_copy) {
+  StoredVolume& stored = volume_copy.GetStored();
+  const RetainedLog::Range range = stored.GetRetainedLog().GetRange();
+  const std::optional<Lsn> archived_lsn = volume_copy.GetContext().retention.FindArchivedLsn(stored.GetId());
+  const Lsn lsn = std::max(range.first_lsn, archived_lsn.value_or(UINT64_MAX));
+  if (lsn >= range.end_lsn) return true;
+  return HasMatchingSources(volume_copy, lsn, kMinHolderCount, [&](const Source& source) {
+    const FetchLogReply& reply = source.range;
+    return reply.has_room_for_holds.value_or(false) && reply.archived_lsn.has_value() &&
+           reply.first_lsn <= std::max(lsn, *reply.archived_lsn) && reply.end_lsn >= range.end_lsn;
+  });
 }
 
 }  // namespace tusker::storage

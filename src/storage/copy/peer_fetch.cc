@@ -16,21 +16,15 @@ absl::StatusOr<typename Request::Reply> CallPeer(NodeContext& context, const Mem
   return context.peers.Call(peer.address, request);
 }
 
-}  // namespace
+struct Survey {
+  std::vector<Source> sources;
+  size_t pending_count = 0;
+  io::ConditionVariable changed;
+};
 
-bool SleepAfterFailure(NodeContext& context, int failure_count) {
-  return context.fibers.Sleep(context.options.retry_delay_ns
-                              << std::min(failure_count - 1, kMaxBackoffShift));
-}
-
-std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn) {
-  struct Survey {
-    std::vector<Source> sources;
-    size_t pending_count = 0;
-    io::ConditionVariable changed;
-  };
+std::shared_ptr<Survey> StartSurvey(VolumeCopy& volume_copy, Lsn lsn) {
   NodeContext& context = volume_copy.GetContext();
-  const auto survey = std::make_shared<Survey>();
+  auto survey = std::make_shared<Survey>();
   const FetchLogRequest request{volume_copy.MakePeerCredentials(), lsn, 0};
   for (const Member& peer : volume_copy.GetPeers()) {
     ++survey->pending_count;
@@ -40,6 +34,19 @@ std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn) {
       survey->changed.NotifyAll();
     });
   }
+  return survey;
+}
+
+}  // namespace
+
+bool SleepAfterFailure(NodeContext& context, int failure_count) {
+  return context.fibers.Sleep(context.options.retry_delay_ns
+                              << std::min(failure_count - 1, kMaxBackoffShift));
+}
+
+std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn) {
+  NodeContext& context = volume_copy.GetContext();
+  const std::shared_ptr<Survey> survey = StartSurvey(volume_copy, lsn);
   while (survey->pending_count > 0 && survey->sources.empty()) survey->changed.Wait();
   const int64_t deadline_ns = context.fibers.GetNowNs() + context.options.retry_delay_ns;
   const auto has_log = [&] {
@@ -49,6 +56,16 @@ std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn) {
   while (survey->pending_count > 0 && !has_log() && survey->changed.WaitUntil(deadline_ns)) {
   }
   return survey->sources;
+}
+
+bool HasMatchingSources(VolumeCopy& volume_copy, Lsn lsn, int min_count,
+                        absl::FunctionRef<bool(const Source&)> matches) {
+  const std::shared_ptr<Survey> survey = StartSurvey(volume_copy, lsn);
+  while (std::ranges::count_if(survey->sources, matches) < min_count) {
+    if (survey->pending_count == 0) return false;
+    survey->changed.Wait();
+  }
+  return true;
 }
 
 std::string FetchLog(VolumeCopy& volume_copy, const Member& peer, Lsn start_lsn, int64_t max_bytes) {

@@ -24,6 +24,10 @@ bool SleepAfterFailure(NodeContext& context, int failure_count);
 // long for a peer that is paused or cut off. Parks.
 std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn);
 
+// True if `matches` accepts at least `min_count` of the peers that can supply something after `lsn`. Parks.
+bool HasMatchingSources(VolumeCopy& volume_copy, Lsn lsn, int min_count,
+                        absl::FunctionRef<bool(const Source&)> matches);
+
 // Returns verified entries of the current writer's log, or an empty string. Parks.
 std::string FetchLog(VolumeCopy& volume_copy, const Member& peer, Lsn start_lsn, int64_t max_bytes);
 

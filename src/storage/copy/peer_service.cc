@@ -96,6 +96,7 @@ absl::StatusOr<FetchLogReply> ServeFetchLog(NodeContext& context, StoredVolume& 
       request.start_lsn < stored.GetRequiredLsn() && required->is_start_released)
     reply.released = required->start;
   reply.archived_lsn = context.retention.FindArchivedLsn(stored.GetId());
+  reply.has_room_for_holds = context.retention.has_room_for_holds;
   if (request.start_lsn < reply.first_lsn || request.max_bytes == 0) return reply;
   TUSKER_ASSIGN_OR_RETURN(const std::vector<SharedBytes> parts,
                           stored.ReadLog(request.start_lsn, reply.end_lsn,
