@@ -84,6 +84,7 @@ struct BoundFrom {
   // kSetOperation. The outputs of both sides already have the item's column types.
   SetOperator set_operator = SetOperator::kUnion;
   bool is_all = false;
+  bool has_converted_side = false;  // A side's query gives another type than its column has.
   BoundQuery* left_query = nullptr;
   BoundQuery* right_query = nullptr;
 

@@ -183,11 +183,14 @@ void CteBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQ
     ThrowError(sqlstate::kSyntaxError, "each {} query must have the same number of columns", name);
   }
   std::vector<Type> types;
+  bool has_converted_side = false;
   for (size_t index = 0; index < left->visible_count; ++index) {
     const BoundExpression& right_output = *right->outputs[index].expression;
     const Type sides[] = {left->outputs[index].expression->type, right_output.type};
     types.push_back(RunAtLocation(right_output.location,
                                   [&] { return ResolveCommonType(sides, name, &context_.functions); }));
+    for (const Type side : sides)
+      has_converted_side |= side.oid != oid::kUnknown && side.oid != types.back().oid;
   }
   left = binder_.queries.ConvertOutputs(left, types);
   right = binder_.queries.ConvertOutputs(right, types);
@@ -195,6 +198,7 @@ void CteBinder::BindSetOperation(const ast::Query& syntax, CteEntry* cte, BoundQ
   BoundFrom& item = *(query.from = binder_.from_items.NewFrom(FromKind::kSetOperation, ""));
   item.set_operator = syntax.set_operator;
   item.is_all = syntax.is_all;
+  item.has_converted_side = has_converted_side;
   item.left_query = left;
   item.right_query = right;
   for (size_t index = 0; index < types.size(); ++index) {

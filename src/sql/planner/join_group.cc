@@ -286,8 +286,10 @@ class GroupBuilder {
       AddQuery(group, *query, position);
       computed_depth_ -= computed_count;
       // PostgreSQL may not merge a lateral subquery that has such an item.
-      for (JoinItem& merged : std::span(group.items).subspan(first_item_index))
+      for (JoinItem& merged : std::span(group.items).subspan(first_item_index)) {
         merged.keeps_partner &= !from.is_lateral || merged.type == JoinType::kInner;
+        merged.has_row_without_scan &= !is_scan;
+      }
       for (uint32_t index = 0; index < from.column_count; ++index) {
         context_.substitutions[from.first_column + index] = {query->outputs[index].expression};
       }

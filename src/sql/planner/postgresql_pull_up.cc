@@ -2,9 +2,13 @@
 
 #include <algorithm>
 
+#include "common/error.h"
 #include "io/fiber.h"
 #include "sql/catalog/routine.h"
+#include "sql/functions/resolve.h"
 #include "sql/functions/routine_signature.h"
+#include "sql/parser/deparser.h"
+#include "sql/parser/parser.h"
 #include "sql/planner/column_set.h"
 #include "sql/planner/expression_analysis.h"
 #include "sql/planner/from_planner.h"
@@ -52,9 +56,20 @@ bool HasOwnPlan(const BoundQuery& query) {
          std::ranges::any_of(query.outputs, IsVolatileExpression, &BoundOutput::expression);
 }
 
-// The same for a FROM item other than a subquery, a function or a join.
+// Whether the set operation `from` and those nested in it are all UNION ALL, and convert no column.
+bool IsSimpleUnionAll(const BoundFrom& from) {
+  io::CheckStackDepth();
+  const auto is_simple = [](const BoundQuery& side) {
+    return side.from == nullptr || side.from->kind != FromKind::kSetOperation || HasOwnPlan(side) ||
+           IsSimpleUnionAll(*side.from);
+  };
+  return from.set_operator == SetOperator::kUnion && from.is_all && !from.has_converted_side &&
+         is_simple(*from.left_query) && is_simple(*from.right_query);
+}
+
+// HasOwnPlan for a FROM item other than a subquery, a function or a join.
 bool HasOwnPlan(const BoundFrom& from) {
-  if (from.kind == FromKind::kSetOperation) return from.set_operator != SetOperator::kUnion || !from.is_all;
+  if (from.kind == FromKind::kSetOperation) return !IsSimpleUnionAll(from);
   if (from.kind != FromKind::kValues) return true;
   return from.row_count > 1 || std::ranges::any_of(from.values, IsVolatileExpression);
 }
@@ -98,6 +113,38 @@ bool IsUsedByNonInnerJoin(const ColumnSet& columns, const BoundQuery& query) {
   return is_used;
 }
 
+bool IsAggregateOrWindowCall(const ast::Expression& node) {
+  if (node.kind != ast::ExpressionKind::kCall) return false;
+  if (node.call != nullptr && node.call->over != nullptr) return true;
+  const std::vector<const Function*> overloads = FindFunctions(node.names.back());
+  return (node.names.size() == 1 || node.names.front() == "pg_catalog") && !overloads.empty() &&
+         overloads[0]->kind == FunctionKind::kAggregate;
+}
+
+// HasOwnPlan for the body of an SQL function, which is not bound before the call.
+bool HasOwnPlan(const Routine& routine) {
+  memory::Arena arena;
+  std::span<ast::Statement*> statements;
+  try {
+    statements = ParseStatements(routine.body, arena);
+  } catch (const Error&) {
+    return false;  // The call reports this.
+  }
+  if (statements.size() != 1 || statements[0]->kind != ast::StatementKind::kQuery) return true;
+  const ast::Query& query = *statements[0]->As<ast::QueryStatement>().query;
+  bool has_aggregate = false;
+  for (const ast::Target& target : query.targets) {
+    VisitExpression(*target.expression,
+                    [&](const ast::Expression& node) { has_aggregate |= IsAggregateOrWindowCall(node); });
+  }
+  return has_aggregate || !query.group_by.empty() || query.having != nullptr || query.is_distinct ||
+         !query.distinct_on.empty() || !query.order_by.empty() || query.limit != nullptr ||
+         query.offset != nullptr || !query.ctes.empty() ||
+         (query.kind == ast::QueryKind::kSetOperation &&
+          (query.set_operator != SetOperator::kUnion || !query.is_all));
+}
+
+// Whether the call is replaced by its body, and that is merged into the query.
 bool CanInlineFunction(const BoundFrom& from, const CatalogSnapshot& catalog) {
   const Function* function = from.calls[0].function;
   if (from.calls.size() > 1 || from.has_ordinality || function == nullptr || function->routine == nullptr)
@@ -105,7 +152,7 @@ bool CanInlineFunction(const BoundFrom& from, const CatalogSnapshot& catalog) {
   const Routine& routine = *catalog.FindRoutine(function->routine->oid);
   return routine.language == RoutineLanguage::kSql && routine.returns_set && !routine.is_strict &&
          routine.volatility != Volatility::kVolatile && !routine.is_security_definer &&
-         routine.settings.empty();
+         routine.settings.empty() && !HasOwnPlan(routine);
 }
 
 }  // namespace
