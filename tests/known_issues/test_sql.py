@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -49,12 +50,6 @@ def run_after_lock_wait(waiter, statement, holder, holder_ending):
         return outcome.result()
 
 
-@expect_known_issue("an SQL-standard body takes its arguments' collation")
-def test_standard_body_ignores_its_arguments_collation(connection):
-    connection.execute("CREATE FUNCTION fold(text) RETURNS text RETURN lower($1)")
-    check_outcome(get_outcome(connection, """SELECT fold('É' COLLATE "C")"""), "é", "É")
-
-
 @expect_known_issue("at READ COMMITTED, a set-returning SQL function that PostgreSQL inlines is called again")
 def test_locking_query_keeps_the_partner_of_an_inlined_function(connection, other):
     connection.execute(f"""{COUNTER}; CREATE TABLE price AS SELECT generate_series(0, 1) AS n;
@@ -74,6 +69,15 @@ def test_procedure_uses_its_row_after_a_concurrent_migration(connection, other):
         SELECT * INTO item FROM seat; COMMIT; PERFORM FROM counter; INSERT INTO seat SELECT item.*; END$$"""
     outcome = run_after_lock_wait(connection, block, other, "ALTER TABLE seat DROP note, ADD fee int; COMMIT")
     check_outcome(outcome, "DO", "0A000")
+
+
+@expect_known_issue("a refcursor variable reaches only the cursor that was opened through it")
+def test_routine_fetches_from_a_cursor_of_its_session(connection):
+    connection.execute("""CREATE FUNCTION fetch_number() RETURNS int LANGUAGE plpgsql AS $$
+        DECLARE source refcursor := 'numbers'; number int;
+        BEGIN FETCH source INTO number; RETURN number; END$$""")
+    connection.execute("BEGIN; DECLARE numbers CURSOR FOR SELECT 7")
+    check_outcome(get_outcome(connection, "SELECT fetch_number()"), 7, "34000")
 
 
 @expect_known_issue("an xid8 is held as a signed integer")
@@ -104,6 +108,53 @@ def test_lone_function_with_setval_gets_no_conflict(connection, other):
     other.execute(f"BEGIN; {INCREMENT}")
     ending = "SELECT nextval('ticket') FROM generate_series(1, 5); COMMIT"
     check_outcome(run_after_lock_wait(connection, "SELECT increment()", other, ending), 2, "40001")
+
+
+@expect_known_issue("a lone function is run at most 10,000 times")
+def test_lone_function_outlasts_new_conflicts(connection, other):
+    connection.execute("""CREATE TABLE seat (id int PRIMARY KEY, n int DEFAULT 0);
+        INSERT INTO seat SELECT generate_series(1, 10101);
+        CREATE SEQUENCE requested MINVALUE 0; CREATE SEQUENCE changed MINVALUE 0; SELECT nextval('requested');
+        CREATE FUNCTION increment() RETURNS bool LANGUAGE plpgsql AS $$
+        DECLARE seat_id int := nextval('requested'); BEGIN
+          PERFORM n FROM seat WHERE id = seat_id;
+          WHILE seat_id <= 10100 AND (SELECT last_value FROM changed) < seat_id LOOP END LOOP;
+          UPDATE seat SET n = n + 1 WHERE id = seat_id; RETURN true;
+        END$$""")
+    # Changes the row of each run between that run's read and its write.
+    change_rows = """DO $$BEGIN FOR seat_id IN 1..10100 LOOP
+        WHILE (SELECT last_value FROM requested) < seat_id LOOP END LOOP;
+        EXIT WHEN (SELECT last_value FROM requested) > 10100;
+        UPDATE seat SET n = 1 WHERE id = seat_id; COMMIT; PERFORM setval('changed', seat_id); COMMIT;
+        END LOOP; END$$"""
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        writer = pool.submit(other.execute, change_rows)
+        try:
+            outcome = get_outcome(connection, "SELECT increment()")
+        finally:
+            connection.execute("SELECT setval('requested', 10101)")
+        writer.result()
+    check_outcome(outcome, True, "40001")
+
+
+@expect_known_issue("a locking query that cannot spill its result sends it, and then cannot be rerun")
+def test_locking_query_without_a_spill_file_gets_no_conflict(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = cluster.create_database("shop", 1, 1)
+    with psycopg.connect(url, autocommit=True) as reader, psycopg.connect(url, autocommit=True) as writer:
+        reader.execute("""CREATE TABLE seat (id int PRIMARY KEY, n int DEFAULT 0);
+            INSERT INTO seat SELECT generate_series(1, 200)""")
+        writer.execute("BEGIN; UPDATE seat SET n = 1 WHERE id = 200")
+        process_id = cluster.get_database_status("shop")["pid"]
+        arguments = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
+        spill_directory = Path(arguments[1]).parent
+        moved_directory = spill_directory.rename(spill_directory.with_suffix(".moved"))
+        try:
+            query = "SELECT id, repeat('x', 65536) FROM seat ORDER BY id FOR UPDATE"
+            outcome = run_after_lock_wait(reader, query, writer, "COMMIT")
+        finally:
+            moved_directory.rename(spill_directory)
+        check_outcome(outcome, 1, "40001")
 
 
 @expect_known_issue("a binary ctid is a handle, which expires")
@@ -184,11 +235,16 @@ def test_earlier_unique_index_on_replaced_routine_accepts_writes():
 
 @pytest.mark.skipif("TUSKER_FORMAT_3_BIN_DIR" not in os.environ,
                     reason="TUSKER_FORMAT_3_BIN_DIR does not name 3571bf99")
-@expect_known_issue("a stored check on an array of names takes the new collation")
-def test_earlier_check_on_names_keeps_its_meaning():
+@expect_known_issue("the first writer of an earlier unique index on a routine with a name compares it itself")
+def test_writer_does_not_compare_an_earlier_unique_index():
+    definition = """CREATE OR REPLACE FUNCTION fold(login name) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                    AS $$BEGIN IF login = 'a' THEN {}; END IF; RETURN lower(login); END$$"""
+
     def prepare(connection):
-        connection.execute("""CREATE TABLE person (logins name[] CHECK (lower(logins::text) <> logins::text));
-            INSERT INTO person VALUES ('{É}')""")
+        connection.execute(definition.format("NULL"))
+        connection.execute("CREATE TABLE t AS SELECT 'a' AS login; CREATE UNIQUE INDEX ON t (fold(login))")
+        # The stored row takes longer than the caller's statement_timeout, as a large table does.
+        connection.execute(definition.format("RAISE query_canceled"))
 
     with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
-        check_outcome(get_outcome(connection, "UPDATE person SET logins = logins"), "UPDATE 1", "23514")
+        check_outcome(get_outcome(connection, "INSERT INTO t VALUES ('b')"), "INSERT 0 1", "57014")

@@ -169,6 +169,39 @@ def test_indexes_on_changed_types_refuse_duplicates():
             assert connection.execute(insert).rowcount == 0, key
 
 
+def test_indexes_that_reach_a_changed_type_indirectly_refuse_duplicates():
+    keys = ["append_default(label)", '"quoted""fold"(label)', "to_flag(blank)::bpchar", "pad_result(blank)",
+            "pad_variable(blank)", "pad_parameter(flag)", "fold_aliases(label)"]
+
+    def prepare(connection):
+        connection.execute("""
+            CREATE TABLE person AS SELECT ''::"char" AS flag, 'É' AS label, '' AS blank;
+            CREATE TABLE account (aliases name[]);
+            CREATE FUNCTION "quoted""fold"(text) RETURNS text IMMUTABLE LANGUAGE sql
+              AS 'SELECT lower($1::name)';
+            CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1::name)';
+            CREATE FUNCTION append_default(text, text DEFAULT fold('É'::text)) RETURNS text IMMUTABLE
+              LANGUAGE sql AS 'SELECT $1 || $2';
+            CREATE FUNCTION to_flag(text) RETURNS "char" IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+            CREATE FUNCTION pad_result(text) RETURNS bpchar IMMUTABLE LANGUAGE sql
+              AS 'SELECT public.to_flag($1)::bpchar';
+            CREATE FUNCTION pad_variable(text) RETURNS bpchar IMMUTABLE LANGUAGE plpgsql
+              AS 'DECLARE flag public.person.flag%TYPE := $1; BEGIN RETURN flag::bpchar; END';
+            CREATE FUNCTION pad_parameter("char") RETURNS bpchar IMMUTABLE LANGUAGE sql
+              AS 'SELECT $1::bpchar';
+            CREATE FUNCTION fold_aliases(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+              AS 'DECLARE list public.account.aliases%TYPE := ARRAY[$1]; BEGIN RETURN lower(list::text); END'
+            """)
+        for index, key in enumerate(keys):
+            connection.execute(f"CREATE TABLE t{index} AS TABLE person")
+            connection.execute(f"CREATE UNIQUE INDEX ON t{index} (({key}))")
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        for index, key in enumerate(keys):
+            insert = f"INSERT INTO t{index} TABLE person ON CONFLICT DO NOTHING"
+            assert connection.execute(insert).rowcount == 0, key
+
+
 def test_writers_do_not_rebuild_a_unique_index_on_a_routine_without_names():
     definition = """CREATE OR REPLACE FUNCTION fold(email text) RETURNS text IMMUTABLE LANGUAGE plpgsql
                     AS $$BEGIN IF email = 'a' THEN PERFORM pg_sleep({}); END IF; RETURN lower(email); END$$"""
@@ -181,3 +214,135 @@ def test_writers_do_not_rebuild_a_unique_index_on_a_routine_without_names():
     with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
         connection.execute("SET statement_timeout = '20s'")
         assert connection.execute("INSERT INTO t VALUES ('b')").rowcount == 1
+
+
+def test_writers_do_not_compare_a_unique_index_on_a_routine_with_only_the_word_name():
+    definition = """CREATE OR REPLACE FUNCTION get_key(profile jsonb) RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS $$DECLARE name text := profile->>'name'; -- The display name.
+        BEGIN IF name = 'a' THEN {}; END IF; RETURN lower(name); END$$"""
+
+    def prepare(connection):
+        connection.execute(definition.format("NULL"))
+        connection.execute("""CREATE TABLE t AS SELECT '{"name": "a"}'::jsonb AS profile;
+            CREATE UNIQUE INDEX ON t (get_key(profile))""")
+        connection.execute(definition.format("RAISE 'the stored row was read'"))
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        insert = """INSERT INTO t VALUES ('{"name": "É"}'), ('{"name": "é"}') ON CONFLICT DO NOTHING"""
+        assert connection.execute(insert).rowcount == 1
+
+
+NAME_SCHEMA = """
+    CREATE TYPE mood AS ENUM ('calm');
+    CREATE TABLE t (x text, login name, logins name[], codes name[] COLLATE "C", state mood);
+    INSERT INTO t VALUES ('é', 'é', '{é}', '{é}', 'calm');
+    CREATE FUNCTION shout(value text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)';
+    CREATE FUNCTION to_name(text) RETURNS name RETURN $1;
+    CREATE FUNCTION to_names(text) RETURNS name[] RETURN ARRAY[$1]::name[];
+    CREATE FUNCTION list_names(text) RETURNS SETOF name LANGUAGE sql AS 'SELECT $1';
+    CREATE FUNCTION split_name(text, OUT a name, OUT b name[]) LANGUAGE sql
+      AS 'SELECT $1, ARRAY[$1]::name[]';
+    CREATE FUNCTION shout_all(logins name[]) RETURNS text RETURN upper(logins::text);
+    CREATE VIEW mixed AS SELECT logins::text AS plain, upper(logins::text) || login AS joined FROM t"""
+NAME_QUERIES = [
+    "SELECT upper(logins::text), upper(codes::text), upper(logins[1]), upper(logins[1:1]::text) FROM t",
+    "SELECT upper(array_to_string(logins, ',')), upper('{é}'::name[]::text) FROM t",
+    "SELECT upper((logins || login)::text), upper(logins::text || x) FROM t",
+    "SELECT upper(upper(logins::text) || login), initcap(lower(upper(logins::text)) || x) FROM t",
+    "SELECT logins::text ILIKE '{É}', logins::text ~* 'É', logins::text ~* ANY (ARRAY['É']) FROM t",
+    "SELECT '{É}' ILIKE ANY (SELECT logins::text FROM t), 'É' ILIKE ALL (SELECT * FROM list_names(x)) FROM t",
+    r"SELECT substring(logins::text FROM '\w'), regexp_replace(logins::text, '\w', 'x', 'g') FROM t",
+    r"SELECT part, regexp_split_to_table(logins::text, '\w') FROM t, regexp_matches(logins::text, '\w') part",
+    "SELECT shout(logins::text), shout(value => logins::text), shout_all(logins) FROM t",
+    "SELECT s FROM t, shout(logins::text) s",
+    "SELECT upper(each), upper(a), upper(b::text) FROM t, list_names(x) each, split_name(x)",
+    "SELECT upper(a), upper(b::text) FROM t, ROWS FROM (to_name(x), to_names(x)) r (a, b)",
+    """SELECT upper(a) FROM (SELECT login COLLATE "default" AS a FROM t) s""",
+    """SELECT upper(a) FROM t, to_name(x COLLATE "default") a""",
+    "SELECT upper(array_agg(login)::text), upper(min(logins)::text) FROM t",
+    "SELECT upper(ARRAY(SELECT 'é'::name)::text)",
+    "SELECT upper(a::text), upper(b::text) FROM (SELECT ARRAY[login], logins FROM t OFFSET 0) s (a, b)",
+    "SELECT upper(logins::text), count(*) FROM t GROUP BY logins::text ORDER BY upper(logins::text)",
+    "WITH s AS (SELECT logins FROM t UNION SELECT logins FROM t) SELECT upper(logins::text) FROM s",
+    """SELECT upper(a) FROM json_to_record('{"a": "é"}') j (a name)""",
+    "SELECT upper((t).logins::text), upper(first_value(logins) OVER ()::text) FROM t",
+    "SELECT upper(logins::text), 't'::regclass::text FROM t WHERE state = 'calm' AND EXISTS (TABLE pg_class)",
+    "SELECT upper(plain), upper(joined || 'é') FROM mixed",
+]
+
+
+def test_views_on_names_keep_their_rows_through_a_schema_change_and_a_new_definition():
+    expected = []
+
+    def read_views(connection, prefix):
+        return [(query, connection.execute(f"TABLE {prefix}{index}").fetchall())
+                for index, query in enumerate(NAME_QUERIES)]
+
+    def prepare(connection):
+        connection.execute(NAME_SCHEMA)
+        for index, query in enumerate(NAME_QUERIES):
+            columns = ", ".join(f"c{number}" for number in range(connection.execute(query).pgresult.nfields))
+            connection.execute(f"CREATE VIEW v{index} ({columns}) AS {query}")
+        expected.extend(read_views(connection, "v"))
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        assert read_views(connection, "v") == expected
+        for index in range(len(NAME_QUERIES)):
+            definition = connection.execute(f"SELECT pg_get_viewdef('v{index}')").fetchone()[0]
+            connection.execute(f"CREATE VIEW restored{index} AS {definition}")
+        assert read_views(connection, "restored") == expected
+        connection.execute("ALTER TABLE t RENAME logins TO aliases")
+        assert read_views(connection, "v") == expected
+
+
+def test_table_expressions_on_an_array_of_names_keep_their_meaning():
+    is_changed = "lower(logins::text) <> logins::text"
+
+    def prepare(connection):
+        connection.execute(f"""
+            CREATE TABLE person (logins name[] CHECK ({is_changed}),
+                                 folded text GENERATED ALWAYS AS (lower(logins::text)) STORED,
+                                 label text DEFAULT lower('{{Ä}}'::name[]::text), is_marked bool);
+            CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql
+              AS 'BEGIN new.is_marked := true; RETURN new; END';
+            CREATE TRIGGER mark BEFORE INSERT ON person FOR EACH ROW
+              WHEN (lower(new.logins::text) <> new.logins::text) EXECUTE FUNCTION mark();
+            ALTER TABLE person ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+            CREATE POLICY visible ON person USING ({is_changed});
+            INSERT INTO person VALUES ('{{É}}')""")
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        connection.execute("INSERT INTO person VALUES ('{Ö}'); UPDATE person SET logins = logins")
+        rows = connection.execute("SELECT folded, label, is_marked FROM person ORDER BY 1").fetchall()
+        assert rows == [("{é}", "{ä}", True), ("{ö}", "{ä}", True)]
+
+
+def test_new_definitions_on_names_keep_their_meaning_after_a_restart(start_cluster):
+    cluster = start_cluster("--gateways", "1")
+    url = cluster.create_database("shop")
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("""CREATE FUNCTION fold(name[]) RETURNS text RETURN lower($1::text);
+            CREATE VIEW folded AS SELECT lower('{É}'::name[]::text), fold('{É}')""")
+    cluster.run("down")
+    cluster.run("up")
+    with psycopg.connect(url) as connection:
+        assert connection.execute("TABLE folded").fetchall() == [("{É}", "{É}")]
+
+
+@pytest.mark.parametrize("body", ["RETURN lower($1)", "BEGIN ATOMIC SELECT lower($1); END"])
+def test_earlier_standard_body_keeps_its_arguments_collation(body):
+    definition = f"FUNCTION fold(text) RETURNS text IMMUTABLE {body}"
+    query = """SELECT fold('É' COLLATE "C")"""
+
+    def prepare(connection):
+        connection.execute(f"""CREATE {definition}; CREATE TABLE person (code text COLLATE "C");
+            CREATE UNIQUE INDEX ON person (fold(code)); INSERT INTO person VALUES ('É'), ('é')""")
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        assert connection.execute(query).fetchall() == [("É",)]
+        connection.execute(f"CREATE OR REPLACE {definition}")
+        assert connection.execute("SELECT * FROM tusker_check('person')").fetchall() == []
+        dumped = connection.execute("SELECT pg_get_functiondef('fold'::regproc)").fetchone()[0]
+        for statement, expected in [(dumped, "É"), (f"CREATE {definition}", "é")]:
+            connection.execute(f"DROP FUNCTION fold CASCADE; {statement}")
+            assert connection.execute(query).fetchall() == [(expected,)]

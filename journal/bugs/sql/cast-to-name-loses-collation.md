@@ -21,6 +21,6 @@ Found by the independent comparison of single sessions with PostgreSQL.
 - **Failed again.** The independent test of that fix found indexes on an `OUT` parameter, a cursor's parameter and `_name` that stayed stale, because the upgrade looked for patterns of tokens. Now the word anywhere in a body suffices.
   Comparing every earlier index that calls a routine was tried and undone. In the next test's upgrade, the writers of an ordinary unique index each began its rebuild, and with a `statement_timeout` of 1 s all 545 failed. Writers of two such tables deadlocked. That remains for the indexes that are compared.
   It also found that the only earlier rules were ce991b7's, which do not reproduce 0.2.0's values if a routine passes a name on. `BindingRules` now has one value for each release, and an outdated index stores its own.
-- **What remains.** PostgreSQL binds an SQL-standard body before it knows the arguments, so a `text` parameter there never has "C". Here it does, as in 0.2.0. A stored view or check on a `name[]`, or with `ROWS FROM`, takes the new meaning.
+- **Later fixes.** [Stored text on other names](../upgrades/stored-text-on-names-changes-meaning.md), [the word `name` in a body](../upgrades/word-name-makes-index-outdated.md) and [SQL-standard bodies](standard-body-takes-argument-collation.md).
 - **Cost.** An object whose text has such a cast is stored with version 2, which 0.2.0 refuses. All others keep version 1. Speed was not measured.
 - **Test.** `tests/differential/scripts/name_collation.sql`, and `test_stored_casts_to_name_keep_their_meaning` on data of 0.2.0.

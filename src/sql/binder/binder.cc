@@ -119,6 +119,7 @@ std::unique_ptr<BoundStatement> MakeExpressionStatement(const Table* table, cons
   for (const Column& column : table->columns) {
     statement->AddColumn(statement->arena.Copy(column.name), column.GetType());
     statement->columns.back().has_ascii_collation = column.HasAsciiCollation();
+    statement->columns.back().has_type_collation = column.collation_oid == 0;
   }
   return statement;
 }

@@ -53,7 +53,7 @@ ColumnId BinderPart::AddColumn(std::string_view name, Type type, ColumnRole role
   }
   const ColumnId id = statement_.AddColumn(name, type);
   statement_.columns[id].from = from;
-  statement_.columns[id].has_ascii_collation = IsNameType(type.oid);
+  statement_.columns[id].has_ascii_collation = IsNameType(type.oid) && !statement_.has_ascii_names;
   origins_.push_back({.depth = scope_->depth, .role = role});
   return id;
 }

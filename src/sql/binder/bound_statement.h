@@ -24,6 +24,7 @@ struct BoundColumn {
   bool is_referenced = false;       // Some expression reads it.
   bool is_named = false;            // Some expression reads it other than as part of a whole row.
   bool has_ascii_collation = false;
+  bool has_type_collation = false;  // It is a table's column without a COLLATE.
 };
 
 // A table, view or sequence that the statement names, directly or through a view.

@@ -18,11 +18,15 @@ bool HasCollatableOperand(std::span<BoundExpression* const> operands) {
 
 // Whether `operand` has "C" from its column, its subquery or its type, and not from its arguments.
 bool HasOwnAsciiCollation(const BoundStatement& statement, const BoundExpression& operand) {
-  if (statement.has_ascii_names && IsNameType(operand.type.oid)) return operand.type.oid == oid::kName;
+  if (statement.has_ascii_names && operand.type.oid == oid::kName) return true;
   if (operand.collate_clause == CollationKind::kImplicitDefault) return false;
-  if (operand.kind == ExpressionKind::kColumn) return statement.columns[operand.index].has_ascii_collation;
+  if (operand.kind == ExpressionKind::kColumn) {
+    const BoundColumn& column = statement.columns[operand.index];
+    return column.has_ascii_collation && !(statement.has_ascii_names && column.has_type_collation);
+  }
   if (operand.subquery != nullptr)
     return HasAsciiCollation(statement, {&operand.subquery->outputs[0].expression, 1});
+  if (statement.has_ascii_names) return false;
   const RoutineSignature* routine = operand.function != nullptr ? operand.function->routine : nullptr;
   if (routine != nullptr) return IsNameType(operand.type.oid) && !routine->has_default_collation;
   return IsNameType(operand.type.oid) && !HasCollatableOperand(operand.arguments);
@@ -64,6 +68,7 @@ bool HasDefaultCollation(const BoundStatement& statement, std::span<BoundExpress
 
 bool HasAsciiResult(const BoundStatement& statement, const Function& function, Oid result_type,
                     std::span<BoundExpression* const> arguments) {
+  if (statement.has_ascii_names) return HasAsciiCollation(statement, arguments);
   if (function.routine != nullptr && IsNameType(result_type)) return !function.routine->has_default_collation;
   return HasCollatableOperand(arguments) ? HasAsciiCollation(statement, arguments) : IsNameType(result_type);
 }

@@ -26,6 +26,7 @@ BoundExpression* ExpressionBinder::Bind(const ast::Expression& syntax) {
   BoundExpression* bound = BindByKind(syntax);
   if (context_.bindings != nullptr) {
     context_.bindings->syntax_nodes[bound] = &syntax;
+    context_.bindings->bound_nodes[&syntax] = bound;
     const auto is_called = [&](const Function& function) { return &function == bound->function; };
     if (IsOperator(syntax) && std::ranges::any_of(GetTrigramOperators(), is_called))
       context_.bindings->trigram_operators.insert(&syntax);

@@ -65,6 +65,7 @@ BoundFrom* FromBinder::MakeTableItem(const Table& table, std::string_view alias)
   for (const Column& column : table.columns) {
     ColumnOrigin& origin = origins_[AddColumn(column.name, column.GetType(), ColumnRole::kInput, item)];
     statement_.columns.back().has_ascii_collation = column.HasAsciiCollation();
+    statement_.columns.back().has_type_collation = column.collation_oid == 0;
     origin.table_oid = table.oid;
     origin.column_number = static_cast<int16_t>(++item->column_count);
   }

@@ -68,6 +68,7 @@ struct NameBindings {
   ExpressionMap<std::string_view> variables;  // The first name of the variable that the node starts with.
   ExpressionMap<uint32_t> output_indexes;     // Keys of ORDER BY and its like that name an output.
   ExpressionMap<Oid> routine_oids;
+  ExpressionMap<BoundExpression*> bound_nodes;  // Before any conversion.
   ExpressionMap<Conversion> conversions;
   absl::flat_hash_set<const ast::Expression*> trigram_operators;
   absl::flat_hash_map<const ast::QualifiedName*, const ast::FromItem*> locked_items;

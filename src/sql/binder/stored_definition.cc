@@ -1,12 +1,11 @@
 #include "sql/binder/stored_definition.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "sql/binder/bind_error.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/routine_uses.h"
+#include "sql/catalog/identifiers.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 
@@ -56,19 +55,6 @@ void AddDefinition(std::vector<StoredDefinition>& definitions, const StoredDefin
   if (!definition.text->empty()) definitions.push_back(definition);
 }
 
-// Quoting doubles a quotation mark, so only the part of `name` before the first one counts.
-bool ContainsName(std::string_view text, std::string_view name) {
-  const std::string_view prefix = name.substr(0, name.find_first_of("\"'\\"));
-  const auto is_word = [&](size_t offset) {
-    return offset < text.size() && (absl::ascii_isalnum(text[offset]) || text[offset] == '_');
-  };
-  for (size_t offset = text.find(prefix); offset != std::string_view::npos;
-       offset = text.find(prefix, offset + 1)) {
-    if (!is_word(offset - 1) && !is_word(offset + prefix.size())) return true;
-  }
-  return false;
-}
-
 std::vector<ViewDependency> GetRecordedDependencies(const StoredDefinition& definition) {
   if (definition.kind == DefinitionKind::kBody) return definition.routine->body_dependencies;
   if (definition.kind != DefinitionKind::kView) return {};
@@ -84,28 +70,6 @@ bool AppendBoundDependencies(const StoredDefinition& definition, const BindConte
   const std::optional<CanonicalText> bound = TryRewrite(definition, context, *context.catalog);
   if (bound) dependencies.insert(dependencies.end(), bound->dependencies.begin(), bound->dependencies.end());
   return bound.has_value();
-}
-
-std::string DescribeDefinition(const StoredDefinition& definition) {
-  if (definition.routine != nullptr) return fmt::format("routine \"{}\"", definition.routine->name);
-  const Table& table = *definition.table;
-  const auto describe_member = [&](std::string_view kind, const auto& members) {
-    return fmt::format("{} \"{}\" of table \"{}\"", kind, members[definition.index].name, table.name);
-  };
-  switch (definition.kind) {
-    case DefinitionKind::kView:
-      return fmt::format("view \"{}\"", table.name);
-    case DefinitionKind::kConstraint:
-      return describe_member("constraint", table.constraints);
-    case DefinitionKind::kIndex:
-      return describe_member("index", table.indexes);
-    case DefinitionKind::kTrigger:
-      return describe_member("trigger", table.triggers);
-    case DefinitionKind::kPolicy:
-      return describe_member("policy", table.policies);
-    default:
-      return describe_member("column", table.columns);
-  }
 }
 
 bool IsLoneExpression(const ast::Query& query) {
@@ -231,6 +195,26 @@ std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, Bind
   }
 }
 
+std::unique_ptr<BoundStatement> BindDefinition(const StoredDefinition& definition,
+                                               const BoundDefinition& syntax) {
+  BindContext context = syntax.context;
+  if (definition.kind == DefinitionKind::kView) context.defined_view = definition.table;
+  if (syntax.query != nullptr) {
+    std::optional<ParameterVariables> parameters;
+    if (definition.routine != nullptr)
+      parameters.emplace(*definition.routine, *context.catalog, syntax.arena);
+    return BindQuery(*syntax.query, context,
+                     {.variables = parameters ? parameters->GetVariables() : nullptr});
+  }
+  std::optional<TriggerRowVariables> rows;
+  if (definition.kind == DefinitionKind::kTrigger) rows.emplace(*definition.table);
+  const ExpressionRequest request =
+      rows ? rows->MakeRequest() : ExpressionRequest{ExpressionUsage::kTransform, definition.table};
+  std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(request.table, context);
+  BindExpression(*syntax.expression, request, context, *statement);
+  return statement;
+}
+
 std::unique_ptr<BoundStatement> BindInlinableBody(const BoundExpression& call, BindContext context) {
   if (call.function == nullptr || call.function->routine == nullptr) return nullptr;
   const Routine& routine = *context.catalog->FindRoutine(call.function->routine->oid);
@@ -317,6 +301,28 @@ std::vector<StoredDefinition> FindDependentDefinitions(
     }
   }
   return definitions;
+}
+
+std::string DescribeDefinition(const StoredDefinition& definition) {
+  if (definition.routine != nullptr) return fmt::format("routine \"{}\"", definition.routine->name);
+  const Table& table = *definition.table;
+  const auto describe_member = [&](std::string_view kind, const auto& members) {
+    return fmt::format("{} \"{}\" of table \"{}\"", kind, members[definition.index].name, table.name);
+  };
+  switch (definition.kind) {
+    case DefinitionKind::kView:
+      return fmt::format("view \"{}\"", table.name);
+    case DefinitionKind::kConstraint:
+      return describe_member("constraint", table.constraints);
+    case DefinitionKind::kIndex:
+      return describe_member("index", table.indexes);
+    case DefinitionKind::kTrigger:
+      return describe_member("trigger", table.triggers);
+    case DefinitionKind::kPolicy:
+      return describe_member("policy", table.policies);
+    default:
+      return describe_member("column", table.columns);
+  }
 }
 
 Error MakeUnboundDefinitionError(const StoredDefinition& definition) {

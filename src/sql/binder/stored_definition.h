@@ -65,6 +65,10 @@ CanonicalText RewriteQueries(std::string_view text, const Routine* routine, Bind
 std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, BindContext context,
                                         const CatalogSnapshot& target, const RewriteOptions& options = {});
 
+// Binds `syntax`, which is the expression or one of the queries of `definition`, in its context.
+std::unique_ptr<BoundStatement> BindDefinition(const StoredDefinition& definition,
+                                               const BoundDefinition& syntax);
+
 // In a bound body, input parameter i has this many indexes, and its kParameter nodes have the first.
 inline constexpr size_t kNamesPerRoutineParameter = 3;
 
@@ -89,6 +93,9 @@ std::vector<StoredDefinition> FindDependentDefinitions(
     const BindContext& context, Oid object_oid, std::string_view name,
     absl::FunctionRef<bool(const ViewDependency&)> is_affected,
     std::vector<StoredDefinition>& unbound_definitions);
+
+// For a message, such as: view "sales".
+std::string DescribeDefinition(const StoredDefinition& definition);
 
 // For a definition that TryRewrite cannot bind. Its SQLSTATE is 42P17.
 Error MakeUnboundDefinitionError(const StoredDefinition& definition);

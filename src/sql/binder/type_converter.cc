@@ -180,6 +180,10 @@ BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type tar
   }
   const std::optional<Cast> cast = FindCast(expression->type, target, cast_context);
   if (!cast) return nullptr;
+  // Earlier releases gave an empty "char" the key of the empty string.
+  if (context_.rules != BindingRules::kCurrent && expression->type.oid == oid::kChar &&
+      target.oid == oid::kBpchar)
+    return Convert(Convert(expression, oid::kText, cast_context), target, cast_context);
   if (!is_explicit && expression->type.oid != target.oid) RecordConversion(*expression, target.oid);
   if (expression->kind == Kind::kConstant && cast->conversion == nullptr &&
       cast->typmod_coercion == nullptr) {

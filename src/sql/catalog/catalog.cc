@@ -64,6 +64,12 @@ Catalog::Catalog(transaction::Engine& engine, memory::Accountant& accountant)
   version_ = versions_.back().snapshot->GetVersion();
 }
 
+void Catalog::ReplaceLoadedObjects(std::span<const CatalogChange> changes) {
+  if (changes.empty()) return;
+  Publish({versions_.back().snapshot->Apply(changes), versions_.back().commit_lsn});
+  version_ = versions_.back().snapshot->GetVersion();
+}
+
 const Catalog::CommittedVersion& Catalog::FindVersion(uint64_t max_lsn) {
   if (CachedVersion& cached = GetThreadCachedVersion();
       cached.snapshot != nullptr && cached.number == version_.load(std::memory_order_acquire)) {

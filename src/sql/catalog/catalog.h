@@ -36,6 +36,9 @@ class Catalog {
     virtual_tables_.Register(std::move(definition));
   }
 
+  // Replaces loaded descriptors in memory, as UpgradeDefinitions does. Call before the first session.
+  void ReplaceLoadedObjects(std::span<const CatalogChange> changes);
+
   VirtualTableRegistry& GetVirtualTables() { return virtual_tables_; }
 
   // The newest version that is durable or was committed by `max_lsn`. Valid until the fiber parks or calls

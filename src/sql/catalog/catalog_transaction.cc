@@ -159,6 +159,7 @@ SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) 
 void CatalogTransaction::PutTable(Table table) {
   if (table.kind == TableKind::kSequence) catalog_.GetVirtualTables().DefineSequenceRelation(table);
   table.semantics_version = ChooseSemanticsVersion(GetBoundSnapshot(), table);
+  table.has_current_name_collations = true;
   const Oid oid = table.oid;
   const bool replaces_last = changes_.size() > marked_count_ &&
                              changes_.back().kind == CatalogChange::Kind::kTable &&
@@ -184,6 +185,7 @@ void CatalogTransaction::PutEnum(EnumType type) {
 
 void CatalogTransaction::PutRoutine(Routine routine) {
   routine.semantics_version = ChooseSemanticsVersion(GetBoundSnapshot(), routine);
+  routine.has_current_name_collations = true;
   const Oid oid = routine.oid;
   reservation_.Grow(routine.EstimateMemoryBytes());
   Record({CatalogChange::Kind::kRoutine, oid, "", std::make_shared<Routine>(std::move(routine))});

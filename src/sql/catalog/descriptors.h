@@ -292,9 +292,11 @@ struct Table {
   std::vector<Policy> policies;    // Ordered by name. See row_security.h.
   bool has_row_security = false;
   bool forces_row_security = false;
+  bool has_current_name_collations = false;  // See binder/earlier_collations.h.
   TUSKER_FIELDS(oid, schema_oid, name, kind, owner_oid, columns, tree_id, indexes, constraints, sequence,
                 view, storage_options, comment, retired_tree_ids, replica_identity, triggers, on_commit,
-                creator_role_oid, semantics_version, policies, has_row_security, forces_row_security)
+                creator_role_oid, semantics_version, policies, has_row_security, forces_row_security,
+                has_current_name_collations)
 
   // The transaction that last replaced tree_id, or freed a name of the table or a column. Not stored. See
   // RequireReadable in table_access.h.

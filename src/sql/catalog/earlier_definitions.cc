@@ -11,15 +11,70 @@
 
 #include "common/error.h"
 #include "common/log.h"
+#include "sql/catalog/identifiers.h"
+#include "sql/catalog/name_type_uses.h"
 #include "sql/catalog/outdated_indexes.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/syntax_walker.h"
+#include "sql/functions/collated_functions.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/parser.h"
 #include "sql/types/character_locale.h"
 
 namespace tusker::sql {
+namespace {
+
+// In a database of 0.1.0, all collations are the same.
+bool HasCollations() { return GetCharacterLocale() != CharacterLocale::kAscii; }
+
+}  // namespace
+
+bool MayUseCollation(const ast::Expression& node) {
+  using Syntax = ast::ExpressionKind;
+  constexpr Syntax kKinds[] = {Syntax::kCall,     Syntax::kOperator,    Syntax::kAnyArray,
+                               Syntax::kAllArray, Syntax::kAnySubquery, Syntax::kAllSubquery};
+  if (std::ranges::count(kKinds, node.kind) == 0 || node.names.empty()) return false;
+  return MayDependOnLocale(node.names.back()) ||
+         (node.kind == Syntax::kCall && node.names.size() > 1 && node.names.front() != "pg_catalog");
+}
+
+bool MayUseParameterCollation(const Routine& routine) {
+  if (routine.body_form == RoutineBodyForm::kString || !HasCollations() ||
+      std::ranges::none_of(routine.GetInputTypes(), IsCollatable, &RoutineType::oid))
+    return false;
+  bool may_use_collation = false;
+  SyntaxWalker walker;
+  walker.visit_expression = [&](const ast::Expression& node) { may_use_collation |= MayUseCollation(node); };
+  memory::Arena arena;
+  for (const ast::Statement* statement : ParseStatements(routine.body, arena))
+    walker.Walk(*statement->As<ast::QueryStatement>().query);
+  return may_use_collation;
+}
+
+ast::Expression MakeCollateNode(const ast::Expression& node, std::string_view collation_name,
+                                memory::Arena& arena) {
+  ast::Expression collated{.kind = ast::ExpressionKind::kCollate,
+                           .arguments = arena.NewArray<ast::Expression*>(1),
+                           .names = arena.NewArray<std::string_view>(1)};
+  collated.arguments[0] = arena.New<ast::Expression>(node);
+  collated.names[0] = collation_name;
+  return collated;
+}
+
+void AddConflictTargetNodes(const ast::Query& query, std::set<const ast::Expression*>& nodes) {
+  if (query.on_conflict == nullptr) return;
+  SyntaxWalker walker;
+  walker.visit_expression = [&](const ast::Expression& node) { nodes.insert(&node); };
+  for (const ast::IndexElement& key : query.on_conflict->index_elements) walker.Walk(key.expression);
+  walker.Walk(query.on_conflict->index_predicate);
+}
+
+std::string DeparseQueries(std::span<ast::Query* const> queries) {
+  std::string text;
+  for (const ast::Query* query : queries) text += (text.empty() ? "" : ";\n ") + DeparseQuery(*query);
+  return text;
+}
 
 bool MarkWideningNullIfs(std::string& text, bool ignores_case) {
   constexpr std::string_view kKeyword = "NULLIF";
@@ -144,9 +199,6 @@ bool MarkUnknownSchemas(const CatalogSnapshot& catalog, ViewDefinition& view) {
   return !references.empty();
 }
 
-// In a database of 0.1.0, all collations are the same.
-bool HasCollations() { return GetCharacterLocale() != CharacterLocale::kAscii; }
-
 bool IsName(RoutineType type) { return type.oid == oid::kName || type.oid == oid::kNameArray; }
 
 // Those that the stored call `node` may mean.
@@ -188,16 +240,6 @@ bool DerivesNameCollation(const CatalogSnapshot& catalog, const ast::Expression&
 }
 
 enum class TextForm : uint8_t { kExpression, kIndexExpression, kQueries };
-
-// Returns `node COLLATE "C"`.
-ast::Expression MakeExplicitAsciiNode(const ast::Expression& node, memory::Arena& arena) {
-  ast::Expression collated{.kind = ast::ExpressionKind::kCollate,
-                           .arguments = arena.NewArray<ast::Expression*>(1),
-                           .names = arena.NewArray<std::string_view>(1)};
-  collated.arguments[0] = arena.New<ast::Expression>(node);
-  collated.names[0] = "C";
-  return collated;
-}
 
 // Returns `GREATEST(node, NULL::name)`, whose collation "C" an explicit COLLATE overrides.
 ast::Expression MakeImplicitAsciiNode(const ast::Expression& node, bool is_array, memory::Arena& arena) {
@@ -245,14 +287,8 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
   std::map<const ast::Expression*, const ast::Expression*> root_by_node;
   std::set<const ast::Expression*> roots_with_default_collation;
   SyntaxWalker walker;
-  walker.visit_query = [&](const ast::Query& query) {
-    if (query.on_conflict == nullptr) return;
-    // A conflict target must match its index, whose text does not change.
-    SyntaxWalker target_walker;
-    target_walker.visit_expression = [&](const ast::Expression& node) { skipped_nodes.insert(&node); };
-    for (const ast::IndexElement& key : query.on_conflict->index_elements) target_walker.Walk(key.expression);
-    target_walker.Walk(query.on_conflict->index_predicate);
-  };
+  // A conflict target must match its index, whose text does not change.
+  walker.visit_query = [&](const ast::Query& query) { AddConflictTargetNodes(query, skipped_nodes); };
   walker.visit_item = [&](ast::FromItem& item) {
     if (item.calls.size() != 1 || !CanWrapItem(catalog, item))
       return skipped_nodes.insert(item.calls.begin(), item.calls.end());
@@ -289,15 +325,12 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
     const ast::Expression* root = root_by_node.at(node);
     const bool is_item = item_nodes.contains(node);
     if (!is_item && (!roots_with_default_collation.contains(root) || node == root)) {
-      *node = MakeExplicitAsciiNode(*node, arena);
+      *node = MakeCollateNode(*node, "C", arena);
     } else if (is_item || !IsWrapperOf(root, node)) {
       *node = MakeImplicitAsciiNode(*node, IsNameArray(catalog, *node), arena);
     }
   }
-  if (expression != nullptr) return DeparseExpression(*expression);
-  std::string result;
-  for (const ast::Query* query : queries) result += (result.empty() ? "" : ";\n ") + DeparseQuery(*query);
-  return result;
+  return expression != nullptr ? DeparseExpression(*expression) : DeparseQueries(queries);
 }
 
 using TextVisitor = absl::FunctionRef<void(std::string& text, TextForm form)>;
@@ -326,19 +359,6 @@ void VisitTexts(Routine& routine, TextVisitor visit) {
     visit(parameter.default_expression, TextForm::kExpression);
 }
 
-// Whether `body`, which is in lower case, has the type's name as a word, also inside a string.
-bool MayUseNameType(const std::string& body) {
-  const auto is_separator = [](char character) {
-    return !absl::ascii_isalnum(character) && character != '_';
-  };
-  for (auto word = body.begin(); word != body.end();) {
-    const auto end = std::find_if(word, body.end(), is_separator);
-    if (const std::string_view text(word, end); text == "name" || text == "_name") return true;
-    word = std::find_if_not(end, body.end(), is_separator);
-  }
-  return false;
-}
-
 // Whether a name in `routine` may have had "C" up to 0.2.0, and another collation now. `body` is in lower
 // case.
 bool MayHaveChangedName(const Routine& routine, const std::string& body) {
@@ -348,7 +368,36 @@ bool MayHaveChangedName(const Routine& routine, const std::string& body) {
   return IsName(routine.result_type) ||
          std::ranges::any_of(routine.parameters, IsName, &RoutineParameter::type) ||
          contains("\"default\"") || contains("c.utf8") ||
-         ((is_string || contains("from") || contains("name[]") || contains("_name")) && MayUseNameType(body));
+         ((is_string || contains("from") || contains("name[]") || contains("_name")) &&
+          MayUseNameType(routine.body));
+}
+
+bool IsChar(Oid type) { return type == oid::kChar || type == oid::kCharArray; }
+
+// Whether a value that a routine takes from a column of `table` may have another meaning now.
+bool HasChangedColumnType(const Table& table) {
+  return std::ranges::any_of(table.columns, [&](const Column& column) {
+    const bool is_changed_name =
+        column.type_oid == oid::kNameArray || (column.type_oid == oid::kName && table.view.has_value());
+    return !column.is_dropped && (IsChar(column.type_oid) || (HasCollations() && is_changed_name));
+  });
+}
+
+// Whether `routine` may have a "char", or such a column's type. `body` is in lower case.
+bool MayHaveChangedType(const CatalogSnapshot& catalog, const Routine& routine, const std::string& body) {
+  const auto contains = [&](std::string_view word) { return body.find(word) != std::string::npos; };
+  const auto is_changed = [&](RoutineType type) {
+    const Table* table = catalog.FindTable(type.table_oid);
+    return IsChar(type.oid) || (table != nullptr && HasChangedColumnType(*table));
+  };
+  const auto is_changed_and_named = [&](const auto& entry) {
+    return HasChangedColumnType(*entry.second) &&
+           ContainsName(body, absl::AsciiStrToLower(entry.second->name));
+  };
+  return contains("\"char\"") || is_changed(routine.result_type) ||
+         std::ranges::any_of(routine.parameters, is_changed, &RoutineParameter::type) ||
+         (contains("pg_") && (contains("%type") || contains("%rowtype"))) ||
+         std::any_of(catalog.GetTables().begin(), catalog.GetTables().end(), is_changed_and_named);
 }
 
 // Whether an index that was built under `semantics_version` may call a routine, directly or not, whose string
@@ -360,12 +409,14 @@ bool MayReachChangedBody(const CatalogSnapshot& catalog, const Index& index, uin
   std::set<Oid> visited_oids;
   for (size_t position = 0; position < bodies.size(); ++position) {
     for (const auto& [oid, routine] : catalog.GetRoutines()) {
-      if (bodies[position].find(absl::AsciiStrToLower(routine->name)) == std::string::npos ||
+      if (!ContainsName(bodies[position], absl::AsciiStrToLower(routine->name)) ||
           !visited_oids.insert(oid).second)
         continue;
-      const std::string& body = bodies.emplace_back(absl::AsciiStrToLower(routine->body));
+      std::string& body = bodies.emplace_back(absl::AsciiStrToLower(routine->body));
+      for (const RoutineParameter& parameter : routine->parameters)
+        body += " " + absl::AsciiStrToLower(parameter.default_expression);
       if ((HasCollations() && MayHaveChangedName(*routine, body)) ||
-          body.find("\"char\"") != std::string::npos ||
+          MayHaveChangedType(catalog, *routine, body) ||
           (routine->body_form == RoutineBodyForm::kString && semantics_version == 0 &&
            body.find("nullif") != std::string::npos))
         return true;
@@ -446,7 +497,10 @@ uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Table& table) {
 }
 
 uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine) {
-  return HasNameCollationToAdd(catalog, routine) ? 2 : 1;
+  return (routine.ignores_argument_collation && MayUseParameterCollation(routine)) ||
+                 HasNameCollationToAdd(catalog, routine)
+             ? 2
+             : 1;
 }
 
 std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored,

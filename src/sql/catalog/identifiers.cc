@@ -56,4 +56,17 @@ std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, 
   }
 }
 
+// Quoting doubles a quotation mark, so only the part of `name` before the first one counts.
+bool ContainsName(std::string_view text, std::string_view name) {
+  const std::string_view prefix = name.substr(0, name.find_first_of("\"'\\"));
+  const auto is_word = [&](size_t offset) {
+    return offset < text.size() && (absl::ascii_isalnum(text[offset]) || text[offset] == '_');
+  };
+  for (size_t offset = text.find(prefix); offset != std::string_view::npos;
+       offset = text.find(prefix, offset + 1)) {
+    if (!is_word(offset - 1) && !is_word(offset + prefix.size())) return true;
+  }
+  return false;
+}
+
 }  // namespace tusker::sql

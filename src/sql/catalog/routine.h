@@ -61,11 +61,16 @@ struct Routine {
   std::vector<ViewDependency> body_dependencies;  // The objects of any kind that such a body uses.
   // False if an earlier release or a dump's restore has created it. See TypeContext::AcceptsEarlierSpellings.
   bool has_current_spellings = false;
-  uint32_t semantics_version = 0;  // Of its stored texts. See earlier_definitions.h.
+  uint32_t semantics_version = 0;            // Of its stored texts. See earlier_definitions.h.
+  bool has_current_name_collations = false;  // See binder/earlier_collations.h.
+  // Its parameters have the collations of their types, as in PostgreSQL's SQL-standard bodies. False for a
+  // string body, and for a body of an earlier release, on whose results indexes and stored values may depend.
+  bool ignores_argument_collation = false;
   TUSKER_FIELDS(oid, schema_oid, name, owner_oid, is_procedure, language, parameters, result_type,
                 returns_set, body, volatility, is_strict, is_security_definer, settings, is_leakproof,
                 parallel_safety, cost, row_count, comment, body_form, body_dependencies,
-                has_current_spellings, semantics_version)
+                has_current_spellings, semantics_version, has_current_name_collations,
+                ignores_argument_collation)
 
   std::vector<RoutineType> GetInputTypes() const;
   // Whether a parameter or the result has the enum, an array of it, or the row type of the table.

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "sql/binder/routine_uses.h"
+#include "sql/catalog/earlier_definitions.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/extensions.h"
 #include "sql/ddl/statements.h"
@@ -215,6 +216,7 @@ void DefineStandardBody(const SchemaChange& change, Routine& routine) {
     if (IsPolymorphicType(type.oid))
       ThrowInvalidDefinition("SQL function with unquoted function body cannot have polymorphic arguments");
   }
+  routine.ignores_argument_collation = routine.body.find(kArgumentCollationComment) == std::string::npos;
   CanonicalText body = StoreQueries(change, routine.body, &routine);
   routine.body = std::move(body.text);
   routine.body_dependencies = std::move(body.dependencies);
@@ -313,6 +315,11 @@ void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& stat
     CheckReplacement(*existing, routine);
     routine.oid = existing->oid;
     routine.comment = existing->comment;
+    // Nothing recomputes the index entries and generated values that an earlier release's routine has given.
+    // ce991b7 stored an SQL-standard body as a string.
+    routine.ignores_argument_collation &= existing->body_form == RoutineBodyForm::kString
+                                              ? existing->has_current_name_collations
+                                              : existing->ignores_argument_collation;
   } else {
     routine.oid = change.AllocateOid();
   }

@@ -12,8 +12,7 @@ namespace {
 
 bool DependsOnLocale(const Function& function) {
   if (function.name == "substring") return function.argument_types[1] == oid::kText;
-  return function.name.starts_with("regexp_") ||
-         ContainsWord("lower upper initcap ~~* !~~* ~ ~* !~ !~*", function.name);
+  return MayDependOnLocale(function.name);
 }
 
 struct Variants {
@@ -37,6 +36,11 @@ const Variants& GetVariants() {
 }
 
 }  // namespace
+
+bool MayDependOnLocale(std::string_view function_name) {
+  return function_name.starts_with("regexp_") ||
+         ContainsWord("lower upper initcap substring ~~* !~~* ~ ~* !~ !~*", function_name);
+}
 
 const Function* FindAsciiVariant(const Function& function) {
   const Variants& variants = GetVariants();

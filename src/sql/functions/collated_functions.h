@@ -6,6 +6,9 @@
 
 namespace tusker::sql {
 
+// Whether FindAsciiVariant has a result for some built-in function or operator of that name.
+bool MayDependOnLocale(std::string_view function_name);
+
 // The variant of a built-in function that knows only the ASCII letters, or null if `function` does not depend
 // on letter case or character classes. It is another Function, so an index on one does not match the other.
 const Function* FindAsciiVariant(const Function& function);

@@ -202,8 +202,8 @@ const Program& CompileRoutine(const Routine& routine, const CallProperties& call
   Program& program = builder.GetProgram();
   program.routine_oid = routine.oid;
   program.argument_types = builder.CopyArray<Type>({call.argument_types.begin(), call.argument_types.end()});
-  program.has_ascii_collation = call.has_ascii_collation;
   // PostgreSQL binds an SQL-standard body before it knows the arguments.
+  program.has_ascii_collation = call.has_ascii_collation && !routine.ignores_argument_collation;
   program.has_default_collation = call.has_default_collation && routine.body_form == RoutineBodyForm::kString;
   program.is_sql = routine.language == RoutineLanguage::kSql;
   program.description =

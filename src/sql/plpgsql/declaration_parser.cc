@@ -46,7 +46,9 @@ Variable CopyType(const Names& names, const ProgramBuilder& builder) {
   const Table& table = GetTable(std::span(names).first(names.size() - 1), builder.GetContext());
   const Column& column = table.columns[table.GetColumnIndex(names.back())];
   return {.type = column.GetType(),
-          .has_ascii_collation = column.HasAsciiCollation(),
+          .has_ascii_collation =
+              column.HasAsciiCollation() &&
+              (column.collation_oid != 0 || builder.GetContext().rules == BindingRules::kCurrent),
           .has_default_collation = column.collation_oid == kDefaultCollationOid,
           .source = builder.MakeTypeSource(table, column.name, ClassifyTableName(names.size() - 1))};
 }

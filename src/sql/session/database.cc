@@ -4,6 +4,7 @@
 
 #include "io/clock.h"
 #include "io/fiber.h"
+#include "sql/binder/earlier_collations.h"
 #include "sql/session/active_session.h"
 #include "sql/session/check_function.h"
 #include "sql/session/monitoring/monitoring_tables.h"
@@ -48,6 +49,8 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
   RegisterSlowCommitTable(catalog);
   RegisterMonitoringTables(catalog);
   RegisterCheckFunction();
+  // Binding needs the virtual tables and the functions.
+  catalog.ReplaceLoadedObjects(PreserveEarlierCollations(catalog.GetSnapshot()));
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
   GetAccountant().SetSwapFileFactory([this] { return CreateSwapFile(spill_space_, GetAccountant()); });
   if (!GetEngine().IsReplica()) outdated_index_rebuilder_->Start(timer_loop);

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "sql/binder/stored_definition.h"
+#include "sql/catalog/earlier_definitions.h"
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
 #include "sql/catalog/object_names.h"
@@ -340,15 +341,18 @@ std::optional<std::string> DefinitionFormatter::FormatStandardBody(const Routine
     rewritten = TryRewrite({StoredDefinition::Kind::kBody, &routine.body, nullptr, &routine}, context,
                            *context.catalog);
   }
+  const std::string comment = !routine.ignores_argument_collation && MayUseParameterCollation(routine)
+                                  ? fmt::format(" {}", kArgumentCollationComment)
+                                  : "";
   std::string text = "BEGIN ATOMIC\n";
   for (const ast::Statement* statement : ParseStatements(rewritten ? rewritten->text : routine.body, arena)) {
     ast::Query& query = *statement->As<ast::QueryStatement>().query;
     ShortenNames(query);
     if (routine.body_form == RoutineBodyForm::kReturn && query.targets.size() == 1)
-      return "RETURN " + DeparseExpression(*query.targets[0].expression);
+      return "RETURN" + comment + " " + DeparseExpression(*query.targets[0].expression);
     text += " " + DeparseQuery(query) + ";\n";
   }
-  return text + "END";
+  return text + (comment.empty() ? "" : comment + "\n") + "END";
 }
 
 }  // namespace tusker::sql

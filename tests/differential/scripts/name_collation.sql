@@ -52,3 +52,10 @@ CREATE UNIQUE INDEX ON copied (a);
 CREATE INDEX ON copied (login COLLATE "default", b COLLATE "C");
 SELECT indexdef FROM pg_indexes WHERE tablename = 'copied' AND indexdef !~ 'a_idx' ORDER BY 1;
 INSERT INTO copied (a) VALUES ('É') ON CONFLICT (a COLLATE "default") DO NOTHING;
+-- An SQL-standard body is bound before its arguments are known.
+CREATE FUNCTION fold_standard(text) RETURNS text IMMUTABLE RETURN lower($1);
+CREATE FUNCTION fold_atomic(value text) RETURNS SETOF text BEGIN ATOMIC SELECT fold_case(value) FROM person; END;
+SELECT fold_standard(code), fold_standard(login), fold_standard(label COLLATE "C"), upper(fold_standard(code)), fold_atomic(code) FROM person;
+CREATE OR REPLACE FUNCTION fold_case(text) RETURNS text IMMUTABLE RETURN lower($1);
+CREATE OR REPLACE FUNCTION fold_standard(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+SELECT fold_case(code), fold_standard(code) FROM person;
