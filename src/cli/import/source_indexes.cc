@@ -14,10 +14,16 @@ namespace {
 
 using bench::Connection;
 
-// The first two are 26 hours apart, so every date differs in one of them.
-constexpr const char* kOtherZones[] = {"Etc/GMT-14", "Etc/GMT+12", "Asia/Kathmandu"};
 constexpr char kZoneProblem[] =
     "depends on the time zone, and the source cannot show under which it was written";
+
+// The first two are 26 hours apart, so every date differs in one of them. A condition on the hour may hold in
+// only one of those in between.
+std::vector<std::string> ListOtherZones() {
+  std::vector<std::string> zones = {"Etc/GMT-14", "Etc/GMT+12", "Asia/Kathmandu"};
+  for (int hours = -13; hours <= 11; ++hours) zones.push_back(fmt::format("Etc/GMT{:+}", hours));
+  return zones;
+}
 
 struct RoutineIndex {
   std::string name;
@@ -124,9 +130,9 @@ std::optional<bool> HasEvaluatedEntries(Connection& source, const RoutineIndex& 
 
 // Each zone gets a session of its own, because a routine's cached plan keeps the values of its literals.
 bool DependsOnTimeZone(const std::string& url, const std::string& snapshot, const RoutineIndex& index) {
-  const auto read_digest = [&](const char* zone) -> std::string {
+  const auto read_digest = [&](const std::string& zone) -> std::string {
     const std::unique_ptr<Connection> source = OpenEvaluationSession(url);
-    if (zone != nullptr) source->Execute(fmt::format("SET TimeZone = '{}'", zone));
+    if (!zone.empty()) source->Execute(fmt::format("SET TimeZone = '{}'", zone));
     // The text of a timestamptz would depend on the zone by itself.
     return source
         ->Execute(fmt::format(R"(
@@ -135,8 +141,8 @@ bool DependsOnTimeZone(const std::string& url, const std::string& snapshot, cons
                               snapshot, absl::StrJoin(index.keys, ", "), index.FormatEvaluatedRows()))
         .GetText();
   };
-  const std::string digest = read_digest(nullptr);
-  return std::ranges::any_of(kOtherZones, [&](const char* zone) { return read_digest(zone) != digest; });
+  const std::string digest = read_digest("");
+  return std::ranges::any_of(ListOtherZones(), [&](const std::string& zone) { return read_digest(zone) != digest; });
 }
 
 [[noreturn]] void ThrowIndexError(std::string_view name, std::string_view problem) {
@@ -202,7 +208,7 @@ void RequireZoneIndependentIndexes(Connection& target, const std::vector<std::st
         SELECT format('SELECT FROM tusker_check(%s::oid) WHERE object_name = %L', indrelid, relname)
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = $1::regclass)",
                                                            {name});
-    for (const char* const zone : kOtherZones) {
+    for (const std::string& zone : ListOtherZones()) {
       if (target
               .Execute(
                   fmt::format("{}SET LOCAL TimeZone = '{}'; {}", evaluation_settings, zone, check.GetText()))

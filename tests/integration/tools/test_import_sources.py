@@ -185,6 +185,8 @@ DAY_SCHEMA = """
     CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE sql IMMUTABLE AS 'SELECT $1::date';
     CREATE FUNCTION is_first_day(timestamptz) RETURNS int LANGUAGE plpgsql IMMUTABLE
       AS $$BEGIN RETURN ($1 < '2027-01-02')::int; END$$;
+    CREATE FUNCTION get_hour(timestamptz) RETURNS int LANGUAGE plpgsql IMMUTABLE
+      AS $$BEGIN RETURN extract(hour FROM $1); END$$;
     CREATE TABLE closing (id int, at timestamptz, note text);
     INSERT INTO closing VALUES (1, '2027-01-01 22:00-05', 'a'), (2, NULL, 'b'), (NULL, '2027-01-05', NULL);"""
 
@@ -196,6 +198,7 @@ DAY_SCHEMA = """
     "USING brin (get_day(at))",
     "USING brin (is_first_day(at))",
     "USING brin (id) WHERE is_first_day(at) = 1",
+    "USING brin (id) WHERE get_hour(at) = 22",
 ])
 def test_an_index_of_another_time_zone_is_named(run_import, reference_url, definition):
     application_url = reference_url + "?options=-cTimeZone%3DAmerica/New_York"
