@@ -38,6 +38,7 @@ struct Seeder::Copy {
   int64_t progress_time_ns = reply_time_ns;
   storage::SeedProgress progress;
   absl::Status failure;
+  bool was_restarted = false;
 };
 
 absl::Status Seeder::StartSeeding(Fleet::Creation creation, const SeedPlan& plan, const Receipt& receipt) {
@@ -157,6 +158,23 @@ void Seeder::PollCopy(const storage::SeedVolumeRequest& request, Copy& copy) {
   }
 }
 
+void Seeder::RestartLostCopies(storage::SeedVolumeRequest request, std::vector<Copy>& copies, int64_t term) {
+  const auto is_lost = [](const Copy& copy) {
+    return !copy.was_restarted && copy.failure.message() == storage::kSeedingInterruptedMessage;
+  };
+  const size_t running_count = std::ranges::count_if(copies, &absl::Status::ok, &Copy::failure);
+  if (running_count >= storage::kWriteQuorum || request.origin.archive_path.empty() ||
+      std::ranges::none_of(copies, is_lost) || MayHaveEnded(request.volume.volume_id, term))
+    return;
+  request.end_lsn.reset();
+  io::ForEachConcurrently(copies.size(), copies.size(), [&](size_t index) {
+    Copy& copy = copies[index];
+    if (!is_lost(copy)) return;
+    copy = {.member = copy.member, .reply_time_ns = io::GetMonotonicNs(), .was_restarted = true};
+    PollCopy(request, copy);
+  });
+}
+
 bool Seeder::IsInterrupted(control::DatabaseId id, int64_t term) const {
   const DatabaseRecord* const record = store_.FindDatabase(id);
   return term != store_.GetTerm() || !store_.IsLeader() || record == nullptr ||
@@ -222,6 +240,7 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, SeedingSt
     }
     io::ForEachConcurrently(copies.size(), copies.size(),
                             [&](size_t index) { PollCopy(request, copies[index]); });
+    RestartLostCopies(request, copies, term);
     // A node whose disk hangs still answers. The steps of a large seeding take longer, so the timeout grows.
     const int64_t now_ns = io::GetMonotonicNs();
     for (Copy& copy : copies) {

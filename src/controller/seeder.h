@@ -59,6 +59,9 @@ class Seeder {
   absl::Status ArchiveFirstImage(storage::SeedVolumeRequest request, std::vector<Copy> copies,
                                  uint64_t estimated_bytes, int64_t term);
   void PollCopy(const storage::SeedVolumeRequest& request, Copy& copy);
+  // If too few `copies` of a restore are left, starts those again that their nodes have lost, once each.
+  // Those of a clone would get pages from after the end LSN.
+  void RestartLostCopies(storage::SeedVolumeRequest request, std::vector<Copy>& copies, int64_t term);
 
   StateStore& store_;
   NodeRegistry& nodes_;

@@ -315,7 +315,7 @@ absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& re
     return SeedProgress{SeedStage::kComplete};
   }
   if (request.end_lsn.has_value() || volume_copies_.contains(volume_id))
-    return absl::AbortedError("the seeding was interrupted");
+    return absl::AbortedError(kSeedingInterruptedMessage);
   if (volume_id == 0 || request.origin.members.empty() == request.origin.archive_path.empty())
     return absl::InvalidArgumentError("a seeding needs a volume id and either members or an archive");
   if (request.origin.redo_version > page::kRedoVersion) {

@@ -49,6 +49,9 @@ struct SeedProgress {
   TUSKER_FIELDS(stage, copied_page_count, min_end_lsn, applied_lsn, first_image)
 };
 
+// The message of kAborted from a node that gets an `end_lsn` for a seeding that it does not have.
+inline constexpr char kSeedingInterruptedMessage[] = "the seeding was interrupted";
+
 // Starts the seeding if `end_lsn` is absent, and reports its progress or its error. Repeat it: a node
 // abandons a seeding that is not polled. Once the members have their pages, give all of them the same
 // `end_lsn`, at least their highest `min_end_lsn`. Like CreateVolumeRequest, it must never follow the first

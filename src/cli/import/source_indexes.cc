@@ -142,7 +142,8 @@ bool DependsOnTimeZone(const std::string& url, const std::string& snapshot, cons
         .GetText();
   };
   const std::string digest = read_digest("");
-  return std::ranges::any_of(ListOtherZones(), [&](const std::string& zone) { return read_digest(zone) != digest; });
+  return std::ranges::any_of(ListOtherZones(),
+                             [&](const std::string& zone) { return read_digest(zone) != digest; });
 }
 
 [[noreturn]] void ThrowIndexError(std::string_view name, std::string_view problem) {

@@ -216,8 +216,9 @@ def test_a_new_database_survives_a_change_of_leader(start_cluster, action, stora
     cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=1")
     run_psql(create_with_row(cluster, "source"), f"{FILLER_SQL}; {FILLER_SQL.replace('filler', 'second')}")
     command = cluster.make_command("db", *action, "target", "--archive-retention", "0")
-    names = ["controller-1", *storage_names]
-    pids = [node["pid"] for node in cluster.get_nodes() if node["name"] in names]
+    # No leader may see three nodes down, which fails the command.
+    names = [*storage_names, "controller-1"]
+    pids = [cluster.get_node(name)["pid"] for name in reversed(names)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         next(line for line in process.stderr if "of about" in line)
         assert "target" in list_databases(cluster, "creating")
@@ -233,11 +234,34 @@ def test_a_new_database_survives_a_change_of_leader(start_cluster, action, stora
     wait_until(lambda: not any(volume_id in path.name for path in list_page_files(cluster)))
 
 
+def test_a_restore_survives_a_restart_of_three_nodes_while_it_applies_the_log(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--node-flag=storage:--repair-mib-per-second=1")
+    url = create_with_row(cluster, "source")
+    wait_until(lambda: cluster.get_database_status("source")["restorable"])  # The image lacks the rest.
+    run_psql(url, FILLER_SQL)
+    names = ["storage-1", "storage-3", "storage-5", "controller-1"]
+    pids = [cluster.get_node(name)["pid"] for name in reversed(names)]
+    call_leader = make_api_caller(cluster)
+    reply = call_leader("POST", "/v1/databases/source/restore",
+                        {"name": "target", "time": "latest", "archive_retention_seconds": 0})
+    path = f"/v1/creations/{reply['id']}"
+    wait_until(lambda: call_leader("GET", path)["stage"] != "copying pages")
+    signal_all(pids)
+    start_nodes(cluster, *names)
+    wait_until(lambda: "target" not in list_databases(cluster, "creating"), 120)
+    assert call_leader("GET", path)["stage"] == "complete"
+    assert query_value(reply["url"], "SELECT count(*) FROM filler") == 4000
+    verify_copies(cluster, "target")
+
+
 def test_a_restore_of_etcd_does_not_repeat_a_clone_that_has_ended(start_cluster):
     cluster = start_cluster("--gateways=1", "--no-archive", "--node-flag=storage:--repair-mib-per-second=1")
     run_psql(create_with_row(cluster, "source"), FILLER_SQL)
+    leader_pid = cluster.get_node("controller-1")["pid"]
     reply = make_api_caller(cluster)("POST", "/v1/databases/source/clone", {"name": "target"})
+    signal_all([leader_pid])  # So the clone cannot end before the snapshot.
     save_snapshot(cluster)
+    start_nodes(cluster, "controller-1")
     wait_until(lambda: "target" in list_databases(cluster, "ready"), 60)
     cluster.drop_database("target")
     wait_until(lambda: not any(str(int(reply["id"], 16)) in path.name for path in list_page_files(cluster)))

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from control_plane_support import (
     create_with_row,
+    find_leader,
     list_databases,
     make_api_caller,
     query_value,
@@ -265,6 +266,7 @@ def test_a_purge_by_name_spares_a_database_that_a_snapshot_has_as_unfinished(sta
     cluster.run("db", "rename", "staging", "live")
     stop_nodes(cluster, *STORAGE_NAMES)
     replace_etcd(cluster, restores_snapshot=True)
+    find_leader(cluster)
     result = cluster.run("db", "drop", "staging", "--purge", "--yes", check=False)
     assert result.returncode == 1 and "purge it as staging." in result.stderr
     start_nodes(cluster, *STORAGE_NAMES)
