@@ -1,5 +1,6 @@
 """db clone."""
 
+import contextlib
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -195,13 +196,21 @@ def test_a_clone_of_a_recovering_source_survives_a_change_of_leader(start_cluste
     cluster = start_cluster("--gateways=1", "--no-archive", "--node-flag=storage:--repair-mib-per-second=1")
     run_psql(create_with_row(cluster, "source"), FILLER_SQL)
     cluster.run("db", "clone", "source", "first")  # The storage nodes then know the last commit.
+    call_leader = make_api_caller(cluster)
+    leader_pid, agent_pid = (cluster.get_node(name)["pid"] for name in ("controller-1", "agent-1"))
     pid = cluster.signal_compute("source", signal.SIGSTOP)
-    call_api(cluster, "POST", "/v1/databases/source/recover", {"max_rollback_nodes": 1})
-    reply = make_api_caller(cluster)("POST", "/v1/databases/source/clone", {"name": "target"})
-    cluster.signal_node("agent-1")
-    signal_all([pid])
-    wait_until(lambda: call_api(cluster, "GET", f"/v1/creations/{reply['id']}")["done_bytes"])
-    cluster.signal_node("controller-1")
+    call_leader("POST", "/v1/databases/source/recover", {"max_rollback_nodes": 1})
+    reply = call_leader("POST", "/v1/databases/source/clone", {"name": "target"})
+    signal_all([agent_pid])
+    with contextlib.suppress(ProcessLookupError):  # The agent kills a compute that does not stop in time.
+        signal_all([pid])
+
+    def has_copied_pages():
+        progress = call_leader("GET", f"/v1/creations/{reply['id']}")
+        return progress["done_bytes"] > 0 or progress["stage"] != "copying pages"
+
+    wait_until(has_copied_pages)
+    signal_all([leader_pid])
     start_nodes(cluster, "controller-1")
     wait_until(lambda: "target" not in list_databases(cluster, "creating"), 60)
     assert call_api(cluster, "GET", f"/v1/creations/{reply['id']}")["stage"] == "complete"
