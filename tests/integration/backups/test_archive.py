@@ -119,6 +119,8 @@ def test_restore_of_a_dropped_database_and_into_an_empty_cluster(start_cluster, 
 def test_a_damaged_or_missing_object_is_an_error(start_cluster, tmp_path, fault):
     cluster = start_cluster("--archive-dir", tmp_path)
     create_with_row(cluster, "template")
+    # Before the leader has created the catalog, a clone's first image fails, and can leave an unused object.
+    wait_until((tmp_path / "databases").exists)
     url = cluster.run("db", "clone", "template", "source").stdout.strip()
     wait_until(lambda: list_ranges(cluster))
     insert_and_archive(cluster, url, 2)

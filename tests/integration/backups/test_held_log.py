@@ -25,6 +25,8 @@ def test_no_gap_follows_the_loss_of_the_archiver_and_the_controller(start_cluste
     limits = ("--retained-log-mib=1", "--retained-log-seconds=1", "--redo-memory-mib=16")
     cluster = start_cluster("--gateways", "1", *(f"--node-flag=storage:{limit}" for limit in limits))
     url = create_with_row(cluster, "source")
+    # The other copies get their holds one round of the controller after the archiver's first task.
+    wait_until(lambda: list_ranges(cluster))
     insert_and_archive(cluster, url, 2)
     archive_node, nodes = cluster.get_database_status("source")["archive_node"], cluster.get_nodes("storage")
     wait_until(lambda: not any(read_metric(node, "tusker_storage_archive_held_volumes") for node in nodes))
