@@ -96,6 +96,19 @@ TEST_F(FailedRequestTest, BlockIsOpenAfterAFailureAtAnyByte) {
   }
 }
 
+TEST_F(FailedRequestTest, EndOfAQueryThatHasHadItsErrorSharesNoOutputWithTheNextRequest) {
+  const std::string query = MakeQuery("SELECT 1");
+  constexpr size_t kArrivedBytes = pgwire::kMessageHeaderBytes + 1;
+  std::string output;
+  session_.FailRequest({{sqlstate::kQueryCanceled, "canceled"}, query.substr(0, kArrivedBytes)}, output);
+  EXPECT_EQ(SummarizeMessages(std::exchange(output, {})), "E(57014)");
+  const auto result = session_.Process(query.substr(kArrivedBytes) + query, output);
+  EXPECT_EQ(SummarizeMessages(output), "Z(I)");
+  EXPECT_EQ(result.consumed_bytes, query.size() - kArrivedBytes);
+  EXPECT_EQ(result.status, TurnStatus::kOutputFull);
+  EXPECT_EQ(DiscardReplies(session_, query, ""), "E(58000) Z(I)");
+}
+
 TEST_F(FailedRequestTest, DiscardedWholeTransactionLeavesNoBlock) {
   EXPECT_EQ(Refuse(session_, MakeQuery("SELECT 1; BEGIN; COMMIT"), 5), "E(57014) Z(I)");
   EXPECT_EQ(Refuse(session_, MakeExtendedQuery("BEGIN") + MakeExtendedQuery("END") + sync_, 5),

@@ -123,10 +123,11 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   if (mode_ == Mode::kPaused) {
     if (auto error = CatchError([&] { HandleProgress(session_.Resume()); })) FailRequest({std::move(*error)});
   }
+  const bool continues_answered_message = IsDiscardingMessage() && output.empty();
   size_t consumed_bytes = IsDiscardingMessage() ? DiscardRestOfMessage(input) : 0;
   bool has_pending_reply = false;
   // Output is discarded as a whole, so a reply that must not fail shares it with no other request.
-  bool ends_batch = false;
+  bool ends_batch = continues_answered_message && !output.empty() && consumed_bytes < input.size();
   bool is_separate_begin = false;
   while (mode_ != Mode::kPaused && mode_ != Mode::kClosed && !IsOutputFull() && !ends_batch &&
          consumed_bytes < input.size()) {
