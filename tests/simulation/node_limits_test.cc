@@ -624,6 +624,49 @@ TEST(NodeLimitsTest, FoldsThatHaveFailedTogetherAreRepeatedInTurn) {
   EXPECT_EQ(FindFailure(8, body), "");
 }
 
+// The indexes are intact, so each damaged page is known only once it is read. Reads reach all partitions.
+// Without room for two partitions this is a known issue (see the README), so that case is expected to fail.
+TEST(NodeLimitsTest, ARepairWithLittleFreeSpaceCompletesOnePartitionAtATime) {
+  const auto body = [](int64_t free_bytes, uint64_t seed) {
+    constexpr page::PageId kPagesPerPartition = 128;
+    constexpr page::PageId kPageCount = 6 * kPagesPerPartition;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    options.node.runs.pages_per_partition = kPagesPerPartition;
+    options.node.max_delta_bytes = 4000;
+    options.node.page_fetches_per_volume = 4;
+    options.node.reserve_bytes = 256 * kKiB;
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    CommitPages(cluster, writer, 0, kPageCount, kIncompressible, 8000);
+    cluster.GetScheduler().RunFor(5 * kSecond);
+    CrashNodes(cluster, "A");
+    for (const auto& [path, content] : node.disk.TakeSnapshot()) {
+      // Unlike an index block, a block of incompressible bytes has few zeros.
+      for (size_t index = 0; path.ends_with(".run") && index < content.blocks.size(); ++index) {
+        const uint64_t offset = index * SimulatedDisk::kBlockBytes;
+        if (std::ranges::count(content.ReadBytes(offset, SimulatedDisk::kBlockBytes), '\0') < 300)
+          node.disk.FlipBit(path, offset + 2000);
+      }
+    }
+    node.disk.SetCapacity(node.disk.MeasureUsedBytes() + free_bytes);
+    StartNodes(cluster, "A");
+    cluster.RunAsAdministrator([&](const io::Environment&, rpc::ChannelPool& channels) {
+      for (page::PageId page_id = 0; page_id < kPageCount; page_id += kPagesPerPartition) {
+        channels.Call(node.member.address, storage::PageHashesRequest{kVolumeId, page_id}, kSecond)
+            .IgnoreError();
+      }
+    });
+    cluster.VerifyCopies(writer, cluster.GetMembers("ABCDEF"));
+    if (GetRarePathCount("page_repaired") < kPageCount * 9 / 10)
+      FailRun("only {} pages were repaired", GetRarePathCount("page_repaired"));
+  };
+  EXPECT_EQ(FindFailure(2, std::bind_front(body, /*free_bytes=*/2560 * kKiB)), "");
+  const std::string failure = FindFailure(1, std::bind_front(body, /*free_bytes=*/512 * kKiB));
+  EXPECT_NE(failure.find("of volume 1 is damaged on this node"), std::string::npos) << failure;
+}
+
 // Too few pages of each volume change for an ordinary fold, and each page copy has only one step.
 TEST(NodeLimitsTest, ManySmallCopiesCatchUpWithLittleFreeSpace) {
   const auto body = [](uint64_t seed) {

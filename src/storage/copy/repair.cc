@@ -11,6 +11,8 @@ namespace {
 
 // A volume's repair waits while its repaired pages take this fraction of the redo memory.
 constexpr int64_t kRepairMemoryDivisor = 4;
+// Less damage than this fraction of the disk reserve takes little space, and is repaired without a scrub.
+constexpr int64_t kUnorderedRepairDivisor = 4;
 
 // Repairs the start of `range`, as much as one reply covers. Returns false if no peer has its first page.
 bool RepairRange(VolumeCopy& volume_copy, const DamagedPages::Range& range, size_t& preferred_peer_index) {
@@ -45,6 +47,40 @@ std::vector<DamagedPages::Range> ListDamagedRanges(const DamagedPages& damaged_p
   }
   return ranges;
 }
+
+// A fold returns the space of repaired pages only once its partition has no damage left, and a damaged entry
+// is known only once it is read. So while space is low, a repair scrubs and completes one partition at a
+// time.
+class PartitionOrder {
+ public:
+  explicit PartitionOrder(VolumeCopy& volume_copy) : volume_copy_(volume_copy) {}
+
+  // Removes the ranges beyond the partition of the first one. If it has scrubbed that partition, `ranges` is
+  // outdated, and it returns the page id from which to list them again. Parks.
+  std::optional<uint64_t> RestrictRanges(std::vector<DamagedPages::Range>& ranges) {
+    StoredVolume& stored = volume_copy_.GetStored();
+    NodeContext& context = volume_copy_.GetContext();
+    const uint64_t found_bytes = stored.GetPages().GetDamagedPages().GetFoundCount() * page::kPageBytes;
+    if (std::cmp_less(found_bytes, context.options.reserve_bytes / kUnorderedRepairDivisor) ||
+        !stored.IsSpaceLow() || stored.GetRecord().root.runs == nullptr)
+      return std::nullopt;
+    const Partitioning partitioning = stored.GetRecord().root.runs->partitioning;
+    const uint32_t index = partitioning.GetPartitionIndex(ranges.front().first_page_id);
+    const uint64_t first_page_id = partitioning.GetFirstPageId(index);
+    const uint64_t end_page_id = partitioning.GetEndPageId(index);
+    std::erase_if(ranges,
+                  [&](const DamagedPages::Range& range) { return range.first_page_id >= end_page_id; });
+    if (!scrubbed_indexes_.insert(index).second) return std::nullopt;
+    CountRarePath("repair_scrubs_partition");
+    context.background_workers.Run(
+        [&] { ScrubPages(context, stored.GetPages(), first_page_id, end_page_id).IgnoreError(); });
+    return first_page_id;
+  }
+
+ private:
+  VolumeCopy& volume_copy_;
+  absl::btree_set<uint32_t> scrubbed_indexes_;
+};
 
 }  // namespace
 
@@ -102,6 +138,7 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
   uint64_t next_lost_page_id = 0;
   // Going round keeps one page that no peer has from blocking the others.
   uint64_t next_damaged_page_id = 0;
+  PartitionOrder partition_order(volume_copy);
   for (int failure_count = 0; !volume_copy.IsShuttingDown();) {
     // Repaired images stay in memory until a checkpoint has stored them, which a full disk can delay for
     // long. One that fails for damage has stored all that it can, and needs further repairs.
@@ -113,8 +150,8 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
       context.fibers.Sleep(context.options.retry_delay_ns);
       continue;
     }
-    const std::vector<DamagedPages::Range> ranges = ListDamagedRanges(
-        pages.GetDamagedPages(), next_damaged_page_id, context.options.page_fetches_per_volume);
+    std::vector<DamagedPages::Range> ranges = ListDamagedRanges(pages.GetDamagedPages(), next_damaged_page_id,
+                                                                context.options.page_fetches_per_volume);
     if (ranges.empty() && next_lost_page_id == kPageIdLimit) break;
     // In the order of the pages, each partition is complete early, and its fold returns the space.
     // Otherwise the lost pages come last, since a read error may have passed by then.
@@ -122,6 +159,10 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
         (ranges.back().end_page_id > next_lost_page_id && volume_copy.GetStored().IsSpaceLow())) {
       next_lost_page_id =
           context.background_workers.Call([&] { return ReportLostPages(pages, next_lost_page_id); });
+      continue;
+    }
+    if (const std::optional<uint64_t> first_page_id = partition_order.RestrictRanges(ranges)) {
+      next_damaged_page_id = *first_page_id;
       continue;
     }
     const page::PageId page_id = ranges.back().first_page_id;

@@ -19,11 +19,12 @@ bool HasReplacement(PageService& pages, page::PageId page_id) {
 
 }  // namespace
 
-absl::Status ScrubPages(NodeContext& context, PageService& pages) {
-  for (uint64_t next_page_id = 0;;) {
+absl::Status ScrubPages(NodeContext& context, PageService& pages, uint64_t first_page_id,
+                        uint64_t end_page_id) {
+  for (uint64_t next_page_id = first_page_id;;) {
     TUSKER_RETURN_IF_ERROR(pages.CheckRunning());
-    const auto page_ids =
-        pages.GetStore().ListPagesAfter(0, next_page_id, context.options.pages_per_transfer);
+    auto page_ids = pages.GetStore().ListPagesAfter(0, next_page_id, context.options.pages_per_transfer);
+    if (page_ids.ok()) std::erase_if(*page_ids, [&](page::PageId page_id) { return page_id >= end_page_id; });
     if (!page_ids.ok() || page_ids->empty()) return page_ids.status();
     int64_t read_bytes = 0;
     io::ForEachConcurrently(page_ids->size(), kScrubConcurrency, [&](size_t index) {

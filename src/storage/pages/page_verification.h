@@ -5,8 +5,9 @@
 
 namespace tusker::storage {
 
-// Reads every stored page, and reports the damaged ones. The caller has verified the map.
-absl::Status ScrubPages(NodeContext& context, PageService& pages);
+// Reads every stored page in the range, and reports the damaged ones. It does not verify the map.
+absl::Status ScrubPages(NodeContext& context, PageService& pages, uint64_t first_page_id = 0,
+                        uint64_t end_page_id = kPageIdLimit);
 
 absl::StatusOr<PageHashes> HashPages(NodeContext& context, PageService& pages, page::PageId first_page_id);
 
