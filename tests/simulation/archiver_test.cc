@@ -170,9 +170,21 @@ class ArchiverScript {
       FailRun("{} nodes keep the log after {} disks were full", holder_count, names.size());
     for (Node& node : cluster_.GetNodes()) node.disk.SetFull(false);
     CommitPages(cluster_, neighbor, 1, 1, 'c');
-    AssignTask();
-    SyncArchive();
-    if (!ListObjects<archive::GapMarker>().empty()) FailRun("the archive has a gap");
+    ResumeArchivingWithoutGap();
+  }
+
+  // The last commits are checkpointed before the disks fill, or else while they are full.
+  void FillAllDisksAfterCommits(bool is_checkpoint_refused) {
+    StartArchiving();
+    HoldLog("ABCDEF", {{kVolumeId}});
+    CommitPages(cluster_, writer_, 100, 20, 'a', 8000);
+    cluster_.GetScheduler().RunFor(kSecond);
+    CommitPages(cluster_, writer_, 100, 4, 'b');
+    cluster_.GetScheduler().RunFor(is_checkpoint_refused ? 50 * kMillisecond : kSecond);
+    for (Node& node : cluster_.GetNodes()) node.disk.SetFull(true);
+    cluster_.GetScheduler().RunFor(2 * kSecond);
+    for (Node& node : cluster_.GetNodes()) node.disk.SetFull(false);
+    ResumeArchivingWithoutGap();
   }
 
   // The peers hold the log only from the start of the loan on, so that the full disk itself removes none.
@@ -342,10 +354,21 @@ class ArchiverScript {
   // ListObjects sees a removal only once it is durable, which the next log object makes it.
   void SyncArchive() {
     const page::Lsn lsn = CommitPages(cluster_, writer_, 1, 1, 'c');
+    cluster_.RequireProgress("the log is archived", [&] { return HasLogThrough(lsn); });
+  }
+
+  void ResumeArchivingWithoutGap() {
+    AssignTask();
+    const page::Lsn lsn = CommitPages(cluster_, writer_, 1, 1, 'c');
     cluster_.RequireProgress("the log is archived", [&] {
-      return std::ranges::any_of(ListObjects<archive::LogObject>(),
-                                 [&](const auto& log) { return log.end.lsn >= lsn; });
+      if (!ListObjects<archive::GapMarker>().empty()) FailRun("the archive has a gap");
+      return HasLogThrough(lsn);
     });
+  }
+
+  bool HasLogThrough(page::Lsn lsn) const {
+    return std::ranges::any_of(ListObjects<archive::LogObject>(),
+                               [&](const auto& log) { return log.end.lsn >= lsn; });
   }
 
   void AssignTask() {
@@ -437,6 +460,16 @@ TEST(ArchiverTest, AFullDiskRemovesHeldLogOnlyIfThreePeersKeepIt) {
   EXPECT_EQ(FindFailure(2, std::bind_front(body, "AB", 0)), "");
   EXPECT_EQ(FindFailure(2, std::bind_front(body, "ABCDEF", 0)), "");
   EXPECT_EQ(FindFailure(2, std::bind_front(body, "ABCDEF", kSecond)), "");
+}
+
+// With a refused checkpoint this is a known issue (see the README), so that case is expected to fail.
+TEST(ArchiverTest, FullDisksKeepHeldLogOnlyIfTheyRefuseNoCheckpointOfItsVolume) {
+  const auto body = [](bool is_checkpoint_refused, uint64_t seed) {
+    ArchiverScript(seed).FillAllDisksAfterCommits(is_checkpoint_refused);
+  };
+  EXPECT_EQ(FindFailure(1, std::bind_front(body, /*is_checkpoint_refused=*/false)), "");
+  const std::string failure = FindFailure(1, std::bind_front(body, /*is_checkpoint_refused=*/true));
+  EXPECT_NE(failure.find("the archive has a gap"), std::string::npos) << failure;
 }
 
 TEST(ArchiverTest, CheckpointsThatALoanRefusesRemoveNoHeldLog) {

@@ -10,8 +10,7 @@ earlier release sends none, and does not count. A node records its own lack of r
 
 **Rejected.** Removing the log only after the disk has been full for some time. That delays the rebuild that the earlier fix was for, and still removes the last copy.
 
-**Not changed.** As in 0.2.0, a node without room for holds lets unarchived log expire by its age and size, and a volume drops its retained log when the disk refuses to extend it. So disks that stay full until
-an idle volume's checkpoint, 15 to 30 s after its last commit, can leave a gap. Keeping the log there would make a volume's commits wait for its own archive.
+**Not changed.** As in 0.2.0, a node without room for holds lets unarchived log expire by its age and size, and a volume [drops its retained log](refused-checkpoint-removes-held-log.md) when the disk refuses to extend it.
 
 **Cost.** If fewer than three peers have room, a write that needs the space of a neighbor's unarchived log waits until that expires, as it did in 0.2.0. Meanwhile the node sends five requests every 200 ms.
 
