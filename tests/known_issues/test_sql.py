@@ -7,13 +7,15 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.cluster import wait_until
+from support.cluster import BIN_DIRECTORY, Cluster, wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 from upgrade.restart import open_upgraded_database
 from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY
 
 needs_ce991b7 = pytest.mark.skipif("TUSKER_FORMAT_2_BIN_DIR" not in os.environ,
                                    reason="TUSKER_FORMAT_2_BIN_DIR does not name ce991b7")
+needs_3571bf99 = pytest.mark.skipif("TUSKER_FORMAT_3_BIN_DIR" not in os.environ,
+                                    reason="TUSKER_FORMAT_3_BIN_DIR does not name 3571bf99")
 COUNTER = "CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)"
 INCREMENT = "UPDATE counter SET n = n + 1"
 
@@ -233,8 +235,7 @@ def test_earlier_unique_index_on_replaced_routine_accepts_writes():
         check_outcome(get_outcome(connection, "INSERT INTO seat VALUES (2)"), "INSERT 0 1", "55000")
 
 
-@pytest.mark.skipif("TUSKER_FORMAT_3_BIN_DIR" not in os.environ,
-                    reason="TUSKER_FORMAT_3_BIN_DIR does not name 3571bf99")
+@needs_3571bf99
 @expect_known_issue("the first writer of an earlier unique index on a routine with a name compares it itself")
 def test_writer_does_not_compare_an_earlier_unique_index():
     definition = """CREATE OR REPLACE FUNCTION fold(login name) RETURNS text IMMUTABLE LANGUAGE plpgsql
@@ -248,3 +249,35 @@ def test_writer_does_not_compare_an_earlier_unique_index():
 
     with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
         check_outcome(get_outcome(connection, "INSERT INTO t VALUES ('b')"), "INSERT 0 1", "57014")
+
+
+@needs_3571bf99
+@expect_known_issue("a COLLATE in a body would override that of a call's arguments")
+def test_earlier_standard_body_on_an_array_of_names_keeps_its_meaning():
+    query = "SELECT fold('{É}')"
+
+    def prepare(connection):
+        connection.execute("CREATE FUNCTION fold(name[]) RETURNS text RETURN lower($1::text)")
+        assert connection.execute(query).fetchone() == ("{é}",)
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        check_outcome(connection.execute(query).fetchone()[0], "{é}", "{É}")
+
+
+@needs_3571bf99
+@expect_known_issue("the inner view is stored with its added COLLATE, and the outer one without its own")
+def test_earlier_view_keeps_its_rows_after_a_change_of_the_view_that_it_reads():
+    with Cluster("--gateways", "1", bin_directory=FORMAT_3_DIRECTORY) as cluster:
+        url = cluster.create_database("shop")
+        for statement in ["""CREATE TABLE t AS SELECT '{É}'::name[] AS aliases, 'É' COLLATE "C" AS code;
+                             CREATE VIEW inner_view AS SELECT lower(aliases::text) || code AS label FROM t;
+                             CREATE VIEW outer_view AS SELECT lower(label) FROM inner_view""",
+                          "COMMENT ON VIEW inner_view IS 'labels'"]:
+            with psycopg.connect(url, autocommit=True) as connection:
+                connection.execute(statement)
+                assert connection.execute("TABLE outer_view").fetchone() == ("{é}É",)
+            cluster.run("down")
+            cluster.bin_directory = BIN_DIRECTORY
+            cluster.run("up")
+        with psycopg.connect(url) as connection:
+            check_outcome(connection.execute("TABLE outer_view").fetchone()[0], "{é}É", "{é}é")

@@ -242,7 +242,6 @@ NAME_SCHEMA = """
     CREATE FUNCTION list_names(text) RETURNS SETOF name LANGUAGE sql AS 'SELECT $1';
     CREATE FUNCTION split_name(text, OUT a name, OUT b name[]) LANGUAGE sql
       AS 'SELECT $1, ARRAY[$1]::name[]';
-    CREATE FUNCTION shout_all(logins name[]) RETURNS text RETURN upper(logins::text);
     CREATE VIEW mixed AS SELECT logins::text AS plain, upper(logins::text) || login AS joined FROM t"""
 NAME_QUERIES = [
     "SELECT upper(logins::text), upper(codes::text), upper(logins[1]), upper(logins[1:1]::text) FROM t",
@@ -253,7 +252,8 @@ NAME_QUERIES = [
     "SELECT '{É}' ILIKE ANY (SELECT logins::text FROM t), 'É' ILIKE ALL (SELECT * FROM list_names(x)) FROM t",
     r"SELECT substring(logins::text FROM '\w'), regexp_replace(logins::text, '\w', 'x', 'g') FROM t",
     r"SELECT part, regexp_split_to_table(logins::text, '\w') FROM t, regexp_matches(logins::text, '\w') part",
-    "SELECT shout(logins::text), shout(value => logins::text), shout_all(logins) FROM t",
+    "SELECT shout(logins::text), shout(value => logins::text) FROM t",
+    "SELECT upper(ARRAY[x]::name[]::text), upper(to_names(x)::text), upper((ARRAY[x]::name[])[1]) FROM t",
     "SELECT s FROM t, shout(logins::text) s",
     "SELECT upper(each), upper(a), upper(b::text) FROM t, list_names(x) each, split_name(x)",
     "SELECT upper(a), upper(b::text) FROM t, ROWS FROM (to_name(x), to_names(x)) r (a, b)",
@@ -346,3 +346,45 @@ def test_earlier_standard_body_keeps_its_arguments_collation(body):
         for statement, expected in [(dumped, "É"), (f"CREATE {definition}", "é")]:
             connection.execute(f"DROP FUNCTION fold CASCADE; {statement}")
             assert connection.execute(query).fetchall() == [(expected,)]
+
+
+def test_earlier_standard_body_with_an_array_of_names_takes_its_arguments_collation():
+    def prepare(connection):
+        connection.execute("""
+            CREATE FUNCTION fold(text, name[]) RETURNS text IMMUTABLE RETURN lower($1 || $2::text);
+            CREATE TABLE person AS SELECT 'É'::name AS login, '{É}'::name[] AS aliases;
+            CREATE UNIQUE INDEX ON person (fold(login, aliases))""")
+
+    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+        assert connection.execute("SELECT fold(login, aliases) FROM person").fetchall() == [("É{É}",)]
+        assert connection.execute("INSERT INTO person TABLE person ON CONFLICT DO NOTHING").rowcount == 0
+
+
+@pytest.mark.parametrize("directory", [FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY], ids=["ce991b7", "3571bf99"])
+def test_a_repeated_definition_leaves_its_index_right(directory):
+    routines = [("aliases", "name[]", "lower($1::text)"), ("label", "text", "lower($1::name)"),
+                ("code", "text", "lower($1)")]
+
+    def define_routines(connection):
+        for column, type_name, body in routines:
+            connection.execute(f"""CREATE OR REPLACE FUNCTION fold_{column}({type_name}) RETURNS text
+                                   IMMUTABLE RETURN {body}""")
+
+    def prepare(connection):
+        define_routines(connection)
+        for column, _, _ in routines:
+            connection.execute(f"""
+                CREATE TABLE t_{column} (aliases name[], label text, code text COLLATE "C");
+                INSERT INTO t_{column} VALUES ('{{É}}', 'É', 'É');
+                CREATE UNIQUE INDEX ON t_{column} (fold_{column}({column}))""")
+
+    def check_duplicates_are_refused(connection):
+        for column, _, _ in routines:
+            insert = f"INSERT INTO t_{column} TABLE t_{column} ON CONFLICT DO NOTHING"
+            assert connection.execute(insert).rowcount == 0, column
+
+    with open_upgraded_database(directory, prepare) as connection:
+        check_duplicates_are_refused(connection)
+        connection.execute("COMMENT ON FUNCTION fold_code IS 'folds a code'")
+        define_routines(connection)
+        check_duplicates_are_refused(connection)

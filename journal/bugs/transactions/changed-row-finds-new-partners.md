@@ -18,3 +18,6 @@ Found by the review of the manual against its promises.
   PostgreSQL 15 and 18 differ from each other for a correlated `IN` and for `IN (VALUES ...)`.
 - **Cost.** In a statement that locks rows, some lateral subqueries are no longer merged. Not measured.
 - **Test.** `tests/isolation/scripts/changed_rows.txt`, which also runs on PostgreSQL.
+
+The independent test of the last fix compared 385 statements with PostgreSQL 15: 143 differed before it, and 40 do now, none of them new. They include six bodies of a set-returning function that PostgreSQL does not merge:
+`generate_series` as an output, `VALUES`, a volatile output, a `UNION ALL` that converts a column, a subquery with `LIMIT`, and `IN` on an aggregate.

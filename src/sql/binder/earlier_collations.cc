@@ -132,7 +132,7 @@ std::optional<std::string> AddCollateClauses(const StoredDefinition& definition,
   using enum StoredDefinition::Kind;
   if (definition.kind == kIndex) return std::nullopt;
   memory::Arena arena;
-  if (definition.kind != kView && definition.kind != kPolicy && definition.kind != kBody) {
+  if (definition.kind != kView && definition.kind != kPolicy) {
     ast::Expression* expression = ParseExpression(*definition.text, arena);
     if (!CollationPreserver(definition, nullptr, expression, arena).AddCollateClauses(earlier, current))
       return std::nullopt;
@@ -151,18 +151,17 @@ std::optional<std::string> AddCollateClauses(const StoredDefinition& definition,
 // The new text of a definition, by the address of its text in the earlier catalog.
 using TextChanges = std::map<const std::string*, std::string>;
 
-template <typename Object>
-void AppendChangedObject(CatalogChange::Kind kind, const Object& object, const TextChanges& texts,
-                         std::vector<CatalogChange>& changes) {
-  std::shared_ptr<Object> copy;
-  const std::vector<StoredDefinition> definitions = ListDefinitions(object);
+void AppendChangedTable(const Table& table, const TextChanges& texts, std::vector<CatalogChange>& changes) {
+  std::shared_ptr<Table> copy;
+  const std::vector<StoredDefinition> definitions = ListDefinitions(table);
   for (size_t index = 0; index < definitions.size(); ++index) {
     const auto text = texts.find(definitions[index].text);
     if (text == texts.end()) continue;
-    if (copy == nullptr) copy = std::make_shared<Object>(object);
+    if (copy == nullptr) copy = std::make_shared<Table>(table);
     const_cast<std::string&>(*ListDefinitions(*copy)[index].text) = text->second;
   }
-  if (copy != nullptr) changes.push_back({.kind = kind, .oid = object.oid, .object = copy});
+  if (copy != nullptr)
+    changes.push_back({.kind = CatalogChange::Kind::kTable, .oid = table.oid, .object = copy});
 }
 
 }  // namespace
@@ -171,8 +170,7 @@ std::vector<CatalogChange> PreserveEarlierCollations(const CatalogPointer& catal
   if (GetCharacterLocale() == CharacterLocale::kAscii) return {};  // All collations are the same.
   std::vector<StoredDefinition> definitions = ListDefinitions(*catalog);
   std::erase_if(definitions, [](const StoredDefinition& definition) {
-    return definition.table != nullptr ? definition.table->has_current_name_collations
-                                       : definition.routine->has_current_name_collations;
+    return definition.table == nullptr || definition.table->has_current_name_collations;
   });
   TextChanges texts;
   std::vector<CatalogChange> changes;
@@ -194,10 +192,7 @@ std::vector<CatalogChange> PreserveEarlierCollations(const CatalogPointer& catal
     if (next_texts == texts) return changes;
     texts = std::move(next_texts);
     changes.clear();
-    for (const auto& [oid, table] : catalog->GetTables())
-      AppendChangedObject(CatalogChange::Kind::kTable, *table, texts, changes);
-    for (const auto& [oid, routine] : catalog->GetRoutines())
-      AppendChangedObject(CatalogChange::Kind::kRoutine, *routine, texts, changes);
+    for (const auto& [oid, table] : catalog->GetTables()) AppendChangedTable(*table, texts, changes);
   }
 }
 

@@ -9,9 +9,10 @@
 
 namespace tusker::sql {
 
-// Returns the objects of `catalog` without has_current_name_collations in which a call or operator would now
+// Returns the tables of `catalog` without has_current_name_collations in which a call or operator would now
 // get another collation, with the earlier one as a COLLATE on its arguments. Indexes and ON CONFLICT targets
 // stay unchanged, so that they match a new query's expression: see catalog/outdated_indexes.h.
+// So do routines, because a COLLATE in a body would override that of a call's arguments.
 std::vector<CatalogChange> PreserveEarlierCollations(const std::shared_ptr<const CatalogSnapshot>& catalog);
 
 }  // namespace tusker::sql

@@ -185,7 +185,6 @@ void CatalogTransaction::PutEnum(EnumType type) {
 
 void CatalogTransaction::PutRoutine(Routine routine) {
   routine.semantics_version = ChooseSemanticsVersion(GetBoundSnapshot(), routine);
-  routine.has_current_name_collations = true;
   const Oid oid = routine.oid;
   reservation_.Grow(routine.EstimateMemoryBytes());
   Record({CatalogChange::Kind::kRoutine, oid, "", std::make_shared<Routine>(std::move(routine))});

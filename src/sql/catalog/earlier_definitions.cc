@@ -271,7 +271,7 @@ bool CanWrapItem(const CatalogSnapshot& catalog, const ast::FromItem& item) {
 
 // Returns `text` with the collation "C" on each such node that has no COLLATE, or nothing if there is none.
 std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, const std::string& text,
-                                             TextForm form) {
+                                             TextForm form, bool includes_arrays = true) {
   const auto may_be_called = [&](const auto& entry) {
     return IsName(entry.second->result_type) && text.find(entry.second->name) != std::string::npos;
   };
@@ -303,7 +303,9 @@ std::optional<std::string> AddNameCollations(const CatalogSnapshot& catalog, con
       if (node.names.back() == "default" || node.names.back() == "C.utf8")
         roots_with_default_collation.insert(root);
     }
-    if (!skipped_nodes.contains(&node) && DerivesNameCollation(catalog, node)) nodes.push_back(&node);
+    if (!skipped_nodes.contains(&node) && DerivesNameCollation(catalog, node) &&
+        (includes_arrays || !IsNameArray(catalog, node)))
+      nodes.push_back(&node);
   };
   ast::Expression* expression = nullptr;
   std::vector<ast::Query*> queries;
@@ -444,7 +446,9 @@ bool UpgradeTexts(const CatalogSnapshot& catalog, Object& object) {
     if (object.semantics_version == 0) has_changed |= MarkWideningNullIfs(text);
     // An index is rebuilt instead, so that the queries and ON CONFLICT clauses that name it still match.
     if (!HasCollations() || form == TextForm::kIndexExpression) return;
-    if (std::optional<std::string> collated = AddNameCollations(catalog, text, form)) {
+    // Only the elements of a name[] had "C". For a table, binder/earlier_collations.h tells the two apart.
+    constexpr bool kIncludesArrays = !std::is_same_v<Object, Table>;
+    if (std::optional<std::string> collated = AddNameCollations(catalog, text, form, kIncludesArrays)) {
       text = std::move(*collated);
       has_changed = true;
     }
@@ -501,6 +505,16 @@ uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine
                  HasNameCollationToAdd(catalog, routine)
              ? 2
              : 1;
+}
+
+void KeepEarlierBody(const CatalogSnapshot& catalog, const Routine& existing, Routine& replacement) {
+  if (existing.has_current_name_collations || replacement.body_form == RoutineBodyForm::kString) return;
+  for (uint32_t version = 0; version < kSemanticsVersion; ++version) {
+    Routine adapted = replacement;
+    adapted.semantics_version = version;
+    UpgradeTexts(catalog, adapted);
+    if (adapted.body == existing.body) replacement.body = existing.body;
+  }
 }
 
 std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored,

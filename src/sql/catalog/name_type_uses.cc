@@ -16,7 +16,7 @@ namespace {
 constexpr std::string_view kReservedWords =
     "all and case distinct else for from having ilike in into like not on or select then using when where";
 // These can also name a column in a list of definitions.
-constexpr std::string_view kStatementWords = "by elsif if perform return set while";
+constexpr std::string_view kStatementWords = "by elsif if loop perform return set while";
 
 bool IsTypeName(std::string_view word) { return word == "name" || word == "_name"; }
 
@@ -47,7 +47,7 @@ class TokenWindow {
     if (previous_.kind == TokenKind::kSymbol) return IsAnyOf(previous_, ":");
     if (IsAnyOf(previous_, "as")) return IsAnyOf(next_, ") [ array");
     const bool is_in_list = IsAnyOf(second_previous_, "( ,");
-    if (IsAnyOf(previous_, "begin declare loop")) return is_in_list;
+    if (IsAnyOf(previous_, "begin declare")) return is_in_list;
     if (IsAnyOf(previous_, kStatementWords)) return is_in_declarations_ || is_in_list;
     return !IsAnyOf(previous_, kReservedWords) ||
            (is_in_declarations_ && (is_in_list || IsAnyOf(second_previous_, "; declare")));
@@ -79,6 +79,7 @@ class TokenWindow {
 
 bool MayUseNameType(std::string_view body) {
   const std::string lower_body = absl::AsciiStrToLower(std::string(body));
+  if (lower_body.find("u&\"") != std::string::npos) return true;  // An escape may spell the type.
   if (!ContainsName(lower_body, "name") && !ContainsName(lower_body, "_name")) return false;
   for (TokenWindow tokens(body); tokens.Advance();) {
     if (tokens.IsOpaque() || tokens.MayBeNameType()) return true;

@@ -26,6 +26,8 @@ TEST(NameTypeUsesTest, FindsEachPositionOfTheType) {
            "DECLARE login CONSTANT name := $1; BEGIN END",
            "DECLARE logins _name; BEGIN END",
            "DECLARE x int; perform name; BEGIN END",
+           "DECLARE x int; loop name; BEGIN END",
+           "SELECT lower($1::U&\"name\")",
            "DECLARE x int; distinct name; BEGIN END",
            "DECLARE c CURSOR (login name) FOR SELECT login; BEGIN END",
            "BEGIN DECLARE set name; BEGIN END; END",

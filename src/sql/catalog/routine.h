@@ -62,7 +62,7 @@ struct Routine {
   // False if an earlier release or a dump's restore has created it. See TypeContext::AcceptsEarlierSpellings.
   bool has_current_spellings = false;
   uint32_t semantics_version = 0;            // Of its stored texts. See earlier_definitions.h.
-  bool has_current_name_collations = false;  // See binder/earlier_collations.h.
+  bool has_current_name_collations = false;  // False if 0.2.0 or earlier has created it, even once replaced.
   // Its parameters have the collations of their types, as in PostgreSQL's SQL-standard bodies. False for a
   // string body, and for a body of an earlier release, on whose results indexes and stored values may depend.
   bool ignores_argument_collation = false;

@@ -320,7 +320,10 @@ void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& stat
     routine.ignores_argument_collation &= existing->body_form == RoutineBodyForm::kString
                                               ? existing->has_current_name_collations
                                               : existing->ignores_argument_collation;
+    routine.has_current_name_collations = existing->has_current_name_collations;
+    KeepEarlierBody(*change.GetCatalog(), *existing, routine);
   } else {
+    routine.has_current_name_collations = true;
     routine.oid = change.AllocateOid();
   }
   UpdateDefinitions(change, routine);
