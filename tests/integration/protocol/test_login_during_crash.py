@@ -52,9 +52,7 @@ def test_a_login_waits_while_other_starts_delay_its_compute(start_cluster, tmp_p
         gateway.process.send_signal(signal.SIGHUP)
         local_urls = [gateway.make_local_url(url) for url in urls]
         wait_until(lambda: not get_connection_error(local_urls[-1]))
-        pids = [status["pid"] for status in executor.map(cluster.get_database_status, names)]
-        cluster.run("node", "stop", "agent-1")
-        signal_all(pids)
+        cluster.run("node", "stop", "agent-1")  # Its computes end with it.
         with pause_storage_nodes(cluster, 6):
             cluster.run("node", "start", "agent-1")
             logins = [executor.submit(get_connection_error, url) for url in urls]
