@@ -10,6 +10,7 @@
 #include "cli/import/deferred_evaluation.h"
 #include "cli/import/dump_filter.h"
 #include "cli/import/dump_verification.h"
+#include "cli/import/generated_digests.h"
 #include "cli/import/generated_values.h"
 #include "cli/import/pg_dump.h"
 #include "cli/import/source_settings.h"
@@ -119,6 +120,11 @@ class BypassingRole {
   std::vector<std::string> MakeDumpArguments() const {
     return name_.empty() ? std::vector<std::string>() : std::vector{"--role=" + name_};
   }
+  std::unique_ptr<bench::Connection> OpenSession() const {
+    std::unique_ptr<bench::Connection> session = OpenImportSession(url_);
+    if (!name_.empty()) session->Execute("SET ROLE " + name_);
+    return session;
+  }
 
  private:
   const std::string url_;
@@ -188,11 +194,12 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
     insertions.before_rows.insert(0, deferred.before_rows + generated.before_rows);
     insertions.after_rows = generated.after_rows + deferred.after_rows;
     insertions.redirected_tables = generated.tables;
-    insertions.has_appended_columns = generated.are_dumped;
     if (HasOverloadOfBuiltInFunction(*source))
       insertions.after_rows += "SELECT pg_catalog.set_config('search_path', '', false);\n";
     statements = ReadDatabaseStatements(*source);
   }
+  const GeneratedDigests digests(*reader_role.OpenSession(), generated.uncompared_table_names);
+  insertions.after_rows += digests.FormatComputation();
   insertions.after_settings += fmt::format("SET {} = on;\n", pgwire::kRestoreSettingName);
   statements += fmt::format("RESET {};\n", pgwire::kRestoreSettingName);
   // No other command can have this name open.
@@ -208,12 +215,12 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
   write(generated.before_script);
   DumpFilter filter(insertions, CountDataCommentsInDefinitions(url), write);
   const std::string dump_url =
-      generated.are_dumped ? AddConnectionOption(url, fmt::format("-c {}=on", pgwire::kRestoreSettingName))
+      generated.are_dumped ? AddConnectionOption(url, fmt::format("-c {}=on", pgwire::kDumpSettingName))
                            : url;
   RunPgDump(dump_url, reader_role.MakeDumpArguments(),
             [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
-  statements += generated.after_script;
+  statements += generated.after_script + digests.ReadComparison(*reader_role.OpenSession());
   // This follows pg_dump, so that it covers the rows that were written after the choice of the zone.
   if (!options.skips_verification)
     RequireReproducibleObjects(*OpenSessionInTimeZone(url, time_zone), reader_role.GetName());

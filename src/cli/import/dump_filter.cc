@@ -107,8 +107,7 @@ void DumpFilter::HandleRow(std::string_view line) {
     throw std::runtime_error(fmt::format(
         "the generated columns of table {} changed during the dump. Repeat it", redirected_table_->name));
   }
-  ready_ +=
-      insertions_.has_appended_columns ? TakeFields(line, column_count_) : line.substr(0, line.size() - 1);
+  ready_ += TakeFields(line, column_count_);
   ready_ += '\n';
 }
 

@@ -25,8 +25,7 @@ class DumpFilter {
     // A script without tables gets neither of these.
     std::string before_rows;
     std::string after_rows;
-    std::vector<RedirectedTable> redirected_tables;
-    bool has_appended_columns = false;  // The rows of any table may. The other tables' are removed.
+    std::vector<RedirectedTable> redirected_tables;  // The other tables' appended columns are removed.
   };
 
   // `data_comment_count` is the number of lines in the definitions that start with kDataCommentPrefix.

@@ -11,14 +11,14 @@ constexpr int kMaxPassCount = 10'000;
 
 constexpr char kTablesQuery[] = R"(
     SELECT nspname, relname, quote_literal(c.oid::regclass::text),
-      string_agg(quote_ident(attname), ', ' ORDER BY attnum), count(*)
+      string_agg(quote_ident(attname), ', ' ORDER BY attnum), count(*), c.oid::regclass::text
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       JOIN pg_attribute ON attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped
     WHERE relpersistence <> 't' AND c.oid IN (
       SELECT adrelid FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
         JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
       WHERE refclassid = 'pg_proc'::regclass AND attgenerated <> '')
-    GROUP BY 1, 2, 3 ORDER BY 1, 2)";
+    GROUP BY 1, 2, 3, 6 ORDER BY 1, 2)";
 
 constexpr char kTargetChoice[] =
     R"(SELECT CASE WHEN {stores_values} THEN {name} ELSE 'pg_temp.tusker_rows_{number}' END AS tusker_table_{number} \gset
@@ -52,11 +52,14 @@ UPDATE pg_temp.tusker_staged_table SET
     table_name, '(' || inputs || ')', inputs, stage_name),
   comparison = format('SELECT EXISTS (SELECT ROW(%1$s)::text COLLATE pg_catalog."C" FROM %2$s
     EXCEPT ALL SELECT ROW(%1$s)::text COLLATE pg_catalog."C" FROM %3$s)', columns, stage_name, table_name);
-DO $$
+)";
+
+// Each stage has its own statements, because PostgreSQL limits the locks of a transaction.
+constexpr char kStageCreation[] = R"(DO $$
 DECLARE
   item record;
 BEGIN
-  FOR item IN SELECT * FROM pg_temp.tusker_staged_table LOOP
+  FOR item IN SELECT * FROM pg_temp.tusker_staged_table WHERE number = {number} LOOP
     EXECUTE format('CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA', item.stage_name, item.columns, item.table_name);
     EXECUTE format('CREATE VIEW %s_stale AS SELECT ctid AS row_id FROM %s WHERE %s',
       item.stage_name, item.table_name, item.is_stale);
@@ -64,6 +67,11 @@ BEGIN
       item.stage_name, CASE WHEN {compares_values} THEN item.is_stale ELSE 'false' END);
   END LOOP;
 END $$;
+)";
+
+constexpr char kStageRemoval[] =
+    R"(DROP VIEW IF EXISTS pg_temp.tusker_rows_{0}_stale, pg_temp.tusker_rows_{0}_early;
+DROP TABLE IF EXISTS pg_temp.tusker_rows_{0};
 )";
 
 constexpr char kAfterRows[] = R"(
@@ -140,13 +148,9 @@ BEGIN
     IF pass = {max_pass_count} THEN RAISE 'generated columns still change after % passes', pass; END IF;
   END LOOP;
 
-  FOR item IN SELECT * FROM pg_temp.tusker_staged_table LOOP
-    IF {compares_values} AND NOT item.is_exact THEN
-      EXECUTE item.comparison INTO is_different;
-      UPDATE pg_temp.tusker_staged_table SET differs = is_different WHERE number = item.number;
-    END IF;
-    EXECUTE pg_catalog.format('DROP VIEW %1$s_stale, %1$s_early', item.stage_name);
-    EXECUTE 'DROP TABLE ' || item.stage_name;
+  FOR item IN SELECT * FROM pg_temp.tusker_staged_table WHERE {compares_values} AND NOT is_exact LOOP
+    EXECUTE item.comparison INTO is_different;
+    UPDATE pg_temp.tusker_staged_table SET differs = is_different WHERE number = item.number;
   END LOOP;
 END $$;
 )";
@@ -188,9 +192,15 @@ GeneratedValues ReadGeneratedValues(bench::Connection& source, bool is_verified)
   const bool compares_values = values.are_dumped && is_verified;
   values.before_rows =
       fmt::format(kBeforeRows, fmt::arg("names", names), fmt::arg("stores_values", stores_values),
-                  fmt::arg("are_dumped", values.are_dumped), fmt::arg("compares_values", compares_values));
+                  fmt::arg("are_dumped", values.are_dumped));
   values.after_rows = fmt::format(kAfterRows, fmt::arg("compares_values", compares_values),
                                   fmt::arg("max_pass_count", is_verified ? kMaxPassCount : 0));
+  for (int row = 0; row < tables.GetRowCount(); ++row) {
+    values.before_rows += fmt::format(kStageCreation, fmt::arg("number", row + 1),
+                                      fmt::arg("compares_values", compares_values));
+    values.after_rows += fmt::format(kStageRemoval, row + 1);
+    if (is_verified && !values.are_dumped) values.uncompared_table_names.emplace_back(tables.GetText(row, 5));
+  }
   return values;
 }
 

@@ -10,7 +10,7 @@
 namespace tusker::cli {
 
 // Such a routine can read other rows, so its values cannot always be computed again. pg_dump omits them,
-// unless its session has pgwire::kRestoreSettingName. A server with that setting stores them as they are.
+// unless its session has pgwire::kDumpSettingName. A server with that setting stores them as they are.
 // Another one gets the rows in a temporary table, inserts them in an order that gives the same values if
 // there is one, and fails if they still differ.
 struct GeneratedValues {
@@ -20,6 +20,7 @@ struct GeneratedValues {
   std::string after_rows;     // For the database's, and before row-level security is enabled.
   std::string after_script;
   std::vector<DumpFilter::RedirectedTable> tables;
+  std::vector<std::string> uncompared_table_names;  // Qualified and quoted. They need GeneratedDigests.
 };
 
 // `source` must have an empty search path. All members are empty if no table has such a column. Without

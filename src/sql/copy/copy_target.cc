@@ -7,6 +7,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/row_security.h"
 #include "sql/catalog/table_access.h"
+#include "sql/table/write_program.h"
 
 namespace tusker::sql {
 
@@ -37,9 +38,8 @@ CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& s
     throw Error(sqlstate::kFeatureNotSupported, "COPY FROM not supported with row-level security")
         .WithHint("Use INSERT statements instead.");
 
-  const bool is_restore_mode = context.functions.FindSetting(pgwire::kRestoreSettingName) == "on";
   const bool accepts_generated_columns =
-      is_restore_mode && statement.is_from &&
+      statement.is_from && context.functions.FindSetting(pgwire::kRestoreSettingName) == "on" &&
       PrivilegeChecker(*target.catalog, context.functions).OwnsTable(table);
   for (const std::string_view name : statement.columns) {
     const int index = table.GetColumnIndex(name);
@@ -54,9 +54,11 @@ CopyTarget OpenCopyTarget(ExecutionContext& context, const ast::CopyStatement& s
     const Column& column = table.columns[index];
     if (!column.is_dropped && column.generation_expression.empty()) target.columns.push_back(index);
   }
-  for (size_t index = 0; is_restore_mode && !statement.is_from && index < table.columns.size(); ++index) {
-    const Column& column = table.columns[index];
-    if (!column.is_dropped && !column.generation_expression.empty()) target.columns.push_back(index);
+  if (!statement.is_from && context.functions.FindSetting(pgwire::kDumpSettingName) == "on") {
+    const auto& generated_columns = WriteProgram::Get(context, table).generated_columns;
+    if (std::ranges::any_of(generated_columns, &WriteProgram::GeneratedColumn::calls_routines)) {
+      for (const auto& generated : generated_columns) target.columns.push_back(generated.column_index);
+    }
   }
   for (const int index : target.columns) target.column_names.push_back(table.columns[index].name);
   return target;

@@ -170,6 +170,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"transaction_read_only", kBool, "off", "This transaction is read-only."},
     {"transaction_timeout", kMilliseconds, "0", "Newer versions of pg_dump set it to 0.", kOnlyDefault},
     {"transform_null_equals", kBool, "off", "x = NULL means x IS NULL.", kOnlyDefault},
+    {pgwire::kDumpSettingName, kBool, "off", "COPY TO appends generated columns if one calls a routine."},
     {pgwire::kRestoreSettingName, kBool, "off",
      "Stored rows are trusted instead of the routines of CHECK constraints and generated columns."},
     {"vacuum_cost_delay", kMilliseconds, "0", kNoEffect},

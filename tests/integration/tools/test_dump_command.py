@@ -13,7 +13,7 @@ import pytest
 from control_plane_support import query_value
 
 from support.clients import run_psql
-from support.cluster import wait_until
+from support.cluster import BIN_DIRECTORY, Cluster, wait_until
 
 
 @pytest.fixture
@@ -322,16 +322,20 @@ def test_generated_columns_are_restored_under_any_name(
         CREATE TABLE {table} ("next\n"", %" int GENERATED ALWAYS AS (id + 1) STORED, dropped int, id int,
           "user" text GENERATED ALWAYS AS (get_zone(id)) STORED, "row\tid" text);
         INSERT INTO {table} (id, "row\tid") VALUES (1, E'a\\tb\\n'), (2, NULL), (2, NULL);
-        ALTER TABLE {table} DROP dropped;
+        ALTER TABLE {table} ADD old int GENERATED ALWAYS AS (id + 2) STORED;
+        ALTER TABLE {table} DROP dropped, DROP old;
         CREATE TABLE plain (twice int GENERATED ALWAYS AS (id * 2) STORED, id int, note text);
         INSERT INTO plain (id, note) VALUES (1, E'a\\tb'), (2, '');
         CREATE TABLE constant (one int GENERATED ALWAYS AS (1) STORED); INSERT INTO constant DEFAULT VALUES;
         CREATE FUNCTION get_one() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
         CREATE TABLE lookup (one int GENERATED ALWAYS AS (get_one()) STORED);
-        INSERT INTO lookup DEFAULT VALUES""")
+        INSERT INTO lookup DEFAULT VALUES;
+        CREATE EXTENSION pgcrypto;
+        CREATE TABLE hashed (name text, hash bytea GENERATED ALWAYS AS (digest(name, 'md5')) STORED);
+        INSERT INTO hashed VALUES ('a')""")
     url = restore_dump(*flags)
     run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
-    script = f"TABLE {table}; TABLE plain; TABLE constant; TABLE lookup"
+    script = f"TABLE {table}; TABLE plain; TABLE constant; TABLE lookup; TABLE hashed"
     for each_url in url, reference_url:
         assert run_psql(each_url, script) == run_psql(database_url, script)
 
@@ -346,6 +350,55 @@ def test_a_dump_fails_if_a_table_gets_a_generated_column_meanwhile(
                  "ALTER TABLE seat ADD IF NOT EXISTS next_id int GENERATED ALWAYS AS (id + 1) STORED")
     result = cluster.run("db", "dump", database_name, tmp_path / "dump.sql", check=False)
     assert result.returncode == 1 and "table seat changed during the dump" in result.stderr
+
+
+def test_only_dump_mode_appends_columns_and_only_beside_a_routine(database_name, database_url, restore_dump):
+    run_psql(database_url, f"""
+        CREATE TABLE plain (id int, twice int GENERATED ALWAYS AS (id * 2) STORED);
+        INSERT INTO plain VALUES (1); ALTER DATABASE {database_name} SET tusker.restore_mode = on""")
+    assert query_value(restore_dump(), "SELECT twice FROM plain") == 2
+    run_psql(database_url, """
+        CREATE EXTENSION pgcrypto;
+        CREATE TABLE hashed (name text, size int GENERATED ALWAYS AS (length(digest(name, 'md5'))) STORED);
+        INSERT INTO hashed VALUES ('a')""")
+    script = "COPY plain TO STDOUT; COPY hashed TO STDOUT"
+    assert run_psql(database_url, script, "-q") == "1\na\n"
+    assert run_psql(database_url, "SET tusker.dump_mode = on;" + script, "-q") == "1\na\t16\n"
+
+
+def test_many_tables_with_generated_columns_load_into_postgresql(
+    cluster, database_name, database_url, reference_url, tmp_path
+):
+    """Their locks do not fit in one transaction with those of their temporary copies."""
+    run_psql(database_url, """
+        CREATE FUNCTION make_code(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
+        DO $$BEGIN FOR n IN 1..1200 LOOP EXECUTE format('CREATE TABLE t%1$s (name text, code text
+          GENERATED ALWAYS AS (make_code(name)) STORED); INSERT INTO t%1$s VALUES (''a'')', n);
+        END LOOP; END$$""")
+    cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
+    run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
+    assert query_value(reference_url, "SELECT code FROM t1200") == "A"
+
+
+@pytest.mark.skipif("TUSKER_FORMAT_3_BIN_DIR" not in os.environ,
+                    reason="TUSKER_FORMAT_3_BIN_DIR does not name 3571bf99")
+def test_the_script_of_an_earlier_release_fails_only_for_other_generated_values(database_url, tmp_path):
+    with Cluster("--gateways", "1", bin_directory=Path(os.environ["TUSKER_FORMAT_3_BIN_DIR"])) as source:
+        url = source.create_database("shop")
+        run_psql(url, """
+            CREATE TABLE price AS SELECT 10 AS amount;
+            CREATE FUNCTION get_price(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN coalesce(
+              (SELECT paid FROM public.sale WHERE id = $1), (SELECT amount FROM public.price)); END$$;
+            CREATE TABLE sale (id int, paid int GENERATED ALWAYS AS (get_price(id)) STORED);
+            INSERT INTO sale VALUES (1)""")
+        for price in 10, 20:
+            run_psql(url, f"UPDATE price SET amount = {price}")
+            command = source.make_command("db", "dump", "shop", tmp_path / f"{price}.sql")
+            subprocess.run([BIN_DIRECTORY / "tusker", *command[1:]], check=True)
+    with pytest.raises(RuntimeError, match="public.sale has other generated values"):
+        run_psql(database_url, "", "-1", "-f", tmp_path / "20.sql")
+    run_psql(database_url, "", "-f", tmp_path / "10.sql")
+    assert query_value(database_url, "SELECT paid FROM sale") == 10
 
 
 def test_only_the_owner_in_restore_mode_copies_values_of_a_routine(connection):
