@@ -27,13 +27,14 @@ Only after the last kind does it compute the columns again and compare them. The
 **What failed,** on paper. `\gset` cannot stand beside the rows, since `pg_dump` now writes `\restrict`; the variables are set before its text. Inserting a row on trial and rolling it back leaves dead rows that each later call of the routine scans, so a view of the temporary table evaluates it first.
 A `BEFORE` trigger sees null for a generated column and may change its inputs, so a table with triggers ignores the given values. A dump creates its triggers after the rows.
 
-**Regressions.** The independent test of this fix found four:
+**Regressions.** The independent test of this fix found five:
 
 | Symptom | Fix |
 | --- | --- |
 | A source of 0.2.0 sends no values, and the digest was gone, so its script restored another value without an error. | Such a source keeps the digest. |
 | `COPY TO` used `tusker.restore_mode` too. As a database's default, it made every dump with a generated column fail to load. | A setting of its own. The command also removes any column that it does not expect. |
 | `COPY TO` appended the columns of every table, so an unrelated row of 5 MB no longer fitted in one unit. | Only a table whose generated column calls a routine gets them. |
+| A rename just before `pg_dump` took its snapshot gave a script that failed, or computed other values. The second digest had failed such a dump by accident. | The tables and columns are read again afterwards, and a difference fails the dump. |
 | With 1,200 such tables, PostgreSQL ran out of locks in the block that dropped their temporary copies. | Each copy is created and dropped by statements of its own. |
 
 **Cost.** A row of such a table needs the memory for its generated values too: one with 5 MB in each of two columns no longer dumps at one unit. The dump saves two scans of each such table, and its file grows by the values. PostgreSQL needs room for a temporary copy of each, and one comparison.
@@ -44,3 +45,4 @@ On a loaded machine, a running total of 12,000 rows loaded into Tusker in 0.2 s 
 
 **What remains.** PostgreSQL lets nobody write a generated column. There the script fails for a value that no order gives, and for rows that each raise an error without the other.
 Each call scans the table, because the indexes come later, so a chain takes quadratic time, and up to cubic if its links do not follow the primary key. A source of 0.2.0 or earlier has only the digest, which leaves out a table that is written during the dump.
+Its script needs the temporary copies in Tusker too: a table of 222 MiB did not load under a quota of 300 MiB. Loading it directly needs the spool file again, for a routine that requires a later table, and was not tried.

@@ -15,6 +15,8 @@ namespace tusker::cli {
 struct DeferredEvaluation {
   std::string before_rows;  // For an empty search path.
   std::string after_rows;   // For the database's.
+
+  bool operator==(const DeferredEvaluation&) const = default;
 };
 
 // `source` must have an empty search path. All members are empty if no table has such an expression.

@@ -186,10 +186,11 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
     time_zone = ChooseTimeZone(url, reader_role.GetName());
   DumpFilter::Insertions insertions = ReadEvaluationSettings(*OpenSessionInTimeZone(url, time_zone));
   std::string statements;
+  DeferredEvaluation deferred;
   GeneratedValues generated;
   {
     const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
-    const DeferredEvaluation deferred = ReadDeferredEvaluation(*source);
+    deferred = ReadDeferredEvaluation(*source);
     generated = ReadGeneratedValues(*source, /*is_verified=*/!options.skips_verification);
     insertions.before_rows.insert(0, deferred.before_rows + generated.before_rows);
     insertions.after_rows = generated.after_rows + deferred.after_rows;
@@ -220,6 +221,13 @@ void DumpDatabase(const std::string& url, const std::string& path, const DumpOpt
   RunPgDump(dump_url, reader_role.MakeDumpArguments(),
             [&](std::string_view output) { filter.AddOutput(output); });
   filter.Finish();
+  // Both were read before pg_dump took its snapshot.
+  if (const std::unique_ptr<bench::Connection> source = OpenImportSession(url);
+      ReadDeferredEvaluation(*source) != deferred ||
+      ReadGeneratedValues(*source, /*is_verified=*/!options.skips_verification) != generated) {
+    throw std::runtime_error(
+        "a table whose generated column or constraint calls a routine changed during the dump. Repeat it");
+  }
   statements += generated.after_script + digests.ReadComparison(*reader_role.OpenSession());
   // This follows pg_dump, so that it covers the rows that were written after the choice of the zone.
   if (!options.skips_verification)

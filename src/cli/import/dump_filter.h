@@ -19,6 +19,8 @@ class DumpFilter {
     std::string target;            // It replaces both in the COPY statement.
     std::string appended_columns;  // A list of those that the rows have after the ones that pg_dump names.
     size_t appended_column_count = 0;
+
+    bool operator==(const RedirectedTable&) const = default;
   };
   struct Insertions {
     std::string after_settings;  // Those of pg_dump itself.

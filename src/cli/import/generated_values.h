@@ -21,6 +21,8 @@ struct GeneratedValues {
   std::string after_script;
   std::vector<DumpFilter::RedirectedTable> tables;
   std::vector<std::string> uncompared_table_names;  // Qualified and quoted. They need GeneratedDigests.
+
+  bool operator==(const GeneratedValues&) const = default;
 };
 
 // `source` must have an empty search path. All members are empty if no table has such a column. Without

@@ -340,16 +340,22 @@ def test_generated_columns_are_restored_under_any_name(
         assert run_psql(each_url, script) == run_psql(database_url, script)
 
 
-def test_a_dump_fails_if_a_table_gets_a_generated_column_meanwhile(
-    cluster, database_name, database_url, tmp_path, monkeypatch
+@pytest.mark.parametrize("migration", [
+    "ALTER TABLE seat ADD IF NOT EXISTS next_id int GENERATED ALWAYS AS (id + 1) STORED",
+    "ALTER TABLE IF EXISTS seat RENAME TO chair",
+    "ALTER TABLE seat DROP IF EXISTS zone,"
+    " ADD IF NOT EXISTS area text GENERATED ALWAYS AS (get_zone(id)) STORED",
+    "CREATE TABLE IF NOT EXISTS gate (id int, zone text GENERATED ALWAYS AS (get_zone(id)) STORED)",
+])
+def test_a_dump_fails_if_its_generated_columns_change_meanwhile(
+    cluster, database_name, database_url, tmp_path, monkeypatch, migration
 ):
     run_psql(database_url, PROTECTED_TABLE + """
         CREATE TABLE seat (id int, zone text GENERATED ALWAYS AS (get_zone(id)) STORED);
         INSERT INTO seat VALUES (1)""")
-    wrap_pg_dump(tmp_path, monkeypatch, database_url,
-                 "ALTER TABLE seat ADD IF NOT EXISTS next_id int GENERATED ALWAYS AS (id + 1) STORED")
+    wrap_pg_dump(tmp_path, monkeypatch, database_url, migration)
     result = cluster.run("db", "dump", database_name, tmp_path / "dump.sql", check=False)
-    assert result.returncode == 1 and "table seat changed during the dump" in result.stderr
+    assert result.returncode == 1 and "changed during the dump" in result.stderr
 
 
 def test_only_dump_mode_appends_columns_and_only_beside_a_routine(database_name, database_url, restore_dump):
