@@ -41,6 +41,12 @@ std::string_view ReadLastString(MessageReader& body) {
   return text;
 }
 
+// Also true for no output.
+bool AnswersOnlyCloses(std::string_view output) {
+  while (output.starts_with('3')) ConsumeMessage(output);
+  return output.empty();
+}
+
 }  // namespace
 
 ProtocolSession::Result ProtocolSession::Open(pgwire::OpenSession& request, std::string& output,
@@ -150,7 +156,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
       memory::AccountScope::MarkPendingReply();
       if (mode_ == Mode::kReady && !is_begin_answered_ && message[0] != 'S') MarkRepliesComplete();
     }
-    const bool ends_answered_request = message[0] == 'S' && (output.empty() || is_separate_begin);
+    const bool ends_answered_request = message[0] == 'S' && (AnswersOnlyCloses(output) || is_separate_begin);
     RunMessage(message);
     ends_batch = ends_answered_request && !output.empty() && consumed_bytes < input.size();
     // A Parse that waits for a lock stays in the input, and runs again after the wait.
@@ -162,6 +168,8 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
 }
 
 bool ProtocolSession::MustFlushBefore(char type, std::string_view output) const {
+  constexpr std::string_view kReadyHeader("Z\0\0\0\5", pgwire::kMessageHeaderBytes);
+  if (type == 'C' && !output.empty()) return output.substr(0, output.size() - 1).ends_with(kReadyHeader);
   if ((type != 'Q' && type != 'F') || ends_with_ready_ || mode_ != Mode::kReady ||
       IsMutationEnabled("batch_query_with_extended_replies"))
     return false;

@@ -89,7 +89,7 @@ class ProtocolSession : public ResultEncoder {
   bool IsCopyingIn() const { return mode_ == Mode::kCopyIn; }
   // Whether `output` has to leave before a message of `type` runs or fails. That is so for a Query that
   // follows extended messages without a Sync: an error in place of their replies makes the client expect none
-  // to it.
+  // to it. And for a Close that follows a ReadyForQuery, because clients expect no error for a Close.
   bool MustFlushBefore(char type, std::string_view output) const;
 
  protected:

@@ -15,6 +15,12 @@ The random pipelines now have such requests, and found nothing else.
 
 **Rejected.** Merging the discarded replies up to the next Sync's. The output does not show which ReadyForQuery answers a Query, and a Query that has run could not be classified again for a Sync that is still to come.
 
+**A regression,** found by the independent test of this fix. In `Query, Close, Query`, the Close's reply was discarded with the first Query's, and the session skipped to a Sync that never came.
+That test also found an older case: after a flushed `COMMIT`, `Close, Sync` got 58000 with the next request. A Close's reply now shares no output with an earlier request, and ends one as no output does.
+
+**Still open.** The new turn forgets the time for which the request was queued, so under overload such a request's statement can take twice its `statement_timeout`: 5.3 s of 3 s after a queue of 2.3 s.
+And a client that sends `Execute, Sync` of a `COPY` and its data without waiting gets no ReadyForQuery for that first Sync if the replies are discarded, as in 0.2.0. Only the second has an expected failure.
+
 **Cost.** One more turn and link record for such a request, which for JDBC with `autosave` is the first statement of each transaction. No further round trip. Not measured.
 
 **Tests.** `test_query_amid_extended_messages_is_answered_as_its_client_expects`, and `PipelineTest` with the mutation `batch_query_with_extended_replies`.
