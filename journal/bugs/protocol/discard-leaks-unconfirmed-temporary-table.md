@@ -4,7 +4,10 @@
 
 **Cause.** The session's first temporary table got 08007 in a lost quorum. `DISCARD` looked for its schema in a catalog that lacks commits which are not durable, dropped nothing, and forgot the name.
 
-**Fix.** It gives that name to the reaper of ended sessions' schemas, which waits for the quorum. A `DISCARD TEMP` inside a block does not, since a rollback would return the schema to the session; that table still stays until the next start.
+**Fix.** `DISCARD ALL` gives that name to the reaper of ended sessions' schemas, which waits for the quorum. After `DISCARD TEMP` the table still stays until the next start.
+
+**A mistake on the way,** found by the independent test of this fix. At first a `DISCARD TEMP` outside a block did so too. But a later error in its pipeline rolls it back, and the reaper then dropped tables that the session used.
+Their names went on to mean permanent tables.
 
 **Cost.** None.
 

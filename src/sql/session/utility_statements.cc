@@ -180,20 +180,23 @@ void ExecuteDiscard(ActiveSession& session, Portal& portal, ast::DiscardStatemen
     QueueNotificationCommand(session, PendingNotifications::Action::kUnlisten, "");
     if (session.data.settings->Find("role") != "none") SetCurrentRole(session, "none", /*is_local=*/false);
   }
+  std::string unconfirmed_schema_name;
   if ((scope == Scope::kAll || scope == Scope::kTemporary) &&
       !session.data.settings->temporary_schema.empty()) {
     BeginEngineStatement(session, portal, {.allows_stackless_wait = false});
-    std::string schema_name(session.data.settings->temporary_schema);
-    // In a block, a rollback could return the schema to the session.
-    if (!DropTemporarySchema(session.block.GetScope().context) && session.IsOnlyStatement())
-      session.data.database.GetTemporarySchemaReaper().ScheduleDrop(std::move(schema_name));
+    const std::string schema_name(session.data.settings->temporary_schema);
+    if (!DropTemporarySchema(session.block.GetScope().context)) unconfirmed_schema_name = schema_name;
   }
   if (scope == Scope::kAll || scope == Scope::kSequences) {
     if (!session.data.sequence_values.empty()) session.data.RecordLastingChange();
     session.block.EditSequenceValues() = std::vector<SequenceValue>();
   }
+  if (scope != Scope::kAll) return;
   // No later statement of a pipeline may roll it back.
-  if (scope == Scope::kAll) session.block.Commit();
+  session.block.Commit();
+  // Not for DISCARD TEMP, whose rollback returns the schema to the session.
+  if (!unconfirmed_schema_name.empty())
+    session.data.database.GetTemporarySchemaReaper().ScheduleDrop(std::move(unconfirmed_schema_name));
 }
 
 void ExecutePrepare(ActiveSession& session, Portal& portal) {
