@@ -3,12 +3,12 @@
 import signal
 
 import psycopg
-from control_plane_support import start_nodes, stop_nodes
+from control_plane_support import signal_all, start_nodes, stop_nodes
 from test_application_gateway import ApplicationGateway
 from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
 from test_session_resumption import crash_compute
 from test_tokens import create_token, run_with_token
-from test_wiped_node_votes import replace_password_and_lose_its_record
+from test_wiped_node_votes import replace_password_and_lose_its_record, wait_for_markers
 
 from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
@@ -21,7 +21,7 @@ def test_a_session_that_has_yet_to_resume_can_be_terminated(start_cluster, tmp_p
     gateway = ApplicationGateway(cluster, tmp_path / "urls")
     with gateway.serve(url) as local_url, psycopg.connect(local_url, autocommit=True) as session:
         session.execute("SELECT 1")
-        gateway.process.send_signal(signal.SIGSTOP)
+        signal_all([gateway.process.pid], signal.SIGSTOP)
         crash_compute(cluster, "shop")
         with psycopg.connect(url, autocommit=True) as owner:
             [is_found] = owner.execute(f"SELECT pg_terminate_backend({session.info.backend_pid})").fetchone()
@@ -33,6 +33,7 @@ def test_a_session_that_has_yet_to_resume_can_be_terminated(start_cluster, tmp_p
 def test_a_revocation_survives_the_restore_of_a_snapshot_with_fewer_nodes(start_cluster):
     cluster = start_cluster("--gateways", "1", "--no-archive")
     token = create_token(cluster, "contractor", "--scope", "admin")
+    wait_for_markers(cluster)
     save_snapshot(cluster)
     cluster.run("up", "--storage-nodes", 9)
     stop_nodes(cluster, *STORAGE_NAMES[:3])

@@ -15,6 +15,9 @@
 - A revocation counts a majority of today's nodes, and a restored leader half of the snapshot's. After nodes were added, the two need not intersect. The token works until the other nodes or an agent answer.
   Allowing only two absent nodes would close that, but would refuse every revocation in a larger fleet's zone outage.
 
-**Cost.** One more exchange for each restart of a storage node. Not timed.
+The independent test of these fixes found two more, which have no test. If only wiped nodes answer, they count, like those of a new cluster. And with three members silent, `db rebuild` and a restore in place still trust a rebuilt copy,
+and so keep the snapshot's password: the first has no other way to proceed.
+
+**Cost.** One more exchange for each restart of a storage node, not timed. If most nodes that have the list are silent, adding new ones no longer ends a new leader's 503 for scoped tokens.
 
 **Tests.** `test_wiped_node_votes.py`. All three fail without the fixes.

@@ -54,9 +54,10 @@ def get_restore_error(cluster, moment):
 def insert_and_archive(cluster, url, value):
     """Returns a time just before the commit."""
     moment = get_time()
-    run_psql(url, f"INSERT INTO t VALUES ({value})")
+    # The login may wait for a compute, whose own first commit is then later than `moment`.
+    insert_time = query_value(url, f"INSERT INTO t VALUES ({value}) RETURNING clock_timestamp()")
     parse_time = datetime.datetime.fromisoformat
-    wait_until(lambda: any(parse_time(row["end_time"]) > parse_time(moment) for row in list_ranges(cluster)))
+    wait_until(lambda: any(parse_time(row["end_time"]) >= insert_time for row in list_ranges(cluster)))
     return moment
 
 

@@ -5,7 +5,7 @@ import signal
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, query_value, start_nodes, stop_nodes
+from control_plane_support import create_with_row, query_value, signal_all, start_nodes, stop_nodes
 from test_fleet_reports import make_request_sender
 from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
 from test_tokens import create_token, run_with_token
@@ -55,16 +55,16 @@ def test_a_wiped_node_does_not_confirm_a_token(start_cluster):
 
 def wait_for_first_four_copies(cluster, session):
     """Without a controller, only a commit that needs these copies shows that they are admitted."""
+    pids = [cluster.get_node(name)["pid"] for name in STORAGE_NAMES[4:]]
+
     def try_commit():
-        for name in STORAGE_NAMES[4:]:
-            cluster.signal_node(name, signal.SIGSTOP)
+        signal_all(pids, signal.SIGSTOP)
         try:
             return session.execute("UPDATE t SET id = id")
         except psycopg.Error:
             return False
         finally:
-            for name in STORAGE_NAMES[4:]:
-                cluster.signal_node(name, signal.SIGCONT)
+            signal_all(pids, signal.SIGCONT)
 
     wait_until(try_commit, 120)
 
