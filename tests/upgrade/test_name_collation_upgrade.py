@@ -363,7 +363,9 @@ def test_earlier_standard_body_with_an_array_of_names_takes_its_arguments_collat
 @pytest.mark.parametrize("directory", [FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY], ids=["ce991b7", "3571bf99"])
 def test_a_repeated_definition_leaves_its_index_right(directory):
     routines = [("aliases", "name[]", "lower($1::text)"), ("label", "text", "lower($1::name)"),
-                ("code", "text", "lower($1)")]
+                ("code", "text", "lower($1)"),
+                ("first", "text, text DEFAULT lower('É'::text::name)", "$1 || $2"),
+                ("second", "text, text DEFAULT lower('{É}'::name[]::text)", "$1 || $2")]
 
     def define_routines(connection):
         for column, type_name, body in routines:
@@ -374,8 +376,9 @@ def test_a_repeated_definition_leaves_its_index_right(directory):
         define_routines(connection)
         for column, _, _ in routines:
             connection.execute(f"""
-                CREATE TABLE t_{column} (aliases name[], label text, code text COLLATE "C");
-                INSERT INTO t_{column} VALUES ('{{É}}', 'É', 'É');
+                CREATE TABLE t_{column} (aliases name[], label text, code text COLLATE "C", first text,
+                                         second text);
+                INSERT INTO t_{column} VALUES ('{{É}}', 'É', 'É', 'a', 'a');
                 CREATE UNIQUE INDEX ON t_{column} (fold_{column}({column}))""")
 
     def check_duplicates_are_refused(connection):

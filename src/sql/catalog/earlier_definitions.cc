@@ -370,6 +370,7 @@ bool MayHaveChangedName(const Routine& routine, const std::string& body) {
   return IsName(routine.result_type) ||
          std::ranges::any_of(routine.parameters, IsName, &RoutineParameter::type) ||
          contains("\"default\"") || contains("c.utf8") ||
+         std::ranges::any_of(routine.parameters, MayUseNameType, &RoutineParameter::default_expression) ||
          ((is_string || contains("from") || contains("name[]") || contains("_name")) &&
           MayUseNameType(routine.body));
 }
@@ -507,13 +508,19 @@ uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine
              : 1;
 }
 
-void KeepEarlierBody(const CatalogSnapshot& catalog, const Routine& existing, Routine& replacement) {
-  if (existing.has_current_name_collations || replacement.body_form == RoutineBodyForm::kString) return;
+void KeepEarlierTexts(const CatalogSnapshot& catalog, const Routine& existing, Routine& replacement) {
+  if (existing.has_current_name_collations) return;
+  const size_t parameter_count = std::min(existing.parameters.size(), replacement.parameters.size());
   for (uint32_t version = 0; version < kSemanticsVersion; ++version) {
     Routine adapted = replacement;
     adapted.semantics_version = version;
     UpgradeTexts(catalog, adapted);
     if (adapted.body == existing.body) replacement.body = existing.body;
+    for (size_t index = 0; index < parameter_count; ++index) {
+      const std::string& text = existing.parameters[index].default_expression;
+      if (adapted.parameters[index].default_expression == text)
+        replacement.parameters[index].default_expression = text;
+    }
   }
 }
 

@@ -34,9 +34,9 @@ inline constexpr std::string_view kUnknownSchemaName = "pg_unknown_schema";
 std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot& stored,
                                                           std::span<const CatalogChange> loaded);
 
-// Gives `replacement` the adapted SQL-standard body of `existing` if it repeats that body's original text.
+// Gives `replacement` each adapted SQL-standard body or default of `existing` whose original text it repeats.
 // Nothing would recompute the index entries and generated values that depend on the earlier meaning.
-void KeepEarlierBody(const CatalogSnapshot& catalog, const Routine& existing, Routine& replacement);
+void KeepEarlierTexts(const CatalogSnapshot& catalog, const Routine& existing, Routine& replacement);
 
 // Gives each NULLIF in `text` the semantics of version 0, and returns whether there is one. The deparser
 // writes the keyword in upper case, and quotes an identifier of that spelling. A client's text needs

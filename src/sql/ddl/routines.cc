@@ -321,7 +321,7 @@ void CreateRoutine(SchemaChange& change, const ast::CreateRoutineStatement& stat
                                               ? existing->has_current_name_collations
                                               : existing->ignores_argument_collation;
     routine.has_current_name_collations = existing->has_current_name_collations;
-    KeepEarlierBody(*change.GetCatalog(), *existing, routine);
+    KeepEarlierTexts(*change.GetCatalog(), *existing, routine);
   } else {
     routine.has_current_name_collations = true;
     routine.oid = change.AllocateOid();
