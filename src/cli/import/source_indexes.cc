@@ -79,9 +79,11 @@ std::string FormatLookupQuery(const RoutineIndex& index, std::string_view null_f
     lookup_conditions +=
         fmt::format(" AND {} {}", key, is_null ? "IS NULL" : fmt::format("= tusker_keys.key_{}", column));
   }
+  // The subquery names the outer digest, so that it is a SubPlan even if every key is null.
   return fmt::format(R"(
       SELECT FROM (SELECT {} sum(hashtext(ctid::text)) AS digest FROM {} GROUP BY {} OFFSET 0) tusker_keys
-      WHERE digest IS DISTINCT FROM (SELECT sum(hashtext(ctid::text)) FROM ONLY {} WHERE {}{}) LIMIT 1)",
+      WHERE (SELECT sum(hashtext(ctid::text)) IS DISTINCT FROM tusker_keys.digest FROM ONLY {} WHERE {}{})
+      LIMIT 1)",
                      columns, index.FormatEvaluatedRows(evaluated_conditions), group_numbers, index.table,
                      index.predicate, lookup_conditions);
 }

@@ -195,6 +195,7 @@ DAY_SCHEMA = """
     "(note text_pattern_ops, get_day(at) DESC) INCLUDE (id)",
     "(id) WHERE get_day(at) = '2027-01-01'",
     "(id) WHERE get_day(at) = '2027-01-02'",
+    "(nullif(get_day(at), '2027-01-02'))",
     "USING brin (get_day(at))",
     "USING brin (is_first_day(at))",
     "USING brin (id) WHERE is_first_day(at) = 1",
@@ -206,6 +207,12 @@ def test_an_index_of_another_time_zone_is_named(run_import, reference_url, defin
     for flags in [], ["--check"]:
         check_refusal(run_import, reference_url, "index public.by_day", *flags)
     check_equal_copy(run_import, application_url, "SELECT id FROM closing WHERE get_day(at) = '2027-01-01'")
+
+
+def test_an_index_with_a_null_key_is_verified_by_lookups(run_import, reference_url):
+    """Comparing time zones instead would refuse it."""
+    run_psql(reference_url, DAY_SCHEMA + "CREATE INDEX ON closing (get_day(at))")
+    check_equal_copy(run_import, reference_url, "SELECT count(*) FROM closing")
 
 
 def test_an_empty_partial_index_of_the_default_time_zone_is_imported(run_import, reference_url):
