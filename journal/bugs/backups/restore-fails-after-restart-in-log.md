@@ -17,6 +17,8 @@ As for a new leader's first request, the nodes must show that etcd has not been 
 **The tests.** That test started the controller before the three nodes, so the leader could find them down, which rightly fails the command. It now kills the controller first and starts it last.
 `test_a_restore_of_etcd_does_not_repeat_a_clone_that_has_ended` needed its snapshot within the 4 s of the clone, and now takes it while no controller runs. Neither race was seen, and no assertion changed.
 
+**What remains.** The independent test of this fix found that a copy fails for good once the leader has seen its node as down. So a restore still fails, with an error, if more than two nodes restart beside a running leader, even one at a time. There is no test of that.
+
 **Cost.** None unless the restore would have failed.
 
 **Test.** `test_a_restore_survives_a_restart_of_three_nodes_while_it_applies_the_log`.

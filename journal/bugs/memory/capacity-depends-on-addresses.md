@@ -18,6 +18,6 @@ The 2 MiB that every compute had been charged stay, as an explicit margin: every
 
 **Rejected.** Leaving all metadata out of the slack. Extents' metadata is resident and grows with the heap, and jemalloc 5.3.0 has no separate figure for the tree.
 
-**Cost.** A few pages for each compute. A replica that is promoted now has that margin too. A heap beyond those addresses is still charged 2 MiB for each GiB.
+**Cost.** A few pages for each compute. A replica that is promoted now has that margin too. In the independent test of this fix, statements within about 4 MB of the limit at one unit got 53200 beside others after 9 of 9 promotions, and none before; the margin is the likely cause. A heap beyond those addresses is still charged 2 MiB for each GiB.
 
 **Test.** `MemoryMonitorTest.HeapThatEntersAnotherGibOfAddressesIsNotChargedForIt`.

@@ -16,7 +16,6 @@ from support.cluster import Cluster, wait_until
 INSERT = "INSERT INTO item VALUES (1)"
 COMMIT = make_query("COMMIT")
 SELECT = make_query("SELECT count(*) FROM item")
-UNKNOWN = "E(08007) Z(I)"
 
 
 @pytest.fixture(scope="module")
@@ -146,17 +145,15 @@ def test_session_stays_while_rollback_to_is_refused_repeatedly(cluster, database
                      "INSERT INTO item VALUES (8)")
     writer, rollback = connect("BEGIN", INSERT), make_query("ROLLBACK TO nested")
     with pause_quorum(cluster):
-        replies = [writer.exchange(COMMIT)]
-        assert replies == [UNKNOWN]
-        wait_until(lambda: replies.append(writer.exchange(make_query(INSERT))) or "E(58000) Z(I)" in replies)
+        assert writer.exchange(COMMIT) == "E(08007) Z(I)"
+        wait_until(lambda: writer.exchange(make_query(INSERT)) == "E(58000) Z(I)")
         assert [client.exchange(rollback) for _ in range(4)] == ["E(58000) Z(E)"] * 4
     wait_for_quorum(database_url)
     client.exchange(rollback)
     is_saved = client.exchange(COMMIT) == "C(COMMIT) Z(I)"
     assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 7") == is_saved
     assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 8") == 0
-    # Each of the writer's attempts that got 08007 has saved a row.
-    assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 1") == replies.count(UNKNOWN)
+    assert query_value(database_url, "SELECT count(*) FROM item WHERE id = 1") == 1
 
 
 def test_session_stays_if_its_unconfirmed_commit_has_released_its_lock_again(cluster, connect):
