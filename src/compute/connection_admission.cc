@@ -4,19 +4,13 @@
 
 #include "compute/connection.h"
 #include "compute/link.h"
+#include "compute/request_text.h"
 #include "compute/transaction_control.h"
 
 namespace tusker::compute {
 namespace {
 
 constexpr size_t kBaseWindowBytes = pgwire::kInitialInputCreditBytes;
-
-// Of the message at the start of `input`. Zero if its header is incomplete or invalid.
-size_t PeekMessageSize(std::string_view input) {
-  if (input.size() < pgwire::kMessageHeaderBytes) return 0;
-  const auto length = LoadBigEndian<int32_t>(input.data() + 1);
-  return length < 4 || length >= kGiB ? 0 : length + 1;
-}
 
 bool EndsInLongMessage(std::string_view input) {
   size_t size_bytes = 0;
@@ -121,7 +115,7 @@ std::optional<Connection::Result> Connection::ProcessUrgentInput() {
          !(has_progress && IsBetweenTransactions());
        has_progress = true) {
     const size_t size_bytes = PeekMessageSize(buffers.input);
-    if (size_bytes > 0 && !IsDiscardingMessage() && MustFlushBefore(buffers.input[0], buffers.output)) {
+    if (size_bytes > 0 && !IsDiscardingMessage() && MustFlushBefore(buffers.input, buffers.output)) {
       if (error) buffers.failure = failure;  // For the next turn.
       return Result{.status = Status::kOutputFull, .should_flush = true};
     }

@@ -141,7 +141,7 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
     if (auto error = CatchError([&] { size_bytes = FindMessage(input.substr(consumed_bytes)); })) {
       return Terminate(*error, output);
     }
-    ends_batch = MustFlushBefore(input[consumed_bytes], output);
+    ends_batch = MustFlushBefore(input.substr(consumed_bytes), output);
     if (size_bytes == 0 || ends_batch) break;
     if (IsBetweenTransactions()) {
       is_separate_begin = (!output.empty() || input[consumed_bytes] == 'P') &&
@@ -167,9 +167,14 @@ ProtocolSession::Result ProtocolSession::Process(std::string_view input, std::st
   return MakeResult(consumed_bytes, ends_batch);
 }
 
-bool ProtocolSession::MustFlushBefore(char type, std::string_view output) const {
+bool ProtocolSession::MustFlushBefore(std::string_view input, std::string_view output) const {
+  const char type = input[0];
   constexpr std::string_view kReadyHeader("Z\0\0\0\5", pgwire::kMessageHeaderBytes);
-  if (type == 'C' && !output.empty()) return output.substr(0, output.size() - 1).ends_with(kReadyHeader);
+  if (type == 'C' && !output.empty() && output.substr(0, output.size() - 1).ends_with(kReadyHeader)) {
+    while (input.starts_with('C') && PeekMessageSize(input) > 0 && PeekMessageSize(input) <= input.size())
+      ConsumeMessage(input);
+    return input.empty() || input[0] == 'C' || input[0] == 'Q' || input[0] == 'F';
+  }
   if ((type != 'Q' && type != 'F') || ends_with_ready_ || mode_ != Mode::kReady ||
       IsMutationEnabled("batch_query_with_extended_replies"))
     return false;

@@ -87,10 +87,11 @@ class ProtocolSession : public ResultEncoder {
   bool IsStatementPaused() const { return mode_ == Mode::kPaused; }
   bool IsSkippingToSync() const { return mode_ == Mode::kSkippingToSync; }
   bool IsCopyingIn() const { return mode_ == Mode::kCopyIn; }
-  // Whether `output` has to leave before a message of `type` runs or fails. That is so for a Query that
-  // follows extended messages without a Sync: an error in place of their replies makes the client expect none
-  // to it. And for a Close that follows a ReadyForQuery, because clients expect no error for a Close.
-  bool MustFlushBefore(char type, std::string_view output) const;
+  // Whether `output` has to leave before the first message of `input` runs or fails. That is so for a Query
+  // that follows extended messages without a Sync: an error in place of their replies makes the client expect
+  // none to it. And for a Close after a ReadyForQuery that a Query may follow, since no Sync would end its
+  // error.
+  bool MustFlushBefore(std::string_view input, std::string_view output) const;
 
  protected:
   ~ProtocolSession() = default;

@@ -3,11 +3,18 @@
 #include <absl/strings/ascii.h>
 
 #include "common/encoding.h"
+#include "common/units.h"
 #include "pgwire/message.h"
 #include "sql/functions/resolve.h"
 #include "sql/types/format.h"
 
 namespace tusker::compute {
+
+size_t PeekMessageSize(std::string_view input) {
+  if (input.size() < pgwire::kMessageHeaderBytes) return 0;
+  const auto length = LoadBigEndian<int32_t>(input.data() + 1);
+  return length < 4 || length >= kGiB ? 0 : length + 1;
+}
 
 std::string_view ConsumeMessage(std::string_view& input) {
   const size_t size_bytes = input.size() < pgwire::kMessageHeaderBytes

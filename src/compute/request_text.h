@@ -14,6 +14,8 @@ namespace tusker::compute {
 
 // Removes the first message from `input`, and returns what has arrived of it.
 std::string_view ConsumeMessage(std::string_view& input);
+// Of the message at the start of `input`. Zero if its header is incomplete or invalid.
+size_t PeekMessageSize(std::string_view input);
 
 struct ParseMessage {
   std::string_view name;

@@ -16,7 +16,8 @@ The random pipelines now have such requests, and found nothing else.
 **Rejected.** Merging the discarded replies up to the next Sync's. The output does not show which ReadyForQuery answers a Query, and a Query that has run could not be classified again for a Sync that is still to come.
 
 **A regression,** found by the independent test of this fix. In `Query, Close, Query`, the Close's reply was discarded with the first Query's, and the session skipped to a Sync that never came.
-That test also found an older case: after a flushed `COMMIT`, `Close, Sync` got 58000 with the next request. A Close's reply now shares no output with an earlier request, and ends one as no output does.
+That test also found an older case: after a flushed `COMMIT`, `Close, Sync` got 58000 with the next request. The reply to a Close that a Query may follow now shares no output with an earlier request, and a Close ends an answered request as no output does.
+The first version ended the batch before every Close after a ReadyForQuery. The next test found that 300 pipelined inserts with a Close each then took 400 to 800 ms and not 10, because each waited for its own commit.
 
 **Still open.** The new turn forgets the time for which the request was queued, so under overload such a request's statement can take twice its `statement_timeout`: 5.3 s of 3 s after a queue of 2.3 s.
 And a client that sends `Execute, Sync` of a `COPY` and its data without waiting gets no ReadyForQuery for that first Sync if the replies are discarded, as in 0.2.0. Only the second has an expected failure.
