@@ -12,6 +12,8 @@ earlier release sends none, and does not count. A node records its own lack of r
 
 **Not changed.** As in 0.2.0, a node without room for holds lets unarchived log expire by its age and size, and a volume [drops its retained log](refused-checkpoint-removes-held-log.md) when the disk refuses to extend it.
 
+**Still open.** The independent test of this fix found that a node asks only about its largest log. If just three nodes have that one, it keeps a smaller one that all have, and waits for the expiry, as 0.2.0 did. That has no test.
+
 **Cost.** If fewer than three peers have room, a write that needs the space of a neighbor's unarchived log waits until that expires, as it did in 0.2.0. Meanwhile the node sends five requests every 200 ms.
 
 **Checks.** On real processes, with writes that failed with `ENOSPC` for 4 s beside about 40 MiB of unarchived log, no node kept the log before the fix, and at least three did after it. With one full disk, only that node removed it.

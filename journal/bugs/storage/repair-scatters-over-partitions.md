@@ -12,6 +12,8 @@ delayed the repair of a few pages, which `RunFilesTest.ARepairDoesNotWaitForAChe
 
 **Still open.** The repaired pages and the fold's output each take the room of one partition, 64 MiB together at the least. With 45 MiB and the reserve, the disk still fills. A fix needs folds of a part of a partition.
 
+**Not covered.** The independent test of this fix still filled the disk when two databases were repaired at once, or the node restarted during the repair. The order belongs to one repair, and is not stored. These cases have no test.
+
 **Cost.** Such a repair of one page first reads its partition, at `--scrub-mib-per-second`: 0.5 to 4 s by calculation. With 60 MiB free, the reproduction passed at its first `db verify`, in one run each for two densities of damage.
 
 **Test.** `NodeLimitsTest.ARepairWithLittleFreeSpaceCompletesOnePartitionAtATime`, which also expects the failure of the open case.

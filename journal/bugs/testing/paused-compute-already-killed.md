@@ -4,7 +4,7 @@
 
 **Cause.** `db recover` makes the agent replace the paused compute. The test killed the agent and then that compute, and looked up the agent's process id in between, with a command.
 
-**Fix.** It looks up the ids first, and accepts a compute that is gone. It passed with the agent forced to act before and after the clone's request. Its wait for copied pages also accepts a later stage, since a complete clone reports no bytes. The assertions are unchanged.
+**Fix.** It looks up the ids first, and accepts a compute that is gone. It passed with the agent forced to act before and after the clone's request. Letting its wait accept a complete clone was undone after an independent check, since no leader would then change during the clone. The assertions are unchanged.
 
 **What failed.** Pausing the agent too. The clone's request then got HTTP 503 in each of three runs.
 

@@ -204,12 +204,7 @@ def test_a_clone_of_a_recovering_source_survives_a_change_of_leader(start_cluste
     signal_all([agent_pid])
     with contextlib.suppress(ProcessLookupError):  # The agent kills a compute that does not stop in time.
         signal_all([pid])
-
-    def has_copied_pages():
-        progress = call_leader("GET", f"/v1/creations/{reply['id']}")
-        return progress["done_bytes"] > 0 or progress["stage"] != "copying pages"
-
-    wait_until(has_copied_pages)
+    wait_until(lambda: call_leader("GET", f"/v1/creations/{reply['id']}")["done_bytes"])
     signal_all([leader_pid])
     start_nodes(cluster, "controller-1")
     wait_until(lambda: "target" not in list_databases(cluster, "creating"), 60)
