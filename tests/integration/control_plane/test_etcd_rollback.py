@@ -18,6 +18,7 @@ from test_fleet_restore import STORAGE_NAMES, call_etcd, replace_etcd, save_snap
 from test_restore_clocks import set_clock_offset
 from test_restore_points import get_time
 from test_tokens import create_token, run_with_token
+from test_wiped_node_votes import wait_for_markers
 
 from support.cluster import wait_until
 
@@ -87,6 +88,7 @@ def test_a_revocation_is_not_confirmed_before_most_storage_nodes_have_it(start_c
 def test_a_revoked_token_is_refused_while_the_nodes_that_know_it_are_down(start_cluster):
     cluster = start_cluster("--gateways", "1", "--compute-hosts", "2")
     tokens = {name: create_token(cluster, name, "--scope", "admin") for name in ("kept", "revoked")}
+    wait_for_markers(cluster)
     save_snapshot(cluster)
     stop_nodes(cluster, "agent-2", *STORAGE_NAMES[:2])
     cluster.run("token", "revoke", "revoked")

@@ -49,11 +49,12 @@ def test_status_follows_the_messages_that_a_lost_quorum_discards(start_cluster):
     url = cluster.create_database("shop")
     # Each case has the messages during the outage, those after it, and the replies to both.
     cases = [
-        (make_close(b"S", "unused"), make_extended_query("BEGIN"), "E(08007) Z(E)"),
+        (make_close(b"S", "unused"), make_extended_query("BEGIN"), "3 1 2 C(BEGIN) Z(T)"),
+        (make_parse("unused", "SELECT 1"), make_extended_query("BEGIN"), "E(08007) Z(E)"),
         (make_parse("begin", "BEGIN"), make_bind("", "one") + make_execute(""), "E(08007) Z(I)"),
     ]
     with contextlib.ExitStack() as stack:
-        moved_client, *clients = [stack.enter_context(contextlib.closing(WireClient(url))) for _ in range(3)]
+        moved_client, *clients = [stack.enter_context(contextlib.closing(WireClient(url))) for _ in range(4)]
         moved_client.exchange(make_query("CREATE TABLE item (id int)"))
         for client in [moved_client, *clients]:
             client.exchange(make_parse("one", "SELECT 1") + SYNC + make_query("BEGIN") + INSERT, count=3)
@@ -62,7 +63,7 @@ def test_status_follows_the_messages_that_a_lost_quorum_discards(start_cluster):
                 client.send(make_query("COMMIT") + prefix)
             preparation = make_query("COMMIT") + make_parse("begin", "BEGIN") + SYNC
             assert moved_client.exchange(preparation, count=2) == "E(08007) Z(I) E(08007) Z(I)"
-            assert [client.receive() for client in clients] == ["E(08007) Z(I)"] * 2
+            assert [client.receive() for client in clients] == ["E(08007) Z(I)"] * 3
         for client, (_, suffix, expected) in zip(clients, cases):
             assert client.exchange(suffix + SYNC) == expected
             client.exchange(make_query("ROLLBACK"))

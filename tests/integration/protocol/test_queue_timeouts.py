@@ -47,9 +47,10 @@ def test_cleanup_statements_do_not_expire(start_cluster):
         beginner, saver = open_client(stack, url, 0), open_client(stack, url, 0)
         saver.exchange(make_query("BEGIN; SET statement_timeout = 1"))
         beginner.exchange(make_query("SET statement_timeout = 1"))
-        for client, (setup, _) in zip(clients, requests):
+        for client, (setup, request) in zip(clients, requests):
             client.exchange(make_query(setup))
-            client.exchange(make_query("SET statement_timeout = 1"))
+            # Only the queue is exempt for a SELECT, so its own execution needs time.
+            client.exchange(make_query(f"SET statement_timeout = {100 if b'SELECT' in request else 1}"))
         for session in stack.enter_context(open_sessions(url, 2000)):
             loop.start(session, run_request(session, SHORT_QUERY, collections.Counter()))
         for client, (_, request) in zip(clients, requests):
