@@ -38,7 +38,8 @@ def test_cleanup_statements_do_not_expire(start_cluster):
     cases = [(block, text) for text in (
         "SAVEPOINT t", "RELEASE s", "ROLLBACK TO s; RELEASE s", "DEALLOCATE ALL", "CLOSE rows", "RESET ROLE",
         "SELECT pg_advisory_unlock(1)", "SET TRANSACTION READ ONLY")] + [("", text) for text in (
-            "DISCARD ALL", "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL")]
+            "DISCARD ALL", "SELECT pg_advisory_unlock(2)",
+            "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL")]
     requests = [(setup, make_query(text)) for setup, text in cases] + [
         (setup, make_extended_query(text) + SYNC) for setup, text in cases if ";" not in text]
     loop = RequestLoop()
