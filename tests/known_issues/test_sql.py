@@ -281,3 +281,19 @@ def test_earlier_view_keeps_its_rows_after_a_change_of_the_view_that_it_reads():
             cluster.run("up")
         with psycopg.connect(url) as connection:
             check_outcome(connection.execute("TABLE outer_view").fetchone()[0], "{é}É", "{é}é")
+
+
+@needs_ce991b7
+@expect_known_issue("ce991b7 stored a RETURN body as a string, whose name parameter has another collation")
+def test_repeating_a_routine_of_ce991b7_keeps_its_index_unique():
+    definition = "CREATE OR REPLACE FUNCTION fold(x name) RETURNS text IMMUTABLE RETURN lower(x)"
+    insert = "INSERT INTO t VALUES ('É') ON CONFLICT DO NOTHING"
+
+    def prepare(connection):
+        connection.execute(f"{definition}; CREATE TABLE t (x text); CREATE UNIQUE INDEX ON t (fold(x))")
+        connection.execute(insert)
+
+    with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
+        assert connection.execute(insert).rowcount == 0
+        connection.execute(definition)
+        check_outcome(connection.execute(insert).rowcount, 0, 1)

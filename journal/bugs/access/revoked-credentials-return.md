@@ -18,7 +18,7 @@ Without a restore, a delayed first attempt of a token's creation was applied aft
 
 The agents alone were [not enough](revoked-token-with-agents-down.md).
 
-A tester found that an empty start of etcd, followed by a restore, revoked every token: the markers in between listed none. They now also list the tokens that etcd has lost without a revocation.
+An independent test found that an empty start of etcd, followed by a restore, revoked every token: the markers in between listed none. They now also list the tokens that etcd has lost without a revocation.
 
 **Cost.** A revocation needs one agent, and a password change three storage nodes. Each agent writes one small file after a change of the usage, at most once a second.
 

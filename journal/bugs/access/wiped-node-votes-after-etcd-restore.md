@@ -16,7 +16,7 @@
   Allowing only two absent nodes would close that, but would refuse every revocation in a larger fleet's zone outage.
 
 The independent test of these fixes found two more, which have no test. If only wiped nodes answer, they count, like those of a new cluster. And with three members silent, `db rebuild` and a restore in place still trust a rebuilt copy,
-and so keep the snapshot's password: the first has no other way to proceed.
+and so keep the snapshot's password: the first has no other way to proceed. `db drop --purge` then accepted the snapshot's name too, in one run, after which the database came back with its three nodes.
 
 **Cost.** One more exchange for each restart of a storage node, not timed. If most nodes that have the list are silent, adding new ones no longer ends a new leader's 503 for scoped tokens.
 

@@ -1,6 +1,6 @@
 # A clock difference below 5 s, or a paged listing, hid commits from a restore
 
-**Found by** the independent test of backups, and the check of the testers' leads.
+**Found by** the independent test of backups, and the check of the earlier tests' leads.
 
 **Symptom.** One host was 4 s ahead. After a move, a restore to the database's own `clock_timestamp()` exited with 0 and lacked two commits. With 60 s, the same happened if the listing had a log object but not its clock marker.
 

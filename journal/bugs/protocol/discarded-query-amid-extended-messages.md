@@ -21,6 +21,7 @@ The first version ended the batch before every Close after a ReadyForQuery. The 
 
 **Still open.** The new turn forgets the time for which the request was queued, so under overload such a request's statement can take twice its `statement_timeout`: 5.3 s of 3 s after a queue of 2.3 s.
 And a client that sends `Execute, Sync` of a `COPY` and its data without waiting gets no ReadyForQuery for that first Sync if the replies are discarded, as in 0.2.0. Only the second has an expected failure.
+The last independent test found that the narrower rule for a Close does not look past a Flush, so `Query, Close, Flush, Query` still skips to a Sync: 102 of 992 raw pipelines. That regression has an expected failure too. `MustFlushBefore` has to skip Flush messages.
 
 **Cost.** One more turn and link record for such a request, which for JDBC with `autosave` is the first statement of each transaction. No further round trip. Not measured.
 

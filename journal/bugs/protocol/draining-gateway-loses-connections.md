@@ -7,7 +7,7 @@ Found by the independent test of the operator's tools.
 - **Fix.** A socket filter drops new SYNs for 0.5 s, while the gateway accepts the rest, and then it closes the socket. An application gateway keeps listening until its last connection has closed, and refuses logins with 57P03.
   At first it then exited with the socket open, and the independent test of drivers saw 23 and 34 resets in two runs of 60 drains. It now closes the socket in the same way before it exits.
 - **Rejected.** Accepting until the queue is empty only narrows the window. `net.ipv4.tcp_migrate_req` is the machine's setting.
-  A tester found that a refusal after authentication kept libpq from the next host of its URL, so it now answers the startup packet.
+  An independent test found that a refusal after authentication kept libpq from the next host of its URL, so it now answers the startup packet.
 - **Still open.** The independent test of drivers found that asyncpg and postgres.js try the next host only after a connection error, so their logins fail for the whole drain, unlike on 0.2.0.
   A login and a cancel request cannot be told apart before the connection is accepted, and asyncpg takes no later failure for a connection error. Serving those logins would prolong the drain.
 - **Failed attempts** at that, all removed. Each closed the port and reopened it for cancel requests.

@@ -1,6 +1,6 @@
 # Expired output canceled the next request
 
-**Found by** an independent tester's check of recorded replies under faults: 28 of 43,571 records had 57014 without a cancel request.
+**Found by** an independent check of recorded replies under faults: 28 of 43,571 records had 57014 without a cancel request.
 
 **How it showed.** Three storage nodes pause for longer than `commit_timeout`. 80 sessions each pipeline a short `INSERT` and one of 150 KB. At 1 unit, 76 or 77 of the
 long ones got 57014, which applications do not retry, instead of 58000. Nothing was saved. ce991b7 gives 58000, so this was a regression.

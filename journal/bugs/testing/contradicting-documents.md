@@ -1,6 +1,6 @@
 # The documents contradicted or narrowed each other
 
-**Found by** an independent comparison of the brief with every promise in the documents.
+**Found by** an independent comparison of the specification with every promise in the documents.
 
 **How it showed.** `docs/promises.md` or a page's first sentence promised something without a condition, and another page took part of it back.
 
@@ -21,7 +21,7 @@ bound. Any other difference is a bug, and belongs in the README's known issues.
 | --- | --- | --- |
 | A short host aborts nothing. | 53200 beyond the host's budget, 40P01 for a deadlock on memory | Resource bound. The work could finish only beyond the cap or the budget, and would hold its locks for ever if it waited. The promise for a resize has no exception. |
 | A changed bound applies at once. | An open transaction keeps its maximum. | The brief delays a shrink rather than abort a transaction. |
-| The cap bounds real memory. | Mapped program files | They are shared by all computes, and the kernel can drop them. Charging them needs a cgroup, and the brief asks for the engine's own accounting. |
+| The cap bounds real memory. | Mapped program files | They are shared by all computes, and the kernel can drop them. Charging them needs a cgroup, and the specification asks for the engine's own accounting. |
 | Units bound CPU. | 110% over 5 s, as before | The engine's own accounting charges CPU after its use, so it needs a tolerance. The further exception after a growth [is gone](../memory/cpu-above-cap-after-growth.md). |
 | A move closes no session. | A gateway that is silent for 60 s | Resource bound. The compute cannot tell it from a dead one, whose sessions would keep their memory and locks for ever. |
 | Increments, locking before reading and `SKIP LOCKED` never get 40001. | A changed read, a read past the bounds of the check, a partly read cursor, a statement that cannot run again | Isolation. Going on would show one transaction two snapshots. An exact record of every read would be unbounded. |

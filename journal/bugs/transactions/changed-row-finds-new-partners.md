@@ -11,7 +11,7 @@ Found by the review of the manual against its promises.
   The independent test of that fix found that a `UNION ALL` of constants kept its row, although PostgreSQL has no scan there that could. A changed column that is compared with one now causes a rerun.
 - **Third fix.** The next test found that this rerun went too far. PostgreSQL scans a `UNION ALL` that converts a column or has another set operation in it, and a subquery that has its own `WITH`. Those keep their row again.
   So does a set-returning SQL function whose body PostgreSQL cannot merge, as with `LIMIT` or an aggregate. The planner judges that from the body's syntax. We compared 275 such statements with PostgreSQL 15.
-  A body that it does merge would have to be bound into the calling query, with its privileges, policies and dependencies, which we did not attempt in a round without features.
+  A body that it does merge would have to be bound into the calling query, with its privileges, policies and dependencies, which we did not attempt.
 - **What remains.** Four of those get 0A000 for `TABLESAMPLE`. The others give the answer for the row's newest version, which PostgreSQL gives if the statement starts after the commit:
   a set-returning SQL function that PostgreSQL merges into the query, a volatile `IN`, a computed `LIMIT` in `EXISTS`, and a kept partner beside an item that needs a rerun. For a `UNION ALL` without a join condition, PostgreSQL returns one arm's row twice, which we do not copy.
   An `UPDATE ... FROM` a `UNION ALL` of constants returns, in PostgreSQL, the new row beside the old constant, which fails the join condition. We do not copy that either.

@@ -15,6 +15,8 @@ Found by the independent test of [the collation of names](../sql/cast-to-name-lo
 - **Failed again.** The next test found that an index on a routine with a `name[]` in a parameter's default was no longer rebuilt, and that a repeated definition lost a default's clause. Both accepted duplicates, and are fixed.
   It also found two cases that remain. A cast to `name[]` in a body gets a "C" that 0.2.0 gave only to its elements, so a unique index on it needs `REINDEX`. And a view's column that is such an element has lost "C" for new queries and for routines, whose indexes are then stale.
   And in a restored dump a routine counts as new, so repeating its original text changes its meaning under its indexes. Of the 157 queries, 131 were right with the first version of this fix.
+  The last test found a cast to `name[]` in a default to behave like one in a body. And for ce991b7 a repeated definition still changes its meaning under an index: that release stored a default's literals without casts, so the texts differ,
+  and it stored a `RETURN` body as a string, whose `name` parameter has another collation.
 - **What remains.** A routine's body follows the current rules, except for its casts. A view's column that contains an added `COLLATE` has that collation in new queries, and in an earlier view on it once the inner view has been changed: on a replica at once, and on the writer after its next start. That was 2 of those queries.
   `pg_views` in a snapshot from before such a change omits the added clause.
   PostgreSQL refuses a dumped view that has got both `COLLATE "default"` and `COLLATE "C"`. SQL has no implicit clause that would avoid these. `test_sql.py` has the expected failures.

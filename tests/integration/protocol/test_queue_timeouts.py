@@ -45,7 +45,8 @@ def test_cleanup_statements_do_not_expire(start_cluster):
     loop = RequestLoop()
     with contextlib.ExitStack() as stack:
         clients = [open_client(stack, url, 0) for _ in requests]
-        beginner, saver = open_client(stack, url, 0), open_client(stack, url, 0)
+        beginner, saver, reader = (open_client(stack, url, 0) for _ in range(3))
+        reader.exchange(make_query("SET statement_timeout = 100"))
         saver.exchange(make_query("BEGIN; SET statement_timeout = 1"))
         beginner.exchange(make_query("SET statement_timeout = 1"))
         for client, (setup, request) in zip(clients, requests):
@@ -56,9 +57,11 @@ def test_cleanup_statements_do_not_expire(start_cluster):
             loop.start(session, run_request(session, SHORT_QUERY, collections.Counter()))
         for client, (_, request) in zip(clients, requests):
             client.send(request)
+        reader.send(make_query(SHORT_QUERY))
         saver.send(make_extended_query("SAVEPOINT s") + make_extended_query("SELECT pg_sleep(9)") + SYNC)
         assert beginner.exchange(make_query("BEGIN ISOLATION LEVEL SERIALIZABLE")) == "C(BEGIN) Z(T)"
         assert [request for client, (_, request) in zip(clients, requests) if "E(" in client.receive()] == []
+        assert reader.receive() == "E(57014) Z(I)"
         assert beginner.exchange(make_query("SET TRANSACTION READ ONLY")) == "C(SET) Z(T)"
         assert beginner.exchange(make_query("SELECT pg_sleep(9)")) == "E(57014) Z(E)"
         assert saver.receive().startswith("1 2 C(SAVEPOINT)")
