@@ -447,10 +447,20 @@ void DropATableOnAFullNode(size_t volume_count, DropFault fault, uint64_t seed) 
   cluster.VerifyCopies(*writers[0], cluster.GetMembers("ABCDEF"));
 }
 
-TEST(NodeLimitsTest, ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace) {
+TEST(NodeLimitsTest, ADropFreesAFullNodeWithOneVolume) {
   EXPECT_EQ(FindFailure(4, std::bind_front(DropATableOnAFullNode, 1, DropFault::kNone)), "");
-  EXPECT_EQ(FindFailure(64, std::bind_front(DropATableOnAFullNode, 4, DropFault::kNone)), "");
 }
+
+// The parameter is the first of 16 seeds. As one test, the 64 would take half of a shard's timeout under
+// TSan.
+class FullNodeDropTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(FullNodeDropTest, ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace) {
+  const auto body = [](uint64_t index) { DropATableOnAFullNode(4, DropFault::kNone, GetParam() + index); };
+  EXPECT_EQ(FindFailure(16, body), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullNodeDropTest, testing::Values(0, 16, 32, 48));
 
 TEST(NodeLimitsTest, ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent) {
   EXPECT_EQ(FindFailure(16, std::bind_front(DropATableOnAFullNode, 4, DropFault::kRestartInLoan)), "");

@@ -37,4 +37,4 @@ the borrower's checkpoint can wait for a slot that another holds, which waits fo
 
 **Cost.** During a loan, the other volumes on that node do not checkpoint.
 
-**Test.** `NodeLimitsTest.ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace`. It also passed once with 400 seeds. `ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent` covers the restart.
+**Test.** `FullNodeDropTest.ADropFreesAFullNodeAlthoughOtherVolumesWaitForSpace`. It also passed once with 400 seeds. `ADropFreesAFullNodeThatRestartsWhileItsReserveIsLent` covers the restart.
