@@ -1,5 +1,31 @@
 # What the fixes of 0.2.1 cost
 
+## At 4cd01454, after the last fix
+
+It ran alternately with 0.2.0 (3571bf99), three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores: 3,740 MiB, 20,000 sessions, a 60 s ramp and the whole 180 s peak. The idle start and the decay were left out.
+
+```sh
+bench/run_case.py --data-dir /var/tmp/tusker -- onsale --scale full --variant peak-only
+```
+
+Every run passed its nine checks, without an error or a disconnect. The figures are in the order of the runs. Those of commits, reads and the worst window include the ramp.
+
+| | 0.2.0 | 4cd01454 |
+| --- | --- | --- |
+| Stolen CPU, s | 3.7, 34.3, 5.5 | 53.4, 2.0, 7.9 |
+| Of that at the peak, s | 1.1, 3.7, 2.9 | 25.6, 1.2, 3.2 |
+| Transactions/s at the peak | 39,989, 39,977, 39,977 | 39,994, 39,984, 39,998 |
+| Commit p50, ms | 0.96, 1.02, 1.01 | 1.12, 0.99, 1.01 |
+| Read p50, ms | 0.140, 0.152, 0.148 | 0.188, 0.148, 0.152 |
+| p50 at the peak, ms | 0.176, 0.188, 0.188 | 0.240, 0.192, 0.192 |
+| p99 at the peak, ms | 2.56, 2.75, 2.82 | 3.58, 2.88, 2.88 |
+| p99 of the worst window, ms | 21.5, 7.8, 5.0 | 7.6, 4.5, 4.5 |
+| Stolen CPU in that window, s | 0.06, 9.22, 0.04 | 7.58, 0.04, 0.35 |
+| The compute's cores at the peak | 4.55, 4.70, 4.57 | 4.61, 4.59, 4.59 |
+| Mean units at the peak | 23.5, 22.5, 23.8 | 23.1, 23.7, 23.8 |
+
+The medians of the peak's p99 and p50 are 5% and 2% higher, and all three runs lie above 0.2.0's range. The rate, the commits, the reads and the CPU show no cost beyond the spread. The cause of 0.2.0's 21.5 ms, at the start of its ramp, was not examined.
+
 ## At cc8352ab
 
 It ran alternately with 0.2.0 (3571bf99), three times each, with [a 60 s peak on 3,740 MiB](onsale-time-breakdown.md). Every run passed its checks, without an error or a disconnect. The figures are in the order of the runs.
