@@ -94,7 +94,7 @@ class CrashingSession::ComputeSession final : public compute::ProtocolSession {
  private:
   bool CanExpire(std::string_view message) {
     return !message.empty() && (message[0] == 'Q' || message[0] == 'P' || message[0] == 'B') &&
-           !IsStatementPaused() && !IsSkippingToSync() && !MustFlushBefore(message[0], output) &&
+           !IsStatementPaused() && !IsSkippingToSync() && !MustFlushBefore(message, output) &&
            compute::GetControlKind(GetSession(), message) == compute::ControlKind::kNone;
   }
 
