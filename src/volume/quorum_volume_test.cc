@@ -123,7 +123,8 @@ TEST_F(QuorumVolumeTest, CopiesCompareAsEqualUnderWrites) {
 
 TEST_F(QuorumVolumeTest, SendsLogWithoutAFlushRequestAndThenFreesTheBuffer) {
   const Lsn lsn = workload_.Append(GetVolume(), 3);
-  EXPECT_TRUE(WaitUntil([&] { return GetVolume().GetCommitPoint() == lsn; }));
+  // If two members answered the opening late, the writer appends a configuration when they return.
+  EXPECT_TRUE(WaitUntil([&] { return GetVolume().GetCommitPoint() >= lsn; }));
   EXPECT_TRUE(WaitUntil([&] { return writer_.GetAccountant().GetUsedBytes() == 0; }));
 }
 
