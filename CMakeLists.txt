@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tusker VERSION 0.2.1 LANGUAGES C CXX)
+project(tusker VERSION 0.3.0 LANGUAGES C CXX)
 
 option(TUSKER_BUILD_TESTS "Build the unit tests and microbenchmarks" ON)
 set(TUSKER_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")

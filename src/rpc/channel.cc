@@ -13,7 +13,7 @@ namespace {
 // Hello: magic, the oldest and the newest version that the sender speaks, and a nonce.
 constexpr std::string_view kMagic = "TSKR";
 constexpr uint16_t kOldestVersion = 1;
-constexpr uint16_t kNewestVersion = 5;
+constexpr uint16_t kNewestVersion = 6;
 constexpr size_t kNonceBytes = 16;
 constexpr size_t kHelloBytes = kMagic.size() + 2 * sizeof(uint16_t) + kNonceBytes;
 constexpr int64_t kHandshakeTimeoutNs = 10 * kSecond;
