@@ -44,7 +44,8 @@ install_node_driver() {
 
 # tests/upgrade starts from these, if the history has their commits.
 declare -A earlier_releases=([TUSKER_FORMAT_2_BIN_DIR]=ce991b7 [TUSKER_OLD_BIN_DIR]=c96bea4
-  [TUSKER_FORMAT_3_BIN_DIR]=3571bf99)
+  [TUSKER_FORMAT_3_BIN_DIR]=3571bf99
+  [TUSKER_PREVIOUS_BIN_DIR]=$(sed -n 's/^PREVIOUS_COMMIT = "\(\w*\)".*/\1/p' tests/support/releases.py))
 missing_commits=()
 for variable in "${!earlier_releases[@]}"; do
   commit=${earlier_releases[$variable]}

@@ -10,7 +10,7 @@ import pytest
 from support.cluster import BIN_DIRECTORY, Cluster, wait_until
 from support.known_issues import check_known_issue, expect_known_issue
 from upgrade.restart import open_upgraded_database
-from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY
+from upgrade.test_earlier_releases import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY
 
 needs_ce991b7 = pytest.mark.skipif("TUSKER_FORMAT_2_BIN_DIR" not in os.environ,
                                    reason="TUSKER_FORMAT_2_BIN_DIR does not name ce991b7")

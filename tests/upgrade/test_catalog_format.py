@@ -5,7 +5,7 @@ import pytest
 
 from support.cluster import BIN_DIRECTORY
 from upgrade.installation import install_programs, replace_compute
-from upgrade.test_rolling_upgrade import (  # noqa: F401
+from upgrade.test_earlier_releases import (  # noqa: F401
     COMPUTE,
     OLD_DIRECTORY,
     MixedCluster,

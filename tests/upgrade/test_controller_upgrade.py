@@ -7,10 +7,10 @@ from control_plane_support import find_leader
 from test_tokens import create_token, run_with_token
 
 from support.cluster import BIN_DIRECTORY, wait_until
-from upgrade import test_rolling_upgrade
-from upgrade.test_rolling_upgrade import DATABASE_NAME, OLD_DIRECTORY, MixedCluster
+from upgrade import test_earlier_releases
+from upgrade.test_earlier_releases import DATABASE_NAME, OLD_DIRECTORY, MixedCluster
 
-pytestmark = test_rolling_upgrade.pytestmark
+pytestmark = test_earlier_releases.pytestmark
 
 
 def test_a_feature_is_refused_until_every_controller_is_upgraded(tmp_path):

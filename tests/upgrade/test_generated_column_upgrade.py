@@ -2,7 +2,7 @@
 
 from support.cluster import wait_until
 from upgrade.restart import open_upgraded_database
-from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY, pytestmark  # noqa: F401
+from upgrade.test_earlier_releases import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY, pytestmark  # noqa: F401
 
 
 def count_wrong_values(connection, table):

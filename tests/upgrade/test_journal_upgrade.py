@@ -3,7 +3,7 @@
 import psycopg
 
 from support.cluster import BIN_DIRECTORY, Cluster
-from upgrade.test_rolling_upgrade import FORMAT_3_DIRECTORY, pytestmark  # noqa: F401
+from upgrade.test_earlier_releases import FORMAT_3_DIRECTORY, pytestmark  # noqa: F401
 
 
 def test_down_keeps_the_commits_in_unlinked_segments():

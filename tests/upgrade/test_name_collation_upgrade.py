@@ -6,7 +6,7 @@ import pytest
 from formats.test_index_upgrade import check_duplicate_is_refused, is_index_used
 from support.cluster import wait_until
 from upgrade.restart import open_upgraded_database
-from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY, pytestmark  # noqa: F401
+from upgrade.test_earlier_releases import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY, pytestmark  # noqa: F401
 
 
 def test_stored_casts_to_name_keep_their_meaning():

@@ -9,7 +9,7 @@ import pytest
 
 from differential.stored_policies import StoredPolicies
 from upgrade.restart import open_upgraded_database
-from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY
+from upgrade.test_earlier_releases import FORMAT_2_DIRECTORY
 
 pytestmark = pytest.mark.skipif(
     not {"TUSKER_FORMAT_3_BIN_DIR", "TUSKER_FORMAT_2_BIN_DIR"} <= os.environ.keys(),

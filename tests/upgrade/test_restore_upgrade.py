@@ -9,7 +9,7 @@ from test_fleet_restore import replace_etcd, save_snapshot
 
 from support.clients import run_psql
 from support.cluster import BIN_DIRECTORY, Cluster, wait_until
-from upgrade.test_rolling_upgrade import (  # noqa: F401
+from upgrade.test_earlier_releases import (  # noqa: F401
     DATABASE_NAME,
     FORMAT_2_DIRECTORY,
     FORMAT_3_DIRECTORY,

@@ -11,7 +11,7 @@ from control_plane_support import move_database, query_value
 
 from support.cluster import BIN_DIRECTORY, wait_until
 from upgrade.installation import install_programs, replace_compute
-from upgrade.test_rolling_upgrade import DATABASE_NAME, OLD_DIRECTORY, MixedCluster, pytestmark  # noqa: F401
+from upgrade.test_earlier_releases import DATABASE_NAME, OLD_DIRECTORY, MixedCluster, pytestmark  # noqa: F401
 
 DIRECTORIES = {"old": OLD_DIRECTORY, "new": BIN_DIRECTORY}
 

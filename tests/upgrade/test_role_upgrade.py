@@ -4,7 +4,7 @@ import psycopg
 import pytest
 
 from support.cluster import BIN_DIRECTORY
-from upgrade.test_rolling_upgrade import (  # noqa: F401
+from upgrade.test_earlier_releases import (  # noqa: F401
     FORMAT_2_DIRECTORY,
     OLD_DIRECTORY,
     MixedCluster,

@@ -1,4 +1,4 @@
-"""The procedure of docs/upgrading.md, from the programs of earlier releases to this build."""
+"""The procedure of docs/upgrading.md, from the programs of the previous release to this build."""
 
 import contextlib
 import os
@@ -16,18 +16,11 @@ from history.cluster_control import COMPUTE, ClusterControl
 from history.onsale import OnSale
 from history.records import Round
 from support.cluster import BIN_DIRECTORY, Cluster, wait_until
+from support.releases import PREVIOUS_DIRECTORY, needs_previous_release
 from upgrade.installation import install_programs, replace_compute
 
-pytestmark = pytest.mark.skipif(
-    not {"TUSKER_OLD_BIN_DIR", "TUSKER_FORMAT_2_BIN_DIR", "TUSKER_FORMAT_3_BIN_DIR"} <= os.environ.keys(),
-    reason="the variables of docs/upgrading.md do not name the earlier releases",
-)
+pytestmark = needs_previous_release
 
-OLD_DIRECTORY = Path(os.environ.get("TUSKER_OLD_BIN_DIR", "")).resolve()
-# ce991b7, whose computes have an earlier transaction format.
-FORMAT_2_DIRECTORY = Path(os.environ.get("TUSKER_FORMAT_2_BIN_DIR", "")).resolve()
-# 3571bf99, which is 0.2.0.
-FORMAT_3_DIRECTORY = Path(os.environ.get("TUSKER_FORMAT_3_BIN_DIR", "")).resolve()
 ONSALE_RATE = float(os.environ.get("TUSKER_ONSALE_RATE", 1500))
 ONSALE_SESSION_COUNT = int(os.environ.get("TUSKER_ONSALE_SESSIONS", 500))
 ONSALE_SECONDS = float(os.environ.get("TUSKER_ONSALE_SECONDS", 60))
@@ -37,7 +30,7 @@ DATABASE_NAME = "tickets"
 class MixedCluster(Cluster):
     """Starts with the programs of `bin_directory`, and with one database."""
 
-    def __init__(self, *up_arguments, bin_directory=OLD_DIRECTORY):
+    def __init__(self, *up_arguments, bin_directory=PREVIOUS_DIRECTORY):
         super().__init__(*up_arguments, bin_directory=bin_directory)
         self.url = self.create_database(DATABASE_NAME)
         self.control = ClusterControl(self, DATABASE_NAME)
@@ -119,15 +112,14 @@ def upgrade_storage_nodes(cluster, has_faults):
 
 
 @pytest.mark.parametrize("has_faults", [False, True])
-@pytest.mark.parametrize("old_directory", [OLD_DIRECTORY, FORMAT_3_DIRECTORY], ids=["c96bea4", "3571bf99"])
 @pytest.mark.timing
 @pytest.mark.heavy
-def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_faults, old_directory):
+def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_faults):
     def print_progress(step):
         print(f"{step} were upgraded after {time.monotonic() - start_time:.1f} s")
 
     flags = ["--compute-hosts", "2", "--controllers", "2", "--gateways", "5"]
-    with MixedCluster(*flags, bin_directory=old_directory) as cluster:
+    with MixedCluster(*flags) as cluster:
         cluster.run("node", "stop", "gateway-5")
         old_gateways = [f"gateway-{number}" for number in range(1, 5)]
         record = Round(number=1, seed=0, account_count=0)
@@ -144,7 +136,7 @@ def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_fau
                 cluster.restart_node(name)
             cluster.bin_directory = BIN_DIRECTORY
             print_progress("the controllers and agents")
-            assert cluster.get_release_directory(COMPUTE) == old_directory
+            assert cluster.get_release_directory(COMPUTE) == PREVIOUS_DIRECTORY
             cluster.run("upgrade")
             assert cluster.get_release_directory(COMPUTE) == BIN_DIRECTORY
             print_progress("the computes")
@@ -164,90 +156,11 @@ def test_upgrade_at_the_peak_of_an_onsale_fails_no_transaction(tmp_path, has_fau
         cluster.run("db", "verify", DATABASE_NAME)
 
 
-def query_upper_case(url):
-    with psycopg.connect(url) as connection:
-        return connection.execute("SELECT upper('é')").fetchone()[0]
-
-
-def test_database_of_an_upgraded_host_never_goes_to_an_old_one():
-    with MixedCluster("--compute-hosts", "2", "--gateways", "2", bin_directory=FORMAT_2_DIRECTORY) as cluster:
-        with psycopg.connect(cluster.url) as connection:  # An empty database would take the new locale.
-            connection.execute("CREATE TABLE t (name text)")
-        cluster.run("db", "move", DATABASE_NAME, "--host", "agent-2")
-        upgrade_storage_nodes(cluster, has_faults=False)
-        for name in ("controller-1", "agent-1"):
-            cluster.restart_node(name)
-        cluster.bin_directory = BIN_DIRECTORY
-        new_urls = [cluster.create_database(name) for name in ("a", "b", "c")]
-        with run_stateful_session(cluster.url, key=1):
-            cluster.run("db", "move", DATABASE_NAME, "--host", "agent-1")
-            for command in (["db", "move", DATABASE_NAME, "--host", "agent-2"], ["upgrade"]):
-                with pytest.raises(RuntimeError, match="older release"):
-                    cluster.run(*command)
-
-        def list_hosts():
-            return {database["host"] for database in cluster.run_json("db", "list")["databases"]}
-
-        cluster.run("node", "stop", "agent-1")
-        cluster.restart_node("controller-1")  # It has never had a connection to agent-1.
-        time.sleep(6)
-        assert list_hosts() == {"agent-1"}
-        cluster.restart_node("agent-2")
-        wait_until(lambda: list_hosts() == {"agent-2"})
-        assert query_upper_case(cluster.url) == "É"
-        assert [query_upper_case(url) for url in new_urls] == ["É"] * 3
-
-
-def test_old_compute_refuses_a_database_that_a_new_one_has_opened(tmp_path):
-    def install_compute(bin_directory):
-        replace_compute(bin_directory, tmp_path)
-        cluster.control.refresh()
-        cluster.control.kill([COMPUTE])
-
-    install_programs(FORMAT_2_DIRECTORY, tmp_path)
-    with MixedCluster("--gateways", "1", bin_directory=tmp_path) as cluster:
-        with contextlib.closing(psycopg.connect(cluster.url)) as connection:
-            connection.execute("CREATE TABLE t AS SELECT 1 AS n FROM generate_series(1, 10000)")
-            connection.commit()
-            connection.execute("UPDATE t SET n = 2")  # The new compute has to roll this back.
-            with psycopg.connect(cluster.url) as other_connection:
-                other_connection.execute("CREATE TABLE later_commit (n int)")
-            install_compute(BIN_DIRECTORY)
-        with psycopg.connect(cluster.url) as connection:
-            connection.execute("ALTER TABLE t ALTER n SET (counter = true)")
-        install_compute(FORMAT_2_DIRECTORY)
-        (log_path,) = cluster.data_directory.glob("nodes/*/data/computes/*/log")
-        wait_until(lambda: "transaction format version 3" in log_path.read_text())
-        with pytest.raises(psycopg.OperationalError):
-            psycopg.connect(cluster.url, connect_timeout=2)
-        install_compute(BIN_DIRECTORY)
-        with psycopg.connect(cluster.url) as connection:
-            assert connection.execute("SELECT sum(n) FROM t").fetchone() == (10000,)
-
-
-def test_new_gateway_serves_an_old_compute_and_its_successor():
-    with MixedCluster("--gateways", "1") as cluster:
-        for name in ("controller-1", "agent-1", "gateway-1"):
-            cluster.restart_node(name)
-        cluster.bin_directory = BIN_DIRECTORY
-        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
-            psycopg.connect(cluster.url, user="unknown")
-        with run_stateful_session(cluster.url, key=1), psycopg.connect(cluster.url) as connection:
-            assert connection.execute(f"SELECT length('{'x' * 8000}')").fetchone() == (8000,)
-            connection.commit()
-            assert cluster.get_release_directory(COMPUTE) == OLD_DIRECTORY
-            cluster.run("upgrade")
-            connection.execute("CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'")
-            assert connection.execute("SELECT get_one()").fetchone() == (1,)
-
-
-@pytest.mark.parametrize("old_directory", [OLD_DIRECTORY, FORMAT_3_DIRECTORY], ids=["c96bea4", "3571bf99"])
-def test_every_setting_of_an_old_session_survives(old_directory):
+def test_every_setting_of_an_old_session_survives():
     def read_settings():
         return [connection.execute("SELECT current_setting(%s)", [name]).fetchone() for name in names]
 
-    with (MixedCluster("--gateways", "1", bin_directory=old_directory) as cluster,
-          psycopg.connect(cluster.url) as connection):
+    with MixedCluster("--gateways", "1") as cluster, psycopg.connect(cluster.url) as connection:
         connection.autocommit = True
         connection.execute("SET app.tenant = 'a'; CREATE SEQUENCE s START 7; SELECT nextval('s')")
         names = ["app.tenant"]
@@ -264,3 +177,26 @@ def test_every_setting_of_an_old_session_survives(old_directory):
         assert cluster.get_release_directory(COMPUTE) == BIN_DIRECTORY
         assert read_settings() == expected_settings
         assert connection.execute("SELECT currval('s'), nextval('s') > 7").fetchone() == (7, True)
+
+
+@pytest.mark.parametrize("gateway_directory", [PREVIOUS_DIRECTORY, BIN_DIRECTORY], ids=["old", "new"])
+def test_sessions_survive_crashes_of_an_old_and_a_new_compute(tmp_path, gateway_directory):
+    install_programs(BIN_DIRECTORY, tmp_path)
+    replace_compute(PREVIOUS_DIRECTORY, tmp_path)
+    (tmp_path / "tusker-gateway").unlink()
+    (tmp_path / "tusker-gateway").symlink_to(gateway_directory / "tusker-gateway")
+    with (MixedCluster("--gateways", "1", bin_directory=tmp_path) as cluster,
+          psycopg.connect(cluster.url, autocommit=True) as idle):
+        idle.execute("CREATE TABLE items (id int)")
+        for index, next_directory in enumerate([PREVIOUS_DIRECTORY, BIN_DIRECTORY, BIN_DIRECTORY]):
+            with psycopg.connect(cluster.url, autocommit=True) as writer:
+                idle.execute(f"SET app.tenant = {index}; INSERT INTO items VALUES (1)")
+                writer.execute("BEGIN; INSERT INTO items VALUES (2)")
+                replace_compute(next_directory, tmp_path)
+                pid = cluster.signal_compute(DATABASE_NAME)
+                wait_until(lambda: (status := cluster.get_database_status(DATABASE_NAME))["state"] == "ready"
+                           and status["pid"] not in (None, pid))
+                assert idle.execute("SHOW app.tenant").fetchone() == (str(index),)
+                with pytest.raises(psycopg.errors.SerializationFailure):
+                    writer.execute("COMMIT")
+                assert idle.execute("SELECT sum(id) FROM items").fetchone() == (index + 1,)

@@ -4,7 +4,7 @@ import psycopg
 import pytest
 
 from upgrade.restart import open_upgraded_database
-from upgrade.test_rolling_upgrade import OLD_DIRECTORY, pytestmark  # noqa: F401
+from upgrade.test_earlier_releases import OLD_DIRECTORY, pytestmark  # noqa: F401
 
 
 def test_index_on_routine_with_nullif_is_rebuilt():

@@ -7,17 +7,17 @@ import psycopg
 import pytest
 
 from support.cluster import wait_until
-from upgrade import test_rolling_upgrade
-from upgrade.test_rolling_upgrade import DATABASE_NAME, OLD_DIRECTORY, MixedCluster
+from upgrade import test_earlier_releases
+from upgrade.test_earlier_releases import DATABASE_NAME, OLD_DIRECTORY, MixedCluster
 
-pytestmark = test_rolling_upgrade.pytestmark
+pytestmark = test_earlier_releases.pytestmark
 
 
 def test_an_old_agent_starts_no_writer_from_the_files_of_a_standby():
     with MixedCluster("--compute-hosts", "2") as cluster:
         for node in cluster.get_nodes("controller") + cluster.get_nodes("agent"):
             cluster.restart_node(node["name"])
-        cluster.bin_directory = test_rolling_upgrade.BIN_DIRECTORY
+        cluster.bin_directory = test_earlier_releases.BIN_DIRECTORY
         wait_until(lambda: not cluster.run("db", "resize", DATABASE_NAME, "--min-replicas=1",
                                            check=False).returncode)
         read_only_url = cluster.run("db", "url", DATABASE_NAME, "--read-only").stdout.strip()

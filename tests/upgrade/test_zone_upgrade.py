@@ -3,7 +3,7 @@
 import collections
 
 from support.cluster import BIN_DIRECTORY, Cluster, wait_until
-from upgrade.test_rolling_upgrade import FORMAT_2_DIRECTORY, pytestmark  # noqa: F401
+from upgrade.test_earlier_releases import FORMAT_2_DIRECTORY, pytestmark  # noqa: F401
 
 
 def test_copies_leave_a_zone_that_has_two_spellings():
