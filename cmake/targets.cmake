@@ -1,4 +1,19 @@
-# tusker_library(NAME [DEPENDS library...] [PROGRAM name] [TEST_DEPENDS library...])
+# tusker_add_test(PROGRAM SHARD_COUNT): registers a test program, whose shards run in parallel and start first.
+function(tusker_add_test program shard_count)
+  set(command ${PROJECT_SOURCE_DIR}/scripts/run_cached.sh $<TARGET_FILE:${program}>)
+  if(NOT shard_count)
+    add_test(NAME ${program} COMMAND ${command})
+    return()
+  endif()
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${program}_${index} COMMAND ${command})
+    set_tests_properties(${program}_${index} PROPERTIES COST 1000
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
+# tusker_library(NAME [DEPENDS library...] [PROGRAM name] [TEST_DEPENDS library...] [TEST_SHARDS count])
 #
 # Declares the targets of the current directory and its subdirectories:
 #   main.cc                the program PROGRAM
@@ -7,7 +22,7 @@
 #   testing/*.cc           the library NAME_testing, for the tests of this and later directories
 #   every other *.cc       the library NAME
 function(tusker_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 argument "" "PROGRAM" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "PROGRAM;TEST_SHARDS" "DEPENDS;TEST_DEPENDS")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
   set(test_sources ${sources})
   set(benchmark_sources ${sources})
@@ -49,7 +64,7 @@ function(tusker_library name)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE ${test_libraries} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    tusker_add_test(${name}_test "${argument_TEST_SHARDS}")
   endif()
   if(benchmark_sources AND NOT TUSKER_SANITIZER)
     add_executable(${name}_benchmark ${benchmark_sources})

@@ -1,21 +1,32 @@
 """Fixtures. TUSKER_BIN_DIR selects the build, and TUSKER_KEEP_DATA=1 keeps the clusters' directories."""
 
 import contextlib
+import os
+import tempfile
 
 import psycopg
 import pytest
 
+from support import evidence, pass_cache, scheduling
 from support.cluster import Cluster
 from support.postgresql import PostgreSql
 
+# Their clusters are stopped, damaged and upgraded in ways that involve etcd and a real file system.
+FAULT_DIRECTORIES = {"fault", "formats", "history", "upgrade"}
+DISK_DIRECTORIES = {"fault", "formats"}
 
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    """Starts the heavy tests first, and sends those that share a module's fixture to one worker."""
-    items.sort(key=lambda item: item.get_closest_marker("heavy") is None)
-    for item in items:
-        if any(fixtures[-1].scope == "module" for fixtures in item._fixtureinfo.name2fixturedefs.values()):
-            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+def pytest_configure(config):
+    config.pluginmanager.register(evidence.EvidencePlugin())
+    config.pluginmanager.register(scheduling.SchedulingPlugin(config))
+    config.pluginmanager.register(pass_cache.PassCachePlugin(config))
+
+
+@pytest.fixture(autouse=True)
+def select_file_system(request, monkeypatch):
+    """TMPDIR may be a tmpfs. The private clusters of tests that need a disk go to /var/tmp."""
+    if request.path.parent.name in DISK_DIRECTORIES or request.node.get_closest_marker("disk"):
+        monkeypatch.setattr(tempfile, "tempdir", os.environ.get("TUSKER_DISK_DIR", "/var/tmp"))
 
 
 @pytest.fixture(scope="session")
@@ -26,10 +37,16 @@ def cluster():
 
 
 @pytest.fixture
-def start_cluster():
-    """Starts private clusters: start_cluster(*flags_of_tusker_up)."""
+def start_cluster(request):
+    """Starts private clusters: start_cluster(*flags_of_tusker_up).
+
+    They have one member of etcd, unless the test injects faults or its module mentions etcd.
+    """
+    path = request.path
+    is_about_etcd = path.parent.name in FAULT_DIRECTORIES or "etcd" in path.read_text().lower()
+    etcd_flags = () if is_about_etcd else ("--etcd-members", "1")
     with contextlib.ExitStack() as stack:
-        yield lambda *up_arguments: stack.enter_context(Cluster(*up_arguments))
+        yield lambda *up_arguments: stack.enter_context(Cluster(*etcd_flags, *up_arguments))
 
 
 @contextlib.contextmanager

@@ -130,6 +130,10 @@ LocalCluster LocalCluster::Configure(const std::string& directory, LocalSettings
   if (const std::optional<LocalSettings> old = LoadSettings(directory)) {
     if (settings.port != old->port)
       throw std::runtime_error(fmt::format("the cluster in {} uses port {}", directory, old->port));
+    if (settings.etcd_member_count != old->etcd_member_count) {
+      throw std::runtime_error(fmt::format("the cluster in {} was created with --etcd-members {}", directory,
+                                           old->etcd_member_count));
+    }
     if (settings.storage_node_count < old->storage_node_count ||
         settings.compute_host_count < old->compute_host_count ||
         settings.gateway_count < old->gateway_count || settings.controller_count < old->controller_count) {

@@ -13,8 +13,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kEtcdMemberCount = 3;
-
 // Offsets from the client port. A node takes consecutive ports: its own, then metrics.
 constexpr int kControllerPortOffset = 1;  // The API comes third.
 constexpr int kEtcdPortOffset = 10;       // Peers instead of metrics.
@@ -28,7 +26,7 @@ class LayoutBuilder {
       : root_(root_directory), settings_(settings) {}
 
   std::vector<LocalNode> Build() && {
-    for (int index = 0; index < kEtcdMemberCount; ++index) AddEtcdMember(index);
+    for (int index = 0; index < settings_.etcd_member_count; ++index) AddEtcdMember(index);
     for (int index = 0; index < settings_.controller_count; ++index) AddController(index);
     for (int index = 0; index < settings_.storage_node_count; ++index) AddStorageNode(index);
     for (int index = 0; index < settings_.gateway_count; ++index) AddGateway(index);
@@ -99,7 +97,7 @@ class LayoutBuilder {
   void AddEtcdMember(int index) {
     LocalNode& node = AddNode("etcd", index, index, kEtcdPortOffset + 2 * index, settings_.storage_cpus);
     std::vector<std::string> members;
-    for (int member = 0; member < kEtcdMemberCount; ++member) {
+    for (int member = 0; member < settings_.etcd_member_count; ++member) {
       members.push_back(
           fmt::format("etcd-{}=https://{}", member + 1, GetAddress(kEtcdPortOffset + 2 * member + 1)));
     }

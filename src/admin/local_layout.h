@@ -24,6 +24,7 @@ struct LocalSettings {
   int compute_host_count = 1;
   int gateway_count = 0;
   int controller_count = 1;
+  int etcd_member_count = 3;
   int host_budget_units = 0;  // Zero: the agent's default.
   std::string compute_cpus;
   std::string storage_cpus;
@@ -36,7 +37,8 @@ struct LocalSettings {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, format_version, port, storage_node_count,
                                                 compute_host_count, gateway_count, controller_count,
                                                 host_budget_units, compute_cpus, storage_cpus, node_flags,
-                                                round_trip_ms, archive_directory, s3_flags, data_key_path)
+                                                round_trip_ms, archive_directory, s3_flags, data_key_path,
+                                                etcd_member_count)
 
 struct LocalNode {
   std::string name;

@@ -91,6 +91,7 @@ void AddUpCommand(CLI::App& app, Context& context) {
   add_integer("--gateways", "gateway_count", 1, admin::kMaxLocalGatewayCount,
               "Each holds 16,000 sessions (4 to 6)");
   add_integer("--controllers", "controller_count", 1, admin::kMaxControllerCount, "One leads at a time (1)");
+  add_integer("--etcd-members", "etcd_member_count", 1, 3, "Fixed when the cluster is created (3)");
   add_integer("--host-units", "host_budget_units", 1, 1 << 20,
               "Each host's budget (what its CPUs and memory can back)");
   const auto location = std::make_shared<storage::ArchiveLocation>();

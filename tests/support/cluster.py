@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
+from support import evidence
 from support.ports import PortBlock
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -34,11 +35,13 @@ def wait_until(
     get_result: Callable[[], Result], timeout_seconds: float = 30, description: str = ""
 ) -> Result:
     """Polls until `get_result` returns something true, and returns that."""
-    deadline = time.monotonic() + timeout_seconds
+    start_time = time.monotonic()
+    deadline = start_time + timeout_seconds
     while not (result := get_result()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"not true within {timeout_seconds} s: {description or get_result}")
         time.sleep(0.05)
+    evidence.record_wait(time.monotonic() - start_time, timeout_seconds)
     return result
 
 
@@ -77,19 +80,23 @@ class Cluster:
         self.port = self._ports.first_port
         self.data_directory = Path(tempfile.mkdtemp(prefix="tusker-test-"))
         self.crash_reports: list[str] = []
+        evidence.data_directories.add(self.data_directory)
         budget = [] if "--host-units" in up_arguments else ["--host-units", "1024"]
         try:
             if archive:
                 subprocess.run(["tar", "-xof", archive, "-C", self.data_directory], check=True)
             self.run("up", "--port", self.port, *budget, *up_arguments)
         except BaseException:
+            evidence.save_logs(self.data_directory)
             self.close()
             raise
 
     def __enter__(self) -> "Cluster":
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        if error_type:
+            evidence.save_logs(self.data_directory)
         self.close()
 
     def make_command(self, *arguments: object) -> list[str]:
@@ -146,7 +153,7 @@ class Cluster:
         return pid
 
     def _collect_crash_reports(self) -> None:
-        for pattern in ("nodes/*/log", "nodes/*/data/computes/*/log"):
+        for pattern in evidence.LOG_PATTERNS:
             for path in self.data_directory.glob(pattern):
                 try:
                     text = path.read_text(errors="replace")
@@ -160,6 +167,9 @@ class Cluster:
     def close(self) -> None:
         self.run("down", check=False)
         self._collect_crash_reports()
+        if self.crash_reports:
+            evidence.save_logs(self.data_directory)
+        evidence.data_directories.discard(self.data_directory)
         if not os.environ.get("TUSKER_KEEP_DATA"):
             shutil.rmtree(self.data_directory)
         self._ports.release()
