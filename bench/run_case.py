@@ -52,7 +52,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", action="store_true",
                         help="list each kind of thread's CPU time, run queue time and wake-ups at the peak")
     parser.add_argument("--breakdown", action="store_true",
-                        help="list the waits, the latencies of each node, and the machine's load at the peak")
+                        help="list the waits, the latencies of each node, and the machine's load at the\n"
+                             "peak, or during each wave")
     parser.add_argument("--output", type=Path, help="write the report to this JSON file")
     parser.add_argument("case", nargs="+", help="the arguments of `tusker bench`")
     return parser.parse_args()
@@ -169,6 +170,7 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
     peak_second_count = 0
     thread_samples = []
     breakdown_samples = []
+    wave_sampler = time_breakdown.WaveSampler()
     metrics_addresses = time_breakdown.list_metrics_addresses(arguments.client, arguments.data_dir)
     with report_path.open("w") as report_file:
         client = subprocess.Popen(command, stdout=report_file, stderr=subprocess.PIPE, text=True,
@@ -187,6 +189,8 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
             is_sample_due = match[1] == "peak" and peak_second_count % BREAKDOWN_INTERVAL_SECONDS == 1
             if arguments.breakdown and is_sample_due:
                 breakdown_samples.append(time_breakdown.take_sample(metrics_addresses))
+            if arguments.breakdown:
+                wave_sampler.observe_second(match[1], metrics_addresses)
             if peak_second_count == arguments.profile and profiler is None:
                 profiler = subprocess.Popen(
                     ["perf", "record", "-q", "-a", "-e", "cpu-clock", "-F", "1000", "-o", perf_path,
@@ -212,6 +216,9 @@ def run_case(arguments: argparse.Namespace, environment: dict[str, str]) -> int:
         print_thread_times(thread_samples[0], thread_samples[1], last_second - first_second)
     if len(breakdown_samples) >= 2:
         time_breakdown.print_breakdown(breakdown_samples[0], breakdown_samples[-1])
+    for number, (first, last) in enumerate(wave_sampler.waves, 1):
+        print(f"wave {number}:")
+        time_breakdown.print_breakdown(first, last)
     if profiler is not None:
         profiler.wait()
         print_profile(perf_path)

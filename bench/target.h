@@ -26,10 +26,13 @@ struct BenchOptions {
   double time_scale = 1;  // Multiplies the duration of each phase.
   int ramp_seconds = 0;
   int peak_seconds = 0;
-  int64_t data_bytes = 0;             // Replaces the 4 GB of the full scale. The hot set stays the same.
+  int64_t data_bytes = 0;             // Replaces the 4 GB of the full scale.
+  int64_t hot_bytes = 0;              // Replaces the hot set by one of this size, which is mostly buyers.
+  std::vector<int> pauses_seconds;    // Between the waves of a presale.
   std::string style = "interactive";  // See kApplicationStyles.
   bool declares_counter = false;
   bool is_scheduled = false;
+  bool skips_schedule = false;
   bool skips_clone = false;
   double max_p99_ms = 0;
   int max_step_count = 12;

@@ -45,6 +45,24 @@ def take_sample(addresses: dict[str, str]) -> Sample:
     return Sample(time.monotonic(), counters)
 
 
+class WaveSampler:
+    """Collects a sample from just before each wave of a presale, and one from just after it."""
+
+    def __init__(self) -> None:
+        self.waves: list[tuple[Sample, Sample]] = []
+        self._last_sample: Sample | None = None
+        self._last_phase = ""
+
+    def observe_second(self, phase: str, addresses: dict[str, str]) -> None:
+        has_wave_ended = self._last_phase == "wave" and phase != "wave"
+        self._last_phase = phase
+        if phase == "pause" or has_wave_ended:
+            sample = take_sample(addresses)
+            if has_wave_ended and self._last_sample is not None:
+                self.waves.append((self._last_sample, sample))
+            self._last_sample = sample
+
+
 def print_breakdown(first: Sample, last: Sample) -> None:
     def get_increases(node: str, name: str) -> dict[str, float]:
         return {key[2]: value - first.counters.get(key, 0) for key, value in last.counters.items()

@@ -53,6 +53,9 @@ class Application {
   explicit Application(NamedLatencies& latencies) : latencies_(latencies) {}
   virtual ~Application() = default;
 
+  // Makes the default reads access the buyer's account too, as the foreign keys of holds and checkouts do.
+  // Seat maps then need ReadSeatMapAsBuyer. Call it before ListStatements.
+  void EnableBuyerReads() { reads_buyers_ = true; }
   // Runs once before the load, on one machine.
   virtual void CreateSchemaObjects(Connection& /*connection*/) const {}
   virtual NamedStatements ListStatements() const = 0;
@@ -61,13 +64,16 @@ class Application {
   // The first column is the seat number.
   virtual QueryResult ReadSeatMap(TransactionContext& context, int64_t section_id, int64_t first_seat,
                                   int64_t last_seat);
+  // Has no rows unless the account has the expected email address.
+  QueryResult ReadSeatMapAsBuyer(TransactionContext& context, int64_t section_id, int64_t first_seat,
+                                 int64_t last_seat, int64_t customer_id);
   virtual OrderContents ReadOrder(TransactionContext& context, int64_t order_id);
   // Each of these is a whole transaction. Returns the numbers of the seats that the cart got.
   virtual std::vector<int> HoldSeats(TransactionContext& context, const Cart& cart, int64_t seat_count) = 0;
   virtual void CheckOut(TransactionContext& context, const Cart& cart, Checkout& checkout) = 0;
 
  protected:
-  static NamedStatements ListReadStatements();
+  NamedStatements ListReadStatements() const;
   static std::vector<int> ReadSeatNumbers(const QueryResult& result);
   static std::string FormatArray(const std::vector<int>& values);
   // An SQL expression for the end of a hold that starts now.
@@ -78,6 +84,9 @@ class Application {
                               std::initializer_list<std::string> parameters = {});
 
   NamedLatencies& latencies_;
+
+ private:
+  bool reads_buyers_ = false;
 };
 
 // `style` is one of kApplicationStyles.

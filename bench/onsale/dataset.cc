@@ -19,6 +19,13 @@ constexpr int kVenueCount = 500;
 // has left.
 constexpr double kSeatsPerTransaction = 0.15 * 3.5 * 1.2;
 
+// Measured with pg_relation_size. An order includes its index entry and its tickets.
+constexpr int64_t kBytesPerCustomer = 194;
+constexpr int64_t kBytesPerPastOrder = 391;
+constexpr int64_t kBytesPerSection = 82 * kSeatsPerSection;
+// Past order N belongs to a customer whose id is near this times N, modulo the number of customers.
+constexpr int64_t kCustomersPerPastOrder = 2;
+
 constexpr char kSchema[] = R"(
 CREATE TABLE venues (id int PRIMARY KEY, name text NOT NULL, city text NOT NULL);
 CREATE TABLE events (id int PRIMARY KEY, venue_id int NOT NULL, name text NOT NULL, starts_at timestamptz NOT NULL);
@@ -112,7 +119,8 @@ void AppendCustomer(int64_t id, std::string& output) {
 void AppendOrder(int64_t id, int64_t customer_count, std::string& output) {
   const int64_t section_id = (id - 1) / kOrdersPerPastSection + 1;
   // Customers buy soon after they sign up, so ids correlate.
-  const int64_t customer_id = (2 * id + static_cast<int64_t>(HashInteger(id) % 5000)) % customer_count + 1;
+  const int64_t customer_id =
+      (kCustomersPerPastOrder * id + static_cast<int64_t>(HashInteger(id) % 5000)) % customer_count + 1;
   fmt::format_to(std::back_inserter(output),
                  FMT_COMPILE("{}\t{}\t{}\t{}\t{}\tpayment-{:016x}\t2026-06-01 10:00+00\n"), id, customer_id,
                  section_id, kTicketsPerPastOrder, kTicketsPerPastOrder * GetPriceCents(section_id),
@@ -204,7 +212,39 @@ void DeclareCounter(Connection& connection, bool is_counter) {
   }
 }
 
+// Fills `hot_bytes` with the sections on sale, the first customers, and their orders.
+void ChooseBuyers(int64_t hot_bytes, DatasetShape& shape) {
+  const int64_t seat_bytes = shape.on_sale_section_count * kBytesPerSection;
+  const int64_t max_bytes =
+      seat_bytes + shape.customer_count * kBytesPerCustomer + shape.GetPastOrderCount() * kBytesPerPastOrder;
+  if (hot_bytes < seat_bytes + kMiB || hot_bytes > max_bytes) {
+    throw std::runtime_error(fmt::format("--hot-mib must be from {} to {} at this --scale and --data-mib",
+                                         seat_bytes / kMiB + 2, max_bytes / kMiB));
+  }
+  const int64_t buyer_bytes = hot_bytes - seat_bytes;
+  shape.reads_buyers = true;
+  shape.hot_customer_count = std::min(
+      shape.customer_count, buyer_bytes / (kBytesPerCustomer + kBytesPerPastOrder / kCustomersPerPastOrder));
+  shape.hot_order_count =
+      std::min(shape.GetPastOrderCount(),
+               (buyer_bytes - shape.hot_customer_count * kBytesPerCustomer) / kBytesPerPastOrder);
+}
+
 }  // namespace
+
+std::string MakeEmailAddress(int64_t customer_id) {
+  return fmt::format("customer{}@example.com", customer_id);
+}
+
+IdRange DatasetShape::GetHotCustomerIds() const {
+  const int64_t last_id = reads_buyers ? hot_customer_count : customer_count;
+  return {last_id - hot_customer_count + 1, last_id};
+}
+
+IdRange DatasetShape::GetHotOrderIds() const {
+  const int64_t last_id = reads_buyers ? hot_order_count : GetPastOrderCount();
+  return {last_id - hot_order_count + 1, last_id};
+}
 
 DatasetShape DatasetShape::ForScale(bool is_full_scale, int64_t data_bytes) {
   if (data_bytes != 0 && data_bytes < 768 * kMiB)
@@ -222,6 +262,7 @@ DatasetShape DatasetShape::ForOptions(const BenchOptions& options) {
   DatasetShape shape = ForScale(options.is_full_scale, options.data_bytes);
   shape.has_surrogate_keys = options.style == "surrogate-keys";
   shape.declares_counter = options.declares_counter;
+  if (options.hot_bytes > 0) ChooseBuyers(options.hot_bytes, shape);
   return shape;
 }
 
@@ -259,16 +300,18 @@ Dataset PrepareDataset(const std::string& url, const DatasetShape& shape, double
 
 std::string MakePrewarmSql(const Dataset& dataset) {
   const DatasetShape& shape = dataset.shape;
+  const IdRange customers = shape.GetHotCustomerIds();
+  const IdRange orders = shape.GetHotOrderIds();
   return fmt::format(
       "SELECT count(label) FROM seats WHERE section_id BETWEEN {0} AND {1};\n"
       "SELECT count(name) FROM sections;\n"
       "SELECT count(name) FROM events;\n"
-      "SELECT count(name) FROM customers WHERE id > {2};\n"
+      "SELECT count(name) FROM customers WHERE id BETWEEN {2} AND {5};\n"
+      "SELECT count(*) FROM orders WHERE customer_id BETWEEN {2} AND {5};\n"
       "SELECT count(total_cents) FROM orders WHERE id BETWEEN {3} AND {4};\n"
       "SELECT count(barcode) FROM tickets WHERE order_id BETWEEN {3} AND {4};\n",
       dataset.first_new_section_id, dataset.first_new_section_id + shape.on_sale_section_count,
-      shape.customer_count - shape.hot_customer_count, shape.GetPastOrderCount() - shape.hot_order_count,
-      shape.GetPastOrderCount());
+      customers.first_id, orders.first_id, orders.last_id, customers.last_id);
 }
 
 }  // namespace tusker::bench

@@ -1,5 +1,7 @@
 #include "bench/onsale/distributed_run.h"
 
+#include <absl/time/clock.h>
+
 #include "bench/load/machine_group.h"
 
 namespace tusker::bench {
@@ -23,7 +25,7 @@ void from_json(const json& input, OrderRecord& order) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, duration_seconds, start_rate, end_rate, end_session_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadPlan, phases, process_count, max_queue_delay_ns, machine_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetShape, customer_count, past_section_count, on_sale_section_count,
-                                   hot_customer_count, hot_order_count)
+                                   hot_customer_count, hot_order_count, reads_buyers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Dataset, shape, first_new_section_id, last_section_id, last_cart_id,
                                    last_order_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Second, session_count, completed_count, error_count, reads, writes,
@@ -47,8 +49,18 @@ LoadResult RunShare(const Target& target, LoadPlan plan, const MachineGroup& gro
 
 }  // namespace
 
-LoadResult LeadOnSale(const Target& target, LoadPlan plan, OnSaleWorkload& workload,
-                      const SecondObserver& observer) {
+void WaitUntilStartTime(const BenchOptions& options) {
+  if (!options.start_time) return;
+  const absl::Duration delay = *options.start_time - absl::Now();
+  if (delay < absl::ZeroDuration())
+    throw std::runtime_error("the data was ready only " + absl::FormatDuration(-delay) + " after --start-at");
+  io::SleepFor(absl::ToInt64Nanoseconds(delay));
+}
+
+LoadResult RunSale(const Target& target, LoadPlan plan, SaleWorkload& sale_workload,
+                   const SecondObserver& observer) {
+  if (plan.machine_count == 1) return RunLoad(target, plan, sale_workload, observer);
+  auto& workload = dynamic_cast<OnSaleWorkload&>(sale_workload);
   const json job = {{"plan", plan}, {"dataset", workload.GetDataset()}, {"style", workload.GetStyle()}};
   const MachineGroup group = MachineGroup::Lead(target.GetUrl(), plan.machine_count, job.dump());
   LoadResult result = RunShare(target, std::move(plan), group, workload, observer);

@@ -6,9 +6,13 @@
 
 namespace tusker::bench {
 
-// In place of RunLoad. Afterwards `workload` has the records of every machine.
-LoadResult LeadOnSale(const Target& target, LoadPlan plan, OnSaleWorkload& workload,
-                      const SecondObserver& observer);
+// RunLoad, as the leader of `plan.machine_count` machines. Several need an OnSaleWorkload, which afterwards
+// has the records of every machine.
+LoadResult RunSale(const Target& target, LoadPlan plan, SaleWorkload& sale_workload,
+                   const SecondObserver& observer);
+
+// Sleeps until --start-at, if it was given. Throws if that time has passed.
+void WaitUntilStartTime(const BenchOptions& options);
 
 // `tusker bench join`: runs a share of the on-sale that another machine leads, and reports that share.
 Report JoinOnSale(const BenchOptions& options);

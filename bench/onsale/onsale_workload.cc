@@ -26,10 +26,14 @@ bool IsHoldUnexpired(int64_t hold_start_ns) {
   return io::GetMonotonicNs() - hold_start_ns < (kHoldSeconds - 1) * kSecond;
 }
 
-// Uniform over the last `hot_count` ids, except for the cold accesses.
-int64_t DrawId(TransactionContext& context, int64_t last_id, int64_t hot_count) {
-  return context.DrawUniform(context.DrawChance(kColdAccessProbability) ? 1 : last_id - hot_count + 1,
-                             last_id);
+// Uniform over `hot_ids`, except for the cold accesses, which are uniform over all ids up to `last_id`.
+int64_t DrawId(TransactionContext& context, int64_t last_id, IdRange hot_ids) {
+  return context.DrawChance(kColdAccessProbability) ? context.DrawUniform(1, last_id)
+                                                    : context.DrawUniform(hot_ids.first_id, hot_ids.last_id);
+}
+
+int64_t DrawCustomerId(TransactionContext& context, const DatasetShape& shape) {
+  return DrawId(context, shape.customer_count, shape.GetHotCustomerIds());
 }
 
 // For each new section, the one that takes its rank when it sells out, or zero. The sections are assigned in
@@ -77,6 +81,7 @@ OnSaleWorkload::OnSaleWorkload(const Dataset& dataset, double transaction_count,
       orders_(static_cast<size_t>(transaction_count) + 10000),
       popularity_(MakeZipfDistribution(dataset.shape.on_sale_section_count, kZipfExponent)),
       successor_ids_(PlanSuccessors(dataset, popularity_.probabilities())) {
+  if (dataset.shape.reads_buyers) application_->EnableBuyerReads();
   for (int rank = 0; rank < dataset.shape.on_sale_section_count; ++rank)
     on_sale_section_ids_[rank] = dataset.first_new_section_id + rank;
 }
@@ -147,7 +152,10 @@ void OnSaleWorkload::ShowSeatMap(TransactionContext& context) {
                                                        kSeatsPerSection - row_count + 1)
                                  : context.DrawUniform(0, kSeatsPerSection / row_count - 1) * row_count + 1;
   const int64_t last_seat = first_seat + row_count - 1;
-  const QueryResult seats = application_->ReadSeatMap(context, section_id, first_seat, last_seat);
+  const QueryResult seats = dataset_.shape.reads_buyers
+                                ? application_->ReadSeatMapAsBuyer(context, section_id, first_seat, last_seat,
+                                                                   DrawCustomerId(context, dataset_.shape))
+                                : application_->ReadSeatMap(context, section_id, first_seat, last_seat);
   if (seats.GetRowCount() != row_count || seats.GetInteger(0) != first_seat ||
       seats.GetInteger(row_count - 1) != last_seat) {
     throw WrongAnswer(fmt::format("the map of section {} from seat {} has {} rows", section_id, first_seat,
@@ -166,7 +174,7 @@ void OnSaleWorkload::LookUpOrder(TransactionContext& context) {
   const OrderRecord order = !own_order.empty()
                                 ? own_order.mapped()
                                 : OrderRecord{.id = DrawId(context, dataset_.shape.GetPastOrderCount(),
-                                                           dataset_.shape.hot_order_count),
+                                                           dataset_.shape.GetHotOrderIds()),
                                               .ticket_count = kTicketsPerPastOrder};
   const OrderContents contents = application_->ReadOrder(context, order.id);
   if (contents.ticket_row_count != order.ticket_count ||
@@ -180,7 +188,7 @@ void OnSaleWorkload::LookUpOrder(TransactionContext& context) {
 void OnSaleWorkload::HoldSeats(TransactionContext& context) {
   std::atomic<int64_t>& on_sale_id = on_sale_section_ids_[popularity_(context.random)];
   Cart cart{.id = dataset_.last_cart_id + 1 + counters_->cart_id_count++ * machine_count_ + machine_index_,
-            .customer_id = DrawId(context, dataset_.shape.customer_count, dataset_.shape.hot_customer_count),
+            .customer_id = DrawCustomerId(context, dataset_.shape),
             .section_id = on_sale_id,
             .hold_start_ns = io::GetMonotonicNs()};
   const int64_t requested_count = context.DrawUniform(1, kMaxSeatsPerHold);

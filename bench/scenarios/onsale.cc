@@ -1,4 +1,3 @@
-#include <absl/time/clock.h>
 #include <fmt/core.h>
 
 #include "bench/load/background_task.h"
@@ -74,24 +73,6 @@ int64_t ReadLogPosition(const std::string& url) {
   return (std::stoll(lsn, nullptr, 16) << 32) + std::stoll(lsn.substr(lsn.find('/') + 1), nullptr, 16);
 }
 
-void WaitUntilStartTime(const BenchOptions& options) {
-  if (!options.start_time) return;
-  const absl::Duration delay = *options.start_time - absl::Now();
-  if (delay < absl::ZeroDuration())
-    throw std::runtime_error("the data was ready only " + absl::FormatDuration(-delay) + " after --start-at");
-  io::SleepFor(absl::ToInt64Nanoseconds(delay));
-}
-
-void AddSizeFigures(const LoadPlan& plan, const LoadResult& result, Report& report) {
-  const int load_end_second = plan.GetStartSecond("after");
-  for (int second = load_end_second; second < static_cast<int>(result.seconds.size()); ++second) {
-    const int units = result.seconds[second].server.units;
-    if (units == 0 || units > kIdleUnits) continue;
-    report.AddFigure("seconds_to_shrink_to_2_units", second + 1 - load_end_second);
-    break;
-  }
-}
-
 // Offers each size more than it can serve, from a number of sessions that grows with the size.
 Report MeasureThroughputBySize(const BenchOptions& options) {
   constexpr int kOfferedRatePerUnit = 6000;
@@ -139,6 +120,10 @@ void ValidateOptions(const BenchOptions& options) {
     throw std::runtime_error("--variant " + options.variant + " excludes --machines");
   if (options.is_scheduled && (options.variant == "rates" || options.variant == "sizes"))
     throw std::runtime_error("--variant " + options.variant + " excludes --scheduled");
+  if (options.variant != "waves" && (options.skips_schedule || !options.pauses_seconds.empty()))
+    throw std::runtime_error("--no-schedule and --pauses need --variant waves");
+  if (options.hot_bytes > 0 && (options.style == "random-keys" || options.style.starts_with("orm-")))
+    throw std::runtime_error("--style " + options.style + " excludes --hot-mib");
 }
 
 void AddFaultFigures(const LoadResult& result, int fault_second, Report& report) {
@@ -214,9 +199,7 @@ LoadResult RunWithDisturbance(const Target& target, const BenchOptions& options,
     return options.is_full_scale || plan.machine_count > 1 || index < plan.GetStartSecond("after") + 2 ||
            !is_settled;
   };
-  LoadResult result = plan.machine_count > 1
-                          ? LeadOnSale(target, plan, dynamic_cast<OnSaleWorkload&>(workload), observe_second)
-                          : RunLoad(target, plan, workload, observe_second);
+  LoadResult result = RunSale(target, plan, workload, observe_second);
   if (fault) {
     fault->Join();
     AddFaultFigures(result, fault_second, report);
@@ -229,6 +212,7 @@ LoadResult RunWithDisturbance(const Target& target, const BenchOptions& options,
 Report RunOnSale(const BenchOptions& options) {
   ValidateOptions(options);
   if (options.variant == "sizes") return MeasureThroughputBySize(options);
+  if (options.variant == "waves") return RunPresale(options);
   if (options.variant == "rates") return RunRateSearch(options);
   const SaleParameters parameters(options);
   const LoadPlan plan = MakePlan(options);
@@ -277,7 +261,9 @@ Report RunOnSale(const BenchOptions& options) {
                       std::max<uint64_t>(result.Merge(0, INT32_MAX).completed_count, 1);
   report.AddFigure("per_transaction", cost);
   if (options.local_cluster) AddDiskFigures(target, report);
-  AddSizeFigures(plan, result, report);
+  if (const std::optional<int> seconds =
+          MeasureShrinkSeconds(result, plan.GetStartSecond("after"), kIdleUnits))
+    report.AddFigure("seconds_to_shrink_to_2_units", *seconds);
   AddSessionFigures(plan, result, report);
   if (options.variant == "overload") {
     report.AddFigure("seconds_until_p99_stays_under_10_ms",

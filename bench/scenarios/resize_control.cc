@@ -61,6 +61,23 @@ std::string CreateSchedule(const Target& target, int units, int load_seconds,
   return path + "/" + (id.is_string() ? id.get<std::string>() : id.dump());
 }
 
+void WaitUntilPrewarmed(const Target& target, int64_t timeout_ns) {
+  const std::string path = admin::ApiClient::GetDatabasePath(target.GetName()) + "/schedules";
+  for (const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns; io::GetMonotonicNs() < deadline_ns;
+       io::SleepFor(200 * kMillisecond)) {
+    bool has_finished = true;
+    const nlohmann::json schedules = target.GetApi().Call("GET", path).at("schedules");
+    for (const nlohmann::json& schedule : schedules) {
+      const nlohmann::json state = schedule.value("prewarm", nlohmann::json());
+      if (state == "failed")
+        throw std::runtime_error("prewarming failed: " + schedule.at("prewarm_error").dump());
+      has_finished &= state.is_null() || state == "succeeded";
+    }
+    if (has_finished) return;
+  }
+  throw std::runtime_error(fmt::format("prewarming did not finish within {} s", timeout_ns / kSecond));
+}
+
 int64_t GetTableBytes(const BenchOptions& options, int64_t small_scale_bytes) {
   if (!options.is_full_scale) return small_scale_bytes;
   return options.data_bytes > 0 ? options.data_bytes : 4 * kGiB;
@@ -74,12 +91,20 @@ double GetMeanWorkingSetMib(const LoadResult& result, int first_second, int end_
   return total_bytes / (end_second - first_second) / kMiB;
 }
 
-int MeasureRecoverySeconds(const LoadResult& result, int first_second, double limit_ms) {
+int MeasureRecoverySeconds(const LoadResult& result, int first_second, double limit_ms, int end_second) {
   int last_slow_second = first_second - 1;
-  for (int second = first_second; second < static_cast<int>(result.seconds.size()); ++second) {
+  for (int second = first_second; second < std::min<int>(end_second, std::ssize(result.seconds)); ++second) {
     if (result.seconds[second].GetAllLatencies().GetQuantileMs(0.99) > limit_ms) last_slow_second = second;
   }
   return last_slow_second + 1 - first_second;
+}
+
+std::optional<int> MeasureShrinkSeconds(const LoadResult& result, int first_second, int units) {
+  for (int second = first_second; second < std::ssize(result.seconds); ++second) {
+    const int present_units = result.seconds[second].server.units;
+    if (present_units > 0 && present_units <= units) return second + 1 - first_second;
+  }
+  return std::nullopt;
 }
 
 }  // namespace tusker::bench

@@ -1,6 +1,7 @@
 // What the resizing scenarios share.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,12 +40,18 @@ void CoolDown(const Target& target, int min_units, int max_units);
 inline constexpr int kPrewarmAllowanceSeconds = 10;
 // Returns the API path of the schedule, which takes effect at once and outlasts a load of `load_seconds`.
 std::string CreateSchedule(const Target& target, int units, int load_seconds, const std::string& prewarm_sql);
+// Waits until the statements of all of the database's schedules have run. Throws if one fails, or at the
+// timeout.
+void WaitUntilPrewarmed(const Target& target, int64_t timeout_ns);
 
 // The size of the accounts table for --scale and --data-mib.
 int64_t GetTableBytes(const BenchOptions& options, int64_t small_scale_bytes);
 
 double GetMeanWorkingSetMib(const LoadResult& result, int first_second, int end_second);
 // For how many seconds from `first_second` on the p99 of a second was last above `limit_ms`.
-int MeasureRecoverySeconds(const LoadResult& result, int first_second, double limit_ms);
+int MeasureRecoverySeconds(const LoadResult& result, int first_second, double limit_ms,
+                           int end_second = INT32_MAX);
+// The time from `first_second` until the size was at most `units`, or nothing if it never was.
+std::optional<int> MeasureShrinkSeconds(const LoadResult& result, int first_second, int units);
 
 }  // namespace tusker::bench

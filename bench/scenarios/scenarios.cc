@@ -14,7 +14,7 @@ std::vector<Scenario> ListScenarios() {
        "A ticket on-sale: idle, ramp, peak, decay, idle",
        RunOnSale,
        {"plain", "peak-only", "step", "login-storm", "kill-zone", "kill-compute", "lose-host", "move",
-        "slow-node", "long-report", "bulk", "rates", "overload", "sizes", "load"}},
+        "slow-node", "long-report", "bulk", "rates", "overload", "sizes", "load", "waves"}},
       {"join", "A share of the on-sale that another machine runs with --machines", JoinOnSale, {}},
       {"write-scaling", "Updates of independent rows at three sizes, each saturated", RunWriteScaling, {}},
       {"read-scaling", "96% searches at a fixed size, saturated, with 0 and 3 replicas", RunReadScaling, {}},

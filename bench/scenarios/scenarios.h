@@ -20,6 +20,7 @@ struct Scenario {
 std::vector<Scenario> ListScenarios();
 
 Report RunOnSale(const BenchOptions& options);
+Report RunPresale(const BenchOptions& options);
 Report RunRateSearch(const BenchOptions& options);
 Report RunWriteScaling(const BenchOptions& options);
 Report RunReadScaling(const BenchOptions& options);

@@ -43,13 +43,15 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
       ->check(CLI::Range(1, bench::kMaxProcessCount));
   command->add_option("--time-scale", options->time_scale, "Multiplies the length of the phases")
       ->check(CLI::Range(0.01, 100.0));
-  command->add_option("--peak-seconds", options->peak_seconds, "The length of the peak of onsale")
+  command
+      ->add_option("--peak-seconds", options->peak_seconds,
+                   "The length of the peak of onsale, or of each wave")
       ->check(CLI::Range(3, 86400));
   command
       ->add_option_function<int64_t>(
           "--data-mib", [=](int64_t data_mib) { options->data_bytes = data_mib * kMiB; },
           "The size of the data at full scale (4096, at least 768), or of --style random-keys (2048)")
-      ->check(CLI::Range(64, 1 << 15));
+      ->check(CLI::Range(64, 1 << 20));
   command->add_option("--ramp-seconds", options->ramp_seconds, "The length of the ramp of onsale")
       ->check(CLI::Range(1, 86400));
   command->add_option("--style", options->style, "How the application of onsale writes its transactions")
@@ -75,6 +77,22 @@ void AddScenario(CLI::App& group, Context& context, const bench::Scenario& scena
         ->add_flag("--scheduled", options->is_scheduled,
                    "Announce the sale with a schedule that prewarms its hot set")
         ->excludes(url);
+    command
+        ->add_option_function<int64_t>(
+            "--hot-mib", [=](int64_t hot_mib) { options->hot_bytes = hot_mib * kMiB; },
+            "The size of the hot set, up to half of the data. Every transaction then reads its buyer's "
+            "account")
+        ->check(CLI::Range(1, 1 << 20));
+    command
+        ->add_option("--pauses", options->pauses_seconds,
+                     "The seconds between the waves of --variant waves (20,60,120,240)")
+        ->delimiter(',')
+        ->expected(1, 100)
+        ->check(CLI::Range(1, 3600));
+    command
+        ->add_flag("--no-schedule", options->skips_schedule,
+                   "Start the first wave of --variant waves unannounced and cold")
+        ->excludes("--scheduled");
     command->add_flag("--no-clone", options->skips_clone, "Leave the clone out of --variant bulk");
     command
         ->add_option("--p99-ms", options->max_p99_ms,
