@@ -1,2 +1,2 @@
-tusker_library(storage DEPENDS archive storage_protocol rpc service lz4 zstd PROGRAM tusker-storage)
+tusker_library(storage DEPENDS archive storage_protocol rpc service PROGRAM tusker-storage)
 target_link_libraries(tusker-storage PRIVATE jemalloc)

@@ -1,1 +1,1 @@
-tusker_library(storage_protocol DEPENDS page rpc)
+tusker_library(storage_protocol DEPENDS page rpc lz4 zstd)

@@ -4,7 +4,7 @@
 // a page and as index entries, which must decode unchanged.
 #include "common/check.h"
 #include "storage/runs/run_file.h"
-#include "storage/runs/tree_transform.h"
+#include "storage_protocol/tree_transform.h"
 
 namespace tusker::storage {
 namespace {
@@ -15,7 +15,7 @@ void DecodeInput(std::string_view input) {
   CountDeltaBytes(input);
   IsDenseImage(input);
   input.copy(image.bytes, sizeof image.bytes);
-  std::ignore = RestoreTreePage(image);
+  std::ignore = RestoreTreePage(image.bytes);
   IndexBlockReader reader(input);
   for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
     const std::optional<RunEntry> entry = reader.SeekEntry(page_id);

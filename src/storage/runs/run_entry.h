@@ -1,7 +1,6 @@
 // What a run file stores of one page:
 //
-//   entry: pieces, oldest first, as one sealed block
-//   piece: varint (decoded length << 4 | codec << 1 | is image), varint stored length, stored bytes
+//   entry: pieces, oldest first, as one sealed block. See storage_protocol/page_piece.h.
 //
 // A decoded piece is a page's image, or a delta: varint base LSN, varint end LSN - base LSN, and records as
 // in pages/delta_block.h. Only the first piece can be an image. So entries merge by concatenating their

@@ -1,5 +1,6 @@
-#include "storage/runs/tree_transform.h"
+#include "storage_protocol/tree_transform.h"
 
+#include <cstring>
 #include <optional>
 
 #include "page/slotted_page.h"
@@ -9,32 +10,32 @@ namespace {
 
 using page::SlottedPage;
 
-size_t GetSlotsEndOffset(const Block& image) {
-  return SlottedPage::kSlotsOffset + SlottedPage(image.bytes).GetCellCount() * SlottedPage::kSlotBytes;
+size_t GetSlotsEndOffset(const char* image) {
+  return SlottedPage::kSlotsOffset + SlottedPage(image).GetCellCount() * SlottedPage::kSlotBytes;
 }
 
-std::optional<std::string_view> FindKey(const Block& image, size_t cell_offset) {
+std::optional<std::string_view> FindKey(const char* image, size_t cell_offset) {
   const size_t key_offset = cell_offset + SlottedPage::kCellHeaderBytes;
-  if (key_offset > sizeof image) return std::nullopt;
-  const size_t key_bytes = Load<uint16_t>(image.bytes + cell_offset);
-  if (key_offset + key_bytes > sizeof image) return std::nullopt;
-  return std::string_view(image.bytes + key_offset, key_bytes);
+  if (key_offset > page::kPageBytes) return std::nullopt;
+  const size_t key_bytes = Load<uint16_t>(image + cell_offset);
+  if (key_offset + key_bytes > page::kPageBytes) return std::nullopt;
+  return std::string_view(image + key_offset, key_bytes);
 }
 
 }  // namespace
 
-bool TransformTreePage(const Block& image, Block& transformed) {
+bool TransformTreePage(const char* image, char* transformed) {
   const size_t end_offset = GetSlotsEndOffset(image);
-  if (page::GetPageType(image.bytes) != page::PageType::kTree || end_offset > sizeof image) return false;
-  transformed = image;
+  if (page::GetPageType(image) != page::PageType::kTree || end_offset > page::kPageBytes) return false;
+  std::memcpy(transformed, image, page::kPageBytes);
   uint16_t previous_cell_offset = 0;
   std::string_view previous_key;
   for (size_t offset = SlottedPage::kSlotsOffset; offset < end_offset; offset += SlottedPage::kSlotBytes) {
-    const auto cell_offset = Load<uint16_t>(image.bytes + offset);
-    Store<uint16_t>(transformed.bytes + offset, cell_offset - previous_cell_offset);
+    const auto cell_offset = Load<uint16_t>(image + offset);
+    Store<uint16_t>(transformed + offset, cell_offset - previous_cell_offset);
     const std::optional<std::string_view> key = FindKey(image, cell_offset);
     if (!key.has_value()) return false;
-    char* const output = transformed.bytes + (key->data() - image.bytes);
+    char* const output = transformed + (key->data() - image);
     for (size_t index = 0; index < std::min(key->size(), previous_key.size()); ++index) {
       output[index] = static_cast<char>((*key)[index] - previous_key[index]);
       if (output[index] != 0) break;
@@ -43,21 +44,22 @@ bool TransformTreePage(const Block& image, Block& transformed) {
     previous_key = *key;
   }
   // Cells that overlap each other or the slots do not survive.
-  Block restored = transformed;
-  return RestoreTreePage(restored) && restored.GetView() == image.GetView();
+  char restored[page::kPageBytes];
+  std::memcpy(restored, transformed, sizeof restored);
+  return RestoreTreePage(restored) && std::memcmp(restored, image, sizeof restored) == 0;
 }
 
-bool RestoreTreePage(Block& image) {
+bool RestoreTreePage(char* image) {
   const size_t end_offset = GetSlotsEndOffset(image);
-  if (end_offset > sizeof image) return false;
+  if (end_offset > page::kPageBytes) return false;
   uint16_t cell_offset = 0;
   std::string_view previous_key;
   for (size_t offset = SlottedPage::kSlotsOffset; offset < end_offset; offset += SlottedPage::kSlotBytes) {
-    cell_offset += Load<uint16_t>(image.bytes + offset);
-    Store<uint16_t>(image.bytes + offset, cell_offset);
+    cell_offset += Load<uint16_t>(image + offset);
+    Store<uint16_t>(image + offset, cell_offset);
     const std::optional<std::string_view> key = FindKey(image, cell_offset);
     if (!key.has_value()) return false;
-    char* const output = image.bytes + (key->data() - image.bytes);
+    char* const output = image + (key->data() - image);
     for (size_t index = 0; index < std::min(key->size(), previous_key.size()); ++index) {
       const char difference = output[index];
       output[index] = static_cast<char>(difference + previous_key[index]);

@@ -1,14 +1,20 @@
-#include "storage/runs/tree_transform.h"
+#include "storage_protocol/tree_transform.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "page/operation.h"
 #include "page/slotted_page.h"
-#include "storage/runs/run_entry.h"
+#include "storage_protocol/page_piece.h"
 
 namespace tusker::storage {
 namespace {
+
+struct Block {
+  char bytes[page::kPageBytes];
+};
 
 Block MakeLeaf() {
   Block image{};
@@ -22,9 +28,11 @@ Block MakeLeaf() {
 
 size_t EncodeAndCheckImage(const Block& image) {
   std::string pieces;
-  AppendImagePiece(pieces, image, Compression::kDense);
+  AppendZstdImage(pieces, image.bytes);
   Block decoded{};
-  EXPECT_TRUE(ApplyPieces(pieces, 1, decoded) && decoded.GetView() == image.GetView());
+  ByteReader reader(pieces);
+  EXPECT_TRUE(DecodeImagePiece(ReadPiece(reader), decoded.bytes) &&
+              std::ranges::equal(decoded.bytes, image.bytes));
   return pieces.size();
 }
 
@@ -42,7 +50,7 @@ TEST(TreeTransformTest, APageWithAnySlotValueIsStoredExactly) {
     Store<uint16_t>(image.bytes + page::SlottedPage::kSlotsOffset + 20, cell_offset);
     EncodeAndCheckImage(image);
     Block transformed;
-    refused_count += TransformTreePage(image, transformed) ? 0 : 1;
+    refused_count += TransformTreePage(image.bytes, transformed.bytes) ? 0 : 1;
   }
   EXPECT_GT(refused_count, 0);
 }
