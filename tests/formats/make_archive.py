@@ -23,12 +23,12 @@ IDLE_SECONDS = 80
 EXCLUDED_FILES = ["log", "pid", "config.toml", "*.tmp", "etcd.crt", "etcd.key", "gateway.crt", "gateway.key"]
 
 
-def reserve_ports() -> PortBlock:
+def reserve_ports(guard_port: int = GUARD_PORT) -> PortBlock:
     """An archive's ports are fixed, so this waits while another test has them."""
 
     def try_to_reserve() -> PortBlock | None:
         try:
-            return PortBlock(GUARD_PORT, GUARD_PORT)
+            return PortBlock(guard_port, guard_port)
         except RuntimeError:
             return None
 
