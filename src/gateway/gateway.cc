@@ -144,13 +144,14 @@ absl::Status Gateway::Start() {
 
 absl::Status Gateway::LoadCertificate() {
   if (options_.certificate_path.empty()) return absl::OkStatus();
-  TUSKER_ASSIGN_OR_RETURN(
-      io::TlsCertificate certificate,
-      io::TlsCertificate::Load(options_.certificate_path, options_.key_path, {kApplicationProtocol}));
-  // Without the SSL request, only ALPN shows that the client meant to reach this protocol.
-  TUSKER_ASSIGN_OR_RETURN(direct_certificate_,
+  TUSKER_ASSIGN_OR_RETURN(io::TlsCertificate certificate,
                           io::TlsCertificate::Load(options_.certificate_path, options_.key_path,
-                                                   {kApplicationProtocol, /*is_required=*/true}));
+                                                   {kApplicationProtocol}, options_.tls_groups));
+  // Without the SSL request, only ALPN shows that the client meant to reach this protocol.
+  TUSKER_ASSIGN_OR_RETURN(
+      direct_certificate_,
+      io::TlsCertificate::Load(options_.certificate_path, options_.key_path,
+                               {kApplicationProtocol, /*is_required=*/true}, options_.tls_groups));
   certificate_ = std::move(certificate);
   return absl::OkStatus();
 }

@@ -32,6 +32,7 @@ struct GatewayOptions {
   std::string database_urls_path;
   std::string certificate_path;
   std::string key_path;
+  std::string tls_groups;  // See io::TlsCertificate::Load.
   bool allows_remote_plaintext = false;
   size_t links_per_database = 1;  // More links mean smaller batches (journal/scheduler.md).
   size_t max_connection_count = 16000;

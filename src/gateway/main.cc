@@ -42,6 +42,10 @@ int main(int argument_count, char** arguments) {
   });
   app.add_option("--tls-certificate", options.certificate_path, "PEM file");
   app.add_option("--tls-key", options.key_path, "PEM file");
+  app.add_option(
+      "--tls-groups", options.tls_groups,
+      "The only key exchange groups to accept, such as P-384:P-521. Without it, X25519 and P-256 are "
+      "preferred, and OpenSSL's others accepted");
   app.add_flag("--allow-remote-plaintext", options.allows_remote_plaintext,
                "Accept other machines without TLS");
   app.add_option("--links-per-database", options.links_per_database)->check(CLI::Range(1, 16));

@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <optional>
 
 #include "common/check.h"
+#include "common/crypto.h"
 #include "common/encoding.h"
 #include "common/status.h"
 #include "io/buffered_stream.h"
@@ -19,10 +21,15 @@ namespace {
 
 constexpr std::string_view kKeyIdentity = "tusker";
 constexpr size_t kRecordBytes = 16384;
+// What a short record uses of a key's limit, beyond its length: padding to a block, the type, and the tag.
+constexpr int64_t kRecordOverheadBytes = 48;
 
-// Returns the reason if `result` of a call on `ssl` ends the connection. Call it on the thread of that call.
-absl::Status ConvertResult(SSL* ssl, int result) {
-  const int error = SSL_get_error(ssl, result);
+// Runs `operation`, a call on `ssl`, and returns the reason if its result ends the connection.
+template <typename Operation>
+absl::Status CallOpenSsl(SSL* ssl, const Operation& operation) {
+  // SSL_get_error would report an entry that another user of this thread's error queue has left.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  const int error = SSL_get_error(ssl, operation());
   if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return absl::OkStatus();
   return absl::UnavailableError(error == SSL_ERROR_ZERO_RETURN ? "closed by the peer" : TakeOpenSslError());
 }
@@ -64,7 +71,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
       if (const char* const name = X509_VERIFY_PARAM_get0_host(SSL_get0_param(ssl_), 0))
         SSL_set_tlsext_host_name(ssl_, name);
       SSL_set_connect_state(ssl_);
-      CheckResult(SSL_do_handshake(ssl_));
+      CallOrClose([this] { return SSL_do_handshake(ssl_); });
     }
   }
 
@@ -74,6 +81,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     session_->is_abandoned = true;
   }
 
+  void SetKeyUpdateBytes(int64_t byte_count) { key_update_bytes_ = byte_count; }
   void SetHandshakeLoop(EventLoop* handshake_loop) { handshake_loop_ = handshake_loop; }
 
   void Write(std::string_view bytes) override {
@@ -169,7 +177,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     handshake_loop_->Post([this, &loop = GetLoop(), session = session_, input = std::string(input)] {
       if (session->is_abandoned) return;
       session->ciphertext_input = input;
-      absl::Status status = ConvertResult(session->ssl, SSL_do_handshake(session->ssl));
+      absl::Status status = CallOpenSsl(session->ssl, [&] { return SSL_do_handshake(session->ssl); });
       std::string remaining_input(std::exchange(session->ciphertext_input, {}));
       loop.Post([this, session, status = std::move(status), remaining_input = std::move(remaining_input)] {
         if (!session->is_abandoned) FinishHandshakeStep(status, remaining_input);
@@ -192,11 +200,14 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   void DecryptInput(std::string_view input) {
     session_->ciphertext_input = input;
     std::string plaintext;
-    char record[kRecordBytes];
-    int result;
-    while ((result = SSL_read(ssl_, record, sizeof record)) > 0) plaintext.append(record, result);
-    CheckResult(result);
+    CallOrClose([&] {
+      char record[kRecordBytes];
+      int result;
+      while ((result = SSL_read(ssl_, record, sizeof record)) > 0) plaintext.append(record, result);
+      return result;
+    });
     session_->ciphertext_input = {};
+    CountKeyUse(input.size());
     EncryptOutput();  // Output that waited for the handshake.
     DeliverInput(plaintext);
   }
@@ -205,13 +216,26 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   void EncryptOutput() {
     if (plaintext_output_.empty() || !CanEncrypt()) return;
-    size_t written_bytes;
-    CheckResult(SSL_write_ex(ssl_, plaintext_output_.data(), plaintext_output_.size(), &written_bytes));
+    size_t written_bytes = 0;
+    CallOrClose([&] {
+      return SSL_write_ex(ssl_, plaintext_output_.data(), plaintext_output_.size(), &written_bytes);
+    });
     std::string().swap(plaintext_output_);
+    CountKeyUse(written_bytes);
   }
 
-  void CheckResult(int result) {
-    if (absl::Status status = ConvertResult(ssl_, result); !status.ok()) MarkClosed(std::move(status));
+  // Counts both directions, because the peer may never update its key by itself.
+  void CountKeyUse(size_t byte_count) {
+    key_use_bytes_ += static_cast<int64_t>(byte_count) + kRecordOverheadBytes;
+    if (key_use_bytes_ < key_update_bytes_ || !CanEncrypt() || SSL_version(ssl_) != TLS1_3_VERSION) return;
+    key_use_bytes_ = 0;
+    CallOrClose(
+        [this] { return SSL_key_update(ssl_, SSL_KEY_UPDATE_REQUESTED) == 1 ? SSL_do_handshake(ssl_) : 0; });
+  }
+
+  template <typename Operation>
+  void CallOrClose(const Operation& operation) {
+    if (absl::Status status = CallOpenSsl(ssl_, operation); !status.ok()) MarkClosed(std::move(status));
   }
 
   const std::unique_ptr<Stream> inner_;
@@ -220,6 +244,8 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   const std::string shared_key_;
   EventLoop* handshake_loop_ = nullptr;
   bool is_step_running_ = false;
+  int64_t key_update_bytes_ = kTlsKeyUpdateBytes;
+  int64_t key_use_bytes_ = 0;  // Since the last key update.
   std::string plaintext_output_;
 };
 
@@ -294,14 +320,73 @@ int SelectApplicationProtocol(SSL* /*ssl*/, const unsigned char** selected, unsi
   return SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
-int RequireApplicationProtocol(SSL* ssl, int* alert, void* /*argument*/) {
-  const unsigned char* extension = nullptr;
+std::optional<std::string_view> FindHelloExtension(SSL* ssl, unsigned int type) {
+  const unsigned char* bytes = nullptr;
   size_t length = 0;
-  if (SSL_client_hello_get0_ext(ssl, TLSEXT_TYPE_application_layer_protocol_negotiation, &extension,
-                                &length) == 1)
-    return SSL_CLIENT_HELLO_SUCCESS;
-  *alert = SSL_AD_NO_APPLICATION_PROTOCOL;
-  return SSL_CLIENT_HELLO_ERROR;
+  if (SSL_client_hello_get0_ext(ssl, type, &bytes, &length) != 1) return std::nullopt;
+  return std::string_view(reinterpret_cast<const char*>(bytes), length);
+}
+
+// For an extension that is a length of `length_bytes` and a list of 16-bit values. OpenSSL validates it
+// later.
+bool HelloListsValue(SSL* ssl, unsigned int type, size_t length_bytes, uint16_t value) {
+  const std::string_view list = FindHelloExtension(ssl, type).value_or("");
+  for (size_t offset = length_bytes; offset + sizeof value <= list.size(); offset += sizeof value) {
+    if (LoadBigEndian<uint16_t>(list.data() + offset) == value) return true;
+  }
+  return false;
+}
+
+// OpenSSL accepts the client's first key share, although P-384 costs 25 times as much as X25519. With the
+// shorter list, it asks for another share (journal/logins.md).
+void PreferFastGroups(SSL* ssl) {
+  constexpr std::pair<uint16_t, int> kFastGroups[] = {{29, NID_X25519}, {23, NID_X9_62_prime256v1}};
+  int group_ids[std::size(kFastGroups)];
+  int group_count = 0;
+  for (const auto& [code, group_id] : kFastGroups) {
+    if (HelloListsValue(ssl, TLSEXT_TYPE_supported_groups, /*length_bytes=*/2, code))
+      group_ids[group_count++] = group_id;
+  }
+  if (group_count > 0) SSL_set1_groups(ssl, group_ids, group_count);
+}
+
+template <bool kRequiresProtocol, bool kPrefersFastGroups>
+int HandleClientHello(SSL* ssl, int* alert, void* /*argument*/) {
+  if (kRequiresProtocol && !FindHelloExtension(ssl, TLSEXT_TYPE_application_layer_protocol_negotiation)) {
+    *alert = SSL_AD_NO_APPLICATION_PROTOCOL;
+    return SSL_CLIENT_HELLO_ERROR;
+  }
+  if (kPrefersFastGroups) PreferFastGroups(ssl);
+  // A ticket of TLS 1.2 holds the secret of the traffic, and so would end forward secrecy.
+  if (HelloListsValue(ssl, TLSEXT_TYPE_supported_versions, /*length_bytes=*/1, TLS1_3_VERSION))
+    SSL_clear_options(ssl, SSL_OP_NO_TICKET);
+  return SSL_CLIENT_HELLO_SUCCESS;
+}
+
+SSL_client_hello_cb_fn SelectHelloHandler(bool requires_protocol, bool prefers_fast_groups) {
+  if (requires_protocol)
+    return prefers_fast_groups ? HandleClientHello<true, true> : HandleClientHello<true, false>;
+  return prefers_fast_groups ? HandleClientHello<false, true> : HandleClientHello<false, false>;
+}
+
+template <typename Object>
+std::string EncodeDer(int (*encode)(const Object*, unsigned char**), const Object* object) {
+  std::string bytes(std::max(0, encode(object, nullptr)), '\0');
+  auto* position = reinterpret_cast<unsigned char*>(bytes.data());
+  TUSKER_CHECK(!bytes.empty() && encode(object, &position) == std::ssize(bytes));
+  return bytes;
+}
+
+// The ticket keys are derived from the private key and the certificate. So a ticket outlasts a restart, and a
+// resumed session has the certificate to which its client binds SCRAM.
+void EnableSessionTickets(SSL_CTX* context) {
+  constexpr size_t kTicketKeyBytes = 80;  // A name, an HMAC key and an AES key.
+  const std::string secret = ComputeHmacSha256(EncodeDer(i2d_PrivateKey, SSL_CTX_get0_privatekey(context)),
+                                               EncodeDer(i2d_X509, SSL_CTX_get0_certificate(context)));
+  std::string keys;
+  while (keys.size() < kTicketKeyBytes) keys += ComputeHmacSha256(secret, "session ticket keys" + keys);
+  TUSKER_CHECK(SSL_CTX_set_tlsext_ticket_keys(context, keys.data(), kTicketKeyBytes) == 1);
+  SSL_CTX_set_num_tickets(context, 1);
 }
 
 }  // namespace
@@ -314,8 +399,8 @@ std::string TakeOpenSslError() {
 }
 
 absl::StatusOr<TlsCertificate> TlsCertificate::Load(const std::string& certificate_path,
-                                                    const std::string& key_path,
-                                                    ApplicationProtocol protocol) {
+                                                    const std::string& key_path, ApplicationProtocol protocol,
+                                                    const std::string& groups) {
   TlsCertificate certificate;
   certificate.context_.reset(CreateContext(TLS1_2_VERSION), SSL_CTX_free);
   TUSKER_RETURN_IF_ERROR(UseCertificate(certificate.context_.get(), certificate_path, key_path));
@@ -323,7 +408,14 @@ absl::StatusOr<TlsCertificate> TlsCertificate::Load(const std::string& certifica
   certificate.end_point_hash_ = HashCertificate(SSL_CTX_get0_certificate(context));
   if (protocol.name != nullptr)
     SSL_CTX_set_alpn_select_cb(context, SelectApplicationProtocol, const_cast<char*>(protocol.name));
-  if (protocol.is_required) SSL_CTX_set_client_hello_cb(context, RequireApplicationProtocol, nullptr);
+  if (!groups.empty() && SSL_CTX_set1_groups_list(context, groups.c_str()) != 1) {
+    ERR_clear_error();
+    return absl::InvalidArgumentError(
+        "invalid TLS groups \"" + groups +
+        "\": expected distinct OpenSSL names between colons, such as X25519:P-256");
+  }
+  SSL_CTX_set_client_hello_cb(context, SelectHelloHandler(protocol.is_required, groups.empty()), nullptr);
+  EnableSessionTickets(context);
   return certificate;
 }
 
@@ -355,9 +447,11 @@ std::unique_ptr<Stream> TlsClient::Connect(EventLoop& loop, std::unique_ptr<Stre
 }
 
 std::unique_ptr<Stream> StartSharedKeyTls(EventLoop& loop, std::unique_ptr<Stream> stream, std::string key,
-                                          bool is_server) {
+                                          bool is_server, int64_t key_update_bytes) {
   static SSL_CTX* const context = CreateSharedKeyContext();
-  return std::make_unique<TlsStream>(loop, std::move(stream), context, is_server, std::move(key));
+  auto tls_stream = std::make_unique<TlsStream>(loop, std::move(stream), context, is_server, std::move(key));
+  tls_stream->SetKeyUpdateBytes(key_update_bytes);
+  return tls_stream;
 }
 
 }  // namespace tusker::io

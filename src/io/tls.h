@@ -4,11 +4,16 @@
 #include <memory>
 #include <string>
 
+#include "common/units.h"
 #include "io/network.h"
 
 struct ssl_ctx_st;
 
 namespace tusker::io {
+
+// A TLS 1.3 stream replaces the keys of both directions after this much traffic. RFC 8446, section 5.5,
+// allows AES-GCM about 360 GiB, and OpenSSL does not enforce that.
+inline constexpr int64_t kTlsKeyUpdateBytes = 16 * kGiB;
 
 // For ALPN. A client that offers only other protocols is refused.
 struct ApplicationProtocol {
@@ -16,11 +21,15 @@ struct ApplicationProtocol {
   bool is_required = false;    // Also refuses a client that offers none.
 };
 
-// A server's certificate and key. Streams keep using the one that they started with.
+// A server's certificate and key. Streams keep using the one that they started with. A TLS 1.3 client can
+// resume its session on every server that has the same certificate and key.
 class TlsCertificate {
  public:
+  // `groups` lists the only key exchange groups to accept, in OpenSSL's syntax. If it is empty, a client gets
+  // X25519 or P-256, or any of OpenSSL's groups if it supports neither.
   static absl::StatusOr<TlsCertificate> Load(const std::string& certificate_path, const std::string& key_path,
-                                             ApplicationProtocol protocol = {});
+                                             ApplicationProtocol protocol = {},
+                                             const std::string& groups = "");
 
   // The data of the channel binding tls-server-end-point, or empty if the certificate has none.
   const std::string& GetEndPointHash() const { return end_point_hash_; }
@@ -57,6 +66,6 @@ std::string TakeOpenSslError();
 
 // TLS 1.3 in which both ends authenticate by a shared key of 32 bytes, with forward secrecy.
 std::unique_ptr<Stream> StartSharedKeyTls(EventLoop& loop, std::unique_ptr<Stream> stream, std::string key,
-                                          bool is_server);
+                                          bool is_server, int64_t key_update_bytes = kTlsKeyUpdateBytes);
 
 }  // namespace tusker::io
