@@ -10,6 +10,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Changes that are built but not in the product](unmerged-changes.md)
 - [Serializable transactions](serializable.md)
 - [Run files: a page store for random writes](storage-run-files.md)
+- [Compaction that reads drive](storage-read-driven-compaction.md)
 - [Slices that subscribe to the committed log](storage-slices.md)
 - [Encryption at rest](encryption.md)
 - [Migrating page files to run files](storage-migration.md)

@@ -76,9 +76,9 @@ struct StorageNodeOptions {
   int64_t early_frame_bytes = 64 * kMiB;
   int64_t page_cache_bytes = 256 * kMiB;
 
-  // A page's redo waits on the disk until it exceeds about this, and is then folded into a new image. Less
-  // saves reads for a miss, but multiplies the writes of random updates. See journal/storage-run-files.md.
-  int64_t max_delta_bytes = 4000;
+  // A page's redo waits on the disk until it exceeds about this, and is then folded into a new image even if
+  // nothing reads it. Less saves disk space, but multiplies the writes of random updates.
+  int64_t max_delta_bytes = 8000;
   // A volume is checkpointed at about this much redo memory.
   int64_t checkpoint_bytes = 128 * kMiB;
   // A volume that is never idle is checkpointed when its redo has about this age, because its billed size is

@@ -24,9 +24,10 @@ absl::Status ValidateOptions(const StorageNodeOptions& options) {
     return absl::InvalidArgumentError("max_history_length and pages_per_transfer must be positive");
   }
   if (!MakeEmptyRunRoot(options.runs)->IsReadable() || options.runs.runs_per_tier < 2 ||
-      options.runs.write_bytes < 1)
+      options.runs.write_bytes < 1 || options.runs.max_entries_per_page < 2)
     return absl::InvalidArgumentError(
-        "runs.pages_per_partition and runs.write_bytes must be positive, and runs.runs_per_tier at least 2");
+        "runs.pages_per_partition and runs.write_bytes must be positive, and runs.runs_per_tier and "
+        "runs.max_entries_per_page at least 2");
   if (std::cmp_greater(options.max_delta_bytes, kMaxDeltaRecordBytes) ||
       options.redo_memory_bytes > kMaxRedoMemoryBytes) {
     return absl::InvalidArgumentError(fmt::format(

@@ -3,6 +3,7 @@
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/script.h"
 #include "tests/simulation/transaction_workload.h"
+#include "volume/read/read_link.h"
 
 namespace tusker::simulation {
 namespace {
@@ -207,8 +208,13 @@ class EngineScript {
       FailRun("a commit was not acknowledged\n{}", cluster_.DescribeProcesses());
   }
 
+  // Of the two nodes that the reads of the first partition try first.
   void SetRepliesBlocked(bool is_blocked) {
-    for (const char name : {'A', 'B'})
+    std::string names = "ABCDEF";
+    std::ranges::sort(names, std::greater(), [&](char name) {
+      return volume::ReadTarget(cluster_.GetNode(name).member).GetRoutingRank(0);
+    });
+    for (const char name : names.substr(0, 2))
       cluster_.GetNetwork().SetBlocked(cluster_.GetNode(name).host, writer_.host, is_blocked);
   }
 

@@ -38,6 +38,7 @@ class RunFileScript {
   static ClusterOptions MakeOptions() {
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.runs.runs_per_tier = options.node.runs.runs_in_first_tier = 2;
+    options.node.runs.min_run_count_for_tiers = 0;
     options.node.max_delta_bytes = 500;
     return options;
   }
@@ -140,7 +141,8 @@ TEST(RunFilesTest, ARunWithADamagedIndexOfSparsePagesIsReplacedInTime) {
     options.node.runs = {.pages_per_partition = 256,
                          .partitions_per_doubling = 2,
                          .runs_per_tier = 32,
-                         .merged_bytes_per_saved_read = 0};
+                         .folded_bytes_per_delta_read = 0,
+                         .min_run_count_for_filters = 32};
     Cluster& cluster = Cluster::Start(seed, options);
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
     SimulatedDisk& disk = cluster.GetNode('A').disk;

@@ -41,6 +41,21 @@ void BlockCache::Insert(const Key& key, BlockPointer block, Segment segment) {
   shard.EnforceCapacity(shard_capacity_ - std::min(reserved_count, shard_capacity_ * 3 / 4));
 }
 
+BlockPointer BlockCache::Peek(const Key& key) {
+  Shard& shard = GetShard(key);
+  const std::lock_guard lock(shard.mutex);
+  const auto position = shard.positions.find(key);
+  return position != shard.positions.end() ? position->second->block : nullptr;
+}
+
+void BlockCache::Replace(const Key& key, const BlockPointer& expected, BlockPointer block) {
+  Shard& shard = GetShard(key);
+  const std::lock_guard lock(shard.mutex);
+  const auto position = shard.positions.find(key);
+  if (position != shard.positions.end() && position->second->block == expected)
+    position->second->block.swap(block);
+}
+
 void BlockCache::Erase(const Key& key) {
   Shard& shard = GetShard(key);
   const std::lock_guard lock(shard.mutex);

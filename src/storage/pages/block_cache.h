@@ -43,6 +43,9 @@ class BlockCache {
   BlockPointer Find(const Key& key);
   void Insert(const Key& key, BlockPointer block, Segment segment);
   void Erase(const Key& key);
+  // Neither changes the order of eviction. Replace does nothing unless the entry still holds `expected`.
+  BlockPointer Peek(const Key& key);
+  void Replace(const Key& key, const BlockPointer& expected, BlockPointer block);
 
  private:
   struct Entry {

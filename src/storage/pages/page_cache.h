@@ -23,6 +23,11 @@ class PageCache {
     cache_.Insert({namespace_id_, page_id}, std::move(image),
                   is_reused ? BlockCache::kProtected : BlockCache::kProbationary);
   }
+  // See BlockCache.
+  BlockPointer Peek(page::PageId page_id) const { return cache_.Peek({namespace_id_, page_id}); }
+  void Replace(page::PageId page_id, const BlockPointer& expected, BlockPointer image) const {
+    cache_.Replace({namespace_id_, page_id}, expected, std::move(image));
+  }
 
  private:
   BlockCache& cache_;

@@ -31,6 +31,19 @@ BlockPointer ApplyToCopy(const BlockPointer& base, std::span<const LoggedRecord>
   return image;
 }
 
+// The writer changes most pages that it reads. Their next read would otherwise need deltas from the disk,
+// although the image is cached.
+void RefreshCachedImage(const PageCache& cache, const PageUpdate& update, uint64_t lineage_id) {
+  if (update.base != nullptr || update.records.empty()) return;
+  const BlockPointer cached_image = cache.Peek(update.page_id);
+  if (cached_image == nullptr ||
+      page::GetPageLsn(cached_image->bytes) < update.records.front().redo.previous_lsn)
+    return;
+  CountRarePath("cached_image_refreshed");
+  if (BlockPointer image = ApplyToCopy(cached_image, update.records, lineage_id))
+    cache.Replace(update.page_id, cached_image, std::move(image));
+}
+
 std::vector<LoggedRecord> FindRecords(page::PageId page_id, Lsn start_lsn,
                                       std::span<const SharedBytes> frames) {
   std::vector<LoggedRecord> records;
@@ -234,6 +247,7 @@ absl::Status PageService::StoreRedoAsRun(std::vector<page::PageId> page_ids, con
     std::optional<PageUpdate> update = MakeFrozenUpdate(page_id);
     if (!update.has_value()) damage = MakeDamageError(page_id);
     if (update.has_value() && update->is_repair) repaired_lsns[page_id] = update->GetEndLsn();
+    if (update.has_value()) RefreshCachedImage(store_->GetCache(), *update, lineage_id_);
     return update;
   };
   double progress = 0;

@@ -10,9 +10,11 @@ namespace {
 
 // Of a page's entries in the hash table and the lists, with their unused capacity.
 constexpr int64_t kBytesPerPage = 40;
-// A checkpoint visits records in the order of their pages, which is random in memory. So it prefetches the
-// record of the page this far ahead, and the node twice as far ahead.
-constexpr size_t kPrefetchDistance = 4;
+// The hash table slots of this many pages are prefetched before the first of them is used.
+constexpr size_t kLookupBatchSize = 32;
+// A checkpoint visits records in the order of their pages, which is random in memory. So it first walks the
+// chains of this many pages in turns, which overlaps their cache misses.
+constexpr size_t kInterleavedChainCount = 32;
 
 }  // namespace
 
@@ -54,20 +56,37 @@ void RedoIndex::IndexFrame(const SharedBytes& frame) {
   Table& table = *active_;
   table.frames.push_back(frame.owner);
   int64_t added_bytes = sizeof frame.owner;
+  struct ParsedRecord {
+    page::PageId page_id;
+    bool initializes_page;
+    Node node;
+  };
+  std::array<ParsedRecord, kLookupBatchSize> batch;
+  size_t batch_size = 0;
+  const auto index_batch = [&] {
+    for (ParsedRecord& record : std::span(batch).first(std::exchange(batch_size, 0))) {
+      const auto [last_node, is_new] = table.last_nodes.FindOrAdd(record.page_id);
+      if (is_new) table.unsorted_page_ids.push_back(record.page_id);
+      record.node.previous = is_new || record.initializes_page ? nullptr : *last_node;
+      *last_node = &table.nodes.emplace_back(record.node);
+      added_bytes += static_cast<int64_t>(sizeof(Node)) + (is_new ? kBytesPerPage : 0);
+    }
+  };
   FrameReader frame_reader(indexed_lsn_, frame.view);
   for (LogEntry entry; frame_reader.ReadEntry(entry);) {
     if (entry.kind != EntryKind::kRedo) continue;
     page::RedoReader reader(entry.body);
     std::string_view remaining = entry.body;
     for (page::RedoRecord record; reader.ReadRecord(record); remaining = reader.GetRemaining()) {
-      const auto [last_node, is_new] = table.last_nodes.FindOrAdd(record.page_id);
-      if (is_new) table.unsorted_page_ids.push_back(record.page_id);
-      *last_node = &table.nodes.emplace_back(Node{is_new ? nullptr : *last_node, remaining.data(),
-                                                  remaining.size() - reader.GetRemaining().size(),
-                                                  entry.end_lsn - table.start_lsn});
-      added_bytes += static_cast<int64_t>(sizeof(Node)) + (is_new ? kBytesPerPage : 0);
+      table.last_nodes.Prefetch(record.page_id);
+      batch[batch_size++] = {record.page_id,
+                             record.InitializesPage(),
+                             {nullptr, remaining.data(), remaining.size() - reader.GetRemaining().size(),
+                              entry.end_lsn - table.start_lsn}};
+      if (batch_size == batch.size()) index_batch();
     }
   }
+  index_batch();
   table.charged_bytes += added_bytes;
   charge_.Add(added_bytes);
   table.end_lsn = indexed_lsn_ = frame_reader.GetLsn();
@@ -147,9 +166,31 @@ std::vector<page::PageId> RedoIndex::ListFrozenPages() const {
   SortPageIds(*table);
   table->sorted_nodes.clear();
   table->sorted_nodes.reserve(table->sorted_page_ids.size());
-  for (const page::PageId page_id : table->sorted_page_ids)
-    table->sorted_nodes.push_back(*table->last_nodes.Find(page_id));
-  return table->sorted_page_ids;
+  const std::vector<page::PageId>& page_ids = table->sorted_page_ids;
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    if (index + kLookupBatchSize < page_ids.size())
+      table->last_nodes.Prefetch(page_ids[index + kLookupBatchSize]);
+    table->sorted_nodes.push_back(*table->last_nodes.Find(page_ids[index]));
+  }
+  return page_ids;
+}
+
+// These are loads, because prefetch instructions had little effect here. They are independent, and so
+// overlap.
+void RedoIndex::PrefetchChains(std::span<const Node* const> last_nodes) {
+  const auto load_byte = [](const char* address) { (void)*static_cast<const volatile char*>(address); };
+  std::array<const Node*, kInterleavedChainCount> nodes{};
+  for (size_t chain_count = std::ranges::copy(last_nodes, nodes.begin()).out - nodes.begin();
+       chain_count > 0;) {
+    size_t remaining_count = 0;
+    for (const Node* const node : std::span(nodes).first(chain_count)) {
+      load_byte(node->record);
+      load_byte(node->record + node->record_bytes - 1);
+      nodes[remaining_count] = node->previous;
+      remaining_count += node->previous != nullptr ? 1 : 0;
+    }
+    chain_count = remaining_count;
+  }
 }
 
 RedoIndex::Snapshot RedoIndex::TakeFrozenSnapshot(page::PageId page_id) const {
@@ -160,11 +201,8 @@ RedoIndex::Snapshot RedoIndex::TakeFrozenSnapshot(page::PageId page_id) const {
   const size_t index =
       std::ranges::lower_bound(table->sorted_page_ids, page_id) - table->sorted_page_ids.begin();
   if (index >= nodes.size() || table->sorted_page_ids[index] != page_id) return snapshot;
-  if (index + 2 * kPrefetchDistance < nodes.size()) {
-    __builtin_prefetch(nodes[index + 2 * kPrefetchDistance]);
-    __builtin_prefetch(nodes[index + kPrefetchDistance]->record);
-    __builtin_prefetch(nodes[index + kPrefetchDistance]->previous);
-  }
+  if (index % kInterleavedChainCount == 0)
+    PrefetchChains(std::span(nodes).subspan(index, std::min(kInterleavedChainCount, nodes.size() - index)));
   snapshot.chains_[0] = {table, nodes[index]};
   return snapshot;
 }

@@ -63,7 +63,7 @@ class RedoIndex {
  private:
   // Immutable once it is linked.
   struct Node {
-    const Node* previous;  // Of the same page.
+    const Node* previous;  // Of the same page, unless this record initializes it.
     const char* record;
     uint64_t record_bytes : 28;  // As in the header of a log entry.
     uint64_t lsn_offset : 36;    // From the table's start. See kMaxRedoMemoryBytes.
@@ -88,6 +88,7 @@ class RedoIndex {
   void SortPageIds(Table& table) const;
   static std::pair<std::shared_ptr<const Table>, const Node*> FindChain(const std::shared_ptr<Table>& table,
                                                                         page::PageId page_id);
+  static void PrefetchChains(std::span<const Node* const> last_nodes);
   std::shared_ptr<Table> GetFrozenTable() const;
 
   MemoryCharge charge_;

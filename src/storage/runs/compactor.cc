@@ -1,5 +1,7 @@
 #include "storage/runs/compactor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/fault_injection.h"
 #include "common/status.h"
 #include "storage/runs/run_lookup.h"
@@ -7,7 +9,6 @@
 namespace tusker::storage {
 namespace {
 
-constexpr uint64_t kPageReadsPerReview = 1024;
 // Against the rate of merges. With the defaults, dense folds take up to a fifth of a core.
 constexpr double kDenseByteCost = 6;
 
@@ -24,8 +25,17 @@ void Compactor::RequestReview() {
                                   [compactor = shared_from_this()] { compactor->ReviewUntilIdle(); });
 }
 
-void Compactor::RecordPageRead() {
-  if (files_.GetRunCount() > 1 && ++page_read_count_ % kPageReadsPerReview == 0) RequestReview();
+void Compactor::RecordDeltaReads(page::PageId page_id, size_t read_count) {
+  if (read_count > 0 &&
+      files_.AddDeltaReads(files_.GetVolume().partitioning.GetPartitionIndex(page_id), read_count))
+    RequestReview();
+}
+
+// The newest runs come first, because they remain in the lists of the most partitions.
+void Compactor::BuildFilters() {
+  if (files_.GetRunCount() < resources_.store.options.runs.min_run_count_for_filters) return;
+  const std::vector<RunFilePointer> runs = files_.CopyLayout().runs;
+  for (auto run = runs.rbegin(); run != runs.rend() && !IsCancelled(); ++run) (*run)->BuildFilter();
 }
 
 bool Compactor::RequestDensePass(bool requires_idle) {
@@ -83,6 +93,7 @@ void Compactor::ReviewUntilIdle() {
     if (UpdateDensePass()) needs_plan = true;
     RemoveReleasedFiles();
     const bool has_counted = CountNextPartition();
+    if (needs_plan) BuildFilters();
     if (needs_plan || has_counted) needs_plan = !StartMerges();
     const bool has_work =
         needs_plan || has_counted || !constraints_.running_plans.empty() || files_.HasReleasedFiles();
@@ -137,11 +148,13 @@ bool Compactor::StartMerges() {
 
 absl::Status Compactor::ExecuteMerge(const MergePlan& plan) {
   RunCounters& counters = resources_.counters;
-  // A merge has one transfer in flight. Without a backlog it also pauses for as long as each write took, so
-  // it yields most when the journal and the misses keep the disk busy.
+  counters.overdue_fold_count += plan.IsOverdue() ? 1 : 0;
+  const absl::Cleanup end_fold = [&] { counters.overdue_fold_count -= plan.IsOverdue() ? 1 : 0; };
+  // A merge has one write in flight. Unless it is overdue or there is a backlog, it also pauses for as long
+  // as each write took, so it yields most when the journal and the misses keep the disk busy.
   RunWriter writer(files_.GetVolume(), [&](int64_t byte_count, int64_t duration_ns) {
     (plan.is_fold ? counters.fold_written_bytes : counters.merge_written_bytes) += byte_count;
-    if (!HasBacklog()) resources_.store.fibers.Sleep(duration_ns);
+    if (!HasBacklog() && !plan.IsOverdue()) resources_.store.fibers.Sleep(duration_ns);
     const double speedup = ComputeMergeSpeedup(resources_.store.options.runs, plan, files_.GetRunCount());
     const double cost = plan.compression == Compression::kDense ? kDenseByteCost : 1;
     resources_.merge_rate.Pace(static_cast<int64_t>(static_cast<double>(byte_count) * cost / speedup));

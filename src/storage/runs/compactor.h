@@ -27,9 +27,8 @@ class Compactor : public std::enable_shared_from_this<Compactor> {
 
   // Follows a change of the files. Merges that have failed are tried again. Never parks.
   void RequestReview();
-  // Counts a page read. A volume that is only read needs reviews too, to merge the runs that its misses
-  // share.
-  void RecordPageRead();
+  // Counts the reads of a miss toward the fold of its partition. Never parks.
+  void RecordDeltaReads(page::PageId page_id, size_t read_count);
   // Starts a dense pass (see MergeConstraints) and returns true, unless that is not worthwhile. With
   // `requires_idle`, the pass ends at the next checkpoint, and is not repeated before it. Never parks.
   bool RequestDensePass(bool requires_idle);
@@ -47,6 +46,7 @@ class Compactor : public std::enable_shared_from_this<Compactor> {
   void ReviewUntilIdle();
   // Returns false if a merge waits for a free slot of the node.
   bool StartMerges();
+  void BuildFilters();
   // Returns true if it has started one.
   bool UpdateDensePass();
   absl::Status ExecuteMerge(const MergePlan& plan);
@@ -61,7 +61,6 @@ class Compactor : public std::enable_shared_from_this<Compactor> {
   RunSet files_;
   std::atomic<bool> is_stopped_{false};
   std::atomic<bool> is_space_low_{false};
-  std::atomic<uint64_t> page_read_count_{0};
   // Unless zero, a dense pass is to start, and to last while this is at least the last sequence.
   std::atomic<uint64_t> requested_pass_sequence_{0};
   std::atomic<uint64_t> idle_pass_sequence_{

@@ -8,7 +8,7 @@
 namespace tusker::storage {
 namespace {
 
-constexpr int64_t kMaxFoldsPerVolume = 2;
+constexpr int64_t kMaxFoldsPerVolume = 2;  // Those that are overdue may take all slots of the node.
 constexpr size_t kMaxInputCount = 16;
 // A run is rewritten alone once folds have left less than this fraction of it.
 constexpr uint64_t kMinLiveDivisor = 8;
@@ -16,6 +16,8 @@ constexpr uint64_t kMinLiveDivisor = 8;
 constexpr uint32_t kMinFoldedPageDivisor = 4;
 // Fewer freed pages than this fraction of a partition cause no fold.
 constexpr uint32_t kMinFreedPageDivisor = 32;
+// From this fraction of max_entries_per_page on, a tier is merged if that is cheaper than the folds.
+constexpr double kEntryCountUrgencyForMerges = 0.75;
 // A dense pass rewrites a partition if more than this fraction of its bytes are not dense,
 constexpr uint64_t kDensePassDivisor = 8;
 // and a run if more than this fraction of it is garbage.
@@ -33,11 +35,6 @@ uint64_t SumFileBytes(std::span<const RunFilePointer> files, bool is_dense) {
   return byte_count;
 }
 
-uint64_t EstimateEntryCount(RunFile& run) {
-  const absl::StatusOr<const RunDirectory*> directory = run.ReadDirectory();
-  return directory.ok() ? (*directory)->index_blocks.size() * sizeof(Block) / kEstimatedIndexEntryBytes : 0;
-}
-
 class MergePlanner {
  public:
   MergePlanner(const RunVolume& volume, const RunLayout& layout, const MergeConstraints& constraints)
@@ -45,14 +42,17 @@ class MergePlanner {
         options_(volume.resources.store.options),
         layout_(layout),
         constraints_(constraints) {
-    for (const RunFilePointer& run : layout.runs) {
+    for (const RunFilePointer& run : layout.runs)
       live_bytes_.push_back(AddUsage(*run, garbage_bytes_.emplace_back()));
-      entry_counts_.push_back(EstimateEntryCount(*run));
-    }
     for (const auto& [index, partition] : layout.partitions) {
       extra_base_count_ += std::max<size_t>(partition.bases.size(), 1) - 1;
-      page_count_ += partition.page_count;
+      if (ComputeEntryCountUrgency(index, partition) >= kEntryCountUrgencyForMerges && CanFold(index))
+        avoidable_fold_bytes_ += partition.EstimateFoldBytes(options_.runs);
     }
+    // A miss may have to read an index block of each run without a filter.
+    const size_t unfiltered_count = std::ranges::count(layout.runs, false, &RunFile::HasFilter);
+    has_many_runs_ = layout.runs.size() >= options_.runs.min_run_count_for_tiers ||
+                     unfiltered_count >= options_.runs.max_entries_per_page;
   }
 
   std::optional<MergePlan> PlanRunMerge() const {
@@ -69,8 +69,6 @@ class MergePlanner {
   }
 
   std::optional<MergePlan> PlanFold() const {
-    if (std::ranges::count_if(constraints_.running_plans, &MergePlan::is_fold) >= kMaxFoldsPerVolume)
-      return std::nullopt;
     std::optional<uint32_t> best_index;
     std::pair<uint64_t, double> best_rank;
     for (const auto& [index, partition] : layout_.partitions) {
@@ -82,7 +80,11 @@ class MergePlanner {
       best_index = index;
     }
     if (!best_index.has_value()) return std::nullopt;
-    return MakeFoldPlan(*best_index, Compression::kFast, best_rank.second);
+    MergePlan plan = MakeFoldPlan(*best_index, Compression::kFast, best_rank.second);
+    if (!plan.IsOverdue() &&
+        std::ranges::count_if(constraints_.running_plans, &MergePlan::is_fold) >= kMaxFoldsPerVolume)
+      return std::nullopt;
+    return plan;
   }
 
   std::optional<MergePlan> PlanDenseMerge() const {
@@ -138,6 +140,7 @@ class MergePlanner {
       }
       PartitionUsage& total = unfolded_usage_[usage.index];
       total.byte_count += usage.byte_count;
+      total.entry_count += usage.entry_count;
       total.freed_page_count += usage.freed_page_count;
       live_bytes += usage.byte_count;
     }
@@ -173,31 +176,23 @@ class MergePlanner {
   size_t FindFirstInput(size_t end) const {
     const RunOptions& options = options_.runs;
     const bool has_backlog = layout_.runs.size() >= options.max_run_count / 2;
-    // Folds can overlap without a pause, and then no range reaches from the older runs to the newest one.
-    const bool is_last = end == layout_.runs.size() || IsSplitByFold(end - 1, end + 1);
     size_t best_first = end;
     uint64_t newer_bytes = 0;
-    uint64_t saved_read_count = 0;
-    uint64_t entry_count = 0;
     for (size_t count = 1; count <= std::min(end, kMaxInputCount); ++count) {
       const size_t first = end - count;
       if (!IsAvailable(first) || IsSplitByFold(first, end)) break;
       // A smaller file costs as much as one write.
       const uint64_t byte_count = std::max<uint64_t>(live_bytes_[first], options.write_bytes);
-      if (count > 1) saved_read_count += layout_.runs[first]->shared_read_count;
       // The oldest run of a tier may be half as large again as the mean of the others.
       const bool is_tier =
           count >= options.runs_per_tier && 2 * (options.runs_per_tier - 1) * byte_count <= 3 * newer_bytes;
       newer_bytes += byte_count;
       const uint64_t checkpoint_count = layout_.runs[end - 1]->GetRecord().sequence -
                                         (first > 0 ? layout_.runs[first - 1]->GetRecord().sequence : 0);
-      entry_count += entry_counts_[first];
-      const bool is_wide_enough = entry_count >= page_count_ ||
-                                  checkpoint_count >= options.runs_in_first_tier ||
-                                  newer_bytes == count * options.write_bytes;
-      const bool saves_reads =
-          is_last && saved_read_count * options.merged_bytes_per_saved_read >= newer_bytes;
-      if ((is_tier && is_wide_enough) || saves_reads || (has_backlog && count == options.runs_per_tier))
+      const bool is_tiny = newer_bytes == count * options.write_bytes;
+      const bool is_worthwhile = checkpoint_count >= options.runs_in_first_tier &&
+                                 (has_many_runs_ || avoidable_fold_bytes_ >= 2 * newer_bytes);
+      if ((is_tier && (is_tiny || is_worthwhile)) || (has_backlog && count == options.runs_per_tier))
         best_first = first;
     }
     return best_first;
@@ -219,8 +214,8 @@ class MergePlanner {
            });
   }
 
-  // A fold is due from 1 on: for the amount of redo or of base files, or because it would free half of the
-  // partition.
+  // A fold is due from 1 on: for the amount of redo or of base files, for the cost of misses, or because it
+  // would free half of the partition.
   double ComputeFoldUrgency(uint32_t index, const Partition& partition) const {
     const bool needs_rewrite = std::ranges::any_of(
         partition.bases, [](const RunFilePointer& base) { return base->needs_rewrite.load(); });
@@ -231,14 +226,34 @@ class MergePlanner {
     const auto usage = unfolded_usage_.find(index);
     if (usage == unfolded_usage_.end()) return urgency;
     const auto page_capacity = static_cast<uint32_t>(volume_.partitioning.GetPageCapacity(index));
-    // Under uniform writes, all partitions would otherwise be due at once.
-    const double jitter =
-        0.5 + static_cast<double>(HashInteger(partition.folded_sequence << 32 | index) % 1024) / 1024;
-    const double max_bytes = jitter * static_cast<double>(options_.max_delta_bytes) /
+    if (!constraints_.is_space_low) {
+      const uint64_t read_bytes = partition.delta_read_count * options_.runs.folded_bytes_per_delta_read;
+      const uint64_t fold_bytes = partition.EstimateFoldBytes(options_.runs) + usage->second.byte_count;
+      urgency =
+          std::max({urgency, static_cast<double>(read_bytes) / static_cast<double>(fold_bytes),
+                    ComputeEntryCountUrgency(index, partition) * (1 + DrawJitter(index, partition) / 5)});
+    }
+    const double max_bytes = (0.5 + DrawJitter(index, partition)) *
+                             static_cast<double>(options_.max_delta_bytes) /
                              (constraints_.is_space_low ? kLowSpaceFoldDivisor : 1) *
                              std::max(partition.page_count, page_capacity / kMinFoldedPageDivisor);
     return std::max({urgency, static_cast<double>(usage->second.byte_count) / std::max(max_bytes, 1.0),
                      ComputeFreedPageUrgency(index, partition, usage->second)});
+  }
+
+  // From 0 to 1. Under uniform writes, all partitions would otherwise be due at once.
+  static double DrawJitter(uint32_t index, const Partition& partition) {
+    return static_cast<double>(HashInteger(partition.folded_sequence << 32 | index) % 1024) / 1024;
+  }
+
+  // The mean number of a page's entries in runs, as a fraction of max_entries_per_page.
+  double ComputeEntryCountUrgency(uint32_t index, const Partition& partition) const {
+    const auto usage = unfolded_usage_.find(index);
+    const bool is_uncounted = partition.page_count == 0 && partition.uncounted_sequence != 0;
+    if (usage == unfolded_usage_.end() || is_uncounted) return 0;
+    const auto page_capacity = static_cast<uint32_t>(volume_.partitioning.GetPageCapacity(index));
+    const double page_count = std::max({partition.page_count, page_capacity / kMinFoldedPageDivisor, 1U});
+    return usage->second.entry_count / page_count / static_cast<double>(options_.runs.max_entries_per_page);
   }
 
   double ComputeFreedPageUrgency(uint32_t index, const Partition& partition,
@@ -266,9 +281,9 @@ class MergePlanner {
   // Of each run.
   std::vector<uint64_t> live_bytes_;
   std::vector<uint64_t> garbage_bytes_;
-  std::vector<uint64_t> entry_counts_;
   size_t extra_base_count_ = 0;
-  uint64_t page_count_ = 0;
+  uint64_t avoidable_fold_bytes_ = 0;  // Of the partitions that are close to max_entries_per_page.
+  bool has_many_runs_ = false;
   absl::flat_hash_map<uint32_t, PartitionUsage> unfolded_usage_;
 };
 

@@ -1,4 +1,5 @@
-// Chooses the next merge of a volume. See journal/storage-run-files.md.
+// Chooses the next merge of a volume. See journal/storage-run-files.md and
+// journal/storage-read-driven-compaction.md.
 #pragma once
 
 #include <absl/container/btree_set.h>

@@ -1,4 +1,4 @@
-#include "storage/runs/partitioning.h"
+#include "storage_protocol/partitioning.h"
 
 #include <gtest/gtest.h>
 

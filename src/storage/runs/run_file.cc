@@ -1,5 +1,6 @@
 #include "storage/runs/run_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -10,6 +11,17 @@
 
 namespace tusker::storage {
 namespace {
+
+// The filters of a node take at most this fraction of its page cache.
+constexpr int64_t kFilterMemoryDivisor = 4;
+
+// Exact unless an earlier release wrote the file.
+uint64_t EstimateEntryCount(const RunDirectory& directory) {
+  uint64_t entry_count = 0;
+  for (const PartitionUsage& usage : directory.partitions) entry_count += usage.entry_count;
+  return entry_count != 0 ? entry_count
+                          : directory.index_blocks.size() * sizeof(Block) / kEstimatedIndexEntryBytes;
+}
 
 int64_t GetMemoryBytes(const RunDirectory& directory) {
   return static_cast<int64_t>(directory.index_blocks.capacity() * sizeof(IndexBlockRecord) +
@@ -111,9 +123,38 @@ absl::StatusOr<const RunDirectory*> RunFile::ReadDirectory() {
   return &*directory_;
 }
 
+void RunFile::BuildFilter() {
+  const RunDirectory* const directory = has_filter_ ? nullptr : ReadDirectory().value_or(nullptr);
+  if (directory == nullptr) return;
+  const uint64_t entry_count = EstimateEntryCount(*directory);
+  const int64_t byte_count = PageFilter::ComputeBytes(entry_count);
+  filter_charge_.Add(byte_count);
+  absl::Cleanup refund_charge = [&] { filter_charge_.Add(-byte_count); };
+  const RunResources& resources = volume_.resources;
+  if (resources.counters.filter_bytes > resources.store.options.page_cache_bytes / kFilterMemoryDivisor)
+    return;
+  PageFilter filter(entry_count);
+  for (const IndexBlockRecord& block : directory->index_blocks) {
+    const BlockPointer content = ReadIndexBlock(block, CachePolicy::kNoFill).value_or(nullptr);
+    if (content == nullptr) return;
+    IndexBlockReader reader(content->GetView().substr(0, block.byte_count - GetTagBytes()));
+    for (uint64_t page_id = block.first_page_id; page_id <= block.last_page_id; ++page_id) {
+      const std::optional<RunEntry> entry = reader.SeekEntry(page_id);
+      if (!entry.has_value()) return;
+      page_id = entry->page_id;
+      filter.AddPage(entry->page_id);
+    }
+  }
+  CountRarePath("run_filter_built");
+  std::move(refund_charge).Cancel();
+  charge_.Add(byte_count);
+  filter_ = std::move(filter);
+  has_filter_ = true;
+}
+
 bool RunFile::FindCachedEntry(page::PageId page_id, std::optional<RunEntry>& entry) {
   entry.reset();
-  if (page_id < record_.first_page_id || page_id > record_.last_page_id) return true;
+  if (!MayContain(page_id)) return true;
   if (!has_directory_) return false;
   const std::vector<IndexBlockRecord>& blocks = directory_->index_blocks;
   const auto block = std::ranges::lower_bound(blocks, page_id, {}, &IndexBlockRecord::last_page_id);

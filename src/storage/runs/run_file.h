@@ -10,6 +10,7 @@
 #include "storage/format/disk_format.h"
 #include "storage/pages/page_cache.h"
 #include "storage/runs/block_sealer.h"
+#include "storage/runs/page_filter.h"
 #include "storage/runs/run_index.h"
 #include "storage/runs/run_resources.h"
 #include "storage/scheduling/memory_charge.h"
@@ -36,8 +37,9 @@ struct IndexBlockRecord {
 struct PartitionUsage {
   uint32_t index = 0;
   uint32_t freed_page_count = 0;
-  uint64_t byte_count = 0;  // With an estimate for their index entries, so never zero.
-  TUSKER_FIELDS(index, freed_page_count, byte_count)
+  uint64_t byte_count = 0;   // With an estimate for their index entries, so never zero.
+  uint32_t entry_count = 0;  // Zero in the files of releases before 0.3.0.
+  TUSKER_FIELDS(index, freed_page_count, byte_count, entry_count)
 };
 
 struct RunDirectory {
@@ -112,8 +114,16 @@ class RunFile {
   // True if the last read of a directory or of an index block has failed.
   bool HasIndexError();
 
-  // The misses that read both this run and a newer one. Long ones count several times.
-  std::atomic<uint64_t> shared_read_count{0};
+  // Does nothing if the index is unreadable, or if the node's filters would exceed a quarter of its page
+  // cache. Only the compactor's review calls it.
+  void BuildFilter();
+  bool HasFilter() const { return has_filter_; }
+  // False only if the file has no entry of the page. Never parks.
+  bool MayContain(page::PageId page_id) const {
+    return page_id >= record_.first_page_id && page_id <= record_.last_page_id &&
+           (!has_filter_ || filter_.MayContain(page_id));
+  }
+
   std::atomic<bool> needs_rewrite{false};
   // A journal record may list it.
   std::atomic<bool> is_published{false};
@@ -133,6 +143,9 @@ class RunFile {
   absl::btree_set<uint64_t> index_error_offsets_;  // Guarded by `mutex_`.
   std::optional<RunDirectory> directory_;          // Set once, under `mutex_`.
   std::atomic<bool> has_directory_;
+  MemoryCharge filter_charge_{volume_.resources.counters.filter_bytes};
+  PageFilter filter_;  // Set once, before `has_filter_`.
+  std::atomic<bool> has_filter_{false};
 };
 
 using RunFilePointer = std::shared_ptr<RunFile>;

@@ -4,7 +4,7 @@
 //   entry: varint page id - the previous one, varint (length << 2 | kind), zigzag varint LSN - the previous
 //   one
 //
-// An entry takes about 8 bytes. The index is exact, so a run needs no filter.
+// An entry takes about 8 bytes.
 #pragma once
 
 #include "storage/runs/run_entry.h"

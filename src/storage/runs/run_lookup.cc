@@ -11,10 +11,9 @@
 namespace tusker::storage {
 namespace {
 
-constexpr size_t kMaxConcurrentEntryReads = 8;
-// A page that takes more reads counts kLongReadWeight times toward the merge of its runs.
+constexpr size_t kMaxConcurrentEntryReads = 16;
+// A page that takes more reads counts in RunCounters::long_page_read_count.
 constexpr size_t kMaxEntryReadsPerPage = 3;
-constexpr uint64_t kLongReadWeight = 2;
 
 absl::StatusOr<std::optional<RunEntry>> FindEntry(RunFile& file, page::PageId page_id) {
   RunCursor cursor(file, CachePolicy::kFill);
@@ -70,18 +69,16 @@ struct EntryRead {
 };
 
 void CountReads(std::span<const EntryRead> reads, RunCounters& counters) {
-  const bool is_long = reads.size() > kMaxEntryReadsPerPage;
-  for (const EntryRead& read : reads.subspan(1))
-    read.file->shared_read_count += is_long ? kLongReadWeight : 1;
   ++counters.page_read_count;
   counters.entry_read_count += reads.size();
-  if (is_long) ++counters.long_page_read_count;
+  if (reads.size() > kMaxEntryReadsPerPage) ++counters.long_page_read_count;
 }
 
 }  // namespace
 
 absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> files, const RunVolume& volume,
-                                              page::PageId page_id, const BlockPointer& cached_image) {
+                                              page::PageId page_id, const BlockPointer& cached_image,
+                                              size_t* delta_read_count) {
   BlockPointer base = cached_image != nullptr ? cached_image : GetZeroBlock();
   absl::InlinedVector<EntryRead, 4> reads;
   bool has_base = false;
@@ -102,6 +99,7 @@ absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> fi
   }
   if (reads.empty()) return base;
   CountReads(reads, volume.resources.counters);
+  if (delta_read_count != nullptr) *delta_read_count = reads.size() - 1;
 
   const auto read_entry = [&](size_t index) {
     reads[index].pieces = reads[index].file->ReadPieces(reads[index].entry, reads[index].window);

@@ -5,9 +5,11 @@
 
 namespace tusker::storage {
 
-// See PageStore::Read. It reads the page's entries concurrently, from its newest image on.
+// See PageStore::Read. It reads the page's entries concurrently, from its newest image on, and
+// sets `delta_read_count`, unless that is null, to the number of reads that a fold would have saved.
 absl::StatusOr<BlockPointer> ReadPageFromRuns(std::span<const RunFilePointer> files, const RunVolume& volume,
-                                              page::PageId page_id, const BlockPointer& cached_image);
+                                              page::PageId page_id, const BlockPointer& cached_image,
+                                              size_t* delta_read_count = nullptr);
 
 // Gets the cursors that are at the entries of one page, newest first. Only the last is not of kind kDeltas,
 // if any. Returns false to end the scan.

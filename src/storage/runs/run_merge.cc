@@ -15,6 +15,10 @@ namespace {
 constexpr size_t kMaxConcurrentPageReads = 4;
 // Of max_delta_bytes. Such a page costs random reads, so its deltas may grow longer.
 constexpr int64_t kRandomReadDeltaFactor = 2;
+// Each run is read in pieces of at least this fraction of a write.
+constexpr size_t kMaxWindowDivisor = 16;
+// Of the runs whose indexes an overdue fold starts to read.
+constexpr size_t kMaxConcurrentRunReads = 8;
 
 class RunMerge {
  public:
@@ -27,13 +31,14 @@ class RunMerge {
     for (const RunFilePointer& file : plan.inputs) {
       cursors_.emplace_back(*file, CachePolicy::kNoFill);
     }
-    // The runs share two writes' worth of buffers. Base files are read one after the other, through the last
-    // window.
+    // Up to 32 runs share two writes' worth of buffers. Base files are read one after the other, through the
+    // last window.
     const size_t run_count = std::ranges::count_if(
         plan.inputs, [](const RunFilePointer& file) { return file->GetRecord().sequence != 0; });
     const size_t write_bytes = options_.runs.write_bytes;
     for (size_t index = 0; index < run_count; ++index)
-      windows_.push_back({.read_ahead_bytes = write_bytes / ((run_count + 1) / 2)});
+      windows_.push_back(
+          {.read_ahead_bytes = write_bytes / std::min((run_count + 1) / 2, kMaxWindowDivisor)});
     windows_.push_back({.read_ahead_bytes = plan.is_fold ? write_bytes : 0});
     for (const ReadWindow& window : windows_) charge_.Add(static_cast<int64_t>(window.read_ahead_bytes));
     charge_.Add(options_.pages_per_transfer * int64_t{sizeof(Block)});
@@ -48,11 +53,17 @@ class RunMerge {
       if (file == files_.end()) continue;
       cursors.push_back(&cursor);
       older_files_ = {file + 1, files_.end()};
-      if (plan_.is_fold && (*file)->GetRecord().sequence != 0)
-        TUSKER_RETURN_IF_ERROR(LimitReadAhead(cursor, partition_index));
+    }
+    absl::Status status;
+    if (plan_.is_fold) {
+      io::ForEachConcurrently(cursors.size(), plan_.IsOverdue() ? kMaxConcurrentRunReads : 1,
+                              [&](size_t index) {
+                                if (cursors[index]->GetFile().GetRecord().sequence != 0)
+                                  status.Update(StartReadAhead(*cursors[index], partition_index));
+                              });
+      TUSKER_RETURN_IF_ERROR(status);
     }
     const Partitioning& partitioning = environment_.volume.partitioning;
-    absl::Status status;
     TUSKER_RETURN_IF_ERROR(ScanPages(cursors, partitioning.GetFirstPageId(partition_index),
                                      partitioning.GetEndPageId(partition_index),
                                      [&](std::span<RunCursor* const> page_cursors) {
@@ -73,8 +84,8 @@ class RunMerge {
     return windows_[std::min<size_t>(&cursor - cursors_.data(), windows_.size() - 1)];
   }
 
-  // Keeps a fold from reading a run's entries of the next partition.
-  absl::Status LimitReadAhead(RunCursor& cursor, uint32_t partition_index) {
+  // Fills the run's window for a fold, and keeps it from reading the entries of the next partition.
+  absl::Status StartReadAhead(RunCursor& cursor, uint32_t partition_index) {
     const Partitioning& partitioning = environment_.volume.partitioning;
     TUSKER_RETURN_IF_ERROR(cursor
                                .SeekEntry(partitioning.GetFirstPageId(partition_index),
@@ -84,8 +95,10 @@ class RunMerge {
     TUSKER_ASSIGN_OR_RETURN(const RunDirectory* const directory, cursor.GetFile().ReadDirectory());
     const auto usage =
         std::ranges::lower_bound(directory->partitions, partition_index, {}, &PartitionUsage::index);
-    if (usage != directory->partitions.end())
-      GetWindow(cursor).read_ahead_end_offset = cursor.GetEntry().offset + usage->byte_count + sizeof(Block);
+    if (usage == directory->partitions.end() || usage->index != partition_index) return absl::OkStatus();
+    GetWindow(cursor).read_ahead_end_offset = cursor.GetEntry().offset + usage->byte_count + sizeof(Block);
+    // The merge of the entry's page repeats a read that fails.
+    cursor.GetFile().ReadPieces(cursor.GetEntry(), GetWindow(cursor)).IgnoreError();
     return absl::OkStatus();
   }
 

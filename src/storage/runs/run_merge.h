@@ -16,6 +16,9 @@ struct MergePlan {
   Compression compression = Compression::kFast;  // A fold with kDense rewrites every other image.
   double urgency = 1;       // Of a fold: how many times its threshold the partition has reached.
   bool runs_alone = false;  // See MergeConstraints::is_space_low.
+
+  // Such a fold does not yield to misses, whose cost would otherwise rise without a bound in overload.
+  bool IsOverdue() const { return urgency >= 2; }
 };
 
 struct MergeEnvironment {

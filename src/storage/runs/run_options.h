@@ -4,23 +4,31 @@
 #include <cstdint>
 
 #include "common/units.h"
+#include "storage_protocol/partitioning.h"
 
 namespace tusker::storage {
 
-// Storage format 3. journal/storage-run-files.md has the measurements behind these values.
+// journal/storage-run-files.md and journal/storage-read-driven-compaction.md have the measurements behind
+// these values.
 struct RunOptions {
   // Of a new volume. See Partitioning.
-  uint32_t pages_per_partition = 4096;
-  uint32_t partitions_per_doubling = 128;
+  uint32_t pages_per_partition = kDefaultPagesPerPartition;
+  uint32_t partitions_per_doubling = kDefaultPartitionsPerDoubling;
   // This many runs of similar size are merged. At least 2. More save writes, and cost reads for each miss.
   size_t runs_per_tier = 4;
-  // The first tier is this wide instead, unless its runs are tiny or have as many entries as the volume has
-  // pages. Misses rarely read the newest runs, whose pages the writer still caches.
+  // The first tier is this wide instead, unless its runs are tiny.
   size_t runs_in_first_tier = 12;
+  // With fewer runs, a tier is merged only if its runs are tiny, or in order to keep max_entries_per_page.
+  size_t min_run_count_for_tiers = 112;
   // A volume's log is slowed from half of this on, and its checkpoints wait at this.
-  size_t max_run_count = 96;
-  // Runs are also merged once the misses that read several of them have cost as much as the merge.
-  uint64_t merged_bytes_per_saved_read = 12 * kKiB;
+  size_t max_run_count = 512;
+  // A partition is folded once the deltas that its misses have read cost as much as the fold, at this price
+  // for each read.
+  uint64_t folded_bytes_per_delta_read = 12 * kKiB;
+  // Bounds the mean number of disk reads for a page of a partition that has had no misses on this node.
+  size_t max_entries_per_page = 16;
+  // With fewer runs, a volume builds no PageFilter.
+  size_t min_run_count_for_filters = 8;
   // Up to this much redo is copied behind its page's image in a merge, which saves compressing that again.
   int64_t max_inline_delta_bytes = kKiB;
   int64_t write_bytes = 512 * kKiB;

@@ -37,6 +37,8 @@ std::vector<std::pair<std::string, uint64_t>> RunCounters::ListValues() const {
           {"run_merge_written_bytes_total", merge_written_bytes},
           {"folds_total", fold_count},
           {"fold_written_bytes_total", fold_written_bytes},
+          {"overdue_folds", overdue_fold_count},
+          {"run_filter_bytes", filter_bytes},
           {"failed_merges_total", failed_merge_count},
           {"throttled_runs_total", throttled_run_count},
           {"run_page_reads_total", page_read_count},

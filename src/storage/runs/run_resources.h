@@ -41,6 +41,8 @@ struct RunCounters {
   std::atomic<uint64_t> merge_written_bytes{0};
   std::atomic<uint64_t> fold_count{0};
   std::atomic<uint64_t> fold_written_bytes{0};
+  std::atomic<int> overdue_fold_count{0};  // Running now. See MergePlan::IsOverdue.
+  std::atomic<int64_t> filter_bytes{0};
   std::atomic<uint64_t> failed_merge_count{0};
   std::atomic<uint64_t> throttled_run_count{0};   // Written while a backlog limited their volume's log.
   std::atomic<uint64_t> page_read_count{0};       // Of pages that were read from the disk one by one.

@@ -6,8 +6,8 @@
 
 #include "common/codec.h"
 #include "page/page.h"
-#include "storage/runs/partitioning.h"
 #include "storage/runs/run_options.h"
+#include "storage_protocol/partitioning.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::storage {

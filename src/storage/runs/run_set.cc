@@ -6,20 +6,30 @@
 
 namespace tusker::storage {
 
-std::vector<RunFilePointer> RunLayout::ListFiles(const RunVolume& volume, uint32_t partition_index) const {
+uint64_t Partition::EstimateFoldBytes(const RunOptions& options) const {
+  uint64_t byte_count = options.write_bytes;  // A smaller file costs as much as one write.
+  for (const RunFilePointer& base : bases) byte_count += 2 * base->GetRecord().directory_offset;
+  return byte_count;
+}
+
+std::vector<RunFilePointer> RunLayout::ListFiles(const RunVolume& volume, uint32_t partition_index,
+                                                 std::optional<page::PageId> page_id) const {
   std::vector<RunFilePointer> files;
   const auto position = partitions.find(partition_index);
   if (position == partitions.end()) return files;
   const Partition& partition = position->second;
   const uint64_t first_page_id = volume.partitioning.GetFirstPageId(partition_index);
   const uint64_t end_page_id = volume.partitioning.GetEndPageId(partition_index);
+  const auto add_file = [&](const RunFilePointer& file) {
+    if (!page_id.has_value() || file->MayContain(*page_id)) files.push_back(file);
+  };
   files.reserve(runs.size() + partition.bases.size());
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     const RunFileRecord& record = (*run)->GetRecord();
     if (record.sequence <= partition.folded_sequence) break;
-    if (record.last_page_id >= first_page_id && record.first_page_id < end_page_id) files.push_back(*run);
+    if (record.last_page_id >= first_page_id && record.first_page_id < end_page_id) add_file(*run);
   }
-  files.insert(files.end(), partition.bases.begin(), partition.bases.end());
+  std::ranges::for_each(partition.bases, add_file);
   return files;
 }
 
@@ -63,6 +73,24 @@ RunLayout RunSet::CopyLayout() const {
 std::vector<RunFilePointer> RunSet::ListFiles(uint32_t partition_index) const {
   const std::lock_guard lock(mutex_);
   return layout_.ListFiles(volume_, partition_index);
+}
+
+std::vector<RunFilePointer> RunSet::ListFilesOfPage(page::PageId page_id) const {
+  const std::lock_guard lock(mutex_);
+  return layout_.ListFiles(volume_, volume_.partitioning.GetPartitionIndex(page_id), page_id);
+}
+
+bool RunSet::AddDeltaReads(uint32_t partition_index, uint64_t read_count) {
+  const RunOptions& options = volume_.resources.store.options.runs;
+  const std::lock_guard lock(mutex_);
+  const auto position = layout_.partitions.find(partition_index);
+  if (position == layout_.partitions.end()) return false;
+  Partition& partition = position->second;
+  const uint64_t fold_bytes = partition.EstimateFoldBytes(options);
+  const uint64_t previous_bytes = partition.delta_read_count * options.folded_bytes_per_delta_read;
+  partition.delta_read_count += read_count;
+  return partition.delta_read_count * options.folded_bytes_per_delta_read / fold_bytes >
+         previous_bytes / fold_bytes;
 }
 
 std::optional<uint32_t> RunSet::FindPartition(uint64_t partition_index) const {
@@ -114,6 +142,7 @@ void RunSet::ApplyMerge(const MergePlan& plan, const RunFilePointer& output) {
     }
     if (output != nullptr) partition.bases.insert(partition.bases.begin(), output);
     partition.folded_sequence = plan.sequence;
+    partition.delta_read_count = 0;
     // Deltas may have filled blank pages.
     partition.uncounted_sequence = layout_.last_sequence;
     return;

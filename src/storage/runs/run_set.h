@@ -14,11 +14,17 @@ struct Partition {
   uint64_t folded_sequence = 0;
   uint32_t page_count = 0;
   uint64_t uncounted_sequence = 0;
+  uint64_t delta_read_count = 0;  // Of the misses since the last fold. It is not stored.
+
+  // The bytes that a fold reads and writes, apart from the redo.
+  uint64_t EstimateFoldBytes(const RunOptions& options) const;
 };
 
 struct RunLayout {
   // Those that may have current entries of the partition, newest first.
-  std::vector<RunFilePointer> ListFiles(const RunVolume& volume, uint32_t partition_index) const;
+  // With `page_id`, only those that may have one of that page.
+  std::vector<RunFilePointer> ListFiles(const RunVolume& volume, uint32_t partition_index,
+                                        std::optional<page::PageId> page_id = std::nullopt) const;
   std::vector<RunFilePointer> ListAllFiles() const;
 
   std::vector<RunFilePointer> runs;  // Oldest first.
@@ -34,6 +40,9 @@ class RunSet {
   const RunVolume& GetVolume() const { return volume_; }
   RunLayout CopyLayout() const;
   std::vector<RunFilePointer> ListFiles(uint32_t partition_index) const;
+  std::vector<RunFilePointer> ListFilesOfPage(page::PageId page_id) const;
+  // Returns true each time that the partition's count passes a multiple of the least that makes a fold due.
+  bool AddDeltaReads(uint32_t partition_index, uint64_t read_count);
   // The first partition from `partition_index` on.
   std::optional<uint32_t> FindPartition(uint64_t partition_index) const;
   size_t GetRunCount() const { return run_count_; }

@@ -68,9 +68,11 @@ absl::StatusOr<std::shared_ptr<RunStore::State>> RunStore::LoadState() {
 
 absl::StatusOr<BlockPointer> RunStore::Read(page::PageId page_id, const BlockPointer& cached_image) {
   TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<State> state, LoadState());
-  state->compactor->RecordPageRead();
-  return ReadPageFromRuns(state->GetFiles().ListFiles(volume_.partitioning.GetPartitionIndex(page_id)),
-                          volume_, page_id, cached_image);
+  size_t delta_read_count = 0;
+  absl::StatusOr<BlockPointer> image = ReadPageFromRuns(state->GetFiles().ListFilesOfPage(page_id), volume_,
+                                                        page_id, cached_image, &delta_read_count);
+  state->compactor->RecordDeltaReads(page_id, delta_read_count);
+  return image;
 }
 
 absl::StatusOr<std::vector<page::PageId>> RunStore::ListPages(const ScanRange& range, PageFilter is_listed,

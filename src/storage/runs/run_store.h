@@ -1,5 +1,5 @@
 // The page store of format 3. A checkpoint writes its redo as one run, sorted by page, and reads nothing. The
-// compactor merges runs in tiers, and folds them into one base file for each partition.
+// compactor folds runs into one base file for each partition, and merges them in tiers if they are many.
 #pragma once
 
 #include "storage/pages/page_store.h"

@@ -184,26 +184,75 @@ TEST_F(RunStoreTest, AMergeReportsNoDamageInAPartitionThatAFoldHasTakenOver) {
   });
 }
 
-TEST_F(RunStoreTest, MissesThatReadSeveralRunsCauseTheirMerge) {
+TEST_F(RunStoreTest, MissesFoldOnlyThePartitionThatTheyRead) {
   RunWithStore([&] {
-    for (int round = 0; round < 3; ++round) WriteRedo(kPageCount, 10);
-    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 2);
+    for (int round = 0; round < 7; ++round) WriteRedo(kPageCount, 40);
+    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 6);
+    const RunCounters& counters = run_resources_.counters;
+    EXPECT_EQ(counters.fold_count + counters.merge_count, 0);
+    const auto count_reads = [&](page::PageId first_page_id, page::PageId end_page_id) {
+      const uint64_t previous_count = counters.entry_read_count;
+      for (page::PageId page_id = first_page_id; page_id < end_page_id; ++page_id)
+        EXPECT_TRUE(store_->Read(page_id, nullptr).ok());
+      fibers_.Join();
+      return counters.entry_read_count - previous_count;
+    };
+    count_reads(0, 128);
+    EXPECT_EQ(counters.fold_count, 1);
+    EXPECT_EQ(count_reads(0, 128), 128);
+    EXPECT_EQ(count_reads(128, 129), 7);
+    EXPECT_EQ(counters.fold_count + counters.merge_count, 1);
     ExpectModelPages();
-    WriteRedo(1, 10);
-    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 1);
   });
 }
 
-TEST_F(RunStoreTest, ReadsAloneMergeRunsUntilAPageTakesTwoReads) {
+// As on a node that takes over the reads of one that has failed.
+TEST_F(RunStoreTest, TheFirstMissesAfterManyUnreadRunsTakeABoundedNumberOfReads) {
+  options_.runs.folded_bytes_per_delta_read = 0;
   RunWithStore([&] {
-    for (int round = 0; round < 4; ++round) WriteRedo(kPageCount, 40);
-    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 3);
-    for (int round = 0; round < 8; ++round) ExpectModelPages();
-    EXPECT_EQ(PublishAndReopen().runs->runs.size(), 1);
-    run_resources_.counters.entry_read_count = 0;
+    RunCounters& counters = run_resources_.counters;
+    for (int round = 0; round < 70; ++round) {
+      WriteRedo(kPageCount, 40);
+      fibers_.Join();
+      counters.entry_read_count = 0;
+      for (page::PageId page_id = 0; page_id < kPageCount; page_id += 128) {
+        EXPECT_TRUE(store_->Read(page_id, nullptr).ok());
+        EXPECT_LE(counters.entry_read_count.exchange(0), options_.runs.max_entries_per_page + 1);
+      }
+    }
     ExpectModelPages();
-    EXPECT_EQ(run_resources_.counters.entry_read_count, 2 * kPageCount);
-    EXPECT_EQ(run_resources_.counters.run_count, 1);
+  });
+}
+
+TEST_F(UncachedRunStoreTest, FiltersKeepAMissFromReadingTheIndexOfEachRun) {
+  constexpr page::PageId kRunCount = 30;
+  options_.runs.write_bytes = 4 * kKiB;
+  options_.runs.folded_bytes_per_delta_read = 0;
+  RunWithStore([&] {
+    const auto write_sparse_run = [&](page::PageId remainder) {
+      WriteRun(kPageCount, [&](page::PageId page_id) {
+        return page_id % kRunCount == remainder ? std::optional(model_.MakeRedo(page_id, 1, 400))
+                                                : std::nullopt;
+      });
+      fibers_.Join();
+    };
+    WriteRedo(kPageCount, 10);
+    for (page::PageId remainder = 0; remainder < kRunCount - 1; ++remainder) write_sparse_run(remainder);
+    PublishAndReopen();
+    write_sparse_run(kRunCount - 1);
+    EXPECT_EQ(run_resources_.counters.run_count, kRunCount);
+    resources_.read_count = 0;
+    ExpectModelPages();
+    // An index block and an entry each, of the base file and of one run.
+    EXPECT_LT(resources_.read_count, 5 * kPageCount);
+
+    // Without memory for filters, merges keep the runs few.
+    options_.page_cache_bytes = 0;
+    PublishAndReopen();
+    write_sparse_run(0);
+    EXPECT_LT(run_resources_.counters.run_count, options_.runs.max_entries_per_page);
+    EXPECT_EQ(run_resources_.counters.filter_bytes, 0);
+    ExpectModelPages();
   });
 }
 
@@ -265,6 +314,7 @@ TEST_F(RunStoreTest, ImagesFromPeersAreSortedUpToTheHighestPageId) {
 }
 
 TEST_F(RunStoreTest, ADamagedIndexBlockNeverExposesAnOlderPage) {
+  options_.runs.folded_bytes_per_delta_read = 0;  // So that the damaged run stays.
   RunWithStore([&] {
     WriteRedo(20, 10);
     WriteRedo(10, 10);

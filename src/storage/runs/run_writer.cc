@@ -58,6 +58,7 @@ void RunWriter::RecordUsage(const RunEntry& entry) {
   std::vector<PartitionUsage>& partitions = directory_.partitions;
   if (partitions.empty() || partitions.back().index != index) partitions.push_back({index});
   partitions.back().byte_count += entry.byte_count + kEstimatedIndexEntryBytes;
+  ++partitions.back().entry_count;
   if (entry.kind == RunEntryKind::kBlank && entry.lsn != 0) ++partitions.back().freed_page_count;
   if (entry.kind != RunEntryKind::kDeltas && (image_partitions_.empty() || image_partitions_.back() != index))
     image_partitions_.push_back(index);

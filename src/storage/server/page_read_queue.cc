@@ -26,9 +26,11 @@ bool PageReadQueue::AddRequest(const rpc::Message& message) {
 
 int PageReadQueue::GetMaxReaderCount() const {
   const StorageNodeOptions& options = context_.options;
+  // The disk serves requests in order, so this leaves a share of it to the folds that make misses cheaper.
+  const bool has_overdue_fold = context_.run_resources.counters.overdue_fold_count > 0;
   const int node_limit = context_.disk_sharing.IsShared(context_.fibers.GetNowNs())
                              ? options.max_concurrent_reads_while_shared
-                             : options.max_concurrent_reads;
+                             : options.max_concurrent_reads / (has_overdue_fold ? 2 : 1);
   return std::max(kMinReaderCount, node_limit / std::max(1, context_.reading_connection_count.load()));
 }
 

@@ -21,6 +21,9 @@ constexpr int kReadsPerHedge = 20;
 constexpr int kMaxHedgeBurst = 64;
 // The queue depth at which a disk reaches its rate, and that rate.
 constexpr int kReadsInServicePerNode = 32;
+// In overload every window is full. If each read went to the first node with room, all nodes would have to
+// fold all partitions. So a node may borrow from the windows of the others.
+constexpr int kMaxWindowsPerNode = 2;
 constexpr int64_t kReadsPerSecondPerNode = 50'000;
 
 // In the zero-initialized segment, so it costs no memory.
@@ -106,7 +109,7 @@ bool PageReader::TakeHedgeAllowance(const Read& read, int64_t now_ns) {
   return true;
 }
 
-// Rendezvous hashing gives each node its own share of the pages to cache, and spreads the share of a node
+// Rendezvous hashing gives each node its own partitions to cache and fold, and spreads the share of a node
 // that is missing evenly. Reads overflow to other zones once the near nodes' windows are full.
 std::shared_ptr<ReadLink> PageReader::ChooseLink(const Read& read, int64_t now_ns) const {
   const auto is_local = [&](const ReadTarget& target) { return target.member.zone == options_.local_zone; };
@@ -115,17 +118,29 @@ std::shared_ptr<ReadLink> PageReader::ChooseLink(const Read& read, int64_t now_n
     if (is_local(*link->target))
       local_round_trip_ns = std::min(local_round_trip_ns, link->target->min_round_trip_ns.load());
   }
+  const auto can_serve = [&](ReadLink& link) {
+    const ReadTarget& target = *link.target;
+    return target.HasPage(read.page_id) && target.is_trusted && target.received_lsn >= read.min_lsn &&
+           link.GetReadChannel() != nullptr && std::ranges::count(read.tried_links, &link) == 0;
+  };
+  const auto is_near = [&](const ReadTarget& target) {
+    return is_local(target) || target.min_round_trip_ns - kFarZoneNs < local_round_trip_ns;
+  };
+  int near_room = 0;
+  for (const auto& link : links_) {
+    if (can_serve(*link) && is_near(*link->target))
+      near_room += GetWindow(*link) - link->read_in_flight_count;
+  }
   const std::shared_ptr<ReadLink>* best_link = nullptr;
   std::tuple<bool, bool, bool, uint64_t> best_rank;
   for (const auto& link : links_) {
+    if (!can_serve(*link)) continue;
     const ReadTarget& target = *link->target;
-    if (!target.HasPage(read.page_id) || !target.is_trusted || target.received_lsn < read.min_lsn ||
-        link->GetReadChannel() == nullptr)
-      continue;
-    if (std::ranges::count(read.tried_links, link.get()) > 0) continue;
-    const bool is_near = is_local(target) || target.min_round_trip_ns - kFarZoneNs < local_round_trip_ns;
-    const std::tuple rank(IsResponsive(*link, now_ns), link->read_in_flight_count < GetWindow(*link), is_near,
-                          HashInteger(read.page_id ^ target.routing_seed));
+    const bool has_room = (near_room > 0 || !is_near(target)) &&
+                          link->read_in_flight_count <
+                              std::min(kMaxWindowsPerNode * GetWindow(*link), options_.max_reads_per_node);
+    const std::tuple rank(IsResponsive(*link, now_ns), has_room, is_near(target),
+                          target.GetRoutingRank(read.page_id));
     if (best_link == nullptr || rank > best_rank) {
       best_link = &link;
       best_rank = rank;

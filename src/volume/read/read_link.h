@@ -8,6 +8,7 @@
 #include "common/checksum.h"
 #include "page/page.h"
 #include "rpc/channel.h"
+#include "storage_protocol/partitioning.h"
 #include "storage_protocol/slice_map.h"
 #include "storage_protocol/types.h"
 
@@ -20,6 +21,17 @@ struct ReadTarget {
 
   bool HasPage(page::PageId page_id) const {
     return slice_count == 1 || (slice_mask >> storage::GetSliceIndex(page_id, slice_count) & 1) != 0;
+  }
+
+  // A page should be read from the target with the highest rank, which is the same for a whole partition: a
+  // node folds the partitions that it is asked for, and leaves the redo of the others in its runs. It is only
+  // a hint, since any copy serves any page.
+  uint64_t GetRoutingRank(page::PageId page_id) const {
+    const storage::Partitioning partitioning{
+        .pages_per_partition = storage::kDefaultPagesPerPartition,
+        .partitions_per_doubling = storage::kDefaultPartitionsPerDoubling,
+        .slice_count = static_cast<uint32_t>(slice_count)};
+    return HashInteger(partitioning.GetPartitionIndex(page_id) ^ routing_seed);
   }
 
   const storage::Member member;

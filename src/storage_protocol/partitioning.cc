@@ -1,4 +1,4 @@
-#include "storage/runs/partitioning.h"
+#include "storage_protocol/partitioning.h"
 
 #include <algorithm>
 #include <bit>

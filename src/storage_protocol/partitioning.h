@@ -8,6 +8,10 @@
 
 namespace tusker::storage {
 
+// Of every copy outside tests.
+inline constexpr uint32_t kDefaultPagesPerPartition = 4096;
+inline constexpr uint32_t kDefaultPartitionsPerDoubling = 128;
+
 // Part of the root, and constant for the life of a copy.
 struct Partitioning {
   uint32_t pages_per_partition = 0;  // Of the first partitions, without the pages of other slices.
