@@ -66,6 +66,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Scheduling statements on workers](scheduler.md)
 - [What goes first when there is too much work](overload.md)
 - [The cost of a TLS login](logins.md)
+- [A lease on each gateway's link](gateway-lease.md)
 - [Wake-ups between client, gateway and worker](wake-ups.md)
 - [Round trips and packets across a network](round-trips.md)
 - [Threads that lose their CPU](lost-cpus.md)

@@ -67,7 +67,7 @@ bool Connection::ReceiveLocked(uint32_t output_credit_bytes, std::string_view in
 }
 
 bool Connection::ShouldReturnInputLocked() const {
-  if (returned_input_bytes_ > 0) return state_.GetRequest() != State::Request::kRecalling;
+  if (returned_input_bytes_ > 0) return !is_recall_unanswered_;
   return state_.GetRequest() == State::Request::kIdle && buffers_ == nullptr &&
          link_->ShouldReturnInputLocked(/*begins_transaction=*/!state_.HasTransactionSlot());
 }
@@ -75,23 +75,26 @@ bool Connection::ShouldReturnInputLocked() const {
 void Connection::RecallInputLocked() {
   state_.StartRecall();
   if (returned_input_bytes_ == 0) return SubmitLocked();
-  link_->SendLocked({pgwire::RecordKind::kRecall, GetId()});
+  if (!is_recall_unanswered_) link_->SendLocked({pgwire::RecordKind::kRecall, GetId()});
+  is_recall_unanswered_ = true;
 }
 
 bool Connection::ReceiveRecalledLocked(std::string_view input) {
   if (returned_input_bytes_ == 0) return true;  // It was dropped.
-  if (state_.GetRequest() != State::Request::kRecalling || input.size() != returned_input_bytes_)
-    return false;
+  if (!is_recall_unanswered_ || input.size() != returned_input_bytes_) return false;
+  is_recall_unanswered_ = false;
   returned_input_bytes_ = 0;
   link_->GetInputPrefixesLocked().Remove(GetId());
   GetBuffersLocked().arrived.insert(0, input);
-  link_->ChargeBuffersLocked(*buffers_);
-  SubmitLocked();
+  if (!state_.IsRunning()) link_->ChargeBuffersLocked(*buffers_);
+  // It is not waiting for this input after SkipRecallLocked.
+  state_.GetRequest() == State::Request::kRecalling ? SubmitLocked() : ScheduleLocked();
   return true;
 }
 
 void Connection::DropReturnedInputLocked() {
   if (returned_input_bytes_ == 0) return;
+  is_recall_unanswered_ = false;
   returned_input_bytes_ = 0;
   if (link_ != nullptr) link_->GetInputPrefixesLocked().Remove(GetId());
   if (buffers_ != nullptr) buffers_->arrived.clear();
@@ -180,7 +183,7 @@ void Connection::ScheduleLocked() {
 }
 
 void Connection::SubmitLocked() {
-  if (returned_input_bytes_ > 0)
+  if (returned_input_bytes_ > 0 && !state_.ShouldRevoke())
     return link_->EnqueueRecallLocked(*this,
                                       {state_.GetLane(), state_.HasSchedulingPriority(), has_long_message_});
   link_->SubmitLocked(*this, state_.HasSchedulingPriority() || state_.ResumesWait(), state_.GetLane());
@@ -308,6 +311,10 @@ void Connection::Run() {
       // Makes the next turn look at input that is already buffered.
       if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;
       break;
+    case Work::kRevoke:
+      result = RevokeTransaction(buffers.output);
+      if (result.status == Status::kNeedsInput) result.status = Status::kOutputFull;  // Likewise.
+      break;
     case Work::kProcess:
       if (buffers.should_spill) account_scope->SetSpilling(true);
       if (buffers.are_replies_confirmed) GetSession().ConfirmReplies();
@@ -378,7 +385,8 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   buffers.lane = turn.lane;
   buffers.wait_event.store(io::WaitEvent::kNone, std::memory_order_relaxed);
   if (turn.failure != State::Failure::kNone) buffers.failure = turn.failure;
-  if (turn.work == Work::kReplaceOutput) buffers.should_end_admission_wait = false;
+  if (turn.work == Work::kReplaceOutput || turn.work == Work::kRevoke)
+    buffers.should_end_admission_wait = false;
   if (turn.work != Work::kProcess) return turn;
   buffers.should_send_state = is_state_requested_;
   is_state_requested_ = false;
@@ -580,6 +588,7 @@ void Connection::EndTurn(Result result, size_t input_window_bytes) {
       IsBetweenTransactions() && (result.should_flush || buffers_->output.empty());
   const std::lock_guard lock(link_->GetLock());
   state_.EndTurn({result.status, is_between_transactions, is_lock_holder});
+  if (link_->IsLeaseLapsedLocked()) state_.Revoke();
   if (is_between_transactions && buffers_->input.empty()) ReleaseTransactionSlotLocked();
   if (buffers_->input.empty() || result.should_flush) buffers_->queue_time_ns = 0;
   if (buffers_->input.empty() && buffers_->arrived.empty()) SettleUncreditedInputLocked();

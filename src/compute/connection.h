@@ -63,7 +63,8 @@ struct ConnectionBuffers {
 
   // Why the first request in `input` must fail. While it waits for admission, any thread may set this.
   std::atomic<ConnectionState::Failure> failure{ConnectionState::Failure::kNone};
-  // Ends the wait for admission, so that expired output is replaced. The request then waits again.
+  // Ends the wait for admission, so that expired output is replaced or the transaction revoked. The request
+  // then waits again.
   std::atomic<bool> should_end_admission_wait{false};
   bool is_awaiting_admission = false;
   Lane lane = Lane::kNormal;           // Of the turn.
@@ -126,6 +127,17 @@ class Connection final : public ProtocolSession, public Job {
   void SubmitLocked();
   void RecallInputLocked();
 
+  // For link_lease.cc. Whether the session may hold or take a lock without further input.
+  bool HasOpenWorkLocked() const { return !IsIdleLocked() || HasInputLocked(); }
+  // Has the open transaction rolled back. Returns true if a statement may be running or waiting for a lock.
+  bool RevokeTransactionLocked();
+  bool ShouldRevokeLocked() const { return state_.ShouldRevoke(); }
+  // Returns whether the caller must interrupt the active statement, which then fails with 40001.
+  bool RevokeStatementLocked(bool is_waiting_for_lock);
+  // Lets a revocation run without the input that the gateway has. The caller has taken the job
+  // out of its recall queue, if it `was_in_recall_queue`.
+  void SkipRecallLocked(bool was_in_recall_queue);
+
   // See Job::ChooseLane. Also for a request that waits at the transaction gate or for its recall.
   Lane ChooseLaneLocked(int64_t now_ns, bool lacks_memory);
   // About what a spill would free, or zero if the client has read since `time_ns`. Nothing if the statement
@@ -174,6 +186,7 @@ class Connection final : public ProtocolSession, public Job {
 
   void ReserveLargeOutput(size_t size_bytes) override;
   bool UsesReserve() const override { return buffers_->lane == Lane::kReserved; }
+  bool IsTransactionRevoked() const override;
   void MarkRepliesComplete() override;
   std::optional<size_t> FindDiscardableOffset() const override;
   void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) override;
@@ -302,7 +315,8 @@ class Connection final : public ProtocolSession, public Job {
   uint64_t input_credit_bytes_ : 21 = pgwire::kInitialInputCreditBytes;  // Granted and not yet received.
   uint64_t extra_window_bytes_ : 21 = 0;                                 // Taken from the server's budget.
   uint64_t returned_input_bytes_ : 21 = 0;  // In the gateway. They precede buffers_->arrived.
-  Link* link_ = nullptr;                    // Null while it is detached.
+  bool is_recall_unanswered_ : 1 = false;
+  Link* link_ = nullptr;  // Null while it is detached.
   std::unique_ptr<ConnectionBuffers> buffers_;
 };
 

@@ -9,6 +9,7 @@ ConnectionState::Action ConnectionState::Schedule(const Conditions& conditions) 
   TUSKER_CHECK(!IsScheduled());
   if (!IsRunnable(conditions)) return Action::kNone;
   request_ = Request::kQueued;
+  if (should_revoke_) lane_ = Lane::kReserved;
   if (has_transaction_slot_) return Action::kContinueTransaction;
   if (!is_between_transactions_ || has_scheduling_priority_ || output_ == Output::kExpired ||
       OnlyEnds(conditions.is_link_paused)) {
@@ -23,6 +24,7 @@ bool ConnectionState::IsRunnable(const Conditions& conditions) const {
   if (output_ == Output::kHeld && !IsMutationEnabled("run_with_held_output")) return false;
   if (attachment_ != Attachment::kAttached || output_ == Output::kExpired || is_terminating_ || resumes_wait_)
     return true;
+  if (should_revoke_ && !IsMutationEnabled("revocation_awaits_input")) return true;
   const bool is_paused = is_between_transactions_ && conditions.is_link_paused && !is_pause_exempt_;
   // The last statements of a client that has gone wait too: an older compute's lock holders may be on their
   // way.
@@ -45,6 +47,7 @@ ConnectionState::Work ConnectionState::ChooseWork(const Conditions& conditions) 
   if (attachment_ == Attachment::kClosing ||
       (is_peer_closed_ && !resumes_wait_ && !conditions.has_arrived_input))
     return Work::kDelete;
+  if (should_revoke_ && !is_terminating_) return Work::kRevoke;
   const bool can_move = is_between_transactions_ || IsMutationEnabled("hand_over_open_transaction");
   if (can_move && conditions.is_handing_over && !is_terminating_ && !is_peer_closed_) return Work::kHandOver;
   return Work::kProcess;
@@ -58,6 +61,7 @@ ConnectionState::Turn ConnectionState::BeginTurn(const Conditions& conditions) {
   if (!IsMutationEnabled("keep_pending_failure")) failure_ = Failure::kNone;
   lane_ = Lane::kNormal;
   has_wait_ended_ = is_interrupted_ = has_only_begin_ = is_starting_transaction_ = is_pause_exempt_ = false;
+  is_revoked_ = work == Work::kRevoke;
   if (work == Work::kOpen) attachment_ = Attachment::kAttached;
   if (work == Work::kReplaceOutput) output_ = Output::kEmpty;
   if (work == Work::kProcess) has_notification_ = false;
@@ -69,6 +73,8 @@ void ConnectionState::EndTurn(TurnResult result) {
   has_scheduling_priority_ = result.has_scheduling_priority;
   is_between_transactions_ = result.is_between_transactions;
   if (is_between_transactions_) is_transaction_marked_ = false;
+  if (is_revoked_ || (is_between_transactions_ && !IsMutationEnabled("revoke_later_transaction")))
+    should_revoke_ = false;
   if (result.status == TurnStatus::kClosed) attachment_ = Attachment::kClosing;
   resumes_wait_ = result.status == TurnStatus::kWaitingForLock;
   if (resumes_wait_) {
@@ -94,6 +100,11 @@ void ConnectionState::SetFailure(Failure failure) {
 void ConnectionState::EndWait() {
   has_wait_ended_ = true;
   if (request_ == Request::kWaiting) request_ = Request::kPaused;
+}
+
+void ConnectionState::Revoke() {
+  if (attachment_ == Attachment::kAttached && !is_between_transactions_ && !is_revoked_)
+    should_revoke_ = true;
 }
 
 void ConnectionState::ExpireOutput() {

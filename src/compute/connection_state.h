@@ -53,7 +53,7 @@ class ConnectionState {
     kContinueTransaction,  // Submit the job, which has a slot.
     kSubmit,               // Submit the job, which needs none.
   };
-  enum class Work : uint8_t { kProcess, kOpen, kReplaceOutput, kHandOver, kDelete };
+  enum class Work : uint8_t { kProcess, kOpen, kReplaceOutput, kRevoke, kHandOver, kDelete };
   struct Turn {
     Work work;
     Failure failure;
@@ -86,6 +86,12 @@ class ConnectionState {
   void Disconnect() { is_peer_closed_ = true; }
   // The gateway has closed the session, and not only lost its link.
   void MarkClientLeft() { has_client_left_ = true; }
+
+  // The link's lease has lapsed. If a transaction is open, a turn of Work::kRevoke precedes any further
+  // input.
+  void Revoke();
+  // Likewise, for a running turn whose statement is about to be interrupted. It may have begun a transaction.
+  void RevokeRunningTurn() { should_revoke_ = true; }
 
   void HoldOutput() { output_ = Output::kHeld; }
   void ReleaseOutput() { output_ = Output::kEmpty; }
@@ -125,8 +131,9 @@ class ConnectionState {
   // Its next turn runs no statement.
   bool OnlyCleansUp(bool has_input) const {
     return output_ == Output::kExpired || is_terminating_ || attachment_ == Attachment::kClosing ||
-           (is_peer_closed_ && !resumes_wait_ && !has_input);
+           should_revoke_ || (is_peer_closed_ && !resumes_wait_ && !has_input);
   }
+  bool ShouldRevoke() const { return should_revoke_; }
   bool ResumesWait() const { return resumes_wait_; }
   bool IsInterrupted() const { return is_interrupted_; }
   bool IsTerminating() const { return is_terminating_; }
@@ -158,6 +165,8 @@ class ConnectionState {
   bool has_notification_ : 1 = false;
   bool is_pause_exempt_ : 1 = false;
 
+  bool should_revoke_ : 1 = false;  // Until the end of its turn, or of the transaction.
+  bool is_revoked_ : 1 = false;     // The last turn to begin was one of Work::kRevoke.
   bool is_terminating_ : 1 = false;
   bool is_peer_closed_ : 1 = false;
   bool has_client_left_ : 1 = false;

@@ -75,6 +75,7 @@ void Link::HandleMessage(const rpc::Message& message) {
     return;
   }
   server_.NotifyActivity();
+  RenewLease();
   ByteReader batch(message.payload);
   if (message.type != pgwire::kLinkBatch) batch.Invalidate();
   {
@@ -177,6 +178,7 @@ void Link::Close() {
   io::EventLoop::GetCurrent()->CancelTimer(hold_timer_);
   io::EventLoop::GetCurrent()->CancelTimer(gate_timer_);
   io::EventLoop::GetCurrent()->CancelTimer(early_timer_);
+  io::EventLoop::GetCurrent()->CancelTimer(lease_timer_);
   server_.GetScheduler().RemoveResident(*this);
   if (!sending_batch_.empty()) WriteBatch(/*ignores_backlog=*/true);
   std::exchange(channel_, nullptr)->Close();
@@ -318,6 +320,7 @@ bool Link::DetachFromLoop() {
   io::EventLoop::GetCurrent()->CancelTimer(std::exchange(hold_timer_, {}));
   io::EventLoop::GetCurrent()->CancelTimer(std::exchange(gate_timer_, {}));
   io::EventLoop::GetCurrent()->CancelTimer(std::exchange(early_timer_, {}));
+  io::EventLoop::GetCurrent()->CancelTimer(std::exchange(lease_timer_, {}));
   channel_->DetachFromLoop();
   const std::lock_guard lock(lock_);
   loop_ = nullptr;
@@ -327,6 +330,7 @@ bool Link::DetachFromLoop() {
 
 void Link::AttachToLoop(io::EventLoop& loop) {
   channel_->AttachToLoop(loop);
+  ScheduleLeaseCheck();
   const std::lock_guard lock(lock_);
   loop_ = &loop;
   should_retry_held_outputs_ = true;

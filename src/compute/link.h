@@ -85,7 +85,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   SpinLock& GetLock() { return lock_; }
   bool IsPausedLocked() const { return is_paused_; }
   bool IsHandingOverLocked() const { return is_handing_over_; }
-  bool IsCongestedLocked() const { return is_congested_; }
+  bool IsCongestedLocked() const { return is_congested_ || is_lease_lapsed_; }
+  bool IsLeaseLapsedLocked() const { return is_lease_lapsed_; }
   void SubmitLocked(Job& connection, bool is_lock_holder, Lane lane);
   // Submits the connection once it has a slot of the transaction gate.
   void SubmitNewTransactionLocked(Connection& connection);
@@ -177,6 +178,15 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void UpdateCongestion();
   void AddChargeLocked(int64_t change_bytes);
 
+  // link_lease.cc
+  void RenewLease();  // For each message of the gateway.
+  void ScheduleLeaseCheck();
+  void CheckLease();
+  void EndLapse();
+  bool HasOpenWork();
+  bool BlocksOtherLinks();
+  void RevokeTransactions();
+
   LinkServer& server_;
   const std::shared_ptr<LinkGrant> grant_;
   bool stores_session_state_ = false;  // Set before the first connection exists.
@@ -192,6 +202,9 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   io::TimerId hold_timer_;
   io::TimerId gate_timer_;
   io::TimerId early_timer_;
+  io::TimerId lease_timer_;
+  bool has_input_since_lease_check_ = false;
+  int silent_check_count_ = 0;  // Consecutive ones that have found no input, and a ping unanswered.
   std::vector<pgwire::SessionId> sessions_to_cancel_;
   std::vector<pgwire::SessionId> sessions_to_terminate_;
   std::vector<pgwire::SessionId> abandoned_sessions_;
@@ -205,6 +218,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   bool is_closed_ = false;
   bool ends_with_state_ = false;  // The last record in batch_ is a kSessionState.
   bool is_close_requested_ = false;
+  bool is_lease_lapsed_ = false;  // Only the link's worker writes it, and so reads it without the lock.
   bool is_paused_ = false;
   bool has_sent_pause_ = false;
   bool is_handing_over_ = false;  // The gateway has stopped sending input.

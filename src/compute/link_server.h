@@ -81,6 +81,8 @@ class LinkServer final : private volume::VolumeListener {
   TransactionGate& GetTransactionGate() { return transaction_gate_; }
   // When the paused statement that now spills began to, or zero.
   std::atomic<int64_t>& GetSpillStartNs() { return spill_start_ns_; }
+  // When a lease check last found any link's gateway alive.
+  std::atomic<int64_t>& GetLastRenewalNs() { return last_renewal_ns_; }
   volume::Volume& GetVolume() const { return volume_; }
   uint64_t GetComputeId() const { return compute_id_; }
   uint64_t GetDatabaseId() const { return options_.database_id; }
@@ -132,6 +134,7 @@ class LinkServer final : private volume::VolumeListener {
   TransactionGate transaction_gate_{database_.GetAccountant()};
   std::atomic<int64_t> extra_window_bytes_{0};
   std::atomic<int64_t> spill_start_ns_{0};
+  std::atomic<int64_t> last_renewal_ns_{0};
   std::optional<DetachedSessions> detached_sessions_;
   LoginNames login_names_{database_};
 

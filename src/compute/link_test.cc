@@ -75,6 +75,9 @@ class TestGateway {
     return Receive(id);
   }
 
+  // While it does not read, it answers no ping either.
+  void SetReading(bool is_reading) { channel_->SetReading(is_reading); }
+  int GetRecallCount() const { return recall_count_; }
   size_t GetUnreadBytes(SessionId id) { return clients_[id].output.size(); }
   bool HasReturnedInput(SessionId id) { return !clients_[id].returned_input.empty(); }
   void WaitForReturnedInput(SessionId id, size_t size_bytes) {
@@ -108,6 +111,7 @@ class TestGateway {
       if (record->kind == RecordKind::kRecall)
         SendRecord(
             {RecordKind::kReturnedData, record->session_id, 0, std::exchange(client.returned_input, {})});
+      recall_count_ += record->kind == RecordKind::kRecall ? 1 : 0;
       client.credit_bytes += record->credit_bytes;
       client.is_closed |= record->kind == RecordKind::kClose;
     }
@@ -117,6 +121,7 @@ class TestGateway {
   std::shared_ptr<rpc::Channel> channel_;
   std::map<SessionId, Client> clients_;
   io::ConditionVariable changed_;
+  int recall_count_ = 0;
 };
 
 class LinkTest : public testing::Test {
@@ -317,6 +322,35 @@ TEST_F(LinkTest, ClosedLinkEndsItsSessionsAndReleasesTheirLocks) {
     WaitForResult(gateway, "SELECT count(*) FROM pg_stat_activity", "2");
     EXPECT_EQ(gateway.Query(1, "SELECT v, pg_try_advisory_lock(1) FROM t FOR UPDATE NOWAIT"),
               "T D(0|t) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST_F(LinkTest, LapsedLeaseRollsBackTransactionsWhoseInputIsInTheGateway) {
+  constexpr SessionId kFirstId = 10;
+  constexpr SessionId kEndId = 400;
+  RunWithGateway([&](TestGateway& gateway) {
+    TestGateway hung(thread_.GetLoop(), address_);
+    for (SessionId id = kFirstId; id < kEndId; ++id) {
+      hung.Open(id);
+      hung.Query(id, fmt::format("BEGIN; INSERT INTO t VALUES ({}, 0)", id));
+    }
+    gateway.Send(1, MakeQuery("BEGIN; LOCK TABLE t; COMMIT"));
+    WaitForResult(gateway, "SELECT count(*) FROM pg_locks WHERE NOT granted", "1");
+    memory::Accountant& accountant = database_.GetDatabase().GetAccountant();
+    accountant.SetAdmissionCap(0);
+    hung.SetReading(false);
+    for (SessionId id = kFirstId; id < kEndId; ++id)
+      hung.Send(id, MakeQuery(fmt::format("{:>1000}", "UPDATE t SET v = 1 WHERE id = 1")));
+    EXPECT_EQ(gateway.Receive(1), "C(BEGIN) C(LOCK TABLE) C(COMMIT) Z(I)");
+    accountant.SetAdmissionCap(memory::Accountant::kUnlimited);
+    hung.SetReading(true);
+    for (SessionId id = kFirstId; id < kEndId; ++id) {
+      const std::string reply = hung.Receive(id);
+      EXPECT_TRUE(reply == "E(40001) Z(E)" || reply == "C(UPDATE 1) Z(T)") << reply;
+      EXPECT_EQ(hung.Query(id, "COMMIT"), "E(40001) Z(I)");
+    }
+    EXPECT_GT(hung.GetRecallCount(), 0);
+    EXPECT_EQ(gateway.Query(1, "TABLE t"), "T D(1|0) C(SELECT 1) Z(I)");
   });
 }
 

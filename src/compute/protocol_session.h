@@ -70,6 +70,10 @@ class ProtocolSession : public ResultEncoder {
   Result Process(std::string_view input, std::string& output);
   // Fails the open request, or the one that failure.message begins. Process discards the rest of it.
   Result FailRequest(Failure failure, std::string& output);
+  // Rolls back the open transaction, and keeps session-level locks. A paused statement or a COPY fails at
+  // once, and otherwise the next request gets 40001. Requires IsTransactionRevoked, and that no lock wait is
+  // in progress.
+  Result RevokeTransaction(std::string& output);
   // After a BEGIN that has just run: fails its block, and leaves `error` to the block's first statement.
   void DeferBeginFailure(Error error);
   // See Session::AppendStateChanges.
@@ -104,6 +108,8 @@ class ProtocolSession : public ResultEncoder {
   virtual std::optional<size_t> FindDiscardableOffset() const { return std::nullopt; }
   // Whether the messages may run without free memory, as those of transaction control do.
   virtual bool UsesReserve() const { return false; }
+  // Whether a canceled statement loses its whole transaction, as in a crash.
+  virtual bool IsTransactionRevoked() const { return false; }
   // Storage for the state of a failed request, for which an idle session has no room. Null removes it.
   virtual void StoreDiscardedMessages(std::unique_ptr<DiscardedMessages> messages) = 0;
   virtual DiscardedMessages& FindDiscardedMessages() = 0;
@@ -139,7 +145,9 @@ class ProtocolSession : public ResultEncoder {
   // The only way in which a request fails: restores the session, sets the block's status, and sends the
   // replies that are due.
   void FailRequest(Failure failure);
-  // In its place for a BEGIN that the gateway has answered.
+  // In place of Session::HandleError, for a revoked transaction. Replaces `error`.
+  std::string_view HandleRevocation(Error& error, sql::LostBlock loss);
+  // In place of FailRequest, for a BEGIN that the gateway has answered.
   void FailAnsweredBegin(Failure failure);
   // Of the statement that the failed message runs or prepares, if all of it is known.
   std::string_view GetFailedText(const Failure& failure) const;

@@ -129,7 +129,9 @@ void ProtocolSession::FailRequest(Failure failure) {
 
   // The output's own error says whether any of its requests has committed.
   const std::optional<Error> output_error = failure.commit_point ? std::optional(error) : std::nullopt;
-  std::string_view text = session_.HandleError(error);
+  const bool is_revoked = error.sqlstate == sqlstate::kQueryCanceled && IsTransactionRevoked();
+  std::string_view text =
+      is_revoked ? HandleRevocation(error, sql::LostBlock::kReported) : session_.HandleError(error);
   if (failure.message.starts_with('P')) text = GetStatementText(session_, failure.message);
   if (failure.commit_point) {
     error = *output_error;

@@ -17,6 +17,8 @@
 //   may overdraw it by one message. The gateway returns credit as the client reads, at the latest once half
 //   of the initial credit is due.
 //
+// Any message renews the link's lease, as does the answer to a ping of the channel (compute/link_lease.cc).
+//
 // Before a database moves, its compute waits until every session is between transactions, and sends kPause.
 // The gateway stops sending input, and answers with kPause. The compute then detaches each session
 // with kHandOver, whose payload the gateway gives the next compute in kOpen. That is the same compute if the

@@ -76,6 +76,18 @@ class CrashingSession::ComputeSession final : public compute::ProtocolSession {
     has_woken_ = is_waiting = false;
   }
 
+  void LapseLease() {
+    if (IsClosed() || IsBetweenTransactions()) return;
+    if (is_waiting) {
+      GetSession().GetDatabase().CancelStatement(GetSession().GetProcessId());
+      FinishLockWait();
+    }
+    is_revoking_ = true;
+    const Result result = RevokeTransaction(output);
+    is_revoking_ = false;
+    EndTurn(result);
+  }
+
   void Crash() {
     if (is_waiting) {
       GetSession().GetDatabase().TerminateSession(GetSession().GetProcessId());
@@ -135,6 +147,7 @@ class CrashingSession::ComputeSession final : public compute::ProtocolSession {
     has_woken_.notify_one();
   }
   void WakeForTermination() override {}
+  bool IsTransactionRevoked() const override { return is_revoking_; }
   sql::SessionUndoPointer* GetUndoSlot() override { return &undo_; }
   void StoreDiscardedMessages(std::unique_ptr<compute::DiscardedMessages> messages) override {
     discarded_messages_ = std::move(messages);
@@ -151,6 +164,7 @@ class CrashingSession::ComputeSession final : public compute::ProtocolSession {
   uint64_t dependency_lsn_ = 0;
   int completed_count_ = 0;
   bool needs_quorum_ = false;
+  bool is_revoking_ = false;
   bool sends_early_replies_ = false;
   std::atomic<bool> has_woken_{false};
 };
@@ -208,6 +222,7 @@ void CrashingSession::RunTurn(TurnFaults faults, size_t max_input_bytes) {
   compute_->RunTurn(faults, max_input_bytes);
 }
 
+void CrashingSession::LapseLease() { compute_->LapseLease(); }
 bool CrashingSession::HasWork() const { return !compute_->input.empty() || compute_->IsStatementPaused(); }
 bool CrashingSession::IsWaitingForLock() const { return compute_->is_waiting; }
 void CrashingSession::FinishLockWait() { compute_->FinishLockWait(); }

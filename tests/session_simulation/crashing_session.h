@@ -39,6 +39,9 @@ class CrashingSession {
   // Loses the input and the replies that are on their way. Returns false if the session has ended.
   bool ResumeOnNextCompute();
 
+  // The gateway has hung until the lease of its link has lapsed, and now continues.
+  void LapseLease();
+
   bool HasWork() const;
   bool IsWaitingForLock() const;
   // Parks until the lock has been granted.

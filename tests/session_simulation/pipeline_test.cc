@@ -1,6 +1,6 @@
 // Random pipelines that are cut at any message, with Flush, early replies, lock waits, timeouts, a lost
-// quorum and up to two crashes. The replies, the saved rows and the session's state must keep the rules of
-// docs/sessions.md.
+// quorum, a hung gateway and up to two crashes. The replies, the saved rows and the session's state must keep
+// the rules of docs/sessions.md.
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
@@ -79,7 +79,9 @@ std::string FormatStatement(const Statement& statement) {
 
 class PipelineClient {
  public:
-  explicit PipelineClient(uint64_t seed) : random_(seed) { sql::RunSql(observer_, kSchema); }
+  explicit PipelineClient(uint64_t seed, bool has_lapses = false) : random_(seed), has_lapses_(has_lapses) {
+    sql::RunSql(observer_, kSchema);
+  }
 
   // Returns the first violation, or an empty string.
   std::string RunScripts() {
@@ -194,6 +196,11 @@ class PipelineClient {
     ++lock_wait_count_;
   }
 
+  void RequireNoTableLock() {
+    Require(sql::RunSql(observer_, "SELECT 'locked' FROM pg_locks WHERE relation = 't'::regclass").empty(),
+            "kept lock");
+  }
+
   // Returns false if the session has ended.
   bool RunRequests() {
     std::deque<std::string> parts = EncodeRequests();
@@ -201,7 +208,7 @@ class PipelineClient {
     int crash_count = static_cast<int>(random_() % 3);
     const bool has_timeouts = Choose(4);
     const bool loses_quorum = Choose(4);
-    has_only_one_fault_ = crash_count == 1 && !has_timeouts && !loses_quorum;
+    has_only_one_fault_ = crash_count == 1 && !has_timeouts && !loses_quorum && !has_lapses_;
     const size_t max_part_count = Choose(3) ? 2 : Choose(2) ? 10 : 100;
     const int deliver_one_in = Choose(2) ? 2 : 10;
     const int crash_one_in = Choose(2) ? 6 : 25;
@@ -211,6 +218,11 @@ class PipelineClient {
         --crash_count;
         trace_ += "crash ";
         is_open = session_->ResumeOnNextCompute();
+      } else if (has_lapses_ && Choose(12)) {
+        trace_ += "lapse ";
+        session_->LapseLease();
+        is_open = !session_->IsClosed();
+        RequireNoTableLock();
       } else if (session_->GetUndeliveredCount() > 0 && Choose(deliver_one_in)) {
         trace_ += "deliver ";
         session_->DeliverReplies(1);
@@ -398,6 +410,7 @@ class PipelineClient {
   }
 
   std::mt19937_64 random_;
+  const bool has_lapses_;
   sql::TestDatabase database_{{.max_parked_lock_waiters = 0}};
   sql::LocalSession observer_{database_.GetDatabase(), "tusker"};
   std::unique_ptr<CrashingSession> session_;
@@ -420,6 +433,19 @@ TEST(PipelineTest, RandomFaultsKeepEveryRule) {
     PipelineClient client(seed);
     EXPECT_EQ(client.RunScripts(), "") << seed;
     EXPECT_GT(client.GetLockWaitCount(), 0);
+  }
+}
+
+TEST(PipelineTest, LapsedLeasesKeepEveryRule) {
+  for (uint64_t seed = 1; seed <= 2; ++seed)
+    EXPECT_EQ(PipelineClient(seed, /*has_lapses=*/true).RunScripts(), "") << seed;
+}
+
+TEST(PipelineTest, EveryMutationOfARevocationIsCaught) {
+  for (const char* name :
+       {"leave_revoked_block", "forget_revoked_implicit_transaction", "keep_revoked_savepoints"}) {
+    const Mutation mutation(name);
+    EXPECT_NE(PipelineClient(/*seed=*/1, /*has_lapses=*/true).RunScripts(), "") << name;
   }
 }
 

@@ -25,6 +25,7 @@ enum class Fault : uint8_t {
   kQuorumLoss,
   kMemoryShortage,
   kMove,
+  kLeaseLapse,
   kDisconnect,
   kTermination
 };
@@ -55,6 +56,8 @@ class SimulatedConnection {
     }
     RunUntilStable();
     Require(is_deleted_ || !is_statement_canceled_, "a canceled statement waits for its client to read");
+    Require(is_deleted_ || !is_lease_lapsed_ || !may_hold_locks_, "a hung gateway's session keeps its locks");
+    is_lease_lapsed_ = false;
     has_credit_ = true;
     EndMove();
     RunUntilStable();
@@ -75,6 +78,7 @@ class SimulatedConnection {
             .has_returned_input = !requests_.empty() && input_location_ == InputLocation::kReturned,
             .has_output_credit = has_credit_,
             .should_spill = should_spill_,
+            .is_link_congested = is_lease_lapsed_,
             .is_link_paused = is_link_paused_,
             .is_handing_over = is_handing_over_};
   }
@@ -99,6 +103,7 @@ class SimulatedConnection {
   }
 
   void StepClient() {
+    is_lease_lapsed_ = false;
     has_credit_ = !generator_.DrawOneIn(4);
     if (is_disconnected_ || is_terminated_ || is_handing_over_ || !is_open_) return;
     const bool is_only_begin = requests_.empty() && !is_in_transaction_ && !turn_ && generator_.DrawOneIn(3);
@@ -119,7 +124,7 @@ class SimulatedConnection {
       state_.ReleaseOutput();
     } else if (turn_) {
       EndTurn();
-    } else if (is_queued_ && !GetConditions().has_returned_input) {
+    } else if (is_queued_ && (!GetConditions().has_returned_input || state_.ShouldRevoke())) {
       BeginTurn();
     } else if (state_.GetRequest() == State::Request::kRecalling) {
       input_location_ = InputLocation::kArrived;
@@ -152,6 +157,11 @@ class SimulatedConnection {
       case State::Work::kReplaceOutput:
         has_statement_ = is_statement_canceled_ = false;
         if (!is_closed_) turn_ = TurnStatus::kOutputFull;
+        break;
+      case State::Work::kRevoke:
+        Require(may_be_revoked_, "a transaction was revoked that has seen no lapse");
+        has_statement_ = is_statement_canceled_ = may_hold_locks_ = false;
+        turn_ = TurnStatus::kOutputFull;
         break;
       case State::Work::kHandOver:
         Require(!is_in_transaction_, "a session was moved in a transaction");
@@ -190,7 +200,7 @@ class SimulatedConnection {
         generator_.DrawFrom({TurnStatus::kNeedsInput, TurnStatus::kWaitingForLock, TurnStatus::kOutputFull});
     has_statement_ = status != TurnStatus::kNeedsInput;
     is_blocked_ = status == TurnStatus::kWaitingForLock;
-    is_in_transaction_ = has_statement_ || generator_.DrawOneIn(2);
+    may_hold_locks_ = is_in_transaction_ = has_statement_ || generator_.DrawOneIn(2);
     return status;
   }
 
@@ -198,6 +208,8 @@ class SimulatedConnection {
     state_.EndTurn({*turn_, !is_in_transaction_, /*has_scheduling_priority=*/generator_.DrawOneIn(3)});
     turn_.reset();
     if (!is_in_transaction_) ReleaseSlot();
+    may_be_revoked_ = is_in_transaction_ && (may_be_revoked_ || is_lease_lapsed_);
+    if (is_lease_lapsed_) state_.Revoke();
     is_held_ = generator_.DrawOneIn(3);
     if (is_held_) state_.HoldOutput();
   }
@@ -238,6 +250,11 @@ class SimulatedConnection {
         break;
       case Fault::kMove:
         AdvanceMove();
+        break;
+      case Fault::kLeaseLapse:
+        is_lease_lapsed_ = true;
+        may_be_revoked_ |= is_in_transaction_;
+        state_.Revoke();
         break;
       case Fault::kDisconnect:
         is_disconnected_ = true;
@@ -291,9 +308,12 @@ class SimulatedConnection {
   bool is_quiesced_ = false;
   bool is_handing_over_ = false;
   bool is_detached_ = false;
+  bool is_lease_lapsed_ = false;
 
   bool is_open_ = false;
   bool is_in_transaction_ = false;
+  bool may_hold_locks_ = false;
+  bool may_be_revoked_ = false;  // The lease has been lapsed during the open transaction.
   bool has_statement_ = false;
   bool is_blocked_ = false;
   bool is_statement_canceled_ = false;
@@ -317,7 +337,8 @@ std::vector<Scenario> ListConnectionScenarios() {
   for (const std::string mutation :
        {"run_with_held_output", "keep_expired_output", "lose_early_wake", "cancel_awaits_credit",
         "cancel_later_request", "keep_pending_failure", "fail_answered_begin", "ignore_disconnect",
-        "begin_on_paused_link", "hand_over_open_transaction", "forget_moved_input"}) {
+        "begin_on_paused_link", "hand_over_open_transaction", "forget_moved_input", "revocation_awaits_input",
+        "revoke_later_transaction"}) {
     scenarios.push_back({"connection_" + mutation, mutation, RunConnectionFaults});
   }
   return scenarios;

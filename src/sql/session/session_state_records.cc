@@ -274,7 +274,8 @@ Error MakeLostBlockError(LostBlock loss) {
       return {sqlstate::kOutOfMemory, "out of memory: the transaction could not begin"};
     default:
       return Error(sqlstate::kSerializationFailure,
-                   "the transaction was rolled back because the database's compute process ended")
+                   "the transaction was rolled back because the database's compute process ended, or lost "
+                   "contact with the gateway")
           .WithHint("The session is still open. Run the transaction again.");
   }
 }
