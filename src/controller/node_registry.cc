@@ -7,6 +7,7 @@
 #include "io/fiber.h"
 #include "io/parallel.h"
 #include "pgwire/link.h"
+#include "storage_protocol/disk_thresholds.h"
 #include "storage_protocol/messages.h"
 
 namespace tusker::controller {
@@ -23,8 +24,6 @@ constexpr int64_t kProbePollIntervalNs = 10 * kMillisecond;
 constexpr int64_t kSilenceCheckIntervalNs = 100 * kMillisecond;
 constexpr size_t kMaxFiberCount = 64;
 constexpr size_t kMaxUpdateBytes = 8 * kMiB;
-// Of a storage node's disk, for log that is not yet folded into pages and for the writes that free space.
-constexpr uint64_t kMaxReservedBytes = 2 * kGiB;
 // A storage node rewrites the entry with each checkpoint of the volume.
 constexpr size_t kMaxCatalogEntryBytes = 4 * kKiB;
 
@@ -521,7 +520,7 @@ void NodeRegistry::SendStorageSpace() const {
     if (!state.is_answering || !state.storage_status || state.storage_status->disk_total_bytes == 0) continue;
     const storage::NodeStatus& status = *state.storage_status;
     const uint64_t reserved_bytes =
-        std::min({status.disk_total_bytes / 10, kMaxReservedBytes, status.disk_free_bytes});
+        std::min(storage::kDatabaseGrowthFloor.ComputeBytes(status.disk_total_bytes), status.disk_free_bytes);
     space.available_bytes.emplace_back(name, status.disk_free_bytes - reserved_bytes);
   }
   for (const auto& [name, node] : store_.GetNodes()) {

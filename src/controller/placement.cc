@@ -7,6 +7,7 @@
 #include <map>
 
 #include "common/checksum.h"
+#include "storage_protocol/disk_thresholds.h"
 
 namespace tusker::controller {
 namespace {
@@ -63,8 +64,17 @@ int64_t FindPeakSum(const std::vector<const control::Assignment*>& assignments, 
 
 }  // namespace
 
-bool CanTakeCopies(const Candidate& node) {
-  return node.is_up && !node.node.is_draining && HasFreeDisk(node, kLowFreePercent);
+bool CanTakeSlices(const Candidate& node, const std::vector<Candidate>& storage_nodes) {
+  const auto is_usable = [](const Candidate& each) { return each.is_up && !each.node.is_draining; };
+  if (!is_usable(node)) return false;
+  if (HasFreeDisk(node, kLowFreePercent)) return true;
+  const size_t preferred_count = std::ranges::count_if(storage_nodes, [&](const Candidate& other) {
+    return is_usable(other) && HasFreeDisk(other, kLowFreePercent) &&
+           GetZoneKey(other.node.zone) == GetZoneKey(node.node.zone);
+  });
+  return preferred_count < kMinSliceNodesPerZone &&
+         std::cmp_greater_equal(node.disk_free_bytes,
+                                storage::kNewSliceFloor.ComputeBytes(node.disk_total_bytes));
 }
 
 int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node, int64_t copy_count) {

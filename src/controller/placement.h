@@ -31,8 +31,12 @@ struct VolumeDemand {
 
 inline constexpr int64_t kIdleCopyWeight = 1000;
 
-// True if the node is up, is not draining, and has free disk.
-bool CanTakeCopies(const Candidate& node);
+// With two nodes in a zone, each would still hold every page.
+inline constexpr size_t kMinSliceNodesPerZone = kCopiesPerZone + 1;
+
+// True if the node is up, is not draining, and has free disk. One that is low on space, but above
+// kNewSliceFloor, qualifies only if its zone has too few others among `storage_nodes`.
+bool CanTakeSlices(const Candidate& node, const std::vector<Candidate>& storage_nodes);
 
 // How much of the node a copy of the volume takes, or `copy_count` copies whose demands add up to `demand`.
 int64_t GetCopyWeight(const VolumeDemand& demand, const Candidate& node, int64_t copy_count = 1);

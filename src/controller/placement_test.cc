@@ -84,6 +84,16 @@ TEST(PlacementTest, ScattersVolumesInsteadOfFormingGroups) {
   EXPECT_FALSE(IsMoveWorthwhile({}, heaviest, lightest));
 }
 
+TEST(PlacementTest, ANodeThatIsLowOnSpaceTakesSlicesOnlyIfItsZoneNeedsIt) {
+  std::vector<Candidate> nodes = MakeCandidates({"a0", "a1", "a2", "a3", "b0"});
+  for (Candidate& node : nodes) node.disk_free_bytes = node.disk_total_bytes = 252 * kGiB;
+  nodes[0].disk_free_bytes = 24 * kGiB;
+  EXPECT_FALSE(CanTakeSlices(nodes[0], nodes));
+  nodes[1].disk_free_bytes = 3 * kGiB;
+  EXPECT_TRUE(CanTakeSlices(nodes[0], nodes));
+  EXPECT_FALSE(CanTakeSlices(nodes[1], nodes));
+}
+
 TEST(PlacementTest, WeighsBytesUnitsAndFreeDisk) {
   std::vector<Candidate> nodes = MakeCandidates({"a0", "b0", "c0", "a1", "a2", "b1", "b2", "c1", "c2"});
   for (Candidate& node : nodes) {

@@ -13,8 +13,6 @@ namespace {
 
 constexpr int64_t kCallTimeoutNs = kSecond;
 constexpr size_t kMaxFiberCount = 16;
-// With two nodes in a zone, each would still hold every page.
-constexpr size_t kMinNodesPerZone = kCopiesPerZone + 1;
 constexpr double kRateSmoothing = 0.3;
 
 }  // namespace
@@ -57,10 +55,11 @@ const NodeRecord* SliceManager::FindNodeWithoutSlices() const {
 
 std::vector<storage::SliceCandidate> SliceManager::ListCandidates() const {
   std::vector<storage::SliceCandidate> candidates;
-  for (const Candidate& candidate : loads_.ListCandidates()) {
+  const std::vector<Candidate> storage_nodes = loads_.ListCandidates();
+  for (const Candidate& candidate : storage_nodes) {
     const NodeRecord& node = candidate.node;
     candidates.push_back({.node = {node.name, node.address, GetZoneKey(node.zone)},
-                          .can_take_copies = CanTakeCopies(candidate),
+                          .can_take_copies = CanTakeSlices(candidate, storage_nodes),
                           .must_leave = membership_.MustLeave(node.name)});
   }
   return candidates;
@@ -139,13 +138,13 @@ absl::Status SliceManager::AdvanceVolume(control::DatabaseId id, bool may_start,
                                                             return candidate.can_take_copies &&
                                                                    candidate.node.zone == zone;
                                                           }),
-                                    kMinNodesPerZone);
+                                    kMinSliceNodesPerZone);
     };
     if (!may_start) return absl::OkStatus();
     if (const auto zone = std::ranges::find_if_not(zones, has_enough_nodes); zone != zones.end()) {
       return absl::FailedPreconditionError(fmt::format(
           "zone \"{}\" has fewer than {} storage nodes that are up, not draining, and not low on disk space",
-          *zone, kMinNodesPerZone));
+          *zone, kMinSliceNodesPerZone));
     }
     TUSKER_ASSIGN_OR_RETURN(request.map,
                             storage::PlanFirstSliceMap(id, options_.slice_count, zones, candidates));

@@ -56,7 +56,7 @@ absl::Status CheckAndRecordKeys(NodeContext& context, const StoreRoot& root) {
   return absl::OkStatus();
 }
 
-void ReplaceFilesWithOldKeys(NodeContext& context, Maintenance& maintenance, SliceTable& slices) {
+void ReplaceFilesWithOldKeys(NodeContext& context, absl::FunctionRef<void(ShardFilter)> scrub_shards) {
   FiberScope& fibers = context.fibers;
   const uint32_t key_id = context.options.data_keys.GetCurrentId();
   LogInfo("replacing {} files that are not encrypted with key {}", context.old_key_paths.size(), key_id);
@@ -64,9 +64,7 @@ void ReplaceFilesWithOldKeys(NodeContext& context, Maintenance& maintenance, Sli
     if (fibers.GetNowNs() >= scrub_time_ns) {
       if (scrub_time_ns != 0) LogInfo("{} is not yet replaced", *context.old_key_paths.begin());
       const absl::btree_set<VolumeId> store_ids = ListStoresWithOldKeys(context);
-      const auto has_old_key = [&](VolumeId store_id) { return store_ids.contains(store_id); };
-      maintenance.ScrubVolumes(has_old_key);
-      slices.ScrubSlices(has_old_key);
+      scrub_shards([&](VolumeId store_id) { return store_ids.contains(store_id); });
       scrub_time_ns = fibers.GetNowNs() + kRetryDelayNs;
     }
     if (!fibers.Sleep(kCheckIntervalNs)) return;

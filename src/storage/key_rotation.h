@@ -2,8 +2,7 @@
 // one. Log thread only.
 #pragma once
 
-#include "storage/maintenance.h"
-#include "storage/slices/slice_table.h"
+#include "storage/shard/page_shard.h"
 
 namespace tusker::storage {
 
@@ -15,6 +14,6 @@ absl::Status CheckAndRecordKeys(NodeContext& context, const StoreRoot& root);
 
 // Returns once `context.old_key_paths` is empty. Scrubs rewrite the run files. The journal's recovery has
 // already started to replace its segments, and retained log expires by itself. Parks.
-void ReplaceFilesWithOldKeys(NodeContext& context, Maintenance& maintenance, SliceTable& slices);
+void ReplaceFilesWithOldKeys(NodeContext& context, absl::FunctionRef<void(ShardFilter)> scrub_shards);
 
 }  // namespace tusker::storage

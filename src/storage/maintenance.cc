@@ -6,7 +6,6 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "storage/copy/held_log.h"
-#include "storage/pages/space_reclamation.h"
 
 namespace tusker::storage {
 namespace {
@@ -21,7 +20,6 @@ void Maintenance::Start() {
   RecordActivity();
   context_.fibers.Start([this] { AllocateReserve(); });
   for (const auto& [volume_id, volume_copy] : volume_copies_) volume_copy->StartSliceMonitor();
-  if (context_.options.scrub_interval_ns > 0) context_.fibers.Start([this] { ScrubPeriodically(); });
 }
 
 void Maintenance::RequestReview() {
@@ -126,7 +124,7 @@ void Maintenance::StartTrimmingRetainedLogs() {
   context_.fibers.Start([this] {
     UpdateRoomForHolds();
     while (context_.retention.file_bytes > context_.options.retention.max_bytes &&
-           RemoveRetainedLogFile(/*keeps_unarchived_log=*/false)) {
+           RemoveRetainedLogFile(KeptLog::kGuaranteed)) {
     }
     is_trimming_ = false;
   });
@@ -153,8 +151,8 @@ void Maintenance::RequestDiskSpace(DiskShortage shortage) {
 void Maintenance::ReclaimDiskSpace(bool was_write_refused) {
   const uint64_t low_space_bytes = ComputeLowSpaceBytes(context_.options.runs, 0);
   const int64_t earlier_file_bytes = context_.retention.file_bytes;
-  while (context_.reserve.GetFreeBytes() < low_space_bytes &&
-         RemoveRetainedLogFile(/*keeps_unarchived_log=*/true)) {
+  while (context_.disk_budget.GetAvailableBytes() < low_space_bytes &&
+         RemoveRetainedLogFile(KeptLog::kUnarchived)) {
   }
   if (!was_write_refused ||
       earlier_file_bytes - context_.retention.file_bytes >= context_.options.reserve_bytes)
@@ -166,13 +164,14 @@ void Maintenance::ReclaimDiskSpace(bool was_write_refused) {
       ComputeRemovableLogBytes() < context_.options.retention.file_bytes)
     return;
   // Without its oldest file a log is of no use to the archive, so one volume gives up all of them.
-  const std::shared_ptr<VolumeCopy> largest = FindLargestRetainedLog(/*keeps_unarchived_log=*/false);
-  // If the peers' disks are full too, the write waits for space, or for the log's expiry.
+  const std::shared_ptr<VolumeCopy> largest = FindLargestRetainedLog(KeptLog::kNothing);
+  // If the peers' disks are full too, the write waits for space, or for the expiry of log without a
+  // guarantee.
   if (largest == nullptr || !IsRetainedLogRedundant(*largest)) return;
   CountRarePath("unarchived_log_removed");
   LogWarning("volume {}: the disk is full, so this copy gives up the log that it keeps for the archive",
              largest->GetStored().GetId());
-  while (largest->GetStored().GetRetainedLog().RemoveOldestFile(/*min_age_ns=*/0)) {
+  while (largest->GetStored().GetRetainedLog().RemoveOldestFile(/*min_age_ns=*/0, /*is_redundant=*/true)) {
   }
 }
 
@@ -194,18 +193,19 @@ int64_t Maintenance::ComputeRemovableLogBytes() const {
   int64_t byte_count = 0;
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
     const RetainedLog& log = volume_copy->GetStored().GetRetainedLog();
-    if (log.CanRemoveOldestFile(0)) byte_count += log.GetFileBytes();
+    if (log.CanRemoveOldestFile(0, /*is_redundant=*/true)) byte_count += log.GetFileBytes();
   }
   return byte_count;
 }
 
-std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog(bool keeps_unarchived_log) const {
+std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog(KeptLog kept_log) const {
   std::shared_ptr<VolumeCopy> largest;
   int64_t largest_bytes = 0;
   for (const auto& [volume_id, volume_copy] : volume_copies_) {
     const RetainedLog& log = volume_copy->GetStored().GetRetainedLog();
-    if (log.GetFileBytes() <= largest_bytes || !log.CanRemoveOldestFile(0) ||
-        (keeps_unarchived_log && log.IsOldestFileUnarchived()))
+    if (log.GetFileBytes() <= largest_bytes ||
+        !log.CanRemoveOldestFile(0, /*is_redundant=*/kept_log == KeptLog::kNothing) ||
+        (kept_log == KeptLog::kUnarchived && log.IsOldestFileUnarchived()))
       continue;
     largest = volume_copy;
     largest_bytes = log.GetFileBytes();
@@ -214,23 +214,25 @@ std::shared_ptr<VolumeCopy> Maintenance::FindLargestRetainedLog(bool keeps_unarc
 }
 
 // The largest log gives way, so that a bulk load does not displace the log of its neighbors.
-bool Maintenance::RemoveRetainedLogFile(bool keeps_unarchived_log) {
-  const std::shared_ptr<VolumeCopy> largest = FindLargestRetainedLog(keeps_unarchived_log);
+bool Maintenance::RemoveRetainedLogFile(KeptLog kept_log) {
+  const std::shared_ptr<VolumeCopy> largest = FindLargestRetainedLog(kept_log);
   if (largest != nullptr) largest->GetStored().GetRetainedLog().RemoveOldestFile(0);
   return largest != nullptr;
 }
 
 void Maintenance::UpdateRoomForHolds() {
-  // Held log leaves the smaller of these free: twice what an archive on the same disk needs to resume.
-  constexpr uint64_t kReservedDiskBytes = 8 * kGiB;
-  constexpr uint64_t kReservedDiskDivisor = 5;
   RetentionResources& retention = context_.retention;
   if (retention.archived_lsns.empty() && retention.idle_archived_lsns.empty() &&
       context_.fibers.GetNowNs() >= retention.startup_hold_deadline_ns)
     return;
-  if (const auto space = context_.environment.disk.GetSpace(retention.directory); space.ok())
-    retention.has_room_for_holds =
-        space->free_bytes >= std::min(kReservedDiskBytes, space->total_bytes / kReservedDiskDivisor);
+  retention.has_room_for_holds = context_.disk_budget.CheckRoom(kHeldLogFloor).ok();
+  std::vector<int64_t> log_sizes;
+  for (const auto& [volume_id, volume_copy] : volume_copies_) {
+    const RetainedLog& log = volume_copy->GetStored().GetRetainedLog();
+    if (log.GetFileBytes() > 0 && log.IsOldestFileUnarchived()) log_sizes.push_back(log.GetFileBytes());
+  }
+  retention.guaranteed_log_bytes =
+      context_.disk_budget.ComputeGuaranteedLogBytes(retention.options, std::move(log_sizes));
 }
 
 void Maintenance::RemoveExpiredLogFiles() {
@@ -272,14 +274,7 @@ bool Maintenance::SweepIdleVolumes() {
   return has_more_work;
 }
 
-void Maintenance::ScrubPeriodically() {
-  const int64_t interval_ns = context_.options.scrub_interval_ns;
-  // A random start keeps the nodes apart, and lets a node that restarts often still scrub.
-  int64_t delay_ns = static_cast<int64_t>(context_.environment.random.GenerateUint64() % interval_ns);
-  for (; context_.fibers.Sleep(delay_ns); delay_ns = interval_ns) ScrubVolumes([](VolumeId) { return true; });
-}
-
-void Maintenance::ScrubVolumes(absl::FunctionRef<bool(VolumeId)> is_selected) {
+void Maintenance::ScrubVolumes(ShardFilter is_selected) {
   VisitVolumeCopies([&](VolumeCopy& volume_copy) {
     if (is_selected(volume_copy.GetStored().GetId())) volume_copy.Scrub();
   });

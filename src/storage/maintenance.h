@@ -1,5 +1,5 @@
-// Decides, for the whole node, when volumes are checkpointed, copied forward, unloaded and scrubbed. With
-// every volume idle, its only timer is that of the next scrub. Log thread only.
+// Decides, for the whole node, when volumes are checkpointed, copied forward and unloaded. With
+// every volume idle, it has no timer. Log thread only.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -26,9 +26,12 @@ class Maintenance {
   void AllocateReserve();
 
   // Parks.
-  void ScrubVolumes(absl::FunctionRef<bool(VolumeId)> is_selected);
+  void ScrubVolumes(ShardFilter is_selected);
 
  private:
+  // What a removal of retained log leaves, besides the held log.
+  enum class KeptLog : uint8_t { kNothing, kGuaranteed, kUnarchived };
+
   void ReclaimRedoMemory();
   void ReclaimJournalSpace();
   // Removes the files of retained log that exceed the node's limit.
@@ -38,15 +41,14 @@ class Maintenance {
   // Of the retained logs whose oldest file can be removed.
   int64_t ComputeRemovableLogBytes() const;
   // Among those whose oldest file can be removed. Returns null if there is none.
-  std::shared_ptr<VolumeCopy> FindLargestRetainedLog(bool keeps_unarchived_log) const;
+  std::shared_ptr<VolumeCopy> FindLargestRetainedLog(KeptLog kept_log) const;
   // Returns false if no volume can spare one. Parks.
-  bool RemoveRetainedLogFile(bool keeps_unarchived_log);
+  bool RemoveRetainedLogFile(KeptLog kept_log);
   void RemoveExpiredLogFiles();
-  // Log that the archive lacks never takes the space that commits need. Parks.
+  // Beyond its guaranteed share, log that the archive lacks never takes the space that commits need. Parks.
   void UpdateRoomForHolds();
   // Returns true if a later sweep may find work.
   bool SweepIdleVolumes();
-  void ScrubPeriodically();
   // `visit` may park.
   void VisitVolumeCopies(absl::FunctionRef<void(VolumeCopy&)> visit);
 

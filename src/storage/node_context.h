@@ -61,7 +61,8 @@ struct NodeContext {
   WorkerPool page_workers{environment.loop, options.page_thread_count, "pages"};
   WorkerPool background_workers{environment.loop, options.background_thread_count, "background"};
   SpaceReclaimer reclaimer{environment.disk, fibers, options};
-  DiskReserve reserve{environment.disk, options};
+  const DiskBudget disk_budget{environment.disk, options.data_directory};
+  DiskReserve reserve{environment.disk, disk_budget, options};
   DiskProbe disk_probe{environment.disk, fibers, options};
   RetentionResources retention{environment.disk,   fibers,
                                background_workers, reclaimer,

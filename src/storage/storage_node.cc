@@ -70,8 +70,10 @@ class RunningNode final : public StorageNode {
     maintenance_.Start();
     slices_.Start();
     migrator_.Start();
+    if (context_.options.scrub_interval_ns > 0) context_.fibers.Start([this] { ScrubPeriodically(); });
     if (!context_.old_key_paths.empty())
-      context_.fibers.Start([this] { ReplaceFilesWithOldKeys(context_, maintenance_, slices_); });
+      context_.fibers.Start(
+          [this] { ReplaceFilesWithOldKeys(context_, std::bind_front(&RunningNode::ScrubShards, this)); });
     AnnounceRestart();
     return absl::OkStatus();
   }
@@ -87,6 +89,19 @@ class RunningNode final : public StorageNode {
   }
 
  private:
+  void ScrubShards(ShardFilter is_selected) {
+    maintenance_.ScrubVolumes(is_selected);
+    slices_.ScrubSlices(is_selected);
+  }
+
+  void ScrubPeriodically() {
+    const int64_t interval_ns = context_.options.scrub_interval_ns;
+    // A random start keeps the nodes apart, and lets a node that restarts often still scrub.
+    auto delay_ns = static_cast<int64_t>(context_.environment.random.GenerateUint64() % interval_ns);
+    for (; context_.fibers.Sleep(delay_ns); delay_ns = interval_ns)
+      ScrubShards([](VolumeId) { return true; });
+  }
+
   // An idle writer does not poll. The peers pass this on to it, so that it readmits this node.
   void AnnounceRestart() {
     absl::btree_set<std::string> addresses;

@@ -187,6 +187,25 @@ class ArchiverScript {
     ResumeArchivingWithoutGap();
   }
 
+  // The disks have no room for holds, and the outage outlasts the expiry of retained log. A neighbor's
+  // unarchived log exceeds the guaranteed share.
+  void KeepSmallLogOnNearlyFullDisks() {
+    Writer& neighbor = OpenNeighbor();
+    StartArchiving();
+    HoldLog("ABCDEF", {{kVolumeId}, {neighbor.options.volume_id}});
+    CommitPages(cluster_, writer_, 100, 8, 'a');
+    CommitPages(cluster_, neighbor, 1, 600, 'b', 8000);
+    cluster_.GetScheduler().RunFor(kSecond);
+    for (Node& node : cluster_.GetNodes()) node.disk.SetCapacity(node.disk.MeasureUsedBytes() * 9 / 8);
+    CommitPages(cluster_, neighbor, 1, 20, 'c', 4000);
+    cluster_.RequireProgress("the neighbor's log is released",
+                             [&] { return GetNodeCounter(node_, "retained_log_bytes") <= kMiB; });
+    for (Node& node : cluster_.GetNodes()) node.disk.SetCapacity(node.disk.MeasureUsedBytes() * 9 / 8);
+    cluster_.GetScheduler().RunFor(560 * kSecond);
+    for (Node& node : cluster_.GetNodes()) node.disk.SetCapacity(kGiB);
+    ResumeArchivingWithoutGap();
+  }
+
   // The peers hold the log only from the start of the loan on, so that the full disk itself removes none.
   void RefuseCheckpointsDuringLoan() {
     Writer& neighbor = OpenNeighbor();
@@ -462,14 +481,16 @@ TEST(ArchiverTest, AFullDiskRemovesHeldLogOnlyIfThreePeersKeepIt) {
   EXPECT_EQ(FindFailure(2, std::bind_front(body, "ABCDEF", kSecond)), "");
 }
 
-// With a refused checkpoint this is a known issue (see the README), so that case is expected to fail.
-TEST(ArchiverTest, FullDisksKeepHeldLogOnlyIfTheyRefuseNoCheckpointOfItsVolume) {
+TEST(ArchiverTest, FullDisksKeepUnarchivedLog) {
   const auto body = [](bool is_checkpoint_refused, uint64_t seed) {
     ArchiverScript(seed).FillAllDisksAfterCommits(is_checkpoint_refused);
   };
   EXPECT_EQ(FindFailure(1, std::bind_front(body, /*is_checkpoint_refused=*/false)), "");
-  const std::string failure = FindFailure(1, std::bind_front(body, /*is_checkpoint_refused=*/true));
-  EXPECT_NE(failure.find("the archive has a gap"), std::string::npos) << failure;
+  EXPECT_EQ(FindFailure(2, std::bind_front(body, /*is_checkpoint_refused=*/true)), "");
+}
+
+TEST(ArchiverTest, ASmallUnarchivedLogDoesNotExpireOnNearlyFullDisks) {
+  EXPECT_EQ(FindFailure(2, [](uint64_t seed) { ArchiverScript(seed).KeepSmallLogOnNearlyFullDisks(); }), "");
 }
 
 TEST(ArchiverTest, CheckpointsThatALoanRefusesRemoveNoHeldLog) {

@@ -94,6 +94,50 @@ TEST(SlicesTest, ACopyWhosePagesHaveAllChangedCatchesUpWithLittleFreeSpace) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
+TEST(SlicesTest, TheFetchOfASliceResumesAfterARestart) {
+  const auto body = [](uint64_t seed) {
+    constexpr uint64_t kStripeCount = 16;
+    constexpr uint64_t kPagesPerWrite = 20;
+    constexpr uint64_t kPageCount = kStripeCount * kPagesPerWrite;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention.max_bytes = 0;
+    options.node.repair_bytes_per_second = kMiB;
+    options.node.page_fetches_per_volume = 1;
+    Cluster& cluster = Cluster::Start(seed, options);
+    const SlicedVolume volume = OpenSlicedVolume(cluster);
+    Node& node = cluster.GetNode('G');
+    CrashNodes(cluster, "G");
+    node.disk.Wipe();
+    page::Lsn lsn = 0;
+    for (uint64_t index = 0; index < kStripeCount; ++index)
+      lsn = CommitPages(cluster, volume.writer, 1 + index * storage::kPagesPerStripe, kPagesPerWrite, 'b');
+    cluster.GetScheduler().RunFor(3 * kSecond);
+    const auto set_peers_blocked = [&](bool is_blocked) {
+      for (const Node& peer : cluster.GetNodes()) {
+        if (&peer != &node) cluster.GetNetwork().SetBlocked(node.host, peer.host, is_blocked);
+      }
+    };
+    StartNodes(cluster, "G");
+    cluster.RequireProgress("most pages are fetched",
+                            [&] { return GetNodeCounter(node, "fetched_pages_total") > kPageCount * 2 / 3; });
+    set_peers_blocked(true);
+    cluster.GetScheduler().RunFor(10 * kSecond);
+    if (GetRarePathCount("page_copy_abandoned") == 0) FailRun("the fetch was not interrupted");
+    CrashNodes(cluster, "G");
+    set_peers_blocked(false);
+    StartNodes(cluster, "G");
+    cluster.RequireProgress("node G has both slices", [&] {
+      const storage::SliceStatus status = volume.controller.GetStatus();
+      return storage::FindCopyReport(status, "G", 0).checkpoint_lsn >= lsn &&
+             storage::FindCopyReport(status, "G", 1).checkpoint_lsn >= lsn;
+    });
+    if (const uint64_t count = GetNodeCounter(node, "fetched_pages_total"); count > kPageCount / 2)
+      FailRun("{} of {} pages were fetched after the restart", count, kPageCount);
+    cluster.VerifyCopies(volume.writer, cluster.GetMembers("ABCDEF"));
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 // Too few pages of each slice change for an ordinary fold, and each fetch has only one reply.
 TEST(SlicesTest, ManySmallCopiesCatchUpWithLittleFreeSpace) {
   constexpr uint32_t kSliceCount = 24;

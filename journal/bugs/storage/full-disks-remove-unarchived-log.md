@@ -10,7 +10,7 @@ earlier release sends none, and does not count. A node records its own lack of r
 
 **Rejected.** Removing the log only after the disk has been full for some time. That delays the rebuild that the earlier fix was for, and still removes the last copy.
 
-**Not changed.** As in 0.2.0, a node without room for holds lets unarchived log expire by its age and size, and a volume [drops its retained log](refused-checkpoint-removes-held-log.md) when the disk refuses to extend it.
+**Changed later.** The [smallest unarchived logs](refused-checkpoint-removes-held-log.md) neither expire nor give way to a refused write.
 
 **Still open.** The independent test of this fix found that a node asks only about its largest log. If just three nodes have that one, it keeps a smaller one that all have, and waits for the expiry, as 0.2.0 did. That has no test.
 

@@ -36,7 +36,7 @@ absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
   const int64_t leaves_per_publication =
       std::max<int64_t>(1, context.options.reserve_bytes / (8 * page::kPageBytes));
   int64_t leaf_count = 0;
-  stored.GetPageCopyProgress() = {};  // This source may be behind that of an earlier page copy.
+  stored.GetShard().GetCopyProgress() = {};  // This source may be behind that of an earlier page copy.
   for (uint64_t page_id = 0; page_id < kPageIdLimit;) {
     std::vector<PageImage> freed_pages;
     for (request.end_page_id = (page_id | (kMapFanout - 1)) + 1; page_id < request.end_page_id;) {
@@ -56,11 +56,10 @@ absl::Status StoreFreedPages(VolumeCopy& volume_copy, const Source& source) {
     context.background_workers.Run(
         [&] { RemoveStoredBlanks(stored, request.changed_after_lsn, freed_pages); });
     if (freed_pages.empty()) continue;
-    TUSKER_RETURN_IF_ERROR(context.background_workers.Call(
-        [&] { return stored.GetPages().StorePeerImages(freed_pages, request.min_lsn); }));
+    TUSKER_RETURN_IF_ERROR(stored.GetShard().StoreImages(freed_pages, request.min_lsn));
     if (++leaf_count % leaves_per_publication != 0) continue;
     TUSKER_RETURN_IF_ERROR(stored.PublishPages());
-    if (!context.reserve.HasFreeSpace(1)) TUSKER_RETURN_IF_ERROR(stored.ReclaimSpace());
+    if (!context.reserve.HasFreeSpace(1)) TUSKER_RETURN_IF_ERROR(stored.GetShard().ReclaimSpace());
   }
   return leaf_count == 0 ? absl::OkStatus() : stored.PublishPages();
 }
@@ -86,7 +85,7 @@ absl::Status FreePages(VolumeCopy& volume_copy, const std::optional<Source>& sou
   TUSKER_RETURN_IF_ERROR(stored.GetPages().CheckRunning());
   context.reserve.AssignLoan(stored.GetId());
   const absl::Status status = source.has_value() ? StoreFreedPages(volume_copy, *source) : absl::OkStatus();
-  return status.ok() || IsRecoverableStoreError(status) ? stored.ReclaimSpace() : status;
+  return status.ok() || IsRecoverableStoreError(status) ? stored.GetShard().ReclaimSpace() : status;
 }
 
 std::optional<Source> FindSmallerCopy(VolumeCopy& volume_copy) {
@@ -117,7 +116,7 @@ void FetchFreedPages(VolumeCopy& volume_copy) {
   const auto has_pages = [&] {
     return stored.HasWholePages() && !volume_copy.LacksPageFile() && !volume_copy.IsShuttingDown();
   };
-  if (has_pages() && (volume_copy.IsOutOfSpace() || stored.IsSpaceLow())) {
+  if (has_pages() && (volume_copy.IsOutOfSpace() || stored.GetShard().IsSpaceLow())) {
     const std::optional<Source> source = FindSmallerCopy(volume_copy);
     if (source.has_value() || HasReclaimableSpace(volume_copy)) {
       while (context.reserve.IsLent() && context.fibers.Sleep(context.options.journal.disk_full_retry_ns)) {

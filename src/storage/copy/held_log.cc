@@ -31,7 +31,7 @@ void CopyHeldLog(VolumeCopy& volume_copy, std::vector<Source> sources, Lsn end_l
     page_bytes = std::max(page_bytes, source.range.stored_bytes.value_or(0));
   const uint64_t missing_bytes = page_bytes - std::min(page_bytes, stored.GetStoredBytes());
   if (!sources[0].range.released.has_value() &&
-      context.reserve.GetFreeBytes() < end_lsn - lsn + missing_bytes)
+      context.disk_budget.GetAvailableBytes() < end_lsn - lsn + missing_bytes)
     return;
   // The controller may not have told a newcomer yet.
   if (!context.retention.FindArchivedLsn(stored.GetId()).has_value())

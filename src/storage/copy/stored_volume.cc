@@ -5,7 +5,6 @@
 #include "common/log.h"
 #include "common/status.h"
 #include "io/fiber.h"
-#include "storage/pages/space_reclamation.h"
 
 namespace tusker::storage {
 namespace {
@@ -24,13 +23,16 @@ StoredVolume::StoredVolume(NodeContext& context, VolumeId volume_id, ReplayedVol
       record_(*std::move(replayed.record)),
       log_(record_.checkpoint, context.redo_bytes),
       retained_log_(context.retention, volume_id),
-      pages_(std::make_shared<PageService>(context, volume_id, record_)),
+      shard_(context,
+             {.store_id = volume_id,
+              .lineage_id = record_.identity.lineage_id,
+              .publish_pages = [this] { return PublishPages(); }},
+             {record_.checkpoint.end_lsn, record_.root, record_.page_copy_progress}),
       known_commit_point_(record_.checkpoint.end_lsn),
       record_batch_number_(replayed.earlier_copy_batch_number != 0 ? replayed.earlier_copy_batch_number
                                                                    : replayed.record_batch_number) {
   if (record_.required_log.has_value()) retained_log_.RequireFrom(GetRequiredLsn());
   if (!HasWholePages()) pages_->DisablePages();
-  pages_->GetDamagedPages().RaiseStoredLsn(record_.page_copy_progress.GetMaxLsn());
   for (auto& [start_lsn, replayed_frame] : replayed.frames) {
     if (start_lsn != log_.GetEndLsn() ||
         replayed_frame.record.previous_epoch != GetEpochAt(log_.GetHistory(), start_lsn)) {
@@ -256,29 +258,25 @@ void StoredVolume::ReleaseIdleResources() { pages_->GetStore().Unload(); }
 absl::Status StoredVolume::Checkpoint() {
   if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
   if (context_.reserve.IsLent()) return absl::ResourceExhaustedError("a volume is freeing its pages");
-  WorkerPool& workers = context_.background_workers;
-  // An image that is built from this redo would hide a newer one from a peer.
-  if (pages_->GetEndLsn() > record_.checkpoint.end_lsn) record_.page_copy_progress = {};
-  const Lsn frozen_lsn =
-      HasWholePages() ? workers.Call([&] { return pages_->FreezeRedo(); }) : pages_->GetEndLsn();
+  const Lsn frozen_lsn = shard_.FreezeRedo();
   const Lsn lsn = std::max(record_.checkpoint.end_lsn, log_.FindFrameBoundary(frozen_lsn));
   const CheckpointPacer pacer(context_);
   if (log_.HasSliceMapAt(lsn)) StartRequiringLog();
   absl::Status log_status;
   io::FiberGroup log_writer;
   log_writer.Spawn(context_.environment.loop, [&] {
-    // Only a sliced volume needs the retained log, but a failed write of it stops the node like any other.
+    // Only slices and the archive need the retained log, but a failed write of it stops the node like any
+    // other.
     log_status = RetainFrames(lsn, pacer);
     if (!log_status.ok() && !IsRecoverableStoreError(log_status)) context_.fail(log_status);
   });
-  const absl::Status page_status =
-      HasWholePages() ? workers.Call([&] { return pages_->StoreFrozenRedo(pacer); }) : absl::OkStatus();
+  const absl::Status page_status = shard_.StoreFrozenRedo(pacer);
   log_writer.Join();
-  // The inputs of finished merges may take the space that the checkpoint lacks.
-  if (absl::IsResourceExhausted(page_status) && pages_->GetStore().HasSupersededFiles())
-    TUSKER_RETURN_IF_ERROR(PublishPages());
   TUSKER_RETURN_IF_ERROR(page_status);
   if (record_.required_log.has_value() && !IsMutationEnabled("checkpoint_without_required_log"))
+    TUSKER_RETURN_IF_ERROR(log_status);
+  // The journal keeps the log until the archive or the retained log has it.
+  if (retained_log_.IsGuaranteed() && context_.retention.FindArchivedLsn(volume_id_) < lsn)
     TUSKER_RETURN_IF_ERROR(log_status);
   TUSKER_RETURN_IF_ERROR(Publish(log_.Summarize(lsn)));
 
@@ -316,8 +314,7 @@ absl::Status StoredVolume::SkipTo(const LogSummary& summary) {
   // Only the whole pages cover the skipped log, so they must stay until the slices have passed it.
   if (record_.required_log.has_value() && HasWholePages()) record_.required_log = RequiredLog{summary};
   if (absl::Status status = Publish(summary); !status.ok()) return status;
-  record_.page_copy_progress = {};
-  pages_->SkipTo(summary.end_lsn);
+  shard_.SkipToCheckpoint();
   log_.Reset(record_.checkpoint);
   RaiseCommitPoint(summary.end_lsn);
   return absl::OkStatus();
@@ -346,7 +343,7 @@ void StoredVolume::SetSlicedBytes(uint64_t sliced_bytes) {
 void StoredVolume::ReleaseLog(Lsn release_point) {
   if (!record_.required_log.has_value()) {
     // A checkpoint in progress may have dropped log that the disk refused.
-    const std::lock_guard lock(store_mutex_);
+    const std::lock_guard lock(GetStoreMutex());
     StartRequiringLog();
   }
   RequiredLog& required = *record_.required_log;
@@ -371,7 +368,7 @@ void StoredVolume::ReleaseLog(Lsn release_point) {
 
 void StoredVolume::DeleteWholePagesIfReleased() {
   if (are_page_files_deleted_) return;
-  std::unique_lock lock(store_mutex_);
+  std::unique_lock lock(GetStoreMutex());
   if (!record_.required_log.has_value() || !record_.required_log->is_start_released) return;
   if (HasWholePages()) {
     CountRarePath("whole_pages_deleted");
@@ -390,39 +387,18 @@ void StoredVolume::DeleteWholePagesIfReleased() {
 }
 
 absl::Status StoredVolume::Publish(LogSummary checkpoint) {
-  absl::StatusOr<StoreRoot> root =
-      HasWholePages() ? context_.background_workers.Call([&] { return pages_->GetStore().Flush(); })
-                      : StoreRoot();
-  if (!root.ok()) return root.status();
-  History& history = checkpoint.history;
-  if (std::ssize(history) > context_.options.max_history_length) {
-    CountRarePath("history_pruned");
-    history.erase(history.begin(), history.end() - context_.options.max_history_length);
-  }
-  record_.checkpoint = std::move(checkpoint);
-  record_.root = *std::move(root);
-  SaveRecord();
-  if (!WaitForSecondRecord()) return absl::CancelledError("the checkpoint was interrupted");
-  pages_->GetStore().FreeSupersededSpace();
-  return absl::OkStatus();
-}
-
-bool StoredVolume::IsSpaceLow() const {
-  return context_.reserve.GetFreeBytes() < ComputeLowSpaceBytes(context_.options.runs, GetStoredBytes());
-}
-
-absl::Status StoredVolume::ReclaimSpace() {
-  TUSKER_ASSIGN_OR_RETURN(
-      may_have_replaced_pages_,
-      ReclaimStoreSpace(context_, *pages_, ComputeLowSpaceBytes(context_.options.runs, GetStoredBytes()),
-                        [this] { return PublishPages(); }));
-  return absl::OkStatus();
-}
-
-absl::Status StoredVolume::VerifyMap() {
-  const std::lock_guard lock(store_mutex_);
-  TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
-  return context_.background_workers.Call([&] { return pages_->GetStore().VerifyMap(); });
+  return shard_.Publish(checkpoint.end_lsn, [&](const PublishedPages& pages) {
+    History& history = checkpoint.history;
+    if (std::ssize(history) > context_.options.max_history_length) {
+      CountRarePath("history_pruned");
+      history.erase(history.begin(), history.end() - context_.options.max_history_length);
+    }
+    record_.checkpoint = std::move(checkpoint);
+    record_.root = pages.root;
+    record_.page_copy_progress = pages.copy_progress;
+    SaveRecord();
+    return WaitForSecondRecord() ? absl::OkStatus() : absl::CancelledError("the checkpoint was interrupted");
+  });
 }
 
 void StoredVolume::Delete() {
@@ -435,7 +411,7 @@ void StoredVolume::Delete() {
   }
   JournalMetadata(RecordType::kDelete, {});
   if (!WaitForMetadata()) return;
-  std::lock_guard lock(store_mutex_);
+  std::lock_guard lock(GetStoreMutex());
   pages_->GetStore().DeleteFiles();
   if (const absl::Status status = retained_log_.Delete(); !status.ok()) context_.fail(status);
   if (context_.fibers.IsStopping()) return;

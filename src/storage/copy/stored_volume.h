@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "storage/log/frame_log.h"
-#include "storage/pages/page_service.h"
+#include "storage/shard/page_shard.h"
 
 namespace tusker::storage {
 
@@ -21,6 +21,7 @@ class StoredVolume {
   const VolumeRecord& GetRecord() const { return record_; }
   const FrameLog& GetLog() const { return log_; }
   RetainedLog& GetRetainedLog() { return retained_log_; }
+  PageShard& GetShard() { return shard_; }
   PageService& GetPages() const { return *pages_; }
   Lsn GetCommitPoint() const { return std::min(known_commit_point_, log_.GetEndLsn()); }
   Lsn GetKnownCommitPoint() const { return known_commit_point_; }
@@ -94,36 +95,22 @@ class StoredVolume {
   // Writes the record and the pending frames to the journal again, which releases their old copies.
   void CopyForward();
 
-  // The next record stores it.
-  PageCopyProgress& GetPageCopyProgress() { return record_.page_copy_progress; }
-
   bool HoldsIdleResources() const { return pages_->GetStore().IsLoaded(); }
   void ReleaseIdleResources();
 
-  // True if the disk has room for the folds of only a few partitions. Parks.
-  bool IsSpaceLow() const;
-
-  // True if ReclaimSpace may free something: after a start, a page copy, or a call that has left merges.
-  bool MayHaveReplacedPages() const { return may_have_replaced_pages_; }
-  void MarkPagesReplaced() { may_have_replaced_pages_ = true; }
-
-  // Grants the page store's writer role, which the calls below need. They park.
-  Semaphore& GetStoreMutex() { return store_mutex_; }
+  // Grants the shard's writer role, which the calls below need. They park.
+  Semaphore& GetStoreMutex() { return shard_.GetStoreMutex(); }
   // Writes the committed log to the retained log and the page store, and publishes the new root.
   absl::Status Checkpoint();
   // Publishes the pages as they are, ahead of the checkpoint, which frees the files that they have
   // superseded.
   absl::Status PublishPages() { return Publish(record_.checkpoint); }
-  // Merges while IsSpaceLow and that frees more, and publishes each result.
-  absl::Status ReclaimSpace();
   // Publishes a page store that peers have brought up to `summary`, and continues the log from there.
   absl::Status SkipTo(const LogSummary& summary);
   // Deletes the whole pages, and continues the log from `released`, through which the slices are durable.
   absl::Status SkipToReleased(const LogSummary& released, uint64_t sliced_bytes);
 
   // These park, and take the writer role themselves.
-  // See PageStore.
-  absl::Status VerifyMap();
   void Delete();
   // Does nothing unless the slices and the required log together cover the volume.
   void DeleteWholePagesIfReleased();
@@ -153,13 +140,12 @@ class StoredVolume {
   VolumeRecord record_;
   FrameLog log_;
   RetainedLog retained_log_;
-  const std::shared_ptr<PageService> pages_;  // Shared with the reads in progress.
+  PageShard shard_;
+  PageService* const pages_ = shard_.GetPages().get();
   Lsn known_commit_point_;
   bool has_unreadable_log_ = false;
-  bool may_have_replaced_pages_ = true;
   bool is_deleted_ = false;
   bool are_page_files_deleted_ = false;
-  Semaphore store_mutex_{1};
   io::ConditionVariable log_committed_;
   std::vector<LogSummary> unreleased_checkpoints_;  // Of this boot, oldest first.
 

@@ -6,7 +6,6 @@
 #include "storage/copy/catch_up.h"
 #include "storage/copy/freed_pages.h"
 #include "storage/copy/repair.h"
-#include "storage/pages/page_verification.h"
 #include "storage/slices/slice_monitor.h"
 
 namespace tusker::storage {
@@ -521,13 +520,14 @@ void VolumeCopy::HandleFullDisk() {
 }
 
 void VolumeCopy::FoldReplacedPages() {
-  if (!stored_.MayHaveReplacedPages() || is_copying_pages_ || lacks_page_file_ || !stored_.HasWholePages() ||
-      context_.reserve.IsLent() || context_.journal->IsDiskFull() || !stored_.IsSpaceLow())
+  if (!stored_.GetShard().MayHaveReplacedPages() || is_copying_pages_ || lacks_page_file_ ||
+      !stored_.HasWholePages() || context_.reserve.IsLent() || context_.journal->IsDiskFull() ||
+      !stored_.GetShard().IsSpaceLow())
     return;
   // The holder may be a page copy that waits for the caller.
   const std::unique_lock store_lock(stored_.GetStoreMutex(), std::try_to_lock);
   if (!store_lock.owns_lock() || IsShuttingDown()) return;
-  const absl::Status status = stored_.ReclaimSpace();
+  const absl::Status status = stored_.GetShard().ReclaimSpace();
   if (!status.ok() && !IsRecoverableStoreError(status)) return context_.fail(status);
   context_.note_activity();
 }
@@ -556,9 +556,9 @@ void VolumeCopy::RunCheckpoint() {
     if (absl::IsResourceExhausted(status)) context_.fold_replaced_pages();
     // Repaired pages take the space of a second copy until their partitions are folded.
     if (has_repairs && (status.ok() || IsRecoverableStoreError(status)) &&
-        (absl::IsResourceExhausted(status) || (is_repairing_ && stored_.IsSpaceLow()))) {
+        (absl::IsResourceExhausted(status) || (is_repairing_ && stored_.GetShard().IsSpaceLow()))) {
       context_.reserve.Release();
-      const absl::Status reclaim_status = stored_.ReclaimSpace();
+      const absl::Status reclaim_status = stored_.GetShard().ReclaimSpace();
       if (!reclaim_status.ok() && !IsRecoverableStoreError(reclaim_status)) context_.fail(reclaim_status);
     }
   }
@@ -594,19 +594,12 @@ void VolumeCopy::StartScrub() {
 
 void VolumeCopy::Scrub() {
   if (IsShuttingDown() || lacks_page_file_ || std::exchange(is_scrubbing_, true)) return;
-  PageService& pages = stored_.GetPages();
-  WorkerPool& workers = context_.background_workers;
   RepairRequiredLog(*this);
-  absl::Status status = stored_.VerifyMap();
-  const auto repair_pages = [&] {
+  const absl::Status status = stored_.GetShard().Scrub([&] {
     if (HasDamagedPages()) StartRepair();
     while (is_repairing_ && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
     }
-  };
-  workers.Run([&] { ReportLostPages(pages, 0); });
-  repair_pages();
-  if (status.ok()) status = workers.Call([&] { return ScrubPages(context_, pages); });
-  repair_pages();
+  });
   if (!stored_.HasWholePages() || (status.ok() && !HasDamagedPages())) {
     needs_scrub_ = false;
   } else {

@@ -234,6 +234,7 @@ absl::Status RetainedLog::Append(Lsn start_lsn, std::vector<SharedBytes> frames)
   if (!status.ok()) written_start_lsn_ = UINT64_MAX;
   // The journal and the pages need the space more.
   while (absl::IsResourceExhausted(status) && !files_.empty() &&
+         !(IsGuaranteed() && IsOldestFileUnarchived()) &&
          (!required_lsn_.has_value() || !MayOldestFileExceed(*required_lsn_)))
     RemoveFiles(1);
   return status;
@@ -406,8 +407,8 @@ bool RetainedLog::MayOldestFileExceed(Lsn lsn) const {
   return !files_[0].chunks.has_value() || files_[0].GetEndLsn() > lsn;
 }
 
-bool RetainedLog::CanRemoveOldestFile(int64_t min_age_ns) const {
-  if (files_.empty() || IsOldestFileHeld() ||
+bool RetainedLog::CanRemoveOldestFile(int64_t min_age_ns, bool is_redundant) const {
+  if (files_.empty() || IsOldestFileHeld() || (!is_redundant && IsGuaranteed() && IsOldestFileUnarchived()) ||
       (required_lsn_.has_value() && MayOldestFileExceed(*required_lsn_)))
     return false;
   const File& file = files_.front();
@@ -415,9 +416,9 @@ bool RetainedLog::CanRemoveOldestFile(int64_t min_age_ns) const {
          (!file.chunks.has_value() || file.GetEndLsn() <= pinned_lsn_);
 }
 
-bool RetainedLog::RemoveOldestFile(int64_t min_age_ns) {
+bool RetainedLog::RemoveOldestFile(int64_t min_age_ns, bool is_redundant) {
   const std::lock_guard lock(mutex_);
-  if (!CanRemoveOldestFile(min_age_ns)) return false;
+  if (!CanRemoveOldestFile(min_age_ns, is_redundant)) return false;
   CountRarePath("retained_log_file_removed");
   RemoveFiles(1);
   return true;

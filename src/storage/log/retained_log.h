@@ -1,7 +1,8 @@
 // The committed log of one volume that a node keeps on its disk after a checkpoint: one contiguous range of
 // LSNs, in files that are named by their first LSN. Copies that lag read it. Nothing depends on it for
 // durability, so any part that is damaged, or that a full disk refuses, is dropped with all log before it.
-// The archive may still need it, so a read waits while the whole device fails or misreads.
+// The archive may still need it, so a read waits while the whole device fails or misreads. See also
+// IsGuaranteed.
 //
 // A sliced volume does depend on it, from the LSN of RequireFrom on. That part is never dropped. It can have
 // gaps, whose readers turn to another node until they are repaired.
@@ -42,6 +43,7 @@ struct RetentionResources {
   absl::btree_map<VolumeId, Lsn> idle_archived_lsns;  // Of volumes that had no unarchived log.
   int64_t startup_hold_deadline_ns = 0;
   bool has_room_for_holds = true;
+  int64_t guaranteed_log_bytes = INT64_MAX;  // See DiskBudget::ComputeGuaranteedLogBytes.
 
   // After which the volume keeps its log for the archive, if it does.
   std::optional<Lsn> FindArchivedLsn(VolumeId volume_id) const;
@@ -101,11 +103,17 @@ class RetainedLog {
   void Unpin() { pinned_lsn_ = UINT64_MAX; }
   // Keeps the log after `lsn` in any case. A lower LSN than that of an earlier call has no effect.
   void RequireFrom(Lsn lsn) { required_lsn_ = std::max(lsn, required_lsn_.value_or(0)); }
-  bool CanRemoveOldestFile(int64_t min_age_ns) const;
+  // True if even a full disk keeps the part that the archive lacks.
+  bool IsGuaranteed() const {
+    return file_bytes_ <= resources_.guaranteed_log_bytes &&
+           resources_.FindArchivedLsn(volume_id_).has_value();
+  }
+  // With `is_redundant`, enough peers keep the log, and its guarantee does not apply.
+  bool CanRemoveOldestFile(int64_t min_age_ns, bool is_redundant = false) const;
   // True if the archive may still need it. Requires a file.
   bool IsOldestFileUnarchived() const;
   // Returns false unless CanRemoveOldestFile.
-  bool RemoveOldestFile(int64_t min_age_ns);
+  bool RemoveOldestFile(int64_t min_age_ns, bool is_redundant = false);
   // Removes every file durably, and makes later appends do nothing. After an error the node must stop: a
   // later copy of the volume would adopt the files, whose log need not be its own.
   absl::Status Delete();

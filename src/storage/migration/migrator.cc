@@ -69,9 +69,7 @@ absl::Status Migrator::MigrateVolume(VolumeCopy& volume_copy, MigratingStore& st
       page_file.GetConvertedLimit() - std::min(page_file.GetConvertedLimit(), max_page_count);
   StoreRepairedPages(volume_copy);
   for (bool has_freed_space = false;;) {
-    const absl::StatusOr<io::DiskSpace> space =
-        context_.environment.disk.GetSpace(context_.store_resources.directory);
-    const uint64_t free_page_count = space.ok() ? space->free_bytes / page::kPageBytes : UINT64_MAX;
+    const uint64_t free_page_count = context_.disk_budget.GetAvailableBytes() / page::kPageBytes;
     const absl::Status status = ConvertPages(
         volume_copy, store,
         std::min(max_page_count, std::max(free_page_count / kFreeSpaceDivisor, kMinStepPageCount)));

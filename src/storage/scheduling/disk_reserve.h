@@ -10,6 +10,7 @@
 
 #include "io/disk.h"
 #include "storage/options.h"
+#include "storage/scheduling/disk_budget.h"
 #include "storage/scheduling/semaphore.h"
 #include "storage_protocol/types.h"
 
@@ -18,16 +19,12 @@ namespace tusker::storage {
 // Every call parks, except for IsAllocated, IsLent, IsDepleted and AssignLoan.
 class DiskReserve {
  public:
-  DiskReserve(io::Disk& disk, const StorageNodeOptions& options) : disk_(disk), options_(options) {}
+  DiskReserve(io::Disk& disk, const DiskBudget& budget, const StorageNodeOptions& options)
+      : disk_(disk), budget_(budget), options_(options) {}
 
-  // Of the whole disk. UINT64_MAX if that is unknown.
-  uint64_t GetFreeBytes() const {
-    const absl::StatusOr<io::DiskSpace> space = disk_.GetSpace(options_.data_directory);
-    return space.ok() ? space->free_bytes : UINT64_MAX;
-  }
   // True if the disk has this multiple of the reserve's size free.
   bool HasFreeSpace(int64_t multiple) const {
-    return std::cmp_greater_equal(GetFreeBytes(), multiple * options_.reserve_bytes);
+    return std::cmp_greater_equal(budget_.GetAvailableBytes(), multiple * options_.reserve_bytes);
   }
 
   // Does nothing while the disk has little room.
@@ -87,8 +84,8 @@ class DiskReserve {
   // would leave the journal too little of the loan to publish it. Parks only for the borrower.
   absl::Status CheckWrite(VolumeId volume_id, uint64_t byte_count) const {
     const VolumeId borrower_id = borrower_id_;
-    if (borrower_id == 0 ||
-        (borrower_id == volume_id && GetFreeBytes() >= byte_count + lent_bytes_ / kJournalShareDivisor))
+    if (borrower_id == 0 || (borrower_id == volume_id &&
+                             budget_.GetAvailableBytes() >= byte_count + lent_bytes_ / kJournalShareDivisor))
       return absl::OkStatus();
     return absl::ResourceExhaustedError("the free disk space is reserved for the freeing of pages");
   }
@@ -110,7 +107,7 @@ class DiskReserve {
       is_depleted_ = false;
       return;
     }
-    const uint64_t free_bytes = std::min(GetFreeBytes(), reserve_bytes + unused_bytes);
+    const uint64_t free_bytes = std::min(budget_.GetAvailableBytes(), reserve_bytes + unused_bytes);
     const uint64_t byte_count =
         std::min(reserve_bytes, *size_bytes + free_bytes - std::min(free_bytes, unused_bytes));
     if (byte_count > *size_bytes) AllocateFile(byte_count);
@@ -127,6 +124,7 @@ class DiskReserve {
   std::string GetPath() const { return options_.data_directory + "/reserve"; }
 
   io::Disk& disk_;
+  const DiskBudget& budget_;
   const StorageNodeOptions& options_;
   Semaphore mutex_{1};  // Keeps the removal from overtaking an allocation.
   bool is_allocated_ = false;

@@ -10,8 +10,6 @@ namespace {
 
 // Each one holds a descriptor. Further files are freed at once.
 constexpr size_t kMaxRemovedFileCount = 128;
-// Space is low below this fraction of the disk.
-constexpr uint64_t kLowSpaceDivisor = 20;
 
 }  // namespace
 
@@ -29,9 +27,7 @@ absl::Status SpaceReclaimer::RemoveFile(const std::string& path, uint64_t size_b
 }
 
 bool SpaceReclaimer::IsUrgent() const {
-  if (removed_files_.size() >= kMaxRemovedFileCount) return true;
-  const absl::StatusOr<io::DiskSpace> space = disk_.GetSpace(directory_);
-  return space.ok() && space->free_bytes < space->total_bytes / kLowSpaceDivisor;
+  return removed_files_.size() >= kMaxRemovedFileCount || !budget_.CheckRoom(kPacedRemovalFloor).ok();
 }
 
 void SpaceReclaimer::TruncateRemovedFiles() {

@@ -9,6 +9,7 @@
 
 #include "io/disk.h"
 #include "storage/options.h"
+#include "storage/scheduling/disk_budget.h"
 #include "storage/scheduling/fiber_scope.h"
 
 namespace tusker::storage {
@@ -23,7 +24,7 @@ class SpaceReclaimer {
                  int64_t bytes_per_second)
       : disk_(disk),
         fibers_(fibers),
-        directory_(std::move(directory)),
+        budget_(disk, std::move(directory)),
         step_bytes_(step_bytes),
         bytes_per_second_(bytes_per_second) {}
 
@@ -42,7 +43,7 @@ class SpaceReclaimer {
 
   io::Disk& disk_;
   FiberScope& fibers_;
-  const std::string directory_;
+  const DiskBudget budget_;
   const int64_t step_bytes_;
   const int64_t bytes_per_second_;
   std::deque<RemovedFile> removed_files_;  // A fiber truncates the first one.

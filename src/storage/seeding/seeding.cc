@@ -10,9 +10,6 @@ namespace {
 constexpr int64_t kPollTimeoutNs = 60 * kSecond;
 constexpr int64_t kLogPollIntervalNs = 50 * kMillisecond;
 constexpr int64_t kSpaceCheckIntervalNs = 100 * kMillisecond;
-// A full disk would stop the commits of every volume, so a seeding leaves the smaller of these free.
-constexpr uint64_t kReservedDiskBytes = 2 * kGiB;
-constexpr uint64_t kReservedDiskDivisor = 20;
 
 VolumeRecord MakeRecord(const SeedVolumeRequest& request) {
   const CreateVolumeRequest& volume = request.volume;
@@ -86,11 +83,7 @@ absl::Status Seeding::CheckDiskSpace() {
   const int64_t now_ns = context_.fibers.GetNowNs();
   if (now_ns < next_space_check_ns_) return absl::OkStatus();
   next_space_check_ns_ = now_ns + kSpaceCheckIntervalNs;
-  TUSKER_ASSIGN_OR_RETURN(const io::DiskSpace space,
-                          context_.environment.disk.GetSpace(context_.options.data_directory));
-  if (space.free_bytes >= std::min(kReservedDiskBytes, space.total_bytes / kReservedDiskDivisor))
-    return absl::OkStatus();
-  return absl::ResourceExhaustedError(fmt::format("the disk has only {} MiB free", space.free_bytes / kMiB));
+  return context_.disk_budget.CheckRoom(kSeedingFloor);
 }
 
 absl::Status Seeding::StoreImages(std::span<const PageImage> images) {

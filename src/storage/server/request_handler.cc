@@ -9,7 +9,6 @@
 #include "io/parallel.h"
 #include "storage/copy/peer_service.h"
 #include "storage/migration/migrator.h"
-#include "storage/pages/page_verification.h"
 #include "storage/slices/slice_monitor.h"
 #include "storage_protocol/quorum.h"
 
@@ -347,13 +346,7 @@ absl::StatusOr<PageHashes> RequestHandler::Serve(const PageHashesRequest& reques
     if (status.map.has_value() && status.map->is_serving)
       return PageHashes{.slice_map = std::move(status.map)};
   }
-  // The hashes would otherwise rest on cached blocks of the map. A full disk only postpones their repair.
-  if (request.first_page_id == 0) {
-    const absl::Status status = (*volume_copy)->GetStored().VerifyMap();
-    if (!absl::IsResourceExhausted(status)) TUSKER_RETURN_IF_ERROR(status);
-  }
-  return context_.background_workers.Call(
-      [&] { return HashPages(context_, (*volume_copy)->GetStored().GetPages(), request.first_page_id); });
+  return (*volume_copy)->GetStored().GetShard().ComputePageHashes(request.first_page_id);
 }
 
 absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& request,
@@ -363,8 +356,7 @@ absl::StatusOr<NodeStatus> RequestHandler::Serve(const NodeStatusRequest& reques
   // The controller then counts the node as down, and replaces it unless the disk returns.
   if (context_.journal->IsHung() || context_.disk_probe.IsHung())
     return absl::UnavailableError("the node's disk does not complete its writes");
-  const io::DiskSpace space =
-      context_.environment.disk.GetSpace(context_.options.data_directory).value_or(io::DiskSpace());
+  const io::DiskSpace space = context_.disk_budget.ReadSpace();
   NodeStatus status = GetStatus(request);
   // Otherwise an outage of the archive would lower every database's limit, and so refuse writes.
   status.disk_free_bytes = space.free_bytes + archive_service_.MeasureReleasableBytes();

@@ -8,17 +8,15 @@
 #include "storage/copy/peer_service.h"
 #include "storage/format/data_directory.h"
 #include "storage/log/frame_log.h"
-#include "storage/pages/checkpoint_pacer.h"
-#include "storage/pages/page_verification.h"
-#include "storage/pages/space_reclamation.h"
+#include "storage/shard/changed_page_copy.h"
 #include "storage/slices/slice_fetch.h"
 
 namespace tusker::storage {
 namespace {
 
-// A full disk would stop commits, so slices leave the smaller of these free.
-constexpr uint64_t kReservedDiskBytes = 8 * kGiB;
-constexpr uint64_t kReservedDiskDivisor = 20;
+constexpr int kFetchAttemptCount = 4;
+// Between two checkpoints.
+constexpr int kMaxRepairRoundCount = 4;
 // A copy is checkpointed after this multiple of checkpoint_bytes of the volume's log, which that releases.
 constexpr int64_t kLogBytesPerCheckpointFactor = 4;
 // Of idle_timeout_ns.
@@ -33,10 +31,6 @@ bool HoldsAbandonedCommits(const Epoch& epoch, Lsn lsn, Lsn max_fetched_lsn, con
          std::ranges::any_of(ListForcedOpenings(history), [&](const ForcedOpening& forced) {
            return forced.epoch > epoch && max_fetched_lsn > forced.start_lsn;
          });
-}
-
-uint64_t ComputeReservedBytes(const io::DiskSpace& space) {
-  return std::min(kReservedDiskBytes, space.total_bytes / kReservedDiskDivisor);
 }
 
 absl::btree_set<std::string> ListFileNames(const RunRoot& root) {
@@ -81,8 +75,8 @@ bool SliceCopy::HasDivergedFrom(const History& history) const {
   return HoldsAbandonedCommits(GetAppliedEpoch(), pages_->GetEndLsn(), max_fetched_lsn_, history);
 }
 
-absl::StatusOr<std::shared_ptr<PageService>> SliceCopy::GetUsablePages() const {
-  if (IsComplete() && !HasDivergedFrom(volume_->known_log.history)) return pages_;
+absl::StatusOr<std::shared_ptr<PageShard>> SliceCopy::GetUsableShard() const {
+  if (IsComplete() && !HasDivergedFrom(volume_->known_log.history)) return shard_;
   return absl::DataLossError("this copy of the slice is being rebuilt");
 }
 
@@ -93,7 +87,7 @@ SliceCopyReport SliceCopy::MakeReport() const {
   SliceCopyReport report{.slice_index = id_.slice_index,
                          .held_lsn = is_progressing ? held_lsn_ : 0,
                          .fetched_bytes = fetched_bytes_};
-  if (!GetUsablePages().ok()) return report;
+  if (!GetUsableShard().ok()) return report;
   report.checkpoint_lsn = record_.checkpoint_lsn;
   report.applied_lsn = pages_->GetEndLsn();
   report.stored_bytes = record_.root.block_count * page::kPageBytes;
@@ -113,7 +107,7 @@ bool SliceCopy::HasLargeShareOf(int64_t total_bytes) const {
 }
 
 bool SliceCopy::CanTakeLog() const {
-  return GetUsablePages().ok() && !needs_pages_ && !is_fetching_pages_ &&
+  return GetUsableShard().ok() && !needs_pages_ && !is_fetching_pages_ &&
          !HasLargeShareOf(node_.options.redo_memory_bytes) &&
          pages_->GetEndLsn() < record_.checkpoint_lsn + kMaxRedoMemoryBytes;
 }
@@ -133,7 +127,7 @@ bool SliceCopy::IsCheckpointDue() const {
 }
 
 void SliceCopy::ApplyFrame(Lsn start_lsn, std::string frame, const FetchSliceLogReply& reply) {
-  if (!GetUsablePages().ok() || is_fetching_pages_ || pages_->GetEndLsn() != start_lsn ||
+  if (!GetUsableShard().ok() || is_fetching_pages_ || pages_->GetEndLsn() != start_lsn ||
       reply.end_lsn <= start_lsn)
     return;
   for (const EpochStart& marker : reply.markers) {
@@ -198,17 +192,11 @@ absl::StatusOr<bool> SliceCopy::RunStep() {
     const absl::Status status = promise_->Allocate();
     if (!IsRecoverableStoreError(status)) TUSKER_RETURN_IF_ERROR(status);
   }
-  DamagedPages& damaged_pages = pages_->GetDamagedPages();
-  const bool has_repaired =
-      damaged_pages.GetDamagedCount() > 0 &&
-      SliceFetcher(node_, *volume_, id_.slice_index).RepairPages(damaged_pages, [this](const auto& images) {
-        RaiseMaxFetchedLsn(images);
-      });
-  if (has_repaired) node_.background_workers.Run([&] { ReportLostPages(*pages_, 0); });
-  const std::lock_guard store_lock(store_mutex_);
+  const bool has_repaired = RepairPages();
+  const std::lock_guard store_lock(shard_->GetStoreMutex());
   // Another copy may need the space, long after this one's fetch.
-  if (has_replaced_pages_ && IsComplete()) {
-    const absl::Status status = ReclaimSpaceIfLow();
+  if (shard_->MayHaveReplacedPages() && IsComplete() && shard_->IsSpaceLow()) {
+    const absl::Status status = shard_->ReclaimSpace();
     if (!IsRecoverableStoreError(status)) TUSKER_RETURN_IF_ERROR(status);
   }
   if (needs_pages_ || !IsComplete()) {
@@ -216,11 +204,30 @@ absl::StatusOr<bool> SliceCopy::RunStep() {
   } else if (IsCheckpointDue()) {
     TUSKER_RETURN_IF_ERROR(Checkpoint());
   } else if (pages_->GetStore().HasUnflushedChanges()) {
-    TUSKER_RETURN_IF_ERROR(Publish(record_.checkpoint_lsn, record_.checkpoint_epoch));
+    TUSKER_RETURN_IF_ERROR(PublishPages());
   } else {
     return has_repaired;
   }
   return true;
+}
+
+bool SliceCopy::RepairPages() {
+  if (!repair_.has_value()) {
+    if (pages_->GetDamagedPages().GetDamagedCount() == 0) return false;
+    repair_.emplace(*shard_);
+  }
+  SliceFetcher fetcher(node_, *volume_, id_.slice_index, /*attempt_count=*/1, [this](const auto& images) {
+    RaiseMaxFetchedLsn(images);
+    return true;
+  });
+  bool has_progressed = false;
+  for (int count = 0; count < kMaxRepairRoundCount && repair_.has_value(); ++count) {
+    const PageRepair::Round round = repair_->RepairNextPages(fetcher);
+    if (round.range_count == 0) repair_.reset();
+    if (!round.has_progressed) break;
+    has_progressed = true;
+  }
+  return has_progressed;
 }
 
 std::string SliceCopy::GetRecordPath() const {
@@ -265,10 +272,17 @@ absl::Status SliceCopy::OpenPages() {
   if (!record.ok()) record_.root.runs = MakeEmptyRunRoot(node_.options.runs, slice_count_, id_.slice_index);
   history_ = {{record_.checkpoint_epoch}};
   max_fetched_lsn_ = record_.max_fetched_lsn;
-  const VolumeRecord volume_record{.identity = {.lineage_id = record_.lineage_id},
-                                   .checkpoint = {record_.checkpoint_lsn},
-                                   .root = record_.root};
-  pages_ = std::make_shared<PageService>(node_, id_.GetStoreId(), volume_record, &total_redo_bytes_);
+  shard_ = std::make_shared<PageShard>(
+      node_,
+      ShardOptions{.store_id = id_.GetStoreId(),
+                   .lineage_id = record_.lineage_id,
+                   .slice_count = static_cast<uint32_t>(slice_count_),
+                   .slice_index = id_.slice_index,
+                   .disk_floor = kSlicePagesFloor,
+                   .redo_bytes = &total_redo_bytes_,
+                   .publish_pages = [this] { return PublishPages(); }},
+      PublishedPages{record_.checkpoint_lsn, record_.root, record_.copy_progress});
+  pages_ = shard_->GetPages();
   if (!IsComplete()) return absl::OkStatus();
   if (record_.checkpoint_lsn >= max_fetched_lsn_) pages_->SetReaderEpoch(GetAppliedEpoch());
   context_.services.SetService(id_, slice_count_, pages_);
@@ -276,11 +290,13 @@ absl::Status SliceCopy::OpenPages() {
 }
 
 void SliceCopy::ClosePages() {
+  repair_.reset();
+  const std::shared_ptr<PageShard> shard = std::move(shard_);
   const std::shared_ptr<PageService> pages = std::move(pages_);
   if (pages == nullptr) return;
   context_.services.SetService(id_, slice_count_, nullptr);
   pages->Cancel();
-  const std::lock_guard store_lock(store_mutex_);
+  const std::lock_guard store_lock(shard->GetStoreMutex());
   // A scrub or a read may still hold `pages`, and would take the removal of their files for damage.
   pages->GetStore().Close();
   node_.background_workers.Run([&] { pages->DropRedo(); });
@@ -316,27 +332,6 @@ void SliceCopy::RemovePageFiles(const StoreRoot* root) {
     RemoveFileInSteps(node_.store_resources, fmt::format("{}/{}", directory, name));
 }
 
-absl::Status SliceCopy::CheckDiskSpace() const {
-  const absl::StatusOr<io::DiskSpace> space =
-      node_.environment.disk.GetSpace(node_.store_resources.directory);
-  if (!space.ok() || space->free_bytes >= ComputeReservedBytes(*space)) return absl::OkStatus();
-  return absl::ResourceExhaustedError("the free disk space is reserved for the log");
-}
-
-absl::Status SliceCopy::ReclaimSpaceIfLow() {
-  const auto space = node_.environment.disk.GetSpace(node_.store_resources.directory);
-  if (!space.ok()) return absl::OkStatus();
-  const uint64_t low_space_bytes =
-      ComputeReservedBytes(*space) +
-      ComputeLowSpaceBytes(node_.options.runs, record_.root.block_count * page::kPageBytes);
-  if (space->free_bytes >= low_space_bytes) return absl::OkStatus();
-  const auto publish = [this] { return Publish(record_.checkpoint_lsn, record_.checkpoint_epoch); };
-  TUSKER_ASSIGN_OR_RETURN(const bool may_free_more,
-                          ReclaimStoreSpace(node_, *pages_, low_space_bytes, publish));
-  has_replaced_pages_ = may_free_more || is_fetching_pages_;
-  return absl::OkStatus();
-}
-
 // A start refuses page files without an intact journal batch. With two, one may be damaged.
 absl::Status SliceCopy::WriteFirstJournalBatches() {
   if (context_.has_journal_batches) return absl::OkStatus();
@@ -361,12 +356,9 @@ absl::Status SliceCopy::FetchPages() {
     fetched_bytes_ = 0;
     if (pages_->GetEndLsn() >= max_fetched_lsn_) pages_->SetReaderEpoch(GetAppliedEpoch());
   };
-  const auto check_running = [this] {
-    return IsAssigned() ? pages_->CheckRunning() : absl::CancelledError("the copy has been removed");
-  };
-  TUSKER_RETURN_IF_ERROR(CheckDiskSpace());
+  TUSKER_RETURN_IF_ERROR(node_.disk_budget.CheckRoom(kSlicePagesFloor));
   TUSKER_RETURN_IF_ERROR(WriteFirstJournalBatches());
-  TUSKER_RETURN_IF_ERROR(check_running());
+  if (!IsAssigned()) return absl::CancelledError("the copy has been removed");
   const Lsn target_lsn = volume_->known_log.end_lsn;
   const Epoch target_epoch = volume_->known_log.GetLastEpoch();
   // The new checkpoint's epoch would hide that the copy has diverged.
@@ -376,29 +368,16 @@ absl::Status SliceCopy::FetchPages() {
   held_lsn_ = target_lsn;
   progress_time_ns_ = node_.fibers.GetNowNs();
   pages_->SetReaderEpoch(std::nullopt);
-  Semaphore reclamation_mutex{1};
-  const auto store_images = [&](const std::vector<PageImage>& images) -> absl::Status {
-    TUSKER_RETURN_IF_ERROR(check_running());
+  SliceFetcher fetcher(node_, *volume_, id_.slice_index, kFetchAttemptCount, [this](const auto& images) {
     progress_time_ns_ = node_.fibers.GetNowNs();
-    if (images.empty()) return absl::OkStatus();
-    {
-      const std::lock_guard lock(reclamation_mutex);
-      TUSKER_RETURN_IF_ERROR(ReclaimSpaceIfLow());
-    }
-    has_replaced_pages_ = true;
     RaiseMaxFetchedLsn(images);
     fetched_bytes_ += images.size() * page::kPageBytes;
-    node_.counters.fetched_page_count += images.size();
-    return node_.background_workers.Call([&]() -> absl::Status {
-      TUSKER_RETURN_IF_ERROR(CheckDiskSpace());
-      return pages_->StorePeerImages(images, target_lsn);
-    });
-  };
-  SliceFetcher fetcher(node_, *volume_, id_.slice_index);
-  TUSKER_RETURN_IF_ERROR(fetcher.FetchChangedPages(record_.checkpoint_lsn, target_lsn, store_images));
+    return IsAssigned();
+  });
+  TUSKER_RETURN_IF_ERROR(CopyChangedPages(*shard_, fetcher, target_lsn));
   TUSKER_RETURN_IF_ERROR(Publish(target_lsn, target_epoch));
   history_ = {{target_epoch}};
-  pages_->SkipTo(target_lsn);
+  shard_->SkipToCheckpoint();
   frame_charge_.Add(-frame_charge_.GetBytes());
   frozen_frame_bytes_.reset();
   context_.services.SetService(id_, slice_count_, pages_);
@@ -407,14 +386,10 @@ absl::Status SliceCopy::FetchPages() {
 
 absl::Status SliceCopy::Checkpoint() {
   const std::lock_guard slot(context_.checkpoint_slots);
-  // The inputs of finished merges may take the space that the checkpoint needs.
-  if (pages_->GetStore().HasSupersededFiles() && !CheckDiskSpace().ok())
-    TUSKER_RETURN_IF_ERROR(Publish(record_.checkpoint_lsn, record_.checkpoint_epoch));
-  TUSKER_RETURN_IF_ERROR(CheckDiskSpace());
   if (!frozen_frame_bytes_.has_value()) frozen_frame_bytes_ = frame_charge_.GetBytes();
-  const Lsn lsn = node_.background_workers.Call([&] { return pages_->FreezeRedo(); });
+  const Lsn lsn = shard_->FreezeRedo();
   const CheckpointPacer pacer(node_, node_.checkpoint_rate, &total_redo_bytes_);
-  TUSKER_RETURN_IF_ERROR(node_.background_workers.Call([&] { return pages_->StoreFrozenRedo(pacer); }));
+  TUSKER_RETURN_IF_ERROR(shard_->StoreFrozenRedo(pacer));
   // Frames that arrived just before the freeze stay charged until the next checkpoint, if there will be one.
   frame_charge_.Add(-(lsn == pages_->GetEndLsn() ? frame_charge_.GetBytes() : *frozen_frame_bytes_));
   frozen_frame_bytes_.reset();
@@ -428,13 +403,21 @@ absl::Status SliceCopy::Checkpoint() {
 
 absl::Status SliceCopy::Publish(Lsn checkpoint_lsn, const Epoch& checkpoint_epoch) {
   TUSKER_RETURN_IF_ERROR(promise_->Load());
+  return shard_->Publish(checkpoint_lsn,
+                         [&](const PublishedPages& pages) { return WriteRecord(pages, checkpoint_epoch); });
+}
+
+absl::Status SliceCopy::WriteRecord(const PublishedPages& pages, const Epoch& checkpoint_epoch) {
+  const Lsn checkpoint_lsn = pages.checkpoint_lsn;
+  // A recovery that abandons the log before this LSN outdates the progress.
+  max_fetched_lsn_ = std::max(max_fetched_lsn_, pages.copy_progress.GetMaxLsn());
   SliceRecord record{.lineage_id = record_.lineage_id,
                      .known_log = volume_->known_log,
                      .checkpoint_lsn = checkpoint_lsn,
                      .checkpoint_epoch = checkpoint_epoch,
-                     .max_fetched_lsn = max_fetched_lsn_};
-  TUSKER_ASSIGN_OR_RETURN(record.root,
-                          node_.background_workers.Call([&] { return pages_->GetStore().Flush(); }));
+                     .max_fetched_lsn = max_fetched_lsn_,
+                     .root = pages.root,
+                     .copy_progress = pages.copy_progress};
   // The runs keep the redo of a checkpoint that was not published.
   if (const auto& runs = record.root.runs; runs != nullptr && runs->max_lsn > checkpoint_lsn &&
                                            !IsMutationEnabled("ignore_unpublished_slice_redo"))
@@ -453,12 +436,12 @@ absl::Status SliceCopy::Publish(Lsn checkpoint_lsn, const Epoch& checkpoint_epoc
   is_record_uncertain_ = false;
   record_ = std::move(record);
   record_.known_log = {};
-  pages_->GetStore().FreeSupersededSpace();
   return absl::OkStatus();
 }
 
 absl::StatusOr<FetchPagesReply> SliceCopy::ServeFetchPages(const FetchPagesRequest& request) {
-  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<PageService> pages, GetUsablePages());
+  TUSKER_RETURN_IF_ERROR(GetUsableShard().status());
+  const std::shared_ptr<PageService> pages = pages_;
   TUSKER_RETURN_IF_ERROR(WaitForAppliedLsn(node_, *pages, request.min_lsn));
   absl::StatusOr<FetchPagesReply> reply = CollectIntactPages(node_, *pages, request);
   // Only now is it known which log the pages can include.
@@ -472,28 +455,15 @@ absl::StatusOr<FetchPagesReply> SliceCopy::ServeFetchPages(const FetchPagesReque
   return reply;
 }
 
-absl::Status SliceCopy::VerifyMap(PageService& pages) {
-  const std::lock_guard store_lock(store_mutex_);
-  TUSKER_RETURN_IF_ERROR(pages.CheckRunning());
-  return node_.background_workers.Call([&] { return pages.GetStore().VerifyMap(); });
-}
-
 absl::StatusOr<PageHashes> SliceCopy::ServePageHashes(page::PageId first_page_id) {
-  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<PageService> pages, GetUsablePages());
-  if (first_page_id == 0) {
-    const absl::Status status = VerifyMap(*pages);
-    if (!absl::IsResourceExhausted(status)) TUSKER_RETURN_IF_ERROR(status);
-  }
-  return node_.background_workers.Call([&] { return HashPages(node_, *pages, first_page_id); });
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<PageShard> shard, GetUsableShard());
+  return shard->ComputePageHashes(first_page_id);
 }
 
 void SliceCopy::Scrub() {
-  const absl::StatusOr<std::shared_ptr<PageService>> pages = GetUsablePages();
-  if (!pages.ok() || !VerifyMap(**pages).ok()) return;
-  node_.background_workers.Run([&] {
-    ReportLostPages(**pages, 0);
-    ScrubPages(node_, **pages).IgnoreError();  // Run repairs what it has reported.
-  });
+  // Run repairs the damage, and the next scrub repeats one that has failed.
+  if (const auto shard = GetUsableShard(); shard.ok())
+    (*shard)->Scrub([this] { RequestReview(); }).IgnoreError();
 }
 
 }  // namespace tusker::storage

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "storage/scheduling/memory_charge.h"
+#include "storage/shard/page_repair.h"
 #include "storage/slices/recovery_promise.h"
 #include "storage/slices/slice_context.h"
 #include "storage_protocol/slice_messages.h"
@@ -45,8 +46,8 @@ class SliceCopy {
   const Epoch& GetAppliedEpoch() const { return history_.back().epoch; }
   // True if `history` has abandoned commits that this copy may hold.
   bool HasDivergedFrom(const History& history) const;
-  // The page service of a copy that is complete and has not diverged. Otherwise fails with kDataLoss.
-  absl::StatusOr<std::shared_ptr<PageService>> GetUsablePages() const;
+  // The shard of a copy that is complete and has not diverged. Otherwise fails with kDataLoss.
+  absl::StatusOr<std::shared_ptr<PageShard>> GetUsableShard() const;
   int64_t GetRedoBytes() const { return frame_charge_.GetBytes() + pages_->GetMemoryBytes(); }
   // True if the node's slices have at least `total_bytes` of redo, and this copy at least the mean.
   bool HasLargeShareOf(int64_t total_bytes) const;
@@ -64,14 +65,14 @@ class SliceCopy {
   absl::Status RemoveFiles();
   // Those that `root` does not list, or all if it is null.
   void RemovePageFiles(const StoreRoot* root);
-  absl::Status CheckDiskSpace() const;
-  // Frees the pages that a fetch has replaced. Needs `store_mutex_`.
-  absl::Status ReclaimSpaceIfLow();
+  // Returns false unless it has replaced a page.
+  bool RepairPages();
   absl::Status WriteFirstJournalBatches();
   absl::Status FetchPages();
   absl::Status Checkpoint();
   absl::Status Publish(Lsn checkpoint_lsn, const Epoch& checkpoint_epoch);
-  absl::Status VerifyMap(PageService& pages);
+  absl::Status PublishPages() { return Publish(record_.checkpoint_lsn, record_.checkpoint_epoch); }
+  absl::Status WriteRecord(const PublishedPages& pages, const Epoch& checkpoint_epoch);
 
   SliceContext& context_;
   NodeContext& node_;
@@ -82,15 +83,15 @@ class SliceCopy {
   std::atomic<int64_t>& total_redo_bytes_;
 
   SliceRecord record_;                  // As last published.
-  std::shared_ptr<PageService> pages_;  // Null until OpenPages has succeeded.
-  Semaphore store_mutex_{1};            // The page store's writer role.
+  std::shared_ptr<PageShard> shard_;    // Null until OpenPages has succeeded.
+  std::shared_ptr<PageService> pages_;  // Of `shard_`.
+  std::optional<PageRepair> repair_;    // Of `shard_`, while one is in progress.
   History history_;  // The checkpoint's epoch, and the markers that have been applied since.
   Lsn max_fetched_lsn_ = 0;
   MemoryCharge frame_charge_;
   std::optional<int64_t> frozen_frame_bytes_;  // Of a checkpoint that has not stored its redo yet.
 
   bool needs_pages_ = false;
-  bool has_replaced_pages_ = true;    // By a fetch, or in an earlier boot. Folds may free their space.
   bool is_record_uncertain_ = false;  // The file may have a later checkpoint than `record_`.
   bool is_fetching_pages_ = false;
   Lsn held_lsn_ = 0;

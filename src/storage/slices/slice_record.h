@@ -31,9 +31,10 @@ struct SliceRecord {
   // Of the pages that can be ahead of the checkpoint: those from peers, and those of a failed checkpoint.
   Lsn max_fetched_lsn = 0;
   StoreRoot root;
-  std::optional<RunRoot> runs;  // Only on disk. In memory it is `root.runs`.
+  std::optional<RunRoot> runs;     // Only on disk. In memory it is `root.runs`.
+  PageCopyProgress copy_progress;  // It describes `root`, and `max_fetched_lsn` covers it.
   TUSKER_FIELDS(required_features, lineage_id, known_log, checkpoint_lsn, checkpoint_epoch, max_fetched_lsn,
-                root, runs)
+                root, runs, copy_progress)
 };
 
 std::string EncodeSliceRecord(const SliceId& id, SliceRecord record);

@@ -45,8 +45,6 @@ void SliceTable::StartFollower(SlicedVolume volume) {
   unstarted_slices_.erase(volume_id);
   const auto follower = followers_[volume_id] = std::make_shared<SliceFollower>(context_, std::move(volume));
   follower->Start(stored_indexes, [this, volume_id] { followers_.erase(volume_id); });
-  if (context_.node.options.scrub_interval_ns > 0 && !std::exchange(is_scrub_scheduled_, true))
-    context_.node.fibers.Start([this] { ScrubPeriodically(); });
 }
 
 void SliceTable::Interrupt() {
@@ -111,15 +109,7 @@ absl::StatusOr<BlockPointer> SliceTable::ReadPage(const GetPageRequest& request,
   return pages->ServePage(request, min_lsn, {});
 }
 
-void SliceTable::ScrubPeriodically() {
-  NodeContext& node = context_.node;
-  const int64_t interval_ns = node.options.scrub_interval_ns;
-  for (auto delay_ns = static_cast<int64_t>(node.environment.random.GenerateUint64() % interval_ns);
-       node.fibers.Sleep(delay_ns); delay_ns = interval_ns)
-    ScrubSlices([](VolumeId) { return true; });
-}
-
-void SliceTable::ScrubSlices(absl::FunctionRef<bool(VolumeId)> is_selected) {
+void SliceTable::ScrubSlices(ShardFilter is_selected) {
   for (const auto& [volume_id, follower] : decltype(followers_)(followers_)) {
     for (uint32_t index = 0; index < kMaxSliceCount; ++index) {
       if (const std::shared_ptr<SliceCopy> copy = follower->FindCopy(index);

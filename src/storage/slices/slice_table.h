@@ -24,7 +24,7 @@ class SliceTable {
   // Parks.
   void DeleteSlices(VolumeId volume_id);
   // Parks.
-  void ScrubSlices(absl::FunctionRef<bool(VolumeId store_id)> is_selected);
+  void ScrubSlices(ShardFilter is_selected);
   // Adds the slices' sizes, volume ids and counters.
   void AddStatus(NodeStatus& status) const;
 
@@ -39,12 +39,10 @@ class SliceTable {
   };
 
   void StartFollower(SlicedVolume volume);
-  void ScrubPeriodically();
 
   SliceContext context_;
   absl::btree_map<VolumeId, StoredSlices> unstarted_slices_;
   absl::btree_map<VolumeId, std::shared_ptr<SliceFollower>> followers_;
-  bool is_scrub_scheduled_ = false;
 };
 
 }  // namespace tusker::storage
