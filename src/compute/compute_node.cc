@@ -28,6 +28,11 @@ constexpr int64_t kHotPageSaveTimeoutNs = 1 * kSecond;
 // Longer than the workers', because the acknowledgements of a batch arrive about 150 us apart.
 constexpr int64_t kVolumeMaxMeanIdleNs = 200 * kMicrosecond;
 
+// The rate of transactions follows the cores, and the ring should span a few seconds of them.
+size_t ChooseRingFactor(double cpu_cores) {
+  return static_cast<size_t>(cpu_cores / UnitScale::GetCpuCores(2));
+}
+
 }  // namespace
 
 ComputeNode::ComputeNode(control::ComputeConfig config, io::SystemLoop& background_loop)
@@ -73,6 +78,7 @@ absl::Status ComputeNode::Start() {
   scheduler_.ThrottleLoop(background_loop_);
   scheduler_.PaceLoop(volume_thread_.GetLoop(), kVolumeMaxMeanIdleNs);
   engine_.emplace(*pool_, *volume_, accountant_, background_loop_);
+  engine_->ResizeTransactionRing(ChooseRingFactor(UnitScale::GetCpuCores(config_.initial_units)));
   agent_->ReportWaiting(control::kLoadingCatalog);
   resizer_->SetLoadingCatalog(true);
   resizer_->Start();
@@ -361,6 +367,7 @@ resizing::CpuCounters ComputeNode::GetCpuCounters() {
 
 void ComputeNode::SetCpuCores(double cpu_cores) {
   scheduler_.SetCpuCores(cpu_cores);
+  if (engine_) engine_->ResizeTransactionRing(ChooseRingFactor(cpu_cores));
   cpu_slot_->SetRequired(cpu_cores <= UnitScale::GetCpuCores(1));
 }
 

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
+#include <ctime>
 #include <thread>
 
 #include "common/check.h"
 #include "common/units.h"
 #include "io/fiber.h"
+#include "io/scheduler_hints.h"
 #include "io/sync.h"
 
 namespace tusker::compute {
@@ -32,6 +34,12 @@ constexpr int64_t kConsolidationDelayNs = 2 * kSecond;
 constexpr int64_t kWorkerIdleTimeoutNs = 3 * kSecond;
 constexpr double kParkedJobsPerCore = 128;
 constexpr int64_t kMinParkedJobs = 48;
+
+int64_t GetThreadCpuTimeNs() {
+  timespec time;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
 
 }  // namespace
 
@@ -66,7 +74,7 @@ void Scheduler::SetCpuCores(double cpu_cores) {
   fiber_budget_.SetBaseLimit(std::max(kMinParkedJobs, static_cast<int64_t>(cpu_cores * kParkedJobsPerCore)));
   // One worker more than the cores lets a burst spend the bucket's allowance in parallel.
   const int worker_count = cpu_cores < 1 ? 1 : static_cast<int>(std::ceil(cpu_cores)) + 1;
-  max_worker_count_ = std::min(worker_count, hardware_thread_count_);
+  size_worker_count_ = std::min(worker_count, hardware_thread_count_);
 }
 
 void Scheduler::ThrottleLoop(io::SystemLoop& loop) {
@@ -77,6 +85,7 @@ void Scheduler::ThrottleLoop(io::SystemLoop& loop) {
 
 void Scheduler::PaceLoop(io::SystemLoop& loop, int64_t max_mean_idle_ns) {
   loop.Post([=, this, &loop] {
+    io::RequestShortTimeSlice();
     loop.SetIterationHook([=, this, &loop](bool has_ready_tasks) {
       UpdatePolling(loop, max_mean_idle_ns);
       if (!has_ready_tasks && cpu_limiter_.GetLevel() == BurstLevel::kSpent)
@@ -137,7 +146,7 @@ std::weak_ptr<void> Scheduler::ProbeWorkers() {
 }
 
 Worker* Scheduler::AcquireLeastLoadedWorker(const Worker& requester, int64_t max_load, int first_index) {
-  const int max_worker_count = max_worker_count_.load(std::memory_order_relaxed);
+  const int max_worker_count = GetMaxWorkerCount();
   if (max_worker_count == 1 && requester.GetIndex() == 0) return nullptr;
   const std::lock_guard lock(mutex_);
   if (is_stopping_) return nullptr;
@@ -188,7 +197,17 @@ void Scheduler::UpdatePolling(io::SystemLoop& loop, int64_t max_mean_idle_ns) {
   loop.ResetPollingNs();
 }
 
+void Scheduler::UpdateWorkerLimit(int64_t now_ns) {
+  if (GetWorkerCount() == 1 || size_worker_count_ <= cpu_availability_.GetMinWorkerLimit()) {
+    free_cpu_count_ = hardware_thread_count_;
+    return;
+  }
+  cpu_availability_.Measure(now_ns, worker_cpu_ns_);
+  free_cpu_count_ = cpu_availability_.GetWorkerLimit();
+}
+
 void Scheduler::RunMaintenance(int64_t now_ns) {
+  UpdateWorkerLimit(now_ns);
   const std::lock_guard lock(mutex_);
   int64_t job_time_ns = 0;
   for (const auto& worker : workers_) job_time_ns += worker != nullptr ? worker->job_time_ns_.exchange(0) : 0;
@@ -197,7 +216,7 @@ void Scheduler::RunMaintenance(int64_t now_ns) {
   const double used_cores =
       static_cast<double>(cpu_time_ns - std::exchange(last_cpu_time_ns_, cpu_time_ns)) / elapsed_ns;
   const double job_cores = static_cast<double>(job_time_ns) / elapsed_ns;
-  const int max_worker_count = max_worker_count_;
+  const int max_worker_count = GetMaxWorkerCount();
   const int needed_count = static_cast<int>(std::ceil(
       std::max({1.0, job_cores / kJobShareOfResidentWorker, used_cores / kMaxCoresPerResidentWorker})));
   int resident_worker_count = resident_worker_count_;
@@ -217,6 +236,8 @@ void Scheduler::RunMaintenance(int64_t now_ns) {
     ++worker->incoming_count_;
     worker->GetLoop().Post([this, &worker = *worker, should_stop] {
       --worker.incoming_count_;
+      const int64_t cpu_ns = GetThreadCpuTimeNs();
+      worker_cpu_ns_ += cpu_ns - std::exchange(worker.reported_cpu_ns_, cpu_ns);
       // Tasks for a resident that leaves now may still be queued here, so the worker stops in a later round.
       const bool had_residents = !worker.residents_.empty();
       MoveResidents(worker);

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -10,6 +11,7 @@
 #include <mutex>
 #include <vector>
 
+#include "compute/cpu_availability.h"
 #include "compute/cpu_limiter.h"
 #include "compute/fiber_budget.h"
 #include "compute/worker.h"
@@ -21,7 +23,8 @@ namespace tusker::compute {
 int CountHardwareThreads();
 
 // Thread-safe. The first worker always runs. Others start when a worker has more than a time slice of work,
-// or when the load justifies spreading the residents, and stop when they are idle or above the size.
+// or when the load justifies spreading the residents, and stop when they are idle, above the size, or more
+// than the CPUs that other threads leave free.
 class Scheduler {
  public:
   Scheduler(memory::Accountant& accountant, double cpu_cores);
@@ -83,6 +86,11 @@ class Scheduler {
   void FinishIteration(Worker& worker, int64_t now_ns);
   void UpdatePolling(io::SystemLoop& loop, int64_t max_mean_idle_ns);
   void RunMaintenance(int64_t now_ns);
+  void UpdateWorkerLimit(int64_t now_ns);
+  int GetMaxWorkerCount() const {
+    return std::min(size_worker_count_.load(std::memory_order_relaxed),
+                    free_cpu_count_.load(std::memory_order_relaxed));
+  }
   void MoveResidents(Worker& worker);
   void StopWorkerIfIdle(Worker& worker);
 
@@ -90,7 +98,9 @@ class Scheduler {
   FiberBudget fiber_budget_;
   std::function<absl::flat_hash_set<uint32_t>()> awaited_session_finder_;
   const int hardware_thread_count_;
-  std::atomic<int> max_worker_count_{1};
+  std::atomic<int> size_worker_count_{1};  // What the size allows.
+  std::atomic<int> free_cpu_count_{hardware_thread_count_};
+  std::atomic<int64_t> worker_cpu_ns_{0};      // Cumulative. Each worker adds its own in each maintenance.
   std::atomic<int> resident_worker_count_{1};  // Residents are spread over the first this many workers.
   std::atomic<int> worker_count_{1};
   std::atomic<int64_t> backlog_ns_{0};
@@ -98,6 +108,7 @@ class Scheduler {
   std::atomic<bool> is_quorum_lost_{false};
 
   // Used only on the first worker.
+  CpuAvailability cpu_availability_;
   int64_t last_maintenance_ns_ = 0;
   int64_t last_cpu_time_ns_ = 0;
   int64_t last_high_load_ns_ = 0;

@@ -7,6 +7,7 @@
 #include "common/units.h"
 #include "compute/scheduler.h"
 #include "io/fiber.h"
+#include "io/scheduler_hints.h"
 
 namespace tusker::compute {
 namespace {
@@ -42,6 +43,7 @@ Worker::Worker(Scheduler& scheduler, int index)
       thread_(fmt::format("worker-{}", index)) {
   GetLoop().Post([this] {
     current_worker = this;
+    io::RequestShortTimeSlice();
     GetLoop().SetLongComputationHook(&MigrateLongJob);
     GetLoop().SetIterationHook([this](bool has_ready_tasks) { FinishIteration(has_ready_tasks); });
   });

@@ -70,6 +70,7 @@ class Worker {
   int64_t last_migration_check_ns_ = 0;
   int64_t next_awaited_search_ns_ = 0;
   int64_t next_promotion_ns_ = 0;
+  int64_t reported_cpu_ns_ = 0;  // Its part of Scheduler::worker_cpu_ns_.
   std::vector<Placement> residents_;
 
   // Read by other threads.

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "control/state_file.h"
 #include "gateway/gateway.h"
+#include "io/scheduler_hints.h"
 #include "service/program.h"
 #include "service/signals.h"
 
@@ -78,6 +79,7 @@ int main(int argument_count, char** arguments) {
 
   io::SystemLoop loop;
   loop.SetPolling(poll_us * kMicrosecond);
+  io::RequestShortTimeSlice();
   const io::Environment environment = io::MakeSystemEnvironment(loop);
   gateway::Gateway gateway(environment, options);
   absl::Status health;

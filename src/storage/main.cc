@@ -11,6 +11,7 @@
 #include "common/check.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "io/scheduler_hints.h"
 #include "service/data_key_flag.h"
 #include "service/metrics.h"
 #include "service/program.h"
@@ -176,6 +177,7 @@ void Run(int argument_count, char** arguments) {
 
   io::SystemLoop loop;
   loop.SetPolling(flags.poll_us * kMicrosecond);
+  io::RequestShortTimeSlice();
   // Everything that was acknowledged is durable, so there is nothing to save.
   const service::SignalWatcher signals(loop, {SIGTERM, SIGINT}, [](int) { std::_Exit(0); });
   StartAllocatorPurge(flags.node.page_cache_bytes + flags.node.redo_memory_bytes * 7 / 4);

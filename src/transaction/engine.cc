@@ -93,6 +93,8 @@ std::optional<int64_t> Engine::FindSnapshotTimeUs(const SessionState& session) c
 
 SessionMarks& Engine::GetSessionMarks() const { return core_->session_marks; }
 
+void Engine::ResizeTransactionRing(size_t factor) { core_->transactions.ResizeRing(factor); }
+
 void Engine::RequestFlush(Lsn lsn) const { core_->volume.RequestFlush(lsn); }
 
 TreeId Engine::GetCatalogTree() const { return kCatalogTree; }

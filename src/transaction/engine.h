@@ -183,6 +183,8 @@ class Engine {
   // Once this is durable, no later engine reuses an id that has been assigned so far.
   Lsn GetIdReservationLsn() const;
   SessionMarks& GetSessionMarks() const;
+  // Keeps about `factor` times recent_transaction_count slots. See TransactionTable::ResizeRing.
+  void ResizeTransactionRing(size_t factor);
   // Starts to make the log durable up to `lsn`.
   void RequestFlush(Lsn lsn) const;
 

@@ -181,7 +181,10 @@ TEST_P(StressTest, InvariantsHoldUnderConcurrencyAndCrashes) {
       CheckBank(old_reader, bank);
       if (round % 2 == 0) old_reader.Commit();
       const int crash_count = random() % (kThreadCount * kTransactionCount);
-      while (finished_count < crash_count) std::this_thread::sleep_for(std::chrono::microseconds(200));
+      for (size_t step = GetParam(); finished_count < crash_count; ++step) {
+        if (GetParam() % 2 == 1) test_engine.GetEngine().ResizeTransactionRing(size_t{1} << step * 5 % 6);
+        std::this_thread::sleep_for(std::chrono::microseconds(200));
+      }
       successor = test_engine.GetVolume().ReopenAfterCrash(random() % 20);
       CheckBank(old_reader, bank);
     }

@@ -29,13 +29,45 @@ Outcome DecodeState(uint64_t state) {
 
 }  // namespace
 
-TransactionTable::TransactionTable(size_t slot_count, ShardedReservation& memory)
+TransactionTable::TransactionTable(size_t min_slot_count, ShardedReservation& memory)
     : memory_(memory),
-      slot_count_(slot_count),
-      slots_(std::make_unique<Slot[]>(slot_count)),
-      overflow_counts_(std::make_unique<std::atomic<uint32_t>[]>(slot_count)) {
-  TUSKER_CHECK(std::has_single_bit(slot_count));
-  memory_.Add(slot_count * (sizeof(Slot) + sizeof(uint32_t)));
+      min_slot_count_(min_slot_count),
+      slot_count_(min_slot_count),
+      slots_(min_slot_count * kMaxSlotCountFactor),
+      overflow_counts_(std::make_unique<std::atomic<uint32_t>[]>(min_slot_count)) {
+  TUSKER_CHECK(std::has_single_bit(min_slot_count));
+  memory_.Add(min_slot_count * (sizeof(Slot) + sizeof(uint32_t)));
+}
+
+void TransactionTable::ResizeRing(size_t factor) {
+  const size_t slot_count =
+      min_slot_count_ * std::bit_floor(std::clamp<size_t>(factor, 1, kMaxSlotCountFactor));
+  const std::lock_guard lock(allocation_lock_);
+  const size_t old_slot_count = slot_count_.load();
+  if (slot_count == old_slot_count) return;
+  // A settled transaction may keep its slot, because no reader needs it.
+  const TransactionId next_id = GetNextId();
+  for (TransactionId id =
+           std::max(GetSettledLimit(), next_id - std::min<TransactionId>(next_id, old_slot_count));
+       id < next_id; ++id) {
+    EvictTransaction(GetSlot(id));
+  }
+  slot_count_.store(slot_count);
+  if (slot_count < old_slot_count) slots_.Release(slot_count, old_slot_count - slot_count);
+  memory_.Add((static_cast<int64_t>(slot_count) - static_cast<int64_t>(old_slot_count)) *
+              int64_t{sizeof(Slot)});
+}
+
+void TransactionTable::EvictTransaction(Slot& slot) {
+  const TransactionId id = slot.id.load(std::memory_order_relaxed);
+  if (id == 0 || id < GetSettledLimit()) return;
+  CountRarePath("transaction.table_overflow");
+  OverflowShard& shard = GetOverflowShard(id);
+  const std::lock_guard lock(shard.lock);
+  GetOverflowCount(id).fetch_add(1);
+  shard.states.emplace_hint(shard.states.end(), id, slot.state.exchange(kMovedState));
+  slot.id.store(0);
+  memory_.Add(kOverflowEntryBytes);
 }
 
 void TransactionTable::Initialize(TransactionId first_id, std::vector<IdRange> aborted_ranges) {
@@ -53,16 +85,8 @@ TransactionId TransactionTable::TryAllocateId(TransactionId reserved_limit) {
   if (id >= reserved_limit) return 0;
   if (id >= id_ceiling_.load(std::memory_order_relaxed)) id_ceiling_.store(id + kIdCeilingStep);
 
-  const size_t slot_index = id & (slot_count_ - 1);
-  Slot& slot = slots_[slot_index];
-  const TransactionId evicted_id = slot.id.load(std::memory_order_relaxed);
-  if (evicted_id >= GetSettledLimit() && evicted_id != 0) {
-    CountRarePath("transaction.table_overflow");
-    const std::lock_guard overflow_lock(overflow_lock_);
-    overflow_counts_[slot_index].fetch_add(1);
-    overflow_.emplace_hint(overflow_.end(), evicted_id, slot.state.exchange(kMovedState));
-    memory_.Add(kOverflowEntryBytes);
-  }
+  Slot& slot = GetSlot(id);
+  EvictTransaction(slot);
   slot.id.store(id, std::memory_order_release);
   slot.state.store(EncodeState(id, {Kind::kActive}), std::memory_order_release);
   next_id_.store(id + 1, std::memory_order_release);
@@ -72,23 +96,24 @@ TransactionId TransactionTable::TryAllocateId(TransactionId reserved_limit) {
 void TransactionTable::SetOutcome(TransactionId id, Kind previous_kind, Outcome outcome) {
   uint64_t expected_state = EncodeState(id, {previous_kind});
   const uint64_t state = EncodeState(id, outcome);
-  if (slots_[id & (slot_count_ - 1)].state.compare_exchange_strong(expected_state, state)) return;
-  const std::lock_guard lock(overflow_lock_);
-  const auto entry = overflow_.find(id);
-  TUSKER_CHECK(entry != overflow_.end() && DecodeState(entry->second).kind == previous_kind);
+  if (GetSlot(id).state.compare_exchange_strong(expected_state, state)) return;
+  OverflowShard& shard = GetOverflowShard(id);
+  const std::lock_guard lock(shard.lock);
+  const auto entry = shard.states.find(id);
+  TUSKER_CHECK(entry != shard.states.end() && DecodeState(entry->second).kind == previous_kind);
   entry->second = state;
 }
 
 uint64_t TransactionTable::LoadState(TransactionId id) const {
-  const size_t slot_index = id & (slot_count_ - 1);
-  const Slot& slot = slots_[slot_index];
+  const Slot& slot = GetSlot(id);
   if (slot.id.load() == id) {
     const uint64_t state = slot.state.load();
     if (state != kMovedState && slot.id.load() == id) return state;
   }
-  if (overflow_counts_[slot_index].load() != 0) {
-    const std::lock_guard lock(overflow_lock_);
-    if (const auto entry = overflow_.find(id); entry != overflow_.end()) return entry->second;
+  if (GetOverflowCount(id).load() != 0) {
+    OverflowShard& shard = GetOverflowShard(id);
+    const std::lock_guard lock(shard.lock);
+    if (const auto entry = shard.states.find(id); entry != shard.states.end()) return entry->second;
   }
   return EncodeState(id, {Kind::kCommitted});
 }
@@ -122,15 +147,21 @@ TransactionId TransactionTable::FindFirstFailing(TransactionId begin, Transactio
                                                  Predicate predicate) const {
   if (begin < first_id_ && !predicate(GetRecoveredOutcome(recovered_aborted_ranges_.front().begin)))
     return begin;
+  // In this order: with an outdated slot_count_, ring_begin could pass ids that only a larger ring has.
   const TransactionId next_id = GetNextId();
   const TransactionId ring_begin =
-      std::max(first_id_, next_id - std::min<TransactionId>(next_id, slot_count_));
+      std::max(first_id_, next_id - std::min<TransactionId>(next_id, slot_count_.load()));
   if (begin < ring_begin) {
-    const std::lock_guard lock(overflow_lock_);
-    for (auto entry = overflow_.lower_bound(begin); entry != overflow_.end(); ++entry) {
-      if (entry->first >= std::min(ring_begin, end)) break;
-      if (!predicate(DecodeState(entry->second))) return entry->first;
+    const TransactionId overflow_end = std::min(ring_begin, end);
+    TransactionId failing_id = overflow_end;
+    for (OverflowShard& shard : overflow_shards_) {
+      const std::lock_guard lock(shard.lock);
+      for (auto entry = shard.states.lower_bound(begin);
+           entry != shard.states.end() && entry->first < failing_id; ++entry) {
+        if (!predicate(DecodeState(entry->second))) failing_id = entry->first;
+      }
     }
+    if (failing_id < overflow_end) return failing_id;
   }
   TransactionId id = std::max(begin, ring_begin);
   while (id < end && predicate(DecodeState(LoadState(id)))) ++id;
@@ -162,26 +193,29 @@ void TransactionTable::Prune(std::span<const Snapshot> snapshots) {
   settled_limit_.store(
       FindFirstFailing(GetSettledLimit(), std::min(next_id, horizon.id_limit),
                        [&](Outcome outcome) { return outcome.IsFinished() && outcome.lsn <= horizon.lsn; }));
+  for (OverflowShard& shard : overflow_shards_) PruneOverflowShard(shard, snapshots);
+}
 
+void TransactionTable::PruneOverflowShard(OverflowShard& shard, std::span<const Snapshot> snapshots) {
   // Both the map and `snapshots` ascend by id, so one pass finds for each transaction the lowest LSN among
   // the snapshots that were taken after it began.
   constexpr int kEntriesPerLock = 256;
   auto snapshot = snapshots.begin();
   for (TransactionId resume_id = 0;;) {
-    const std::lock_guard lock(overflow_lock_);
-    auto entry = overflow_.lower_bound(resume_id);
-    for (int count = 0; count < kEntriesPerLock && entry != overflow_.end(); ++count) {
+    const std::lock_guard lock(shard.lock);
+    auto entry = shard.states.lower_bound(resume_id);
+    for (int count = 0; count < kEntriesPerLock && entry != shard.states.end(); ++count) {
       while (snapshot->id_limit <= entry->first) ++snapshot;
       const Outcome outcome = DecodeState(entry->second);
       if (outcome.IsFinished() && outcome.lsn <= snapshot->lsn) {
-        overflow_counts_[entry->first & (slot_count_ - 1)].fetch_sub(1);
-        entry = overflow_.erase(entry);
+        GetOverflowCount(entry->first).fetch_sub(1);
+        entry = shard.states.erase(entry);
         memory_.Add(-kOverflowEntryBytes);
       } else {
         ++entry;
       }
     }
-    if (entry == overflow_.end()) return;
+    if (entry == shard.states.end()) return;
     resume_id = entry->first;
   }
 }

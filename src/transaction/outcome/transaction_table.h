@@ -1,14 +1,16 @@
 // The in-memory outcome of transactions.
 //
-// The most recent transactions have a slot in a ring. One that loses its slot while its outcome still matters
-// moves to an overflow map. A transaction that is in neither has committed durably or has left no trace, and
-// is visible to every snapshot whose id_limit exceeds its id. The map therefore holds only transactions that
-// were running when a live snapshot was taken, however old that snapshot is.
+// The most recent transactions have a slot in a ring, whose size follows that of the compute. One that loses
+// its slot while its outcome still matters moves to an overflow map. A transaction that is in neither has
+// committed durably or has left no trace, and is visible to every snapshot whose id_limit exceeds its id. The
+// map therefore holds only transactions that were running when a live snapshot was taken, however old that
+// snapshot is.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -16,6 +18,7 @@
 #include <vector>
 
 #include "common/spin_lock.h"
+#include "memory/mapped_region.h"
 #include "transaction/sharded_reservation.h"
 #include "transaction/snapshot/snapshot.h"
 
@@ -46,7 +49,14 @@ struct IdRange {
 // Thread-safe. Never parks.
 class TransactionTable {
  public:
-  TransactionTable(size_t slot_count, ShardedReservation& memory);
+  static constexpr size_t kMaxSlotCountFactor = 32;
+
+  // `min_slot_count` is a power of two.
+  TransactionTable(size_t min_slot_count, ShardedReservation& memory);
+
+  // Gives the ring `factor` times `min_slot_count` slots, rounded down to a power of two and clamped to
+  // [1, kMaxSlotCountFactor]. A change moves the unsettled transactions to the overflow map.
+  void ResizeRing(size_t factor);
 
   // Before any other call. `aborted_ranges` are the ids below `first_id` that a predecessor left unfinished,
   // in ascending order.
@@ -91,6 +101,22 @@ class TransactionTable {
     std::atomic<uint64_t> state{0};
   };
 
+  // A part of the overflow map, so that scans on different workers rarely wait for the same lock.
+  struct alignas(64) OverflowShard {
+    SpinLock lock;
+    absl::btree_map<TransactionId, uint64_t> states;  // Guarded by `lock`.
+  };
+
+  Slot& GetSlot(TransactionId id) const { return slots_[id & (slot_count_.load() - 1)]; }
+  OverflowShard& GetOverflowShard(TransactionId id) const {
+    return overflow_shards_[id % overflow_shards_.size()];
+  }
+  std::atomic<uint32_t>& GetOverflowCount(TransactionId id) const {
+    return overflow_counts_[id & (min_slot_count_ - 1)];
+  }
+  // Requires allocation_lock_. Moves the slot's transaction to the overflow map unless it is settled.
+  void EvictTransaction(Slot& slot);
+  void PruneOverflowShard(OverflowShard& shard, std::span<const Snapshot> snapshots);
   Outcome LookUp(TransactionId id) const;
   uint64_t LoadState(TransactionId id) const;
   Outcome GetRecoveredOutcome(TransactionId id) const;
@@ -98,9 +124,11 @@ class TransactionTable {
   TransactionId FindFirstFailing(TransactionId begin, TransactionId end, Predicate predicate) const;
 
   ShardedReservation& memory_;
-  const size_t slot_count_;
-  const std::unique_ptr<Slot[]> slots_;
-  const std::unique_ptr<std::atomic<uint32_t>[]> overflow_counts_;  // By slot.
+  const size_t min_slot_count_;
+  // Changes under allocation_lock_. A reader with an earlier value finds its id in the overflow map.
+  std::atomic<size_t> slot_count_;
+  memory::MappedArray<Slot> slots_;  // Mapped for the largest ring. Only the slots in use take memory.
+  const std::unique_ptr<std::atomic<uint32_t>[]> overflow_counts_;  // By id modulo min_slot_count_.
   TransactionId first_id_ = 0;
   std::vector<IdRange> recovered_aborted_ranges_;
   std::atomic<Lsn> recovery_end_lsn_{0};
@@ -112,8 +140,7 @@ class TransactionTable {
   alignas(64) SpinLock allocation_lock_;
   std::atomic<TransactionId> next_id_{0};
 
-  alignas(64) mutable SpinLock overflow_lock_;
-  absl::btree_map<TransactionId, uint64_t> overflow_;  // Guarded by overflow_lock_.
+  mutable std::array<OverflowShard, 16> overflow_shards_;
 };
 
 }  // namespace tusker::transaction

@@ -1,0 +1,32 @@
+# The collapse above the highest rate
+
+## Problem
+
+With 20,000 sessions at 64 units, the on-sale held a p99 of 10 ms up to 110,000 transactions/s. Offered 140,000, it served 123,000 with a worst p99 of 1.9 s, and the workers' CPU time for
+a transaction rose from 54 to 75 µs. Storage in memory collapsed at the same rate. A profile and two prototypes showed a chain:
+
+1. The compute ran 16 workers on 16 CPUs, of which the gateways used five. Workers spent 5.4 cores' time in run queues, together with their links.
+2. Round trips grew, so the hottest row queued, and its waiters kept old snapshots.
+3. The ring of 8,192 transactions overflowed. Each recently written row then cost a scan a search in one map under one spin lock: 9% of the workers' time.
+
+## Each change by itself
+
+These are prototypes with fixed values, one run each, with storage in memory and 150,000/s offered. Without them, 110,000/s were served.
+
+| Change | Result |
+| --- | --- |
+| At most 9 workers | 151,000/s, and no cost at 110,000/s |
+| A ring of 262,144 transactions | 139,000/s |
+| Time slices of 200 µs, with nice 10 for storage's background threads | Writes' p99 was 15 to 45% lower in four runs on a busy machine. |
+
+## Choices
+
+| Question | Chosen | Rejected, without being built |
+| --- | --- | --- |
+| How many workers | The idle time of the compute's CPUs in `/proc/stat`, plus its workers' own CPU time, every 300 ms. A compute whose size needs at most half of the CPUs never reads it. | A flag, or the number of gateways on the host: gateways use five cores in an on-sale and almost none under `write-scaling`, and may be elsewhere. |
+| The lowest limit | Half of the CPUs | None: the kernel divides a saturated host by threads, so a compute that yields to everything would lose its size. |
+| The ring's size | 4,096 slots for each unit, as a power of two from 8,192 to 262,144 (4 MiB) | The largest for all: 12 GB for 3,000 databases. |
+| Resizing it under lock-free readers | The address range is mapped once. A resize evicts the unsettled transactions into the overflow map and changes the mask, so a reader with the old mask takes the path of an ordinary eviction. | A second array needs epochs before the first can be freed. |
+| The overflow map | 16 shards by id. Its gain was not measured apart from the ring's. | A lock-free table: with the larger ring, entries are seconds old and rarely read. |
+| Storage's background threads | They keep the default slice, so a waking loop preempts them. | Nice 10 leaves them a tenth of a share on a busy host, and nothing showed that checkpoints keep up then. |
+
