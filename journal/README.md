@@ -65,6 +65,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [The connection's state machine and its lanes](connection-state.md)
 - [One path for failed requests](failed-requests.md)
 - [Scheduling statements on workers](scheduler.md)
+- [The collapse above the highest rate](overload-collapse.md)
 - [What goes first when there is too much work](overload.md)
 - [The cost of a TLS login](logins.md)
 - [A lease on each gateway's link](gateway-lease.md)
@@ -92,6 +93,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [A warm standby](warm-standby.md)
 - [Resuming sessions after a crash](session-resumption.md)
 - [Recording session changes with the commit](session-marks.md)
+- [Moving sessions as their gateways' copies](moves-from-copies.md)
 - [Reads on replicas](replica-reads.md)
 - [The fleet](fleet.md)
 - [The CPU of an idle cluster](idle-cpu.md)

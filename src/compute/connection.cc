@@ -420,10 +420,13 @@ Connection::Result Connection::OpenOrRestore(Connection*& detached) {
       link_->GetServer().GetGrants().AdmitSession(link_->GetGrant(), *request, buffers.output);
     });
   }
-  if (request->session_image == pgwire::kSessionTokenPrefix) return ResumeAfterCrash(request->pending_input);
+  if (request->session_image == pgwire::kSessionTokenPrefix)
+    return ResumeFromCopy(request->pending_input, detached);
   if (request->session_image.starts_with(pgwire::kSessionTokenPrefix)) {
     detached = link_->GetServer().GetDetachedSessions().Take(GetId(), request->session_image);
     if (detached != nullptr) return {};
+    // A gateway sends only the token of a copied session if its client has left.
+    link_->GetServer().GetDetachedSessions().RemoveAwaited(GetId(), request->session_image);
     return Terminate(DetachedSessions::MakeEndedSessionError(), buffers.output);
   }
   Result result = Restore(

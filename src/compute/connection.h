@@ -100,6 +100,11 @@ class Connection final : public ProtocolSession, public Job {
     if (buffers_ != nullptr) buffers_->failure = State::Failure::kCancel;
   }
   void DeleteDetached();
+  // It is idle, and has no input, output or event that a turn would have to handle.
+  bool IsDetachableWithoutTurnLocked() const;
+  // Requires IsDetachableWithoutTurnLocked, and GetLinkChangeLock too.
+  void DetachWithoutTurnLocked();
+  static SpinLock& GetLinkChangeLock() { return link_change_lock_; }
 
   pgwire::SessionId GetId() { return GetSession().GetProcessId(); }
 
@@ -247,8 +252,8 @@ class Connection final : public ProtocolSession, public Job {
   std::optional<State::Turn> BeginTurn(int64_t now_ns);
   // Sets `detached`, and does nothing else, if the gateway resumes a detached session.
   Result OpenOrRestore(Connection*& detached);
-  // For a pgwire::ResumeSession.
-  Result ResumeAfterCrash(std::string_view encoded_request);
+  // Likewise, for a pgwire::ResumeSession.
+  Result ResumeFromCopy(std::string_view encoded_request, Connection*& detached);
   // For Session::ReleaseMark: how long the gateway could still resume the ended session after a crash.
   int64_t GetMarkDelayNs();
   // Adds the changes that the output so far reports to the buffers, if the gateway stores them.

@@ -70,6 +70,24 @@ void Connection::Detach() {
   link.FinishDetachment({pgwire::RecordKind::kHandOver, id, 0, Encode(request)});
 }
 
+bool Connection::IsDetachableWithoutTurnLocked() const {
+  return state_.GetAttachment() == State::Attachment::kAttached &&
+         state_.GetRequest() == State::Request::kIdle && state_.IsBetweenRequests() &&
+         state_.GetFailure() == State::Failure::kNone && !state_.IsTerminating() && !state_.IsPeerClosed() &&
+         !state_.HasTransactionSlot() && buffers_ == nullptr && returned_input_bytes_ == 0 &&
+         !has_uncredited_input_ && !is_deadline_in_link_ && !is_state_requested_ && !is_recall_unanswered_ &&
+         !state_.ShouldRevoke();
+}
+
+void Connection::DetachWithoutTurnLocked() {
+  TUSKER_CHECK(IsDetachableWithoutTurnLocked());
+  if (extra_window_bytes_ > 0) link_->GetServer().ExchangeExtraWindow(extra_window_bytes_, 0);
+  extra_window_bytes_ = 0;
+  link_->GetRoutedReadsLocked().Remove(GetId());
+  link_ = nullptr;
+  state_.Detach();
+}
+
 Connection::Result Connection::AnswerClaim(const pgwire::ResumptionClaim& claim) {
   LinkServer& server = link_->GetServer();
   return AnswerAndClose(buffers_->output, [&] {

@@ -41,16 +41,22 @@ void Connection::SendStateChangesLocked(std::string_view changes) {
   if (!changes.empty()) link_->SendLocked({pgwire::RecordKind::kSessionState, GetId(), 0, changes});
 }
 
-Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request) {
+Connection::Result Connection::ResumeFromCopy(std::string_view encoded_request, Connection*& detached) {
   LinkServer& server = link_->GetServer();
-  memory::AccountScope::MarkSessionResumption();
+  DetachedSessions& detached_sessions = server.GetDetachedSessions();
   const auto request = Decode<pgwire::ResumeSession>(encoded_request).value_or(pgwire::ResumeSession());
+  // The tokens of an application gateway count only with their signature.
+  const bool has_token = !request.handover_token.empty() && link_->GetGrant() == nullptr;
+  const bool is_awaited = has_token && detached_sessions.IsAwaited(GetId(), request.handover_token);
+  if (has_token && !is_awaited) detached = detached_sessions.Take(GetId(), request.handover_token);
+  if (detached != nullptr) return {};
+  memory::AccountScope::MarkSessionResumption();
   const Result result = Resume(request, link_->GetStateHolder(), buffers_->output, [&] {
     // The session's requests may still be running here.
     if (request.lost_compute_id == server.GetComputeId())
       ThrowError(sqlstate::kCrashShutdown, "its gateway has lost the link to a compute that still runs");
     // The session has not reserved that name since the crash, so another database may have it.
-    if (request.database_name != GetSession().GetDatabase().GetName())
+    if (!is_awaited && request.database_name != GetSession().GetDatabase().GetName())
       ThrowError(sqlstate::kCrashShutdown, "the database has been renamed since its login");
     if (const LinkGrant* grant = link_->GetGrant()) {
       pgwire::TrustedOpenSession login{{.user_name = grant->user_name}};
@@ -58,6 +64,7 @@ Connection::Result Connection::ResumeAfterCrash(std::string_view encoded_request
       server.GetGrants().AdmitSession(grant, login, buffers_->output);
     }
   });
+  if (is_awaited) detached_sessions.RemoveAwaited(GetId(), request.handover_token);
   if (IsClosed()) return result;
   std::unique_lock lock(link_->GetLock());
   // A handover that has found every session idle takes no further input, so the transaction could not end.

@@ -32,6 +32,14 @@ struct StoredConnection {
   TUSKER_FIELDS(id, token, gateway_user_name, input_bytes, is_request_canceled, gateway)
 };
 
+std::string GenerateToken() {
+  return std::string(pgwire::kSessionTokenPrefix) + io::GetSystemRandom().GenerateBytes(kTokenRandomBytes);
+}
+
+bool IsTerminated(Connection* connection) {
+  return connection != nullptr && connection->GetSession().GetTerminationError();
+}
+
 }  // namespace
 
 DetachedSessions::~DetachedSessions() {
@@ -49,11 +57,25 @@ Error DetachedSessions::MakeEndedSessionError() {
 
 std::string DetachedSessions::Add(Connection& connection, const LinkGrant* grant,
                                   pgwire::GatewayProcess gateway) {
-  std::string token =
-      std::string(pgwire::kSessionTokenPrefix) + io::GetSystemRandom().GenerateBytes(kTokenRandomBytes);
-  Insert({&connection, token,
-          grant != nullptr ? grants_.ReserveIdBlock(connection.GetId(), grant->user_name) : nullptr,
-          gateway});
+  std::string token = GenerateToken();
+  const pgwire::SessionId id = connection.GetId();
+  Insert({{id,
+           {&connection, token, grant != nullptr ? grants_.ReserveIdBlock(id, grant->user_name) : nullptr,
+            gateway, connection.GetSession().GetStartTimeUs()}}});
+  return token;
+}
+
+std::string DetachedSessions::AddCopied(std::span<Connection* const> connections,
+                                        pgwire::GatewayProcess gateway) {
+  std::string token = GenerateToken();
+  NewEntries entries;
+  entries.reserve(connections.size());
+  for (Connection* const connection : connections) {
+    entries.emplace_back(connection->GetId(),
+                         Entry{connection, token, nullptr, gateway, connection->GetSession().GetStartTimeUs(),
+                               /*is_copied=*/true});
+  }
+  Insert(std::move(entries));
   return token;
 }
 
@@ -66,30 +88,65 @@ void DetachedSessions::ExpireSessionsOfEarlierProcesses(pgwire::GatewayProcess g
   }
 }
 
-void DetachedSessions::Insert(Entry entry) {
-  entry.deadline_ns = io::GetMonotonicNs() + kTimeoutNs;
-  const pgwire::SessionId id = entry.connection->GetId();
+void DetachedSessions::Insert(NewEntries entries) {
+  if (entries.empty()) return;
+  const int64_t deadline_ns = io::GetMonotonicNs() + kTimeoutNs;
   const std::lock_guard lock(mutex_);
-  // The database has one session for each id.
-  TUSKER_CHECK(entries_.emplace(id, std::move(entry)).second);
-  reservation_.ForceGrow(kEntryBytes);
+  const auto earlier_count = std::ssize(entries_);
+  entries_.reserve(entries_.size() + entries.size());
+  for (auto& [id, entry] : entries) {
+    // The database has one session for each id. A new session may have that of an awaited one whose client
+    // has left.
+    Entry& stored = entries_[id];
+    TUSKER_CHECK(stored.connection == nullptr);
+    stored = std::move(entry);
+    stored.deadline_ns = deadline_ns;
+  }
+  reservation_.ForceGrow(kEntryBytes * (std::ssize(entries_) - earlier_count));
   if (!std::exchange(is_sweeping_, true)) sweeper_.Spawn(loop_, [this] { EndExpiredSessionsPeriodically(); });
+}
+
+DetachedSessions::Entry* DetachedSessions::FindEntry(pgwire::SessionId id, std::string_view token) {
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && AreSecretsEqual(entry->second.token, token) ? &entry->second : nullptr;
 }
 
 Connection* DetachedSessions::Take(pgwire::SessionId id, std::string_view token) {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end() || !AreSecretsEqual(entry->second.token, token)) return nullptr;
+  if (const Entry* entry = FindEntry(id, token); entry == nullptr || entry->connection == nullptr)
+    return nullptr;
   reservation_.Shrink(kEntryBytes);
-  return entries_.extract(entry).mapped().connection;
+  return entries_.extract(id).mapped().connection;
+}
+
+bool DetachedSessions::IsAwaited(pgwire::SessionId id, std::string_view token) {
+  const std::lock_guard lock(mutex_);
+  const Entry* const entry = FindEntry(id, token);
+  return entry != nullptr && entry->connection == nullptr;
+}
+
+void DetachedSessions::RemoveAwaited(pgwire::SessionId id, std::string_view token) {
+  const std::lock_guard lock(mutex_);
+  if (const Entry* entry = FindEntry(id, token); entry == nullptr || entry->connection != nullptr) return;
+  reservation_.Shrink(kEntryBytes);
+  entries_.erase(id);
+}
+
+std::vector<int64_t> DetachedSessions::ListStartTimesUs(bool is_only_awaited) {
+  std::vector<int64_t> times_us;
+  const std::lock_guard lock(mutex_);
+  times_us.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) {
+    if (!is_only_awaited || entry.connection == nullptr) times_us.push_back(entry.start_time_us);
+  }
+  return times_us;
 }
 
 std::shared_ptr<const ReservedIdBlock> DetachedSessions::FindIdBlock(pgwire::SessionId id,
                                                                      std::string_view token) {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(id);
-  return entry != entries_.end() && AreSecretsEqual(entry->second.token, token) ? entry->second.id_block
-                                                                                : nullptr;
+  const Entry* const entry = FindEntry(id, token);
+  return entry != nullptr ? entry->id_block : nullptr;
 }
 
 bool DetachedSessions::RemoveLoadedFile() {
@@ -121,13 +178,13 @@ void DetachedSessions::EndExpiredSessionsPeriodically() {
       if (!is_stopping_) stopping_.WaitUntil(lock, io::GetMonotonicNs() + kSweepIntervalNs);
     }
     const std::lock_guard removal_lock(removal_mutex_);
-    std::vector<Connection*> expired_connections;
+    std::vector<Connection*> expired_connections;  // Null for awaited sessions.
     {
       const std::lock_guard lock(mutex_);
       const int64_t now_ns = is_stopping_ ? io::kNoDeadline : io::GetMonotonicNs();
       absl::erase_if(entries_, [&](const auto& pair) {
         const Entry& entry = pair.second;
-        if (entry.deadline_ns > now_ns && !entry.connection->GetSession().GetTerminationError()) return false;
+        if (entry.deadline_ns > now_ns && !IsTerminated(entry.connection)) return false;
         expired_connections.push_back(entry.connection);
         return true;
       });
@@ -136,8 +193,24 @@ void DetachedSessions::EndExpiredSessionsPeriodically() {
       if (!is_sweeping) entries_.rehash(0);
     }
     while (!expired_connections.empty() && !RemoveLoadedFile()) io::SleepFor(kSweepIntervalNs);
-    for (Connection* connection : expired_connections) connection->DeleteDetached();
+    for (Connection* connection : expired_connections) {
+      if (connection != nullptr) connection->DeleteDetached();
+    }
   }
+}
+
+std::vector<CopiedSessions> DetachedSessions::ListCopiedSessions() {
+  const std::lock_guard removal_lock(removal_mutex_);
+  std::vector<CopiedSessions> groups;
+  absl::flat_hash_map<std::string_view, size_t> group_indexes;
+  // Without links, only the sweeper changes the entries.
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.is_copied || IsTerminated(entry.connection)) continue;
+    const auto [index, is_new] = group_indexes.try_emplace(entry.token, groups.size());
+    if (is_new) groups.push_back({entry.token, entry.gateway});
+    groups[index->second].start_times_us.emplace_back(id, entry.start_time_us);
+  }
+  return groups;
 }
 
 size_t DetachedSessions::Save(buffer::RecordFileWriter& file) {
@@ -146,8 +219,8 @@ size_t DetachedSessions::Save(buffer::RecordFileWriter& file) {
   size_t max_record_bytes = 0;
   // Without links, only the sweeper changes the entries.
   for (const auto& [id, entry] : entries_) {
+    if (entry.is_copied || IsTerminated(entry.connection)) continue;
     const sql::Session& session = entry.connection->GetSession();
-    if (session.GetTerminationError()) continue;
     const std::string_view input = entry.connection->GetDetachedInput();
     file.Append(
         Encode(StoredConnection{id, entry.token, entry.id_block != nullptr ? entry.id_block->user_name : "",
@@ -161,13 +234,19 @@ size_t DetachedSessions::Save(buffer::RecordFileWriter& file) {
   return max_record_bytes;
 }
 
-void DetachedSessions::Load(buffer::RecordFileReader& file) {
+void DetachedSessions::Load(buffer::RecordFileReader& file,
+                            const std::vector<CopiedSessions>& awaited_sessions) {
   // The database does not serve yet, so only caches can give way, and each wait prolongs the outage.
   memory::Accountant& accountant = database_.GetAccountant();
   accountant.SetMaxStallNs(kFirstLoadStallNs);
   const absl::Cleanup restore_waits = [&] { accountant.SetMaxStallNs(memory::Accountant::kUnlimited); };
   // The timeout starts once all of them can be resumed.
-  std::vector<Entry> entries;
+  NewEntries entries;
+  for (const CopiedSessions& group : awaited_sessions) {
+    for (const auto& [id, start_time_us] : group.start_times_us)
+      entries.emplace_back(
+          id, Entry{nullptr, group.token, nullptr, group.gateway, start_time_us, /*is_copied=*/true});
+  }
   bool has_failed = false;
   sql::SessionReader reader(file, database_.GetNotificationHub());
   while (!file.IsAtEnd()) {
@@ -185,16 +264,16 @@ void DetachedSessions::Load(buffer::RecordFileReader& file) {
       continue;
     }
     if (stored.is_request_canceled) connection->CancelDetachedRequest();
-    entries.push_back({connection, std::move(stored.token),
-                       stored.gateway_user_name.empty()
-                           ? nullptr
-                           : grants_.ReserveIdBlock(stored.id, stored.gateway_user_name),
-                       stored.gateway});
+    entries.emplace_back(stored.id, Entry{connection, std::move(stored.token),
+                                          stored.gateway_user_name.empty()
+                                              ? nullptr
+                                              : grants_.ReserveIdBlock(stored.id, stored.gateway_user_name),
+                                          stored.gateway, connection->GetSession().GetStartTimeUs()});
     io::YieldIfNeeded();
   }
   has_loaded_file_ = !entries.empty() && !has_failed;
   if (!has_loaded_file_) buffer::RemoveRecordFile(pool_, buffer::kSavedSessionsRootPage);
-  for (Entry& entry : entries) Insert(std::move(entry));
+  Insert(std::move(entries));
 }
 
 }  // namespace tusker::compute

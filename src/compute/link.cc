@@ -84,6 +84,7 @@ void Link::HandleMessage(const rpc::Message& message) {
       if (!HandleRecordLocked(*record)) batch.Invalidate();
     }
   }
+  if (const auto payload = std::exchange(pause_payload_, std::nullopt)) DetachSessions(*payload);
   SignalSessions();
   if (!batch.IsValid()) {
     LogError("closing a gateway link after a malformed batch");
@@ -101,8 +102,7 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
     return true;
   }
   if (record.kind == pgwire::RecordKind::kPause) {
-    is_handing_over_ = has_sent_pause_;
-    for (const auto& [id, connection] : connections_) connection->ScheduleLocked();
+    if (has_sent_pause_) pause_payload_ = record.payload;
     return has_sent_pause_;
   }
   if (record.kind == pgwire::RecordKind::kCancel) {

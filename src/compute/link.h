@@ -158,6 +158,9 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   void PromoteRequestsLocked();
   void HandleMessage(const rpc::Message& message);
   bool HandleRecordLocked(const pgwire::LinkRecord& record);
+  // After the batch with the gateway's kPause. Detaches the sessions that move as their copies, and gives the
+  // others a turn in which to detach.
+  void DetachSessions(std::string_view encoded_offers);
   void SignalSessions();
   // Ends the waits of expired_sessions_. Unlike a cancel request, it never reaches a later request.
   void InterruptExpiredStatements();
@@ -197,6 +200,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   pgwire::GatewayProcess gateway_process_;
   bool can_return_input_ = false;
   bool can_request_input_prefix_ = false;
+  std::optional<std::string_view> pause_payload_;  // Of a kPause in the batch that is being handled.
   std::string sending_batch_;
   BatchParts sending_parts_;  // They precede sending_batch_.
   io::TimerId hold_timer_;

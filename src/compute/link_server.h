@@ -72,6 +72,8 @@ class LinkServer final : private volume::VolumeListener {
   DetachedSessions& GetDetachedSessions() { return *detached_sessions_; }
   // Returns false if the wait for lock holders is over.
   bool AdmitLockHolder();
+  // Takes the size of a pgwire::CopyOffer from the budget of the handover. Returns false if that is spent.
+  bool TryChargeCopy(int64_t copy_bytes) { return copy_budget_bytes_.fetch_sub(copy_bytes) >= copy_bytes; }
   LinkGrants& GetGrants() { return grants_; }
   // Answers the control::StoreLoginVersion in `message`.
   void StoreLoginVersion(rpc::Channel& channel, const rpc::Message& message) const;
@@ -135,8 +137,9 @@ class LinkServer final : private volume::VolumeListener {
   std::atomic<int64_t> extra_window_bytes_{0};
   std::atomic<int64_t> spill_start_ns_{0};
   std::atomic<int64_t> last_renewal_ns_{0};
+  std::atomic<int64_t> copy_budget_bytes_{0};
   std::optional<DetachedSessions> detached_sessions_;
-  LoginNames login_names_{database_};
+  LoginNames login_names_{database_, detached_sessions_};
 
   // Used only on the first worker.
   std::unique_ptr<io::Listener> listener_;  // Its handler owns the PreambleReader.

@@ -30,13 +30,18 @@ constexpr int64_t kLockHolderTimeoutNs = 3 * kSecond;
 constexpr int64_t kLoadPoolBytes = memory::Accountant::kMinBufferPoolBytes / 2;
 constexpr int64_t kLoadBytesPerRecordByte = 4;
 constexpr size_t kMaxSavedStatisticsBytes = 64 * kKiB;
+// Resumed sessions may share less than loaded ones, so their copies may have only this part of the memory
+// cap.
+constexpr int64_t kCopyBudgetDivisor = 4;
 
 // The first record of the saved sessions.
 struct FileHeader {
   int units = 0;
   std::vector<control::FormerLogins> logins;
   std::vector<sql::StatementStatistics::Entry> statement_statistics;
-  TUSKER_FIELDS(units, logins, statement_statistics)
+  std::vector<CopiedSessions> copied_sessions;
+  int64_t lasting_bytes = 0;  // See GetLastingBytes.
+  TUSKER_FIELDS(units, logins, statement_statistics, copied_sessions, lasting_bytes)
 };
 
 // The memory that a successor will need too.
@@ -46,6 +51,25 @@ int64_t GetLastingBytes(const memory::Accountant& accountant) {
   for (const memory::Consumer consumer : {kLocks, kSessions, kLinks, kPlans, kCatalog, kRuntime})
     bytes += accountant.GetUsedBytes(consumer);
   return bytes;
+}
+
+size_t CountSessions(const std::vector<CopiedSessions>& groups) {
+  size_t session_count = 0;
+  for (const CopiedSessions& group : groups) session_count += group.start_times_us.size();
+  return session_count;
+}
+
+// Waits like the load of saved sessions. While a host has no room for them, the database moves on.
+void WaitForLastingBytes(memory::Accountant& accountant, int64_t lasting_bytes) {
+  constexpr int64_t kMaxStallNs = 2 * kSecond;
+  accountant.SetMaxStallNs(kMaxStallNs);
+  const absl::Cleanup restore_waits = [&] { accountant.SetMaxStallNs(memory::Accountant::kUnlimited); };
+  try {
+    memory::Reservation(accountant, memory::Consumer::kSessions)
+        .Grow(std::max<int64_t>(0, lasting_bytes - GetLastingBytes(accountant)));
+  } catch (const Error& error) {
+    LogWarning("the sessions of the previous compute may not fit: {}", error.message);
+  }
 }
 
 absl::Status CatchWriteError(absl::FunctionRef<void()> write) {
@@ -98,6 +122,7 @@ class LinkServer::Participant final : public HandoverParticipant {
     const std::lock_guard lock(server_.mutex_);
     detach_start_ns_ = io::GetMonotonicNs();
     server_.refuses_links_ = true;
+    server_.copy_budget_bytes_ = server_.GetAccountant().GetCapBytes() / kCopyBudgetDivisor;
     for (const auto& link : server_.links_) link->StartHandover();
   }
 
@@ -115,20 +140,28 @@ class LinkServer::Participant final : public HandoverParticipant {
   absl::Status FinishFile() override {
     const int64_t save_start_ns = io::GetMonotonicNs();
     absl::Status fit;
+    size_t copied_count = 0;
     TUSKER_RETURN_IF_ERROR(CatchWriteError([&] {
       server_.database_.GetEngine().ReturnUnusedSequenceValues();
-      file_->Append(Encode(
-          FileHeader{get_units_(), server_.login_names_.Save(),
-                     server_.database_.GetStatementStatistics().SaveEntries(kMaxSavedStatisticsBytes)}));
+      const FileHeader header{
+          get_units_(), server_.login_names_.Save(),
+          server_.database_.GetStatementStatistics().SaveEntries(kMaxSavedStatisticsBytes),
+          server_.detached_sessions_->ListCopiedSessions(), GetLastingBytes(server_.GetAccountant())};
+      file_->Append(Encode(header));
+      copied_count = CountSessions(header.copied_sessions);
       const size_t max_record_bytes = server_.detached_sessions_->Save(*file_);
       fit = server_.CheckSessionsFit(max_record_bytes,
                                      server_.GetAccountant().GetUsedBytes(memory::Consumer::kOperators));
       if (fit.ok()) file_->Finish(server_.options_.database_id);
     }));
-    LogInfo("paused the sessions in {} ms, detached them in {} ms, and wrote them in {} ms",
-            (detach_start_ns_ - pause_start_ns_) / kMillisecond,
-            (save_start_ns - detach_start_ns_) / kMillisecond,
-            (io::GetMonotonicNs() - save_start_ns) / kMillisecond);
+    LogInfo(
+        "paused the sessions in {} ms, detached them in {} ms, and wrote them in {} ms; the gateways have "
+        "the "
+        "state of {} of {}",
+        (detach_start_ns_ - pause_start_ns_) / kMillisecond,
+        (save_start_ns - detach_start_ns_) / kMillisecond,
+        (io::GetMonotonicNs() - save_start_ns) / kMillisecond, copied_count,
+        server_.detached_sessions_->GetCount());
     return fit;
   }
 
@@ -242,11 +275,13 @@ void LinkServer::LoadSessions(absl::FunctionRef<void(int units)> reserve_units) 
     header = sql::ReadRecord<FileHeader>(file);
     reserve_units(header.units);
   }
-  detached_sessions_->Load(file);
+  detached_sessions_->Load(file, header.copied_sessions);
+  if (!header.copied_sessions.empty()) WaitForLastingBytes(GetAccountant(), header.lasting_bytes);
   login_names_.Load(std::move(header.logins));
   database_.GetStatementStatistics().LoadEntries(std::move(header.statement_statistics));
   if (const size_t session_count = detached_sessions_->GetCount(); session_count > 0)
-    LogInfo("loaded {} sessions of the previous compute", session_count);
+    LogInfo("loaded {} sessions of the previous compute, and awaits {}",
+            session_count - CountSessions(header.copied_sessions), CountSessions(header.copied_sessions));
 }
 
 void LinkServer::AwaitLockHolders(int session_count) {

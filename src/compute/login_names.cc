@@ -9,7 +9,8 @@ namespace tusker::compute {
 using control::FormerLogins;
 
 std::vector<int64_t> LoginNames::ListStartTimesUs() const {
-  std::vector<int64_t> times_us;
+  // In this order, because an awaited session is removed only after it has resumed.
+  std::vector<int64_t> times_us = detached_sessions_->ListStartTimesUs(/*is_only_awaited=*/true);
   for (const uint32_t process_id : database_.ListProcessIds()) {
     int64_t time_us = 0;
     const bool exists = database_.VisitSession(process_id, [&](sql::SessionData& session) {
@@ -23,7 +24,8 @@ std::vector<int64_t> LoginNames::ListStartTimesUs() const {
 
 std::vector<FormerLogins> LoginNames::Save() {
   std::vector<FormerLogins> logins = ListFormerLogins();
-  if (const std::vector<int64_t> times_us = ListStartTimesUs(); !times_us.empty())
+  if (const std::vector<int64_t> times_us = detached_sessions_->ListStartTimesUs(/*is_only_awaited=*/false);
+      !times_us.empty())
     logins.push_back({database_.GetName(), std::ranges::max(times_us), std::ssize(times_us)});
   return logins;
 }

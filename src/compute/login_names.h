@@ -7,8 +7,10 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <vector>
 
+#include "compute/detached_sessions.h"
 #include "control/agent_messages.h"
 #include "sql/session/database.h"
 
@@ -17,9 +19,11 @@ namespace tusker::compute {
 // Thread-safe.
 class LoginNames {
  public:
-  explicit LoginNames(sql::Database& database) : database_(database) {}
+  // `detached_sessions` has a value during each call.
+  LoginNames(sql::Database& database, std::optional<DetachedSessions>& detached_sessions)
+      : database_(database), detached_sessions_(detached_sessions) {}
 
-  // While no session can open. The result includes the current name.
+  // While every session is detached. The result includes the current name.
   std::vector<control::FormerLogins> Save();
   // After the saved sessions have been loaded.
   void Load(std::vector<control::FormerLogins> logins);
@@ -29,6 +33,7 @@ class LoginNames {
   std::vector<int64_t> ListStartTimesUs() const;
 
   sql::Database& database_;
+  std::optional<DetachedSessions>& detached_sessions_;
   std::mutex mutex_;
   std::vector<control::FormerLogins> former_logins_;  // Guarded by mutex_.
 };

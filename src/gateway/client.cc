@@ -256,13 +256,30 @@ void Client::AttachToLink(Link& link, const control::Route& route) {
          gateway_.IsOnApplicationHost() ? Encode<pgwire::OpenSession>(session) : Encode(session)});
   }
   is_resuming_ = true;
-  if (has_lost_compute_) {
+  if (has_lost_compute_ || is_moving_as_copy_) {
     if (!link_->AcceptsSessionState()) return Fail(MakeComputeLostError());
     is_resumption_queued_ = true;
     return link_->EnqueueResumption(*this);
   }
   link_->Send({pgwire::RecordKind::kOpen, id_, 0, handover_});
   if (!link_->AnswersResumption()) FinishOpening();
+}
+
+std::optional<pgwire::CopyOffer> Client::MakeCopyOffer() const {
+  if (handshake_ != nullptr || is_resuming_ || !tracker_.IsIdleOutsideTransaction() || !CanResumeFromCopy() ||
+      !tracker_.GetUnansweredInput().value_or("").empty())
+    return std::nullopt;
+  if (routing_ != nullptr &&
+      (routing_->stage != Routing::Stage::kIdle || !routing_->unnamed_statement_change.empty()))
+    return std::nullopt;
+  return pgwire::CopyOffer{id_, static_cast<uint32_t>(copy_.GetSizeBytes())};
+}
+
+void Client::MoveAsCopy(std::string_view token_request, std::string_view state_changes) {
+  copy_.Complete(state_changes);
+  handover_ = token_request;
+  is_moving_as_copy_ = true;
+  ContinueOnNextCompute();
 }
 
 size_t Client::SendResumption() {
@@ -277,6 +294,11 @@ std::string Client::EncodeResumption(std::string_view state, bool includes_input
       .lost_compute_id = compute_id_,
       .state = state,
       .database_name = database_name_ ? gateway_.GetStatePool().GetBytes(*database_name_) : ""};
+  const std::string token =
+      is_moving_as_copy_
+          ? Decode<pgwire::OpenSession>(handover_).value_or(pgwire::OpenSession()).session_image
+          : "";
+  resumption.handover_token = token;
   if (includes_input) {
     resumption.unanswered_input = tracker_.GetUnansweredInput().value_or("");
     resumption.has_request_failed = tracker_.HasRequestFailed();
@@ -309,7 +331,8 @@ void Client::FinishOpening() {
   } else if (handshake_ == nullptr && !copy_.IsComplete()) {
     link_->Send({pgwire::RecordKind::kSessionState, id_});
   }
-  if (std::exchange(has_lost_compute_, false)) link_->FinishResumption(*this);
+  if (has_lost_compute_ || is_moving_as_copy_) link_->FinishResumption(*this);
+  has_lost_compute_ = is_moving_as_copy_ = false;
   if (handshake_ != nullptr) SendKeyData();
   std::string().swap(handover_);
   is_resuming_ = false;
@@ -361,8 +384,9 @@ void Client::HandleLinkLoss(const Error& error) {
 
 bool Client::RefusesReplaceableToken(const pgwire::LinkRecord& record) const {
   // An unanswered request may have run on a compute that took the token, and whose marks are not known.
-  return is_resuming_ && !has_lost_compute_ && record.kind != pgwire::RecordKind::kCredit &&
-         GetTokenBlock() && tracker_.IsIdle() && link_->GetComputeId() != compute_id_ && CanResumeFromCopy();
+  return is_resuming_ && !has_lost_compute_ && !is_moving_as_copy_ &&
+         record.kind != pgwire::RecordKind::kCredit && GetTokenBlock() && tracker_.IsIdle() &&
+         link_->GetComputeId() != compute_id_ && CanResumeFromCopy();
 }
 
 bool Client::CanResumeFromCopy() const {
@@ -619,6 +643,9 @@ void Client::CloseSession() {
   if (std::exchange(has_lost_compute_, false) && (link_ == nullptr || is_resumption_queued_))
     ReleaseTemporarySchema();
   if (link_ == nullptr) return;
+  // Otherwise the compute would wait for the session until its timeout.
+  if (is_moving_as_copy_ && is_resumption_queued_)
+    link_->Send({pgwire::RecordKind::kOpen, id_, 0, handover_});
   link_->Send({pgwire::RecordKind::kClose, id_});
   std::exchange(link_, nullptr)->RemoveClient(*this);
 }

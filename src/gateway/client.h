@@ -49,7 +49,12 @@ class Client final : private io::StreamHandler {
   bool HasLostCompute() const { return has_lost_compute_; }
   bool RequestsTicket() const { return handshake_ != nullptr && handshake_->RequestsTicket(); }
   bool HasWaitingRequest() const { return has_unread_request_ || !tracker_.IsIdle(); }
-  // Sends the kOpen of a session that has lost its compute, and returns its size. Returns 0 if it has done so
+  // On a paused link. Nothing unless the session is idle, and could be resumed from the gateway's copy.
+  std::optional<pgwire::CopyOffer> MakeCopyOffer() const;
+  // The compute has accepted that offer. `token_request` becomes the result of GetHandover. May end the
+  // client.
+  void MoveAsCopy(std::string_view token_request, std::string_view state_changes);
+  // Sends the kOpen that resumes the session from the copy, and returns its size. Returns 0 if it has done so
   // on this link before.
   size_t SendResumption();
   // If SendResumption is still due, leaves the link, which has been paused, and waits for another.
@@ -204,7 +209,8 @@ class Client final : private io::StreamHandler {
   bool needs_verifier_ = false;
   bool is_resuming_ = false;
   bool has_lost_compute_ = false;
-  bool is_token_refused_ = false;  // Until the kClose that follows.
+  bool is_moving_as_copy_ = false;  // From MoveAsCopy until a compute has answered its kOpen.
+  bool is_token_refused_ = false;   // Until the kClose that follows.
   bool is_resumption_queued_ = false;
   bool has_enlarged_backlog_ = false;
   bool has_unread_request_ = false;  // It has arrived during a move, while the session was idle.

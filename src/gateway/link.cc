@@ -139,8 +139,13 @@ void Link::FlushBatch() {
 
 void Link::Pause() {
   is_paused_ = true;
-  for (const auto& [id, client] : clients_) client->PauseInput();
-  Send({pgwire::RecordKind::kPause});
+  std::vector<pgwire::CopyOffer> offers;
+  for (const auto& [id, client] : clients_) {
+    client->PauseInput();
+    if (const auto offer = AcceptsCopyOffers() ? client->MakeCopyOffer() : std::nullopt)
+      offers.push_back(*offer);
+  }
+  Send({pgwire::RecordKind::kPause, 0, 0, offers.empty() ? "" : Encode(offers)});
   for (const auto& queue : std::exchange(resumption_queues_, {})) {
     for (const pgwire::SessionId id : queue) {
       if (const auto entry = clients_.find(id); entry != clients_.end()) entry->second->PostponeResumption();
@@ -149,12 +154,25 @@ void Link::Pause() {
   if (clients_.empty()) StartIdleTimer();
 }
 
+bool Link::HandOverCopies(std::string_view payload) {
+  const auto handover = Decode<pgwire::CopyHandover>(payload);
+  if (!handover || !is_paused_) return false;
+  const std::string token_request = Encode(pgwire::OpenSession{.session_image = handover->token});
+  for (const auto& [id, changes] : handover->sessions) {
+    if (const auto entry = clients_.find(id); entry != clients_.end())
+      entry->second->MoveAsCopy(token_request, changes);
+  }
+  return true;
+}
+
 void Link::HandleBatch(std::string_view batch) {
   const std::shared_ptr<Link> self = shared_from_this();  // A handover may make the database drop this link.
   ByteReader reader(batch);
   while (const std::optional<pgwire::LinkRecord> record = pgwire::ReadRecord(reader)) {
     if (record->kind == pgwire::RecordKind::kPause) {
       Pause();
+    } else if (record->kind == pgwire::RecordKind::kHandOver && record->session_id == 0) {
+      if (!HandOverCopies(record->payload)) reader.Invalidate();
     } else if (record->kind == pgwire::RecordKind::kSessionState && record->session_id == 0) {
       compute_id_ = Decode<uint64_t>(record->payload).value_or(0);
     } else if (const auto entry = clients_.find(record->session_id - session_id_offset_);

@@ -34,6 +34,8 @@ class Link final : public std::enable_shared_from_this<Link> {
   bool HasVersion2() const { return channel_->GetPeerVersion() >= 2; }
   bool AcceptsRoutedParse() const { return channel_->GetPeerVersion() >= 5; }
   bool AcceptsRoutedRead() const { return channel_->GetPeerVersion() >= 5; }
+  // An application gateway has no use for them, because its resumptions need a valid password.
+  bool AcceptsCopyOffers() const { return channel_->GetPeerVersion() >= 6 && session_id_offset_ == 0; }
   bool AnswersResumption() const { return channel_->GetPeerVersion() >= 3; }
   // False if a pgwire::ResumeSession would make the compute close the link.
   bool AcceptsSessionState() const { return accepts_session_state_ && AnswersResumption(); }
@@ -77,6 +79,8 @@ class Link final : public std::enable_shared_from_this<Link> {
  private:
   void HandleBatch(std::string_view batch);
   void Pause();
+  // For a pgwire::CopyHandover. Returns false if that is malformed.
+  bool HandOverCopies(std::string_view payload);
   void SendResumptions();
   void AppendToBatch(pgwire::LinkRecord record);
   void FlushBatch();

@@ -46,6 +46,12 @@ void SessionCopy::ApplyChanges(std::string_view changes) {
   if (!reader.IsValid()) Discard();
 }
 
+void SessionCopy::Complete(std::string_view changes) {
+  ByteReader reader(changes);
+  while (const auto change = pgwire::ReadStateChange(reader)) ApplyChange(*change);
+  if (!reader.IsValid()) Discard();
+}
+
 void SessionCopy::ApplyChange(const pgwire::StateChange& change) {
   const StateKind kind = change.GetKind();
   if (kind == StateKind::kDiscard && !change.value.empty())

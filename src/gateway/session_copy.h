@@ -58,6 +58,9 @@ class SessionCopy {
 
   // For the payload of a kSessionState record. Discards the copy if that is malformed or exceeds a limit.
   void ApplyChanges(std::string_view changes);
+  // For the changes of a pgwire::CopyHandover, which belong to no reply. The compute bounds their size, and
+  // the limits here do not apply, because the copy is then all that is left of the session.
+  void Complete(std::string_view changes);
   // For each kData record.
   void ConfirmChanges();
   void Discard();

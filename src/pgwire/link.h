@@ -25,6 +25,10 @@
 // move is called off. From protocol version 3 on, the payload is only a token (compute/detached_sessions.h),
 // and the compute answers that kOpen at once, with kCredit if it has nothing else. A gateway that sends no
 // input before the answer can repeat the kOpen on another link.
+//
+// From version 6 on, the kPause of a cluster's gateway has CopyOffers. The compute detaches the sessions that
+// have no state beyond those copies with one kHandOver for session 0, and saves only their ids. The gateway
+// resumes them as after a crash (session_state.h, journal/moves-from-copies.md).
 #pragma once
 
 #include <cstdint>
@@ -125,6 +129,21 @@ struct TrustedOpenSession : OpenSession {
   std::optional<ResumptionClaim> claim;
   TUSKER_FIELDS(user_name, parameters, is_encrypted, session_image, pending_input, handover_signature,
                 owner_name, is_login_query, login_version, claim)
+};
+
+// A session without a request, which its gateway could resume from its copy.
+struct CopyOffer {
+  SessionId session_id = 0;
+  uint32_t copy_bytes = 0;  // As if it shared nothing with other sessions.
+  TUSKER_FIELDS(session_id, copy_bytes)
+};
+
+// The payload of a kHandOver for session 0: the CopyOffers that the compute has accepted.
+struct CopyHandover {
+  std::string token;
+  // With the StateChanges that complete each one's copy.
+  std::vector<std::pair<SessionId, std::string>> sessions;
+  TUSKER_FIELDS(token, sessions)
 };
 
 // Role names with their encoded ScramVerifiers.

@@ -80,7 +80,10 @@ struct ResumeSession {
   // With `has_request_failed`: the messages from the failed one on that precede `unanswered_input`. Nothing
   // if they were too long, and from a gateway of release 0.2.0.
   std::optional<std::string_view> skipped_input;
-  TUSKER_FIELDS(lost_compute_id, state, unanswered_input, has_request_failed, database_name, skipped_input)
+  // Of a CopyHandover. The compute still has that session if the move was called off.
+  std::string_view handover_token;
+  TUSKER_FIELDS(lost_compute_id, state, unanswered_input, has_request_failed, database_name, skipped_input,
+                handover_token)
 };
 
 }  // namespace tusker::pgwire

@@ -8,6 +8,7 @@
 #include "compute/output_gate.h"
 #include "compute/testing/client_messages.h"
 #include "compute/transaction_control.h"
+#include "sql/catalog/catalog.h"
 #include "sql/session/session_undo.h"
 #include "transaction/engine.h"
 #include "transaction/outcome/session_marks.h"
@@ -237,6 +238,15 @@ void CrashingSession::DeliverReplies(size_t reply_count) {
     tracker_.TrackOutput(reply.output);
     client_output_ += reply.output;
   }
+}
+
+bool CrashingSession::TryMoveAsCopy() {
+  if (!tracker_.IsIdleOutsideTransaction() || !copy_.IsResumable() || HasWork() ||
+      !compute_->GetSession().EstimateMissingCopyBytes(*database_.GetCatalog().GetDurableSnapshot()))
+    return false;
+  copy_.Complete(compute_->GetSession().CompleteCopy(kHolder));
+  TUSKER_CHECK(ResumeOnNextCompute() && compute_->replies.empty());
+  return true;
 }
 
 bool CrashingSession::ResumeOnNextCompute() {

@@ -41,6 +41,8 @@ class CrashingSession {
 
   // The gateway has hung until the lease of its link has lapsed, and now continues.
   void LapseLease();
+  // Without a request, moves the session as its copy if both sides allow that. Returns false if they do not.
+  bool TryMoveAsCopy();
 
   bool HasWork() const;
   bool IsWaitingForLock() const;

@@ -36,6 +36,7 @@ class CheckedClient {
       } else {
         CheckTransaction(id);
       }
+      if (id % 5 == 0 && violation_.empty()) CheckMove(id);
     }
     return violation_;
   }
@@ -127,9 +128,24 @@ class CheckedClient {
                          MakeMessage('S'));
   }
 
+  // Unlike a crash, a move keeps an unnamed statement whose Parse the client has not waited for.
+  void CheckMove(int id) {
+    const std::string execution = compute::MakeBind("", "") + compute::MakeExecute("") + MakeMessage('S');
+    const bool is_copied = id % 2 == 0;
+    session_->Exchange(compute::MakeParse("", fmt::format("SELECT {}", id)) +
+                       (is_copied ? MakeMessage('S') : execution));
+    Require(session_->TryMoveAsCopy(), "copy");
+    // The copy must also be current afterwards.
+    if (id % 3 == 0) Require(session_->ResumeOnNextCompute(), "closed");
+    replies_ = session_->Exchange(execution).value_or("");
+    Require(Contains(replies_, fmt::format("D({})", id)), "moved statement");
+    Require(ReturnsValue("SHOW app.id", setting_), "moved setting");
+  }
+
   void CheckUnresumableState() {
     const bool is_lock = Choose(2);
     session_->Exchange(MakeRequest(is_lock ? "SELECT pg_advisory_lock(1)" : "LISTEN jobs"));
+    Require(!session_->TryMoveAsCopy(), is_lock ? "lost lock" : "lost channel");
     Require(!session_->Exchange(MakeRequest("SELECT"), /*crash_count=*/1),
             is_lock ? "lost lock" : "lost channel");
     Connect();
@@ -148,15 +164,16 @@ TEST(ResumptionTest, RandomCrashesKeepEveryRule) {
 }
 
 TEST(ResumptionTest, EveryMutationIsCaught) {
-  for (const auto& [name, rule] :
-       std::initializer_list<std::pair<const char*, const char*>>{{"resume_lock_holder", "lost lock"},
-                                                                  {"resume_listener", "lost channel"},
-                                                                  {"skip_session_mark", "setting"},
-                                                                  {"presume_abort", "rows"},
-                                                                  {"forget_lost_block", "rows"},
-                                                                  {"forget_implicit_transaction", "rows"},
-                                                                  {"deny_unknown_commit", "rows"},
-                                                                  {"repeat_unanswered_request", "rows"}}) {
+  for (const auto& [name, rule] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"resume_lock_holder", "lost lock"},
+           {"resume_listener", "lost channel"},
+           {"skip_session_mark", "setting"},
+           {"move_without_unnamed_statement", "moved statement"},
+           {"presume_abort", "rows"},
+           {"forget_lost_block", "rows"},
+           {"forget_implicit_transaction", "rows"},
+           {"deny_unknown_commit", "rows"},
+           {"repeat_unanswered_request", "rows"}}) {
     const Mutation mutation(name);
     const std::string violation = CheckedClient(/*seed=*/1).RunTransactions();
     EXPECT_TRUE(violation.starts_with(rule)) << name << ": " << violation;

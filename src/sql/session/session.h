@@ -80,6 +80,12 @@ class Session {
   // Makes the next AppendStateChanges append the whole state.
   void MarkCopyOutdated() { data_.is_copy_outdated = true; }
   bool IsCopyOutdated() const { return data_.is_copy_outdated; }
+  // About the size of CompleteCopy's result. Nothing unless RestoreFromCopy would then succeed under
+  // `catalog`, and lose nothing that Save keeps. Never parks, and takes no lock.
+  std::optional<size_t> EstimateMissingCopyBytes(const CatalogSnapshot& catalog) const;
+  // Requires that estimate. Returns the changes that the copy of `holder` lacks. Never parks.
+  std::string CompleteCopy(const StateHolder& holder);
+  int64_t GetStartTimeUs() const { return data_.activity.backend_start_us; }
   // Outside a statement and a transaction, and with at most kMaxMovedCursorBytes in cursors. Save requires
   // it.
   bool IsIdle() const;

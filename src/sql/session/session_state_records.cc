@@ -181,6 +181,11 @@ bool HasCopiedUnnamedStatement(const SessionData& session) {
          session.unnamed_statement->text.size() <= PlanCache::kMaxSharedTextBytes;
 }
 
+bool LacksUnnamedStatement(const SessionData& session) {
+  return session.unnamed_statement != nullptr &&
+         (session.unnamed_copy != UnnamedCopy::kCurrent || !HasCopiedUnnamedStatement(session));
+}
+
 void CaptureCommitEffects(TransactionBlock& block, TransactionImage& image) {
   if (block.CommitChangesSession() || block.CommitChangesTemporarySchema())
     image.flags |= TransactionImage::kChangesSession;
@@ -307,6 +312,36 @@ uint64_t Session::AppendStateChanges(const StateHolder& holder, const RequestSta
     pgwire::AppendStateChange(changes, StateKind::kUnresumable);
   // Without a durable reservation, the next compute could give the id to another transaction.
   return transaction.id != 0 ? data_.database.GetEngine().GetIdReservationLsn() : 0;
+}
+
+std::optional<size_t> Session::EstimateMissingCopyBytes(const CatalogSnapshot& catalog) const {
+  // The next compute keeps the temporary tables of a session that it has not loaded only for a while.
+  if (data_.active != nullptr || data_.activity.state != ActivityState::kIdle || data_.is_copy_outdated ||
+      !IsResumable(data_) || data_.IsUnnamedSpilled() || !data_.settings->temporary_schema.empty())
+    return std::nullopt;
+  try {
+    CheckRoles(catalog, *data_.settings, StateHolder());
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  if (!LacksUnnamedStatement(data_)) return 0;
+  constexpr size_t kFixedBytes = 128;
+  constexpr size_t kBytesPerColumn = 32;
+  const PreparedStatement& statement = *data_.unnamed_statement;
+  if (statement.text.size() > PlanCache::kMaxSharedTextBytes || !statement.constants.values.empty())
+    return std::nullopt;
+  return kFixedBytes + statement.text.size() +
+         kBytesPerColumn * (statement.columns.size() + statement.parameter_types.size());
+}
+
+std::string Session::CompleteCopy(const StateHolder& holder) {
+  std::string changes;
+  if (!LacksUnnamedStatement(data_) || IsMutationEnabled("move_without_unnamed_statement")) return changes;
+  ChangeWriter(data_, holder, changes)
+      .WriteStatement("", data_.unnamed_statement.get(), /*is_from_sql=*/false);
+  data_.unnamed_copy = UnnamedCopy::kCurrent;
+  pgwire::AppendStateChange(changes, StateKind::kTransaction, Encode(CaptureRequest(data_, RequestState())));
+  return changes;
 }
 
 TransactionImage Session::RestoreFromCopy(const StateHolder& holder, std::string_view entries) {

@@ -1,0 +1,32 @@
+# Moving sessions as their gateways' copies
+
+## Problem
+
+With 20,000 sessions, a move stopped commits for 308 to 350 ms, and killing the compute for 48 to 54 ms. The move did serial work for each idle session:
+
+| Pause | Detach | Write | Exit and promote | Load | The rest |
+| --- | --- | --- | --- | --- | --- |
+| 1 to 4 ms | 44 to 51 | 41 to 56 | 51 to 66 | 94 to 148 | 40 to 109 |
+
+After a crash, the next compute serves at once, and [resumes sessions from the gateways' copies](session-resumption.md), those with a request first.
+
+## Design
+
+A gateway answers `kPause` with the idle sessions that it could resume. The compute detaches those whose state the copy covers, with no turn or record for each, and saves only their ids and start times.
+The gateway then sends the `ResumeSession` of a crash, with the move's token added. Both sides have to agree: only the gateway knows whether it has dropped a copy, and only the compute knows what a copy omits.
+
+A resumption may end a session in cases where a move must not. Each one is closed separately:
+
+| A resumption | In a move |
+| --- | --- |
+| Fails the unanswered requests, of which the gateway keeps only a part | A session with input is saved whole. Only those that sent a request during the pause have any. |
+| Loses an unnamed statement whose Parse the client did not wait for | The compute adds it to the copy in the handover. The first version saved such sessions whole, which would have left most drivers without any gain. |
+| Checks the role's `LOGIN` and `CONNECT` | The old compute runs the same check, and saves the session whole if it fails. Skipping the check instead would let a session escape `NOLOGIN` followed by `pg_terminate_backend`, which cannot find it yet. |
+| Is refused after a rename | The successor knows the ids that it awaits, accepts them, and counts them as holders of the old name. |
+| Is refused by the compute that the session left | A compute that has called the move off still has the session, and the token attaches it. |
+| Waits 60 s for a compute, and keeps temporary tables for 30 s | A session with a token waits without a timeout. One with temporary tables is saved whole. |
+| Needs a valid password on an application gateway | Those sessions are saved whole, as before. |
+| Shares no statement whose description has changed | A copy may have 64 KiB, and all of them a quarter of the memory cap. The successor waits for as much memory as its predecessor's sessions had, so a database still leaves a host that has filled up. |
+
+Closing the links and letting every session take the crash's path was rejected for the first row. Loading the saved file lazily would have kept the detach and the write.
+
