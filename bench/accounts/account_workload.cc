@@ -3,7 +3,9 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
+#include <random>
 
 #include "common/checksum.h"
 #include "common/units.h"
@@ -25,7 +27,7 @@ int64_t ReadTotal(const std::string& url) {
 
 }  // namespace
 
-int64_t PrepareAccounts(const std::string& url, int64_t table_bytes) {
+int64_t PrepareAccounts(const std::string& url, int64_t table_bytes, double random_share) {
   const int64_t page_count = table_bytes / kPageBytes;
   const int64_t row_count = page_count * kAccountsPerPage;
   Connection connection(url);
@@ -36,9 +38,12 @@ int64_t PrepareAccounts(const std::string& url, int64_t table_bytes) {
       connection.Execute("SELECT coalesce(max(id) + 1, 0) FROM accounts").GetInteger();
   if (loaded_count < row_count) {
     fmt::print(stderr, "Loading {} accounts.\n", row_count - loaded_count);
-    const std::string padding(kPaddingBytes, 'p');
+    std::string padding(kPaddingBytes, 'p');
+    std::minstd_rand random(loaded_count + 1);
     connection.CopyRows("COPY accounts FROM STDIN", loaded_count, row_count - 1,
                         [&](int64_t id, std::string& output) {
+                          std::generate_n(padding.begin(), static_cast<size_t>(random_share * kPaddingBytes),
+                                          [&] { return static_cast<char>('a' + random() % 26); });
                           fmt::format_to(std::back_inserter(output), FMT_COMPILE("{}\t{}\t0\t0\t{}\n"), id,
                                          GetToken(id), padding);
                         });

@@ -13,8 +13,8 @@ namespace tusker::bench {
 inline constexpr int64_t kAccountsPerPage = 20;
 
 // Creates and loads the table with `table_bytes` of rows, unless an earlier run did. Returns their number of
-// pages.
-int64_t PrepareAccounts(const std::string& url, int64_t table_bytes);
+// pages. `random_share` of each row's padding is random letters, which LZ4 cannot compress.
+int64_t PrepareAccounts(const std::string& url, int64_t table_bytes, double random_share = 0);
 
 // A statement that modifies each of the table's last `page_count` pages, in rows that the workload never
 // uses.

@@ -53,7 +53,7 @@ class ClientProcess {
         share_index_(assignment.plan.machine_index * assignment.plan.process_count +
                      assignment.process_index),
         share_count_(assignment.plan.machine_count * assignment.plan.process_count),
-        random_(share_index_ + 1) {}
+        random_((uint64_t{assignment.plan.seed} << 32) + share_index_ + 1) {}
 
   [[noreturn]] void Run() {
     prctl(PR_SET_PDEATHSIG, SIGKILL);

@@ -40,6 +40,7 @@ struct LoadPlan {
   int statement_timeout_ms = 0;
   // If not empty, sessions use this URL instead of the target's.
   std::string session_url;
+  uint32_t seed = 0;  // Runs with the same seed draw the same keys.
 
   int GetDurationSeconds() const;
   // The second at which the first phase of this name starts.

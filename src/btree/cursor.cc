@@ -14,8 +14,6 @@ namespace {
 // After this many leaves, the rest of an iteration goes through the scan ring.
 constexpr uint32_t kScanLeafCount = 64;
 constexpr uint32_t kFirstReadAheadLeafCount = 2;
-constexpr uint32_t kMaxReadAheadCount = 64;
-constexpr uint32_t kReadAheadInterval = 8;
 
 }  // namespace
 
@@ -83,20 +81,17 @@ Cursor::Outcome Cursor::MoveToNeighborLeaf(int direction) {
 
   ++leaf_count_;
   const bool is_same_parent = path_.back().level == 1;
-  const auto read_ahead = [&](const PathStep& parent) {
+  const auto read_ahead = [&](size_t inner_step_count) {
     if (leaf_count_ < kFirstReadAheadLeafCount) return;
-    PrefetchChildren(tree_.GetPool(), parent, direction, std::min(2 * leaf_count_, kMaxReadAheadCount),
-                     GetHint());
+    read_ahead_.Advance(tree_.GetPool(), {path_.data(), inner_step_count}, direction, leaf_count_, GetHint());
   };
-  if (is_same_parent && (leaf_count_ < kReadAheadInterval || leaf_count_ % kReadAheadInterval == 0)) {
-    read_ahead(path_.back());
-  }
+  if (is_same_parent) read_ahead(path_.size());
   const SearchTarget target{direction > 0 ? SearchTarget::Kind::kFirst : SearchTarget::Kind::kLast};
   bool is_exact = false;
   if (!TryDescend(tree_, target, GetHint(), path_, is_exact)) return Outcome::kChanged;
   leaf_count_ < kFirstReadAheadLeafCount ? CacheLeafAndReadAhead(tree_, path_, GetHint())
                                          : void(CacheLeaf(tree_, path_));
-  if (!is_same_parent) read_ahead(path_[path_.size() - 2]);
+  if (!is_same_parent) read_ahead(path_.size() - 1);
   return Outcome::kFound;
 }
 
@@ -132,6 +127,7 @@ bool Cursor::Reposition(const SearchTarget& target, int direction, bool is_inclu
 
 bool Cursor::Seek(const SearchTarget& target, int direction, bool is_inclusive) {
   leaf_count_ = 0;
+  read_ahead_ = {};
   LeafPosition position;
   if (target.kind == SearchTarget::Kind::kKey && TryFindCachedLeaf(tree_, target.key, GetHint(), position)) {
     has_leaf_only_ = true;

@@ -7,6 +7,7 @@
 
 #include "btree/node.h"
 #include "btree/path.h"
+#include "btree/read_ahead.h"
 #include "btree/tree.h"
 
 namespace tusker::btree {
@@ -101,6 +102,7 @@ class Cursor {
   uint32_t leaf_count_ = 0;     // Since the last seek.
   uint32_t current_index_ = 0;  // The other copy receives the next entry, until that is validated.
   bool has_leaf_only_ = false;  // The leaf came from the cache, without the nodes above it.
+  ReadAhead read_ahead_;
   Path path_;
   Entry entry_;  // Points into the current copy.
   std::array<CellCopy, 2> copies_;

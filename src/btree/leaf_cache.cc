@@ -4,6 +4,7 @@
 
 #include "btree/node.h"
 #include "btree/node_operations.h"
+#include "btree/read_ahead.h"
 #include "io/fiber.h"
 
 namespace tusker::btree {
@@ -14,9 +15,10 @@ struct CachedLeaf {
   uint64_t pool_id = 0;  // Unlike the pool's address, never reused.
   page::PageId root_page = page::kNoPage;
   bool is_last_leaf = false;
-  uint16_t run_length = 0;  // See CacheLeaf. Wraps around.
+  uint32_t run_length = 0;  // See CacheLeaf.
   buffer::OptimisticPage page;
-  PrefixRange range;  // Rejects most other keys without a cache miss in the leaf.
+  PrefixRange range;     // Rejects most other keys without a cache miss in the leaf.
+  ReadAhead read_ahead;  // Of the run.
 };
 
 constexpr int kCacheIndexBits = 6;
@@ -57,7 +59,8 @@ bool TryFindCachedLeaf(const Tree& tree, std::string_view key, buffer::AccessHin
 void CacheLeaf(const Tree& tree, const buffer::OptimisticPage& leaf, bool is_last_leaf) {
   CachedLeaf& cached = GetCachedLeaf(tree);
   if (cached.page.frame != leaf.frame) cached.range = {};
-  cached = {tree.GetPool().GetId(), tree.GetRootPage(), is_last_leaf, cached.run_length, leaf, cached.range};
+  cached = {tree.GetPool().GetId(), tree.GetRootPage(), is_last_leaf, cached.run_length, leaf,
+            cached.range,           cached.read_ahead};
 }
 
 uint32_t CacheLeaf(const Tree& tree, const Path& path) {
@@ -70,19 +73,23 @@ uint32_t CacheLeaf(const Tree& tree, const Path& path) {
   const bool is_neighbor =
       is_same_tree && (range.lower == cached.range.upper ||
                        (range.lower == 0 && cached.range.upper == PrefixRange::kUnbounded));
-  const uint16_t run_length = is_same_leaf ? cached.run_length : is_neighbor ? cached.run_length + 1 : 0;
-  cached = {
-      tree.GetPool().GetId(), tree.GetRootPage(), IsLastLeaf(path), run_length, path.back().page, range};
+  const uint32_t run_length = is_same_leaf ? cached.run_length : is_neighbor ? cached.run_length + 1 : 0;
+  cached = {tree.GetPool().GetId(),
+            tree.GetRootPage(),
+            IsLastLeaf(path),
+            run_length,
+            path.back().page,
+            range,
+            run_length > 0 ? cached.read_ahead : ReadAhead()};
   return is_same_leaf ? 0 : run_length;
 }
 
 void CacheLeafAndReadAhead(const Tree& tree, const Path& path, buffer::AccessHint hint) {
   constexpr uint32_t kMinRunLength = 4;
-  constexpr uint32_t kMaxReadAheadCount = 32;
   const uint32_t run_length = CacheLeaf(tree, path);
-  if (run_length == 0 || run_length % kMinRunLength != 0 || path.size() < 2) return;
-  PrefetchChildren(tree.GetPool(), path[path.size() - 2], /*direction=*/1,
-                   std::min(2 * run_length, kMaxReadAheadCount), hint);
+  if (run_length < kMinRunLength) return;
+  GetCachedLeaf(tree).read_ahead.Advance(tree.GetPool(), {path.data(), path.size() - 1}, /*direction=*/1,
+                                         run_length, hint);
 }
 
 LeafPosition FindLeaf(const Tree& tree, std::string_view key, buffer::AccessHint hint) {

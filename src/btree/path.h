@@ -45,7 +45,6 @@ bool TryDescend(const Tree& tree, const SearchTarget& target, buffer::AccessHint
                 bool& is_exact, uint32_t lowest_level = 0);
 
 // Prefetches up to `child_count` children of `parent` that follow (direction 1) or precede (-1) its slot.
-// With direction 0 it is the child at the slot.
 void PrefetchChildren(buffer::BufferPool& pool, const PathStep& parent, int direction, size_t child_count,
                       buffer::AccessHint hint);
 

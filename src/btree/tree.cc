@@ -7,6 +7,7 @@
 #include "btree/node.h"
 #include "btree/node_operations.h"
 #include "btree/path.h"
+#include "btree/read_ahead.h"
 #include "common/checksum.h"
 #include "io/fiber.h"
 
@@ -17,7 +18,8 @@ using buffer::LatchedPage;
 using buffer::MiniTransaction;
 
 constexpr size_t kOverflowsFreedPerMiniTransaction = 8;
-constexpr size_t kDropReadAheadCount = 32;
+// A drop keeps no state between its calls, so it lists all leaves of its distance this often.
+constexpr size_t kDropReadAheadInterval = 64;
 constexpr int kSizeSampleCount = 8;
 
 // Zeroes the values that the next FreeOverflowValues will free. Returns false if there are none.
@@ -52,6 +54,33 @@ bool FreeOverflowValues(MiniTransaction& mini_transaction, const LatchedPage& le
   return true;
 }
 
+// Advances `seed`. Returns kNoPage for a leaf. `page` may be inconsistent.
+page::PageId ChooseSampledChild(const char* page, uint64_t& seed) {
+  const Node node(page);
+  const size_t cell_count = node.GetCellCount();
+  seed = HashInteger(seed + 1);
+  return node.GetLevel() > 0 && cell_count > 0 ? node.GetChild(seed % cell_count) : page::kNoPage;
+}
+
+// Requests the nodes that SampleLeaf will visit, one level at a time. Waits only for inner nodes.
+void ReadSamplesAhead(const Tree& tree, std::vector<uint64_t> seeds) {
+  std::vector<page::PageId> page_ids(seeds.size(), tree.GetRootPage());
+  uint32_t level = 0;
+  tree.GetPool().ReadPage(tree.GetRootPage(), [&](const char* root) { level = Node(root).GetLevel(); });
+  for (; level > 0; --level) {
+    for (size_t index = 0; index < seeds.size(); ++index, io::YieldIfNeeded()) {
+      if (page_ids[index] == page::kNoPage) continue;
+      // The node may have been freed and reused since its id was read.
+      const buffer::OptimisticPage page = tree.GetPool().FindPage(page_ids[index]);
+      const buffer::OptimisticReadScope scope;
+      const bool is_node = page::GetPageType(page.data) == page::PageType::kTree;
+      const page::PageId child = is_node ? ChooseSampledChild(page.data, seeds[index]) : page::kNoPage;
+      page_ids[index] = page.IsUnchanged() ? child : page::kNoPage;
+    }
+    tree.GetPool().ReadAhead(page_ids, buffer::AccessHint::kNormal);
+  }
+}
+
 // Follows children chosen by `seed` to a leaf. Returns nothing if a node changed.
 std::optional<SizeEstimate> SampleLeaf(const Tree& tree, uint64_t seed, std::string& first_key) {
   SizeEstimate estimate{.leaf_count = 1};
@@ -65,8 +94,7 @@ std::optional<SizeEstimate> SampleLeaf(const Tree& tree, uint64_t seed, std::str
       const Node node(page.data);
       cell_count = node.GetCellCount();
       level = node.GetLevel();
-      seed = HashInteger(seed + 1);
-      if (level > 0 && cell_count > 0) child = node.GetChild(seed % cell_count);
+      child = ChooseSampledChild(page.data, seed);
       if (level == 0 && cell_count > 0) first_key = node.GetKey(0);
     }
     if (!page.IsUnchanged()) return std::nullopt;
@@ -152,8 +180,10 @@ bool Tree::DropSomePages(size_t page_count) const {
     find_last_leaf();
     if (ZeroOverflowValues(*pool_, path.back().page)) find_last_leaf();
     const PathStep* parent_step = path.size() > 1 ? &path[path.size() - 2] : nullptr;
-    if (parent_step != nullptr && parent_step->level == 1) {
-      PrefetchChildren(*pool_, *parent_step, -1, kDropReadAheadCount, buffer::AccessHint::kScan);
+    if (step % kDropReadAheadInterval == 0 && parent_step != nullptr && parent_step->level == 1) {
+      pool_->ReadAhead(ListNextLeaves(*pool_, {path.data(), path.size() - 1}, /*direction=*/-1,
+                                      /*skip_count=*/0, pool_->GetMaxReadAheadCount()),
+                       buffer::AccessHint::kScan);
     }
     const std::optional<LatchedPage> leaf = mini_transaction.TryLatch(path.back().page);
     const std::optional<LatchedPage> parent =
@@ -175,13 +205,21 @@ bool Tree::DropSomePages(size_t page_count) const {
   return false;
 }
 
-void Tree::PrefetchLeaf(std::string_view key) const {
-  Path path;
-  bool is_exact = false;
-  if (TryDescend(*this, {.key = key}, buffer::AccessHint::kNormal, path, is_exact, /*lowest_level=*/1) &&
-      path.back().level == 1) {
-    PrefetchChildren(*pool_, path.back(), /*direction=*/0, /*child_count=*/1, buffer::AccessHint::kNormal);
+void Tree::ReadLeavesAhead(std::span<const std::string_view> keys) const {
+  std::vector<page::PageId> leaf_ids;
+  for (const std::string_view key : keys) {
+    io::YieldIfNeeded();
+    Path path;
+    bool is_exact = false;
+    if (!TryDescend(*this, {.key = key}, buffer::AccessHint::kNormal, path, is_exact, /*lowest_level=*/1) ||
+        path.back().level != 1)
+      continue;
+    const buffer::OptimisticReadScope scope;
+    const page::PageId leaf_id = Node(path.back().page.data).GetChild(path.back().slot);
+    if (path.back().page.IsUnchanged() && (leaf_ids.empty() || leaf_ids.back() != leaf_id))
+      leaf_ids.push_back(leaf_id);
   }
+  pool_->ReadAhead(leaf_ids, buffer::AccessHint::kNormal);
 }
 
 SizeEstimate Tree::EstimateSize() const {
@@ -202,6 +240,20 @@ std::string Tree::SampleKey(uint64_t seed) const {
   std::string first_key;
   while (!SampleLeaf(*this, seed, first_key)) first_key.clear();
   return first_key;
+}
+
+std::vector<std::string> Tree::SampleKeys(std::span<const uint64_t> seeds) const {
+  std::vector<std::string> keys;
+  while (!seeds.empty()) {
+    const auto group = seeds.first(std::clamp<size_t>(pool_->GetMaxReadAheadCount() / 2, 1, seeds.size()));
+    ReadSamplesAhead(*this, {group.begin(), group.end()});
+    for (const uint64_t seed : group) {
+      keys.push_back(SampleKey(seed));
+      io::YieldIfNeeded();
+    }
+    seeds = seeds.subspan(group.size());
+  }
+  return keys;
 }
 
 double Tree::EstimatePosition(std::string_view key) const {

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "buffer/overflow.h"
 
@@ -56,13 +57,15 @@ class Tree {
   // left. The caller then frees that with MiniTransaction::FreePage. Resumes correctly after a crash.
   bool DropSomePages(size_t page_count) const;
 
-  // Starts to read the leaf of `key` if it is not cached. Waits only for inner nodes.
-  void PrefetchLeaf(std::string_view key) const;
+  // Starts to read the leaves of `keys` that are not cached. Waits only for inner nodes.
+  void ReadLeavesAhead(std::span<const std::string_view> keys) const;
 
   // From a few descents. Exact for a tree of one page.
   SizeEstimate EstimateSize() const;
   // The first key of a leaf that `seed` picks, roughly uniformly. Empty if that leaf is.
   std::string SampleKey(uint64_t seed) const;
+  // The same for each seed, with concurrent reads.
+  std::vector<std::string> SampleKeys(std::span<const uint64_t> seeds) const;
   // The approximate fraction of the entries that are below `key`, from one descent.
   double EstimatePosition(std::string_view key) const;
 

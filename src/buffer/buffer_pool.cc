@@ -13,6 +13,9 @@
 namespace tusker::buffer {
 namespace {
 
+// A statement that needs fewer pages waits for their latency, so they get the priority of misses.
+constexpr size_t kMinBulkPageCount = 16;
+
 std::atomic<uint64_t> last_pool_id{0};
 
 size_t GetExpectedFrameCount(const BufferPoolOptions& options) {
@@ -48,7 +51,8 @@ BufferPool::~BufferPool() {
 volume::Volume& BufferPool::GetVolume() const { return *state_->volume; }
 
 void BufferPool::ReplaceVolume(volume::Volume& volume) {
-  TUSKER_CHECK(GetStatistics().reads_in_flight == 0);
+  const PoolStatistics statistics = GetStatistics();
+  TUSKER_CHECK(statistics.reads_in_flight == 0 && statistics.bulk_reads_in_flight == 0);
   state_->volume = &volume;
   state_->uncommitted_pages.ReplaceVolume(volume);
 }
@@ -81,6 +85,30 @@ bool BufferPool::IsCached(page::PageId page_id) const {
 
 bool BufferPool::Prefetch(page::PageId page_id, AccessHint hint) {
   return state_->loader.Prefetch(page_id, hint);
+}
+
+bool BufferPool::IsLoading(page::PageId page_id) const {
+  const Frame* frame = state_->page_table.Find(page_id);
+  return frame != nullptr && frame->is_loading.load(std::memory_order_relaxed);
+}
+
+size_t BufferPool::CountBulkReadRoom() const { return state_->loader.CountBulkReadRoom(); }
+
+size_t BufferPool::GetMaxReadAheadCount() const { return state_->loader.GetMaxReadAheadCount(); }
+
+size_t BufferPool::ReadAhead(std::span<const page::PageId> page_ids, AccessHint hint) {
+  BulkLoad load(state_->loader);
+  const auto request_page = [&](page::PageId page_id) {
+    return page_ids.size() < kMinBulkPageCount ? Prefetch(page_id, hint)
+                                               : load.AddForReadAhead(page_id, hint);
+  };
+  return std::ranges::find_if_not(page_ids, request_page) - page_ids.begin();
+}
+
+size_t BufferPool::PrewarmPages(std::span<const page::PageId> page_ids) {
+  BulkLoad load(state_->loader);
+  const auto request_page = [&](page::PageId page_id) { return load.AddForPrewarm(page_id); };
+  return std::ranges::find_if_not(page_ids, request_page) - page_ids.begin();
 }
 
 bool BufferPool::IsLogFull() const {
@@ -166,8 +194,6 @@ std::vector<RankedPage> BufferPool::ListHotPages(size_t max_page_count) {
   });
   return pages;
 }
-
-bool BufferPool::PrewarmPage(page::PageId page_id) { return state_->loader.Prewarm(page_id); }
 
 void BufferPool::SetEvictionHandler(std::function<void()> handler) {
   state_->allocator.SetEvictionHandler(std::move(handler));

@@ -54,14 +54,16 @@ struct PoolStatistics {
   int64_t hit_count = 0;
   int64_t miss_count = 0;       // Accesses that waited for storage.
   int64_t scan_miss_count = 0;  // The part of those with AccessHint::kScan.
-  int64_t read_count = 0;       // Requests to storage, prefetches included.
+  int64_t read_count = 0;       // Requests to storage for single pages, prefetches included.
   int64_t read_time_ns = 0;     // Summed over those that have been answered.
   // An estimate of the accesses of scans to pages that are scanned repeatedly, and have not stayed cached.
   int64_t repeated_scan_count = 0;
   int64_t new_hot_page_count = 0;  // How often a page has become one that ListHotPages returns.
   int64_t eviction_count = 0;
   int64_t moved_page_count = 0;
-  int64_t reads_in_flight = 0;
+  int64_t reads_in_flight = 0;  // Of single pages.
+  int64_t bulk_read_count = 0;  // Pages that read-ahead and prewarming have requested together.
+  int64_t bulk_reads_in_flight = 0;
 };
 
 struct ShrinkResult {
@@ -123,6 +125,21 @@ class BufferPool {
   bool IsCached(page::PageId page_id) const;
   // Starts loading the page, and never parks. Returns false if it declined because the pool is busy.
   bool Prefetch(page::PageId page_id, AccessHint hint = AccessHint::kNormal);
+  bool IsLoading(page::PageId page_id) const;
+
+  // ---- Reads of many pages. Misses pass them. None of these parks. ----
+
+  // How many more pages all bulk readers together should request now. Zero if too few for a request.
+  size_t CountBulkReadRoom() const;
+  // How far one reader may be ahead of the page that it uses. Pages further on might be evicted unused.
+  size_t GetMaxReadAheadCount() const;
+  // Like Prefetch for each page. Returns the number of pages before the first that it declined.
+  size_t ReadAhead(std::span<const page::PageId> page_ids, AccessHint hint);
+  // Loads missing pages into unused frames, as the first to be evicted unless they get used. Returns the
+  // number of pages before the first for which there was no such frame.
+  size_t PrewarmPages(std::span<const page::PageId> page_ids);
+
+  // ---- Writes ----
 
   // Parks until there is log space, and until few enough frames are above the commit point. Throws like
   // Volume::WaitForLogSpace. Hold no latch. MiniTransaction calls it unless told otherwise.
@@ -146,9 +163,6 @@ class BufferPool {
   MissRatioCurve GetMissRatioCurve();
   // The cached pages that normal accesses have reused, in no order. Yields.
   std::vector<RankedPage> ListHotPages(size_t max_page_count);
-  // Starts loading the page into an unused frame, as the first to be evicted unless it gets used. Never
-  // parks. Returns false if there is no such frame.
-  bool PrewarmPage(page::PageId page_id);
 
   // `handler` runs on any thread after every few hundred evictions that misses caused, and must not park.
   // Set it while the pool is not in use by other threads.

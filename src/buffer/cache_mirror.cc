@@ -79,20 +79,28 @@ void CacheMirror::MarkListed(const Frame& frame) {
   sweep_.is_frame_listed[index] = true;
 }
 
-bool CacheMirror::MirrorPage(RankedPage page, bool may_load) {
+size_t CacheMirror::MirrorPages(std::span<const RankedPage>& pages, int min_loaded_frequency,
+                                size_t max_read_count) {
+  BulkLoad load(pool_.loader);
+  for (; !pages.empty() && load.GetReadCount() < max_read_count; pages = pages.subspan(1))
+    MirrorPage(pages.front(), pages.front().frequency >= min_loaded_frequency ? &load : nullptr);
+  return load.GetReadCount();
+}
+
+void CacheMirror::MirrorPage(RankedPage page, BulkLoad* load) {
   ++sweep_.page_counts[page.frequency];
-  if (page.frequency < min_frequency_) return false;
+  if (page.frequency < min_frequency_) return;
   Frame* frame = pool_.page_table.FindLocked(page.page_id);
   const bool is_missing = frame == nullptr;
   if (is_missing) {
-    if (!may_load) return false;
-    const bool has_frame = pool_.loader.Prewarm(page.page_id);
+    if (load == nullptr) return;
+    const bool has_frame = load->AddForPrewarm(page.page_id);
     sweep_.lacks_frames |= !has_frame;
     // A pool that is far below its limit is waiting for a grant of memory.
     sweep_.missing_count +=
         has_frame || pool_.allocator.GetAllocatedBytes() < pool_.allocator.GetLimitBytes() / 2;
     frame = pool_.page_table.FindLocked(page.page_id);
-    if (frame == nullptr) return false;
+    if (frame == nullptr) return;
   }
   sweep_.cached_count += !is_missing;
   PageUsage usage = pool_.accesses.MakeUsage(page.frequency, /*is_unused=*/false);
@@ -100,7 +108,6 @@ bool CacheMirror::MirrorPage(RankedPage page, bool may_load) {
       std::min<int>(page.frequency / AccessTracker::kMinHotFrequency, PageUsage::kMaxReferences);
   if (page.frequency >= GetKeptFrequency(*frame)) frame->usage.store(usage, std::memory_order_relaxed);
   MarkListed(*frame);
-  return is_missing;
 }
 
 void CacheMirror::FinishSweep() {

@@ -10,12 +10,14 @@
 
 namespace tusker::buffer {
 
+class BulkLoad;
+
 // For the writer's pool. Appends the pages of at most `frame_count` frames from `first_frame_index` on to
 // `pages`. Returns the index of the next frame, or zero after the last one. Thread-safe, and never parks.
 size_t ListCachedPages(BufferPool& pool, size_t first_frame_index, size_t frame_count,
                        std::vector<RankedPage>& pages);
 
-// A sweep passes each page of the writer's pool to MirrorPage. Belongs to the loop of the pool's volume, and
+// A sweep passes each page of the writer's pool to MirrorPages. Belongs to the loop of the pool's volume, and
 // never parks.
 class CacheMirror final : public volume::ReplicaCache {
  public:
@@ -24,9 +26,10 @@ class CacheMirror final : public volume::ReplicaCache {
   void ApplyRedo(std::string_view redo, page::Lsn end_lsn) override;
   void Clear() override;
 
-  // Gives the page the writer's frequency. With `may_load`, starts loading it if it is missing and there is
-  // an unused frame. Returns true if it has started a read.
-  bool MirrorPage(RankedPage page, bool may_load);
+  // Gives pages the writer's frequency, and removes them from the front of `pages`. Starts loading the
+  // missing ones from `min_loaded_frequency` on into unused frames. Stops after `max_read_count` reads, and
+  // returns their number.
+  size_t MirrorPages(std::span<const RankedPage>& pages, int min_loaded_frequency, size_t max_read_count);
   // If frames were short, evicts the pages that the sweep has not listed.
   void FinishSweep();
   // For a replica whose own reads have a working set, which the writer may not cache.
@@ -35,6 +38,8 @@ class CacheMirror final : public volume::ReplicaCache {
   bool IsWarm() const { return is_warm_; }
 
  private:
+  // Without a `load`, a missing page stays missing.
+  void MirrorPage(RankedPage page, BulkLoad* load);
   // Returns null if the page is missing or is being read.
   Frame* LatchCachedPage(page::PageId page_id);
   uint8_t GetKeptFrequency(const Frame& frame) const;

@@ -11,9 +11,12 @@ namespace tusker::buffer {
 namespace {
 
 constexpr size_t kSmallQueueDivisor = 10;
-// Scans keep this many frames when the pool is full, which is room for their read-ahead.
+// Scans keep this many frames when the pool is full.
 constexpr size_t kMaxScanRingCount = 256;
 constexpr size_t kScanRingDivisor = 16;
+// The same while the oldest of those has been read ahead, and its scan has not reached it yet.
+constexpr size_t kMaxReadAheadRingCount = 16384;
+constexpr size_t kReadAheadRingDivisor = 8;
 constexpr int kMaxStepsPerLock = 32;
 // Plain S3-FIFO may pass every page three times for one miss, at a cache miss each. After the first of these
 // numbers of referenced pages, a search takes a recently loaded page that has not been reused. After the
@@ -140,11 +143,20 @@ void EvictionQueues::Replace(Frame& old_frame, Frame& new_frame) {
   (new_frame.next != nullptr ? new_frame.next->previous : list.tail) = &new_frame;
 }
 
+size_t EvictionQueues::GetMaxScanRingCount(size_t frame_count) {
+  return std::min(kMaxReadAheadRingCount, frame_count / kReadAheadRingDivisor);
+}
+
 FrameQueue EvictionQueues::ChooseQueue(const VictimSearch& search) const {
   const auto has_candidates = [&](FrameQueue queue, size_t kept_count) {
     return GetCount(queue) > std::max(kept_count, search.skip_counts[static_cast<size_t>(queue)]);
   };
-  const size_t ring_count = std::min(kMaxScanRingCount, GetBoundary() / kScanRingDivisor);
+  const Frame* const ring_head = lists_[static_cast<size_t>(FrameQueue::kScanRing)].head;
+  const PageUsage usage =
+      ring_head != nullptr ? ring_head->usage.load(std::memory_order_relaxed) : PageUsage();
+  const size_t ring_count = usage.is_unused && usage.frequency == 0 && usage.scan_count == 0
+                                ? GetMaxScanRingCount(GetBoundary())
+                                : std::min(kMaxScanRingCount, GetBoundary() / kScanRingDivisor);
   if (has_candidates(FrameQueue::kScanRing, ring_count)) return FrameQueue::kScanRing;
   if (has_candidates(FrameQueue::kSmall, GetBoundary() / kSmallQueueDivisor)) return FrameQueue::kSmall;
   for (const FrameQueue queue : {FrameQueue::kMain, FrameQueue::kSmall, FrameQueue::kScanRing}) {

@@ -41,6 +41,9 @@ class EvictionQueues {
   // Returns a latched frame, in no queue, whose LSN is at most `max_lsn`; or null if there seems to be none.
   Frame* PopVictim(page::Lsn max_lsn);
 
+  // How many pages scans can have read ahead in a full pool of `frame_count` frames.
+  static size_t GetMaxScanRingCount(size_t frame_count);
+
  private:
   // A spin lock is unfair: a thread that takes it for one chunk after another would starve every miss.
   class QueueLock {

@@ -21,7 +21,6 @@ using page::PageId;
 
 constexpr size_t kDataPageBytes = page::kPageBytes - page::kPageHeaderBytes;
 constexpr size_t kDataPagesPerMiniTransaction = 4;
-constexpr size_t kReadAheadPageCount = 32;
 // A value with at most this many data pages is freed page by page, which also returns its directory's disk
 // space.
 constexpr size_t kMaxSeparatelyFreedPageCount = 64;
@@ -214,9 +213,10 @@ void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::spa
     if (data_pages.empty()) return;
     directory_page = ReadDirectory(pool, directory_page, data_pages, hint);
     for (size_t index = 0, prefetched_count = 0; index < data_pages.size(); ++index) {
-      while (prefetched_count < std::min(data_pages.size(), index + kReadAheadPageCount) &&
-             pool.Prefetch(data_pages[prefetched_count], hint)) {
-        ++prefetched_count;
+      if (const size_t distance = pool.GetMaxReadAheadCount(); prefetched_count <= index + distance / 2) {
+        prefetched_count = std::max(prefetched_count, index);
+        const size_t count = std::min(data_pages.size(), index + distance) - prefetched_count;
+        prefetched_count += pool.ReadAhead(std::span(data_pages).subspan(prefetched_count, count), hint);
       }
       read_piece(data_pages[index], page::kPageHeaderBytes, kDataPageBytes);
     }

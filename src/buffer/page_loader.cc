@@ -19,8 +19,12 @@ namespace {
 // rest.
 constexpr size_t kReadsInFlightDivisor = 4;
 constexpr size_t kParkedLatchDivisor = 8;
+constexpr size_t kBulkReadDivisor = 8;  // These and the prefetches are a part of the reads in flight.
 constexpr size_t kPrefetchDivisor = 16;
 constexpr int64_t kMaxPrefetchCount = 256;
+// Less room is not worth a request.
+constexpr int64_t kMinBulkReadRoom = 32;
+constexpr size_t kMinReadAheadCount = 64;
 constexpr int64_t kRetryIntervalNs = 500 * kMicrosecond;
 constexpr int64_t kFailedReadIntervalNs = 10 * kMillisecond;
 
@@ -57,13 +61,26 @@ void PageLoader::StartRead(Frame& frame) {
                              const int64_t duration_ns = io::GetMonotonicNs() - start_ns;
                              RecordLatency(Latency::kPageRead, duration_ns);
                              read_time_ns_.fetch_add(duration_ns, std::memory_order_relaxed);
+                             reads_in_flight_.fetch_sub(1, std::memory_order_relaxed);
                              FinishRead(frame, content);
                            });
                          });
 }
 
+volume::Volume::PageRead PageLoader::PrepareBulkRead(Frame& frame) {
+  bulk_reads_in_flight_.fetch_add(1, std::memory_order_relaxed);
+  bulk_read_count_.fetch_add(1, std::memory_order_relaxed);
+  const page::PageId page_id = frame.GetPageId();
+  return {page_id, GetMinReadLsn(page_id),
+          [&frame, lifetime = pool_.lifetime, this](absl::StatusOr<std::string_view> content) {
+            lifetime->RunIfAlive([&] {
+              bulk_reads_in_flight_.fetch_sub(1, std::memory_order_relaxed);
+              FinishRead(frame, content);
+            });
+          }};
+}
+
 void PageLoader::FinishRead(Frame& frame, const absl::StatusOr<std::string_view>& content) {
-  reads_in_flight_.fetch_sub(1, std::memory_order_relaxed);
   if (!content.ok()) {
     CountRarePath("buffer_read_failed");
     ++failed_read_count_;
@@ -131,7 +148,8 @@ OptimisticPage PageLoader::WaitForPage(const PageRequest& request) {
     }
     if (!request.is_overwritten) count_miss();
     const bool may_read = request.held_latch_count > 0 ||
-                          reads_in_flight_.load(std::memory_order_relaxed) <
+                          reads_in_flight_.load(std::memory_order_relaxed) +
+                                  bulk_reads_in_flight_.load(std::memory_order_relaxed) <
                               static_cast<int64_t>(pool_.allocator.GetCapacity() / kReadsInFlightDivisor);
     frame = may_read ? TryAcquireFrame(request) : nullptr;
     if (frame == nullptr) {
@@ -168,13 +186,24 @@ bool PageLoader::Prefetch(page::PageId page_id, AccessHint hint) {
   return true;
 }
 
-bool PageLoader::Prewarm(page::PageId page_id) {
-  if (page_id == page::kNoPage || pool_.page_table.Find(page_id) != nullptr) return true;
-  Frame* frame = pool_.allocator.TryAcquirePopulatedFrame();
-  if (frame == nullptr) return false;
-  const PageUsage usage = pool_.accesses.MakeUsage(/*frequency=*/1, /*is_unused=*/true);
-  if (InstallFrame(*frame, page_id, AccessHint::kScan, usage)) StartRead(*frame);
-  return true;
+int64_t PageLoader::GetMaxBulkReadCount() const {
+  return static_cast<int64_t>(pool_.allocator.GetCapacity() / kBulkReadDivisor);
+}
+
+int64_t PageLoader::GetBulkWindow() const {
+  return std::min(pool_.volume->GetBulkWindowPageCount(), GetMaxBulkReadCount());
+}
+
+size_t PageLoader::CountBulkReadRoom() const {
+  const int64_t window = GetBulkWindow();
+  const int64_t room = window - bulk_reads_in_flight_.load(std::memory_order_relaxed);
+  return room >= std::min(kMinBulkReadRoom, window / 2) ? room : 0;
+}
+
+// Pages arrive out of order, so a reader that is to keep the window full needs more than the window.
+size_t PageLoader::GetMaxReadAheadCount() const {
+  return std::min<size_t>(2 * pool_.volume->GetBulkWindowPageCount(),
+                          EvictionQueues::GetMaxScanRingCount(pool_.allocator.GetCapacity()) / 2);
 }
 
 Frame* PageLoader::TryInstallUnusedFrame(page::PageId page_id) {
@@ -188,7 +217,36 @@ void PageLoader::FillStatistics(PoolStatistics& statistics) const {
   statistics.scan_miss_count = scan_miss_count_.load(std::memory_order_relaxed);
   statistics.read_count = read_count_.load(std::memory_order_relaxed);
   statistics.read_time_ns = read_time_ns_.load(std::memory_order_relaxed);
+  statistics.bulk_read_count = bulk_read_count_.load(std::memory_order_relaxed);
+  statistics.bulk_reads_in_flight = bulk_reads_in_flight_.load(std::memory_order_relaxed);
   statistics.reads_in_flight = reads_in_flight_.load(std::memory_order_relaxed);
+}
+
+BulkLoad::~BulkLoad() {
+  if (!reads_.empty()) loader_.pool_.volume->ReadPagesInBulk(std::move(reads_));
+}
+
+bool BulkLoad::AddForReadAhead(page::PageId page_id, AccessHint hint) {
+  if (page_id == page::kNoPage || loader_.pool_.page_table.Find(page_id) != nullptr) return true;
+  // A reader gets a few pages even if others fill the window, or it would fall back to one miss at a time.
+  const int64_t limit =
+      reads_.size() < kMinReadAheadCount ? loader_.GetMaxBulkReadCount() : loader_.GetBulkWindow();
+  return loader_.bulk_reads_in_flight_.load(std::memory_order_relaxed) < limit &&
+         AddRead(loader_.pool_.allocator.TryAcquireFrame(), page_id, hint, /*frequency=*/0);
+}
+
+bool BulkLoad::AddForPrewarm(page::PageId page_id) {
+  return page_id == page::kNoPage || loader_.pool_.page_table.Find(page_id) != nullptr ||
+         AddRead(loader_.pool_.allocator.TryAcquirePopulatedFrame(), page_id, AccessHint::kScan,
+                 /*frequency=*/1);
+}
+
+bool BulkLoad::AddRead(Frame* frame, page::PageId page_id, AccessHint hint, uint8_t frequency) {
+  if (frame == nullptr) return false;
+  if (loader_.InstallFrame(*frame, page_id, hint,
+                           loader_.pool_.accesses.MakeUsage(frequency, /*is_unused=*/true)))
+    reads_.push_back(loader_.PrepareBulkRead(*frame));
+  return true;
 }
 
 }  // namespace tusker::buffer

@@ -13,7 +13,7 @@ constexpr int64_t kListingIntervalNs = 25 * kMillisecond;
 constexpr int64_t kSweepIntervalNs = 250 * kMillisecond;
 constexpr int64_t kReportIntervalNs = 100 * kMillisecond;
 constexpr int64_t kCallTimeoutNs = kSecond;
-constexpr int64_t kMaxReadsInFlight = 64;
+constexpr size_t kMaxReadsPerStep = 128;
 constexpr int64_t kReadPollIntervalNs = 200 * kMicrosecond;
 // Above this rate the standby skips the pages that the writer has used only once, or it would double the
 // reads of the storage nodes.
@@ -114,17 +114,15 @@ void Standby::MirrorCachePeriodically() {
 }
 
 int64_t Standby::MirrorPages(const control::CacheListing& listing) {
+  std::vector<buffer::RankedPage> listed_pages;
+  for (const auto& [page_id, frequency] : listing.pages) listed_pages.push_back({page_id, frequency});
+  std::ranges::sort(listed_pages, {}, &buffer::RankedPage::page_id);
   int64_t read_count = 0;
-  int64_t allowed_count = 0;
-  for (const auto& [page_id, frequency] : listing.pages) {
-    while (allowed_count <= 0) {
-      allowed_count = kMaxReadsInFlight - pool_.GetStatistics().reads_in_flight;
-      if (allowed_count <= 0) io::SleepFor(kReadPollIntervalNs);
-    }
-    if (stop_requested_.IsSet()) break;
-    if (!mirror_.MirrorPage({page_id, frequency}, is_writer_cache_stable_ || frequency > 1)) continue;
-    ++read_count;
-    --allowed_count;
+  for (std::span<const buffer::RankedPage> pages = listed_pages;
+       !pages.empty() && !stop_requested_.IsSet();) {
+    const size_t room = std::min(pool_.CountBulkReadRoom(), kMaxReadsPerStep);
+    read_count += static_cast<int64_t>(mirror_.MirrorPages(pages, is_writer_cache_stable_ ? 0 : 2, room));
+    room == 0 ? io::SleepFor(kReadPollIntervalNs) : io::Yield();
   }
   return read_count;
 }

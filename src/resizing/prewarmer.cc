@@ -7,7 +7,6 @@
 #include "common/log.h"
 #include "io/fiber.h"
 #include "resizing/hot_page_list.h"
-#include "resizing/prewarm_window.h"
 
 namespace tusker::resizing {
 namespace {
@@ -15,6 +14,7 @@ namespace {
 constexpr int64_t kPollIntervalNs = 200 * kMicrosecond;
 // More than a chunk of the pool, which otherwise stops growing until the host has answered.
 constexpr int64_t kMinGrantedBytes = 3 * kMiB;
+constexpr size_t kMaxReadsPerStep = 128;
 constexpr int64_t kSaveIntervalNs = 10 * kSecond;
 // After a growth most of the hot set is new, and a crash would lose it from the list.
 constexpr int64_t kWarmUpNs = 30 * kSecond;
@@ -77,18 +77,17 @@ void Prewarmer::StartFiber() {
 void Prewarmer::Prewarm() {
   memory::Reservation reservation(accountant_, memory::Consumer::kOperators);
   if (reservation.TryGrowOrReclaim(GetHotPageCount(pool_) * kHotPageListBytesPerPage)) {
-    PrewarmWindow window(pool_.GetStatistics());
-    int64_t allowed_count = 0;
-    for (const buffer::RankedPage& page : LoadHotPages(pool_)) {
-      io::YieldIfNeeded();
-      if (pool_.IsCached(page.page_id)) continue;
-      while (is_prewarm_requested_ && allowed_count <= 0) {
-        allowed_count = window.CountAllowedReads(pool_.GetStatistics());
-        if (allowed_count <= 0) io::SleepFor(kPollIntervalNs);
+    const std::vector<buffer::RankedPage> pages = LoadHotPages(pool_);
+    std::vector<page::PageId> page_ids;
+    for (auto page = pages.begin(); page != pages.end() && is_prewarm_requested_; page_ids.clear()) {
+      const size_t room = std::min(pool_.CountBulkReadRoom(), kMaxReadsPerStep);
+      if (room == 0) io::SleepFor(kPollIntervalNs);
+      for (; page != pages.end() && page_ids.size() < room; ++page, io::YieldIfNeeded()) {
+        if (!pool_.IsCached(page->page_id)) page_ids.push_back(page->page_id);
       }
+      if (page_ids.empty()) continue;
       accountant_.WaitForGrant(kMinGrantedBytes);
-      if (!is_prewarm_requested_ || !pool_.PrewarmPage(page.page_id)) break;
-      --allowed_count;
+      if (is_prewarm_requested_ && pool_.PrewarmPages(page_ids) < page_ids.size()) break;
     }
   }
   is_prewarm_requested_ = false;

@@ -26,6 +26,8 @@ struct NodeCounters {
   uint64_t appended_log_bytes = 0;
   std::atomic<uint64_t> served_page_count{0};
   std::atomic<uint64_t> forwarded_page_count{0};
+  std::atomic<uint64_t> batch_page_count{0};  // A part of `served_page_count`.
+  std::atomic<uint64_t> batch_reply_bytes{0};
   uint64_t checkpoint_count = 0;
   uint64_t copied_forward_bytes = 0;
   uint64_t fetched_log_bytes = 0;

@@ -119,10 +119,9 @@ double Engine::EstimateFraction(TreeId tree_id, KeyRange range) {
 }
 
 std::vector<std::string> Engine::SampleKeys(TreeId tree, size_t sample_count, uint64_t seed) {
-  std::vector<std::string> keys;
-  for (size_t index = 0; index < sample_count; ++index, io::YieldIfNeeded()) {
-    keys.push_back(btree::Tree(core_->pool, tree).SampleKey(HashInteger(HashInteger(seed) + index)));
-  }
+  std::vector<uint64_t> seeds(sample_count);
+  for (size_t index = 0; index < sample_count; ++index) seeds[index] = HashInteger(HashInteger(seed) + index);
+  std::vector<std::string> keys = btree::Tree(core_->pool, tree).SampleKeys(seeds);
   std::sort(keys.begin(), keys.end());
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   return keys;

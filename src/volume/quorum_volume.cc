@@ -83,7 +83,11 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     return publisher_->Listen(address, std::move(on_message));
   }
 
-  LogPosition GetLogPosition() const override { return replicator_.GetLogPosition(); }
+  LogPosition GetLogPosition() const override {
+    LogPosition position = replicator_.GetLogPosition();
+    position.slices = reader_.GetSliceRouting();
+    return position;
+  }
 
   bool HasLogSpace() const override {
     int64_t limit_bytes = limit_bytes_.load(std::memory_order_relaxed);
@@ -163,6 +167,9 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   void ReadPage(page::PageId page_id, Lsn min_lsn, ReadCallback callback) override {
     reader_.ReadPage(page_id, min_lsn, std::move(callback));
   }
+
+  void ReadPagesInBulk(std::vector<PageRead> reads) override { reader_.ReadPagesInBulk(std::move(reads)); }
+  int64_t GetBulkWindowPageCount() const override { return reader_.GetBulkWindowPageCount(); }
 
   void SetLogBufferLimit(int64_t limit_bytes) override {
     TUSKER_CHECK(limit_bytes > 0);

@@ -481,6 +481,23 @@ TEST_F(QuorumVolumeTest, OpensReadConnectionsUnderLoadAndClosesThemAfterwards) {
   EXPECT_TRUE(WaitUntil([&] { return count_sockets() <= idle_socket_count; }));
 }
 
+TEST_F(QuorumVolumeTest, ReadsBatchesWhileNodesFail) {
+  options_.dedicated_reads_per_second = 1;
+  ASSERT_EQ(writer_.Open(options_, kTimeoutNs), absl::OkStatus());
+  ASSERT_TRUE(Commit(20000));
+  ASSERT_TRUE(WaitUntil([&] {
+    EXPECT_TRUE(Commit(20));
+    EXPECT_EQ(workload_.FindMismatchInBulk(GetVolume()), "");
+    return std::ranges::all_of(
+        kFirstSix, [&](size_t index) { return nodes_.GetCounter(index, "batch_pages_total") > 0; });
+  }));
+  nodes_.PauseNode(0);
+  nodes_.StopNode(1);
+  ASSERT_TRUE(Commit(200));
+  EXPECT_EQ(workload_.FindMismatchInBulk(GetVolume()), "");
+  nodes_.ResumeNode(0);
+}
+
 TEST_F(QuorumVolumeTest, TakesAppendsAndReadsFromManyThreads) {
   std::vector<std::jthread> threads;
   for (page::PageId page_id = 1; page_id <= 8; ++page_id) {

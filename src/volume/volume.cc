@@ -1,6 +1,7 @@
 #include "volume/volume.h"
 
 #include "common/error.h"
+#include "volume/read/bulk_window.h"
 
 namespace tusker::volume {
 
@@ -15,5 +16,11 @@ void ThrowIfUnwritable(QuorumState state) {
     throw Error(sqlstate::kCrashShutdown, "another compute node has taken over this database");
   }
 }
+
+void Volume::ReadPagesInBulk(std::vector<PageRead> reads) {
+  for (PageRead& read : reads) ReadPage(read.page_id, read.min_lsn, std::move(read.callback));
+}
+
+int64_t Volume::GetBulkWindowPageCount() const { return BulkWindow::kMinPageCount; }
 
 }  // namespace tusker::volume

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <functional>
 #include <string_view>
+#include <vector>
 
 #include "common/error.h"
 #include "page/redo.h"
@@ -50,6 +51,11 @@ class Volume {
   // Receives page::kPageBytes bytes that are valid only during the call. Runs exactly once, on any thread,
   // possibly inside ReadPage, and must not park.
   using ReadCallback = absl::AnyInvocable<void(absl::StatusOr<std::string_view>)>;
+  struct PageRead {
+    page::PageId page_id = 0;
+    page::Lsn min_lsn = 0;
+    ReadCallback callback;
+  };
 
   virtual ~Volume() = default;
 
@@ -89,6 +95,11 @@ class Volume {
   // A page that was never written is all zeros. Never parks. Reads beyond the limit in flight are queued.
   // Retries on other nodes, and fails with kUnavailable only after commit_timeout or in state kFenced.
   virtual void ReadPage(page::PageId page_id, page::Lsn min_lsn, ReadCallback callback) = 0;
+  // Like ReadPage for each, at a lower priority and a lower cost for each page.
+  virtual void ReadPagesInBulk(std::vector<PageRead> reads);
+  // With this many pages in flight, bulk reads reach their best rate and cause little queueing. The callers
+  // keep to it together.
+  virtual int64_t GetBulkWindowPageCount() const;
 
   // Bounds the log that is not yet durable, and so the memory of the log buffer. Takes effect as it drains.
   virtual void SetLogBufferLimit(int64_t limit_bytes) = 0;

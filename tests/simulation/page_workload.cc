@@ -149,6 +149,37 @@ void PageWorkload::RunAppender(WriterState& state) {
   }
 }
 
+page::Lsn PageWorkload::GetMinReadLsn(const WriterState& state, size_t page_index) {
+  const volume::Volume& volume = *state.writer.volume;
+  const page::Lsn last_written_lsn =
+      std::prev(state.versions[page_index].upper_bound(volume.GetCommitPoint()))->first;
+  return std::max(last_written_lsn, volume.GetOpeningLsn());
+}
+
+void PageWorkload::ReadPagesInBulk(Writer& writer) {
+  const WriterState& state = states_.at(writer.index);
+  std::vector<volume::Volume::PageRead> reads;
+  size_t pending_count = 0;
+  io::Event finished;
+  for (size_t page_index = 0; page_index < options_.page_count; ++page_index) {
+    if (cluster_.GetGenerator().DrawOneIn(2)) continue;
+    const page::Lsn min_lsn = GetMinReadLsn(state, page_index);
+    reads.push_back(
+        {GetPageId(page_index), min_lsn, [&, page_index, min_lsn](absl::StatusOr<std::string_view> bytes) {
+           if (bytes.ok()) {
+             std::string image(*bytes);
+             Store<uint32_t>(image.data() + page::kChecksumOffset, 0);
+             VerifyPage(state, page_index, image, min_lsn);
+           }
+           if (--pending_count == 0) finished.Set();
+         }});
+  }
+  pending_count = reads.size();
+  if (reads.empty()) return;
+  writer.volume->ReadPagesInBulk(std::move(reads));
+  finished.Wait();
+}
+
 void PageWorkload::RunReader(WriterState& state) {
   Generator& generator = cluster_.GetGenerator();
   volume::Volume& volume = *state.writer.volume;
@@ -156,11 +187,10 @@ void PageWorkload::RunReader(WriterState& state) {
     io::SleepFor(generator.DrawUniform(kMillisecond, 2 * options_.max_think_time_ns));
     if (is_suspended_) continue;
     const size_t page_index = generator.DrawIndex(options_.page_count);
-    const page::Lsn last_written_lsn =
-        std::prev(state.versions[page_index].upper_bound(volume.GetCommitPoint()))->first;
-    const page::Lsn min_lsn = std::max(last_written_lsn, volume.GetOpeningLsn());
+    const page::Lsn min_lsn = GetMinReadLsn(state, page_index);
     if (const auto image = ReadPage(state.writer, page_index, min_lsn))
       VerifyPage(state, page_index, *image, min_lsn);
+    if (page_index % 2 == 0) ReadPagesInBulk(state.writer);
     // CommitHistory checks leases whenever another writer acknowledges. This keeps one in force.
     const CommitId required = history_.GetAcknowledged();
     if (volume.WaitForReadLease(io::GetMonotonicNs() + state.writer.options.lease_ns))

@@ -28,6 +28,8 @@ class PageWorkload final : public Workload {
   // Appends `count` mini-transactions, requests their flush and returns the last LSN. Never parks. Each is
   // acknowledged when the commit point passes it.
   page::Lsn Append(Writer& writer, size_t count = 1);
+  // Reads and verifies about half of the pages in one bulk read. Call it on a fiber of the writer.
+  void ReadPagesInBulk(Writer& writer);
 
  private:
   // Maps the LSN of each version of a page to its hash.
@@ -54,6 +56,7 @@ class PageWorkload final : public Workload {
   std::optional<std::string> ReadPage(Writer& writer, size_t page_index, page::Lsn min_lsn) const;
   void VerifyPage(const WriterState& state, size_t page_index, const std::string& image,
                   page::Lsn min_lsn) const;
+  static page::Lsn GetMinReadLsn(const WriterState& state, size_t page_index);
   void RunAppender(WriterState& state);
   void RunReader(WriterState& state);
 

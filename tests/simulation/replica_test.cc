@@ -274,10 +274,11 @@ class ReplicaRun {
   // Each sweep lists other pages, so the replica keeps evicting and reading.
   void MirrorRandomPages() {
     while (is_mirroring_) {
-      for (int count = 0; count < 40; ++count) {
-        const page::PageId page_id = 1 + generator_.DrawIndex(kPageCount);
-        mirror_->MirrorPage({page_id, 1}, volume_->CanReadPages());
-      }
+      std::vector<buffer::RankedPage> listing(40);
+      for (buffer::RankedPage& page : listing)
+        page = {static_cast<page::PageId>(1 + generator_.DrawIndex(kPageCount)), 1};
+      std::span<const buffer::RankedPage> pages = listing;
+      mirror_->MirrorPages(pages, /*min_loaded_frequency=*/volume_->CanReadPages() ? 0 : INT_MAX, SIZE_MAX);
       mirror_->FinishSweep();
       pool_->SetLimit(pool_limit_bytes_);
       pool_->ShrinkToLimit();

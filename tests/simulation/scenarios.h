@@ -22,6 +22,7 @@ std::vector<Scenario> ListSwapScenarios();
 std::vector<Scenario> ListExhaustionScenarios();
 std::vector<Scenario> ListConnectionScenarios();
 std::vector<Scenario> ListSliceScenarios();
+std::vector<Scenario> ListBulkReadScenarios();
 
 inline std::vector<Scenario> ListScenarios() {
   std::vector<Scenario> scenarios = ListQuorumScenarios();
@@ -31,6 +32,7 @@ inline std::vector<Scenario> ListScenarios() {
   for (Scenario& scenario : ListExhaustionScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListConnectionScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListSliceScenarios()) scenarios.push_back(std::move(scenario));
+  for (Scenario& scenario : ListBulkReadScenarios()) scenarios.push_back(std::move(scenario));
   return scenarios;
 }
 

@@ -44,21 +44,6 @@ void RefreshCachedImage(const PageCache& cache, const PageUpdate& update, uint64
     cache.Replace(update.page_id, cached_image, std::move(image));
 }
 
-std::vector<LoggedRecord> FindRecords(page::PageId page_id, Lsn start_lsn,
-                                      std::span<const SharedBytes> frames) {
-  std::vector<LoggedRecord> records;
-  for (const SharedBytes& frame : frames) {
-    FrameReader frame_reader(std::exchange(start_lsn, start_lsn + frame.view.size()), frame.view);
-    for (LogEntry entry; frame_reader.ReadEntry(entry);) {
-      page::RedoReader reader(entry.kind == EntryKind::kRedo ? entry.body : std::string_view());
-      for (page::RedoRecord record; reader.ReadRecord(record);) {
-        if (record.page_id == page_id) records.push_back({entry.end_lsn, record});
-      }
-    }
-  }
-  return records;
-}
-
 }  // namespace
 
 absl::Status MakeCannotServeError() {
@@ -177,16 +162,39 @@ std::vector<absl::StatusOr<BlockPointer>> PageService::BuildPages(const std::vec
   return images;
 }
 
-absl::StatusOr<BlockPointer> PageService::ServePage(const GetPageRequest& request, Lsn tail_lsn,
-                                                    std::span<const SharedBytes> tail) {
-  if (!IsReader(request.epoch)) return MakeCannotServeError();
-  ++context_.counters.served_page_count;
+absl::Status PageService::StartServing(const Epoch& epoch, size_t page_count) {
+  if (!IsReader(epoch)) return MakeCannotServeError();
+  context_.counters.served_page_count += page_count;
   if (!was_read_ && !was_read_.exchange(true))
     context_.fibers.StartOn(context_.environment.loop, context_.note_activity);
+  return absl::OkStatus();
+}
+
+std::vector<std::vector<LoggedRecord>> PageService::FindTailRecords(std::span<const page::PageId> page_ids,
+                                                                    Lsn tail_lsn,
+                                                                    std::span<const SharedBytes> tail) {
+  std::vector<std::vector<LoggedRecord>> records(page_ids.size());
+  for (const SharedBytes& frame : tail) {
+    FrameReader frame_reader(std::exchange(tail_lsn, tail_lsn + frame.view.size()), frame.view);
+    for (LogEntry entry; frame_reader.ReadEntry(entry);) {
+      page::RedoReader reader(entry.kind == EntryKind::kRedo ? entry.body : std::string_view());
+      for (page::RedoRecord record; reader.ReadRecord(record);) {
+        for (const page::PageId& page_id : std::ranges::equal_range(page_ids, record.page_id))
+          records[&page_id - page_ids.data()].push_back({entry.end_lsn, record});
+      }
+    }
+  }
+  return records;
+}
+
+absl::StatusOr<BlockPointer> PageService::ServePage(const GetPageRequest& request, Lsn tail_lsn,
+                                                    std::span<const SharedBytes> tail) {
+  TUSKER_RETURN_IF_ERROR(StartServing(request.epoch, 1));
   TUSKER_ASSIGN_OR_RETURN(const BlockPointer base, BuildPage(request.page_id, tail_lsn, CachePolicy::kFill));
   // After a change of epoch, the page may include commits that the reader must not see.
   if (!IsReader(request.epoch)) return MakeCannotServeError();
-  BlockPointer image = ApplyToCopy(base, FindRecords(request.page_id, tail_lsn, tail), lineage_id_);
+  BlockPointer image =
+      ApplyToCopy(base, FindTailRecords({&request.page_id, 1}, tail_lsn, tail).front(), lineage_id_);
   if (image == nullptr) return ReportDamage(request.page_id);
   return image;
 }

@@ -21,6 +21,7 @@ class PageService final : public std::enable_shared_from_this<PageService>, publ
               std::atomic<int64_t>* redo_bytes = nullptr);
 
   PageStore& GetStore() { return *store_; }
+  uint64_t GetLineageId() const { return lineage_id_; }
   DamagedPages& GetDamagedPages() { return damaged_pages_; }
 
   // The log thread's calls. They never park, and wait for no long critical section.
@@ -55,6 +56,12 @@ class PageService final : public std::enable_shared_from_this<PageService>, publ
   // that only the writer knows to be committed.
   absl::StatusOr<BlockPointer> ServePage(const GetPageRequest& request, Lsn tail_lsn,
                                          std::span<const SharedBytes> tail);
+  // The same for ascending `page_ids`, in page_batch.cc. Returns an image piece for each, which is empty if
+  // the page is damaged. It neither uses nor fills the cache of pages.
+  absl::StatusOr<std::vector<std::string>> ServePageBatch(const Epoch& epoch,
+                                                          std::span<const page::PageId> page_ids,
+                                                          Lsn tail_lsn, std::span<const SharedBytes> tail,
+                                                          DiskReadScheduler schedule_read);
   // Ascending ids, from `first_page_id` on, of up to `max_count` pages that may have changed after `lsn`.
   absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id, size_t max_count);
 
@@ -82,6 +89,12 @@ class PageService final : public std::enable_shared_from_this<PageService>, publ
   std::unique_ptr<PageStore> MakeStore(const StoreRoot& root);
   absl::Status MakeDamageError(page::PageId page_id) const;
   bool IsReader(const Epoch& epoch);
+  // Fails unless `epoch` may read pages.
+  absl::Status StartServing(const Epoch& epoch, size_t page_count);
+  // The records in `tail` of each of the ascending `page_ids`.
+  static std::vector<std::vector<LoggedRecord>> FindTailRecords(std::span<const page::PageId> page_ids,
+                                                                Lsn tail_lsn,
+                                                                std::span<const SharedBytes> tail);
   // Returns nothing while the page is damaged.
   std::optional<PageUpdate> MakeFrozenUpdate(page::PageId page_id) const;
   absl::Status StoreRedoAsRun(std::vector<page::PageId> page_ids, const CheckpointPacer& pacer);

@@ -6,6 +6,7 @@
 #include "storage/pages/page_cache.h"
 #include "storage/pages/page_update.h"
 #include "storage/pages/store_resources.h"
+#include "storage/pages/stored_page.h"
 
 namespace tusker::storage {
 
@@ -22,6 +23,10 @@ class PageStore {
   // `cached_image`, which may be null, saves the disk reads that it makes unnecessary. Fails with kDataLoss
   // if the page is damaged.
   virtual absl::StatusOr<BlockPointer> Read(page::PageId page_id, const BlockPointer& cached_image) = 0;
+  // Like Read for each of the ascending `page_ids`, without decoding. It has nothing for a page that only
+  // Read can supply or report as damaged.
+  virtual std::vector<std::optional<StoredPage>> ReadStoredPages(std::span<const page::PageId> page_ids,
+                                                                 DiskReadScheduler schedule_read) = 0;
   // Up to `max_count` ids from `first_page_id` on, ascending, of pages newer than `lsn` or of unknown age.
   virtual absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id,
                                                                    size_t max_count) = 0;

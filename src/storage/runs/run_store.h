@@ -24,6 +24,9 @@ class RunStore : public PageStore {
                                                      UpdateSource make_update, WriteCallback on_written);
 
   absl::StatusOr<BlockPointer> Read(page::PageId page_id, const BlockPointer& cached_image) override;
+  // In run_batch_lookup.cc.
+  std::vector<std::optional<StoredPage>> ReadStoredPages(std::span<const page::PageId> page_ids,
+                                                         DiskReadScheduler schedule_read) override;
   absl::StatusOr<std::vector<page::PageId>> ListPagesAfter(Lsn lsn, uint64_t first_page_id,
                                                            size_t max_count) override;
   absl::StatusOr<std::vector<page::PageId>> ListLostPages(uint64_t first_page_id, size_t max_count) override;

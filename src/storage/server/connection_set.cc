@@ -31,13 +31,26 @@ void ConnectionSet::HandleMessage(Connection& connection, const rpc::Message& me
     io::EventLoop& loop = ChooseLoop(message.type);
     if (&loop != connection.loop) return MoveConnection(connections_.at(connection.id), loop, message);
   }
-  const bool is_valid = message.type == GetPageRequest::kType || message.type == GetSlicePageRequest::kType
-                            ? connection.reads->AddRequest(message)
-                            : handler_.HandleMessage(*connection.channel, message);
-  if (is_valid) return;
+  if (DispatchMessage(connection, message)) return;
   LogWarning("closing a connection that sent a malformed message of type {}", message.type);
   connection.channel->Close();
   RemoveConnection(connection.id);
+}
+
+bool ConnectionSet::DispatchMessage(Connection& connection, const rpc::Message& message) {
+  switch (message.type) {
+    case GetPageRequest::kType:
+    case GetSlicePageRequest::kType:
+      return connection.reads->AddRequest(message);
+    case GetPageBatchRequest::kType:
+      if (connection.batches == nullptr) {
+        connection.batches = std::make_shared<PageBatchQueue>(context_, volumes_, slices_, bulk_read_gate_,
+                                                              connection.channel);
+      }
+      return connection.batches->AddRequest(message);
+    default:
+      return handler_.HandleMessage(*connection.channel, message);
+  }
 }
 
 io::EventLoop& ConnectionSet::ChooseLoop(rpc::MessageType first_type) {
@@ -45,6 +58,7 @@ io::EventLoop& ConnectionSet::ChooseLoop(rpc::MessageType first_type) {
     case GetPageRequest::kType:
     case GetSlicePageRequest::kType:
       return context_.page_workers.GetLoop(read_connection_count_++);
+    case GetPageBatchRequest::kType:
     case FetchLogRequest::kType:
     case FetchPagesRequest::kType:
     case FetchSliceLogRequest::kType:

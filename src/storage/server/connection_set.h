@@ -1,8 +1,9 @@
 // The connections that a node has accepted. Each starts on the log thread. One whose first message is a page
-// read moves to a page thread, and one from a peer to a background thread, so that sending and encrypting
-// pages does not delay appends.
+// read moves to a page thread, and one from a peer or a bulk reader to a background thread, so that sending
+// and encrypting pages does not delay appends.
 #pragma once
 
+#include "storage/server/page_batch_queue.h"
 #include "storage/server/page_read_queue.h"
 #include "storage/server/request_handler.h"
 
@@ -25,10 +26,13 @@ class ConnectionSet {
     io::EventLoop* loop = nullptr;
     std::shared_ptr<rpc::Channel> channel;
     std::shared_ptr<PageReadQueue> reads;
+    std::shared_ptr<PageBatchQueue> batches;  // Null before the first.
     bool has_received_message = false;
   };
 
   void HandleMessage(Connection& connection, const rpc::Message& message);
+  // Returns false if the message is malformed.
+  bool DispatchMessage(Connection& connection, const rpc::Message& message);
   io::EventLoop& ChooseLoop(rpc::MessageType first_type);
   void MoveConnection(const std::shared_ptr<Connection>& connection, io::EventLoop& loop,
                       const rpc::Message& first_message);
@@ -39,6 +43,7 @@ class ConnectionSet {
   VolumeTable& volumes_;
   const SliceTable& slices_;
   RequestHandler& handler_;
+  BulkReadGate bulk_read_gate_{context_};
   uint64_t last_id_ = 0;
   uint64_t read_connection_count_ = 0;
   uint64_t peer_connection_count_ = 0;

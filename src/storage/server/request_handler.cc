@@ -403,6 +403,8 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"checkpoints_total", counters.checkpoint_count},
                      {"served_pages_total", counters.served_page_count},
                      {"forwarded_pages_total", counters.forwarded_page_count},
+                     {"batch_pages_total", counters.batch_page_count},
+                     {"batch_reply_bytes_total", counters.batch_reply_bytes},
                      {"read_blocks_total", context_.store_resources.GetReadBlockCount()},
                      {"written_blocks_total", context_.store_resources.GetWrittenBlockCount()},
                      {"block_reads_total", context_.store_resources.read_count},

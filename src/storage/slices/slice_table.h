@@ -31,6 +31,10 @@ class SliceTable {
   // Thread-safe. Fails unless this node has a copy of the page's slice with the requested log, or, if
   // `waits_for_log`, gets that log soon. Parks.
   absl::StatusOr<BlockPointer> ReadPage(const GetPageRequest& request, bool waits_for_log) const;
+  // Thread-safe. Returns null if this node has no complete copy of the page's slice.
+  std::shared_ptr<PageService> FindPageService(VolumeId volume_id, page::PageId page_id) const {
+    return context_.services.FindService(volume_id, page_id);
+  }
 
  private:
   struct StoredSlices {

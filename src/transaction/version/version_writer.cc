@@ -290,13 +290,19 @@ void VersionWriter::UndoAborted(const UndoRecord& record, absl::FunctionRef<bool
 void VersionWriter::PurgeDeleted(TreeId tree, std::span<const std::string_view> keys, const Snapshot& horizon,
                                  PaceFunction pace) {
   // After a long snapshot the leaves are cold, and one read at a time would be slower than the writers are.
-  constexpr size_t kReadAheadCount = 32;
   size_t prefetched_count = 0;
-  for (size_t index = 0; index < keys.size(); io::YieldIfNeeded()) {
+  for (size_t index = 0, step_count = 0; index < keys.size(); ++step_count, io::YieldIfNeeded()) {
     // Keys that have shared a leaf with their predecessors need no descent of their own.
-    if (prefetched_count < index) prefetched_count = index + kReadAheadCount;
-    for (; prefetched_count < std::min(index + kReadAheadCount, keys.size()); ++prefetched_count)
-      btree::Tree(pool_, tree).PrefetchLeaf(keys[prefetched_count]);
+    constexpr size_t kSharedLeafSkipCount = 32;
+    if (prefetched_count < index) {
+      prefetched_count = std::min(index + kSharedLeafSkipCount, keys.size());
+    } else if (const size_t distance =
+                   std::min(pool_.GetMaxReadAheadCount(), kSharedLeafSkipCount + 2 * step_count);
+               prefetched_count <= index + distance / 2) {
+      const size_t count = std::min(index + distance, keys.size()) - prefetched_count;
+      btree::Tree(pool_, tree).ReadLeavesAhead(keys.subspan(prefetched_count, count));
+      prefetched_count += count;
+    }
     const size_t first_index = index;
     buffer::OverflowDisposal disposal(pool_);
     btree::EntryEditor editor(btree::Tree(pool_, tree), keys[index]);

@@ -1,59 +1,14 @@
 #include "volume/read/dedicated_reader.h"
 
-#include <algorithm>
-
 namespace tusker::volume {
-
-class DedicatedReader::Connection final : public ReadLink {
- public:
-  using ReadLink::ReadLink;
-
-  rpc::Channel* GetReadChannel() override {
-    return channel != nullptr && channel->IsReady() ? channel.get() : nullptr;
-  }
-  // The next SetTargets connects again.
-  void Disconnect() override {
-    if (channel != nullptr) std::exchange(channel, nullptr)->Close();
-  }
-
-  std::shared_ptr<rpc::Channel> channel;
-  bool is_new = true;  // Created by the latest SetTargets.
-};
 
 void DedicatedReader::SetTargets(ReadTargets targets) {
   GetLoop().Post(lifetime_.Guard([this, targets = std::move(targets)] { UpdateConnections(targets); }));
 }
 
 void DedicatedReader::UpdateConnections(const ReadTargets& targets) {
-  std::erase_if(connections_, [&](const std::shared_ptr<Connection>& connection) {
-    connection->is_new = false;
-    if (connection->target->is_trusted && std::ranges::count(targets, connection->target) > 0) return false;
-    connection->Disconnect();
-    return true;
-  });
-  for (const std::shared_ptr<ReadTarget>& target : targets) {
-    const auto has_target = [&](const auto& connection) { return connection->target == target; };
-    if (target->is_trusted && std::ranges::none_of(connections_, has_target))
-      connections_.push_back(std::make_shared<Connection>(target));
-  }
-  for (const std::shared_ptr<Connection>& connection : connections_) {
-    if (connection->channel != nullptr && !connection->channel->IsClosed()) continue;
-    connection->channel = rpc::Channel::Connect(
-        environment_,
-        environment_.network.ConnectPreferringLocal(GetLoop(), connection->target->member.address),
-        options_.cluster_key, {.on_ready = [this](rpc::Channel&) { UpdateConnectedFlag(); }});
-  }
-  reader_.SetLinks({connections_.begin(), connections_.end()});
-  UpdateConnectedFlag();
-}
-
-// Reads that started with the first connection would all go to one node, which lacks the others' cached
-// pages.
-void DedicatedReader::UpdateConnectedFlag() {
-  const auto is_ready = [](const auto& connection) { return connection->GetReadChannel() != nullptr; };
-  const auto is_pending = [&](const auto& connection) { return connection->is_new && !is_ready(connection); };
-  is_connected_ = std::ranges::any_of(connections_, is_ready) &&
-                  (is_connected_ || std::ranges::none_of(connections_, is_pending));
+  connections_.SetTargets(targets);
+  reader_.SetLinks(connections_.GetLinks());
 }
 
 void DedicatedReader::Close() {

@@ -2,10 +2,9 @@
 #pragma once
 
 #include "volume/read/page_reader.h"
+#include "volume/read/read_connections.h"
 
 namespace tusker::volume {
-
-using ReadTargets = std::vector<std::shared_ptr<ReadTarget>>;
 
 // Thread-safe, except where noted. The work runs on `environment.loop`.
 class DedicatedReader {
@@ -13,31 +12,24 @@ class DedicatedReader {
   // `fallback` takes the reads that no connection of this reader can serve.
   DedicatedReader(const io::Environment& environment, const QuorumVolumeOptions& options,
                   const storage::Epoch& epoch, uint64_t lineage_id, PageReader& fallback)
-      : environment_(environment),
-        options_(options),
-        reader_(environment, options, epoch, lineage_id, &fallback) {}
+      : loop_(environment.loop),
+        reader_(environment, options, epoch, lineage_id, &fallback),
+        connections_(environment, options) {}
 
-  io::EventLoop& GetLoop() const { return environment_.loop; }
+  io::EventLoop& GetLoop() const { return loop_; }
   PageReader& GetReader() { return reader_; }
-  // True once every connection has been established or has had an interval to try, and one of them works.
-  bool IsConnected() const { return is_connected_.load(std::memory_order_relaxed); }
-
-  // Opens the missing connections to the trusted nodes among `targets`, and closes those to other nodes.
+  // See ReadConnections for these two.
+  bool IsConnected() const { return connections_.IsConnected(); }
   void SetTargets(ReadTargets targets);
   // On the reader's loop.
   void Close();
 
  private:
-  class Connection;
-
   void UpdateConnections(const ReadTargets& targets);
-  void UpdateConnectedFlag();
 
-  const io::Environment environment_;
-  const QuorumVolumeOptions& options_;
+  io::EventLoop& loop_;
   PageReader reader_;
-  std::vector<std::shared_ptr<Connection>> connections_;
-  std::atomic<bool> is_connected_{false};
+  ReadConnections connections_;
   Lifetime lifetime_;
 };
 

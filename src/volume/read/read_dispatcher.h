@@ -1,9 +1,12 @@
-// Divides page reads between the commit connections and dedicated readers (journal/page-reads.md).
+// Divides page reads between the commit connections, dedicated readers and the bulk reader
+// (journal/page-reads.md).
 #pragma once
 
 #include <array>
 
+#include "volume/read/bulk_reader.h"
 #include "volume/read/dedicated_reader.h"
+#include "volume/read/slice_routing.h"
 
 namespace tusker::volume {
 
@@ -13,31 +16,28 @@ namespace tusker::volume {
 class ReadDispatcher {
  public:
   ReadDispatcher(const io::Environment& environment, const QuorumVolumeOptions& options,
-                 const storage::Epoch& epoch, uint64_t lineage_id, const std::atomic<page::Lsn>& commit_point)
-      : environment_(environment),
-        options_(options),
-        epoch_(epoch),
-        lineage_id_(lineage_id),
-        commit_point_(commit_point),
-        shared_reader_(environment, options, epoch, lineage_id, nullptr) {}
+                 const storage::Epoch& epoch, uint64_t lineage_id,
+                 const std::atomic<page::Lsn>& commit_point);
 
-  // Thread-safe. See Volume::ReadPage.
+  // These three are thread-safe. See Volume.
   void ReadPage(page::PageId page_id, page::Lsn min_lsn, Volume::ReadCallback callback);
+  void ReadPagesInBulk(std::vector<Volume::PageRead> reads) {
+    bulk_reader_.ReadPages({epoch_, lineage_id_, &commit_point_}, std::move(reads));
+  }
+  int64_t GetBulkWindowPageCount() const { return bulk_reader_.GetWindowPageCount(); }
 
   // The rest is for the volume's loop.
   void SetCommitLinks(ReadLinks links);
   // Once the slices serve, dedicated readers connect to their members instead of the log members.
   void SetSliceMap(const storage::SliceMap& map);
+  const SliceRouting& GetSliceRouting() const { return slice_routing_; }
   // Fails every read, present and future. Those of dedicated readers fail a little later.
   void StartClose();
   // Parks until no other loop uses this object.
   void FinishClose();
 
  private:
-  static constexpr int kMaxReaderCount = 4;
-
-  void StartInterval();
-  void FinishInterval();
+  const ReadTargets& GetPageTargets() const { return slice_targets_.empty() ? targets_ : slice_targets_; }
   void SetReaderCount(int reader_count);
   void EstimateSliceRoundTrips();
 
@@ -48,16 +48,14 @@ class ReadDispatcher {
   const std::atomic<page::Lsn>& commit_point_;
   PageReader shared_reader_;
   ReadTargets targets_;
+  SliceRouting slice_routing_;
   ReadTargets slice_targets_;
   // An element is set before `active_count_` includes it, and is never reset.
-  std::array<std::unique_ptr<DedicatedReader>, kMaxReaderCount> readers_;
+  std::array<std::unique_ptr<DedicatedReader>, ReaderScaler::kMaxReaderCount> readers_;
   std::atomic<int> active_count_{0};
-  int64_t interval_start_ns_ = 0;
-  int64_t last_needed_ns_ = 0;  // When the rate last required `active_count_` readers.
-  io::TimerId timer_;
-  Lifetime lifetime_;
-
-  alignas(64) std::atomic<int64_t> interval_read_count_{0};
+  bool is_closed_ = false;
+  ReaderScaler scaler_;
+  BulkReader bulk_reader_;
 };
 
 }  // namespace tusker::volume

@@ -55,10 +55,14 @@ class ReadLink {
   virtual void Disconnect() = 0;
 
   const std::shared_ptr<ReadTarget> target;
-  int read_in_flight_count = 0;
+  int read_in_flight_count = 0;       // In pages.
   int64_t read_progress_time_ns = 0;  // Of the last reply, or of a request to an unloaded node.
+  // A BatchReader avoids the node while a batch is late, and for a while after it has refused one.
+  int late_batch_count = 0;
+  int64_t refusal_end_ns = 0;
 };
 
+using ReadTargets = std::vector<std::shared_ptr<ReadTarget>>;
 using ReadLinks = std::vector<std::shared_ptr<ReadLink>>;
 
 }  // namespace tusker::volume

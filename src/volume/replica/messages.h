@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "storage_protocol/log_format.h"
+#include "volume/read/slice_routing.h"
 
 namespace tusker::volume {
 
@@ -24,7 +25,8 @@ struct LogPosition {
   storage::History history;  // Ends with the writer's epoch.
   storage::Lsn commit_point = 0;
   std::vector<storage::Member> nodes;  // Those that are trusted and current, the longest log first.
-  TUSKER_FIELDS(lineage_id, history, commit_point, nodes)
+  SliceRouting slices;
+  TUSKER_FIELDS(lineage_id, history, commit_point, nodes, slices)
 };
 
 // Writer to replica. A replica that reads too slowly gets gaps, which it fills from the storage nodes.

@@ -15,8 +15,11 @@ constexpr int64_t kAssumedCrossZoneRoundTripNs = kMillisecond;
 }  // namespace
 
 ReplicaPageReader::ReplicaPageReader(const io::Environment& environment, const QuorumVolumeOptions& options,
-                                     const LogPosition& position, page::Lsn applied_lsn)
+                                     BulkReader& bulk_reader, const LogPosition& position,
+                                     page::Lsn applied_lsn)
     : options_(options),
+      bulk_reader_(bulk_reader),
+      identity_{position.history.back().epoch, position.lineage_id},
       applied_lsn_(applied_lsn),
       unroutable_reads_(environment, options, position.history.back().epoch, position.lineage_id, nullptr),
       reader_(environment, options, position.history.back().epoch, position.lineage_id, unroutable_reads_) {}
@@ -28,7 +31,9 @@ ReplicaPageReader::~ReplicaPageReader() {
   unroutable_reads_.Close();
 }
 
-void ReplicaPageReader::SetNodes(const std::vector<storage::Member>& nodes) {
+void ReplicaPageReader::SetNodes(const LogPosition& position) {
+  const std::vector<storage::Member>& nodes = position.nodes;
+  slice_targets_ = MakeSliceTargets(position.slices, slice_targets_);
   std::erase_if(targets_, [&](const auto& target) { return std::ranges::count(nodes, target->member) == 0; });
   for (const storage::Member& node : nodes) {
     if (std::ranges::count(targets_, node, &ReadTarget::member) > 0) continue;
@@ -40,11 +45,44 @@ void ReplicaPageReader::SetNodes(const std::vector<storage::Member>& nodes) {
   reader_.SetTargets(targets_);
 }
 
-void ReplicaPageReader::ReadPage(page::PageId page_id, Volume::ReadCallback callback) {
+ReplicaPageReader::Reads::key_type ReplicaPageReader::AddRead(page::PageId page_id,
+                                                              Volume::ReadCallback callback) {
   const Reads::key_type key(page_id, ++read_count_);
   reads_[key].callback = std::move(callback);
-  reader_.GetReader().Submit({page_id, IsMutationEnabled("replica_reads_old_page") ? 0 : applied_lsn_,
-                              std::bind_front(&ReplicaPageReader::HandleReply, this, key)});
+  return key;
+}
+
+page::Lsn ReplicaPageReader::GetMinLsn() const {
+  return IsMutationEnabled("replica_reads_old_page") ? 0 : applied_lsn_;
+}
+
+void ReplicaPageReader::ReadPage(page::PageId page_id, Volume::ReadCallback callback) {
+  StartSingleRead(AddRead(page_id, std::move(callback)));
+}
+
+void ReplicaPageReader::StartSingleRead(const Reads::key_type& key) {
+  const auto handle_reply = [this, key](const absl::StatusOr<std::string_view>& reply) {
+    if (reply.ok()) return HandleImage(key, std::string(*reply));
+    if (const auto entry = reads_.find(key); entry != reads_.end()) FinishRead(entry, reply.status());
+  };
+  reader_.GetReader().Submit({key.first, GetMinLsn(), handle_reply});
+}
+
+void ReplicaPageReader::ReadPagesInBulk(std::vector<Volume::PageRead> reads) {
+  for (Volume::PageRead& read : reads) {
+    auto finish =
+        lifetime_.Guard([this, key = AddRead(read.page_id, std::move(read.callback))](std::string image) {
+          image.empty() ? StartSingleRead(key) : HandleImage(key, std::move(image));
+        });
+    read.min_lsn = GetMinLsn();
+    read.callback = [&loop = reader_.GetLoop(),
+                     finish = std::move(finish)](const absl::StatusOr<std::string_view>& reply) mutable {
+      loop.Post([finish = std::move(finish), image = std::string(reply.value_or(""))]() mutable {
+        finish(std::move(image));
+      });
+    };
+  }
+  bulk_reader_.ReadPages(identity_, std::move(reads));
 }
 
 void ReplicaPageReader::RecordRedo(std::string_view redo, page::Lsn end_lsn) {
@@ -67,12 +105,10 @@ void ReplicaPageReader::RecordRedo(std::string_view redo, page::Lsn end_lsn) {
   }
 }
 
-void ReplicaPageReader::HandleReply(const Reads::key_type& key,
-                                    const absl::StatusOr<std::string_view>& reply) {
+void ReplicaPageReader::HandleImage(const Reads::key_type& key, std::string received_image) {
   const auto entry = reads_.find(key);
   if (entry == reads_.end()) return;
-  if (!reply.ok()) return FinishRead(entry, reply.status());
-  std::string& image = entry->second.image = *reply;
+  std::string& image = entry->second.image = std::move(received_image);
   for (const QueuedRecord& record : std::exchange(entry->second.records, {})) {
     if (record.lsn <= page::GetPageLsn(image.data())) continue;
     CountRarePath("replica_page_was_behind");

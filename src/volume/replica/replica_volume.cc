@@ -19,7 +19,10 @@ constexpr int64_t kFetchBytes = 512 * kKiB;
 ReplicaVolume::ReplicaVolume(const io::Environment& environment, QuorumVolumeOptions options)
     : environment_(environment),
       options_(std::move(options)),
-      storage_nodes_(environment, options_.cluster_key) {
+      storage_nodes_(environment, options_.cluster_key),
+      bulk_reader_(
+          environment, options_, [this] { return reader_ ? reader_->GetPageTargets() : ReadTargets(); },
+          [](PageRead read) { read.callback(absl::UnavailableError("no batch has delivered the page")); }) {
   options_.commit_timeout_ns = options_.node_timeout_ns / 4;
 }
 
@@ -34,6 +37,7 @@ void ReplicaVolume::StopFollowing() {
   is_following_ = false;
   Disconnect();
   reader_.reset();
+  bulk_reader_.StartClose();
 }
 
 void ReplicaVolume::CatchUpForPromotion(const LogPosition& successor) {
@@ -95,8 +99,8 @@ void ReplicaVolume::HandleMessage(const rpc::Message& message) {
       return Disconnect();
     has_writer_answered_ = true;
     AdoptPosition(*position);
-    if (!reader_) reader_.emplace(environment_, options_, position_, GetCommitPoint());
-    reader_->SetNodes(position_.nodes);
+    if (!reader_) reader_.emplace(environment_, options_, bulk_reader_, position_, GetCommitPoint());
+    reader_->SetNodes(position_);
   } else if (message.type == CommittedFrame::kType) {
     const auto log = Decode<CommittedFrame>(message.payload);
     if (!log || !has_writer_answered_) return Disconnect();
@@ -192,6 +196,15 @@ void ReplicaVolume::ReadPage(page::PageId page_id, page::Lsn /*min_lsn*/, ReadCa
   };
   if (io::EventLoop::GetCurrent() == &environment_.loop) return start_read();
   environment_.loop.Post(std::move(start_read));
+}
+
+void ReplicaVolume::ReadPagesInBulk(std::vector<PageRead> reads) {
+  auto start_reads = [this, page_reads = std::move(reads)]() mutable {
+    reader_ ? reader_->ReadPagesInBulk(std::move(page_reads))
+            : Volume::ReadPagesInBulk(std::move(page_reads));
+  };
+  if (io::EventLoop::GetCurrent() == &environment_.loop) return start_reads();
+  environment_.loop.Post(std::move(start_reads));
 }
 
 bool ReplicaVolume::WaitForCommitPoint(page::Lsn lsn, int64_t deadline_ns) {

@@ -53,6 +53,8 @@ class ReplicaVolume final : public Volume {
 
   // The page is as of the applied LSN, whatever `min_lsn` is. Fails after a quarter of node_timeout_ns.
   void ReadPage(page::PageId page_id, page::Lsn min_lsn, ReadCallback callback) override;
+  void ReadPagesInBulk(std::vector<PageRead> reads) override;
+  int64_t GetBulkWindowPageCount() const override { return bulk_reader_.GetWindowPageCount(); }
   bool WaitForCommitPoint(page::Lsn lsn, int64_t deadline_ns) override;
   bool HasLogSpace() const override { return false; }
   void WaitForLogSpace() override;
@@ -88,7 +90,8 @@ class ReplicaVolume final : public Volume {
   rpc::ChannelPool storage_nodes_;
   ReplicaCache* cache_ = nullptr;
   std::function<void()> on_disconnection_;
-  LogPosition position_;  // Its history is empty until a writer has answered.
+  LogPosition position_;    // Its history is empty until a writer has answered.
+  BulkReader bulk_reader_;  // Its threads outlive each `reader_`.
   std::optional<ReplicaPageReader> reader_;
   bool is_following_ = false;
   std::shared_ptr<rpc::Channel> writer_;

@@ -54,17 +54,36 @@ bool PageWorkload::Commit(Volume& volume, size_t count, int64_t timeout_ns) {
   return volume.WaitForCommitPoint(lsn, io::GetMonotonicNs() + timeout_ns);
 }
 
+std::string PageWorkload::DescribeMismatch(size_t index, absl::StatusOr<std::string> image) const {
+  if (!image.ok()) return fmt::format("page {}: {}", GetPageId(index), image.status().ToString());
+  Store<uint32_t>(image->data() + page::kChecksumOffset, 0);
+  if (*image == pages_[index]) return {};
+  return fmt::format("page {} differs: it is at LSN {}, and LSN {} is expected", GetPageId(index),
+                     page::GetPageLsn(image->data()), page::GetPageLsn(pages_[index].data()));
+}
+
 std::string PageWorkload::FindMismatch(Volume& volume) const {
+  std::string mismatch;
+  for (size_t index = 0; index < pages_.size() && mismatch.empty(); ++index)
+    mismatch = DescribeMismatch(index, ReadPageAndWait(volume, GetPageId(index), volume.GetCommitPoint()));
+  return mismatch;
+}
+
+std::string PageWorkload::FindMismatchInBulk(Volume& volume) const {
+  std::vector<std::string> mismatches(pages_.size());
+  std::atomic<size_t> pending_count = pages_.size();
+  io::Event finished;
+  std::vector<Volume::PageRead> reads;
   for (size_t index = 0; index < pages_.size(); ++index) {
-    absl::StatusOr<std::string> image = ReadPageAndWait(volume, GetPageId(index), volume.GetCommitPoint());
-    if (!image.ok()) return fmt::format("page {}: {}", GetPageId(index), image.status().ToString());
-    Store<uint32_t>(image->data() + page::kChecksumOffset, 0);
-    if (*image != pages_[index]) {
-      return fmt::format("page {} differs: it is at LSN {}, and LSN {} is expected", GetPageId(index),
-                         page::GetPageLsn(image->data()), page::GetPageLsn(pages_[index].data()));
-    }
+    reads.push_back(
+        {GetPageId(index), volume.GetCommitPoint(), [&, index](absl::StatusOr<std::string_view> image) {
+           mismatches[index] = DescribeMismatch(index, absl::StatusOr<std::string>(image));
+           if (--pending_count == 0) finished.Set();
+         }});
   }
-  return {};
+  volume.ReadPagesInBulk(std::move(reads));
+  finished.Wait();
+  return std::ranges::max(mismatches);
 }
 
 }  // namespace tusker::volume

@@ -24,8 +24,11 @@ class PageWorkload {
   bool Commit(Volume& volume, size_t count, int64_t timeout_ns);
   // Returns a description of the first page that differs from the model, or nothing.
   std::string FindMismatch(Volume& volume) const;
+  // The same, with one bulk read.
+  std::string FindMismatchInBulk(Volume& volume) const;
 
  private:
+  std::string DescribeMismatch(size_t index, absl::StatusOr<std::string> image) const;
   page::PageId GetPageId(size_t index) const { return 1 + index * stride_; }
 
   std::mt19937_64 generator_;

@@ -106,4 +106,4 @@ def test_read_scaling(start_cluster):
 
 def test_warming(cluster):
     figures = run_benchmark(cluster, "growth", "--variant", "warming", "--rate", 100, "--sessions", 4)
-    assert figures["warming_seconds"] > 0 and figures["hit_percent_after_warming"] > 95
+    assert all(figures[f"{name}.mib_per_second"] > 0 for name in ("prewarm", "scan", "hot_page_list"))
