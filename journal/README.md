@@ -26,6 +26,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 
 ## Transactions
 
+- [Migrating an earlier catalog once](catalog-migration.md)
 - [Versions, undo and recovery](versions-and-undo.md)
 - [What a transaction learns outside its queries](caught-errors.md)
 - [Lock stamps](lock-stamps.md)

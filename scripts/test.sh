@@ -42,16 +42,16 @@ restrict_to_batch_cpus() {
   taskset --pid --cpu-list "$cpus" "$BASHPID" >/dev/null
 }
 
-# Passes are valid for one day, and for one set of installed packages, earlier releases and settings.
+# Passes are valid for one day, and for one set of installed packages, previous programs and settings.
 select_pass_cache() {
   [[ ! -v TUSKER_PASS_CACHE ]] && git rev-parse --git-dir >/dev/null 2>&1 || return 0
-  local digest variable
+  local digest
   digest=$({
     date --utc +%F; uname -a; nproc; id -u; grep MemTotal /proc/meminfo; stat -f -c %T "$cluster_directory"
     dpkg-query -W; "$python" -m pip list; node --version; ruby --version; cat scripts/*.sh setup.cfg
     env | grep -E '^(TUSKER_|PG|PYTHON|PYTEST|[A-Z]+SAN_OPTIONS|LANG|LC_|TZ)' | sort
     ls build/clients/*/conda-meta; cat build/{node,clients/node}/node_modules/.package-lock.json
-    for variable in "${!earlier_releases[@]}"; do sha256sum "${!variable:-}"/tusker*; done
+    sha256sum "$previous_directory"/tusker*
   } 2>/dev/null | sha256sum) || true
   export TUSKER_PASS_CACHE=$cache_directory/passes/${digest%% *}
   mkdir -p "$TUSKER_PASS_CACHE"
@@ -79,29 +79,20 @@ install_node_driver() {
   fi
 }
 
-# tests/upgrade starts from these, if the history has their commits.
-declare -A earlier_releases=([TUSKER_FORMAT_2_BIN_DIR]=ce991b7 [TUSKER_OLD_BIN_DIR]=c96bea4
-  [TUSKER_FORMAT_3_BIN_DIR]=3571bf99
-  [TUSKER_PREVIOUS_BIN_DIR]=$(sed -n 's/^PREVIOUS_COMMIT = "\(\w*\)".*/\1/p' tests/support/releases.py))
-missing_commits=()
-for variable in "${!earlier_releases[@]}"; do
-  commit=${earlier_releases[$variable]}
-  if [[ -v $variable ]] || ! git cat-file -e "$commit" 2>/dev/null; then continue; fi
-  export "$variable=$cache_directory/releases/$commit"
-  [[ -f ${!variable}/complete ]] || missing_commits+=("$commit")
-done
+previous_commit=$(sed -n 's/^PREVIOUS_COMMIT = "\(\w*\)".*/\1/p' tests/support/releases.py)
+previous_directory=${TUSKER_PREVIOUS_BIN_DIR:-$cache_directory/releases/$previous_commit}
 
-build_earlier_releases() {
-  local commit
-  for commit in "${missing_commits[@]}"; do
-    local directory=$cache_directory/releases/$commit source_directory=$PWD/build/release-$commit
-    mkdir -p "$source_directory" "$directory"
-    git archive "$commit" | tar -x -C "$source_directory"
-    (cd "$source_directory" && build_variant release programs -DTUSKER_BUILD_TESTS=OFF)
-    cp "$source_directory"/build/release/bin/tusker* "$directory"
-    touch "$directory/complete"
-    rm -rf "$source_directory"
-  done
+# tests/upgrade starts from it, if the history has its commit.
+build_previous_release() {
+  [[ ! -v TUSKER_PREVIOUS_BIN_DIR && ! -f $previous_directory/complete ]] || return 0
+  git cat-file -e "$previous_commit" 2>/dev/null || return 0
+  local source_directory=$PWD/build/release-$previous_commit
+  mkdir -p "$source_directory" "$previous_directory"
+  git archive "$previous_commit" | tar -x -C "$source_directory"
+  (cd "$source_directory" && build_variant release programs -DTUSKER_BUILD_TESTS=OFF)
+  cp "$source_directory"/build/release/bin/tusker* "$previous_directory"
+  touch "$previous_directory/complete"
+  rm -rf "$source_directory"
 }
 
 install_clients() {
@@ -203,7 +194,7 @@ install_packages build package test
 mkdir -p "$cache_directory"
 rm -rf build/logs/failures
 if [[ " ${stages[*]} " == *" release "* ]]; then
-  TUSKER_BUILD_COUNT=2 run_steps_concurrently build_release build_earlier_releases install_clients
+  TUSKER_BUILD_COUNT=2 run_steps_concurrently build_release build_previous_release install_clients
   run_steps_concurrently run_timing_tests
 fi
 select_pass_cache

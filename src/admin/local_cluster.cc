@@ -14,7 +14,6 @@
 #include <set>
 
 #include "admin/files.h"
-#include "admin/journal_rescue.h"
 #include "admin/process_info.h"
 #include "control/assignment.h"
 #include "control/state_file.h"
@@ -310,7 +309,6 @@ void LocalCluster::StopNode(const LocalNode& node) {
     const int64_t deadline_ns = io::GetMonotonicNs() + kAgentExitTimeoutNs;
     while (GetPid(node) == pid && io::GetMonotonicNs() < deadline_ns) io::SleepFor(kMillisecond);
   }
-  if (node.role == "storage") RescueUnlinkedSegments(GetPid(node), node.data_directory + "/journal");
   KillAndWait({GetPid(node)});
   if (node.role != "agent") return;
   // A compute that has just been started may not hold its lock yet.

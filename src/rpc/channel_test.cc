@@ -116,7 +116,7 @@ TEST(HostNameTest, ChannelToLocalhostAnswersCallsAndPings) {
     const auto channel =
         Channel::Connect(environment, "localhost" + address.substr(address.find(':')), kKey, {});
     ASSERT_TRUE(channel->Call(Echo{"first"}, 60 * kSecond).ok());
-    EXPECT_EQ(channel->GetPeerVersion(), 5);
+    EXPECT_EQ(channel->GetPeerVersion(), 6);
     channel->SendPing();
     EXPECT_TRUE(channel->HasUnansweredPing());
     ASSERT_TRUE(channel->Call(Echo{"second"}, 60 * kSecond).ok());

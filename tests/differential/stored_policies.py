@@ -52,12 +52,13 @@ class StoredPolicies:
                 f"WHERE {alias}.id = {self.random.choice(references)} + 1 "
                 f"AND {self.draw_condition(inner, depth + 1)})")
 
-    def run_on_both(self, subject: Connection, statement: str) -> None:
+    def run_on_both(self, subject: Connection | None, statement: str) -> None:
         self.history.append(statement)
         sqlstate = run_statement(self.reference, statement)
-        assert run_statement(subject, statement) == sqlstate, ";\n".join(self.history)
+        assert subject is None or run_statement(subject, statement) == sqlstate, ";\n".join(self.history)
 
-    def create(self, subject: Connection) -> None:
+    def create(self, subject: Connection | None) -> None:
+        """Without `subject`, only on the reference."""
         self.run_on_both(subject, f"{SETUP}; CREATE ROLE {self.role_name}")
         for number in range(POLICY_COUNT):
             table = self.random.choice(list(TABLE_COLUMNS))

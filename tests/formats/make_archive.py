@@ -42,8 +42,13 @@ def read_script(version: int) -> str:
     return "".join((DIRECTORY / f"format_{number}.sql").read_text() for number in range(1, version + 1))
 
 
+def create_archived_database(cluster: Cluster, name: str) -> str:
+    """Returns the URL of a database whose stored archive does not expire for ten years."""
+    return cluster.run("db", "create", name, "--archive-retention", "3650d").stdout.strip()
+
+
 def pack_cluster(cluster: Cluster, archive: Path) -> None:
-    command = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -9"]
+    command = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -6"]
     command += [f"--exclude={pattern}" for pattern in EXCLUDED_FILES]
     subprocess.run([*command, "-cf", str(archive), "."], cwd=cluster.data_directory, check=True)
 

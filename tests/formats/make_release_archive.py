@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psycopg
 
-from formats.make_archive import DIRECTORY, pack_cluster
+from formats.make_archive import DIRECTORY, create_archived_database, pack_cluster
 from support.clients import run_psql
 from support.cluster import Cluster, wait_until
 from support.ports import PortBlock
@@ -44,7 +44,7 @@ def has_current_slices(cluster: Cluster) -> bool:
 
 def make_archive(variant: str, flags: list[str]) -> None:
     with Cluster("--gateways=1", *flags, ports=PortBlock(GUARD_PORT, GUARD_PORT)) as cluster:
-        url = cluster.create_database("tickets", min_units=1, max_units=4)
+        url = create_archived_database(cluster, "tickets")
         run_psql(url, "CREATE TABLE early AS SELECT generate_series(1, 1000) AS id")
         cluster.run("db", "clone", "tickets", "clone")
         run_psql(url, read_script(variant) + ACCESS_SCRIPT)

@@ -1,8 +1,5 @@
 """A definition of an earlier release keeps its meaning, or is refused if that meaning was not stored."""
 
-import contextlib
-from concurrent.futures import ThreadPoolExecutor
-
 import psycopg
 import pytest
 from psycopg.errors import InvalidObjectDefinition, ObjectNotInPrerequisiteState, UniqueViolation
@@ -108,65 +105,32 @@ def test_nullif_keeps_its_stored_type(upgraded_cluster, url, postgresql):
 @pytest.mark.parametrize("statement", [
     "INSERT INTO member VALUES (3, 'mile')",
     "INSERT INTO member VALUES (2, '') ON CONFLICT (id) DO UPDATE SET login = 'mile'",
+    "INSERT INTO member VALUES (3, 'mile') ON CONFLICT (get_key(login)) DO UPDATE SET note = ''",
     "UPDATE member SET login = 'mile' WHERE id = 2",
-    "DO $$BEGIN INSERT INTO member VALUES (3, 'zoe'); INSERT INTO member VALUES (4, 'mile'); END$$",
     "UPDATE account SET login = 'mile' WHERE login = 'zoe'",
 ])
-def test_first_write_compares_current_keys(connection, statement):
-    with pytest.raises(UniqueViolation), connection.transaction(force_rollback=True):
+def test_a_unique_index_that_could_not_be_rebuilt_takes_no_entry(connection, statement):
+    with pytest.raises(ObjectNotInPrerequisiteState, match="Run REINDEX"):
         connection.execute(statement)
-
-
-def test_first_copy_and_upsert_compare_current_keys(connection):
     with pytest.raises(UniqueViolation), connection.transaction(force_rollback=True):
+        connection.execute("REINDEX TABLE member; REINDEX TABLE profile")
+        connection.execute(statement.replace("DO UPDATE SET note = ''", "DO UPDATE SET id = 2"))
+
+
+def test_such_an_index_refuses_a_copy_but_not_other_changes(connection):
+    with pytest.raises(ObjectNotInPrerequisiteState, match="Run REINDEX"):
         with connection.cursor().copy("COPY member (id, login) FROM STDIN") as copy:
             copy.write_row((3, "mile"))
     with connection.transaction(force_rollback=True):
-        assert connection.execute("""INSERT INTO member VALUES (3, 'mile')
-            ON CONFLICT (get_key(login)) DO UPDATE SET note = '' RETURNING id""").fetchall() == [(1,)]
-
-
-def test_delete_follows_the_rebuild_by_its_trigger(connection):
-    with connection.transaction(force_rollback=True):
-        connection.execute("""
-            CREATE FUNCTION add_successor() RETURNS trigger LANGUAGE plpgsql AS
-              $$BEGIN INSERT INTO member VALUES (OLD.id + 10, OLD.id::text); RETURN OLD; END$$;
-            CREATE TRIGGER add_successor BEFORE DELETE ON member
-              FOR EACH ROW EXECUTE FUNCTION add_successor();
-            DELETE FROM member;
-            INSERT INTO member VALUES (1, 'mile'), (2, 'anna')""")
-        assert connection.execute("SELECT count(*) FROM member").fetchone() == (4,)
-
-
-def test_writer_with_other_settings_does_not_rebuild(connection):
-    connection.execute("SET shop.salt = '?'")
-    with pytest.raises(ObjectNotInPrerequisiteState, match="other settings"):
-        connection.execute("INSERT INTO member VALUES (3, 'zoe')")
-    assert connection.execute("UPDATE member SET note = 'has the same key' WHERE id = 1").rowcount == 1
+        assert connection.execute("UPDATE member SET note = 'has the same key' WHERE id = 1").rowcount == 1
+        assert connection.execute("DELETE FROM member").rowcount == 2
 
 
 def test_stored_duplicates_can_be_deleted(connection):
-    with pytest.raises(ObjectNotInPrerequisiteState, match="is duplicated"):
-        connection.execute("INSERT INTO guest VALUES ('Ömile')")
-    connection.execute("DELETE FROM guest WHERE login = 'mile'; INSERT INTO guest VALUES ('zoe')")
+    with pytest.raises(UniqueViolation, match="is duplicated"):
+        connection.execute("REINDEX TABLE guest")
+    connection.execute("DELETE FROM guest WHERE login = 'mile'; REINDEX TABLE guest")
+    connection.execute("INSERT INTO guest VALUES ('zoe')")
     with pytest.raises(UniqueViolation):
         connection.execute("INSERT INTO guest VALUES ('Ömile')")
     assert_table_is_consistent(connection, "guest")
-
-
-def test_concurrent_writers_wait_for_one_rebuild(url, connection):
-    statements = ["INSERT INTO buyer VALUES (4, 'mile')", "DELETE FROM buyer WHERE id = 2",
-                  "INSERT INTO buyer VALUES (5, 'max')"]
-    with ThreadPoolExecutor(len(statements)) as pool, contextlib.ExitStack() as stack:
-        *waiters, first = [stack.enter_context(psycopg.connect(url, autocommit=True, options=WRITER_OPTIONS))
-                           for _ in range(len(statements) + 1)]
-        with first.transaction():
-            first.execute("INSERT INTO buyer VALUES (3, 'zoe')")
-            results = [pool.submit(waiter.execute, text) for waiter, text in zip(waiters, statements)]
-            query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
-            wait_until(lambda: connection.execute(query).fetchone() == (len(statements),))
-            assert connection.execute("SELECT count(*) FROM buyer").fetchone() == (2,)
-        assert isinstance(results[0].exception(), UniqueViolation)
-        assert [result.result().rowcount for result in results[1:]] == [1, 1]
-    assert connection.execute("SELECT id FROM buyer ORDER BY id").fetchall() == [(1,), (3,), (5,)]
-    assert_table_is_consistent(connection, "buyer")

@@ -22,46 +22,30 @@ def check_duplicate_is_refused(connection: psycopg.Connection, table: str) -> No
         connection.execute(f"INSERT INTO {table} SELECT * FROM {table} WHERE id = 500")
 
 
-def check_kept_index(connection: psycopg.Connection, table: str, condition: str, expected_id: int) -> None:
-    wait_until(lambda: is_index_used(connection, table, condition, expected_id))
-    assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []
-
-
-def check_index_with_nested_collation(connection: psycopg.Connection, table: str, function: str) -> None:
-    condition = f"{function}(login) = 'Émile'"
-    # The transaction's lock delays the rebuild.
-    with connection.transaction():
-        connection.execute(f"LOCK TABLE {table} IN ROW EXCLUSIVE MODE")
-        check_duplicate_is_refused(connection, table)
-        connection.execute(f"INSERT INTO {table} VALUES (501, 'Öz')")
-        assert not is_index_used(connection, table, condition, 500)
-    wait_until(lambda: is_index_used(connection, table, condition, 500))
-    check_duplicate_is_refused(connection, table)
-    assert is_index_used(connection, table, f"{function}(login) = 'Öz'", 501)
-    assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []
-
-
-def check_unverifiable_index(connection: psycopg.Connection) -> None:
-    condition = "add_salt(login) = 'Émile!'"
-    assert not is_index_used(connection, "guest", condition, 500)
-    check_duplicate_is_refused(connection, "guest")
-    connection.execute("REINDEX INDEX guest_key")
-    assert is_index_used(connection, "guest", condition, 500)
-
-
-def test_indexes_keep_their_callers_settings() -> None:
+def test_indexes_that_depend_on_their_callers_settings_wait_for_reindex() -> None:
+    conditions = {
+        "visit": ("get_day(visited_at) = '2020-01-08'", 7),
+        "early_visit": ("get_day(visited_at) <= '2020-01-08' AND get_day(visited_at) = '2020-01-08'", 7),
+        "account": ("get_key(login) = 'émile'", 500),
+        "buyer": ("get_name_key(login) = 'émile'", 500),
+        "seller": ("get_variable_key(login) = 'Émile'", 500),
+        "guest": ("add_salt(login) = 'Émile!'", 500),
+        "member": ("get_word_key(login) = 'mile'", 500),
+    }
     with Cluster(ports=reserve_ports(), archive=CALLER_SETTINGS_ARCHIVE) as cluster:
         url = cluster.run("db", "url", DATABASE_NAME).stdout.strip()
         with psycopg.connect(url, autocommit=True) as connection:
             connection.execute(CALLER_SETTINGS + "; SET enable_seqscan = off")
-            assert not is_index_used(connection, "guest", "add_salt(login) = 'Émile!'", 500)
-            check_kept_index(connection, "visit", "get_day(visited_at) = '2020-01-08'", 7)
-            condition = "get_day(visited_at) <= '2020-01-08' AND get_day(visited_at) = '2020-01-08'"
-            check_kept_index(connection, "early_visit", condition, 7)
-            check_kept_index(connection, "account", "get_key(login) = 'émile'", 500)
-            check_kept_index(connection, "buyer", "get_name_key(login) = 'émile'", 500)
-            check_index_with_nested_collation(connection, "seller", "get_variable_key")
-            check_unverifiable_index(connection)
+            for table, (condition, expected_id) in conditions.items():
+                assert not is_index_used(connection, table, condition, expected_id)
+                if table != "early_visit":  # Its index is not unique.
+                    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="Run REINDEX"):
+                        connection.execute(f"INSERT INTO {table} SELECT * FROM {table} WHERE id = 500")
+                connection.execute(f"REINDEX TABLE {table}")
+                assert is_index_used(connection, table, condition, expected_id)
+                assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []
+            with pytest.raises(psycopg.errors.UniqueViolation):
+                connection.execute("INSERT INTO member VALUES (501, 'mile')")
 
 
 def check_rebuilt_index(connection: psycopg.Connection, table: str, condition: str) -> None:
@@ -86,14 +70,3 @@ def test_indexes_with_name_constants_or_record_fields_are_rebuilt() -> None:
                 check_duplicate_is_refused(connection, table)
             for table, condition in conditions.items():
                 check_rebuilt_index(connection, table, condition)
-
-
-def test_keys_that_only_the_new_collation_makes_equal_are_refused():
-    with Cluster(ports=reserve_ports(), archive=CALLER_SETTINGS_ARCHIVE) as cluster:
-        with psycopg.connect(cluster.run("db", "url", DATABASE_NAME).stdout.strip()) as connection:
-            # The compute's own rebuild needs this search path, and then waits for the transaction.
-            connection.execute("SET search_path = util, public; LOCK TABLE member IN ROW EXCLUSIVE MODE")
-            with pytest.raises(psycopg.errors.UniqueViolation), connection.transaction():
-                connection.execute("INSERT INTO member VALUES (501, 'mile')")
-            rows = connection.execute("SELECT id FROM member WHERE get_word_key(login) = 'mile'").fetchall()
-            assert rows == [(500,)]

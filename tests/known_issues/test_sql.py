@@ -1,21 +1,15 @@
 """Open bugs of SQL statements and transactions."""
 
 import concurrent.futures
-import os
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from support.cluster import BIN_DIRECTORY, Cluster, wait_until
+from formats.recorded_clusters import FORMAT_2_RELEASE, FORMAT_3_RELEASE, open_upgraded_database
+from support.cluster import wait_until
 from support.known_issues import check_known_issue, expect_known_issue
-from upgrade.restart import open_upgraded_database
-from upgrade.test_earlier_releases import FORMAT_2_DIRECTORY, FORMAT_3_DIRECTORY
 
-needs_ce991b7 = pytest.mark.skipif("TUSKER_FORMAT_2_BIN_DIR" not in os.environ,
-                                   reason="TUSKER_FORMAT_2_BIN_DIR does not name ce991b7")
-needs_3571bf99 = pytest.mark.skipif("TUSKER_FORMAT_3_BIN_DIR" not in os.environ,
-                                    reason="TUSKER_FORMAT_3_BIN_DIR does not name 3571bf99")
 COUNTER = "CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)"
 INCREMENT = "UPDATE counter SET n = n + 1"
 
@@ -192,7 +186,6 @@ def test_lock_that_nobody_has_taken_keeps_the_snapshot(connection, other):
     check_outcome(get_outcome(connection, "SELECT id FROM seat WHERE id = 0 FOR UPDATE"), 0, "40001")
 
 
-@needs_ce991b7
 @expect_known_issue("an SQL-standard body of ce991b7 uses its caller's search path")
 def test_earlier_standard_body_keeps_its_table():
     def prepare(connection):
@@ -201,12 +194,11 @@ def test_earlier_standard_body_keeps_its_table():
             CREATE TABLE archive.seat AS SELECT 2 AS id;
             CREATE FUNCTION get_seat() RETURNS int RETURN (SELECT id FROM seat)""")
 
-    with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
+    with open_upgraded_database(FORMAT_2_RELEASE, prepare) as connection:
         connection.execute("SET search_path = archive, public")
         check_outcome(get_outcome(connection, "SELECT get_seat()"), 1, 2)
 
 
-@needs_ce991b7
 @expect_known_issue("a generated column that a foreign key references keeps an earlier release's values")
 def test_referenced_generated_value_matches_its_expression():
     def prepare(connection):
@@ -217,11 +209,10 @@ def test_referenced_generated_value_matches_its_expression():
             CREATE TABLE ticket (folded text REFERENCES person (folded));
             INSERT INTO person VALUES (U&'\\00C9')""")
 
-    with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
+    with open_upgraded_database(FORMAT_2_RELEASE, prepare) as connection:
         check_outcome(get_outcome(connection, "SELECT folded = fold(name) FROM person"), True, False)
 
 
-@needs_ce991b7
 @expect_known_issue("an earlier unique index that no settings reproduce refuses writes until REINDEX")
 def test_earlier_unique_index_on_replaced_routine_accepts_writes():
     def prepare(connection):
@@ -231,27 +222,10 @@ def test_earlier_unique_index_on_replaced_routine_accepts_writes():
             CREATE OR REPLACE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
               AS 'BEGIN RETURN -$1; END'""")
 
-    with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
+    with open_upgraded_database(FORMAT_2_RELEASE, prepare) as connection:
         check_outcome(get_outcome(connection, "INSERT INTO seat VALUES (2)"), "INSERT 0 1", "55000")
 
 
-@needs_3571bf99
-@expect_known_issue("the first writer of an earlier unique index on a routine with a name compares it itself")
-def test_writer_does_not_compare_an_earlier_unique_index():
-    definition = """CREATE OR REPLACE FUNCTION fold(login name) RETURNS text IMMUTABLE LANGUAGE plpgsql
-                    AS $$BEGIN IF login = 'a' THEN {}; END IF; RETURN lower(login); END$$"""
-
-    def prepare(connection):
-        connection.execute(definition.format("NULL"))
-        connection.execute("CREATE TABLE t AS SELECT 'a' AS login; CREATE UNIQUE INDEX ON t (fold(login))")
-        # The stored row takes longer than the caller's statement_timeout, as a large table does.
-        connection.execute(definition.format("RAISE query_canceled"))
-
-    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
-        check_outcome(get_outcome(connection, "INSERT INTO t VALUES ('b')"), "INSERT 0 1", "57014")
-
-
-@needs_3571bf99
 @expect_known_issue("a COLLATE in a body would override that of a call's arguments")
 def test_earlier_standard_body_on_an_array_of_names_keeps_its_meaning():
     query = "SELECT fold('{É}')"
@@ -260,30 +234,10 @@ def test_earlier_standard_body_on_an_array_of_names_keeps_its_meaning():
         connection.execute("CREATE FUNCTION fold(name[]) RETURNS text RETURN lower($1::text)")
         assert connection.execute(query).fetchone() == ("{é}",)
 
-    with open_upgraded_database(FORMAT_3_DIRECTORY, prepare) as connection:
+    with open_upgraded_database(FORMAT_3_RELEASE, prepare) as connection:
         check_outcome(connection.execute(query).fetchone()[0], "{é}", "{É}")
 
 
-@needs_3571bf99
-@expect_known_issue("the inner view is stored with its added COLLATE, and the outer one without its own")
-def test_earlier_view_keeps_its_rows_after_a_change_of_the_view_that_it_reads():
-    with Cluster("--gateways", "1", bin_directory=FORMAT_3_DIRECTORY) as cluster:
-        url = cluster.create_database("shop")
-        for statement in ["""CREATE TABLE t AS SELECT '{É}'::name[] AS aliases, 'É' COLLATE "C" AS code;
-                             CREATE VIEW inner_view AS SELECT lower(aliases::text) || code AS label FROM t;
-                             CREATE VIEW outer_view AS SELECT lower(label) FROM inner_view""",
-                          "COMMENT ON VIEW inner_view IS 'labels'"]:
-            with psycopg.connect(url, autocommit=True) as connection:
-                connection.execute(statement)
-                assert connection.execute("TABLE outer_view").fetchone() == ("{é}É",)
-            cluster.run("down")
-            cluster.bin_directory = BIN_DIRECTORY
-            cluster.run("up")
-        with psycopg.connect(url) as connection:
-            check_outcome(connection.execute("TABLE outer_view").fetchone()[0], "{é}É", "{é}é")
-
-
-@needs_ce991b7
 @expect_known_issue("ce991b7 stored a RETURN body as a string, whose name parameter has another collation")
 def test_repeating_a_routine_of_ce991b7_keeps_its_index_unique():
     definition = "CREATE OR REPLACE FUNCTION fold(x name) RETURNS text IMMUTABLE RETURN lower(x)"
@@ -293,7 +247,7 @@ def test_repeating_a_routine_of_ce991b7_keeps_its_index_unique():
         connection.execute(f"{definition}; CREATE TABLE t (x text); CREATE UNIQUE INDEX ON t (fold(x))")
         connection.execute(insert)
 
-    with open_upgraded_database(FORMAT_2_DIRECTORY, prepare) as connection:
+    with open_upgraded_database(FORMAT_2_RELEASE, prepare) as connection:
         assert connection.execute(insert).rowcount == 0
         connection.execute(definition)
         check_outcome(connection.execute(insert).rowcount, 0, 1)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from control_plane_support import move_database, query_value
 
 from history.cluster_control import COMPUTE, ClusterControl
 from history.onsale import OnSale
@@ -200,3 +201,46 @@ def test_sessions_survive_crashes_of_an_old_and_a_new_compute(tmp_path, gateway_
                 with pytest.raises(psycopg.errors.SerializationFailure):
                     writer.execute("COMMIT")
                 assert idle.execute("SELECT sum(id) FROM items").fetchone() == (index + 1,)
+
+
+def test_database_of_an_upgraded_host_never_goes_to_an_old_one():
+    with MixedCluster("--compute-hosts", "2", "--gateways", "2") as cluster:
+        cluster.run("db", "move", DATABASE_NAME, "--host", "agent-2")
+        upgrade_storage_nodes(cluster, has_faults=False)
+        for name in ("controller-1", "agent-1"):
+            cluster.restart_node(name)
+        cluster.bin_directory = BIN_DIRECTORY
+        new_urls = [cluster.create_database(name) for name in ("a", "b", "c")]
+        with run_stateful_session(cluster.url, key=1):
+            cluster.run("db", "move", DATABASE_NAME, "--host", "agent-1")
+            for command in (["db", "move", DATABASE_NAME, "--host", "agent-2"], ["upgrade"]):
+                with pytest.raises(RuntimeError, match="older release"):
+                    cluster.run(*command)
+
+        def list_hosts():
+            return {database["host"] for database in cluster.run_json("db", "list")["databases"]}
+
+        cluster.run("node", "stop", "agent-1")
+        cluster.restart_node("controller-1")  # It has never had a connection to agent-1.
+        time.sleep(6)
+        assert list_hosts() == {"agent-1"}
+        cluster.restart_node("agent-2")
+        wait_until(lambda: list_hosts() == {"agent-2"})
+        assert [query_value(url, "SELECT 1") for url in (cluster.url, *new_urls)] == [1] * 4
+
+
+def test_prepared_literal_keeps_its_value_through_an_upgrade(tmp_path):
+    install_programs(BIN_DIRECTORY, tmp_path)
+    replace_compute(PREVIOUS_DIRECTORY, tmp_path)
+    with (MixedCluster("--gateways", "1", "--compute-hosts", "2", bin_directory=tmp_path) as cluster,
+          psycopg.connect(cluster.url, autocommit=True) as connection):
+        connection.execute("CREATE TABLE event (id int PRIMARY KEY, starts_at timestamptz)")
+        connection.execute("PREPARE add AS INSERT INTO event VALUES ($1, '2027-03-01 10:00')")
+        connection.execute("SET TIME ZONE 'Asia/Tokyo'; EXECUTE add(1)")
+        replace_compute(BIN_DIRECTORY, tmp_path)
+        move_database(cluster, DATABASE_NAME)
+        connection.execute("EXECUTE add(2)")
+        assert connection.execute("SELECT count(DISTINCT starts_at) FROM event").fetchone() == (1,)
+        connection.execute("CREATE INDEX ON event (starts_at)")
+        connection.execute("EXECUTE add(3)")
+        assert connection.execute("SELECT count(DISTINCT starts_at) FROM event").fetchone() == (2,)

@@ -158,7 +158,7 @@ SequencePosition CatalogTransaction::GetSequencePosition(const Table& sequence) 
 
 void CatalogTransaction::PutTable(Table table) {
   if (table.kind == TableKind::kSequence) catalog_.GetVirtualTables().DefineSequenceRelation(table);
-  table.semantics_version = ChooseSemanticsVersion(GetBoundSnapshot(), table);
+  table.semantics_version = kSemanticsVersion;
   table.has_current_name_collations = true;
   const Oid oid = table.oid;
   const bool replaces_last = changes_.size() > marked_count_ &&
@@ -184,7 +184,7 @@ void CatalogTransaction::PutEnum(EnumType type) {
 }
 
 void CatalogTransaction::PutRoutine(Routine routine) {
-  routine.semantics_version = ChooseSemanticsVersion(GetBoundSnapshot(), routine);
+  routine.semantics_version = kSemanticsVersion;
   const Oid oid = routine.oid;
   reservation_.Grow(routine.EstimateMemoryBytes());
   Record({CatalogChange::Kind::kRoutine, oid, "", std::make_shared<Routine>(std::move(routine))});

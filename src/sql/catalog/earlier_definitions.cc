@@ -76,16 +76,18 @@ std::string DeparseQueries(std::span<ast::Query* const> queries) {
   return text;
 }
 
-bool MarkWideningNullIfs(std::string& text, bool ignores_case) {
+namespace {
+
+// Gives each NULLIF in `text` the semantics of version 0, and returns whether there is one. The deparser
+// writes the keyword in upper case, and quotes an identifier of that spelling.
+bool MarkWideningNullIfs(std::string& text) {
   constexpr std::string_view kKeyword = "NULLIF";
-  if (!ignores_case && text.find(kKeyword) == std::string::npos) return false;
+  if (text.find(kKeyword) == std::string::npos) return false;
   std::string marked;
   size_t copied_bytes = 0;
   Lexer lexer(text);
   for (Token token = lexer.ReadToken(); token.kind != TokenKind::kEnd; token = lexer.ReadToken()) {
-    const bool is_keyword =
-        ignores_case ? absl::AsciiStrToUpper(std::string(token.text)) == kKeyword : token.text == kKeyword;
-    if (token.kind != TokenKind::kWord || !is_keyword) continue;
+    if (token.kind != TokenKind::kWord || token.text != kKeyword) continue;
     const size_t offset = token.text.data() - text.data();
     marked.append(text, copied_bytes, offset - copied_bytes);
     if (!marked.ends_with(kWideningNullIfPrefix)) marked += kWideningNullIfPrefix;
@@ -95,8 +97,6 @@ bool MarkWideningNullIfs(std::string& text, bool ignores_case) {
   text = marked + text.substr(copied_bytes);
   return true;
 }
-
-namespace {
 
 // Finds the references `name.column` of a view that may have been `schema.name.column` of an enclosing
 // query's table, and that an inner item of the same name would capture.
@@ -377,13 +377,13 @@ bool MayHaveChangedName(const Routine& routine, const std::string& body) {
 
 bool IsChar(Oid type) { return type == oid::kChar || type == oid::kCharArray; }
 
-// Whether a value that a routine takes from a column of `table` may have another meaning now.
+// Whether a value that a routine takes from a column of `table` may have another meaning now. A view can
+// derive any column from such a value, also through routines and other views.
 bool HasChangedColumnType(const Table& table) {
-  return std::ranges::any_of(table.columns, [&](const Column& column) {
-    const bool is_changed_name =
-        column.type_oid == oid::kNameArray || (column.type_oid == oid::kName && table.view.has_value());
-    return !column.is_dropped && (IsChar(column.type_oid) || (HasCollations() && is_changed_name));
-  });
+  return table.view.has_value() || std::ranges::any_of(table.columns, [&](const Column& column) {
+           return !column.is_dropped &&
+                  (IsChar(column.type_oid) || (HasCollations() && column.type_oid == oid::kNameArray));
+         });
 }
 
 // Whether `routine` may have a "char", or such a column's type. `body` is in lower case.
@@ -482,31 +482,7 @@ bool UpgradeObject(const CatalogSnapshot& catalog, Table& table) {
   return has_changed;
 }
 
-template <typename Object>
-bool HasNameCollationToAdd(const CatalogSnapshot& catalog, Object& object) {
-  bool is_found = false;
-  VisitTexts(object, [&](const std::string& text, TextForm form) {
-    is_found = is_found || (HasCollations() && AddNameCollations(catalog, text, form).has_value());
-  });
-  return is_found;
-}
-
 }  // namespace
-
-uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Table& table) {
-  const bool has_changed_index = std::ranges::any_of(table.indexes, [&](const Index& index) {
-    return MayReachChangedBody(catalog, index, /*semantics_version=*/1) ||
-           MayIndexChangedType(catalog, table, index);
-  });
-  return has_changed_index || HasNameCollationToAdd(catalog, table) ? 2 : 1;
-}
-
-uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine) {
-  return (routine.ignores_argument_collation && MayUseParameterCollation(routine)) ||
-                 HasNameCollationToAdd(catalog, routine)
-             ? 2
-             : 1;
-}
 
 void KeepEarlierTexts(const CatalogSnapshot& catalog, const Routine& existing, Routine& replacement) {
   if (existing.has_current_name_collations) return;
@@ -533,7 +509,7 @@ std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot&
                  "the definition of \"{}\" has semantics version {}, but this release supports at most {}",
                  object.name, object.semantics_version, kSemanticsVersion);
     }
-    if (object.semantics_version == kSemanticsVersion) return;
+    if (!IsEarlierDefinition(object)) return;
     const auto copy = std::make_shared<Object>(object);
     if (UpgradeObject(stored, *copy)) changes.push_back({.kind = kind, .oid = object.oid, .object = copy});
   };

@@ -1,6 +1,6 @@
 // Adapts the stored text of earlier releases to this release's binder when the catalog is loaded, so that
-// every descriptor in memory has the current semantics. The result is stored with the descriptor's next
-// change.
+// every descriptor in memory has the current semantics. A writer stores the result once: see
+// session/catalog_migration.h.
 //
 // To change what stored text means, raise kSemanticsVersion, and add a step to earlier_definitions.cc that
 // writes the previous meaning into the text.
@@ -21,10 +21,12 @@ namespace tusker::sql {
 // takes its arguments' collation.
 inline constexpr uint32_t kSemanticsVersion = 2;
 
-// The version to store: the lowest under which the object's texts have their current meaning, so that an
-// earlier release refuses only what it would misread.
-uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Table& table);
-uint32_t ChooseSemanticsVersion(const CatalogSnapshot& catalog, Routine& routine);
+// Whether the object is stored as a release before 0.2.1 wrote it. 0.2.1 stored version 1 where both versions
+// mean the same.
+template <typename Object>
+bool IsEarlierDefinition(const Object& object) {
+  return object.semantics_version < kSemanticsVersion && !object.has_current_name_collations;
+}
 
 // Qualifies a view's column whose schema was not stored, and which could belong to either of two tables. The
 // binder refuses such a view, and a restore of its dump fails instead of choosing a table.
@@ -37,11 +39,6 @@ std::shared_ptr<const CatalogSnapshot> UpgradeDefinitions(const CatalogSnapshot&
 // Gives `replacement` each adapted SQL-standard body or default of `existing` whose original text it repeats.
 // Nothing would recompute the index entries and generated values that depend on the earlier meaning.
 void KeepEarlierTexts(const CatalogSnapshot& catalog, const Routine& existing, Routine& replacement);
-
-// Gives each NULLIF in `text` the semantics of version 0, and returns whether there is one. The deparser
-// writes the keyword in upper case, and quotes an identifier of that spelling. A client's text needs
-// `ignores_case`.
-bool MarkWideningNullIfs(std::string& text, bool ignores_case = false);
 
 // Whether `routine` has an SQL-standard body whose result may depend on a parameter's collation.
 bool MayUseParameterCollation(const Routine& routine);

@@ -11,9 +11,9 @@ namespace tusker::sql {
 // - NULLIF in a routine's string body widened its first argument;
 // - a pattern with a back reference had other empty matches;
 // - with routines in both a key and the predicate, entries of deleted rows could stay.
-// No query reads such an index until it is verified or rebuilt. See ddl/index_upgrade.h.
+// No query reads such an index until it is rebuilt. See session/catalog_migration.h.
 bool IsIndexOutdated(const CatalogSnapshot& catalog, const Index& index);
-// Whether it may also miss a duplicate. See table/unique_index_upgrade.h.
+// Whether it may also miss a duplicate, so that it must take no entry.
 bool HasOutdatedUniqueKeys(const CatalogSnapshot& catalog, const Index& index);
 
 // Whether an earlier release may have computed the values of a generated column. See

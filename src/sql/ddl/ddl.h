@@ -2,6 +2,7 @@
 // Also LOCK and SET CONSTRAINTS.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 
@@ -15,10 +16,11 @@ namespace ast {
 struct Statement;
 }  // namespace ast
 
+class SchemaChange;
 struct ExecutionContext;
-struct GeneratedColumnUpgrade;
-struct IndexUpgrade;
 struct StatementVariables;
+
+using InternalChange = std::function<void(SchemaChange&)>;
 
 // What a schema change needs from its session.
 class DdlSession {
@@ -45,10 +47,8 @@ class DdlSession {
   virtual ExecutionContext& CommitAndBegin() = 0;
   // For ALTER DATABASE ... SET. Throws if SET would. Returns the setting's canonical name.
   virtual std::string ValidateSetting(const std::string& name, const std::string& value) = 0;
-  // Null except in the session that upgrades an earlier release's index, whose REINDEX runs UpgradeIndex.
-  virtual IndexUpgrade* FindIndexUpgrade() { return nullptr; }
-  // Likewise for UpgradeGeneratedColumn.
-  virtual GeneratedColumnUpgrade* FindGeneratedColumnUpgrade() { return nullptr; }
+  // Null except in the session that migrates the catalog, whose REINDEX then runs this instead.
+  virtual const InternalChange* FindInternalChange() { return nullptr; }
 
  protected:
   ~DdlSession() = default;

@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/ddl/columns.h"
-#include "sql/ddl/generated_column_upgrade.h"
 #include "sql/ddl/index_methods.h"
-#include "sql/ddl/index_upgrade.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
@@ -218,9 +216,7 @@ void CreateIndex(SchemaChange& change, const ast::CreateIndexStatement& statemen
 }
 
 void Reindex(SchemaChange& change, const ast::ReindexStatement& statement) {
-  if (GeneratedColumnUpgrade* upgrade = change.GetSession().FindGeneratedColumnUpgrade())
-    return UpgradeGeneratedColumn(change, *upgrade);
-  if (IndexUpgrade* upgrade = change.GetSession().FindIndexUpgrade()) return UpgradeIndex(change, *upgrade);
+  if (const InternalChange* internal = change.GetSession().FindInternalChange()) return (*internal)(change);
   const ast::ObjectName& object = statement.object;
   if (statement.is_concurrent) ThrowNotSupported("REINDEX CONCURRENTLY");
   if (object.kind != ast::ObjectKind::kIndex && object.kind != ast::ObjectKind::kTable) {

@@ -3,7 +3,6 @@
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/ddl/index_methods.h"
-#include "sql/table/unique_index_upgrade.h"
 #include "sql/types/compare.h"
 
 namespace tusker::sql {
@@ -142,7 +141,8 @@ TablePointer SchemaChange::PutTable(Table table) const {
 }
 
 TablePointer SchemaChange::EditTable(Oid oid, absl::FunctionRef<void(Table&)> edit) const {
-  Lock(oid | kDescriptorLockBit, TableLockMode::kExclusive);
+  // OIDs are even. The lock on the next number excludes other editors of the descriptor.
+  Lock(oid | 1, TableLockMode::kExclusive);
   Table table = *LockTable(oid, TableLockMode::kAccessShare);
   edit(table);
   return PutTable(std::move(table));

@@ -4,10 +4,17 @@
 #include "sql/catalog/table_access.h"
 #include "sql/expression/compiled_expression.h"
 #include "sql/table/deferrable_key.h"
-#include "sql/table/unique_index_upgrade.h"
 
 namespace tusker::sql {
 namespace {
+
+// Gives a secondary index new, empty trees.
+void CreateOwnTrees(ExecutionContext& context, Index& index) {
+  const bool calls_routines = CallsRoutine(*context.catalog.GetSnapshot(), index.predicate);
+  index.tree_id = context.transaction.CreateTree();
+  index.reverse_tree_id = calls_routines ? context.transaction.CreateTree() : 0;
+  index.has_current_functions = true;
+}
 
 TablePointer PutWithNewTrees(const SchemaChange& change, Table definition) {
   transaction::Transaction& transaction = change.GetTransaction();

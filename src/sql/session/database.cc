@@ -6,10 +6,10 @@
 #include "io/fiber.h"
 #include "sql/binder/earlier_collations.h"
 #include "sql/session/active_session.h"
+#include "sql/session/catalog_migration.h"
 #include "sql/session/check_function.h"
 #include "sql/session/monitoring/monitoring_tables.h"
 #include "sql/session/notifications/pending_notifications.h"
-#include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/session_tables.h"
 #include "sql/session/slow_commit_table.h"
 #include "sql/session/spilled_statements.h"
@@ -42,7 +42,7 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
       notification_hub_(std::make_unique<NotificationHub>(GetEngine(), GetAccountant(), timer_loop)),
       spilled_statements_(std::make_unique<SpilledStatements>(spill_space, GetAccountant(), timer_loop)),
       timeout_service_(*this, timer_loop),
-      outdated_index_rebuilder_(std::make_unique<OutdatedIndexRebuilder>(*this)),
+      catalog_migration_(std::make_unique<CatalogMigration>(*this)),
       temporary_schema_reaper_(std::make_unique<TemporarySchemaReaper>(*this, timer_loop)) {
   RegisterFunctions(GetNotificationFunctions());
   RegisterSessionTables(catalog);
@@ -53,11 +53,11 @@ Database::Database(std::string name, Catalog& catalog, SpillSpace& spill_space, 
   catalog.ReplaceLoadedObjects(PreserveEarlierCollations(catalog.GetSnapshot()));
   GetAccountant().AddReclaimer(&plan_cache_, kReclaimOrder);
   GetAccountant().SetSwapFileFactory([this] { return CreateSwapFile(spill_space_, GetAccountant()); });
-  if (!GetEngine().IsReplica()) outdated_index_rebuilder_->Start(timer_loop);
+  if (!GetEngine().IsReplica()) catalog_migration_->Start(timer_loop);
 }
 
 Database::~Database() {
-  outdated_index_rebuilder_->Stop();
+  catalog_migration_->Stop();
   GetAccountant().RemoveReclaimer(&plan_cache_);
   GetAccountant().SetSwapFileFactory(nullptr);
 }

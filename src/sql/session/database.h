@@ -24,8 +24,8 @@
 
 namespace tusker::sql {
 
+class CatalogMigration;
 class NotificationHub;
-class OutdatedIndexRebuilder;
 class SpilledStatements;
 class TemporarySchemaReaper;
 struct ActiveSessionSlot;
@@ -78,7 +78,7 @@ class Database {
   NotificationHub& GetNotificationHub() { return *notification_hub_; }
   SpilledStatements& GetSpilledStatements() { return *spilled_statements_; }
   TemporarySchemaReaper& GetTemporarySchemaReaper() { return *temporary_schema_reaper_; }
-  OutdatedIndexRebuilder& GetOutdatedIndexRebuilder() { return *outdated_index_rebuilder_; }
+  CatalogMigration& GetCatalogMigration() { return *catalog_migration_; }
   ObjectPool<Workspace>& GetWorkspacePool() { return *workspace_pool_; }
   ObjectPool<ActiveSessionSlot>& GetActiveSessionPool() { return *active_session_pool_; }
 
@@ -121,7 +121,7 @@ class Database {
   const std::unique_ptr<SpilledStatements> spilled_statements_;
   TimeoutService timeout_service_;
   // Stopped by the destructor, but destroyed after the reaper, whose statements call it.
-  const std::unique_ptr<OutdatedIndexRebuilder> outdated_index_rebuilder_;
+  const std::unique_ptr<CatalogMigration> catalog_migration_;
   const std::unique_ptr<TemporarySchemaReaper> temporary_schema_reaper_;
 };
 

@@ -8,7 +8,6 @@
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_node.h"
 #include "sql/session/database.h"
-#include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/replica_eligibility.h"
 #include "sql/session/sandbox.h"
 
@@ -146,7 +145,6 @@ std::shared_ptr<CachedPlan> BindAndPlan(ActiveSession& session, const ast::Query
     LockRelations(scope.transaction, *bound);
     if (bind.context.catalog->GetVersion() != scope.catalog.GetVersion()) continue;
     RequirePlanningAllowed(session, *bound);
-    database.GetOutdatedIndexRebuilder().RecordCaller(*bound, *session.data.settings, bind.search_path);
     if (!bind_options.literals.empty())
       options.parameters =
           bound->literal_template.MakeParameters(bind_options.literals, session.context, arena);

@@ -95,11 +95,6 @@ std::shared_ptr<PreparedStatement> RestoreStatement(ActiveSession& session,
                                                     const SessionImage::Statement& image) {
   if (image.is_deferred) return RestoreUnanalyzedStatement(session, image);
   if (auto statement = TryPrepareAgain(session, image.text, image)) return statement;
-  // Release 0.1.0 may have prepared it, whose NULLIF has another type.
-  if (std::string text = image.text;
-      image.semantics_version == 0 && MarkWideningNullIfs(text, /*ignores_case=*/true)) {
-    if (auto statement = TryPrepareAgain(session, text, image)) return statement;
-  }
   return RestoreUnanalyzedStatement(session, image);
 }
 

@@ -7,10 +7,10 @@
 #include "sql/executor/explain.h"
 #include "sql/expression/compiled_expression.h"
 #include "sql/functions/unsupported_names.h"
+#include "sql/session/catalog_migration.h"
 #include "sql/session/cursor_statements.h"
 #include "sql/session/database.h"
 #include "sql/session/notifications/pending_notifications.h"
-#include "sql/session/outdated_index_rebuilder.h"
 #include "sql/session/portal_runner.h"
 #include "sql/session/query_planning.h"
 #include "sql/session/routines/routine_statements.h"
@@ -63,16 +63,9 @@ class SchemaChangeSession final : public DdlSession {
     return values[0].first;
   }
 
-  IndexUpgrade* FindIndexUpgrade() override {
+  const InternalChange* FindInternalChange() override {
     if (session_.routine_call != nullptr) return nullptr;
-    return session_.data.database.GetOutdatedIndexRebuilder().FindUpgrade(
-        session_.data.engine_state.GetSessionId());
-  }
-
-  GeneratedColumnUpgrade* FindGeneratedColumnUpgrade() override {
-    return FindIndexUpgrade() != nullptr
-               ? session_.data.database.GetOutdatedIndexRebuilder().FindColumnUpgrade()
-               : nullptr;
+    return session_.data.database.GetCatalogMigration().FindChange(session_.data.engine_state.GetSessionId());
   }
 
   bool HasCommitted() const { return has_committed_; }

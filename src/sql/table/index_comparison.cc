@@ -1,5 +1,7 @@
 #include "sql/table/index_comparison.h"
 
+#include <algorithm>
+#include <array>
 #include <optional>
 
 #include "common/checksum.h"
@@ -30,19 +32,15 @@ constexpr transaction::ReadProtection kProtection = transaction::ReadProtection:
 
 class IndexComparer {
  public:
-  IndexComparer(ExecutionContext& context, const Table& table, const Index& index, ReadView view)
-      : context_(context), table_(table), index_(index), view_(view) {}
+  IndexComparer(ExecutionContext& context, const Table& table, const Index& index)
+      : context_(context), table_(table), index_(index) {}
 
-  IndexAgreement CompareEntries() {
-    const std::optional<EntryDigest> current = DigestRows(/*has_current_functions=*/true);
-    std::optional<EntryDigest> stored;
-    if (current) stored = DigestStoredEntries(/*requires_row=*/false);
-    if (current && current == stored) return IndexAgreement::kCurrentEntries;
-    const std::optional<EntryDigest> earlier = DigestRows(/*has_current_functions=*/false);
-    if (!current && !earlier) return IndexAgreement::kNone;
-    if (!stored) stored = DigestStoredEntries(/*requires_row=*/false);
-    if (earlier != stored) stored = DigestStoredEntries(/*requires_row=*/true);
-    return earlier == stored || current == stored ? IndexAgreement::kEarlierEntries : IndexAgreement::kNone;
+  bool CanReproduceEntries() {
+    return std::ranges::any_of(std::array{true, false}, [&](bool has_current_functions) {
+      const std::optional<EntryDigest> digest = DigestRows(has_current_functions);
+      return digest && (digest == DigestStoredEntries(/*requires_row=*/false) ||
+                        digest == DigestStoredEntries(/*requires_row=*/true));
+    });
   }
 
  private:
@@ -55,7 +53,7 @@ class IndexComparer {
     EntryDigest digest;
     transaction::Cursor cursor;
     for (cursor.Open(context_.transaction, table_.tree_id, {},
-                     {.view = view_, .protection = kProtection, .is_bulk = true});
+                     {.view = ReadView::kLatest, .protection = kProtection, .is_bulk = true});
          cursor.Next();) {
       context_.functions.CheckInterrupts();
       if (!encoder.Encode(cursor.GetKey(), cursor.GetRow())) continue;
@@ -67,7 +65,7 @@ class IndexComparer {
 
   bool IsStored(const IndexEntry& entry) {
     return context_.transaction.Get(index_.tree_id, entry.key, found_row_,
-                                    {.view = view_, .protection = kProtection}) &&
+                                    {.view = ReadView::kLatest, .protection = kProtection}) &&
            found_row_.GetRow().GetBytes() == entry.row.GetBytes();
   }
 
@@ -75,13 +73,14 @@ class IndexComparer {
     EntryDigest digest;
     transaction::Cursor cursor;
     for (cursor.Open(context_.transaction, index_.tree_id, {},
-                     {.view = view_, .protection = kProtection, .is_bulk = true});
+                     {.view = ReadView::kLatest, .protection = kProtection, .is_bulk = true});
          cursor.Next();) {
       context_.functions.CheckInterrupts();
       const std::string_view table_key =
           GetTableKey(cursor.GetKey(), cursor.GetRow().GetColumn(kLocatorField));
-      if (!requires_row || context_.transaction.Get(table_.tree_id, table_key, found_row_,
-                                                    {.columns = 0, .view = view_, .protection = kProtection}))
+      if (!requires_row ||
+          context_.transaction.Get(table_.tree_id, table_key, found_row_,
+                                   {.columns = 0, .view = ReadView::kLatest, .protection = kProtection}))
         digest.AddEntry(cursor.GetKey(), cursor.GetRow());
     }
     return digest;
@@ -90,15 +89,13 @@ class IndexComparer {
   ExecutionContext& context_;
   const Table& table_;
   const Index& index_;
-  const ReadView view_;
   transaction::RowBuffer found_row_;
 };
 
 }  // namespace
 
-IndexAgreement CompareIndex(ExecutionContext& context, const Table& table, const Index& index,
-                            ReadView view) {
-  return IndexComparer(context, table, index, view).CompareEntries();
+bool CanReproduceEntries(ExecutionContext& context, const Table& table, const Index& index) {
+  return IndexComparer(context, table, index).CanReproduceEntries();
 }
 
 }  // namespace tusker::sql

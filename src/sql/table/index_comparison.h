@@ -3,19 +3,12 @@
 #pragma once
 
 #include "sql/catalog/descriptors.h"
-#include "transaction/types.h"
 
 namespace tusker::sql {
 
-enum class IndexAgreement : uint8_t {
-  kCurrentEntries,  // The index has exactly the entries that this release computes.
-  // It has those that routines without collations compute, or also has entries of deleted rows.
-  kEarlierEntries,
-  kNone
-};
-
-// `index` is a secondary index of `table`. Throws what its expressions throw.
-IndexAgreement CompareIndex(ExecutionContext& context, const Table& table, const Index& index,
-                            transaction::ReadView view);
+// Whether this release's or the index's earlier BindingRules give its entries, apart from those of deleted
+// rows. `index` is a secondary index of `table`, which has no other writer. Throws what its expressions
+// throw.
+bool CanReproduceEntries(ExecutionContext& context, const Table& table, const Index& index);
 
 }  // namespace tusker::sql

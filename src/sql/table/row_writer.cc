@@ -8,7 +8,6 @@
 #include "sql/expression/execution_context.h"
 #include "sql/table/exclusion.h"
 #include "sql/table/row_prefetch.h"
-#include "sql/table/unique_index_upgrade.h"
 #include "sql/table/violations.h"
 
 namespace tusker::sql {
@@ -69,7 +68,6 @@ bool RowWriter::Close() {
   stale_entry_finders_.clear();
   loader_ = nullptr;
   snapshot_ = nullptr;
-  newer_tables_.clear();
   arena_.Reset();
   return !reservation_.has_value() && found_row_.GetRow().GetBytes().size() <= kMaxUnchargedBytes;
 }
@@ -125,22 +123,7 @@ void RowWriter::PrepareKey(std::span<const Value> row) {
   program_->EncodeKey(*program_->primary_index, state, key_);
 }
 
-// May replace program_. See unique_index_upgrade.h.
-void RowWriter::PrepareOutdatedIndexes(EntryChange change) {
-  for (const IndexProgram& index : program_->secondary_indexes) {
-    if (!index.has_outdated_unique_keys ||
-        (change == EntryChange::kReplaceIfChanged && !IsAnyChanged(index.input_columns)))
-      continue;
-    std::shared_ptr<const Table> table =
-        PrepareOutdatedUniqueIndex(*context_, program_->table.oid, index.index->oid,
-                                   /*adds_entry=*/change != EntryChange::kErase);
-    if (table.get() != &program_->table)
-      program_ = &WriteProgram::Get(*context_, *newer_tables_.emplace_back(std::move(table)));
-  }
-}
-
 void RowWriter::Insert(std::span<Value> row) {
-  PrepareOutdatedIndexes(EntryChange::kAdd);
   CompleteRow(row);
   EncodeRow(row);
   PrepareKey(row);
@@ -161,7 +144,14 @@ void RowWriter::PrefetchForInsert(buffer::BufferPool& pool, std::span<const Valu
 // Sets entry_ for a row that is being written. Returns false if it has none.
 bool RowWriter::EncodeNewEntry(const IndexProgram& index, EvaluationState& state,
                                std::string_view table_key) {
-  if (index.index->is_unbuilt) return false;
+  if (!index.takes_entries) {
+    if (index.index->is_unbuilt) return false;
+    throw Error(
+        sqlstate::kObjectNotInPrerequisiteState,
+        fmt::format("unique index \"{}\" has the keys of an earlier release, and could not be rebuilt",
+                    index.index->name))
+        .WithHint("Run REINDEX with the settings of the table's writers. It names any duplicate to delete.");
+  }
   index.predicate_calls.RequireExecution(*context_);
   if (index.predicate != nullptr && !index.predicate->Evaluate(state).IsTrue()) return false;
   index.key_calls.RequireExecution(*context_);
@@ -284,7 +274,6 @@ bool RowWriter::CanBatch() const {
 
 void RowWriter::InsertBatched(std::span<Value> row, int64_t row_number) {
   if (loader_ == nullptr) {
-    PrepareOutdatedIndexes(EntryChange::kAdd);
     if (!CanBatch()) return Insert(row);
     std::vector<transaction::TreeId> trees = {program_->table.tree_id};
     for (const IndexProgram& index : program_->secondary_indexes) trees.push_back(index.index->tree_id);
@@ -321,7 +310,6 @@ void RowWriter::ReportDuplicate(const TreeLoader::Duplicate& duplicate) {
 }
 
 bool RowWriter::InsertUnlessConflicting(std::span<Value> row, std::span<const Index* const> arbiters) {
-  PrepareOutdatedIndexes(EntryChange::kAdd);
   const auto is_arbiter = [&](const IndexProgram& index) {
     if (arbiters.empty())
       return (index.index->is_unique || index.index->IsExclusion()) && index.index->is_valid;
@@ -520,7 +508,6 @@ bool RowWriter::Update(std::string_view key, RowView old_row, std::span<Value> n
     if (program_->primary_index != nullptr) PrepareKey(new_row);
   }
   const bool is_moved = key_ != key;
-  PrepareOutdatedIndexes(is_moved ? EntryChange::kAdd : EntryChange::kReplaceIfChanged);
   const auto prefetch = [&](buffer::BufferPool& pool) {
     for (const IndexProgram& index : program_->secondary_indexes) {
       if (!is_moved && !IsAnyChanged(index.input_columns)) continue;
@@ -571,7 +558,6 @@ bool RowWriter::Delete(std::string_view key, RowView old_row) {
   if (triggers_ != nullptr && !triggers_->FireBeforeRow(*program_, {trigger_type::kDelete}, old_values_, {}))
     return false;
   RequireCurrentVersion(key, old_row, start_command);
-  PrepareOutdatedIndexes(EntryChange::kErase);
   context_->transaction.Delete(program_->table.tree_id, key);
   const auto prefetch = [&](buffer::BufferPool& pool) {
     for (const IndexProgram& index : program_->secondary_indexes) PrefetchOldEntry(pool, index, key);

@@ -67,8 +67,6 @@ class RowWriter {
   bool FindConflict(const IndexProgram& index, std::span<const Value> row);
   bool EncodeNewEntry(const IndexProgram& index, EvaluationState& state, std::string_view table_key);
   const IndexProgram* InsertEntries(std::span<const Value> row);
-  enum class EntryChange : uint8_t { kAdd, kReplaceIfChanged, kErase };
-  void PrepareOutdatedIndexes(EntryChange change);
   bool InsertEntry(const IndexProgram& index, const IndexEntry& entry);
   void EraseRecordedEntry(const IndexProgram& index, std::string_view key);
   void EraseEntryKey(const IndexProgram& index, std::string_view entry_key);
@@ -95,8 +93,6 @@ class RowWriter {
 
   ExecutionContext* context_ = nullptr;
   const WriteProgram* program_ = nullptr;
-  std::vector<std::shared_ptr<const Table>>
-      newer_tables_;                                 // Those that PrepareOutdatedIndexes has switched to.
   std::shared_ptr<const CatalogSnapshot> snapshot_;  // Set when the foreign keys to this table are needed.
   std::optional<memory::Reservation> reservation_;   // Set only for long rows.
 

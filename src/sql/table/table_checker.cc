@@ -8,7 +8,6 @@
 #include "sql/table/exclusion.h"
 #include "sql/table/external_sort.h"
 #include "sql/table/foreign_key.h"
-#include "sql/table/unique_index_upgrade.h"
 #include "sql/table/violations.h"
 #include "sql/types/format.h"
 #include "sql/types/text.h"
@@ -237,7 +236,6 @@ class TableChecker {
 }  // namespace
 
 std::vector<TableProblem> CheckTable(ExecutionContext& context, Oid table_oid) {
-  PinOutdatedUniqueIndexes(context, table_oid);
   std::shared_ptr<const CatalogSnapshot> snapshot;
   const Table* table =
       LockRelatedTable(context, table_oid, transaction::TableLockMode::kAccessShare, snapshot);

@@ -151,7 +151,7 @@ IndexProgram WriteProgram::CompileIndex(const Index& index, BindContext context)
   IndexProgram program{.index = &index,
                        .input_columns = index.included_columns,
                        .is_referenceable = index.is_unique && index.predicate.empty(),
-                       .has_outdated_unique_keys = HasOutdatedUniqueKeys(*context.catalog, index)};
+                       .takes_entries = !index.is_unbuilt && !HasOutdatedUniqueKeys(*context.catalog, index)};
   if (!index.is_unique) program.deferrable_key = table.FindOwningConstraint(index.oid);
   memory::Arena& arena = statement_->arena;
   const size_t earlier_call_count = statement_->routine_calls.size();

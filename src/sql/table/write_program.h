@@ -47,7 +47,7 @@ struct IndexProgram {
   bool is_referenceable = false;
   bool calls_routines = false;  // In a key or the predicate. See stale_entry_finder.h.
   bool does_only_predicate_call_routines = false;
-  bool has_outdated_unique_keys = false;       // See unique_index_upgrade.h.
+  bool takes_entries = true;                   // False if it is unbuilt, or HasOutdatedUniqueKeys holds.
   const Constraint* deferrable_key = nullptr;  // See deferrable_key.h.
   ExtensionCalls key_calls;
   ExtensionCalls predicate_calls;

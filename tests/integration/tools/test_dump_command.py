@@ -13,7 +13,7 @@ import pytest
 from control_plane_support import query_value
 
 from support.clients import run_psql
-from support.cluster import BIN_DIRECTORY, Cluster, wait_until
+from support.cluster import wait_until
 
 
 @pytest.fixture
@@ -384,27 +384,6 @@ def test_many_tables_with_generated_columns_load_into_postgresql(
     cluster.run("db", "dump", database_name, tmp_path / "dump.sql")
     run_psql(reference_url, "", "-f", tmp_path / "dump.sql")
     assert query_value(reference_url, "SELECT code FROM t1200") == "A"
-
-
-@pytest.mark.skipif("TUSKER_FORMAT_3_BIN_DIR" not in os.environ,
-                    reason="TUSKER_FORMAT_3_BIN_DIR does not name 3571bf99")
-def test_the_script_of_an_earlier_release_fails_only_for_other_generated_values(database_url, tmp_path):
-    with Cluster("--gateways", "1", bin_directory=Path(os.environ["TUSKER_FORMAT_3_BIN_DIR"])) as source:
-        url = source.create_database("shop")
-        run_psql(url, """
-            CREATE TABLE price AS SELECT 10 AS amount;
-            CREATE FUNCTION get_price(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN coalesce(
-              (SELECT paid FROM public.sale WHERE id = $1), (SELECT amount FROM public.price)); END$$;
-            CREATE TABLE sale (id int, paid int GENERATED ALWAYS AS (get_price(id)) STORED);
-            INSERT INTO sale VALUES (1)""")
-        for price in 10, 20:
-            run_psql(url, f"UPDATE price SET amount = {price}")
-            command = source.make_command("db", "dump", "shop", tmp_path / f"{price}.sql")
-            subprocess.run([BIN_DIRECTORY / "tusker", *command[1:]], check=True)
-    with pytest.raises(RuntimeError, match="public.sale has other generated values"):
-        run_psql(database_url, "", "-1", "-f", tmp_path / "20.sql")
-    run_psql(database_url, "", "-f", tmp_path / "10.sql")
-    assert query_value(database_url, "SELECT paid FROM sale") == 10
 
 
 def test_only_the_owner_in_restore_mode_copies_values_of_a_routine(connection):
