@@ -30,3 +30,16 @@ A resumption may end a session in cases where a move must not. Each one is close
 
 Closing the links and letting every session take the crash's path was rejected for the first row. Loading the saved file lazily would have kept the detach and the write.
 
+## Results
+
+The pause at 20,000 sessions has not been measured on a quiet machine. Six alternating runs were wasted: warming the destination outlasted their 8 s peak, so the move had no sessions. A peak needs about 30 s.
+They do show what remains without sessions, with 560 MiB cached: 25 to 33 ms from the saved file to a serving successor, of which the old process's exit takes 8 to 13.
+
+On a machine with a load average above 100, at 3,000 transactions/s, one run each:
+
+| Sessions | Moved as copies | Longest gap in commits | Pause, detach, write |
+| --- | --- | --- | --- |
+| 10,925 | 10,897 | 123 ms | Not recorded |
+| 7,239 | 7,203 | 114 ms | 11, 27 and 7 ms |
+
+`tests/session_simulation` moves a session between its random crashes, and catches a move that omits the unnamed statement.

@@ -30,3 +30,21 @@ These are prototypes with fixed values, one run each, with storage in memory and
 | The overflow map | 16 shards by id. Its gain was not measured apart from the ring's. | A lock-free table: with the larger ring, entries are seconds old and rarely read. |
 | Storage's background threads | They keep the default slice, so a waking loop preempts them. | Nice 10 leaves them a tenth of a share on a busy host, and nothing showed that checkpoints keep up then. |
 
+## Results
+
+62751cab against 4529818d, alternating on a quiet machine with 32 EPYC vCPUs, pinned as in docs/performance.md, on disk and without TLS. `onsale --variant step --units 64 --data-mib 1024 --rate 150000`
+with a cold peak of 8 s. Only 17,300 to 18,400 of the 20,000 sessions had opened when it began.
+
+| | Before | After |
+| --- | --- | --- |
+| Served a second | 114,800, 109,300, 106,400 | 147,200, 136,000, 151,000 |
+| Worst window's p99, ms | 2,690, 2,820, 3,340 | 803, 1,180, 262 |
+| `COMMIT` p50, ms | 20, 20, 20 | 104, 125, 86 |
+| Compute's CPU for a transaction, µs | 85, 86, 90 | 65, 64, 62 |
+| Stolen CPU, s | 2.5, 6.2, 4.7 | 1.3, 10.2, 0.3 |
+| `write-scaling --units 64`, 5 s, rows/s | 484,000, 507,000, 455,000 | 468,000, 457,000, 478,000 |
+
+The collapse is gone, but 150,000/s still queue, so 10 ms is missed at that rate. The queue has moved from the workers to the commit, whose cause was not traced. The highest rate that holds 10 ms was not searched for.
+The median of `write-scaling` is 3% lower, inside the earlier range.
+
+At 40,000/s, while sessions logged in and a standby warmed, `COMMIT` had a p99 of 11.0, 12.8 and 11.5 ms instead of 9.0, 6.4 and 9.7, at a similar p50. So the time slices showed no gain there, and may cost. They need a run by themselves.
