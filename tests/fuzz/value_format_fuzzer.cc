@@ -11,7 +11,9 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tusker::sql;
   if (size < 2) return 0;
-  const TypeInfo& type = GetBuiltinTypes()[data[0] % GetBuiltinTypes().size()];
+  const TypeInfo* extension_type = FindExtensionType(oid::kUserEnd + 2 * (UINT8_MAX - data[0]));
+  const TypeInfo& type =
+      extension_type != nullptr ? *extension_type : GetBuiltinTypes()[data[0] % GetBuiltinTypes().size()];
   const bool is_binary = data[1] % 2 != 0;
   const std::string_view input(reinterpret_cast<const char*>(data) + 2, size - 2);
   TypeContext context;
@@ -26,6 +28,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   std::string text;
   FormatText(type.oid, value, context, text);
-  TUSKER_CHECK(CompareValues(type.representation, value, ParseText(type.oid, text, context, arena)) == 0);
+  const Value reparsed = ParseText(type.oid, text, context, arena);
+  // The output of xml leaves out parts of its declaration.
+  if (type.oid == oid::kXml || type.element == oid::kXml) return 0;
+  TUSKER_CHECK(CompareValues(type.representation, value, reparsed) == 0);
   return 0;
 }

@@ -52,6 +52,9 @@ InferredName InferName(const ast::Expression& expression) {
     case Kind::kCast:
     case Kind::kCase:
     case Kind::kSimpleCase: {
+      if (expression.kind == Kind::kCast && expression.arguments[0]->location < 0 &&
+          expression.type->name.name == "bit")
+        return {};  // B'01'.
       const InferredName inner = InferName(*expression.arguments.back());
       if (inner.is_strong) return inner;
       return {expression.kind == Kind::kCast ? expression.type->name.name : "case"};
@@ -84,11 +87,11 @@ Oid FindTypeOid(const ast::QualifiedName& name, const BindContext& context) {
   } else if (context.catalog->FindSchema(name.schema) == nullptr) {
     ThrowAt(name.location, sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema);
   }
-  if (const EnumType* type = context.catalog->FindEnum(name.schema, name.name, context.search_path))
+  if (const UserType* type = context.catalog->FindUserType(name.schema, name.name, context.search_path))
     return type->oid;
   if (name.name.starts_with('_')) {
-    const EnumType* element =
-        context.catalog->FindEnum(name.schema, name.name.substr(1), context.search_path);
+    const UserType* element =
+        context.catalog->FindUserType(name.schema, name.name.substr(1), context.search_path);
     if (element != nullptr) return GetArrayType(element->oid);
   }
   if (IsUnsupportedTypeName(name.name)) ThrowNotSupported(fmt::format("type {}", name.name));

@@ -27,7 +27,7 @@ class CanonicalTypeContext final : public TypeContext {
 
   TimeZone GetTimeZone() override { return session_.GetTimeZone(); }
   const std::vector<EnumLabel>* FindEnumLabels(Oid enum_type) override {
-    const EnumType* type = catalog_.FindEnum(enum_type);
+    const UserType* type = catalog_.FindUserType(enum_type);
     return type == nullptr ? nullptr : &type->labels;
   }
   std::optional<std::string> FindObjectName(Oid alias_type, Oid object) override {
@@ -35,7 +35,7 @@ class CanonicalTypeContext final : public TypeContext {
       return session_.FindObjectName(alias_type, object);
     if (const std::optional<RelationName> relation = FindRelationName(catalog_, object))
       return FormatQualifiedName(catalog_, relation->schema_oid, relation->name);
-    if (const EnumType* type = catalog_.FindEnum(object)) return FormatEnumName(catalog_, *type, {});
+    if (const UserType* type = catalog_.FindUserType(object)) return FormatUserTypeName(catalog_, *type, {});
     if (const Schema* schema = catalog_.FindSchema(object)) return QuoteIdentifier(schema->name);
     const Routine* routine = catalog_.FindRoutine(object);
     if (routine == nullptr) return std::nullopt;
@@ -344,7 +344,7 @@ void DefinitionRewriter::RewriteCall(ast::Expression& node, Oid routine_oid) {
 
 void DefinitionRewriter::RewriteTypeName(ast::TypeName& type) const {
   const Oid type_oid = BindTypeName(type, definition_.context).oid;
-  const EnumType* current = target_.FindEnum(type_oid);
+  const UserType* current = target_.FindUserType(type_oid);
   if (current == nullptr) return;
   type = {.name = {.schema = target_.FindSchema(current->schema_oid)->name, .name = current->name},
           .is_array = type_oid != current->oid};
@@ -376,7 +376,9 @@ void DefinitionRewriter::RewriteConversion(ast::Expression& node,
               : !is_variable_literal && !fixes_operand && !routine_arguments_.contains(&node))
     return;
   // Without a modifier, which would make the cast truncate.
-  const std::string name = element_type == oid::kBpchar ? "bpchar" : FormatTypeName(element_type, &types_);
+  const std::string name = element_type == oid::kBpchar ? "bpchar"
+                           : element_type == oid::kBit  ? "\"bit\""
+                                                        : FormatTypeName(element_type, &types_);
   WrapInCast(node, element_type == type ? name : name + "[]");
 }
 
@@ -438,9 +440,9 @@ void DefinitionRewriter::Rewrite() {
     if (node.kind == Syntax::kRow) ExpandStars(node.arguments);
     if (node.kind == Syntax::kCast) RewriteTypeName(*node.type);
     if (const Oid* routine_oid = FindBinding(bindings_.routine_oids, &node)) RewriteCall(node, *routine_oid);
-    if (bindings_.trigram_operators.contains(&node))
-      node.names = MakeNames(
-          {FindInstalledExtension(target_, kTrigramExtensionName).value().schema->name, node.names.back()});
+    if (const std::string_view* extension = FindBinding(bindings_.operator_extensions, &node))
+      node.names =
+          MakeNames({FindInstalledExtension(target_, *extension).value().schema->name, node.names.back()});
     if (const auto* conversion = FindBinding(bindings_.conversions, &node))
       RewriteConversion(node, *conversion);
   }

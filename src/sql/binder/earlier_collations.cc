@@ -32,7 +32,7 @@ class SessionlessContext final : public FunctionContext {
     return kFirstUserObjectOid;
   }
   const std::vector<EnumLabel>* FindEnumLabels(Oid enum_type) override {
-    const EnumType* type = catalog_.FindEnum(enum_type);
+    const UserType* type = catalog_.FindUserType(enum_type);
     return type == nullptr ? nullptr : &type->labels;
   }
 

@@ -27,9 +27,9 @@ BoundExpression* ExpressionBinder::Bind(const ast::Expression& syntax) {
   if (context_.bindings != nullptr) {
     context_.bindings->syntax_nodes[bound] = &syntax;
     context_.bindings->bound_nodes[&syntax] = bound;
-    const auto is_called = [&](const Function& function) { return &function == bound->function; };
-    if (IsOperator(syntax) && std::ranges::any_of(GetTrigramOperators(), is_called))
-      context_.bindings->trigram_operators.insert(&syntax);
+    if (IsOperator(syntax) && bound->function != nullptr &&
+        !FindExtensionOfOperator(*bound->function).empty())
+      context_.bindings->operator_extensions[&syntax] = FindExtensionOfOperator(*bound->function);
   }
   if (bound->function != nullptr)
     bound->function = ApplyCollation(statement_, bound->function, bound->arguments);
@@ -217,6 +217,12 @@ BoundExpression* ExpressionBinder::BindSubscript(const ast::Expression& syntax) 
     }
     return binder_.operators.MakeOperator(
         "#>", container, MakeExpression(arena_, Kind::kArray, oid::kTextArray, path), syntax.location);
+  }
+  if (type.oid == oid::kHstore) {
+    if (is_slice || subscripts.size() != 1)
+      ThrowAt(syntax.location, sqlstate::kFeatureNotSupported, "hstore allows only one subscript");
+    BoundExpression* key = binder_.types.Convert(Bind(*subscripts[0]), oid::kText, CastContext::kAssignment);
+    return binder_.operators.MakeOperator("->", container, key, syntax.location);
   }
   if (type.oid == oid::kName && !is_slice && subscripts.size() == 1) {  // pg_dump reads typname[0].
     BoundExpression* one = MakeInteger(oid::kInt4, 1);

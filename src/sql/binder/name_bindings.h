@@ -70,7 +70,7 @@ struct NameBindings {
   ExpressionMap<Oid> routine_oids;
   ExpressionMap<BoundExpression*> bound_nodes;  // Before any conversion.
   ExpressionMap<Conversion> conversions;
-  absl::flat_hash_set<const ast::Expression*> trigram_operators;
+  ExpressionMap<std::string_view> operator_extensions;  // The name of the extension that defines it.
   absl::flat_hash_map<const ast::QualifiedName*, const ast::FromItem*> locked_items;
   absl::flat_hash_map<const ast::Query*, size_t> inserted_column_counts;
   absl::flat_hash_set<Oid> grouped_table_oids;  // Grouping by their primary key makes other columns usable.

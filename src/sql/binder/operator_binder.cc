@@ -58,7 +58,8 @@ bool HaveCrossTypeOperators(Oid left, Oid right) {
          (has_date(left) && has_date(right));
 }
 
-// All functions and operators are built in, so a qualifier only has to name a system schema.
+// All functions and operators are built in, so a qualifier only has to name a system schema, or that of their
+// extension.
 std::string_view OperatorBinder::GetUnqualifiedName(ast::NameList names, int location,
                                                     std::string_view object_kind) {
   if (names.size() == 1) return names[0];
@@ -67,11 +68,16 @@ std::string_view OperatorBinder::GetUnqualifiedName(ast::NameList names, int loc
   if (context_.catalog->FindSchema(schema, context_.search_path) == nullptr) {
     ThrowAt(location, sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
   }
-  const std::optional<InstalledExtension> trigrams =
-      FindInstalledExtension(*context_.catalog, kTrigramExtensionName);
-  if (trigrams && trigrams->schema->name == schema &&
-      std::ranges::count(GetTrigramOperators(), names.back(), &Function::name) > 0)
-    return names.back();
+  std::vector<const Function*> overloads = FindFunctions(names.back());
+  for (const Function& function : GetTrigramOperators()) {
+    if (function.name == names.back()) overloads.push_back(&function);
+  }
+  for (const Function* function : overloads) {
+    const std::string_view extension = FindExtensionOfOperator(*function);
+    const auto installed =
+        extension.empty() ? std::nullopt : FindInstalledExtension(*context_.catalog, extension);
+    if (installed && installed->schema->name == schema) return names.back();
+  }
   ThrowAt(location, sqlstate::kUndefinedFunction, "{} {}.{} does not exist", object_kind, schema,
           names.back());
 }

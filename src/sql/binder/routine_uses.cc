@@ -8,7 +8,7 @@ Type BindVariableType(const ast::TypeName& name, const BindContext& context, con
       name.is_array ||
       ((written.schema.empty() || written.schema == "pg_catalog") &&
        FindBuiltinType(written.name) != nullptr) ||
-      context.catalog->FindEnum(written.schema, written.name, context.search_path) != nullptr;
+      context.catalog->FindUserType(written.schema, written.name, context.search_path) != nullptr;
   table =
       is_other_type ? nullptr : context.catalog->FindTable(written.schema, written.name, context.search_path);
   return table != nullptr ? oid::kRecord : BindTypeName(name, context);

@@ -50,7 +50,7 @@ bool CatalogFunctionContext::IsTemporarySchemaFirst() {
 }
 
 const std::vector<EnumLabel>* CatalogFunctionContext::FindEnumLabels(Oid enum_type) {
-  const EnumType* type = GetCatalogSnapshot().FindEnum(enum_type);
+  const UserType* type = GetCatalogSnapshot().FindUserType(enum_type);
   return type == nullptr ? nullptr : &type->labels;
 }
 
@@ -113,12 +113,13 @@ std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::st
       checker->RequireSchemaUsage(FindRelationName(catalog, relation_oid)->schema_oid);
     if (relation_oid != 0) return relation_oid;
   } else if (alias_type == oid::kRegtype) {
-    if (const EnumType* type = catalog.FindEnum(schema_name, object_name, GetSearchPathOids())) {
+    if (const UserType* type = catalog.FindUserType(schema_name, object_name, GetSearchPathOids())) {
       return type->oid;
     }
-    const EnumType* element = object_name.starts_with('_')
-                                  ? catalog.FindEnum(schema_name, object_name.substr(1), GetSearchPathOids())
-                                  : nullptr;
+    const UserType* element =
+        object_name.starts_with('_')
+            ? catalog.FindUserType(schema_name, object_name.substr(1), GetSearchPathOids())
+            : nullptr;
     if (element != nullptr) return GetArrayType(element->oid);
   } else if (alias_type == oid::kRegnamespace) {
     if (const Schema* schema = catalog.FindSchema(object_name)) return schema->oid;
@@ -143,8 +144,8 @@ std::optional<std::string> CatalogFunctionContext::FindObjectName(Oid alias_type
       return FormatRelationName(catalog, object, GetSearchPathOids());
     }
   } else if (alias_type == oid::kRegtype) {
-    if (const EnumType* type = catalog.FindEnum(object)) {
-      return FormatEnumName(catalog, *type, GetSearchPathOids());
+    if (const UserType* type = catalog.FindUserType(object)) {
+      return FormatUserTypeName(catalog, *type, GetSearchPathOids());
     }
     if (catalog.FindTable(object) != nullptr) return FindObjectName(oid::kRegclass, object);
   } else if (alias_type == oid::kRegnamespace) {

@@ -174,16 +174,16 @@ IndexReference CatalogSnapshot::FindIndex(Oid oid) const {
   return {table, table->FindIndex(oid)};
 }
 
-const EnumType* CatalogSnapshot::FindEnum(Oid oid) const { return FindIn(enums_, oid & ~Oid{1}); }
+const UserType* CatalogSnapshot::FindUserType(Oid oid) const { return FindIn(user_types_, oid & ~Oid{1}); }
 
-const EnumType* CatalogSnapshot::FindEnum(std::string_view schema_name, std::string_view name,
-                                          SearchPath search_path) const {
+const UserType* CatalogSnapshot::FindUserType(std::string_view schema_name, std::string_view name,
+                                              SearchPath search_path) const {
   if (!schema_name.empty()) {
     const Schema* schema = FindSchema(schema_name, search_path);
-    return schema == nullptr ? nullptr : FindEnum("", name, SearchPath(&schema->oid, 1));
+    return schema == nullptr ? nullptr : FindUserType("", name, SearchPath(&schema->oid, 1));
   }
   for (const Oid schema_oid : search_path) {
-    for (const auto& [oid, type] : enums_) {
+    for (const auto& [oid, type] : user_types_) {
       if (type->schema_oid == schema_oid && type->name == name) return type.get();
     }
   }
@@ -231,8 +231,8 @@ std::shared_ptr<const CatalogSnapshot> CatalogSnapshot::Apply(std::span<const Ca
       case CatalogChange::Kind::kTable:
         next->ReplaceTable(change.oid, std::static_pointer_cast<const Table>(change.object));
         break;
-      case CatalogChange::Kind::kEnum:
-        ApplyTo(next->enums_, change);
+      case CatalogChange::Kind::kUserType:
+        ApplyTo(next->user_types_, change);
         break;
       case CatalogChange::Kind::kRoutine:
         ApplyTo(next->routines_, change);

@@ -37,7 +37,7 @@ struct CatalogChange {
   enum class Kind : uint8_t {
     kSchema,
     kTable,
-    kEnum,
+    kUserType,
     kStatistics,
     kSetting,
     kRoutine = 16,
@@ -83,8 +83,9 @@ class CatalogSnapshot {
   IndexReference FindIndex(Oid oid) const;
 
   // `oid` may also be that of the enum's array type.
-  const EnumType* FindEnum(Oid oid) const;
-  const EnumType* FindEnum(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
+  const UserType* FindUserType(Oid oid) const;
+  const UserType* FindUserType(std::string_view schema_name, std::string_view name,
+                               SearchPath search_path) const;
 
   // The sequences that belong to a column of the table, or with -1 to any of its columns.
   std::vector<Oid> FindOwnedSequences(Oid table_oid, int column_index = -1) const;
@@ -104,7 +105,7 @@ class CatalogSnapshot {
 
   const OidMap<Schema>& GetSchemas() const { return schemas_; }
   const OidMap<Table>& GetTables() const { return tables_; }  // Without the virtual ones.
-  const OidMap<EnumType>& GetEnums() const { return enums_; }
+  const OidMap<UserType>& GetUserTypes() const { return user_types_; }
   const OidMap<Routine>& GetRoutines() const { return routines_; }
   const OidMap<Role>& GetRoles() const { return roles_; }
   const OidMap<ObjectPrivileges>& GetPrivileges() const { return privileges_; }
@@ -125,7 +126,7 @@ class CatalogSnapshot {
   const VirtualTableRegistry* virtual_tables_;
   OidMap<Schema> schemas_;
   OidMap<Table> tables_;
-  OidMap<EnumType> enums_;
+  OidMap<UserType> user_types_;
   OidMap<Routine> routines_;
   OidMap<Role> roles_;
   OidMap<ObjectPrivileges> privileges_;

@@ -113,7 +113,7 @@ void CatalogTransaction::RollbackTo(size_t mark) {
 Oid CatalogTransaction::AllocateOid() {
   const std::optional<int64_t> oid = transaction_.GetEngine().GetNextSequenceValue(
       transaction_.GetSession(), kOidCounter,
-      {.start = kFirstUserObjectOid, .increment = 2, .maximum = std::numeric_limits<int32_t>::max() - 1});
+      {.start = kFirstUserObjectOid, .increment = 2, .maximum = oid::kUserEnd - 2});
   if (!oid.has_value()) ThrowError(sqlstate::kProgramLimitExceeded, "the database has used all object ids");
   return *oid;
 }
@@ -178,9 +178,9 @@ void CatalogTransaction::PutSchema(Schema schema) {
   Record({CatalogChange::Kind::kSchema, oid, "", std::make_shared<Schema>(std::move(schema))});
 }
 
-void CatalogTransaction::PutEnum(EnumType type) {
+void CatalogTransaction::PutUserType(UserType type) {
   const Oid oid = type.oid;
-  Record({CatalogChange::Kind::kEnum, oid, "", std::make_shared<EnumType>(std::move(type))});
+  Record({CatalogChange::Kind::kUserType, oid, "", std::make_shared<UserType>(std::move(type))});
 }
 
 void CatalogTransaction::PutRoutine(Routine routine) {

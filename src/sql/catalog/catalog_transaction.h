@@ -101,7 +101,7 @@ class CatalogTransaction {
   // For sql/ddl. The caller holds a lock that excludes other changes of the same object.
   void PutTable(Table table);
   void PutSchema(Schema schema);
-  void PutEnum(EnumType type);
+  void PutUserType(UserType type);
   void PutRoutine(Routine routine);
   void PutRole(Role role);
   void PutPrivileges(ObjectPrivileges privileges);

@@ -347,7 +347,8 @@ struct Schema {
   TUSKER_FIELDS(oid, name, owner_oid, comment, extensions)
 };
 
-struct EnumType {
+// An enum, or the type of an extension, which has a fixed OID and no labels.
+struct UserType {
   Oid oid = 0;  // Even. The array type's is the next one.
   Oid schema_oid = 0;
   std::string name;

@@ -38,7 +38,7 @@ Oid FindNamedObject(const CatalogSnapshot& catalog, SearchPath search_path, cons
   if (node.kind != Kind::kCast) return 0;
   const ast::QualifiedName& name = node.type->name;
   if (name.schema.empty() && FindBuiltinType(name.name) != nullptr) return 0;
-  const EnumType* type = catalog.FindEnum(name.schema, name.name, search_path);
+  const UserType* type = catalog.FindUserType(name.schema, name.name, search_path);
   return type == nullptr ? 0 : type->oid;
 }
 

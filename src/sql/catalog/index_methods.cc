@@ -1,5 +1,6 @@
 #include "sql/catalog/index_methods.h"
 
+#include "sql/functions/extensions/extensions.h"
 #include "sql/types/range.h"
 
 namespace tusker::sql {
@@ -144,6 +145,19 @@ constexpr OperatorClass kOperatorClasses[] = {
     {10050, kBtree, "tid_ops", kTid, true},
     {9001, kGin, "gin_trgm_ops", kText, false},
     {9002, kGist, "gist_trgm_ops", kText, false},
+    {10002, kBtree, "bit_ops", kBit, true},
+    {10043, kBtree, "varbit_ops", kVarbit, true},
+    {10017, kGist, "inet_ops", kInet, false},
+    {9003, kBtree, "citext_ops", kCitext, true},
+    {9004, kBtree, "citext_pattern_ops", kCitext, false},
+    {9005, kHash, "citext_ops", kCitext, true},
+    {9006, kBtree, "btree_hstore_ops", kHstore, true},
+    {9007, kHash, "hash_hstore_ops", kHstore, true},
+    {9008, kGin, "gin_hstore_ops", kHstore, true},
+    {9009, kGist, "gist_hstore_ops", kHstore, true},
+    {9010, kBtree, "ltree_ops", kLtree, true},
+    {9011, kGist, "gist_ltree_ops", kLtree, true},
+    {9012, kGist, "gist__ltree_ops", kLtree + 1, true},
 };
 
 }  // namespace
@@ -153,8 +167,13 @@ bool OperatorClass::AcceptsType(Oid key_type) const {
   if (type == kAnyRange) return IsRangeType(key_type);
   if (type == kAnyMultirange) return IsMultirangeType(key_type);
   if (type == kAnyEnum) return IsEnumType(key_type);
-  return type == key_type || (type == kText && key_type == kVarchar) ||
-         (type == kOid && IsOidAliasType(key_type));
+  return type == key_type ||
+         (type == kText && (key_type == kVarchar || (key_type == kCitext && !is_default))) ||
+         (type == kInet && key_type == kCidr) || (type == kOid && IsOidAliasType(key_type));
+}
+
+std::string_view OperatorClass::GetExtensionName() const {
+  return name.ends_with("_trgm_ops") ? kTrigramExtensionName : FindExtensionOfType(type);
 }
 
 std::span<const OperatorClass> GetOperatorClasses() { return kOperatorClasses; }

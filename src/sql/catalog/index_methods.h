@@ -29,7 +29,7 @@ struct OperatorClass {
   bool is_default;
 
   bool AcceptsType(Oid key_type) const;
-  bool BelongsToTrigramExtension() const { return name.ends_with("_trgm_ops"); }
+  std::string_view GetExtensionName() const;  // Empty if it is built in.
 };
 
 std::span<const OperatorClass> GetOperatorClasses();

@@ -85,7 +85,7 @@ std::vector<Oid> ListReferences(const CatalogSnapshot& catalog, Oid oid) {
   if (const Table* table = catalog.FindTable(oid)) AppendReferences(*table, oids);
   if (const Routine* routine = catalog.FindRoutine(oid)) AppendReferences(*routine, oids);
   if (const ObjectPrivileges* privileges = catalog.FindPrivileges(oid)) AppendReferences(*privileges, oids);
-  if (const EnumType* type = catalog.FindEnum(oid))
+  if (const UserType* type = catalog.FindUserType(oid))
     oids.insert(oids.end(), {type->schema_oid, type->owner_oid});
   if (const Schema* schema = catalog.FindSchema(oid)) oids.push_back(schema->owner_oid);
   if (const Role* role = catalog.FindRole(oid))
@@ -95,7 +95,7 @@ std::vector<Oid> ListReferences(const CatalogSnapshot& catalog, Oid oid) {
 
 bool ContainsObject(const CatalogSnapshot& catalog, Oid oid) {
   return catalog.FindTable(oid) != nullptr || catalog.FindSchema(oid) != nullptr ||
-         catalog.FindRoutine(oid) != nullptr || catalog.FindEnum(oid) != nullptr ||
+         catalog.FindRoutine(oid) != nullptr || catalog.FindUserType(oid) != nullptr ||
          catalog.FindRole(oid) != nullptr;
 }
 

@@ -87,9 +87,9 @@ std::string FormatRoutineName(const CatalogSnapshot& catalog, const Routine& rou
 std::string FormatRoutineType(const CatalogSnapshot& catalog, RoutineType type, SearchPath search_path) {
   if (type.table_oid != 0 && catalog.FindTable(type.table_oid) != nullptr)
     return FormatRelationName(catalog, type.table_oid, search_path);
-  const EnumType* enum_type = catalog.FindEnum(type.oid);
+  const UserType* enum_type = catalog.FindUserType(type.oid);
   if (enum_type == nullptr) return FormatTypeName(type.oid);
-  return FormatEnumName(catalog, *enum_type, search_path) + (IsEnumType(type.oid) ? "" : "[]");
+  return FormatUserTypeName(catalog, *enum_type, search_path) + (IsArrayType(type.oid) ? "[]" : "");
 }
 
 std::string FormatRoutineSignature(const CatalogSnapshot& catalog, const Routine& routine,

@@ -21,13 +21,16 @@ constexpr std::string_view kFormatVersion = "1";
 // The same encoding, for an entry that c96bea4 would misread because it skips unknown fields. It refuses this
 // version.
 constexpr std::string_view kGuardedFormatVersion = "2";
+// Likewise for an entry that 0.2.1 would misread, because it has a type or a kind of relation that came
+// later.
+constexpr std::string_view kTypesFormatVersion = "3";
 // Every entry of a database with the Unicode locale names it in this column, so that creating a database
 // writes nothing and concurrent schema changes share no row. Version 0.1 had only the C locale, and no such
 // column.
 constexpr int kLocaleColumn = 2;
 
 struct StoredEnum {
-  EnumType type;
+  UserType type;
   std::vector<std::pair<int64_t, std::string>> labels;
   TUSKER_FIELDS(type, labels)
 };
@@ -37,7 +40,21 @@ const T& GetObject(const CatalogChange& change) {
   return *static_cast<const T*>(change.object.get());
 }
 
+bool IsLaterType(Oid type) {
+  if (IsArrayType(type)) type = GetElementType(type);
+  return type >= oid::kUserEnd || type == oid::kXml || type == oid::kCidr || type == oid::kBit ||
+         type == oid::kVarbit;
+}
+
+bool UsesLaterTypes(const CatalogChange& change) {
+  if (change.object == nullptr) return false;
+  if (change.kind == Kind::kUserType) return IsLaterType(change.oid);
+  return change.kind == Kind::kTable &&
+         std::ranges::any_of(GetObject<Table>(change).columns, IsLaterType, &Column::type_oid);
+}
+
 std::string_view ChooseFormatVersion(const CatalogChange& change) {
+  if (UsesLaterTypes(change)) return kTypesFormatVersion;
   bool is_guarded = false;
   if (change.object != nullptr && change.kind == Kind::kTable) {
     const auto& table = GetObject<Table>(change);
@@ -67,8 +84,8 @@ std::string EncodeObject(const CatalogChange& change) {
       return Encode(GetObject<TableStatistics>(change));
     case Kind::kSetting:
       return Encode(GetObject<DatabaseSetting>(change));
-    case Kind::kEnum: {
-      StoredEnum stored{GetObject<EnumType>(change)};
+    case Kind::kUserType: {
+      StoredEnum stored{GetObject<UserType>(change)};
       for (const EnumLabel& label : stored.type.labels) stored.labels.emplace_back(label.rank, label.name);
       return Encode(stored);
     }
@@ -103,10 +120,10 @@ std::shared_ptr<const void> DecodeObject(Kind kind, std::string_view bytes,
       if (table->kind == TableKind::kSequence) virtual_tables.DefineSequenceRelation(*table);
       return table;
     }
-    case Kind::kEnum: {
+    case Kind::kUserType: {
       const std::shared_ptr<StoredEnum> stored = DecodeAs<StoredEnum>(bytes);
       for (const auto& [rank, name] : stored->labels) stored->type.labels.push_back({rank, name});
-      return std::make_shared<EnumType>(std::move(stored->type));
+      return std::make_shared<UserType>(std::move(stored->type));
     }
   }
   ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry of unknown kind {}", static_cast<int>(kind));
@@ -124,9 +141,10 @@ CatalogChange DecodeEntryKey(std::string_view key) {
 CatalogChange DecodeEntry(std::string_view key, transaction::RowView row,
                           const VirtualTableRegistry& virtual_tables) {
   if (row.GetColumnCount() < 2 ||
-      (row.GetColumn(0) != kFormatVersion && row.GetColumn(0) != kGuardedFormatVersion)) {
-    ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry whose format version is not {} or {}",
-               kFormatVersion, kGuardedFormatVersion);
+      (row.GetColumn(0) != kFormatVersion && row.GetColumn(0) != kGuardedFormatVersion &&
+       row.GetColumn(0) != kTypesFormatVersion)) {
+    ThrowError(sqlstate::kDataCorrupted, "the catalog has an entry whose format version is not {} to {}",
+               kFormatVersion, kTypesFormatVersion);
   }
   CatalogChange change = DecodeEntryKey(key);
   if (!row.IsNull(1)) change.object = DecodeObject(change.kind, row.GetColumn(1), virtual_tables);

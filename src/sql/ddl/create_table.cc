@@ -57,9 +57,9 @@ void LockReferencedObjects(const SchemaChange& change, const Table& table) {
   for (const Oid oid : oids) {
     if (current->FindRoutine(oid) != nullptr && current->FindRoutine(oid) == catalog->FindRoutine(oid))
       continue;
-    if (current->FindEnum(oid) != nullptr ? current->FindEnum(oid) == catalog->FindEnum(oid)
-                                          : FindRelationName(*current, oid).has_value() &&
-                                                current->FindTable(oid) == catalog->FindTable(oid)) {
+    if (current->FindUserType(oid) != nullptr ? current->FindUserType(oid) == catalog->FindUserType(oid)
+                                              : FindRelationName(*current, oid).has_value() &&
+                                                    current->FindTable(oid) == catalog->FindTable(oid)) {
       continue;
     }
     ThrowError(sqlstate::kSerializationFailure, "an object that table \"{}\" uses was changed concurrently",

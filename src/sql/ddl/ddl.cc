@@ -19,7 +19,7 @@ void CreateSchema(SchemaChange& change, const ast::CreateSchemaStatement& statem
 void AlterOwner(SchemaChange& change, const ast::AlterOwnerStatement& statement) {
   RequireOwnerRole(change, statement.owner);
   const ast::ObjectName& object = statement.object;
-  if (object.kind == ast::ObjectKind::kType) change.OpenEnum(object.name, TableLockMode::kAccessShare);
+  if (object.kind == ast::ObjectKind::kType) change.OpenUserType(object.name, TableLockMode::kAccessShare);
   if (object.kind == ast::ObjectKind::kSchema)
     change.OpenSchema(object.name.name, TableLockMode::kAccessShare);
 }

@@ -302,27 +302,27 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
   DropOwnedSequences(table_oid, column_index);
 }
 
-void ObjectDropper::DropEnum(Oid oid) {
+void ObjectDropper::DropUserType(Oid oid) {
   change_.Lock(oid, TableLockMode::kAccessExclusive);
   LockDependents([&](const Table& table) {
     return std::any_of(table.columns.begin(), table.columns.end(),
                        [&](const Column& column) { return (column.type_oid & ~Oid{1}) == oid; });
   });
   const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
-  const EnumType* type = catalog->FindEnum(oid);
+  const UserType* type = catalog->FindUserType(oid);
   if (type == nullptr) return;
-  const std::string description = "type " + FormatEnumName(*catalog, *type, change_.GetSearchPath());
+  const std::string description = "type " + FormatUserTypeName(*catalog, *type, change_.GetSearchPath());
   DropRoutinesWithType(oid, description);
   for (const auto& [table_oid, table] : catalog->GetTables()) {
     for (int index = 0; table->kind == TableKind::kTable && index < static_cast<int>(table->columns.size());
          ++index) {
-      if (catalog->FindEnum(table->columns[index].type_oid) != type) continue;
+      if (catalog->FindUserType(table->columns[index].type_oid) != type) continue;
       AllowCascade(fmt::format("column {} of {}", table->columns[index].name, Describe(*table)), description);
       DropColumn(table_oid, index);
     }
   }
   DropDependentDefinitions(oid, type->name, description);
-  change_.GetContext().catalog.Remove(Kind::kEnum, oid);
+  change_.GetContext().catalog.Remove(Kind::kUserType, oid);
 }
 
 void ObjectDropper::DropSchema(Oid oid) {
@@ -348,13 +348,13 @@ void ObjectDropper::DropSchema(Oid oid) {
     DropExtension(*catalog->FindSchema(oid), extension);
   }
   DropDependentRoutines(description, [&](const Routine& routine) { return routine.schema_oid == oid; });
-  for (const auto& [type_oid, type] : catalog->GetEnums()) {
+  for (const auto& [type_oid, type] : catalog->GetUserTypes()) {
     if (type->schema_oid != oid) continue;
     AllowCascade("type " + type->name, description);
     change_.Lock(type_oid, TableLockMode::kAccessExclusive);
     const std::shared_ptr<const CatalogSnapshot> current = change_.GetCatalog();
-    if (current->FindEnum(type_oid) != nullptr && current->FindEnum(type_oid)->schema_oid == oid)
-      DropEnum(type_oid);
+    if (current->FindUserType(type_oid) != nullptr && current->FindUserType(type_oid)->schema_oid == oid)
+      DropUserType(type_oid);
   }
   DropDependentDefinitions(oid, catalog->FindSchema(oid)->name, description);
   change_.GetContext().catalog.Remove(Kind::kSchema, oid);
@@ -379,9 +379,9 @@ void Drop(SchemaChange& change, const ast::DropStatement& statement) {
         change.ThrowOrSkip(statement.if_exists, sqlstate::kInvalidSchemaName,
                            fmt::format("schema \"{}\" does not exist", name.name));
       }
-    } else if (const std::optional<EnumType> type =
-                   change.FindAndLockEnum(name, TableLockMode::kAccessExclusive)) {
-      dropper.DropEnum(type->oid);
+    } else if (const std::optional<UserType> type =
+                   change.FindAndLockUserType(name, TableLockMode::kAccessExclusive)) {
+      dropper.DropUserType(type->oid);
     } else {
       change.ThrowOrSkip(statement.if_exists, sqlstate::kUndefinedObject,
                          fmt::format("type \"{}\" does not exist", FormatWrittenName(name)));

@@ -22,7 +22,7 @@ class ObjectDropper {
   void DropIndex(Oid table_oid, Oid index_oid);
   void DropConstraint(Oid table_oid, Oid constraint_oid);
   void DropColumn(Oid table_oid, int column_index);
-  void DropEnum(Oid oid);
+  void DropUserType(Oid oid);
   void DropRoutine(Oid oid);
   void DropSchema(Oid oid);
   void DropExtension(const Schema& schema, const Extension& extension);  // In extensions.cc.

@@ -11,12 +11,12 @@ constexpr int64_t kRankStep = int64_t{1} << 20;
 
 using LabelIterator = std::vector<EnumLabel>::iterator;
 
-LabelIterator FindLabel(EnumType& type, std::string_view name) {
+LabelIterator FindLabel(UserType& type, std::string_view name) {
   return std::find_if(type.labels.begin(), type.labels.end(),
                       [&](const EnumLabel& label) { return label.name == name; });
 }
 
-LabelIterator GetLabel(EnumType& type, std::string_view name) {
+LabelIterator GetLabel(UserType& type, std::string_view name) {
   const auto label = FindLabel(type, name);
   if (label == type.labels.end()) {
     ThrowError(sqlstate::kInvalidParameterValue, "\"{}\" is not an existing enum label", name);
@@ -30,7 +30,7 @@ void CheckLabelLength(std::string_view name) {
       .WithDetail(fmt::format("Labels must be {} bytes or less.", kMaxIdentifierBytes));
 }
 
-void InsertLabel(EnumType& type, LabelIterator next, std::string_view name) {
+void InsertLabel(UserType& type, LabelIterator next, std::string_view name) {
   int64_t rank = kRankStep;
   if (next == type.labels.end()) {
     if (!type.labels.empty()) rank += type.labels.back().rank;
@@ -50,7 +50,7 @@ void InsertLabel(EnumType& type, LabelIterator next, std::string_view name) {
 }  // namespace
 
 void CreateEnum(SchemaChange& change, const ast::CreateEnumStatement& statement) {
-  EnumType type{.schema_oid = change.OpenCreationSchema(statement.type),
+  UserType type{.schema_oid = change.OpenCreationSchema(statement.type),
                 .name = std::string(statement.type.name)};
   change.RequireUnusedTypeName(type.schema_oid, type.name);
   for (const std::string_view name : statement.labels) {
@@ -61,14 +61,14 @@ void CreateEnum(SchemaChange& change, const ast::CreateEnumStatement& statement)
     InsertLabel(type, type.labels.end(), name);
   }
   type.oid = change.AllocateOid();
-  change.GetContext().catalog.PutEnum(std::move(type));
+  change.GetContext().catalog.PutUserType(std::move(type));
 }
 
 void AlterEnum(SchemaChange& change, const ast::AlterEnumStatement& statement) {
   using Action = ast::AlterEnumStatement::Action;
-  EnumType type =
-      change.OpenEnum(statement.type, statement.action == Action::kRename ? TableLockMode::kAccessExclusive
-                                                                          : TableLockMode::kExclusive);
+  UserType type = change.OpenUserType(statement.type, statement.action == Action::kRename
+                                                          ? TableLockMode::kAccessExclusive
+                                                          : TableLockMode::kExclusive);
   CheckLabelLength(statement.new_label);
   if (FindLabel(type, statement.new_label) != type.labels.end()) {
     return change.ThrowOrSkip(statement.if_not_exists, sqlstate::kDuplicateObject,
@@ -84,7 +84,7 @@ void AlterEnum(SchemaChange& change, const ast::AlterEnumStatement& statement) {
     InsertLabel(type, statement.action == Action::kAddAfter ? std::next(neighbor) : neighbor,
                 statement.new_label);
   }
-  change.GetContext().catalog.PutEnum(std::move(type));
+  change.GetContext().catalog.PutUserType(std::move(type));
 }
 
 }  // namespace tusker::sql

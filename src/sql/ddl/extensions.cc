@@ -37,14 +37,20 @@ void CreateExtension(const SchemaChange& change, std::string_view name,
   const Extension extension{change.AllocateOid(), std::string(name), std::string(available->description)};
   EditExtensions(change, schema_oid,
                  [&](std::vector<Extension>& extensions) { extensions.push_back(extension); });
+  for (const Oid type : available->types) {
+    const std::string type_name(FindExtensionType(type)->name);
+    change.RequireUnusedTypeName(schema_oid, type_name);
+    change.GetContext().catalog.PutUserType({.oid = type, .schema_oid = schema_oid, .name = type_name});
+  }
   for (const Function& function : available->get_functions()) {
     Routine routine{.schema_oid = schema_oid,
                     .name = std::string(function.name),
                     .language = RoutineLanguage::kNative,
                     .result_type = {function.result_type},
+                    .returns_set = function.kind == FunctionKind::kSetReturning,
                     .body = std::string(name),
                     .volatility = function.volatility,
-                    .is_strict = true,
+                    .is_strict = function.is_strict,
                     .parallel_safety = 's',
                     .cost = 1};
     for (const Oid type : std::span(function.argument_types).first(function.argument_count))
@@ -86,7 +92,7 @@ bool UsesExtension(const Index& index, std::string_view name) {
   return std::ranges::any_of(index.keys, [&](const IndexKey& key) {
     if (name == kBtreeGistExtensionName) return NeedsBtreeGist(index.method, key);
     const OperatorClass* operator_class = FindOperatorClass(index.method, key);
-    return operator_class != nullptr && operator_class->BelongsToTrigramExtension();
+    return operator_class != nullptr && operator_class->GetExtensionName() == name;
   });
 }
 
@@ -97,6 +103,7 @@ void ObjectDropper::DropExtension(const Schema& schema, const Extension& extensi
   for (const auto& [oid, routine] : catalog->GetRoutines()) {
     if (routine->language == RoutineLanguage::kNative && routine->body == extension.name) DropRoutine(oid);
   }
+  for (const Oid type : FindAvailableExtension(extension.name)->types) DropUserType(type);
   EditExtensions(change_, schema.oid, [&](std::vector<Extension>& extensions) {
     std::erase_if(extensions, [&](const Extension& each) { return each.oid == extension.oid; });
   });

@@ -48,8 +48,8 @@ void CheckOperatorClass(const SchemaChange& change, IndexMethod method, const In
   } else if (operator_class == nullptr && method == IndexMethod::kGist && !key.operator_class.empty()) {
     ThrowNotSupported(fmt::format("the GiST operator class {}", key.operator_class));
   }
-  if (operator_class != nullptr && operator_class->BelongsToTrigramExtension() &&
-      !LockExtension(change, kTrigramExtensionName))
+  if (operator_class != nullptr && !operator_class->GetExtensionName().empty() &&
+      !LockExtension(change, operator_class->GetExtensionName()))
     operator_class = nullptr;
   const std::string type_name = FormatTypeName(key.type_oid, &change.GetContext().functions);
   if (operator_class == nullptr) {
@@ -59,6 +59,9 @@ void CheckOperatorClass(const SchemaChange& change, IndexMethod method, const In
                    : fmt::format("operator class \"{}\" does not exist", key.operator_class),
                GetMethodInfo(method).name);
   }
+  // The key of a built index ignores case, which such a class does not.
+  if (key.type_oid == oid::kCitext && operator_class->type == oid::kText && method < IndexMethod::kGin)
+    ThrowNotSupported(fmt::format("operator class {} for type citext", operator_class->name));
   if (!operator_class->AcceptsType(key.type_oid))
     ThrowError(sqlstate::kDatatypeMismatch, "operator class \"{}\" does not accept data type {}",
                operator_class->name, type_name);
@@ -95,7 +98,7 @@ void ApplyIndexMethod(const SchemaChange& change, const Table& table, Index& ind
 
 bool NeedsBtreeGist(IndexMethod method, const IndexKey& key) {
   return method == IndexMethod::kGist && key.operator_class.empty() &&
-         GetRepresentation(key.type_oid) <= Representation::kInterval;
+         GetRepresentation(key.type_oid) <= Representation::kInterval && !IsExtensionType(key.type_oid);
 }
 
 void CheckExclusionOperators(const SchemaChange& change, const Index& index) {
@@ -107,6 +110,8 @@ void CheckExclusionOperators(const SchemaChange& change, const Index& index) {
     CheckOperatorClass(change, index.method, key);
     if (IsMultirangeType(key.type_oid) && key.exclusion_operator != ExclusionOperator::kEqual)
       ThrowNotSupported("an exclusion constraint on a multirange");
+    if (GetTypeCategory(key.type_oid) == 'I' && key.exclusion_operator == ExclusionOperator::kOverlaps)
+      ThrowNotSupported("an exclusion constraint on overlapping networks");
     if (index.method != IndexMethod::kBtree && (key.is_descending || key.is_nulls_first))
       ThrowNotSupported(fmt::format("a sort order with access method \"{}\"", method_name));
     if (key.exclusion_operator == ExclusionOperator::kEqual ||

@@ -87,12 +87,12 @@ void MoveRelation(const SchemaChange& change, const Table& table, Oid schema_oid
   });
 }
 
-void MoveEnum(const SchemaChange& change, EnumType type, Oid schema_oid, std::string_view name) {
+void MoveUserType(const SchemaChange& change, UserType type, Oid schema_oid, std::string_view name) {
   change.RequireUnusedTypeName(schema_oid, name);
   type.schema_oid = schema_oid;
   type.name = name;
   UpdateDefinitions(change, type);
-  change.GetContext().catalog.PutEnum(std::move(type));
+  change.GetContext().catalog.PutUserType(std::move(type));
 }
 
 void RenameSchema(const SchemaChange& change, std::string_view old_name, std::string_view name) {
@@ -109,7 +109,7 @@ void RenameSchema(const SchemaChange& change, std::string_view old_name, std::st
     if (table->kind == TableKind::kTable && change.FindTable(oid) != nullptr)
       change.EditTable(oid, [&](Table& edited) { ExcludeOlderSnapshots(change, edited); });
   }
-  for (const auto& [oid, type] : members->GetEnums()) {
+  for (const auto& [oid, type] : members->GetUserTypes()) {
     if (type->schema_oid == schema.oid) change.Lock(oid, TableLockMode::kAccessExclusive);
   }
   for (const auto& [oid, routine] : members->GetRoutines()) {
@@ -128,8 +128,8 @@ void Rename(SchemaChange& change, const ast::RenameStatement& statement) {
   if (object.kind == ObjectKind::kDatabase) ThrowNotSupported("renaming a database");
   if (object.kind == ObjectKind::kSchema) return RenameSchema(change, object.name.name, statement.new_name);
   if (object.kind == ObjectKind::kType) {
-    const EnumType type = change.OpenEnum(object.name, kMode);
-    return MoveEnum(change, type, type.schema_oid, statement.new_name);
+    const UserType type = change.OpenUserType(object.name, kMode);
+    return MoveUserType(change, type, type.schema_oid, statement.new_name);
   }
   if (object.kind == ObjectKind::kIndex || object.kind == ObjectKind::kTable) {
     Oid index_oid = 0;
@@ -152,10 +152,10 @@ void SetSchema(SchemaChange& change, const ast::SetSchemaStatement& statement) {
   const ast::ObjectName& object = statement.object;
   const ast::QualifiedName new_name{.schema = statement.new_schema, .name = object.name.name};
   if (object.kind == ObjectKind::kType) {
-    const EnumType type = change.OpenEnum(object.name, TableLockMode::kAccessExclusive);
+    const UserType type = change.OpenUserType(object.name, TableLockMode::kAccessExclusive);
     const Oid schema_oid = change.OpenCreationSchema(new_name);
     change.RequirePermanentSchemas(type.schema_oid, schema_oid);
-    if (schema_oid != type.schema_oid) MoveEnum(change, type, schema_oid, type.name);
+    if (schema_oid != type.schema_oid) MoveUserType(change, type, schema_oid, type.name);
     return;
   }
   const TablePointer table = OpenObject(change, object, TableLockMode::kAccessExclusive, statement.if_exists);
@@ -179,9 +179,9 @@ void SetComment(SchemaChange& change, const ast::CommentStatement& statement) {
     return catalog.PutSchema(std::move(schema));
   }
   if (object.kind == ObjectKind::kType) {
-    EnumType type = change.OpenEnum(object.name, kMode);
+    UserType type = change.OpenUserType(object.name, kMode);
     type.comment = statement.comment;
-    return catalog.PutEnum(std::move(type));
+    return catalog.PutUserType(std::move(type));
   }
   Oid index_oid = 0;
   TablePointer table;

@@ -3,6 +3,7 @@
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/ddl/index_methods.h"
+#include "sql/functions/extensions/extensions.h"
 #include "sql/types/compare.h"
 
 namespace tusker::sql {
@@ -208,21 +209,26 @@ Schema SchemaChange::OpenSchema(std::string_view name, TableLockMode mode) const
   }
 }
 
-std::optional<EnumType> SchemaChange::FindAndLockEnum(const ast::QualifiedName& name,
-                                                      TableLockMode mode) const {
+std::optional<UserType> SchemaChange::FindAndLockUserType(const ast::QualifiedName& name,
+                                                          TableLockMode mode) const {
   CheckDatabase(name);
   for (Oid locked_oid = 0;;) {
     const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
-    const EnumType* type = catalog->FindEnum(name.schema, name.name, search_path_);
+    const UserType* type = catalog->FindUserType(name.schema, name.name, search_path_);
     if (type == nullptr) return std::nullopt;
+    if (IsExtensionType(type->oid)) {
+      ThrowError(sqlstate::kDependentObjectsStillExist,
+                 "cannot change or drop type {} because extension {} requires it", type->name,
+                 FindExtensionOfType(type->oid));
+    }
     if (type->oid == locked_oid) return *type;
     locked_oid = type->oid;
     Lock(locked_oid, mode);
   }
 }
 
-EnumType SchemaChange::OpenEnum(const ast::QualifiedName& name, TableLockMode mode) const {
-  std::optional<EnumType> type = FindAndLockEnum(name, mode);
+UserType SchemaChange::OpenUserType(const ast::QualifiedName& name, TableLockMode mode) const {
+  std::optional<UserType> type = FindAndLockUserType(name, mode);
   if (!type.has_value()) {
     ThrowError(sqlstate::kUndefinedObject, "type \"{}\" does not exist", FormatWrittenName(name));
   }
@@ -256,7 +262,7 @@ void SchemaChange::RequireUnusedTypeName(Oid schema_oid, std::string_view name) 
   LockName(schema_oid, name);
   const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
   const Table* table = catalog->FindTable(catalog->FindRelationOid(schema_oid, name));
-  if (catalog->FindEnum("", name, SearchPath(&schema_oid, 1)) != nullptr ||
+  if (catalog->FindUserType("", name, SearchPath(&schema_oid, 1)) != nullptr ||
       (table != nullptr && table->kind != TableKind::kSequence)) {
     ThrowError(sqlstate::kDuplicateObject, "type \"{}\" already exists", name);
   }

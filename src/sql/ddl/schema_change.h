@@ -87,8 +87,8 @@ class SchemaChange {
   void RequirePermanentSchemas(Oid old_schema_oid, Oid new_schema_oid) const;
   Schema OpenSchema(std::string_view name, TableLockMode mode) const;
   // Empty if there is no such type.
-  std::optional<EnumType> FindAndLockEnum(const ast::QualifiedName& name, TableLockMode mode) const;
-  EnumType OpenEnum(const ast::QualifiedName& name, TableLockMode mode) const;
+  std::optional<UserType> FindAndLockUserType(const ast::QualifiedName& name, TableLockMode mode) const;
+  UserType OpenUserType(const ast::QualifiedName& name, TableLockMode mode) const;
   // Resolves the type of a column, and keeps an enum from being dropped.
   Type OpenType(const ast::TypeName& name) const;
 

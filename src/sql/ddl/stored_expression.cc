@@ -190,9 +190,9 @@ void UpdateDefinitions(const SchemaChange& change, const Routine& pending) {
   UpdateDefinitions(change, replacement, pending.name);
 }
 
-void UpdateDefinitions(const SchemaChange& change, const EnumType& pending) {
-  UpdateDefinitions(change, MakeChange(CatalogChange::Kind::kEnum, pending),
-                    std::string(change.GetCatalog()->FindEnum(pending.oid)->name));
+void UpdateDefinitions(const SchemaChange& change, const UserType& pending) {
+  UpdateDefinitions(change, MakeChange(CatalogChange::Kind::kUserType, pending),
+                    std::string(change.GetCatalog()->FindUserType(pending.oid)->name));
 }
 
 void UpdateDefinitions(const SchemaChange& change, const Schema& pending) {

@@ -33,7 +33,7 @@ void SetColumnDefault(const SchemaChange& change, Column& column, const ast::Exp
 // descriptor.
 void UpdateDefinitions(const SchemaChange& change, const Table& pending);
 void UpdateDefinitions(const SchemaChange& change, const Routine& pending);
-void UpdateDefinitions(const SchemaChange& change, const EnumType& pending);
+void UpdateDefinitions(const SchemaChange& change, const UserType& pending);
 void UpdateDefinitions(const SchemaChange& change, const Schema& pending);
 // For definitions that a change may affect, but that cannot be bound, so that the change can neither rewrite
 // nor protect them. It could give a policy another meaning, so one of those is an error. Others get a

@@ -47,7 +47,7 @@ void CheckReplacement(const SchemaChange& change, const Table& old_view, const T
 ViewDefinition MakeViewDefinition(const CatalogSnapshot& catalog, CanonicalText query) {
   ViewDefinition view{std::move(query.text)};
   for (ViewDependency& dependency : query.dependencies) {
-    if (catalog.FindEnum(dependency.table_oid) != nullptr) view.enum_oids.push_back(dependency.table_oid);
+    if (catalog.FindUserType(dependency.table_oid) != nullptr) view.enum_oids.push_back(dependency.table_oid);
     if (catalog.FindTable(dependency.table_oid) != nullptr)
       view.dependencies.push_back(std::move(dependency));
   }

@@ -315,6 +315,7 @@ constexpr auto kFunctions = JoinTables(
     DefineExtremes<Representation::kFloat, kFloat4, kFloat8>(),
     DefineExtremes<Representation::kNumeric, kNumeric>(), DefineExtremes<Representation::kText, kText>(),
     DefineExtremes<Representation::kPaddedText, kBpchar>(),
+    DefineExtremes<Representation::kCaseInsensitiveText, kCitext>(),
     DefineExtremes<Representation::kBytes, kInet, kPgLsn, kTid>(),
     DefineExtremes<Representation::kInterval, kInterval>(),
     DefineExtremes<Representation::kArray, kAnyArray>(), DefineIntegerAggregates(kInt2),

@@ -11,6 +11,7 @@ namespace tusker::sql {
 std::span<const Function> GetAggregateFunctions();
 std::span<const Function> GetArrayFunctions();
 std::span<const Function> GetBinaryFunctions();
+std::span<const Function> GetBitFunctions();
 std::span<const Function> GetComparisonFunctions();
 std::span<const Function> GetDatetimeFieldFunctions();
 std::span<const Function> GetDatetimeFunctions();

@@ -5,7 +5,9 @@
 #include "common/error.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/builtin_tables.h"
+#include "sql/functions/extensions/extensions.h"
 #include "sql/types/array.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/format.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/multirange.h"
@@ -103,6 +105,29 @@ std::string ConvertInetToText(Value value) {
   FormatInet(value, InetPrefix::kAlways, text);
   return text;
 }
+
+Value ConvertToNetwork(const FunctionCall& call, Value inet) { return ConvertInetToCidr(inet, call.arena); }
+
+// The rightmost bits, or the value with its sign extended.
+Value ConvertIntegerToBits(const FunctionCall& call, int64_t value) {
+  const size_t bit_count = std::max(call.result_type.typmod, 1);
+  ReserveScratchMemory(bit_count);
+  std::string digits(bit_count, '0');
+  for (auto digit = digits.rbegin(); digit != digits.rend(); ++digit, value >>= 1)
+    *digit = static_cast<char>('0' + (value & 1));
+  return MakeBitString(digits, call.arena);
+}
+
+int64_t ConvertBitsToInteger(const FunctionCall& call, Value value) {
+  const Oid type = call.result_type.oid;
+  if (GetBitCount(value) > size_t{8} * GetTypeLength(type)) ThrowIntegerOverflow(type);
+  uint64_t bits = 0;
+  for (const char digit : GetBitDigits(value)) bits = bits << 1 | (digit & 1);
+  return type == kInt4 ? static_cast<int32_t>(bits) : static_cast<int64_t>(bits);
+}
+
+// Unlike a cast without a function, it tells the planner that the two types compare differently.
+Value RelabelValue(Value value) { return value; }
 
 // Between date, time, timetz, timestamp and timestamptz, by way of the local timestamp.
 std::optional<int64_t> ConvertDatetime(const FunctionCall& call, int64_t value) {
@@ -227,12 +252,29 @@ constexpr PairConversion kPairConversions[] = {
     {kInterval, kTime, {&kConversion<ConvertIntervalToTime>, kAssignment}},
     {kJson, kJsonb, {&kConversion<ParseStringWithoutTypmod>, kAssignment}},
     {kJsonb, kJson, {&kConversion<ConvertThroughText>, kAssignment}},
+    {kCidr, kInet, {nullptr, kImplicit}},
+    {kInet, kCidr, {&kConversion<ConvertToNetwork>, kAssignment}},
+    {kBit, kVarbit, {nullptr, kImplicit}},
+    {kVarbit, kBit, {nullptr, kImplicit}},
+    {kInt4, kBit, {&kConversion<ConvertIntegerToBits>, kExplicit}},
+    {kInt8, kBit, {&kConversion<ConvertIntegerToBits>, kExplicit}},
+    {kBit, kInt4, {&kConversion<ConvertBitsToInteger>, kExplicit}},
+    {kBit, kInt8, {&kConversion<ConvertBitsToInteger>, kExplicit}},
+    {kXml, kText, {&kConversion<RelabelValue>, kAssignment}},
+    {kXml, kVarchar, {&kConversion<RelabelValue>, kAssignment}},
+    {kCitext, kText, {&kConversion<RelabelValue>, kImplicit}},
+    {kCitext, kVarchar, {&kConversion<RelabelValue>, kImplicit}},
+    {kTextArray, kHstore, {&kConversion<ConvertArrayToHstore>, kExplicit}},
+    {kHstore, kJson, {&kConversion<ConvertHstoreToJson>, kExplicit}},
+    {kHstore, kJsonb, {&kConversion<RelabelValue>, kExplicit}},
 };
 
 std::optional<Conversion> FindStringConversion(Oid source, Oid target) {
   const bool is_source_string = GetTypeCategory(source) == 'S';
   const bool is_target_string = GetTypeCategory(target) == 'S';
   if (is_source_string && is_target_string) {
+    if (source == kCitext || target == kCitext)
+      return Conversion{&kConversion<ParseStringWithoutTypmod>, kAssignment};
     const bool is_unchanged = source != kBpchar && target != kName;
     return Conversion{is_unchanged ? nullptr : &kConversion<ParseStringWithoutTypmod>,
                       source == kName && target != kText ? kAssignment : kImplicit};

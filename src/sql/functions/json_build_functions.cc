@@ -66,6 +66,8 @@ void AppendJson(Oid type, Value value, TypeContext& context, std::string& output
     output += "null";
   } else if (type == kRecord) {
     AppendRecord(value, context, output);
+  } else if (type == kHstore) {
+    FormatJsonb(JsonbView(value), output);
   } else if (IsContainerType(type)) {
     size_t element_index = 0;
     AppendDimension(ArrayView(value), 0, element_index, context, output);
@@ -85,7 +87,7 @@ void AppendPair(const FunctionCall& call, const Value* arguments, size_t index, 
   const Oid key_type = call.argument_types[index].oid;
   if (arguments[index].IsNull())
     ThrowError(sqlstate::kInvalidParameterValue, "argument {}: key must not be null", index + 1);
-  if (IsContainerType(key_type) || key_type == kJson || key_type == kJsonb) {
+  if (IsContainerType(key_type) || key_type == kJson || key_type == kJsonb || key_type == kHstore) {
     ThrowError(sqlstate::kInvalidParameterValue, "key value must be scalar, not array, composite, or json");
   }
   AppendJsonString(FormatScalar(key_type, arguments[index], call.context), output);

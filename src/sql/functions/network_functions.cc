@@ -1,4 +1,4 @@
-// The operators and functions of inet.
+// The operators and functions of inet and cidr.
 #include <functional>
 
 #include "common/error.h"
@@ -86,7 +86,39 @@ std::string FormatAddress(Value address) {
   return text;
 }
 
+// Leaves out the octets to the right of the prefix.
+std::string AbbreviateNetwork(Value network) {
+  std::string text = FormatAddress<InetPrefix::kNever>(network);
+  const Address address(network);
+  if (text.find('.') != std::string::npos) {
+    for (int bits = address.bit_count - 8; bits >= std::max(address.prefix_bits, address.bit_count - 24);
+         bits -= 8)
+      text.resize(text.rfind('.'));
+  } else if (text.ends_with("::") && address.bits != 0) {
+    // The groups of the prefix, and at least two. One trailing run of zero groups stands as "::".
+    const int group_count = std::max((address.prefix_bits + 15) / 16, 2);
+    if (std::ranges::count(text, ':') - 1 == group_count) text.resize(text.size() - 2);
+  }
+  return fmt::format("{}/{}", text, address.prefix_bits);
+}
+
+Value MergeNetworks(const FunctionCall& call, const Address& left, const Address& right) {
+  RequireSameFamily(left, right);
+  Address merged = left;
+  merged.prefix_bits = std::min(left.prefix_bits, right.prefix_bits);
+  while ((left.bits ^ right.bits) > merged.GetHostMask()) --merged.prefix_bits;
+  return merged.MakeValue(call, merged.bits & ~merged.GetHostMask(), merged.prefix_bits);
+}
+
 constexpr Function kFunctions[] = {
+    Define<AbbreviateNetwork>("abbrev", {kCidr}, kText),
+    Define<MergeNetworks>("inet_merge", {kInet, kInet}, kCidr),
+    Define("network", {kInet}, kCidr,
+           [](const FunctionCall& call, Value inet) { return ConvertInetToCidr(inet, call.arena); }),
+    Define("set_masklen", {kCidr, kInt4}, kCidr,
+           [](const FunctionCall& call, const Address& address, int64_t prefix_bits) {
+             return ConvertInetToCidr(SetPrefixLength(call, address, prefix_bits), call.arena);
+           }),
     Define<AreNetworksNested<std::greater<>>>("<<", {kInet, kInet}, kBool),
     Define<AreNetworksNested<std::greater_equal<>>>("<<=", {kInet, kInet}, kBool),
     Define<AreNetworksNested<std::less<>>>(">>", {kInet, kInet}, kBool),

@@ -314,8 +314,19 @@ constexpr auto DefineOperators(Oid type) {
   });
 }
 
+// Every operator of citext ignores case.
+constexpr auto DefineCitextOperators(Oid pattern_type) {
+  auto operators = DefineOperators(kCitext);
+  for (size_t index = 0; index < operators.size(); ++index) {
+    operators[index].scalar = operators[index | 1].scalar;
+    operators[index].argument_types[1] = pattern_type;
+  }
+  return operators;
+}
+
 constexpr auto kFunctions = JoinTables(
-    DefineOperators(kText), DefineOperators(kBpchar), DefineOperators(kName),
+    DefineOperators(kText), DefineOperators(kBpchar), DefineOperators(kName), DefineCitextOperators(kCitext),
+    DefineCitextOperators(kText),
     DefineOptionalArguments<2>(Define<CountMatches>("regexp_count", {kText, kText, kInt4, kText}, kInt4)),
     DefineOptionalArguments<4>(
         Define<FindOccurrence>("regexp_substr", {kText, kText, kInt4, kInt4, kText, kInt4}, kText)),

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "sql/functions/builtin_tables.h"
+#include "sql/functions/extensions/extensions.h"
 #include "sql/functions/resolve.h"
 
 namespace tusker::sql {
@@ -29,7 +30,8 @@ const std::vector<const Function*>& GetBuiltinIndex() {
           GetJsonAccessFunctions(), GetJsonBuildFunctions(),      GetJsonbFunctions(),
           GetNetworkFunctions(),    GetNumberTemplateFunctions(), GetNumericFunctions(),
           GetPatternFunctions(),    GetRangeFunctions(),          GetMultirangeFunctions(),
-          GetSessionFunctions(),    GetStatisticalFunctions(),    GetStringFunctions()}) {
+          GetSessionFunctions(),    GetStatisticalFunctions(),    GetStringFunctions(),
+          GetBitFunctions(),        GetHstoreOperators(),         GetLtreeOperators()}) {
       for (const Function& function : table) functions->push_back(&function);
     }
     std::stable_sort(functions->begin(), functions->end(),

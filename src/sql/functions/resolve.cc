@@ -199,9 +199,13 @@ void SelectCandidates(Candidates& candidates, std::span<const Oid> types) {
   if (candidates.size() > 1) NarrowByKnownType(candidates, types);
 }
 
-Candidates FindCandidates(std::string_view name, size_t argument_count) {
+// An overload for the type of an extension counts only if an argument has such a type, which shows that the
+// extension is installed.
+Candidates FindCandidates(std::string_view name, std::span<const Oid> types) {
   Candidates candidates = FindFunctions(name);
-  std::erase_if(candidates, [argument_count](const Function* function) {
+  const bool has_extension_type = std::ranges::any_of(types, IsExtensionType);
+  std::erase_if(candidates, [&, argument_count = types.size()](const Function* function) {
+    if (!has_extension_type && std::ranges::any_of(function->argument_types, IsExtensionType)) return true;
     return function->is_variadic ? function->argument_count > argument_count
                                  : function->argument_count != argument_count;
   });
@@ -249,7 +253,7 @@ ResolvedFunction ResolveFunction(std::string_view name, std::span<const Oid> arg
     ThrowError(sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
                kMaxArgumentCount);
   }
-  Candidates candidates = includes_builtins ? FindCandidates(name, argument_types.size()) : Candidates();
+  Candidates candidates = includes_builtins ? FindCandidates(name, argument_types) : Candidates();
   for (size_t index = 0; index < routines.size(); ++index) {
     const Function* equal = FindExactMatch(candidates, routines[index]->routine->argument_types);
     if (equal == nullptr) {
@@ -271,7 +275,7 @@ ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, Typ
                                  std::span<const Function> extension_operators) {
   const Oid operands[] = {left, right};
   const std::span<const Oid> types = std::span(operands).subspan(left == oid::kInvalid ? 1 : 0);
-  Candidates candidates = FindCandidates(name, types.size());
+  Candidates candidates = FindCandidates(name, types);
   for (const Function& function : extension_operators) {
     if (function.name == name && function.argument_count == types.size()) candidates.push_back(&function);
   }

@@ -108,7 +108,9 @@ std::optional<std::string> FormatType(const FunctionCall& call, std::optional<Oi
   if (FindBuiltinType(*type) == nullptr &&
       (*type < kFirstUser || !call.context.FindObjectName(kRegtype, *type & ~Oid{1})))
     return "???";
-  // Plain "character" would mean character(1).
+  // Plain "character" and "bit" would have the length 1.
+  if (typmod == -1 && (*type == kBit || GetElementType(*type) == kBit))
+    return *type == kBit ? "\"bit\"" : "\"bit\"[]";
   if (typmod == -1 && (*type == kBpchar || GetElementType(*type) == kBpchar))
     return *type == kBpchar ? "bpchar" : "bpchar[]";
   return FormatTypeName({*type, typmod.value_or(-1)}, &call.context);

@@ -122,8 +122,13 @@ ast::Expression* Converter::ConvertConstant(const A_Const& raw) {
       constant->kind = Kind::kString;
       constant->text = CopyString(raw.val.sval.sval);
       break;
-    default:
-      RefuseFeature("a bit string");
+    default: {  // A bit string, whose text starts with b or x.
+      ast::Expression* digits = NewExpression(Kind::kString, -1);
+      digits->text = CopyString(raw.val.bsval.bsval);
+      constant->kind = Kind::kCast;
+      constant->arguments = CopyArray<ast::Expression*>({digits});
+      constant->type = arena_.New<ast::TypeName>(ast::TypeName{.name = {.name = "bit"}});
+    }
   }
   return constant;
 }

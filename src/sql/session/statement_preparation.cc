@@ -95,7 +95,7 @@ void Describe(ActiveSession& session, PreparedStatement& prepared, std::span<con
     prepared.SetConstants({bound->session_constants, HashDefinitions(session, *bound)});
   // A rollback could give the value of an uncommitted label to another label.
   if (!bound->enum_constants.empty() &&
-      std::ranges::count(session.block.GetScope().catalog.GetChanges(), CatalogChange::Kind::kEnum,
+      std::ranges::count(session.block.GetScope().catalog.GetChanges(), CatalogChange::Kind::kUserType,
                          &CatalogChange::kind) == 0)
     prepared.SetEnumConstants({bound->enum_constants, HashTableLayouts(*bound)});
 }

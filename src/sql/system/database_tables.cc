@@ -37,18 +37,17 @@ void ProduceAccessMethods(SystemScan& scan) {
 }
 
 void ProduceOperatorClasses(SystemScan& scan) {
-  const std::optional<InstalledExtension> trigrams =
-      FindInstalledExtension(scan.catalog, kTrigramExtensionName);
   for (const OperatorClass& each : GetOperatorClasses()) {
-    if (each.BelongsToTrigramExtension() && !trigrams) continue;
-    scan.AddRow(
-        {{"oid", each.oid},
-         {"opcmethod", GetMethodInfo(each.method).oid},
-         {"opcname", each.name},
-         {"opcnamespace", each.BelongsToTrigramExtension() ? trigrams->schema->oid : kPgCatalogSchemaOid},
-         {"opcowner", kOwnerRoleOid},
-         {"opcintype", each.type},
-         {"opcdefault", each.is_default}});
+    const std::string_view extension = each.GetExtensionName();
+    const auto installed = extension.empty() ? std::nullopt : FindInstalledExtension(scan.catalog, extension);
+    if (!extension.empty() && !installed) continue;
+    scan.AddRow({{"oid", each.oid},
+                 {"opcmethod", GetMethodInfo(each.method).oid},
+                 {"opcname", each.name},
+                 {"opcnamespace", installed ? installed->schema->oid : kPgCatalogSchemaOid},
+                 {"opcowner", kOwnerRoleOid},
+                 {"opcintype", each.type},
+                 {"opcdefault", each.is_default}});
   }
 }
 
@@ -126,7 +125,7 @@ void AddType(SystemScan& scan, Oid type, std::string_view name, Oid schema_oid) 
 
 void ProduceTypes(SystemScan& scan) {
   for (const TypeInfo& type : GetBuiltinTypes()) AddType(scan, type.oid, type.name, kPgCatalogSchemaOid);
-  for (const auto& [oid, type] : scan.catalog.GetEnums()) {
+  for (const auto& [oid, type] : scan.catalog.GetUserTypes()) {
     AddType(scan, oid, type->name, type->schema_oid);
     AddType(scan, GetArrayType(oid), "_" + type->name, type->schema_oid);
   }
@@ -151,7 +150,7 @@ void ProduceTypes(SystemScan& scan) {
 
 void ProduceEnumLabels(SystemScan& scan) {
   Oid label_oid = Oid{1} << 31;  // Labels have no stored OID. SQLAlchemy orders them by it.
-  for (const auto& [oid, type] : scan.catalog.GetEnums()) {
+  for (const auto& [oid, type] : scan.catalog.GetUserTypes()) {
     double sort_order = 0;
     for (const EnumLabel& label : type->labels) {
       scan.AddRow({{"oid", ++label_oid},

@@ -46,10 +46,9 @@ std::string FormatKeyCollation(const Table& table, const IndexKey& key) {
 std::string FormatOperatorClass(const CatalogSnapshot& catalog, SearchPath search_path,
                                 const OperatorClass* operator_class) {
   if (operator_class == nullptr || operator_class->is_default) return "";
-  if (operator_class->BelongsToTrigramExtension()) {
+  if (const std::string_view extension = operator_class->GetExtensionName(); !extension.empty()) {
     // A transaction can list an index beside an older or newer version of the extension's schema.
-    const std::optional<InstalledExtension> installed =
-        FindInstalledExtension(catalog, kTrigramExtensionName);
+    const std::optional<InstalledExtension> installed = FindInstalledExtension(catalog, extension);
     if (installed.has_value() && std::ranges::count(search_path, installed->schema->oid) == 0)
       return " " + FormatQualifiedName(catalog, installed->schema->oid, operator_class->name);
   }
@@ -135,7 +134,7 @@ std::string_view GetActionName(ReferentialAction action) {
 
 char GetStorageCode(Oid type) {
   if (GetTypeLength(type) > 0) return 'p';
-  return type == oid::kNumeric || type == oid::kInet ? 'm' : 'x';
+  return type == oid::kNumeric || type == oid::kInet || type == oid::kCidr ? 'm' : 'x';
 }
 
 Oid GetCollationOid(Oid type, Oid declared_collation_oid) {
@@ -260,8 +259,8 @@ void DefinitionFormatter::ShortenName(ast::Expression& node) const {
   }
   if (node.kind != ast::ExpressionKind::kCast) return;
   ast::QualifiedName& name = node.type->name;
-  const EnumType* type = catalog_.FindEnum(name.schema, name.name, {});
-  if (type != nullptr && FormatEnumName(catalog_, *type, search_path_) == QuoteIdentifier(name.name))
+  const UserType* type = catalog_.FindUserType(name.schema, name.name, {});
+  if (type != nullptr && FormatUserTypeName(catalog_, *type, search_path_) == QuoteIdentifier(name.name))
     name.schema = {};
 }
 
@@ -278,7 +277,7 @@ std::string DefinitionFormatter::FormatExpression(std::string_view stored_text, 
     rewritten = TryRewrite({StoredDefinition::Kind::kConstraint, &text, table}, context, *context.catalog);
     if (rewritten.has_value()) stored_text = rewritten->text;
   }
-  if (!has_widening_nullif && ((catalog_.GetEnums().empty() && catalog_.GetRoutines().empty()) ||
+  if (!has_widening_nullif && ((catalog_.GetUserTypes().empty() && catalog_.GetRoutines().empty()) ||
                                stored_text.find('.') == std::string_view::npos))
     return std::string(stored_text);
   memory::Arena arena;

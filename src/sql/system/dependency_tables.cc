@@ -98,7 +98,7 @@ ObjectAddress GetAddress(const StoredDefinition& definition) {
 
 ObjectAddress GetAddress(const CatalogSnapshot& catalog, Oid oid) {
   if (catalog.FindRoutine(oid) != nullptr) return {kPgProcOid, oid};
-  if (catalog.FindEnum(oid) != nullptr) return {kPgTypeOid, oid};
+  if (catalog.FindUserType(oid) != nullptr) return {kPgTypeOid, oid};
   if (catalog.FindSchema(oid) != nullptr) return {kPgNamespaceOid, oid};
   const auto [table, index] = catalog.FindIndex(oid);
   const Constraint* constraint = index != nullptr ? table->FindOwningConstraint(oid) : nullptr;
@@ -144,8 +144,10 @@ void AddExtensionDependencies(SystemScan& scan, const Extension& extension, Oid 
     if (routine->language == RoutineLanguage::kNative && routine->body == extension.name)
       AddDependency(scan, {kPgProcOid, oid}, address, kExtensionMember);
   }
+  for (const Oid type : FindAvailableExtension(extension.name)->types)
+    AddDependency(scan, {kPgTypeOid, type}, address, kExtensionMember);
   for (const OperatorClass& operator_class : GetOperatorClasses()) {
-    if (extension.name == kTrigramExtensionName && operator_class.BelongsToTrigramExtension())
+    if (operator_class.GetExtensionName() == extension.name)
       AddDependency(scan, {kPgOpclassOid, operator_class.oid}, address, kExtensionMember);
   }
 }
@@ -154,7 +156,7 @@ void ProduceDependencies(SystemScan& scan) {
   for (const auto& [extension, schema] : ListInstalledExtensions(scan.catalog))
     AddExtensionDependencies(scan, *extension, schema->oid);
   for (const auto& [oid, routine] : scan.catalog.GetRoutines()) AddRoutineDependencies(scan, *routine);
-  for (const auto& [oid, type] : scan.catalog.GetEnums()) {
+  for (const auto& [oid, type] : scan.catalog.GetUserTypes()) {
     AddDependency(scan, {kPgTypeOid, oid}, {kPgNamespaceOid, type->schema_oid}, kNormal);
     AddDependency(scan, {kPgTypeOid, GetArrayType(oid)}, {kPgTypeOid, oid}, kInternal);
   }
@@ -184,7 +186,7 @@ void ProduceDescriptions(SystemScan& scan) {
   for (const auto& [oid, schema] : scan.catalog.GetSchemas()) add({kPgNamespaceOid, oid}, schema->comment);
   for (const auto& [extension, schema] : ListInstalledExtensions(scan.catalog))
     add({kPgExtensionOid, extension->oid}, extension->comment);
-  for (const auto& [oid, type] : scan.catalog.GetEnums()) add({kPgTypeOid, oid}, type->comment);
+  for (const auto& [oid, type] : scan.catalog.GetUserTypes()) add({kPgTypeOid, oid}, type->comment);
   for (const auto& [oid, routine] : scan.catalog.GetRoutines()) add({kPgProcOid, oid}, routine->comment);
   scan.VisitTables([&](const Table& table) {
     add({kPgClassOid, table.oid}, table.comment);

@@ -29,6 +29,8 @@ void DescribeModifiers(Type type, TypeDescription& description) {
   if (type.oid == oid::kText || type.oid == oid::kVarchar || type.oid == oid::kBpchar) {
     if (modifier >= 0) description.character_length = modifier;
     description.octet_length = modifier >= 0 ? 4 * modifier : 1 << 30;
+  } else if (type.oid == oid::kBit || type.oid == oid::kVarbit) {
+    if (type.typmod >= 0) description.character_length = type.typmod;
   } else if (IsIntegerType(type.oid)) {
     description.precision = 8 * GetTypeLength(type.oid);
     description.radix = 2;
@@ -53,8 +55,8 @@ void DescribeModifiers(Type type, TypeDescription& description) {
 
 TypeDescription DescribeType(const CatalogSnapshot& catalog, Type type) {
   TypeDescription description;
-  if (const EnumType* enum_type = catalog.FindEnum(type.oid)) {
-    description = {"USER-DEFINED", (IsEnumType(type.oid) ? "" : "_") + enum_type->name,
+  if (const UserType* enum_type = catalog.FindUserType(type.oid)) {
+    description = {"USER-DEFINED", (IsArrayType(type.oid) ? "_" : "") + enum_type->name,
                    enum_type->schema_oid};
   } else {
     const TypeInfo& builtin = *FindBuiltinType(type.oid);

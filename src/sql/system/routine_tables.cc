@@ -138,10 +138,11 @@ void ProduceStandardRoutines(SystemScan& scan) {
         scan.checker.GetPrivileges(SecuredKind::kRoutine, oid) == 0)
       continue;
     const RoutineType type = routine->result_type;
-    const std::string type_name = routine->is_procedure                         ? ""
-                                  : IsArrayType(type.oid)                       ? "ARRAY"
-                                  : type.table_oid != 0 || IsEnumType(type.oid) ? "USER-DEFINED"
-                                                                                : FormatTypeName(type.oid);
+    const std::string type_name = routine->is_procedure   ? ""
+                                  : IsArrayType(type.oid) ? "ARRAY"
+                                  : type.table_oid != 0 || type.oid >= oid::kFirstUser
+                                      ? "USER-DEFINED"
+                                      : FormatTypeName(type.oid);
     scan.AddRow(
         {{"specific_catalog", scan.database_name},
          {"specific_schema", scan.GetSchemaName(routine->schema_oid)},

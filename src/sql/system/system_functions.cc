@@ -123,9 +123,9 @@ Value IsRelationVisible(const FunctionCall& call, const Value* arguments) {
 Value IsTypeVisible(const FunctionCall& call, const Value* arguments) {
   const CatalogSnapshot& catalog = GetCatalog(call);
   const Oid oid = arguments[0].GetInteger();
-  const EnumType* type = catalog.FindEnum(oid);
+  const UserType* type = catalog.FindUserType(oid);
   if (type == nullptr) return FindBuiltinType(oid) == nullptr ? Value() : Value::FromBool(true);
-  return Value::FromBool(catalog.FindEnum("", type->name, GetContext(call).GetSearchPathOids()) == type);
+  return Value::FromBool(catalog.FindUserType("", type->name, GetContext(call).GetSearchPathOids()) == type);
 }
 
 // OIDs are unique across catalogs, so the name of the catalog can only rule a comment out.
@@ -139,7 +139,7 @@ Value GetObjectDescription(const FunctionCall& call, const Value* arguments) {
   if (const Schema* schema = catalog.FindSchema(oid)) return describe("pg_namespace", schema->comment);
   if (const Table* table = catalog.FindTable(oid)) return describe("pg_class", table->comment);
   if (const Index* index = catalog.FindIndex(oid).index) return describe("pg_class", index->comment);
-  if (const EnumType* type = catalog.FindEnum(oid); type != nullptr && type->oid == oid) {
+  if (const UserType* type = catalog.FindUserType(oid); type != nullptr && type->oid == oid) {
     return describe("pg_type", type->comment);
   }
   if (const Routine* routine = catalog.FindRoutine(oid)) return describe("pg_proc", routine->comment);

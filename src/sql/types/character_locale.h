@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "sql/types/text.h"
+
 namespace tusker::sql {
 
 // Indexes on lower() and the like depend on it, so a database keeps the one with which it was created.
@@ -41,5 +43,13 @@ bool IsInCharacterClass(uint32_t code_point, CharacterClass character_class,
                         CharacterLocale collation_locale = CharacterLocale::kUnicode);
 uint32_t ToLowerCodePoint(uint32_t code_point, CharacterLocale collation_locale = CharacterLocale::kUnicode);
 uint32_t ToUpperCodePoint(uint32_t code_point, CharacterLocale collation_locale = CharacterLocale::kUnicode);
+
+// Removes the first character of `text`, which is not empty, and returns it in lower case.
+inline uint32_t ConsumeLowerCodePoint(std::string_view& text) {
+  if ((text[0] & 0x80) != 0) return ToLowerCodePoint(ConsumeCodePoint(text));
+  const char byte = ToLower(text[0]);
+  text.remove_prefix(1);
+  return byte;
+}
 
 }  // namespace tusker::sql

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <string>
 
+#include "sql/types/character_locale.h"
 #include "sql/types/datetime.h"
 #include "sql/types/key.h"
 #include "sql/types/numeric.h"
@@ -34,6 +35,15 @@ int CompareNonIntegerValues(Representation representation, Value left, Value rig
       return left.GetBytes().compare(right.GetBytes());
     case Representation::kPaddedText:
       return GetComparedBpchar(left.GetBytes()).compare(GetComparedBpchar(right.GetBytes()));
+    case Representation::kCaseInsensitiveText: {
+      std::string_view first = left.GetBytes();
+      std::string_view second = right.GetBytes();
+      while (!first.empty() && !second.empty()) {
+        const int difference = static_cast<int>(ConsumeLowerCodePoint(first) - ConsumeLowerCodePoint(second));
+        if (difference != 0) return difference;
+      }
+      return first.compare(second);
+    }
     case Representation::kInterval: {
       const Int128 difference = GetIntervalSpanUs(GetInterval(left)) - GetIntervalSpanUs(GetInterval(right));
       return (difference > 0) - (difference < 0);

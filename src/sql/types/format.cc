@@ -5,9 +5,12 @@
 #include "common/encoding.h"
 #include "common/error.h"
 #include "sql/types/array.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/datetime.h"
+#include "sql/types/hstore.h"
 #include "sql/types/json_scanner.h"
 #include "sql/types/jsonb.h"
+#include "sql/types/ltree.h"
 #include "sql/types/multirange.h"
 #include "sql/types/numeric.h"
 #include "sql/types/range.h"
@@ -16,11 +19,15 @@
 #include "sql/types/scratch_memory.h"
 #include "sql/types/text.h"
 #include "sql/types/tid.h"
+#include "sql/types/xml.h"
 
 namespace tusker::sql {
 namespace {
 
-constexpr char kJsonbWireVersion = 1;
+// Precedes the text in the binary formats of jsonb and the types of ltree.
+constexpr char kWireVersion = 1;
+
+bool IsLtreeType(Oid type) { return type == oid::kLtree || type == oid::kLquery || type == oid::kLtxtquery; }
 
 const std::vector<EnumLabel>& GetEnumLabels(Oid type, TypeContext& context) {
   const std::vector<EnumLabel>* labels = context.FindEnumLabels(type);
@@ -102,6 +109,7 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
     case oid::kUnknown:
     case oid::kAclitem:
     case oid::kPgNodeTree:
+    case oid::kCitext:
       return Value::FromBytes(text);
     case oid::kName:
       return Value::FromBytes(ClipToBytes(text, kMaxNameBytes));
@@ -119,6 +127,16 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
       return ParseLsn(text, arena);
     case oid::kInet:
       return ParseInet(text, arena);
+    case oid::kCidr:
+      return ParseCidr(text, arena);
+    case oid::kBit:
+    case oid::kVarbit:
+      return ParseBitString(text, arena);
+    case oid::kXml:
+      ValidateXml(text);
+      return Value::FromBytes(text);
+    case oid::kHstore:
+      return ParseHstore(text, arena);
     case oid::kDate:
     case oid::kTime:
     case oid::kTimetz:
@@ -136,6 +154,7 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
     case oid::kJsonb:
       return ParseJsonb(text, arena);
     default:
+      if (IsLtreeType(type.oid)) return ParseLtreeType(type.oid, text, arena);
       if (IsMultirangeType(type.oid)) return ParseMultirangeText(type.oid, text, context, arena);
       if (IsRangeType(type.oid)) return ParseRangeText(type.oid, text, context, arena);
       if (IsEnumType(type.oid)) return ParseEnum(type.oid, text, context);
@@ -210,11 +229,13 @@ Value ParseBinaryWithoutTypmod(Type type, std::string_view bytes, TypeContext& c
   if (type.oid == oid::kBytea) return Value::FromBytes(bytes);
   if (IsMultirangeType(type.oid)) return ParseMultirangeBinary(type.oid, bytes, context, arena);
   if (IsRangeType(type.oid)) return ParseRangeBinary(type.oid, bytes, context, arena);
-  if (type.oid == oid::kInet) return ParseInetBinary(bytes, arena);
+  if (type.oid == oid::kInet || type.oid == oid::kCidr) return ParseInetBinary(type.oid, bytes, arena);
+  if (type.oid == oid::kBit || type.oid == oid::kVarbit) return ParseBitStringBinary(bytes, arena);
+  if (type.oid == oid::kHstore) return ParseHstoreBinary(bytes, arena);
   if (type.oid == oid::kNumeric) return ParseNumericBinary(bytes, arena);
   if (IsArrayType(type.oid)) return ParseArrayBinary(type, bytes, context, arena);
-  if (type.oid == oid::kJsonb) {
-    if (!bytes.starts_with(kJsonbWireVersion)) ThrowInvalidBinary("jsonb");
+  if (type.oid == oid::kJsonb || IsLtreeType(type.oid)) {
+    if (!bytes.starts_with(kWireVersion)) ThrowInvalidBinary(FormatTypeName(type));
     bytes.remove_prefix(1);
   } else if (GetTypeLength(type.oid) > 0 && GetRepresentation(type.oid) != Representation::kText &&
              !IsEnumType(type.oid)) {
@@ -285,6 +306,16 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
       return;
     case oid::kInet:
       return FormatInet(value, InetPrefix::kUnlessHost, output);
+    case oid::kCidr:
+      return FormatInet(value, InetPrefix::kAlways, output);
+    case oid::kBit:
+    case oid::kVarbit:
+      output += GetBitDigits(value);
+      return;
+    case oid::kXml:
+      return FormatXml(value.GetBytes(), output);
+    case oid::kHstore:
+      return FormatHstore(JsonbView(value), output);
     case oid::kDate:
     case oid::kTime:
     case oid::kTimetz:
@@ -317,6 +348,7 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
 void FormatBinary(Oid type, Value value, TypeContext& context, std::string& output) {
   switch (type) {
     case oid::kBpchar:
+    case oid::kXml:
       return FormatText(type, value, context, output);
     case oid::kFloat4:
       return AppendBigEndian<uint32_t>(output, std::bit_cast<uint32_t>(static_cast<float>(value.GetFloat())));
@@ -325,7 +357,17 @@ void FormatBinary(Oid type, Value value, TypeContext& context, std::string& outp
     case oid::kNumeric:
       return FormatNumericBinary(value, output);
     case oid::kInet:
-      return FormatInetBinary(value, output);
+    case oid::kCidr:
+      return FormatInetBinary(type, value, output);
+    case oid::kBit:
+    case oid::kVarbit:
+      return FormatBitStringBinary(value, output);
+    case oid::kHstore:
+      return FormatHstoreBinary(JsonbView(value), output);
+    case oid::kLtree:
+    case oid::kLquery:
+    case oid::kLtxtquery:
+      return FormatText(type, value, context, output += kWireVersion);
     case oid::kTid:
       return FormatTidBinary(value, output);
     case oid::kTimetz: {
@@ -340,7 +382,7 @@ void FormatBinary(Oid type, Value value, TypeContext& context, std::string& outp
       return AppendBigEndian<int32_t>(output, interval.months);
     }
     case oid::kJsonb:
-      output += kJsonbWireVersion;
+      output += kWireVersion;
       return FormatJsonb(JsonbView(value), output);
     case oid::kRecord:
       return FormatRecordBinary(value, context, output);
@@ -388,6 +430,9 @@ Value ApplyTypmod(Type type, Value value, bool is_explicit, memory::Arena& arena
     case oid::kBpchar:
     case oid::kVarchar:
       return ApplyStringTypmod(type, value, is_explicit, arena);
+    case oid::kBit:
+    case oid::kVarbit:
+      return ApplyBitStringTypmod(type, value, is_explicit, arena);
     case oid::kNumeric:
       return ApplyNumericTypmod(value, type.typmod, arena);
     case oid::kTime:

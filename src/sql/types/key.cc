@@ -8,6 +8,7 @@
 #include "common/encoding.h"
 #include "io/fiber.h"
 #include "sql/types/array.h"
+#include "sql/types/character_locale.h"
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
@@ -121,6 +122,10 @@ void AppendPayload(Representation representation, Value value, std::string& outp
       return AppendTerminated(value.GetBytes(), output);
     case Representation::kPaddedText:
       return AppendTerminated(GetComparedBpchar(value.GetBytes()), output);
+    case Representation::kCaseInsensitiveText:
+      for (std::string_view rest = value.GetBytes(); !rest.empty();)
+        AppendCodePoint(ConsumeLowerCodePoint(rest), output);
+      return output.push_back('\0');
     case Representation::kBytes:
       return AppendEscaped(value.GetBytes(), output);
     case Representation::kInterval: {

@@ -279,7 +279,7 @@ InetParts::InetParts(Value value) {
   address = bytes.substr(2 + bytes[0]);
 }
 
-Value ParseInet(std::string_view text, memory::Arena& arena) {
+Value ParseInet(std::string_view text, memory::Arena& arena, std::string_view type_name) {
   const std::string_view trimmed = TrimSpace(text);
   const std::string host(trimmed.substr(0, trimmed.find('/')));
   const size_t size = host.find(':') == std::string::npos ? 4 : 16;
@@ -290,17 +290,54 @@ Value ParseInet(std::string_view text, memory::Arena& arena) {
   if (host.size() < trimmed.size()) {
     const auto [end, error] = std::from_chars(trimmed.begin() + host.size() + 1, trimmed.end(), prefix_bits);
     if (error != std::errc() || end != trimmed.end() || prefix_bits > size * 8)
-      ThrowInvalidSyntax("inet", text);
+      ThrowInvalidSyntax(type_name, text);
   }
-  if (given_bits == 0 || prefix_bits >= given_bits + 8) ThrowInvalidSyntax("inet", text);
+  if (given_bits == 0 || prefix_bits >= given_bits + 8) ThrowInvalidSyntax(type_name, text);
   return MakeInet({address, size}, static_cast<int>(prefix_bits), arena);
 }
 
+Value ConvertInetToCidr(Value inet, memory::Arena& arena) {
+  const InetParts parts(inet);
+  return MakeInet(inet.GetBytes().substr(1, parts.address.size()), static_cast<int>(parts.prefix_bits),
+                  arena);
+}
+
+Value ParseCidr(std::string_view text, memory::Arena& arena) {
+  const std::string_view trimmed = TrimSpace(text);
+  std::string complete(trimmed);
+  if (trimmed.find(':') == std::string_view::npos) {
+    const size_t slash = std::min(trimmed.find('/'), trimmed.size());
+    char address[4] = {};
+    const size_t given_bits = ParseIpv4Prefix(trimmed.substr(0, slash), address);
+    if (given_bits == 0 || trimmed[slash - 1] == '.') ThrowInvalidSyntax("cidr", text);
+    // Without a length, the prefix is that of the address class, and covers at least the given octets.
+    const auto octet = static_cast<uint8_t>(address[0]);
+    const size_t class_bits = octet >= 240   ? 32
+                              : octet >= 224 ? 8
+                              : octet >= 192 ? 24
+                              : octet >= 128 ? 16
+                                             : 8;
+    const size_t default_bits = octet == 224 && given_bits == 8 ? 4 : std::max(class_bits, given_bits);
+    complete = trimmed.substr(0, slash);
+    for (size_t bits = given_bits; bits < 32; bits += 8) complete += ".0";
+    complete +=
+        slash < trimmed.size() ? std::string(trimmed.substr(slash)) : fmt::format("/{}", default_bits);
+  }
+  const Value value = ParseInet(complete, arena, "cidr");
+  if (ConvertInetToCidr(value, arena).GetBytes() == value.GetBytes()) return value;
+  throw Error(sqlstate::kInvalidTextRepresentation, fmt::format("invalid cidr value: \"{}\"", text))
+      .WithDetail("Value has bits set to right of mask.");
+}
+
 // On the wire: the family (2 or 3), the prefix length, a cidr flag, the address length and the address.
-Value ParseInetBinary(std::string_view bytes, memory::Arena& arena) {
+Value ParseInetBinary(Oid type, std::string_view bytes, memory::Arena& arena) {
   const size_t size = bytes.starts_with('\x02') ? 4 : 16;
-  if (bytes.size() != 4 + size || static_cast<uint8_t>(bytes[1]) > size * 8) ThrowInvalidBinary("inet");
-  return MakeInet(bytes.substr(4), static_cast<uint8_t>(bytes[1]), arena);
+  if (bytes.size() != 4 + size || static_cast<uint8_t>(bytes[1]) > size * 8)
+    ThrowInvalidBinary(FormatTypeName(type));
+  const Value value = MakeInet(bytes.substr(4), static_cast<uint8_t>(bytes[1]), arena);
+  if (type == oid::kCidr && ConvertInetToCidr(value, arena).GetBytes() != value.GetBytes())
+    ThrowInvalidBinary("cidr");
+  return value;
 }
 
 void FormatInet(Value value, InetPrefix prefix, std::string& output) {
@@ -314,10 +351,10 @@ void FormatInet(Value value, InetPrefix prefix, std::string& output) {
   }
 }
 
-void FormatInetBinary(Value value, std::string& output) {
+void FormatInetBinary(Oid type, Value value, std::string& output) {
   const InetParts inet(value);
-  output += {inet.address.size() == 4 ? '\x02' : '\x03', static_cast<char>(inet.prefix_bits), '\0',
-             static_cast<char>(inet.address.size())};
+  output += {inet.address.size() == 4 ? '\x02' : '\x03', static_cast<char>(inet.prefix_bits),
+             static_cast<char>(type == oid::kCidr), static_cast<char>(inet.address.size())};
   output += inet.address;
 }
 
@@ -353,6 +390,20 @@ void FormatObjectName(Oid alias_type, Oid object, TypeContext& context, std::str
   } else {
     output += context.FindObjectName(alias_type, object).value_or(std::to_string(object));
   }
+}
+
+uint32_t ConsumeBinaryInteger(std::string_view& bytes, std::string_view type_name) {
+  if (bytes.size() < sizeof(uint32_t)) ThrowInvalidBinary(type_name);
+  const auto integer = LoadBigEndian<uint32_t>(bytes.data());
+  bytes.remove_prefix(sizeof integer);
+  return integer;
+}
+
+std::optional<std::string_view> ConsumeBinaryField(std::string_view& bytes, std::string_view type_name) {
+  const uint32_t size = ConsumeBinaryInteger(bytes, type_name);
+  if (size == UINT32_MAX) return std::nullopt;
+  if (size > bytes.size()) ThrowInvalidBinary(type_name);
+  return std::exchange(bytes, bytes.substr(size)).substr(0, size);
 }
 
 void ThrowInvalidBinary(std::string_view type_name) {

@@ -42,16 +42,26 @@ struct InetParts {
   size_t prefix_bits;
   std::string_view address;  // 4 or 16 bytes, the most significant first.
 };
-Value ParseInet(std::string_view text, memory::Arena& arena);
-Value ParseInetBinary(std::string_view bytes, memory::Arena& arena);
+Value ParseInet(std::string_view text, memory::Arena& arena, std::string_view type_name = "inet");
+// A cidr is an inet without bits to the right of its prefix.
+Value ParseCidr(std::string_view text, memory::Arena& arena);
+Value ConvertInetToCidr(Value inet, memory::Arena& arena);
+// `type` is inet or cidr.
+Value ParseInetBinary(Oid type, std::string_view bytes, memory::Arena& arena);
 enum class InetPrefix : uint8_t { kNever, kUnlessHost, kAlways };
 void FormatInet(Value value, InetPrefix prefix, std::string& output);
-void FormatInetBinary(Value value, std::string& output);
+void FormatInetBinary(Oid type, Value value, std::string& output);
 
 // Values of regclass, regtype and the like.
 std::optional<Oid> FindObjectByName(Oid alias_type, std::string_view text, TypeContext& context);
 Oid ParseObjectName(Oid alias_type, std::string_view text, TypeContext& context);
 void FormatObjectName(Oid alias_type, Oid object, TypeContext& context, std::string& output);
+
+// These remove 32 bits, or a length and that many bytes, from the front of a binary value of the type
+// `type_name`.
+uint32_t ConsumeBinaryInteger(std::string_view& bytes, std::string_view type_name);
+// Empty for NULL.
+std::optional<std::string_view> ConsumeBinaryField(std::string_view& bytes, std::string_view type_name);
 
 // Throws 22P03.
 [[noreturn]] void ThrowInvalidBinary(std::string_view type_name);

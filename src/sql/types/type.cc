@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/error.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
@@ -43,6 +44,10 @@ constexpr BaseType kBaseTypes[] = {
     {oid::kOidVector, "_oidvector", "oidvector", kArray, 'A', -1, 1013, false, oid::kOid},
     {oid::kJson, "_json", "json", kText, 'U', -1, 199},
     {oid::kPgNodeTree, "_pg_node_tree", "pg_node_tree", kText, 'Z', -1, 0},
+    {oid::kXml, "_xml", "xml", kText, 'U', -1, 143},
+    {oid::kCidr, "_cidr", "cidr", kBytes, 'I', -1, 651},
+    {oid::kBit, "_bit", "bit", kBytes, 'V', -1, 1561},
+    {oid::kVarbit, "_varbit", "bit varying", kBytes, 'V', -1, 1563, true},
     {oid::kFloat4, "_float4", "real", kFloat, 'N', 4, 1021},
     {oid::kFloat8, "_float8", "double precision", kFloat, 'N', 8, 1022, true},
     {oid::kUnknown, "_unknown", "unknown", kText, 'X', -2, 0},
@@ -121,6 +126,15 @@ constexpr auto kTypeIndexes = [] {
   return indexes;
 }();
 
+// In the order of their OIDs.
+constexpr TypeInfo kExtensionTypes[] = {
+    {oid::kCitext, "citext", "citext", kCaseInsensitiveText, 'S', false, -1, 0, oid::kCitext + 1},
+    {oid::kHstore, "hstore", "hstore", kJsonb, 'U', false, -1, 0, oid::kHstore + 1},
+    {oid::kLtree, "ltree", "ltree", kText, 'U', false, -1, 0, oid::kLtree + 1},
+    {oid::kLquery, "lquery", "lquery", kText, 'U', false, -1, 0, oid::kLquery + 1},
+    {oid::kLtxtquery, "ltxtquery", "ltxtquery", kText, 'U', false, -1, 0, oid::kLtxtquery + 1},
+};
+
 struct UnsupportedType {
   std::string_view name;
   Oid oid;
@@ -131,9 +145,9 @@ struct UnsupportedType {
 constexpr UnsupportedType kUnsupportedTypes[] = {{"anycompatiblemultirange", 4538, 0},
                                                  {"anycompatiblenonarray", 5079, 0},
                                                  {"anycompatiblerange", 5080, 0},
-                                                 {"bit", 1560, 1561},
+
                                                  {"box", 603, 1020},
-                                                 {"cidr", 650, 651},
+
                                                  {"circle", 718, 719},
                                                  {"cstring", 2275, 1263},
                                                  {"event_trigger", 3838, 0},
@@ -166,9 +180,7 @@ constexpr UnsupportedType kUnsupportedTypes[] = {{"anycompatiblemultirange", 453
                                                  {"tsm_handler", 3310, 0},
                                                  {"tsquery", 3615, 3645},
                                                  {"tsvector", 3614, 3643},
-                                                 {"txid_snapshot", 2970, 2949},
-                                                 {"varbit", 1562, 1563},
-                                                 {"xml", 142, 143}};
+                                                 {"txid_snapshot", 2970, 2949}};
 
 [[noreturn]] void ThrowUnknownType(Oid type) {
   for (const auto& [name, base_oid, array_oid] : kUnsupportedTypes) {
@@ -180,9 +192,13 @@ constexpr UnsupportedType kUnsupportedTypes[] = {{"anycompatiblemultirange", 453
 
 const TypeInfo& GetTraits(Oid type) {
   static constexpr TypeInfo kEnum{0, "", "", kInteger, 'E', false, 4, 0, 0};
-  static constexpr TypeInfo kEnumArray{0, "", "", kArray, 'A', false, -1, 0, 0};
-  if (type >= oid::kFirstUser) return IsEnumType(type) ? kEnum : kEnumArray;
-  const TypeInfo* info = FindBuiltinType(type);
+  static constexpr TypeInfo kComposite{0, "", "", kRecord, 'C', false, -1, 0, 0};
+  static constexpr TypeInfo kUserArray{0, "", "", kArray, 'A', false, -1, 0, 0};
+  if (type >= oid::kFirstUser) {
+    if (type % 2 != 0) return kUserArray;
+    if (!IsExtensionType(type)) return IsEnumType(type) ? kEnum : kComposite;
+  }
+  const TypeInfo* info = type >= oid::kFirstUser ? FindExtensionType(type) : FindBuiltinType(type);
   if (info == nullptr) ThrowUnknownType(type);
   return *info;
 }
@@ -221,6 +237,11 @@ const TypeInfo* FindBuiltinType(Oid type) {
   return type < kTypeIndexes.size() && kTypeIndexes[type] != 0 ? &kTypes[kTypeIndexes[type] - 1] : nullptr;
 }
 
+const TypeInfo* FindExtensionType(Oid type) {
+  const size_t index = (type - oid::kUserEnd) / 2;
+  return type % 2 == 0 && index < std::size(kExtensionTypes) ? &kExtensionTypes[index] : nullptr;
+}
+
 bool IsUnsupportedTypeName(std::string_view name) {
   return std::ranges::count(kUnsupportedTypes, name, &UnsupportedType::name) > 0;
 }
@@ -231,19 +252,23 @@ bool IsPreferredType(Oid type) { return GetTraits(type).is_preferred; }
 int16_t GetTypeLength(Oid type) { return GetTraits(type).length; }
 
 Oid GetElementType(Oid type) {
-  if (type >= oid::kFirstUser) return IsEnumType(type) ? oid::kInvalid : type - 1;
+  if (type >= oid::kFirstUser) return type % 2 == 0 ? oid::kInvalid : type - 1;
   const TypeInfo* info = FindBuiltinType(type);
   return info == nullptr ? oid::kInvalid : info->element;
 }
 
-Oid GetArrayType(Oid type) { return IsEnumType(type) ? type + 1 : GetTraits(type).array; }
+Oid GetArrayType(Oid type) {
+  return type >= oid::kFirstUser && type % 2 == 0 ? type + 1 : GetTraits(type).array;
+}
 
 bool IsCollatable(Oid type) {
   return type == oid::kPgNodeTree || GetTypeCategory(IsArrayType(type) ? GetElementType(type) : type) == 'S';
 }
 
 bool IsComparable(Oid type) {
-  return type != oid::kJson && type != oid::kVoid && GetElementType(type) != oid::kJson;
+  if (IsArrayType(type)) type = GetElementType(type);
+  return type != oid::kJson && type != oid::kVoid && type != oid::kXml && type != oid::kLquery &&
+         type != oid::kLtxtquery;
 }
 
 int32_t EncodeTypmod(Oid type, std::span<const int32_t> modifiers) {
@@ -264,6 +289,12 @@ int32_t EncodeTypmod(Oid type, std::span<const int32_t> modifiers) {
       }
       return first + kTypmodOffset;
     }
+    case oid::kBit:
+    case oid::kVarbit:
+      if (first < 1 || first > kMaxBitCount)
+        ThrowError(sqlstate::kInvalidParameterValue, "length for type {} must be between 1 and {}",
+                   FormatTypeName(type), kMaxBitCount);
+      return first;
     case oid::kNumeric: {
       const int32_t scale = modifiers.size() > 1 ? modifiers[1] : 0;
       if (first < 1 || first > 1000) {
@@ -300,7 +331,9 @@ std::string FormatTypeName(Type type, TypeContext* context) {
   const TypeInfo* info = FindBuiltinType(type.oid);
   if (info == nullptr) {
     auto name = context == nullptr ? std::nullopt : context->FindObjectName(oid::kRegtype, type.oid);
-    return name ? *name : std::to_string(type.oid);
+    if (name) return *name;
+    info = FindExtensionType(type.oid);
+    return info != nullptr ? std::string(info->name) : std::to_string(type.oid);
   }
   const std::string_view name = info->sql_name;
   if (type.typmod < 0) return std::string(name);
@@ -308,6 +341,9 @@ std::string FormatTypeName(Type type, TypeContext* context) {
     case oid::kBpchar:
     case oid::kVarchar:
       return fmt::format("{}({})", name, type.typmod - kTypmodOffset);
+    case oid::kBit:
+    case oid::kVarbit:
+      return fmt::format("{}({})", name, type.typmod);
     case oid::kNumeric:
       return fmt::format("numeric({},{})", GetTypmodPrecision(type.typmod), GetTypmodScale(type.typmod));
     case oid::kTime:

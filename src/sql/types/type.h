@@ -29,7 +29,9 @@ inline constexpr Oid kXid = 28;
 inline constexpr Oid kCid = 29;
 inline constexpr Oid kOidVector = 30;
 inline constexpr Oid kJson = 114;
+inline constexpr Oid kXml = 142;
 inline constexpr Oid kPgNodeTree = 194;
+inline constexpr Oid kCidr = 650;
 inline constexpr Oid kFloat4 = 700;
 inline constexpr Oid kFloat8 = 701;
 inline constexpr Oid kUnknown = 705;  // A string literal or parameter without a type yet. Held as text.
@@ -43,6 +45,8 @@ inline constexpr Oid kTimestamp = 1114;
 inline constexpr Oid kTimestamptz = 1184;
 inline constexpr Oid kInterval = 1186;
 inline constexpr Oid kTimetz = 1266;
+inline constexpr Oid kBit = 1560;
+inline constexpr Oid kVarbit = 1562;
 inline constexpr Oid kNumeric = 1700;
 inline constexpr Oid kRegprocedure = 2202;
 inline constexpr Oid kRegoper = 2203;
@@ -95,9 +99,18 @@ inline constexpr Oid kAnyMultirange = 4537;
 inline constexpr Oid kAnyCompatible = 5077;
 inline constexpr Oid kAnyCompatibleArray = 5078;
 
-// The only user-defined types are enums. The catalog gives an enum an even OID and its array type the next
-// one, so that storing, comparing and resolving never need a catalog lookup.
-inline constexpr Oid kFirstUser = 16384;
+// A type that is not built in has an even OID, and its array type the next one. The range of the OID says
+// what kind of type it is, so that storing, comparing and resolving never need a catalog lookup.
+inline constexpr Oid kFirstUser = 16384;  // Enums have the OIDs of their catalog objects.
+inline constexpr Oid kUserEnd = Oid{1} << 30;
+// The types of extensions have these OIDs in every database that installs them.
+inline constexpr Oid kCitext = kUserEnd;
+inline constexpr Oid kHstore = kUserEnd + 2;
+inline constexpr Oid kLtree = kUserEnd + 4;
+inline constexpr Oid kLquery = kUserEnd + 6;
+inline constexpr Oid kLtxtquery = kUserEnd + 8;
+// The type that a relation defines has the relation's OID plus kUserEnd.
+inline constexpr Oid kFirstRelationType = kUserEnd + kFirstUser;
 
 }  // namespace oid
 
@@ -107,9 +120,16 @@ inline constexpr int32_t kTypmodOffset = 4;
 struct Type {
   Oid oid = oid::kInvalid;
   int32_t typmod = -1;  // In PostgreSQL's encoding. An array type carries the modifier of its elements.
+  // Set if the value has passed the constraints of this domain, or of this array type of a domain. The fields
+  // above then describe the base type, which alone matters to operators, storage and keys.
+  Oid domain = oid::kInvalid;
 
   constexpr Type() = default;
-  constexpr Type(Oid type_oid, int32_t modifier = -1) : oid(type_oid), typmod(modifier) {}  // Implicit.
+  constexpr Type(Oid type_oid, int32_t modifier = -1, Oid domain_oid = oid::kInvalid)  // Implicit.
+      : oid(type_oid), typmod(modifier), domain(domain_oid) {}
+  constexpr Type GetBase() const { return {oid, typmod}; }
+  // As pg_typeof() and pg_attribute show it.
+  constexpr Type GetDeclared() const { return domain != oid::kInvalid ? Type(domain) : *this; }
   bool operator==(const Type&) const = default;
 };
 
@@ -123,13 +143,14 @@ enum class Representation : uint8_t {
   kNumeric,     // See numeric.h.
   kText,        // GetBytes(), valid UTF-8 without NUL: text, varchar, name, unknown, json, void and others.
   kPaddedText,  // GetBytes(): char(n), whose trailing spaces do not count in comparisons.
-  kBytes,       // GetBytes(): bytea, uuid, inet, tid and pg_lsn.
-  kInterval,    // See datetime.h.
-  kJsonb,       // See jsonb.h.
-  kArray,       // See array.h. Includes int2vector and oidvector.
-  kRecord,      // See record.h.
-  kRange,       // See range.h.
-  kMultirange,  // See multirange.h.
+  kBytes,       // GetBytes(): bytea, uuid, inet, cidr, bit strings, tid and pg_lsn.
+  kCaseInsensitiveText,  // GetBytes(): citext, which compares in lower case.
+  kInterval,             // See datetime.h.
+  kJsonb,                // See jsonb.h.
+  kArray,                // See array.h. Includes int2vector and oidvector.
+  kRecord,               // See record.h.
+  kRange,                // See range.h.
+  kMultirange,           // See multirange.h.
 };
 
 // A row of pg_type.
@@ -153,7 +174,10 @@ const TypeInfo* FindBuiltinType(Oid type);
 // Whether `name` is a type of PostgreSQL that Tusker lacks, which calls for 0A000 instead of 42704.
 bool IsUnsupportedTypeName(std::string_view name);
 
-// These accept built-in types, enums and arrays of enums.
+// Null unless `type` is the type of an extension.
+const TypeInfo* FindExtensionType(Oid type);
+
+// These accept every type but domains.
 Representation GetRepresentation(Oid type);
 char GetTypeCategory(Oid type);
 bool IsPreferredType(Oid type);
@@ -161,9 +185,25 @@ int16_t GetTypeLength(Oid type);
 Oid GetElementType(Oid type);  // kInvalid unless `type` is an array or vector.
 Oid GetArrayType(Oid type);    // kInvalid if there is none.
 bool IsCollatable(Oid type);
-bool IsComparable(Oid type);  // False for json and void, which have neither equality nor order.
+bool IsComparable(Oid type);  // False for json, xml and others that have neither equality nor order.
 
-constexpr bool IsEnumType(Oid type) { return type >= oid::kFirstUser && type % 2 == 0; }
+constexpr bool IsEnumType(Oid type) {
+  return type >= oid::kFirstUser && type < oid::kUserEnd && type % 2 == 0;
+}
+// Includes their array types.
+constexpr bool IsExtensionType(Oid type) { return type >= oid::kUserEnd && type < oid::kFirstRelationType; }
+constexpr bool IsCompositeType(Oid type) { return type >= oid::kFirstRelationType && type % 2 == 0; }
+// Whether the values are those of record.h.
+constexpr bool IsRowType(Oid type) { return type == oid::kRecord || IsCompositeType(type); }
+// Built-in relations have no array types, and lend their OIDs to their row types.
+constexpr Oid GetRelationType(Oid relation) {
+  return relation < oid::kFirstUser ? relation : relation + oid::kUserEnd;
+}
+// The catalog object that defines `type` or its elements. 0 for a built-in type.
+constexpr Oid GetTypeObjectOid(Oid type) {
+  if (type < oid::kFirstUser) return oid::kInvalid;
+  return (type & ~Oid{1}) - (type >= oid::kFirstRelationType ? oid::kUserEnd : 0);
+}
 inline bool IsArrayType(Oid type) { return GetElementType(type) != oid::kInvalid; }
 constexpr bool IsIntegerType(Oid type) {
   return type == oid::kInt2 || type == oid::kInt4 || type == oid::kInt8;

@@ -8,6 +8,7 @@
 
 #include "sql/types/time_zone.h"
 #include "sql/types/type.h"
+#include "sql/types/value.h"
 
 namespace tusker::sql {
 
@@ -19,6 +20,11 @@ struct EnumLabel {
   // widely to leave room for ADD VALUE BEFORE.
   int64_t rank;
   std::string name;
+};
+
+struct CompositeField {
+  std::string_view name;
+  Type type;
 };
 
 enum class IntervalStyle : uint8_t { kPostgres, kIso8601 };
@@ -41,6 +47,10 @@ class TypeContext {
 
   // In rank order, and valid until the statement ends. Null if there is no such enum.
   virtual const std::vector<EnumLabel>* FindEnumLabels(Oid /*enum_type*/) { return nullptr; }
+  // Valid until the statement ends. Throws 42704 if there is no such composite type.
+  virtual std::span<const CompositeField> GetCompositeFields(Oid composite_type);
+  // Throws unless `value`, which may be NULL, satisfies the constraints of `domain`. See Type::domain.
+  virtual void CheckDomain(Oid domain, Value value);
   // Looks up the object that a value of `alias_type` (regclass, regtype, regnamespace, ...) names. `name` is
   // SQL text, possibly quoted and qualified. Not called for built-in types.
   virtual std::optional<Oid> FindObjectOid(Oid /*alias_type*/, std::string_view /*name*/) { return {}; }

@@ -19,9 +19,16 @@ std::span<const Function> GetStatementStatisticsFunctions() {
   return kFunctions;
 }
 
+constexpr Oid kCitextTypes[] = {oid::kCitext};
+constexpr Oid kHstoreTypes[] = {oid::kHstore};
+constexpr Oid kLtreeTypes[] = {oid::kLtree, oid::kLquery, oid::kLtxtquery};
+
 constexpr AvailableExtension kExtensions[] = {
     {kBtreeGistExtensionName, "1.7", "scalar types in GiST indexes and exclusion constraints",
      [] { return std::span<const Function>(); }},
+    {"citext", "1.6", "text that compares without regard to case", GetCitextFunctions, kCitextTypes},
+    {"hstore", "1.8", "sets of keys and values", GetHstoreFunctions, kHstoreTypes},
+    {"ltree", "1.2", "paths of labels in a tree", GetLtreeFunctions, kLtreeTypes},
     {kStatementStatisticsExtensionName, "1.10", "calls, rows and time of each statement",
      GetStatementStatisticsFunctions},
     {kTrigramExtensionName, "1.6", "similarity of texts by their trigrams", GetTrigramFunctions},
@@ -37,6 +44,20 @@ std::span<const AvailableExtension> GetAvailableExtensions() { return kExtension
 const AvailableExtension* FindAvailableExtension(std::string_view name) {
   const AvailableExtension* extension = std::ranges::find(kExtensions, name, &AvailableExtension::name);
   return extension == std::end(kExtensions) ? nullptr : extension;
+}
+
+std::string_view FindExtensionOfType(Oid type) {
+  if (!IsExtensionType(type)) return {};
+  for (const AvailableExtension& extension : kExtensions) {
+    if (std::ranges::count(extension.types, GetTypeObjectOid(type)) > 0) return extension.name;
+  }
+  return {};
+}
+
+std::string_view FindExtensionOfOperator(const Function& function) {
+  const auto is_same = [&](const Function& other) { return &other == &function; };
+  if (std::ranges::any_of(GetTrigramOperators(), is_same)) return kTrigramExtensionName;
+  return FindExtensionOfType(std::ranges::max(function.argument_types));
 }
 
 const Function& GetExtensionFunction(std::string_view name, std::span<const Oid> argument_types) {

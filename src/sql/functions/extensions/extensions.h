@@ -17,6 +17,7 @@ struct AvailableExtension {
   std::string_view version;
   std::string_view description;
   std::span<const Function> (*get_functions)();  // Null if it has none.
+  std::span<const Oid> types;
 };
 
 std::span<const AvailableExtension> GetAvailableExtensions();
@@ -25,6 +26,20 @@ const AvailableExtension* FindAvailableExtension(std::string_view name);
 // Requires that an extension has this function.
 const Function& GetExtensionFunction(std::string_view name, std::span<const Oid> argument_types);
 
+// The name of the extension that defines the type, or the elements of the array type. Empty if none does.
+std::string_view FindExtensionOfType(Oid type);
+// Likewise for an operator.
+std::string_view FindExtensionOfOperator(const Function& function);
+
+// Also casts.
+Value ConvertArrayToHstore(const FunctionCall& call, Value value);
+std::string ConvertHstoreToJson(Value hstore);
+
+std::span<const Function> GetCitextFunctions();
+std::span<const Function> GetHstoreFunctions();
+std::span<const Function> GetHstoreOperators();
+std::span<const Function> GetLtreeFunctions();
+std::span<const Function> GetLtreeOperators();
 std::span<const Function> GetCryptoFunctions();
 std::span<const Function> GetTrigramFunctions();
 std::span<const Function> GetTrigramOperators();
