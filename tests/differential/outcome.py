@@ -54,6 +54,10 @@ def normalize_oid(oid: int) -> int:
     return min(oid, FIRST_USER_OID)
 
 
+def describe_parameters(description: pq.abc.PGresult) -> list[int]:
+    return [normalize_oid(description.param_type(index)) for index in range(description.nparams)]
+
+
 def strip_numeric_scale(value: typing.Optional[bytes]) -> typing.Optional[bytes]:
     return value.rstrip(b"0").rstrip(b".") if value and b"." in value else value
 
@@ -120,9 +124,7 @@ class Server:
         values: list[typing.Any] = request.parameters  # psycopg's annotation omits None, which it accepts.
         result = self.connection.exec_prepared(b"", values, result_format=result_format)
         outcome = read_outcome(result, request)
-        outcome.parameter_oids = [
-            normalize_oid(description.param_type(index)) for index in range(description.nparams)
-        ]
+        outcome.parameter_oids = describe_parameters(description)
         return outcome
 
 

@@ -37,6 +37,7 @@ COLUMN_TYPES = {
     "bpchar": ["char(3)"],
     "text": ["text", "text", "varchar(300)", "varchar"],
 }
+TYPE_DEFINITIONS = ["CREATE TYPE state AS ENUM ('free', 'held', 'sold', 'closed')"]
 WEIGHTED_FAMILIES = ["int8"] * 8 + ["text"] * 4 + ["numeric"] * 2 + list(VALUES)
 
 
@@ -138,7 +139,7 @@ def generate_rows(generator: random.Random, table: Table, row_count: int) -> str
 def generate_schema(generator: random.Random) -> tuple[list[Table], list[str]]:
     """Returns the tables, and the statements that create and fill them."""
     tables = []
-    statements = ["CREATE TYPE state AS ENUM ('free', 'held', 'sold', 'closed')"]
+    statements = list(TYPE_DEFINITIONS)
     row_counts = [generator.choice([30, 120] * 6 + [1200]), 12, 7, generator.choice([0, 1, 4])]
     for table_index, row_count in enumerate(row_counts):
         families = ["int8", "text"] + generator.choices(WEIGHTED_FAMILIES, k=generator.randint(1, 5))

@@ -132,8 +132,7 @@ def test_syntax_with_parameters_and_in_routines(connection, feature, statement):
 
 
 @pytest.mark.parametrize("query", [
-    "SELECT ((array_agg(s))[1]).id FROM seat s",
-    "SELECT (lag(s) OVER ()).* FROM seat s",
+    "SELECT (CASE WHEN id > 0 THEN s ELSE ROW(1) END).id FROM seat s",
     """WITH RECURSIVE tree AS (SELECT s AS node FROM seat s UNION ALL SELECT ROW((node).id::text) FROM tree)
        SELECT FROM tree""",
 ])

@@ -6,6 +6,7 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_function_context.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/functions/extensions/extensions.h"
 #include "sql/types/character_locale.h"
 #include "sql/types/record.h"
@@ -72,12 +73,19 @@ std::optional<RoutineBinder::Candidate> RoutineBinder::MatchArguments(
     }
     if (match == passed.end()) return std::nullopt;
     indexes.push_back(*match);
+    Oid type = parameters[*match].type.oid;
     if (const Oid table_oid = parameters[*match].type.table_oid; table_oid != 0) {
       const BoundExpression* shape = binder_.names.FindRecordShape(*arguments[position]);
       const Table* table = shape != nullptr ? binder_.names.FindRowTable(*shape) : nullptr;
       if (table != nullptr && table->oid != table_oid) return std::nullopt;
+      // A literal or a row constructor is converted to the row type.
+      const BoundExpression& value = *arguments[position];
+      const bool needs_conversion =
+          value.type.oid == oid::kUnknown || (value.kind == Kind::kRow && value.is_explicit);
+      if ((needs_conversion || IsCompositeType(value.type.oid)) &&
+          FindTypeRelation(*context_.catalog, GetRelationType(table_oid)) != nullptr)
+        type = GetRelationType(table_oid);
     }
-    const Oid type = parameters[*match].type.oid;
     types[position] = parameters[*match].mode != ParameterMode::kVariadic ? type
                       : type == oid::kAnyArray                            ? oid::kAnyElement
                       : type == oid::kAnyCompatibleArray                  ? oid::kAnyCompatible
@@ -139,6 +147,8 @@ std::vector<RowField> RoutineBinder::GetResultFields(const Routine& routine, con
       fields.push_back(
           {arena_.Copy(name),
            SubstitutePolymorphicType(parameter.type.oid, signature.argument_types, resolved.argument_types)});
+      if (parameter.type.domain_oid != 0)
+        fields.back().type = ResolveType(*context_.catalog, parameter.type.domain_oid);
       if (const Table* row_type = FindRowType(parameter.type, signature, arguments)) {
         const RowShape nested = CopyRowShape(GetRowFields(*row_type), arena_);
         fields.back().nested_fields = nested.data();
@@ -184,13 +194,21 @@ RoutineBinder::ResolvedCall RoutineBinder::BindCandidate(const Candidate& candid
     const Oid type = SubstitutePolymorphicType(parameter.type.oid, candidate.signature->argument_types,
                                                resolved.argument_types);
     if (values.empty()) {
-      arguments.push_back(binder_.BindStored(parameter.default_expression,
-                                             {.usage = ExpressionUsage::kDefault, .target_type = type}));
+      arguments.push_back(binder_.BindStored(
+          parameter.default_expression,
+          {.usage = ExpressionUsage::kDefault,
+           .target_type =
+               parameter.type.table_oid >= kFirstUserObjectOid ? parameter.type.GetDeclaredOid() : type}));
     } else if (parameter.mode == ParameterMode::kVariadic) {
       arguments.push_back(MakeExpression(arena_, ExpressionKind::kArray, type, values));
     } else {
       arguments.push_back(values[0]);
     }
+    if (parameter.type.table_oid != 0)
+      arguments.back() = binder_.types.Convert(arguments.back(), oid::kRecord);
+    if (parameter.type.domain_oid != 0)
+      arguments.back() =
+          binder_.types.Convert(arguments.back(), ResolveType(*context_.catalog, parameter.type.domain_oid));
   }
   const RowShape fields =
       CopyRowShape(GetResultFields(routine, resolved, written_arguments, from_item), arena_);
@@ -236,8 +254,20 @@ std::vector<RoutineBinder::Candidate> RoutineBinder::FindCandidates(
     const auto has_same_types = [&](const Candidate& earlier) {
       return std::ranges::equal(earlier.signature->argument_types, candidate->signature->argument_types);
     };
+    // Of overloads that differ only in domains, the one that has those of the most arguments.
+    const auto count_domain_matches = [&](const Candidate& each) {
+      int count = 0;
+      for (size_t index = 0; index < arguments.size(); ++index)
+        count += each.routine->parameters[each.parameter_indexes[index]].type.domain_oid ==
+                 arguments[index]->type.domain;
+      return count;
+    };
+    std::erase_if(candidates, [&](const Candidate& earlier) {
+      return has_same_types(earlier) && count_domain_matches(earlier) < count_domain_matches(*candidate);
+    });
     const auto hides_candidate = [&](const Candidate& earlier) {
       return has_same_types(earlier) && (earlier.routine->schema_oid != routine->schema_oid ||
+                                         count_domain_matches(earlier) > count_domain_matches(*candidate) ||
                                          (IsVariadic(*routine) && !IsVariadic(*earlier.routine)));
     };
     if (std::ranges::any_of(candidates, hides_candidate)) continue;

@@ -61,7 +61,7 @@ BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
   const ast::NameList field_names = names.subspan(variable != nullptr ? 2 : 1);
   if (variable == nullptr) variable = FindVariable("", names[0], location);
   const bool needs_fields = !field_names.empty() || syntax.kind == ast::ExpressionKind::kStar;
-  if (variable == nullptr || field_names.size() > 1 || (needs_fields && variable->type.oid != oid::kRecord))
+  if (variable == nullptr || field_names.size() > 1 || (needs_fields && !IsRowType(variable->type.oid)))
     return nullptr;
 
   const VariableConflict conflict = options_.variables->conflict;
@@ -74,7 +74,7 @@ BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
     context_.bindings->variables[&syntax] = options_.variables->variables[variable->index].name;
   if (!needs_fields) return variable;
   const std::string_view record_name = names[names.size() - field_names.size() - 1];
-  const BoundExpression* shape = FindRecordShape(*variable);
+  const BoundExpression* shape = binder_.names.FindRecordShape(*variable);
   if (shape == nullptr)
     ThrowError(sqlstate::kObjectNotInPrerequisiteState, "record \"{}\" is not assigned yet", record_name);
   if (field_names.empty()) return variable;
@@ -97,7 +97,8 @@ const BoundExpression* RoutineBinder::FindRecordShape(const BoundExpression& exp
 }
 
 RowField RoutineBinder::DescribeField(std::string_view name, BoundExpression* value) {
-  const RowShape nested = DescribeRecordShape(binder_.names.FindRecordShape(*value));
+  const RowShape nested =
+      DescribeRecordShape(value->type.oid == oid::kRecord ? binder_.names.FindRecordShape(*value) : nullptr);
   const bool is_ascii = HasAsciiCollation(statement_, {&value, 1});
   return {
       name, value->type, is_ascii, 0, nested.data(), nested.size(), !is_ascii && IsNameType(value->type.oid)};
@@ -119,7 +120,8 @@ const BoundExpression* RoutineBinder::MakeRecordShape(RowShape fields) {
   io::CheckStackDepth();
   std::vector<BoundOutput> outputs;
   for (const RowField& field : fields) {
-    const BoundExpression* nested = MakeRecordShape(field.GetNestedFields());
+    const BoundExpression* nested =
+        IsCompositeType(field.type.oid) ? nullptr : MakeRecordShape(field.GetNestedFields());
     BoundExpression* value = nested != nullptr ? CopyNode(*nested) : MakeConstant(arena_, field.type, {});
     if (!context_.IgnoresRoutineCollations()) value->collate_clause = GetCollationKind(field);
     outputs.push_back({arena_.Copy(field.name), value});

@@ -3,6 +3,7 @@
 #include "io/fiber.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/type_lookup.h"
 
 namespace tusker::sql {
 namespace {
@@ -84,19 +85,15 @@ InferredName InferName(const ast::Expression& expression) {
 Oid FindTypeOid(const ast::QualifiedName& name, const BindContext& context) {
   if (name.schema.empty() || name.schema == "pg_catalog") {
     if (const TypeInfo* builtin = FindBuiltinType(name.name)) return builtin->oid;
-  } else if (context.catalog->FindSchema(name.schema) == nullptr) {
+  } else if (context.catalog->FindSchema(name.schema, context.search_path) == nullptr) {
     ThrowAt(name.location, sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema);
   }
-  if (const UserType* type = context.catalog->FindUserType(name.schema, name.name, context.search_path))
-    return type->oid;
-  if (name.name.starts_with('_')) {
-    const UserType* element =
-        context.catalog->FindUserType(name.schema, name.name.substr(1), context.search_path);
-    if (element != nullptr) return GetArrayType(element->oid);
-  }
+  if (const Oid type = FindUserTypeOid(*context.catalog, name.schema, name.name, context.search_path);
+      type != 0)
+    return type;
   if (IsUnsupportedTypeName(name.name)) ThrowNotSupported(fmt::format("type {}", name.name));
   if (context.catalog->FindTable(name.schema, name.name, context.search_path) != nullptr) {
-    ThrowNotSupported("a table's row type");
+    ThrowNotSupported("the row type of a system table or a sequence");
   }
   ThrowAt(name.location, sqlstate::kUndefinedObject, "type \"{}{}{}\" does not exist", name.schema,
           name.schema.empty() ? "" : ".", name.name);
@@ -179,6 +176,8 @@ Type BindTypeName(const ast::TypeName& name, const BindContext& context) {
     const Oid base = FindTypeOid(name.name, context);
     const Oid element = IsArrayType(base) ? GetElementType(base) : base;
     const int32_t typmod = name.modifiers.empty() ? -1 : EncodeTypmod(element, name.modifiers);
+    if (base >= oid::kFirstRelationType)
+      return ResolveType(*context.catalog, name.is_array ? GetArrayType(element) : base);
     if (!name.is_array) return Type(base, typmod);
     const Oid array = GetArrayType(base);
     if (array == oid::kInvalid)

@@ -4,7 +4,10 @@
 #include "sql/binder/ordered_set_call.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/routine.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/functions/resolve.h"
+#include "sql/functions/routine_signature.h"
 #include "sql/functions/unsupported_names.h"
 #include "sql/types/range.h"
 
@@ -74,10 +77,18 @@ CallBinder::Expressions CallBinder::BindCallArguments(std::string_view name, con
 }
 
 CallBinder::ResolvedCall CallBinder::ResolveCall(std::string_view name, Expressions arguments, int location) {
-  std::vector<Oid> types;
-  for (const BoundExpression* argument : arguments) types.push_back(argument->type.oid);
-  ResolvedFunction resolved =
-      RunAtLocation(location, [&] { return ResolveFunction(name, types, &context_.functions); });
+  const auto resolve = [&] {
+    std::vector<Oid> types;
+    for (const BoundExpression* argument : arguments) types.push_back(argument->type.oid);
+    return RunAtLocation(location, [&] { return ResolveFunction(name, types, &context_.functions); });
+  };
+  ResolvedFunction resolved = resolve();
+  // A polymorphic result keeps the row type of a table's row.
+  if (IsPolymorphicType(resolved.function->result_type) &&
+      std::ranges::count(resolved.argument_types, oid::kRecord) > 0) {
+    for (BoundExpression*& argument : arguments) argument = binder_.types.ApplyRowType(argument);
+    resolved = resolve();
+  }
   for (size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] =
         binder_.types.AcceptAnyType(binder_.types.Convert(arguments[index], resolved.argument_types[index]));
@@ -147,7 +158,8 @@ BoundExpression* CallBinder::BindCall(const ast::Expression& written_syntax) {
   Expressions arguments = BindCallArguments(name, rewritten);
 
   if (arguments.size() == 1 && rewritten.call == nullptr) {
-    if (name == "pg_typeof") return MakeInteger(oid::kRegtype, arguments[0]->type.oid);
+    if (name == "pg_typeof")
+      return MakeInteger(oid::kRegtype, binder_.types.ApplyRowType(arguments[0])->type.GetDeclared().oid);
     // date(x) is x::date.
     // A range's constructors have its name, but none takes a lone literal.
     if (const TypeInfo* type = FindBuiltinType(name);
@@ -171,7 +183,14 @@ BoundExpression* CallBinder::BindResolvedCall(const ast::Expression& syntax, Res
   }
   if (kind == FunctionKind::kScalar || kind == FunctionKind::kSetReturning) {
     CheckPlainCall(syntax);
-    return kind == FunctionKind::kScalar ? MakeScalarCall(call) : BindSetCall(syntax, call);
+    BoundExpression* result =
+        kind == FunctionKind::kScalar ? MakeScalarCall(call) : BindSetCall(syntax, call);
+    const RoutineSignature* signature = call.resolved.function->routine;
+    if (signature == nullptr) return result;
+    const RoutineType declared = context_.catalog->FindRoutine(signature->oid)->result_type;
+    if (declared.domain_oid != 0) result->type = ResolveType(*context_.catalog, declared.domain_oid);
+    const Table* row_type = context_.catalog->FindTable(declared.table_oid);
+    return row_type != nullptr && row_type->IsType() ? binder_.types.ApplyRowType(result) : result;
   }
   if (kind == FunctionKind::kAggregate && call.arguments.empty() &&
       (syntax.call == nullptr || !syntax.call->is_star)) {

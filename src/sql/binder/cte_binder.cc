@@ -91,6 +91,10 @@ void CteBinder::SplitRecursiveQuery(CteEntry& entry, const BoundQuery& query) {
     }
     const Type overall = query.outputs[index].expression->type;
     if (overall == entry.column_types[index]) continue;
+    // A whole row has type record, where PostgreSQL gives it its table's type.
+    const Table* row_table =
+        assumed.record_shape != nullptr ? binder_.names.FindRowTable(*assumed.record_shape) : nullptr;
+    if (row_table != nullptr && overall.oid == GetRelationType(row_table->oid)) continue;
     ThrowAt(entry.syntax->location, sqlstate::kDatatypeMismatch,
             "recursive query \"{}\" column {} has type {} in non-recursive term but type {} overall",
             entry.syntax->name, index + 1, FormatTypeName(entry.column_types[index], &context_.functions),

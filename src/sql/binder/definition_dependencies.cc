@@ -21,7 +21,7 @@ class DependencyCollector {
     return dependencies_.try_emplace(oid, ViewDependency{oid, kMaxColumnCount}).first->second;
   }
   void AddUserObject(Oid oid) {
-    if (oid >= kFirstUserObjectOid) AddObject(oid & ~Oid{1});  // An enum stands for its array type too.
+    if (oid >= kFirstUserObjectOid) AddObject(GetTypeObjectOid(oid));  // It changes only the OIDs of types.
   }
   void AddColumn(const Table& table, int index) { AddObject(table.oid).used_columns.push_back(index); }
   void AddColumn(ItemColumn column);
@@ -75,7 +75,7 @@ void DependencyCollector::AddItem(const ast::FromItem& item) {
       dependency.column_count = static_cast<int>(range.table->columns.size());
   }
   for (const ast::ColumnDeclaration& column : item.column_declarations)
-    AddUserObject(BindTypeName(column.type, definition_.context).oid);
+    AddUserObject(BindTypeName(column.type, definition_.context).GetDeclared().oid);
   if (item.kind != ast::FromKind::kJoin) return;
   for (const ast::FromItem* side : {item.left, item.right}) {
     const std::vector<std::string_view>& names = bindings_.items.at(side).column_names;
@@ -123,7 +123,7 @@ std::vector<ViewDependency> DependencyCollector::Collect() {
   walker.visit_item = [&](ast::FromItem& item) { AddItem(item); };
   walker.visit_expression = [&](ast::Expression& node) {
     if (node.kind == ast::ExpressionKind::kCast)
-      AddUserObject(BindTypeName(*node.type, definition_.context).oid);
+      AddUserObject(BindTypeName(*node.type, definition_.context).GetDeclared().oid);
   };
   definition_.Walk(walker);
   for (const auto& [node, column] : bindings_.columns) AddColumn(column);

@@ -10,6 +10,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/syntax_walker.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/functions/extensions/extensions.h"
 #include "sql/parser/parser.h"
 #include "sql/types/format.h"
@@ -35,7 +36,8 @@ class CanonicalTypeContext final : public TypeContext {
       return session_.FindObjectName(alias_type, object);
     if (const std::optional<RelationName> relation = FindRelationName(catalog_, object))
       return FormatQualifiedName(catalog_, relation->schema_oid, relation->name);
-    if (const UserType* type = catalog_.FindUserType(object)) return FormatUserTypeName(catalog_, *type, {});
+    if (alias_type == oid::kRegtype && object >= kFirstUserObjectOid)
+      return FormatUserTypeName(catalog_, object, {});
     if (const Schema* schema = catalog_.FindSchema(object)) return QuoteIdentifier(schema->name);
     const Routine* routine = catalog_.FindRoutine(object);
     if (routine == nullptr) return std::nullopt;
@@ -315,7 +317,8 @@ void DefinitionRewriter::RewriteReference(ast::Expression& node) {
   if (node.kind == Syntax::kColumn) {
     node.names = definition_.query == nullptr ? MakeNames({GetColumnName(*field)})
                                               : MakeNames({"excluded", GetColumnName(*field)});
-  } else if (const ast::FromItem* const* item = FindBinding(bindings_.whole_rows, node.arguments[0])) {
+  } else if (const ast::FromItem* const* item =
+                 ast::IsFieldStep(&node) ? nullptr : FindBinding(bindings_.whole_rows, node.arguments[0])) {
     // (item).field prefers the item's column aliases to the names of the fields.
     const auto position = static_cast<uint32_t>(
         std::count_if(field->table->columns.begin(), field->table->columns.begin() + field->index,
@@ -343,11 +346,11 @@ void DefinitionRewriter::RewriteCall(ast::Expression& node, Oid routine_oid) {
 }
 
 void DefinitionRewriter::RewriteTypeName(ast::TypeName& type) const {
-  const Oid type_oid = BindTypeName(type, definition_.context).oid;
-  const UserType* current = target_.FindUserType(type_oid);
-  if (current == nullptr) return;
-  type = {.name = {.schema = target_.FindSchema(current->schema_oid)->name, .name = current->name},
-          .is_array = type_oid != current->oid};
+  const Oid type_oid = BindTypeName(type, definition_.context).GetDeclared().oid;
+  const std::optional<RelationName> name = FindTypeName(target_, type_oid);
+  if (!name) return;
+  type = {.name = {.schema = target_.FindSchema(name->schema_oid)->name, .name = name->name},
+          .is_array = IsArrayType(type_oid)};
 }
 
 void DefinitionRewriter::RewriteConversion(ast::Expression& node,

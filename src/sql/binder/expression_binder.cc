@@ -170,7 +170,8 @@ BoundExpression* ExpressionBinder::BindArray(const ast::Expression& syntax, std:
     if (elements.empty()) {
       ThrowAt(syntax.location, sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
     }
-    type = binder_.types.ConvertToCommonType(elements, "ARRAY");
+    if (elements.size() == 1) elements[0] = binder_.types.ApplyRowType(elements[0]);
+    type = binder_.types.ConvertToCommonType(elements, "ARRAY").GetBase();
     const Oid element_oid = type.oid;
     if (!is_nested) type.oid = GetArrayType(element_oid);
     if (type.oid == oid::kInvalid) {
@@ -278,6 +279,7 @@ BoundExpression* ExpressionBinder::BindSubquery(const ast::Expression& syntax) {
   if (syntax.kind == Syntax::kScalarSubquery) return expression;
   const Oid element = expression->type.oid;
   expression->kind = Kind::kArraySubquery;
+  expression->type.domain = oid::kInvalid;
   expression->type.oid =
       GetArrayType(element) != oid::kInvalid || !IsArrayType(element) ? GetArrayType(element) : element;
   if (expression->type.oid == oid::kInvalid) {
@@ -369,7 +371,7 @@ BoundExpression* ExpressionBinder::BindByKind(const ast::Expression& syntax) {
       return BindArray(syntax, std::nullopt);
     case Syntax::kRow: {
       BoundExpression* row = BindRow(syntax);
-      for (BoundExpression*& field : row->arguments) field = binder_.types.AcceptAnyType(field);
+      binder_.types.AcceptRowFields(*row);
       return row;
     }
     case Syntax::kSubscript:

@@ -144,16 +144,35 @@ void FromBinder::RecordItem(const ast::FromItem& syntax, VisibleRelation& relati
   }
 }
 
-std::vector<NameBindings::ColumnRange> FromBinder::ListColumnRanges(const BoundFrom& functions) const {
+std::vector<NameBindings::ColumnRange> FromBinder::ExpandCompositeColumns(VisibleRelation& functions) {
   std::vector<NameBindings::ColumnRange> ranges;
-  for (const BoundSetCall& call : functions.calls) {
+  std::vector<VisibleColumn> columns;
+  for (const BoundSetCall& call : functions.from->calls) {
     const RowShape fields = call.function != nullptr && call.function->routine != nullptr
                                 ? call.function->routine->result_fields
                                 : RowShape();
+    const Oid type = fields.empty() && call.column_count == 1 ? statement_.columns[call.first_column].type.oid
+                                                              : oid::kInvalid;
+    if (const BoundExpression* shape =
+            IsCompositeType(type) ? binder_.names.FindCompositeShape(type) : nullptr) {
+      for (size_t index = 0; index < shape->arguments.size(); ++index)
+        columns.push_back(
+            {.name = shape->field_names[index],
+             .merged = binder_.names.MakeField(MakeReference(call.first_column), *shape, index)});
+      ranges.push_back({binder_.names.FindRowTable(*shape), shape->arguments.size()});
+      continue;
+    }
+    std::ranges::copy(
+        functions.columns.subspan(call.first_column - functions.from->first_column, call.column_count),
+        std::back_inserter(columns));
     ranges.push_back(
         {fields.empty() ? nullptr : context_.catalog->FindTable(fields[0].table_oid), call.column_count});
   }
-  if (functions.has_ordinality) ranges.push_back({nullptr, 1});
+  if (functions.from->has_ordinality) {
+    columns.push_back(functions.columns.back());
+    ranges.push_back({nullptr, 1});
+  }
+  functions.columns = CopyArray(columns);
   return ranges;
 }
 
@@ -230,7 +249,8 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
     if (resolved && resolved->resolved.function->kind == FunctionKind::kSetReturning) {
       calls.push_back(std::move(*resolved));
     } else if (!is_plain_call || !IsSetFunctionName(name)) {
-      calls.push_back({{}, {binder_.types.ResolveUnknown(binder_.expressions.Bind(*call))}});
+      calls.push_back(
+          {{}, {binder_.types.ApplyRowType(binder_.types.ResolveUnknown(binder_.expressions.Bind(*call)))}});
     } else if (binder_.operators.GetUnqualifiedName(call->names, call->location, "function") == "unnest" &&
                call->arguments.size() > 1) {
       for (BoundExpression* array : binder_.expressions.BindAll(call->arguments))
@@ -262,7 +282,10 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
   item->has_ordinality = syntax.has_ordinality;
   if (item->has_ordinality) AddColumn("ordinality", oid::kInt8, ColumnRole::kInput, item);
   item->column_count = static_cast<uint32_t>(statement_.columns.size() - item->first_column);
-  RecordItem(syntax, names.emplace_back(MakeVisible(*item, syntax.column_aliases)), ListColumnRanges(*item));
+  VisibleRelation& relation = names.emplace_back(MakeVisible(*item));
+  std::vector<NameBindings::ColumnRange> ranges = ExpandCompositeColumns(relation);
+  ApplyColumnAliases(relation, syntax.column_aliases, arena_);
+  RecordItem(syntax, relation, std::move(ranges));
   return item;
 }
 

@@ -32,7 +32,8 @@ class FromBinder : BinderPart {
   BoundFrom* BindJoin(const ast::FromItem& syntax, Namespace& names);
   std::vector<VisibleColumn> MergeJoinColumns(const ast::FromItem& syntax, const VisibleRelation& left,
                                               const VisibleRelation& right, BoundFrom& join);
-  std::vector<NameBindings::ColumnRange> ListColumnRanges(const BoundFrom& functions) const;
+  // Replaces the one column of each call that returns a composite type by its fields.
+  std::vector<NameBindings::ColumnRange> ExpandCompositeColumns(VisibleRelation& functions);
   void CheckNameConflicts(const Namespace& left, const Namespace& right);
 };
 

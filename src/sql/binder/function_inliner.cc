@@ -44,7 +44,8 @@ class FunctionInliner {
  private:
   bool CanInline(const Routine& routine, const BoundExpression& call) const {
     const auto is_unsupported = [](RoutineType type) {
-      return type.oid == oid::kRecord || type.oid == oid::kVoid || IsPolymorphicType(type.oid);
+      return type.oid == oid::kRecord || type.domain_oid != 0 || type.oid == oid::kVoid ||
+             IsPolymorphicType(type.oid);
     };
     return body_count_ < kMaxBodyCount && std::ranges::count(active_oids_, routine.oid) == 0 &&
            !call.function->routine->has_ascii_collation && !is_unsupported(routine.result_type) &&

@@ -2,6 +2,7 @@
 
 #include "sql/binder/conflict_key.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/parser/parser.h"
 #include "sql/types/array.h"
 #include "sql/types/format.h"
@@ -16,25 +17,6 @@ Value AdvanceIdentity(const FunctionCall& call, const Value* arguments) {
 }
 constexpr Function kAdvanceIdentity =
     DefineScalar("nextval", {oid::kRegclass}, oid::kInt8, AdvanceIdentity).Volatile();
-
-// The arguments are the array, the element and the subscripts.
-Value SetElement(const FunctionCall& call, const Value* arguments) {
-  int64_t subscripts[kMaxArrayDimensions];
-  const size_t subscript_count = call.argument_types.size() - 2;
-  for (size_t index = 0; index < subscript_count; ++index) {
-    if (arguments[index + 2].IsNull()) {
-      ThrowError(sqlstate::kNullValueNotAllowed, "array subscript in assignment must not be null");
-    }
-    subscripts[index] = arguments[index + 2].GetInteger();
-  }
-  return SetArrayElement(call.argument_types[1].oid, arguments[0], {subscripts, subscript_count},
-                         arguments[1], call.arena);
-}
-constexpr Function kSetElement =
-    DefineScalar("array_set_element", {oid::kAnyArray, oid::kAnyElement, oid::kInt4}, oid::kAnyArray,
-                 SetElement)
-        .NonStrict()
-        .Variadic();
 
 // Without a column list, there may be fewer values than columns.
 void CheckValueCount(const ast::Query& syntax, size_t value_count, size_t column_count) {
@@ -94,7 +76,7 @@ std::vector<uint32_t> ModificationBinder::GetInsertedColumns(const ast::Query& s
                                                              const ModificationTarget& target) {
   std::vector<uint32_t> columns;
   for (const ast::Assignment& name : syntax.assignments) {
-    if (!name.subscripts.empty()) ThrowNotSupported("INSERT into an array element");
+    if (!name.subscripts.empty()) ThrowNotSupported("INSERT into an array element or a field");
     if (std::ranges::count(syntax.assignments.first(columns.size()), name.column, &ast::Assignment::column) >
         0)
       ThrowAt(name.location, sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
@@ -117,7 +99,7 @@ BoundExpression* ModificationBinder::BindDefault(const Column& column) {
   for (const auto& [known_column, value] : defaults_) {
     if (known_column == &column) return value;
   }
-  BoundExpression* value = MakeConstant(arena_, column.GetType(), Value::Null());
+  BoundExpression* value = MakeConstant(arena_, column.GetType().GetBase(), Value::Null());
   if (context_.bindings != nullptr) return value;
   if (column.default_sequence_oid != 0) {
     value = binder_.calls.MakeCall("nextval", {MakeInteger(oid::kRegclass, column.default_sequence_oid)});
@@ -128,6 +110,10 @@ BoundExpression* ModificationBinder::BindDefault(const Column& column) {
     value = binder_.BindStored(
         column.default_expression,
         {.usage = ExpressionUsage::kDefault, .target_type = column.GetType(), .column_name = column.name});
+  } else if (column.domain_oid != 0 && !IsArrayType(column.domain_oid) &&
+             column.generation_expression.empty()) {
+    const Column& domain = FindTypeRelation(*context_.catalog, column.domain_oid)->columns[0];
+    value = binder_.types.Convert(domain.default_oid != 0 ? BindDefault(domain) : value, column.GetType());
   }
   defaults_.emplace_back(&column, value);
   return value;
@@ -270,27 +256,6 @@ ModificationBinder::Expressions ModificationBinder::BindMultipleValues(
   return fields;
 }
 
-BoundExpression* ModificationBinder::AssignElement(const ast::Assignment& assignment, BoundExpression* array,
-                                                   BoundExpression* value) {
-  const Type type = array->type;
-  if (type.oid == oid::kJsonb) ThrowNotSupported("assignment to a subscript of jsonb");
-  if (!IsArrayType(type.oid)) {
-    ThrowAt(assignment.location, sqlstate::kDatatypeMismatch,
-            "cannot subscript type {} because it does not support subscripting", GetTypeName(type.oid));
-  }
-  if (assignment.subscripts.size() > kMaxArrayDimensions) {
-    ThrowError(sqlstate::kProgramLimitExceeded, "number of array dimensions exceeds the maximum allowed ({})",
-               kMaxArrayDimensions);
-  }
-  Expressions arguments = {array, binder_.types.ConvertForAssignment(
-                                      value, Type(GetElementType(type.oid), type.typmod), assignment.column)};
-  for (BoundExpression* subscript : binder_.expressions.BindAll(assignment.subscripts))
-    arguments.push_back(binder_.expressions.ConvertSubscript(subscript));
-  BoundExpression* result = MakeExpression(arena_, Kind::kFunction, type, arguments);
-  result->function = &kSetElement;
-  return result;
-}
-
 std::span<BoundAssignment> ModificationBinder::BindAssignments(std::span<const ast::Assignment> assignments,
                                                                const ModificationTarget& target,
                                                                BoundModification& modification) {
@@ -308,6 +273,7 @@ std::span<BoundAssignment> ModificationBinder::BindAssignments(std::span<const a
   }
   modification.row_sources = CopyArray(row_sources);
   std::vector<BoundAssignment> bound;
+  std::vector<uint32_t> partial_indexes;  // Of the columns of which only parts are assigned.
   for (size_t position = 0; position < assignments.size(); ++position) {
     const ast::Assignment& assignment = assignments[position];
     const uint32_t index = TargetBinder::GetTargetColumn(target, assignment.column, assignment.location);
@@ -322,20 +288,27 @@ std::span<BoundAssignment> ModificationBinder::BindAssignments(std::span<const a
                                 [&](const auto& other) { return other.column_index == index; });
     if (earlier == bound.end()) {
       earlier = bound.insert(bound.end(), {index, nullptr});
-    } else if (assignment.subscripts.empty() || earlier->expression->function != &kSetElement) {
+    } else if (assignment.subscripts.empty() || std::ranges::count(partial_indexes, index) == 0) {
       ThrowError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
     }
     BoundExpression*& result = earlier->expression;
     if (value == nullptr && assignment.subscripts.empty() && target.named_table != target.item->table) {
-      result = MakeConstant(arena_, column.GetType(), Value::Null());  // The default of the view's column.
+      result = binder_.types.Convert(MakeConstant(arena_, column.GetType().GetBase(), Value::Null()),
+                                     column.GetType());  // The default of the view's column.
     } else if (assignment.subscripts.empty()) {
       result = value == nullptr ? BindDefault(column)
                                 : binder_.types.ConvertForAssignment(value, column.GetType(), column.name);
     } else {
-      if (value == nullptr) ThrowNotSupported("setting an array element to DEFAULT");
-      result = AssignElement(
-          assignment, result != nullptr ? result : MakeReference(target.item->first_column + index), value);
+      if (value == nullptr) ThrowNotSupported("setting an array element or a field to DEFAULT");
+      partial_indexes.push_back(index);
+      result = binder_.assignment_paths.AssignPart(
+          assignment, assignment.subscripts,
+          result != nullptr ? result : MakeReference(target.item->first_column + index), value);
     }
+  }
+  for (auto& [index, expression] : bound) {
+    if (std::ranges::count(partial_indexes, index) > 0)
+      expression = binder_.types.Convert(expression, target.item->table->columns[index].GetType());
   }
   return CopyArray(bound);
 }

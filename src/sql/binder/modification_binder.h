@@ -24,8 +24,6 @@ class ModificationBinder : BinderPart {
                                              const ModificationTarget& target,
                                              BoundModification& modification);
   Expressions BindMultipleValues(const ast::Assignment& assignment, std::vector<BoundRowSource>& row_sources);
-  BoundExpression* AssignElement(const ast::Assignment& assignment, BoundExpression* array,
-                                 BoundExpression* value);
   BoundOnConflict* BindOnConflict(const ast::OnConflict& syntax, const ModificationTarget& target,
                                   BoundModification& modification);
   std::vector<const Index*> InferArbiters(const ast::OnConflict& syntax, BoundFrom& target);

@@ -6,6 +6,7 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/earlier_definitions.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/types/key.h"
 #include "sql/types/record.h"
 #include "sql/types/tid.h"
@@ -14,8 +15,9 @@
 namespace tusker::sql {
 namespace {
 
-Value SelectField(const FunctionCall& /*call*/, const Value* arguments) {
-  return GetRecordField(arguments[0], static_cast<size_t>(arguments[1].GetInteger()));
+Value SelectField(const FunctionCall& call, const Value* arguments) {
+  return GetRecordField(arguments[0], static_cast<size_t>(arguments[1].GetInteger()),
+                        IsCompositeType(call.argument_types[0].oid) ? call.result_type.oid : oid::kInvalid);
 }
 constexpr Function kSelectField =
     DefineScalar("record_field", {oid::kRecord, oid::kInt4}, oid::kAny, SelectField);
@@ -304,6 +306,8 @@ BoundExpression* NameResolver::MakeWholeRow(const VisibleRelation& relation, con
       SetRowTable(*row, context_.catalog->FindTable(shape[0].table_oid));
       return PropagateOuterJoinNull(relation, row);
     }
+    if (from->column_count == 1 && IsCompositeType(statement_.columns[from->first_column].type.oid))
+      return MakeReference(from->first_column, location);
     // The "row" of a function that returns a scalar is that scalar.
     if (relation.columns.size() == 1) return UseColumn(relation.columns[0], location);
   }
@@ -456,8 +460,18 @@ bool NameResolver::ExpandStar(const ast::Expression& syntax, std::vector<BoundOu
   return true;
 }
 
+const BoundExpression* NameResolver::FindCompositeShape(Oid composite_type) {
+  if (!composite_shapes_.contains(composite_type)) {
+    const Table* table = FindTypeRelation(*context_.catalog, composite_type);
+    composite_shapes_[composite_type] =
+        table == nullptr ? nullptr : binder_.routines.MakeRecordShape(GetRowFields(*table));
+  }
+  return composite_shapes_[composite_type];
+}
+
 // Returns a kRow with the names and types of the fields of `expression`, or null if they are not known.
 const BoundExpression* NameResolver::FindRecordShape(const BoundExpression& expression) {
+  if (IsCompositeType(expression.type.oid)) return FindCompositeShape(expression.type.oid);
   if (expression.type.oid != oid::kRecord) return nullptr;
   switch (expression.kind) {
     case Kind::kRow:
@@ -518,9 +532,7 @@ const BoundExpression* NameResolver::FindCommonRowShape(std::span<BoundExpressio
 // function, PostgreSQL knows its fields.
 void NameResolver::RejectUntypedTableRow(const BoundExpression& record) const {
   if (record.type.oid == oid::kRecord && !row_tables_.empty())
-    ThrowNotSupported(
-        "selecting a field of a row that comes from an array, a built-in function or rows of different "
-        "types");
+    ThrowNotSupported("selecting a field of a row whose type is not known");
 }
 
 BoundExpression* NameResolver::MakeField(BoundExpression* record, const BoundExpression& shape,
@@ -541,7 +553,7 @@ BoundExpression* NameResolver::MakeField(BoundExpression* record, const BoundExp
 BoundExpression* NameResolver::BindField(const ast::Expression& syntax) {
   if (syntax.text.empty()) ThrowNotSupported("row expansion with .* in this place");
   BoundExpression* record = binder_.expressions.Bind(*syntax.arguments[0]);
-  if (record->type.oid != oid::kRecord) {
+  if (!IsRowType(record->type.oid)) {
     ThrowAt(syntax.location, sqlstate::kWrongObjectType,
             "column notation .{} applied to type {}, which is not a composite type", syntax.text,
             GetTypeName(record->type.oid));

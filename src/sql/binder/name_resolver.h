@@ -20,6 +20,7 @@ class NameResolver : BinderPart {
   // `value`, or NULL where `witness` is NULL.
   BoundExpression* MakeNullUnless(BoundExpression* witness, BoundExpression* value);
   const BoundExpression* FindRecordShape(const BoundExpression& expression);
+  const BoundExpression* FindCompositeShape(Oid composite_type);
   // Null unless each of `values` is a NULL constant or a row of the same table.
   const BoundExpression* FindCommonRowShape(std::span<BoundExpression* const> values);
   BoundExpression* MakeField(BoundExpression* record, const BoundExpression& shape, size_t index);
@@ -47,7 +48,8 @@ class NameResolver : BinderPart {
 
   std::vector<WholeRowFields> whole_rows_;
   absl::flat_hash_map<const std::string_view*, const Table*> row_tables_;  // By BoundExpression::field_names.
-  const VisibleRelation* last_matched_relation_ = nullptr;                 // Of FindColumnInScope.
+  absl::flat_hash_map<Oid, const BoundExpression*> composite_shapes_;
+  const VisibleRelation* last_matched_relation_ = nullptr;  // Of FindColumnInScope.
 };
 
 }  // namespace tusker::sql

@@ -105,12 +105,25 @@ BoundExpression* OperatorBinder::MakeOperator(std::string_view name, BoundExpres
   if (left != nullptr && IsRowConstructor(*left) && IsRowConstructor(*right)) {
     return MakeRowComparison(name, *left, *right, location);
   }
+  if (name == "#=" && left != nullptr && context_.catalog->FindUserType(oid::kHstore) != nullptr) {
+    left = binder_.types.ApplyRowType(left);
+    if (right->type.oid == oid::kUnknown) right = binder_.types.Convert(right, oid::kHstore);
+  }
   const ResolvedFunction resolved =
       FindOperator(name, left == nullptr ? oid::kInvalid : left->type.oid, right->type.oid, location);
+  // An index or a hash table would compare the keys of such rows without the check that the operator makes.
+  if (resolved.function->comparison != Comparison::kNone && left != nullptr &&
+      left->type.oid != right->type.oid &&
+      (IsCompositeType(left->type.oid) || IsCompositeType(right->type.oid))) {
+    const BoundExpression* left_shape = binder_.names.FindRecordShape(*left);
+    const BoundExpression* right_shape = binder_.names.FindRecordShape(*right);
+    const auto get_type = [](const BoundExpression* field) { return field->type.oid; };
+    if (left_shape != nullptr && right_shape != nullptr &&
+        !std::ranges::equal(left_shape->arguments, right_shape->arguments, {}, get_type, get_type))
+      ThrowAt(location, sqlstate::kDatatypeMismatch, "cannot compare rows with dissimilar column types");
+  }
   const auto convert = [&](BoundExpression* operand, Oid type) {
-    if (operand->kind == Kind::kRow) {
-      for (BoundExpression*& field : operand->arguments) field = binder_.types.AcceptAnyType(field);
-    }
+    if (operand->kind == Kind::kRow) binder_.types.AcceptRowFields(*operand);
     return AllowLateDates(*resolved.function, operand->type.oid,
                           binder_.types.AcceptAnyType(binder_.types.Convert(operand, type)));
   };
@@ -278,13 +291,13 @@ BoundExpression* OperatorBinder::MakeNullIf(const ast::Expression& syntax, Bound
       syntax.text != kWideningNullIfPrefix && context_.rules < BindingRules::kWideningNullIf) {
     Bindings bindings;
     left = MakeReusable(left, bindings);
-    return ApplyBindings(bindings, MakeNode(Kind::kCase, left->type,
+    return ApplyBindings(bindings, MakeNode(Kind::kCase, left->type.GetBase(),
                                             {MakeOperator("=", left, right, syntax.location),
                                              MakeConstant(arena_, left->type, {}), left}));
   }
   BoundExpression* result = MakeOperator("=", left, right, syntax.location);
   result->kind = Kind::kNullIf;
-  result->type = result->arguments[0]->type;
+  result->type = result->arguments[0]->type.GetBase();
   return result;
 }
 

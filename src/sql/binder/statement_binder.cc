@@ -5,6 +5,7 @@
 #include "io/fiber.h"
 #include "sql/binder/function_inliner.h"
 #include "sql/binder/stored_definition.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/parser/parser.h"
 
 namespace tusker::sql {
@@ -12,10 +13,12 @@ namespace {
 
 bool IsMutableNode(const BoundExpression& node) {
   const auto is_mutable = [](const Function* function) {
-    return function != nullptr && function->volatility != Volatility::kImmutable;
+    return function != nullptr && function != &GetDomainCheck() &&
+           function->volatility != Volatility::kImmutable;
   };
   if (node.kind != ExpressionKind::kCast || node.function == &GetImmutableIntervalConversion())
     return is_mutable(node.function);
+  if (IsRowType(node.type.oid) && IsRowType(node.arguments[0]->type.oid)) return false;
   const std::optional<Cast> cast = FindCast(node.arguments[0]->type, node.type, CastContext::kExplicit);
   return cast && is_mutable(cast->conversion);
 }
@@ -90,7 +93,8 @@ StatementBinder::StatementBinder(const BindContext& bind_context, const BindOpti
 void StatementBinder::BindStatement(const ast::Query& query) {
   TUSKER_CHECK(!options_.allows_parameters || options_.literals.empty());
   for (const Oid type : options_.parameter_types) {
-    statement_.parameter_types.emplace_back(type == oid::kInvalid ? oid::kUnknown : type);
+    statement_.parameter_types.emplace_back(type == oid::kInvalid ? oid::kUnknown
+                                                                  : ResolveType(*context_.catalog, type).oid);
     GetRepresentation(statement_.parameter_types.back().oid);  // Throws for an unsupported type.
   }
   if (options_.variables != nullptr) {

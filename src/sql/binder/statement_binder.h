@@ -1,6 +1,7 @@
 // Internal: see binder.h.
 #pragma once
 
+#include "sql/binder/assignment_path.h"
 #include "sql/binder/call_binder.h"
 #include "sql/binder/cte_binder.h"
 #include "sql/binder/expression_binder.h"
@@ -45,6 +46,7 @@ class StatementBinder : BindState, BinderPart {
   JsonRecordBinder json_records{*this, state_};
   TargetBinder targets{*this, state_};
   ModificationBinder modifications{*this, state_};
+  AssignmentPathBinder assignment_paths{*this, state_};
   RoutineBinder routines{*this, state_};
   PolicyBinder policies{*this, state_};
 

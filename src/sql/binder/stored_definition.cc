@@ -219,7 +219,7 @@ std::unique_ptr<BoundStatement> BindInlinableBody(const BoundExpression& call, B
   if (call.function == nullptr || call.function->routine == nullptr) return nullptr;
   const Routine& routine = *context.catalog->FindRoutine(call.function->routine->oid);
   if (routine.language != RoutineLanguage::kSql || routine.is_security_definer || routine.returns_set ||
-      !routine.settings.empty() || call.type.oid == oid::kRecord)
+      !routine.settings.empty() || IsRowType(call.type.oid))
     return nullptr;
   context.bindings = nullptr;
   memory::Arena arena = MakeSyntaxArena(context);
@@ -268,6 +268,10 @@ std::vector<StoredDefinition> FindCandidateDefinitions(const CatalogSnapshot& ca
   std::vector<std::string_view> names = {name};
   if (const Table* table = catalog.FindTable(object_oid)) {
     for (const Index& index : table->indexes) names.push_back(index.name);
+    // An expression can select a field without naming its type.
+    for (const Column& column :
+         table->kind == TableKind::kCompositeType ? std::span(table->columns) : std::span<const Column>())
+      names.push_back(column.name);
     for (const auto& [oid, routine] : catalog.GetRoutines()) {
       if (routine->UsesType(object_oid)) names.push_back(routine->name);
     }

@@ -5,6 +5,8 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/expression_references.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/types/format.h"
 #include "sql/types/stored.h"
 
@@ -121,7 +123,7 @@ BoundExpression* TypeConverter::ConvertUnknown(const BoundExpression& expression
     return result;
   }
   TUSKER_CHECK(expression.kind == Kind::kConstant);
-  if (target.oid == oid::kInterval || expression.value.IsNull()) result->type = target;
+  if (target.oid == oid::kInterval || expression.value.IsNull()) result->type = target.GetBase();
   if (expression.value.IsNull()) {
     RecordConversion(expression, target.oid);
     return result;
@@ -168,14 +170,90 @@ Value TypeConverter::KeepConstant(const BoundExpression& literal,
   return value;
 }
 
+BoundExpression* TypeConverter::ConvertToDomain(BoundExpression* expression, Type target,
+                                                CastContext cast_context) {
+  if (expression->type == target) return expression;
+  BoundExpression* base = TryConvert(expression, target.GetBase(), cast_context);
+  if (base == nullptr) return nullptr;
+  // The routines that the checks call may read tables, like those that the statement calls itself.
+  for (const Table* domain = FindTypeRelation(*context_.catalog, target.domain); domain != nullptr;
+       domain = FindTypeRelation(*context_.catalog, domain->columns[0].domain_oid)) {
+    for (const Constraint& constraint : domain->constraints) {
+      if (constraint.check_expression.find('.') == std::string::npos) continue;  // Routines are qualified.
+      for (const Oid oid : FindReferences(*context_.catalog, constraint.check_expression).object_oids) {
+        if (context_.catalog->FindRoutine(oid) != nullptr) statement_.routine_calls.push_back({oid});
+      }
+    }
+  }
+  BoundExpression* check = MakeNode(Kind::kFunction, target, {base});
+  check->function = &GetDomainCheck();
+  return check;
+}
+
+BoundExpression* TypeConverter::ConvertRow(const BoundExpression& row, Oid composite_type,
+                                           CastContext cast_context) {
+  const Table* table = FindTypeRelation(*context_.catalog, composite_type);
+  const Table* source = binder_.names.FindRowTable(row);
+  if (table == nullptr)
+    ThrowError(sqlstate::kUndefinedObject, "type with OID {} does not exist", composite_type);
+  if (source != nullptr && source->oid != table->oid && cast_context != CastContext::kExplicit)
+    return nullptr;
+  const std::span<const CompositeField> declared = GetCompositeFields(*table);
+  if (declared.size() != row.arguments.size()) {
+    ThrowAt(row.location, sqlstate::kCannotCoerce,
+            "cannot cast a record of {} fields to type {}, which has {}", row.arguments.size(),
+            GetTypeName(composite_type), declared.size());
+  }
+  std::vector<BoundOutput> fields;
+  for (size_t index = 0; index < declared.size(); ++index) {
+    BoundExpression* field = row.arguments[index];
+    if (const auto unknown = unknown_fields_.find(field); unknown != unknown_fields_.end()) {
+      field = unknown->second;
+      std::erase(untyped_parameters_, field);
+      if (context_.bindings != nullptr)
+        context_.bindings->conversions.erase(context_.bindings->syntax_nodes[field]);
+    }
+    fields.push_back({arena_.Copy(declared[index].name), Convert(field, declared[index].type, cast_context)});
+  }
+  BoundExpression* result = binder_.names.MakeRow(fields);
+  result->type = composite_type;
+  result->location = row.location;
+  return result;
+}
+
+void TypeConverter::AcceptRowFields(BoundExpression& row) {
+  for (BoundExpression*& field : row.arguments) {
+    BoundExpression* written = std::exchange(field, AcceptAnyType(field));
+    if (field != written) unknown_fields_[field] = written;
+  }
+}
+
+BoundExpression* TypeConverter::ApplyRowType(BoundExpression* expression) {
+  const BoundExpression* shape =
+      expression->type.oid == oid::kRecord ? binder_.names.FindRecordShape(*expression) : nullptr;
+  const Table* table = shape != nullptr ? binder_.names.FindRowTable(*shape) : nullptr;
+  // A routine's variable may have the columns of an earlier version of the table.
+  const auto has_type = [](const BoundExpression* field, const CompositeField& declared) {
+    return field->type.oid == declared.type.oid;
+  };
+  if (table == nullptr || FindTypeRelation(*context_.catalog, GetRelationType(table->oid)) == nullptr ||
+      !std::ranges::equal(shape->arguments, GetCompositeFields(*table), has_type))
+    return expression;
+  return Convert(expression, GetRelationType(table->oid));
+}
+
 // Returns null if `cast_context` does not allow the conversion.
 BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type target,
                                            CastContext cast_context) {
   if (target.oid == oid::kUnknown) return expression->type.oid == oid::kUnknown ? expression : nullptr;
+  if (target.domain != oid::kInvalid) return ConvertToDomain(expression, target, cast_context);
+  if (expression->kind == Kind::kRow && expression->type.oid == oid::kRecord && IsCompositeType(target.oid))
+    return ConvertRow(*expression, target.oid, cast_context);
   if (expression->type.oid == oid::kUnknown) expression = ConvertUnknown(*expression, target);
   const bool is_explicit = cast_context == CastContext::kExplicit;
   if (expression->type == target ||
-      (expression->type.oid == target.oid && target.typmod < 0 && !is_explicit)) {
+      (expression->type.oid == target.oid &&
+       (target.typmod < 0 || target.typmod == expression->type.typmod) && !is_explicit)) {
     return expression;
   }
   const std::optional<Cast> cast = FindCast(expression->type, target, cast_context);

@@ -8,6 +8,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/temporary_schemas.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/types/format.h"
 #include "sql/types/text.h"
 #include "transaction/transaction.h"
@@ -54,6 +55,13 @@ const std::vector<EnumLabel>* CatalogFunctionContext::FindEnumLabels(Oid enum_ty
   return type == nullptr ? nullptr : &type->labels;
 }
 
+std::span<const CompositeField> CatalogFunctionContext::GetCompositeFields(Oid composite_type) {
+  const Table* table = FindTypeRelation(GetCatalogSnapshot(), composite_type);
+  if (table == nullptr || table->kind == TableKind::kDomain)
+    return TypeContext::GetCompositeFields(composite_type);
+  return sql::GetCompositeFields(*table);
+}
+
 // `text` is name(type, ...).
 std::optional<Oid> CatalogFunctionContext::FindRoutineBySignature(std::string_view text) {
   text = TrimSpace(text);
@@ -72,7 +80,8 @@ std::optional<Oid> CatalogFunctionContext::FindRoutineBySignature(std::string_vi
             may_be_table ? FindObjectOid(oid::kRegclass, type_name) : std::nullopt) {
       types.push_back({oid::kRecord, *table_oid});
     } else {
-      types.push_back({static_cast<Oid>(ParseText(oid::kRegtype, type_name, *this, arena).GetInteger())});
+      types.push_back(MakeRoutineType(GetCatalogSnapshot(),
+                                      ParseText(oid::kRegtype, type_name, *this, arena).GetInteger()));
     }
     rest.remove_prefix(size + 1);
   }
@@ -113,14 +122,8 @@ std::optional<Oid> CatalogFunctionContext::FindObjectOid(Oid alias_type, std::st
       checker->RequireSchemaUsage(FindRelationName(catalog, relation_oid)->schema_oid);
     if (relation_oid != 0) return relation_oid;
   } else if (alias_type == oid::kRegtype) {
-    if (const UserType* type = catalog.FindUserType(schema_name, object_name, GetSearchPathOids())) {
-      return type->oid;
-    }
-    const UserType* element =
-        object_name.starts_with('_')
-            ? catalog.FindUserType(schema_name, object_name.substr(1), GetSearchPathOids())
-            : nullptr;
-    if (element != nullptr) return GetArrayType(element->oid);
+    if (const Oid type = FindUserTypeOid(catalog, schema_name, object_name, GetSearchPathOids()); type != 0)
+      return type;
   } else if (alias_type == oid::kRegnamespace) {
     if (const Schema* schema = catalog.FindSchema(object_name)) return schema->oid;
   } else if (alias_type == oid::kRegrole) {
@@ -144,9 +147,7 @@ std::optional<std::string> CatalogFunctionContext::FindObjectName(Oid alias_type
       return FormatRelationName(catalog, object, GetSearchPathOids());
     }
   } else if (alias_type == oid::kRegtype) {
-    if (const UserType* type = catalog.FindUserType(object)) {
-      return FormatUserTypeName(catalog, *type, GetSearchPathOids());
-    }
+    if (object >= oid::kFirstUser) return FormatUserTypeName(catalog, object, GetSearchPathOids());
     if (catalog.FindTable(object) != nullptr) return FindObjectName(oid::kRegclass, object);
   } else if (alias_type == oid::kRegnamespace) {
     if (const Schema* schema = catalog.FindSchema(object)) return QuoteIdentifier(schema->name);

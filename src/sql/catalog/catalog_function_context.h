@@ -53,6 +53,7 @@ class CatalogFunctionContext : public FunctionContext {
   bool IsTemporarySchemaFirst();
 
   const std::vector<EnumLabel>* FindEnumLabels(Oid enum_type) override;
+  std::span<const CompositeField> GetCompositeFields(Oid composite_type) override;
   std::optional<Oid> FindObjectOid(Oid alias_type, std::string_view name) override;
   std::optional<std::string> FindObjectName(Oid alias_type, Oid object) override;
   std::vector<std::string> GetSearchPath(bool include_implicit) override;

@@ -135,6 +135,7 @@ const Table& CatalogSnapshot::GetTable(std::string_view schema_name, std::string
   }
   const Table* table = FindTable(oid);
   if (table == nullptr) ThrowError(sqlstate::kWrongObjectType, "\"{}\" is an index", name);
+  if (table->IsType()) ThrowError(sqlstate::kWrongObjectType, "\"{}\" is a composite type", name);
   return *table;
 }
 
@@ -165,6 +166,11 @@ Oid CatalogSnapshot::FindRelationOid(std::string_view schema_name, std::string_v
     if (const Oid oid = FindRelationOid(schema_oid, name); oid != 0) return oid;
   }
   return 0;
+}
+
+const Table* CatalogSnapshot::FindDomain(Oid schema_oid, std::string_view name) const {
+  const Oid* oid = domain_oids_.Find({schema_oid, name});
+  return oid == nullptr ? nullptr : FindTable(*oid);
 }
 
 IndexReference CatalogSnapshot::FindIndex(Oid oid) const {
@@ -273,7 +279,8 @@ void CatalogSnapshot::UpdateReferences(Oid table_oid, const Constraint& constrai
 
 void CatalogSnapshot::ReplaceTable(Oid oid, std::shared_ptr<const Table> table) {
   if (const Table* previous = FindIn(tables_, oid)) {
-    relation_oids_.Erase({previous->schema_oid, previous->name});
+    (previous->kind == TableKind::kDomain ? domain_oids_ : relation_oids_)
+        .Erase({previous->schema_oid, previous->name});
     for (const Index& index : previous->indexes) {
       relation_oids_.Erase({previous->schema_oid, index.name});
       index_table_oids_.Erase(index.oid);
@@ -282,7 +289,8 @@ void CatalogSnapshot::ReplaceTable(Oid oid, std::shared_ptr<const Table> table) 
       UpdateReferences(oid, constraint, /*is_added=*/false);
   }
   if (table == nullptr) return tables_.Erase(oid);
-  relation_oids_.Put({table->schema_oid, table->name}, oid);
+  (table->kind == TableKind::kDomain ? domain_oids_ : relation_oids_)
+      .Put({table->schema_oid, table->name}, oid);
   for (const Index& index : table->indexes) {
     relation_oids_.Put({table->schema_oid, index.name}, index.oid);
     index_table_oids_.Put(index.oid, oid);

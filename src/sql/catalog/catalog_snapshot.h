@@ -74,13 +74,14 @@ class CatalogSnapshot {
   // Tables, views, sequences and virtual tables. An empty `schema_name` searches `search_path`.
   const Table* FindTable(Oid oid) const;
   const Table* FindTable(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
-  // Throws 42P01 instead of returning null, or 42809 if the name is an index's.
+  // Throws 42P01 instead of returning null, or 42809 if the name is that of an index or a composite type.
   const Table& GetTable(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
 
   // Tables and indexes share a namespace. Both return 0 if there is no match.
   Oid FindRelationOid(Oid schema_oid, std::string_view name) const;
   Oid FindRelationOid(std::string_view schema_name, std::string_view name, SearchPath search_path) const;
   IndexReference FindIndex(Oid oid) const;
+  const Table* FindDomain(Oid schema_oid, std::string_view name) const;
 
   // `oid` may also be that of the enum's array type.
   const UserType* FindUserType(Oid oid) const;
@@ -133,6 +134,7 @@ class CatalogSnapshot {
   OidMap<TableStatistics> statistics_;
   std::map<std::string, std::string> settings_;
   NameMap relation_oids_;
+  NameMap domain_oids_;
   SharedMap<Oid, Oid> index_table_oids_;
   OidMap<std::vector<ForeignKeyReference>> references_;
 };

@@ -69,11 +69,19 @@ struct Column {
   int dimension_count = 0;  // Of an array, if its declaration gave it. Only pg_attribute shows it.
   // False if an earlier release may have computed its generated values. See outdated_indexes.h.
   bool has_current_functions = false;
+  Oid domain_oid = 0;  // See Type::domain.
   TUSKER_FIELDS(name, type_oid, typmod, collation_oid, is_not_null, is_dropped, default_sequence_oid,
                 default_expression, identity, generation_expression, missing_value, default_oid, comment,
-                is_counter, dimension_count, has_current_functions)
+                is_counter, dimension_count, has_current_functions, domain_oid)
 
-  Type GetType() const { return Type{type_oid, typmod}; }
+  Type GetType() const { return Type{type_oid, typmod, domain_oid}; }
+  void SetType(Type type) {
+    type_oid = type.oid;
+    typmod = type.typmod;
+    domain_oid = type.domain;
+  }
+  // The catalog object that defines its declared type. 0 for a built-in type.
+  Oid GetTypeObject() const { return GetTypeObjectOid(GetType().GetDeclared().oid); }
   bool HasAsciiCollation() const {
     if (collation_oid != 0) return collation_oid != kDefaultCollationOid;
     return type_oid == oid::kName || type_oid == oid::kNameArray;
@@ -236,7 +244,9 @@ struct ViewDefinition {
   const ViewDependency* FindDependency(Oid table_oid) const;
 };
 
-enum class TableKind : uint8_t { kTable, kView, kSequence, kVirtual };
+// A domain has one column, "value", with its base type, default and NOT NULL. Lookups of relations by name do
+// not find it.
+enum class TableKind : uint8_t { kTable, kView, kSequence, kVirtual, kCompositeType, kDomain };
 
 using VirtualRowProducer = std::function<void(ExecutionContext&, VirtualRowSink&)>;
 
@@ -312,6 +322,9 @@ struct Table {
   // Set for kVirtual and kSequence: a scan calls it and reads the rows that it adds.
   VirtualRowProducer produce_rows;
   DerivedState write_program;
+  DerivedState composite_fields;
+
+  bool IsType() const { return kind == TableKind::kCompositeType || kind == TableKind::kDomain; }
 
   // Includes an allowance for its entries in a snapshot's maps and for `write_program`.
   size_t EstimateMemoryBytes() const;

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 
@@ -38,8 +39,7 @@ Oid FindNamedObject(const CatalogSnapshot& catalog, SearchPath search_path, cons
   if (node.kind != Kind::kCast) return 0;
   const ast::QualifiedName& name = node.type->name;
   if (name.schema.empty() && FindBuiltinType(name.name) != nullptr) return 0;
-  const UserType* type = catalog.FindUserType(name.schema, name.name, search_path);
-  return type == nullptr ? 0 : type->oid;
+  return GetTypeObjectOid(FindUserTypeOid(catalog, name.schema, name.name, search_path));
 }
 
 ExpressionReferences FindReferences(const CatalogSnapshot& catalog, std::string_view text) {

@@ -18,14 +18,10 @@ namespace {
 
 using OidSet = absl::flat_hash_set<Oid>;
 
-// An array of an enum counts as the enum.
-Oid GetTypeObjectOid(Oid type_oid) { return type_oid & ~Oid{1}; }
-
 void AppendReferences(const Table& table, std::vector<Oid>& oids) {
   oids.insert(oids.end(), {table.schema_oid, table.owner_oid, table.creator_role_oid});
   for (const Column& column : table.columns) {
-    if (!column.is_dropped)
-      oids.insert(oids.end(), {GetTypeObjectOid(column.type_oid), column.default_sequence_oid});
+    if (!column.is_dropped) oids.insert(oids.end(), {column.GetTypeObject(), column.default_sequence_oid});
   }
   for (const Constraint& constraint : table.constraints) oids.push_back(constraint.referenced_table_oid);
   for (const Trigger& trigger : table.triggers) oids.push_back(trigger.routine_oid);
@@ -40,7 +36,7 @@ void AppendReferences(const Table& table, std::vector<Oid>& oids) {
 void AppendReferences(const Routine& routine, std::vector<Oid>& oids) {
   oids.insert(oids.end(), {routine.schema_oid, routine.owner_oid});
   const auto append_type = [&](RoutineType type) {
-    oids.insert(oids.end(), {GetTypeObjectOid(type.oid), type.table_oid});
+    oids.insert(oids.end(), {GetTypeObjectOid(type.GetDeclaredOid()), type.table_oid});
   };
   append_type(routine.result_type);
   for (const RoutineParameter& parameter : routine.parameters) append_type(parameter.type);

@@ -23,11 +23,4 @@ std::string FormatRelationName(const CatalogSnapshot& catalog, Oid relation_oid,
   return FormatQualifiedName(catalog, relation.schema_oid, relation.name);
 }
 
-std::string FormatUserTypeName(const CatalogSnapshot& catalog, const UserType& type, SearchPath search_path) {
-  if (catalog.FindUserType("", type.name, search_path) == &type && FindBuiltinType(type.name) == nullptr) {
-    return QuoteIdentifier(type.name);
-  }
-  return FormatQualifiedName(catalog, type.schema_oid, type.name);
-}
-
 }  // namespace tusker::sql

@@ -20,6 +20,5 @@ std::optional<RelationName> FindRelationName(const CatalogSnapshot& catalog, Oid
 std::string FormatQualifiedName(const CatalogSnapshot& catalog, Oid schema_oid, std::string_view name);
 // Requires that the relation exists.
 std::string FormatRelationName(const CatalogSnapshot& catalog, Oid relation_oid, SearchPath search_path);
-std::string FormatUserTypeName(const CatalogSnapshot& catalog, const UserType& type, SearchPath search_path);
 
 }  // namespace tusker::sql

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/temporary_schemas.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/types/format.h"
 
 namespace tusker::sql {
@@ -18,7 +19,7 @@ std::vector<RoutineType> Routine::GetInputTypes() const {
 
 bool Routine::UsesType(Oid object_oid) const {
   const auto is_match = [&](RoutineType type) {
-    return type.table_oid == object_oid || (type.oid & ~Oid{1}) == object_oid;
+    return type.table_oid == object_oid || GetTypeObjectOid(type.GetDeclaredOid()) == object_oid;
   };
   return is_match(result_type) ||
          std::any_of(parameters.begin(), parameters.end(),
@@ -33,6 +34,12 @@ size_t Routine::EstimateMemoryBytes() const {
     bytes += sizeof dependency + dependency.used_columns.size() * sizeof(int);
   for (const auto& setting : settings) bytes += sizeof setting + setting.second.size();
   return bytes;
+}
+
+RoutineType MakeRoutineType(const CatalogSnapshot& catalog, Oid declared_oid) {
+  const Type type = ResolveType(catalog, declared_oid);
+  if (type.domain == 0 && IsCompositeType(type.oid)) return {oid::kRecord, GetTypeObjectOid(type.oid)};
+  return {type.oid, 0, type.domain};
 }
 
 std::vector<RowField> GetRowFields(const Table& table) {
@@ -85,11 +92,12 @@ std::string FormatRoutineName(const CatalogSnapshot& catalog, const Routine& rou
 }
 
 std::string FormatRoutineType(const CatalogSnapshot& catalog, RoutineType type, SearchPath search_path) {
+  const Oid declared = type.GetDeclaredOid();
+  if (const std::optional<std::string> name = FormatUserTypeName(catalog, declared, search_path))
+    return *name + (IsArrayType(declared) ? "[]" : "");
   if (type.table_oid != 0 && catalog.FindTable(type.table_oid) != nullptr)
     return FormatRelationName(catalog, type.table_oid, search_path);
-  const UserType* enum_type = catalog.FindUserType(type.oid);
-  if (enum_type == nullptr) return FormatTypeName(type.oid);
-  return FormatUserTypeName(catalog, *enum_type, search_path) + (IsArrayType(type.oid) ? "[]" : "");
+  return FormatTypeName(type.oid);
 }
 
 std::string FormatRoutineSignature(const CatalogSnapshot& catalog, const Routine& routine,

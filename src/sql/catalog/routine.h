@@ -16,7 +16,13 @@ namespace tusker::sql {
 struct RoutineType {
   Oid oid = oid::kVoid;
   Oid table_oid = 0;
-  TUSKER_FIELDS(oid, table_oid)
+  Oid domain_oid = 0;  // See Type::domain.
+  TUSKER_FIELDS(oid, table_oid, domain_oid)
+
+  // As pg_proc shows it.
+  Oid GetDeclaredOid() const {
+    return domain_oid != 0 ? domain_oid : table_oid != 0 ? GetRelationType(table_oid) : oid;
+  }
 
   bool operator==(const RoutineType&) const = default;
 };
@@ -73,10 +79,13 @@ struct Routine {
                 ignores_argument_collation)
 
   std::vector<RoutineType> GetInputTypes() const;
-  // Whether a parameter or the result has the enum, an array of it, or the row type of the table.
+  // Whether a parameter or the result has the type that the object defines, or an array of it.
   bool UsesType(Oid object_oid) const;
   size_t EstimateMemoryBytes() const;
 };
+
+// The inverse of RoutineType::GetDeclaredOid.
+RoutineType MakeRoutineType(const CatalogSnapshot& catalog, Oid declared_oid);
 
 // The columns that are not dropped. The names point into `table`.
 std::vector<RowField> GetRowFields(const Table& table);

@@ -49,8 +49,17 @@ bool IsLaterType(Oid type) {
 bool UsesLaterTypes(const CatalogChange& change) {
   if (change.object == nullptr) return false;
   if (change.kind == Kind::kUserType) return IsLaterType(change.oid);
-  return change.kind == Kind::kTable &&
-         std::ranges::any_of(GetObject<Table>(change).columns, IsLaterType, &Column::type_oid);
+  if (change.kind == Kind::kRoutine) {
+    const auto is_later = [](RoutineType type) { return type.domain_oid != 0 || IsLaterType(type.oid); };
+    const auto& routine = GetObject<Routine>(change);
+    return is_later(routine.result_type) ||
+           std::ranges::any_of(routine.parameters, is_later, &RoutineParameter::type);
+  }
+  if (change.kind != Kind::kTable) return false;
+  const auto& table = GetObject<Table>(change);
+  return table.IsType() || std::ranges::any_of(table.columns, [](const Column& column) {
+           return IsLaterType(column.GetType().GetDeclared().oid);
+         });
 }
 
 std::string_view ChooseFormatVersion(const CatalogChange& change) {

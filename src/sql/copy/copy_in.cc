@@ -90,7 +90,8 @@ class CopyIn::Implementation {
     expressions_ = MakeExpressionStatement(&table, context);
     for (int index = 0; index < static_cast<int>(table.columns.size()); ++index) {
       const Column& column = table.columns[index];
-      const bool has_default = column.default_sequence_oid != 0 || !column.default_expression.empty();
+      const bool has_default =
+          column.default_sequence_oid != 0 || !column.default_expression.empty() || column.domain_oid != 0;
       if (!has_default || std::count(target_.columns.begin(), target_.columns.end(), index) > 0) continue;
       defaults_.push_back({index, CompileExpression(*BindColumnDefault(column, context, *expressions_),
                                                     expressions_->arena)});
@@ -200,6 +201,8 @@ class CopyIn::Implementation {
       Value& value = row_[target_.columns[position_]];
       if (field.is_null) {
         value = {};
+        if (types_[position_].domain != oid::kInvalid)
+          context_.functions.CheckDomain(types_[position_].domain, value);
       } else if (is_binary) {
         value = ParseBinary(types_[position_], field.bytes, context_.functions, arena_);
       } else {

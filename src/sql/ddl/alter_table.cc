@@ -11,6 +11,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/ddl/type_relations.h"
 #include "sql/table/table_writer.h"
 
 namespace tusker::sql {
@@ -298,6 +299,8 @@ void RunAction(const SchemaChange& change, const Table& table, const Action& act
 }  // namespace
 
 void AlterTable(SchemaChange& change, const ast::AlterTableStatement& statement) {
+  if (statement.object_kind == ast::ObjectKind::kType || statement.object_kind == ast::ObjectKind::kDomain)
+    return AlterType(change, statement);
   TableLockMode mode = TableLockMode::kShareUpdateExclusive;
   for (const Action& action : statement.actions) mode = std::max(mode, GetLockMode(action));
   const Oid oid = change.LockRelation(statement.table, mode);

@@ -15,7 +15,7 @@ namespace {
 // Whether every value of `source` has the same stored form and meaning in `target`.
 bool IsWidening(Type source, Type target) {
   const auto is_string = [](Oid type) { return type == oid::kText || type == oid::kVarchar; };
-  if (source == target) return true;
+  if (source.GetBase() == target.GetBase()) return true;
   if (is_string(source.oid) && is_string(target.oid)) {
     return target.typmod < 0 || (source.typmod >= 0 && source.typmod <= target.typmod);
   }
@@ -166,9 +166,8 @@ void ColumnRetyper::Apply() {
     if (column.GetType() != table->columns[column_index].GetType())
       ThrowError(sqlstate::kFeatureNotSupported, "cannot alter type of column \"{}\" twice", column.name);
     RequireTypeChangeable(change_, *table, column_index);
-    column.type_oid = type.oid;
+    column.SetType(type);
     ValidateCounterType(column);
-    column.typmod = type.typmod;
     column.dimension_count = action->column->type.dimension_count;
     column.collation_oid = ResolveCollation(change_, action->column->collation, type.oid);
     if (column.identity != IdentityKind::kNone)

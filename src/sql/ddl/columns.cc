@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/collation.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
@@ -62,7 +63,8 @@ void AppendColumn(const SchemaChange& change, Table& table, const ast::ColumnDef
                        .type_oid = type.oid,
                        .typmod = type.typmod,
                        .collation_oid = ResolveCollation(change, definition.collation, type.oid),
-                       .is_not_null = definition.is_not_null || serial_type != 0 || is_identity});
+                       .is_not_null = definition.is_not_null || serial_type != 0 || is_identity,
+                       .domain_oid = type.domain});
   const int column_index = static_cast<int>(table.columns.size()) - 1;
   Column& column = table.columns.back();
   column.dimension_count = definition.type.dimension_count;
@@ -101,6 +103,8 @@ void MakeIdentity(const SchemaChange& change, Table& table, int column_index, as
                   std::span<const ast::Option> options) {
   Column& column = table.columns[column_index];
   column.identity = identity == ast::Identity::kAlways ? IdentityKind::kAlways : IdentityKind::kByDefault;
+  if (column.domain_oid != 0)
+    ThrowError(sqlstate::kInvalidParameterValue, "identity column type must be smallint, integer, or bigint");
   column.default_sequence_oid = CreateOwnedSequence(change, table, column_index, options);
 }
 
@@ -139,7 +143,8 @@ bool AddColumn(const SchemaChange& change, const Table& table, const ast::AlterT
   const BindContext context = change.MakeBindContext();
   const std::unique_ptr<BoundStatement> statement = MakeExpressionStatement(nullptr, context);
   const BoundExpression& initial_value = *BindColumnDefault(column, context, *statement);
-  if (added.generated != nullptr || IsVolatile(initial_value)) {
+  if (added.generated != nullptr || IsVolatile(initial_value) ||
+      HasDomainConstraints(*context.catalog, column.domain_oid)) {
     RewriteTable(change, table, std::move(definition), {{column_index, &initial_value}});
   } else {
     const Value value = EvaluateOnce(initial_value, context.functions, statement->arena);

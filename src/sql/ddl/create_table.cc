@@ -42,7 +42,7 @@ void LockReferencedObjects(const SchemaChange& change, const Table& table) {
     for (const Oid oid : FindReferences(*catalog, text).object_oids) oids.push_back(oid);
   };
   for (const Column& column : table.columns) {
-    if (column.type_oid >= kFirstUserObjectOid) oids.push_back(column.type_oid & ~Oid{1});
+    if (column.GetTypeObject() != 0) oids.push_back(column.GetTypeObject());
     if (column.default_sequence_oid != 0) oids.push_back(column.default_sequence_oid);
     add_references(column.default_expression);
     add_references(column.generation_expression);

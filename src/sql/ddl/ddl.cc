@@ -5,6 +5,7 @@
 #include "sql/ddl/roles.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/type_relations.h"
 #include "sql/table/table_writer.h"
 
 namespace tusker::sql {
@@ -19,7 +20,9 @@ void CreateSchema(SchemaChange& change, const ast::CreateSchemaStatement& statem
 void AlterOwner(SchemaChange& change, const ast::AlterOwnerStatement& statement) {
   RequireOwnerRole(change, statement.owner);
   const ast::ObjectName& object = statement.object;
-  if (object.kind == ast::ObjectKind::kType) change.OpenUserType(object.name, TableLockMode::kAccessShare);
+  if ((object.kind == ast::ObjectKind::kType || object.kind == ast::ObjectKind::kDomain) &&
+      FindAndLockTypeRelation(change, object.name, object.kind, TableLockMode::kAccessShare) == nullptr)
+    change.OpenUserType(object.name, TableLockMode::kAccessShare);
   if (object.kind == ast::ObjectKind::kSchema)
     change.OpenSchema(object.name.name, TableLockMode::kAccessShare);
 }
@@ -165,10 +168,11 @@ bool AddsDefinitions(const ast::Statement& statement) {
     case Kind::kRole:
       return statement.As<ast::RoleStatement>().action == ast::RoleStatement::Action::kCreate;
     default:
-      return Contains(std::array{Kind::kCreateTable, Kind::kCreateTableAs, Kind::kCreateIndex,
-                                 Kind::kCreateView, Kind::kCreateSchema, Kind::kCreateEnum, Kind::kAlterEnum,
-                                 Kind::kCreateSequence, Kind::kCreateRoutine, Kind::kCreateTrigger},
-                      statement.kind);
+      return Contains(
+          std::array{Kind::kCreateTable, Kind::kCreateTableAs, Kind::kCreateIndex, Kind::kCreateView,
+                     Kind::kCreateSchema, Kind::kCreateEnum, Kind::kCreateType, Kind::kAlterEnum,
+                     Kind::kCreateSequence, Kind::kCreateRoutine, Kind::kCreateTrigger},
+          statement.kind);
   }
 }
 
@@ -216,10 +220,10 @@ std::string ExecuteDdl(ExecutionContext& context, DdlSession& session, const ast
   if (statement.kind == ast::StatementKind::kCreateTableAs) {
     command_tag = CreateTableAs(change, statement.As<ast::CreateTableAsStatement>());
   } else if (!Dispatch(change, statement, CreateTable, ChangeRole, GrantRole, GrantPrivileges, CreateIndex,
-                       CreateView, CreateSchema, CreateEnum, AlterEnum, CreateSequence, AlterSequence,
-                       AlterTable, Rename, SetSchema, AlterOwner, Drop, Truncate, CreateRoutine, AlterRoutine,
-                       CreateTrigger, AlterTrigger, SetComment, Vacuum, Reindex, AlterDatabaseSet, LockTables,
-                       ChangePolicy, ChangeExtensions, SetConstraints)) {
+                       CreateView, CreateSchema, CreateType, CreateEnum, AlterEnum, CreateSequence,
+                       AlterSequence, AlterTable, Rename, SetSchema, AlterOwner, Drop, Truncate,
+                       CreateRoutine, AlterRoutine, CreateTrigger, AlterTrigger, SetComment, Vacuum, Reindex,
+                       AlterDatabaseSet, LockTables, ChangePolicy, ChangeExtensions, SetConstraints)) {
     ThrowNotSupported(statement.command_tag);
   }
   if (context.catalog.GetChanges().size() > first_change_index && AddsDefinitions(statement))

@@ -4,10 +4,12 @@
 
 #include "io/fiber.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
+#include "sql/ddl/type_relations.h"
 
 namespace tusker::sql {
 namespace {
@@ -132,7 +134,7 @@ void ObjectDropper::AllowCascade(const std::string& dependent, const std::string
 std::string ObjectDropper::Describe(const Table& table) const {
   const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
   return fmt::format("{} {}", GetKindName(table.kind),
-                     catalog->FindTable(table.oid) == nullptr
+                     catalog->FindTable(table.oid) == nullptr || table.kind == TableKind::kDomain
                          ? table.name
                          : FormatRelationName(*catalog, table.oid, change_.GetSearchPath()));
 }
@@ -197,6 +199,7 @@ void ObjectDropper::DropRelation(Oid oid) {
   DropDependentDefinitions(oid, table->name, description);
   for (const Index& index : table->indexes) DropDependentDefinitions(index.oid, index.name, description);
   DropRoutinesWithType(oid, description);
+  DropColumnsWithType(oid, description);
   CatalogTransaction& catalog = change_.GetContext().catalog;
   if (table->kind == TableKind::kSequence) {
     DropSequenceDefaults(oid, description);
@@ -302,25 +305,33 @@ void ObjectDropper::DropColumn(Oid table_oid, int column_index) {
   DropOwnedSequences(table_oid, column_index);
 }
 
+void ObjectDropper::DropColumnsWithType(Oid object_oid, const std::string& dropped) {
+  LockDependents([&](const Table& table) {
+    return std::ranges::count(table.columns, object_oid, &Column::GetTypeObject) > 0;
+  });
+  const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
+  for (const auto& [table_oid, table] : catalog->GetTables()) {
+    for (int index = 0; index < std::ssize(table->columns) && !targets_.contains(table_oid); ++index) {
+      if (table->columns[index].GetTypeObject() != object_oid) continue;
+      const bool drops_relation = table->kind == TableKind::kDomain || table->kind == TableKind::kView;
+      AllowCascade(drops_relation
+                       ? Describe(*table)
+                       : fmt::format("column {} of {}", table->columns[index].name, Describe(*table)),
+                   dropped);
+      drops_relation ? DropRelation(table_oid) : DropColumn(table_oid, index);
+    }
+  }
+}
+
 void ObjectDropper::DropUserType(Oid oid) {
   change_.Lock(oid, TableLockMode::kAccessExclusive);
-  LockDependents([&](const Table& table) {
-    return std::any_of(table.columns.begin(), table.columns.end(),
-                       [&](const Column& column) { return (column.type_oid & ~Oid{1}) == oid; });
-  });
   const std::shared_ptr<const CatalogSnapshot> catalog = change_.GetCatalog();
   const UserType* type = catalog->FindUserType(oid);
   if (type == nullptr) return;
-  const std::string description = "type " + FormatUserTypeName(*catalog, *type, change_.GetSearchPath());
+  const std::string description =
+      "type " + FormatUserTypeName(*catalog, oid, change_.GetSearchPath()).value();
   DropRoutinesWithType(oid, description);
-  for (const auto& [table_oid, table] : catalog->GetTables()) {
-    for (int index = 0; table->kind == TableKind::kTable && index < static_cast<int>(table->columns.size());
-         ++index) {
-      if (catalog->FindUserType(table->columns[index].type_oid) != type) continue;
-      AllowCascade(fmt::format("column {} of {}", table->columns[index].name, Describe(*table)), description);
-      DropColumn(table_oid, index);
-    }
-  }
+  DropColumnsWithType(oid, description);
   DropDependentDefinitions(oid, type->name, description);
   change_.GetContext().catalog.Remove(Kind::kUserType, oid);
 }
@@ -368,11 +379,22 @@ void Drop(SchemaChange& change, const ast::DropStatement& statement) {
     }
   }
   ObjectDropper dropper(change, statement.is_cascade);
-  if (statement.object_kind != ast::ObjectKind::kSchema && statement.object_kind != ast::ObjectKind::kType) {
+  if (statement.object_kind < ast::ObjectKind::kSchema) {
     return DropRelations(change, statement, dropper);
   }
+  std::vector<TablePointer> type_relations;  // Parallel to the names.
   for (const ast::QualifiedName& name : statement.names) {
-    if (statement.object_kind == ast::ObjectKind::kSchema) {
+    type_relations.push_back(statement.object_kind == ast::ObjectKind::kSchema
+                                 ? nullptr
+                                 : FindAndLockTypeRelation(change, name, statement.object_kind,
+                                                           TableLockMode::kAccessExclusive,
+                                                           statement.if_exists));
+    if (type_relations.back() != nullptr) dropper.AddTarget(type_relations.back()->oid);
+  }
+  for (const ast::QualifiedName& name : statement.names) {
+    if (const TablePointer& relation = type_relations[&name - statement.names.data()]) {
+      dropper.DropRelation(relation->oid);
+    } else if (statement.object_kind == ast::ObjectKind::kSchema) {
       if (change.GetCatalog()->FindSchema(name.name) != nullptr) {
         dropper.DropSchema(change.OpenSchema(name.name, TableLockMode::kAccessExclusive).oid);
       } else {

@@ -38,6 +38,8 @@ class ObjectDropper {
   void DropReferences(const Table& table, const std::string& dropped,
                       absl::FunctionRef<bool(const Constraint&)> is_affected);
   void DropOwnedSequences(Oid table_oid, int column_index);
+  // Drops the columns, attributes and domains that have the type that the object defines.
+  void DropColumnsWithType(Oid object_oid, const std::string& dropped);
   void DropSequenceDefaults(Oid sequence_oid, const std::string& dropped);
 
   // drop_routines.cc

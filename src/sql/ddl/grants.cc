@@ -68,7 +68,7 @@ void AddSchemaMembers(const CatalogSnapshot& catalog, const ast::GrantStatement&
                       std::vector<SecuredObject>& objects) {
   const SecuredKind kind = GetSecuredKind(statement);
   for (const auto& [oid, table] : catalog.GetTables()) {
-    if (table->schema_oid == schema_oid && sql::GetSecuredKind(*table) == kind)
+    if (table->schema_oid == schema_oid && !table->IsType() && sql::GetSecuredKind(*table) == kind)
       objects.push_back({kind, oid});
   }
   for (const auto& [oid, routine] : catalog.GetRoutines()) {
@@ -171,7 +171,8 @@ void ApplyDefaultPrivileges(const SchemaChange& change, const CatalogSnapshot& b
   for (size_t index = first_change_index; index < transaction.GetChanges().size(); ++index) {
     const Oid oid = transaction.GetChanges()[index].oid;
     if (transaction.GetChanges()[index].kind == CatalogChange::Kind::kPrivileges) continue;
-    if (const Table* table = catalog->FindTable(oid); table != nullptr && before.FindTable(oid) == nullptr)
+    if (const Table* table = catalog->FindTable(oid);
+        table != nullptr && !table->IsType() && before.FindTable(oid) == nullptr)
       GrantDefaults(change, *catalog, {sql::GetSecuredKind(*table), oid}, table->schema_oid);
     if (const Routine* routine = catalog->FindRoutine(oid);
         routine != nullptr && before.FindRoutine(oid) == nullptr)

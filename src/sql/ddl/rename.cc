@@ -4,6 +4,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_storage.h"
+#include "sql/ddl/type_relations.h"
 #include "sql/ddl/views.h"
 
 namespace tusker::sql {
@@ -20,9 +21,19 @@ TablePointer LockIndexedTable(const SchemaChange& change, const ast::QualifiedNa
   return table == nullptr ? nullptr : change.FindTable(table->oid);
 }
 
-// ALTER TABLE accepts any relation, and the other commands only their own kind.
+// ALTER TABLE accepts any relation, and the other commands only their own kind. Null for a type that is an
+// enum or missing.
 TablePointer OpenObject(const SchemaChange& change, const ast::ObjectName& object, TableLockMode mode,
                         bool if_exists) {
+  if (object.kind == ObjectKind::kDomain || object.kind == ObjectKind::kDomainConstraint)
+    return FindAndLockTypeRelation(change, object.name, ObjectKind::kDomain, mode);
+  if (object.kind == ObjectKind::kType)
+    return FindAndLockTypeRelation(change, object.name, object.kind, mode);
+  if (object.kind == ObjectKind::kColumn) {
+    if (TablePointer table = change.FindTable(change.LockRelation(object.name, mode));
+        table != nullptr && table->IsType())
+      return table;
+  }
   if (object.kind == ObjectKind::kView)
     return change.OpenTable(object.name, mode, TableKind::kView, if_exists);
   if (object.kind == ObjectKind::kSequence)
@@ -71,7 +82,7 @@ void RenameColumn(const SchemaChange& change, const Table& table, std::string_vi
 }
 
 void MoveRelation(const SchemaChange& change, const Table& table, Oid schema_oid, std::string_view name) {
-  change.ClaimRelationName(schema_oid, name);
+  if (table.kind != TableKind::kDomain) change.ClaimRelationName(schema_oid, name);
   if (table.kind != TableKind::kSequence) change.RequireUnusedTypeName(schema_oid, name);
   if (schema_oid != table.schema_oid) {
     for (const Index& index : table.indexes) change.ClaimRelationName(schema_oid, index.name);
@@ -127,7 +138,7 @@ void Rename(SchemaChange& change, const ast::RenameStatement& statement) {
   const ast::ObjectName& object = statement.object;
   if (object.kind == ObjectKind::kDatabase) ThrowNotSupported("renaming a database");
   if (object.kind == ObjectKind::kSchema) return RenameSchema(change, object.name.name, statement.new_name);
-  if (object.kind == ObjectKind::kType) {
+  if (object.kind == ObjectKind::kType && OpenObject(change, object, kMode, false) == nullptr) {
     const UserType type = change.OpenUserType(object.name, kMode);
     return MoveUserType(change, type, type.schema_oid, statement.new_name);
   }
@@ -143,7 +154,7 @@ void Rename(SchemaChange& change, const ast::RenameStatement& statement) {
   if (table == nullptr) return;
   if (object.kind == ObjectKind::kColumn)
     return RenameColumn(change, *table, object.member, statement.new_name);
-  if (object.kind == ObjectKind::kConstraint)
+  if (object.kind == ObjectKind::kConstraint || object.kind == ObjectKind::kDomainConstraint)
     return RenameConstraint(change, *table, object.member, statement.new_name);
   MoveRelation(change, *table, table->schema_oid, statement.new_name);
 }
@@ -151,7 +162,8 @@ void Rename(SchemaChange& change, const ast::RenameStatement& statement) {
 void SetSchema(SchemaChange& change, const ast::SetSchemaStatement& statement) {
   const ast::ObjectName& object = statement.object;
   const ast::QualifiedName new_name{.schema = statement.new_schema, .name = object.name.name};
-  if (object.kind == ObjectKind::kType) {
+  if (object.kind == ObjectKind::kType &&
+      OpenObject(change, object, TableLockMode::kAccessExclusive, false) == nullptr) {
     const UserType type = change.OpenUserType(object.name, TableLockMode::kAccessExclusive);
     const Oid schema_oid = change.OpenCreationSchema(new_name);
     change.RequirePermanentSchemas(type.schema_oid, schema_oid);
@@ -178,7 +190,7 @@ void SetComment(SchemaChange& change, const ast::CommentStatement& statement) {
     schema.comment = statement.comment;
     return catalog.PutSchema(std::move(schema));
   }
-  if (object.kind == ObjectKind::kType) {
+  if (object.kind == ObjectKind::kType && OpenObject(change, object, kMode, false) == nullptr) {
     UserType type = change.OpenUserType(object.name, kMode);
     type.comment = statement.comment;
     return catalog.PutUserType(std::move(type));
@@ -200,7 +212,7 @@ void SetComment(SchemaChange& change, const ast::CommentStatement& statement) {
     if (object.kind == ObjectKind::kIndex) comment = &GetByOid(edited.indexes, index_oid).comment;
     if (object.kind == ObjectKind::kColumn)
       comment = &edited.columns[edited.GetColumnIndex(object.member)].comment;
-    if (object.kind == ObjectKind::kConstraint) {
+    if (object.kind == ObjectKind::kConstraint || object.kind == ObjectKind::kDomainConstraint) {
       comment = &GetByOid(edited.constraints, GetConstraint(edited, object.member).oid).comment;
     }
     *comment = statement.comment;

@@ -22,14 +22,18 @@ RoutineType OpenRoutineType(const SchemaChange& change, const ast::RoutineType& 
     if (name.column.empty()) {
       const BindContext context = change.MakeBindContext();
       const Table* table = nullptr;
-      type = {BindVariableType(name.name, context, table).oid, table != nullptr ? table->oid : 0};
+      const Type bound = BindVariableType(name.name, context, table);
+      type = {bound.oid, table != nullptr ? table->oid : 0, bound.domain};
     } else {
-      const TablePointer table = change.OpenRelation(name.name.name, TableLockMode::kAccessShare);
-      type = {table->columns[table->GetColumnIndex(name.column)].type_oid};
+      const Oid oid = change.LockRelation(name.name.name, TableLockMode::kAccessShare);
+      TablePointer table = change.FindTable(oid);
+      if (table == nullptr || !table->IsType())
+        table = change.OpenRelation(name.name.name, TableLockMode::kAccessShare);
+      type = MakeRoutineType(*change.GetCatalog(),
+                             table->columns[table->GetColumnIndex(name.column)].GetType().GetDeclared().oid);
     }
-    for (const Oid oid : {type.oid & ~Oid{1}, type.table_oid}) {
-      if (oid >= kFirstUserObjectOid) change.Lock(oid, TableLockMode::kAccessShare);
-    }
+    if (const Oid oid = GetTypeObjectOid(type.GetDeclaredOid()); oid != 0)
+      change.Lock(oid, TableLockMode::kAccessShare);
   });
   return type;
 }
@@ -70,7 +74,10 @@ void DefineParameters(const SchemaChange& change, std::span<const ast::RoutinePa
       if (IsPolymorphicType(parameter.type.oid)) ThrowNotSupported("a default for a polymorphic parameter");
       parameter.default_expression =
           StoreExpression(change, *written.default_value,
-                          {.usage = ExpressionUsage::kDefault, .target_type = parameter.type.oid})
+                          {.usage = ExpressionUsage::kDefault,
+                           .target_type = parameter.type.table_oid >= kFirstUserObjectOid
+                                              ? parameter.type.GetDeclaredOid()
+                                              : parameter.type.oid})
               .text;
     }
     CheckParameter(routine, parameter);

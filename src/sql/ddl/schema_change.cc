@@ -3,6 +3,7 @@
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/temporary_schemas.h"
 #include "sql/ddl/index_methods.h"
+#include "sql/ddl/row_types.h"
 #include "sql/functions/extensions/extensions.h"
 #include "sql/types/compare.h"
 
@@ -101,6 +102,7 @@ TablePointer SchemaChange::OpenRelation(const ast::QualifiedName& name, TableLoc
   }
   TablePointer table = FindTable(oid);
   if (table == nullptr) ThrowError(sqlstate::kWrongObjectType, "\"{}\" is an index", name.name);
+  if (table->IsType()) ThrowError(sqlstate::kWrongObjectType, "\"{}\" is a composite type", name.name);
   return table;
 }
 
@@ -137,7 +139,7 @@ TablePointer SchemaChange::PutTable(Table table) const {
         existing != nullptr ? existing->creator_role_oid : GetCurrentRoleOid(context_->functions);
   }
   for (Index& index : table.indexes) ApplyIndexMethod(*this, table, index);
-  context_->catalog.PutTable(std::move(table));
+  PutRelationWithRowType(*this, std::move(table));
   return FindTable(oid);
 }
 
@@ -239,7 +241,8 @@ Type SchemaChange::OpenType(const ast::TypeName& name) const {
   Type type;
   RepeatUntilStable([&] {
     type = BindTypeName(name, MakeBindContext());
-    if (type.oid >= kFirstUserObjectOid) Lock(type.oid & ~Oid{1}, TableLockMode::kAccessShare);
+    if (const Oid oid = GetTypeObjectOid(type.GetDeclared().oid); oid != 0)
+      Lock(oid, TableLockMode::kAccessShare);
   });
   return type;
 }
@@ -263,6 +266,7 @@ void SchemaChange::RequireUnusedTypeName(Oid schema_oid, std::string_view name) 
   const std::shared_ptr<const CatalogSnapshot> catalog = GetCatalog();
   const Table* table = catalog->FindTable(catalog->FindRelationOid(schema_oid, name));
   if (catalog->FindUserType("", name, SearchPath(&schema_oid, 1)) != nullptr ||
+      catalog->FindDomain(schema_oid, name) != nullptr ||
       (table != nullptr && table->kind != TableKind::kSequence)) {
     ThrowError(sqlstate::kDuplicateObject, "type \"{}\" already exists", name);
   }
@@ -293,6 +297,7 @@ std::string FormatWrittenName(const ast::QualifiedName& name) {
 }
 
 std::string_view GetKindName(TableKind kind) {
+  if (kind == TableKind::kCompositeType || kind == TableKind::kDomain) return "type";
   return kind == TableKind::kView ? "view" : kind == TableKind::kSequence ? "sequence" : "table";
 }
 

@@ -164,7 +164,7 @@ void SetColumnDefault(const SchemaChange& change, Column& column, const ast::Exp
   column.default_expression.clear();
   column.default_sequence_oid = 0;
   column.default_oid = 0;
-  if (expression == nullptr || expression->kind == Kind::kNull) return;
+  if (expression == nullptr || (expression->kind == Kind::kNull && column.domain_oid == 0)) return;
   const ExpressionRequest request{
       .usage = ExpressionUsage::kDefault, .target_type = column.GetType(), .column_name = column.name};
   std::string text = StoreExpression(change, *expression, request).text;

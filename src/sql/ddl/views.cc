@@ -90,7 +90,8 @@ void AppendOutputColumns(const BoundStatement& statement, ast::NameList names, T
     const BoundOutput& output = statement.query->outputs[index];
     AppendColumn(table, {.name = std::string(index < names.size() ? names[index] : output.name),
                          .type_oid = output.expression->type.oid,
-                         .typmod = output.expression->type.typmod});
+                         .typmod = output.expression->type.typmod,
+                         .domain_oid = output.expression->type.domain});
     Column& column = table.columns.back();
     const bool is_ascii = HasAsciiCollation(statement, {&output.expression, 1});
     if (is_ascii != column.HasAsciiCollation())

@@ -27,6 +27,7 @@ std::span<const Function> GetNumberTemplateFunctions();
 std::span<const Function> GetNumericFunctions();
 std::span<const Function> GetPatternFunctions();
 std::span<const Function> GetRangeFunctions();
+std::span<const Function> GetRecordFunctions();
 std::span<const Function> GetSessionFunctions();
 std::span<const Function> GetStatisticalFunctions();
 std::span<const Function> GetStringFunctions();

@@ -12,6 +12,7 @@
 #include "sql/types/jsonb.h"
 #include "sql/types/multirange.h"
 #include "sql/types/numeric.h"
+#include "sql/types/record.h"
 #include "sql/types/scalar_format.h"
 
 namespace tusker::sql {
@@ -69,7 +70,7 @@ Value ConvertThroughText(const FunctionCall& call, Value value) {
 }
 
 Value ParseString(const FunctionCall& call, std::string_view text) {
-  return ParseText(call.result_type, text, call.context, call.arena);
+  return ParseText(call.result_type.GetBase(), text, call.context, call.arena);
 }
 
 Value ParseStringWithoutTypmod(const FunctionCall& call, std::string_view text) {
@@ -191,6 +192,23 @@ Value ConvertArray(const FunctionCall& call, const ArrayView& array) {
   return MakeArray(target, elements, array.GetDimensions(), call.arena);
 }
 
+Value ConvertRecord(const FunctionCall& call, Value record) {
+  const std::span<const CompositeField> declared = call.context.GetCompositeFields(call.result_type.oid);
+  const std::span<RecordField> fields = ReadRecordFields(record, call.arena);
+  if (fields.size() != declared.size()) {
+    ThrowError(sqlstate::kCannotCoerce, "cannot cast a record of {} fields to type {}, which has {}",
+               fields.size(), FormatTypeName(call.result_type.oid, &call.context), declared.size());
+  }
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const auto& [name, type] = declared[index];
+    const RecordField field = fields[index];
+    fields[index] = {name, type.oid,
+                     CastValue(field.value, field.value.IsNull() ? type.oid : field.type, type, kAssignment,
+                               call.context, call.arena)};
+  }
+  return MakeRecord(fields, call.arena);
+}
+
 template <bool kIsExplicit>
 Value CoerceToTypmod(const FunctionCall& call, Value value) {
   return ApplyTypmod(call.result_type, value, kIsExplicit, call.arena);
@@ -301,6 +319,9 @@ std::optional<Conversion> FindConversion(Oid source, Oid target) {
                                                : &kStableConversion<ParseStringWithoutTypmod>,
                       kImplicit};
   }
+  if (IsCompositeType(source) && target == kRecord) return Conversion{nullptr, kImplicit};
+  if (source == kRecord && IsCompositeType(target))
+    return Conversion{&kStableConversion<ConvertRecord>, kImplicit};
   if (GetNumberRank(source) != 0 && GetNumberRank(target) != 0) {
     return Conversion{GetNumberConversion(source, target),
                       GetNumberRank(source) < GetNumberRank(target) ? kImplicit : kAssignment};
@@ -365,6 +386,17 @@ const Function& GetSaturatingDateConversion() {
   return kFunction;
 }
 
+const Function& GetDomainCheck() {
+  static constexpr Function kFunction = Define("check_domain", {kAny}, kAny,
+                                               [](const FunctionCall& call, Value value) {
+                                                 call.context.CheckDomain(call.result_type.domain, value);
+                                                 return value;
+                                               })
+                                            .Stable()
+                                            .NonStrict();
+  return kFunction;
+}
+
 const Function& GetImmutableIntervalConversion() {
   static constexpr Function kFunction = DefineScalar("cast", {kAny}, kAny, ConvertWithDefaultSettings);
   return kFunction;
@@ -374,7 +406,7 @@ std::optional<Cast> FindCast(Type source, Type target, CastContext context) {
   const std::optional<Conversion> conversion = FindConversion(source.oid, target.oid);
   if (!conversion || conversion->context > context) return {};
   Cast cast{.conversion = conversion->function};
-  if (target.typmod >= 0 && source != target) {
+  if (target.typmod >= 0 && source.GetBase() != target.GetBase()) {
     cast.typmod_coercion =
         context == kExplicit ? &kConversion<CoerceToTypmod<true>> : &kConversion<CoerceToTypmod<false>>;
   }
@@ -393,6 +425,7 @@ Value CastValue(Value value, Type source, Type target, CastContext cast_context,
     value = step->scalar({context, arena, {&source, 1}, target}, &value);
     source = target.oid;
   }
+  if (target.domain != kInvalid) context.CheckDomain(target.domain, value);
   return value;
 }
 

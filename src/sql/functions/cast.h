@@ -24,6 +24,9 @@ std::optional<Cast> FindCast(Type source, Type target, CastContext context);
 Value CastValue(Value value, Type source, Type target, CastContext cast_context, FunctionContext& context,
                 memory::Arena& arena);
 
+// FindCast ignores Type::domain. This function returns its argument if it satisfies the domain of the result.
+const Function& GetDomainCheck();
+
 // Replacements for Cast::conversion, which the binder puts into a cast's node.
 // From date to timestamp[tz], for a comparison: a date beyond their range follows every finite timestamp.
 const Function& GetSaturatingDateConversion();

@@ -16,7 +16,7 @@ namespace {
 using namespace oid;
 
 bool IsContainerType(Oid type) {
-  return type == kRecord || GetRepresentation(type) == Representation::kArray;
+  return IsRowType(type) || GetRepresentation(type) == Representation::kArray;
 }
 
 void AppendJson(Oid type, Value value, TypeContext& context, std::string& output);
@@ -64,7 +64,7 @@ std::string FormatScalar(Oid type, Value value, TypeContext& context) {
 void AppendJson(Oid type, Value value, TypeContext& context, std::string& output) {
   if (value.IsNull()) {
     output += "null";
-  } else if (type == kRecord) {
+  } else if (IsRowType(type)) {
     AppendRecord(value, context, output);
   } else if (type == kHstore) {
     FormatJsonb(JsonbView(value), output);

@@ -31,7 +31,8 @@ const std::vector<const Function*>& GetBuiltinIndex() {
           GetNetworkFunctions(),    GetNumberTemplateFunctions(), GetNumericFunctions(),
           GetPatternFunctions(),    GetRangeFunctions(),          GetMultirangeFunctions(),
           GetSessionFunctions(),    GetStatisticalFunctions(),    GetStringFunctions(),
-          GetBitFunctions(),        GetHstoreOperators(),         GetLtreeOperators()}) {
+          GetBitFunctions(),        GetRecordFunctions(),         GetHstoreOperators(),
+          GetLtreeOperators()}) {
       for (const Function& function : table) functions->push_back(&function);
     }
     std::stable_sort(functions->begin(), functions->end(),

@@ -224,6 +224,11 @@ Oid SelectCommonType(std::span<const Oid> types, Oid& conflict) {
   Oid common = oid::kUnknown;
   for (const Oid type : types) {
     if (type == oid::kUnknown || type == common) continue;
+    // A whole row and a row variable have type record, where PostgreSQL gives them a composite type.
+    if (IsRowType(type) && IsRowType(common)) {
+      if (common == oid::kRecord) common = type;
+      continue;
+    }
     if (common != oid::kUnknown && GetTypeCategory(type) != GetTypeCategory(common)) {
       conflict = type;
       break;
@@ -317,7 +322,7 @@ Type ResolveCommonType(std::span<const Type> types, std::string_view construct, 
   }
   const bool is_uniform =
       !types.empty() && std::all_of(types.begin(), types.end(), [&](Type type) { return type == types[0]; });
-  return {common, is_uniform && types[0].oid == common ? types[0].typmod : -1};
+  return is_uniform && types[0].oid == common ? types[0] : Type(common);
 }
 
 }  // namespace tusker::sql

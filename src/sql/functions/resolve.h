@@ -41,7 +41,7 @@ ResolvedFunction ResolveOperator(std::string_view name, Oid left, Oid right, Typ
 std::vector<const Function*> FindFunctions(std::string_view name);
 
 // For UNION, CASE, COALESCE, VALUES, ARRAY and so on, which `construct` names in the error (42804). Text if
-// every type is unknown. The result keeps a typmod that all of `types` share.
+// every type is unknown. The result keeps a typmod and a domain that all of `types` share.
 Type ResolveCommonType(std::span<const Type> types, std::string_view construct,
                        TypeContext* context = nullptr);
 // The same, but returns oid::kInvalid if there is no type to which all of `types` cast implicitly.

@@ -12,9 +12,11 @@ enum class ObjectKind : uint8_t {
   kSequence,
   kSchema,
   kType,
+  kDomain,
   kColumn,
   kConstraint,
-  kDatabase
+  kDatabase,
+  kDomainConstraint
 };
 enum class Persistence : uint8_t { kPermanent, kUnlogged, kTemporary };
 enum class OnCommit : uint8_t { kUnspecified, kPreserveRows, kDeleteRows, kDrop };
@@ -135,6 +137,13 @@ struct CreateEnumStatement : StatementOf<StatementKind::kCreateEnum> {
   NameList labels;
 };
 
+// A composite type, or a domain, whose one column has its base type, default and constraints.
+struct CreateTypeStatement : StatementOf<StatementKind::kCreateType> {
+  QualifiedName type;
+  bool is_domain = false;
+  std::span<ColumnDefinition> columns;
+};
+
 struct AlterEnumStatement : StatementOf<StatementKind::kAlterEnum> {
   enum class Action : uint8_t { kAddLast, kAddBefore, kAddAfter, kRename };
   QualifiedName type;
@@ -205,7 +214,7 @@ struct AlterTableAction {
   std::span<Option> options;
 };
 
-// Also ALTER INDEX, VIEW and SEQUENCE, where they share these actions.
+// Also ALTER INDEX, VIEW, SEQUENCE, TYPE and DOMAIN, where they share these actions.
 struct AlterTableStatement : StatementOf<StatementKind::kAlterTable> {
   ObjectKind object_kind = ObjectKind::kTable;
   QualifiedName table;
@@ -240,7 +249,8 @@ struct AlterOwnerStatement : StatementOf<StatementKind::kAlterOwner> {
 };
 
 struct DropStatement : StatementOf<StatementKind::kDrop> {
-  ObjectKind object_kind = ObjectKind::kTable;  // kTable, kIndex, kView, kSequence, kSchema or kType.
+  ObjectKind object_kind =
+      ObjectKind::kTable;  // kTable, kIndex, kView, kSequence, kSchema, kType or kDomain.
   std::span<QualifiedName> names;
   bool if_exists = false;
   bool is_cascade = false;

@@ -64,10 +64,15 @@ struct IndexElement {
 };
 
 // A column of INSERT's list (without a value), or of SET. SET (a, b) = (x, y) arrives as a = x, b = y.
+// Whether an element of Assignment::subscripts selects the field `text`.
+inline bool IsFieldStep(const Expression* step) {
+  return step->kind == ExpressionKind::kField && step->arguments.empty();
+}
+
 struct Assignment {
   std::string_view column;
   Expression* value = nullptr;
-  ExpressionList subscripts;  // SET column[subscript] = value.
+  ExpressionList subscripts;  // SET column[subscript].field = value. See IsFieldStep.
   // SET (a, b) = (SELECT ...): `value` is the subquery, which must give `source_count` columns.
   int source_index = -1;
   int source_count = 0;

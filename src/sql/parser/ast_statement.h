@@ -35,6 +35,7 @@ enum class StatementKind : uint8_t {
   kCreateSchema,
   kCreateEnum,
   kAlterEnum,
+  kCreateType,
   kCreateSequence,
   kAlterSequence,
   kAlterTable,

@@ -20,6 +20,11 @@ ObjectKind ConvertObjectKind(ObjectType type) {
       return ObjectKind::kSchema;
     case OBJECT_TYPE:
       return ObjectKind::kType;
+    case OBJECT_DOMAIN:
+      return ObjectKind::kDomain;
+    case OBJECT_DOMCONSTRAINT:
+      return ObjectKind::kDomainConstraint;
+    case OBJECT_ATTRIBUTE:
     case OBJECT_COLUMN:
       return ObjectKind::kColumn;
     case OBJECT_TABCONSTRAINT:
@@ -36,11 +41,11 @@ ObjectKind ConvertObjectKind(ObjectType type) {
 }
 
 // These tables are in the order of ObjectKind.
-constexpr std::string_view kAlterTags[] = {"ALTER TABLE",    "ALTER INDEX",  "ALTER VIEW",
-                                           "ALTER SEQUENCE", "ALTER SCHEMA", "ALTER TYPE",
-                                           "ALTER TABLE",    "ALTER TABLE",  "ALTER DATABASE"};
-constexpr std::string_view kDropTags[] = {"DROP TABLE",    "DROP INDEX",  "DROP VIEW",
-                                          "DROP SEQUENCE", "DROP SCHEMA", "DROP TYPE"};
+constexpr std::string_view kAlterTags[] = {"ALTER TABLE",  "ALTER INDEX",    "ALTER VIEW",   "ALTER SEQUENCE",
+                                           "ALTER SCHEMA", "ALTER TYPE",     "ALTER DOMAIN", "ALTER TABLE",
+                                           "ALTER TABLE",  "ALTER DATABASE", "ALTER DOMAIN"};
+constexpr std::string_view kDropTags[] = {"DROP TABLE",  "DROP INDEX", "DROP VIEW",  "DROP SEQUENCE",
+                                          "DROP SCHEMA", "DROP TYPE",  "DROP DOMAIN"};
 
 std::string_view GetAlterTag(ObjectKind kind) { return kAlterTags[static_cast<size_t>(kind)]; }
 
@@ -410,7 +415,6 @@ ast::AlterTableAction Converter::ConvertAlterTableAction(const AlterTableCmd& ra
 
 ast::Statement* Converter::ConvertAlterTable(const AlterTableStmt& raw) {
   const ObjectKind kind = ConvertObjectKind(raw.objtype);
-  if (kind == ObjectKind::kType) RefuseFeature("a composite type");
   auto* statement = NewStatement<ast::AlterTableStatement>(GetAlterTag(kind));
   statement->object_kind = kind;
   statement->table = ConvertRelationName(*raw.relation);
@@ -431,6 +435,10 @@ ast::ObjectName Converter::ConvertObjectName(ObjectType type, const RangeVar* re
     result.name.name = CopyString(CastNode<String>(object).sval);
   } else if (IsA(object, TypeName)) {
     result.name = ConvertTypeName(CastNode<TypeName>(object)).name;
+  } else if (const auto items = GetItems(&CastNode<List>(object));
+             IsA(items[0], TypeName)) {  // A constraint of a domain.
+    result.name = ConvertTypeName(CastNode<TypeName>(items[0])).name;
+    result.member = CopyString(CastNode<String>(items[1]).sval);
   } else {
     ast::NameList names = ConvertNames(&CastNode<List>(object));
     if (result.kind == ObjectKind::kColumn || result.kind == ObjectKind::kConstraint) {
@@ -462,6 +470,8 @@ ast::Statement* Converter::ConvertDrop(const DropStmt& raw) {
   auto* statement = NewStatement<ast::DropStatement>(kDropTags[static_cast<size_t>(kind)]);
   statement->object_kind = kind;
   statement->names = ConvertList<Node>(raw.objects, [&](const Node* object) {
+    if (IsA(object, TypeName) && CastNode<TypeName>(object).arrayBounds != nullptr)
+      RefuseFeature("dropping an array type");
     return ConvertObjectName(raw.removeType, nullptr, object).name;
   });
   statement->if_exists = raw.missing_ok;

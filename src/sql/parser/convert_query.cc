@@ -193,9 +193,13 @@ std::span<ast::Assignment> Converter::ConvertAssignments(const List* list) {
   return ConvertList<ResTarget>(list, [&](const ResTarget* raw) {
     ast::Assignment assignment{.column = CopyString(raw->name), .location = GetLocation(raw->location)};
     assignment.subscripts = ConvertList<Node>(raw->indirection, [&](const Node* step) {
-      if (!IsA(step, A_Indices) || CastNode<A_Indices>(step).is_slice) {
-        RefuseFeature("assignment to a field or an array slice");
+      if (IsA(step, String)) {
+        ast::Expression* field = NewExpression(ast::ExpressionKind::kField, raw->location);
+        field->text = CopyString(CastNode<String>(step).sval);
+        return field;
       }
+      if (!IsA(step, A_Indices) || CastNode<A_Indices>(step).is_slice)
+        RefuseFeature("assignment to an array slice");
       return ConvertExpression(CastNode<A_Indices>(step).uidx);
     });
     if (raw->val == nullptr || !IsA(raw->val, MultiAssignRef)) {

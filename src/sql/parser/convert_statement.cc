@@ -20,7 +20,6 @@ constexpr FeatureName kUnsupportedStatements[] = {
     {T_AlterExtensionStmt, "ALTER EXTENSION"},
     {T_CreatedbStmt, "CREATE DATABASE (use tusker db create)"},
     {T_DropdbStmt, "DROP DATABASE (use tusker db drop)"},
-    {T_CompositeTypeStmt, "a composite type"},
     {T_CreateRangeStmt, "a range type"},
     {T_RefreshMatViewStmt, "a materialized view"},
 };
@@ -360,6 +359,7 @@ ast::Statement* Converter::ConvertStatement(const Node* node) {
   if (ast::Statement* statement = ConvertExtensionStatement(node)) return statement;
   if (ast::Statement* statement = ConvertRoutineStatement(node)) return statement;
   if (ast::Statement* statement = ConvertRoleStatement(node)) return statement;
+  if (ast::Statement* statement = ConvertTypeStatement(node)) return statement;
   if (ast::Statement* statement = ConvertSchemaChange(node)) return statement;
   for (const FeatureName& feature : kUnsupportedStatements) {
     if (feature.tag == nodeTag(node)) RefuseFeature(feature.name);

@@ -160,6 +160,7 @@ class Converter {
   ast::Statement* ConvertCreateIndex(const IndexStmt& raw);
   ast::Statement* ConvertCreateView(const ViewStmt& raw);
   ast::Statement* ConvertAlterEnum(const AlterEnumStmt& raw);
+  ast::Statement* ConvertTypeStatement(const Node* node);  // Null for another statement.
   ast::Statement* ConvertAlterTable(const AlterTableStmt& raw);
   ast::Statement* ConvertRename(const RenameStmt& raw);
   ast::Statement* ConvertDrop(const DropStmt& raw);

@@ -418,7 +418,8 @@ void Deparser::WriteSelect(const ast::Query& query) {
 
 void Deparser::Write(const ast::Assignment& assignment) {
   Write(assignment.source_index == 0 ? "(" : "", Identifier{assignment.column});
-  for (const ast::Expression* subscript : assignment.subscripts) Write("[", subscript, "]");
+  for (const ast::Expression* subscript : assignment.subscripts)
+    ast::IsFieldStep(subscript) ? Write(".", Identifier{subscript->text}) : Write("[", subscript, "]");
   if (assignment.source_index + 1 < assignment.source_count) return;
   WriteClause(assignment.source_index >= 0 ? ") = " : " = ", assignment.value);
 }

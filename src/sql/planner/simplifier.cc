@@ -40,7 +40,7 @@ bool MayFormatFloatOrRecord(const BoundExpression& expression) {
   return (GetTypeCategory(result_type) == 'S' || result_type == oid::kJson || result_type == oid::kJsonb) &&
          std::ranges::any_of(expression.arguments, [&](const BoundExpression* argument) {
            const Oid type = get_scalar_type(argument->type.oid);
-           return type == oid::kFloat4 || type == oid::kFloat8 || type == oid::kRecord;
+           return type == oid::kFloat4 || type == oid::kFloat8 || IsRowType(type);
          });
 }
 

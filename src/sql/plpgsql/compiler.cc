@@ -8,6 +8,7 @@
 #include "sql/binder/stored_definition.h"
 #include "sql/catalog/expression_references.h"
 #include "sql/catalog/syntax_walker.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/functions/cast.h"
 #include "sql/functions/resolve.h"
 #include "sql/parser/deparser.h"
@@ -35,6 +36,10 @@ void DeclareParameters(const Routine& routine, std::span<const Type> argument_ty
   std::vector<Oid> argument_oids;
   for (const RoutineType type : routine.GetInputTypes()) declared_oids.push_back(type.oid);
   for (const Type type : argument_types) argument_oids.push_back(type.oid);
+  const auto resolve_type = [&](RoutineType type) -> Type {
+    if (type.domain_oid != 0) return ResolveType(*builder.GetContext().catalog, type.domain_oid);
+    return SubstitutePolymorphicType(type.oid, declared_oids, argument_oids);
+  };
   std::vector<Slot> input_slots;
   std::vector<Slot> output_slots;
   int position = 0;
@@ -42,9 +47,9 @@ void DeclareParameters(const Routine& routine, std::span<const Type> argument_ty
     const bool is_input = IsInputMode(parameter.mode);
     if (routine.language == RoutineLanguage::kSql && !is_input) continue;
     const Oid table_oid = parameter.type.table_oid;
-    const Slot slot = builder.AddVariable(builder.MakeVariable(
-        parameter.name, SubstitutePolymorphicType(parameter.type.oid, declared_oids, argument_oids),
-        table_oid != 0 ? builder.GetContext().catalog->FindTable(table_oid) : nullptr));
+    const Slot slot = builder.AddVariable(
+        builder.MakeVariable(parameter.name, resolve_type(parameter.type),
+                             table_oid != 0 ? builder.GetContext().catalog->FindTable(table_oid) : nullptr));
     builder.AddName(fmt::format("${}", ++position), slot);
     if (!parameter.name.empty()) builder.AddName(parameter.name, slot);
     if (is_input) input_slots.push_back(slot);
@@ -54,7 +59,7 @@ void DeclareParameters(const Routine& routine, std::span<const Type> argument_ty
   Program& program = builder.GetProgram();
   program.input_slots = builder.CopyArray(input_slots);
   program.output_slots = builder.CopyArray(output_slots);
-  program.result_type = SubstitutePolymorphicType(routine.result_type.oid, declared_oids, argument_oids);
+  program.result_type = resolve_type(routine.result_type);
   if (!program.is_sql && IsPolymorphicType(routine.result_type.oid) && output_slots.empty())
     builder.DeclareVariable(builder.MakeVariable("$0", program.result_type, nullptr));
 }
@@ -156,7 +161,7 @@ bool HasExpectedColumns(const BoundQuery& query, std::span<const Type> expected_
   if (query.modification != nullptr && !query.modification->has_returning) return false;
   const std::span<const BoundOutput> outputs = query.outputs.first(query.visible_count);
   return expected_types.empty() ||
-         (is_composite && outputs.size() == 1 && outputs[0].expression->type.oid == oid::kRecord) ||
+         (is_composite && outputs.size() == 1 && IsRowType(outputs[0].expression->type.oid)) ||
          std::equal(outputs.begin(), outputs.end(), expected_types.begin(), expected_types.end(),
                     [](const BoundOutput& output, Type type) {
                       return FindCast(output.expression->type, type, CastContext::kAssignment).has_value();

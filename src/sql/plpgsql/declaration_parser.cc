@@ -22,8 +22,11 @@ Slot FindVariable(const Names& names, const ProgramBuilder& builder) {
 }
 
 const Table& GetTable(std::span<const std::string> names, const BindContext& context) {
-  return context.catalog->GetTable(names.size() > 1 ? names[names.size() - 2] : "", names.back(),
-                                   context.search_path);
+  const std::string schema_name = names.size() > 1 ? names[names.size() - 2] : "";
+  const Table* table =
+      context.catalog->FindTable(schema_name, names.back(), context.search_path);  // Also a composite type.
+  return table != nullptr ? *table
+                          : context.catalog->GetTable(schema_name, names.back(), context.search_path);
 }
 
 TableReference ClassifyTableName(size_t part_count) {

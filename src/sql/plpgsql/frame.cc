@@ -85,7 +85,9 @@ void Frame::AssignRecord(Slot slot, const Row& row, bool is_next_row) {
   }
   CheckFieldCount(fields.size(), row);
   const std::span<Value> values = scratch_.NewArray<Value>(fields.size());
-  for (size_t index = 0; index < std::min(fields.size(), row.fields.size()); ++index)
+  // A query without a row gives NULLs, whatever the domains of the fields.
+  const bool has_values = !std::ranges::all_of(row.values, &Value::IsNull);
+  for (size_t index = 0; has_values && index < std::min(fields.size(), row.fields.size()); ++index)
     values[index] = ConvertForColumn(slot, fields[index], {row.values[index], row.fields[index].type});
   Store(slot, PackRecord(fields, values.data(), scratch_));
   states_[slot].type = oid::kRecord;
@@ -106,11 +108,12 @@ Frame::Subscripts Frame::EvaluateSubscripts(const Target& target) {
   return subscripts;
 }
 
-// Whether `target` is a variable, or an element of one, whose declared type is current and is not record.
+// Whether `target` is a variable, or an element of one, whose declared type is current, and is neither record
+// nor a domain.
 bool Frame::IsPlainVariable(const Target& target) const {
   const Variable& variable = program_.variables[target.slot];
-  return target.field.empty() && variable.type.oid != oid::kRecord && !variable.is_dynamic &&
-         !table_types_.HasChanges();
+  return target.field.empty() && variable.type.oid != oid::kRecord && variable.type.domain == oid::kInvalid &&
+         !variable.is_dynamic && !table_types_.HasChanges();
 }
 
 bool Frame::TrySetExpandedElement(Slot slot, std::span<const int64_t> subscripts, Value element) {
@@ -178,8 +181,11 @@ Value Frame::ConvertForTarget(const Target& target, TypedValue current, TypedVal
   }
   const Subscripts subscripts = EvaluateSubscripts(target);
   const RowField element{column_name, {element_type, current.type.typmod}};
-  return SetArrayElement(element_type, current.value, subscripts,
-                         ConvertForColumn(target.slot, element, source, /*is_element=*/true), scratch_);
+  const Value array =
+      SetArrayElement(element_type, current.value, subscripts,
+                      ConvertForColumn(target.slot, element, source, /*is_element=*/true), scratch_);
+  if (current.type.domain != oid::kInvalid) functions_.CheckDomain(current.type.domain, array);
+  return array;
 }
 
 void Frame::Assign(const Target& target, TypedValue source) {
@@ -208,7 +214,7 @@ void Frame::Assign(const Target& target, TypedValue source) {
     Value& value = values[field - state.fields.begin()];
     // Only a table's row type is fixed. An anonymous record takes the fields of the row that is assigned.
     const bool replaces_shape = field->nested_count != 0 && field->nested_fields[0].table_oid == 0 &&
-                                source.type.oid == oid::kRecord && !source.value.IsNull() &&
+                                IsRowType(source.type.oid) && !source.value.IsNull() &&
                                 target.subscripts.empty();
     if (replaces_shape) {
       const RowShape nested = UnpackRecord(source.value, scratch_).fields;
@@ -229,7 +235,7 @@ void Frame::Assign(const Target& target, TypedValue source) {
     Store(target.slot, PackRecord(state.fields, values.data(), scratch_));
   } else if ((variable.type.oid != oid::kRecord && !variable.is_dynamic) || !target.subscripts.empty()) {
     Store(target.slot, ConvertForTarget(target, GetVariable(target.slot), source));
-  } else if (source.type.oid == oid::kRecord && !source.value.IsNull()) {
+  } else if (IsRowType(source.type.oid) && !source.value.IsNull()) {
     Row row = UnpackRecord(source.value, scratch_);
     if (std::ranges::equal(row.fields, source.fields, [](const RowField& actual, const RowField& known) {
           return actual.name == known.name && actual.type.oid == known.type.oid;
@@ -363,7 +369,7 @@ StatementResult Frame::ExecuteDynamic(const Query& query, RowSink& sink) {
     const TypedValue argument = Evaluate(*query.arguments[index]);
     values[index] = argument.value;
     variables[index] = {.name = scratch_.Copy(fmt::format("${}", index + 1)), .type = argument.type};
-    if (argument.type.oid == oid::kRecord && !argument.value.IsNull())
+    if (IsRowType(argument.type.oid) && !argument.value.IsNull())
       variables[index].fields = UnpackRecord(argument.value, scratch_).fields;
   }
   return ExecuteRequest(

@@ -35,7 +35,10 @@ class Interpreter {
       table_types_.DetectChanges();
       for (size_t index = 0; index < program_.input_slots.size(); ++index) {
         const Slot slot = program_.input_slots[index];
-        frame_.Assign({slot}, {invocation_.arguments[index], program_.variables[slot].type});
+        // The fields of OLD and NEW have passed their domains.
+        const Variable& variable = program_.variables[slot];
+        frame_.Assign({slot}, {invocation_.arguments[index], variable.type,
+                               program_.is_trigger ? variable.fields : RowShape()});
       }
       const Flow flow = RunStatement(*program_.block);
       current_ = nullptr;
@@ -67,7 +70,7 @@ class Interpreter {
   Row EvaluateResult(const Fragment& expression) {
     memory::Arena& arena = frame_.GetScratchArena();
     const TypedValue result = frame_.Evaluate(expression);
-    if (program_.result_type.oid == oid::kRecord && result.type.oid != oid::kRecord && !result.value.IsNull())
+    if (program_.result_type.oid == oid::kRecord && !IsRowType(result.type.oid) && !result.value.IsNull())
       ThrowError(sqlstate::kDatatypeMismatch,
                  "cannot return non-composite value from function returning composite type");
     return {{arena.New<RowField>(RowField{"", program_.result_type}), 1},
@@ -309,7 +312,7 @@ class Interpreter {
       } else if (loop.targets.size() == 1) {
         frame_.Assign(loop.targets[0], {elements[0], field.type});
       } else {
-        const bool has_fields = field.type.oid == oid::kRecord && !elements[0].IsNull();
+        const bool has_fields = IsRowType(field.type.oid) && !elements[0].IsNull();
         frame_.AssignRow(loop.targets,
                          has_fields ? UnpackRecord(elements[0], arena) : Row{{&field, 1}, elements});
       }

@@ -21,13 +21,14 @@ void DecodeRow(std::string_view record, std::span<Value> row) {
   for (Value& value : row) input = ReadValue(input, value);
 }
 
-bool IsSingleRecord(RowShape fields) { return fields.size() == 1 && fields[0].type.oid == oid::kRecord; }
+bool IsSingleRecord(RowShape fields) { return fields.size() == 1 && IsRowType(fields[0].type.oid); }
 
 // Whether the only column is a record that stands for the `expected` fields, and is not the value of one.
 bool IsExpandedRecord(RowShape columns, RowShape expected) {
   if (!IsSingleRecord(columns) || IsSingleRecord(expected)) return false;
   if (expected.size() != 1) return true;
-  const Oid table_oid = columns[0].nested_count > 0 ? columns[0].nested_fields[0].table_oid : 0;
+  const Oid table_oid = columns[0].nested_count > 0 ? columns[0].nested_fields[0].table_oid
+                                                    : GetTypeObjectOid(columns[0].type.oid);
   const bool is_other_row_type =
       table_oid != 0 && expected[0].table_oid != 0 && table_oid != expected[0].table_oid;
   return !expected[0].name.empty() && !is_other_row_type;
@@ -60,6 +61,11 @@ Value PackRecord(RowShape fields, const Value* values, memory::Arena& arena) {
 }
 
 Value ConvertValue(TypedValue source, Type target, FunctionContext& context, memory::Arena& arena) {
+  if (target.domain != oid::kInvalid && source.type != target) {
+    const Value value = ConvertValue(source, target.GetBase(), context, arena);
+    context.CheckDomain(target.domain, value);
+    return value;
+  }
   if (source.value.IsNull() || source.type == target || (source.type.oid == target.oid && target.typmod < 0))
     return source.value;
   if (FindCast(source.type, target, CastContext::kAssignment).has_value())
@@ -82,7 +88,7 @@ Value ConvertField(TypedValue source, const RowField& target, FunctionContext& c
 std::span<Value> ConvertResultRow(RowShape fields, const Value* values, RowShape expected,
                                   FunctionContext& context, memory::Arena& arena) {
   const std::span<Value> row = arena.NewArray<Value>(expected.size());
-  if (IsSingleRecord(expected) && !IsSingleRecord(fields)) {
+  if (IsSingleRecord(expected) && expected[0].type.oid == oid::kRecord && !IsSingleRecord(fields)) {
     row[0] = PackRecord(fields, values, arena);
     return row;
   }

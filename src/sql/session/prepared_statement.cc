@@ -34,7 +34,8 @@ std::vector<ResultColumn> DescribeOutputs(const BoundStatement& statement) {
   std::vector<ResultColumn> columns;
   columns.reserve(statement.query->visible_count);
   for (const BoundOutput& output : statement.query->outputs.first(statement.query->visible_count)) {
-    const Type type = output.expression->type.oid == oid::kUnknown ? oid::kText : output.expression->type;
+    const Type type =
+        output.expression->type.oid == oid::kUnknown ? oid::kText : output.expression->type.GetBase();
     columns.push_back(
         {std::string(output.name), type, output.table_oid, output.column_number, GetTypeLength(type.oid)});
   }

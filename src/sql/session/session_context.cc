@@ -17,6 +17,7 @@
 #include "sql/session/session_roles.h"
 #include "sql/session/session_undo.h"
 #include "sql/session/setting_definition.h"
+#include "sql/table/domain_check.h"
 #include "sql/types/text.h"
 
 namespace tusker::sql {
@@ -306,6 +307,10 @@ TransactionOutcome SessionContext::GetTransactionOutcome(uint64_t transaction_id
     default:
       ThrowError(sqlstate::kInvalidParameterValue, "transaction ID {} is in the future", transaction_id);
   }
+}
+
+void SessionContext::CheckDomain(Oid domain, Value value) {
+  CheckDomainValue(session_.block.GetScope().context, domain, value);
 }
 
 }  // namespace tusker::sql

@@ -44,6 +44,7 @@ class SessionContext final : public CatalogFunctionContext {
   RowGenerator* OpenRoutine(const FunctionCall& call, const Value* arguments) override;
   Value CallTrigger(const TriggerCall& call, memory::Arena& arena) override;
   void RunAsOwner(bool runs_routines, absl::FunctionRef<void()> action) override;
+  void CheckDomain(Oid domain, Value value) override;
 
   int64_t AdvanceSequence(Oid sequence) override;
   int64_t GetCurrentSequenceValue(Oid sequence) override;

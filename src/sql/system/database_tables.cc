@@ -2,6 +2,7 @@
 #include "sql/catalog/index_methods.h"
 #include "sql/catalog/installed_extensions.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/system/system_scan.h"
 #include "sql/system/table_layouts.h"
 #include "sql/types/character_locale.h"
@@ -95,17 +96,33 @@ void ProduceSchemas(SystemScan& scan) {
   }
 }
 
-void AddType(SystemScan& scan, Oid type, std::string_view name, Oid schema_oid) {
-  const int16_t length = GetTypeLength(type);
-  const char category = GetTypeCategory(type);
+// `relation` is the table, view, composite type or domain that defines `type`, if any.
+void AddType(SystemScan& scan, Oid type, std::string_view name, Oid schema_oid,
+             const Table* relation = nullptr) {
   const bool is_array = name.starts_with('_') && IsArrayType(type);
+  const Column* base =
+      relation != nullptr && relation->kind == TableKind::kDomain ? relation->columns.data() : nullptr;
+  const Oid base_type = base != nullptr ? base->type_oid : type;
+  const Column* domain = is_array ? nullptr : base;
+  const int16_t length = GetTypeLength(is_array ? type : base_type);
+  const char category = GetTypeCategory(is_array ? type : base_type);
+  const Value default_text =
+      scan.MakeTextOrNull(domain != nullptr ? scan.formatter.FormatDefault(*domain) : "");
   scan.AddRow({{"oid", type},
                {"typname", name},
                {"typnamespace", schema_oid},
                {"typowner", kOwnerRoleOid},
                {"typlen", length},
                {"typbyval", length > 0 && length <= 8},
-               {"typtype", IsEnumType(type)                     ? 'e'
+               {"typrelid", relation != nullptr && base == nullptr && !is_array ? relation->oid : 0},
+               {"typnotnull", domain != nullptr && domain->is_not_null},
+               {"typbasetype", domain != nullptr ? domain->GetType().GetDeclared().oid : 0},
+               {"typndims", domain != nullptr ? domain->dimension_count : 0},
+               {"typdefaultbin", default_text},
+               {"typdefault", default_text},
+               {"typtype", domain != nullptr                    ? 'd'
+                           : IsCompositeType(type)              ? 'c'
+                           : IsEnumType(type)                   ? 'e'
                            : IsRangeType(type)                  ? 'r'
                            : IsMultirangeType(type)             ? 'm'
                            : category == 'P' || category == 'X' ? 'p'
@@ -118,9 +135,9 @@ void AddType(SystemScan& scan, Oid type, std::string_view name, Oid schema_oid) 
                {"typarray", is_array ? 0 : GetArrayType(type)},
                {"typinput", is_array ? kArrayInputFunctionOid : 0},
                {"typalign", 'i'},
-               {"typstorage", GetStorageCode(type)},
-               {"typtypmod", -1},
-               {"typcollation", GetCollationOid(type)}});
+               {"typstorage", GetStorageCode(is_array ? type : base_type)},
+               {"typtypmod", domain != nullptr ? domain->GetType().GetDeclared().typmod : -1},
+               {"typcollation", GetCollationOid(base_type)}});
 }
 
 void ProduceTypes(SystemScan& scan) {
@@ -129,23 +146,11 @@ void ProduceTypes(SystemScan& scan) {
     AddType(scan, oid, type->name, type->schema_oid);
     AddType(scan, GetArrayType(oid), "_" + type->name, type->schema_oid);
   }
-  // A relation's row type has the relation's OID.
-  scan.VisitTables([&](const Table& table) {
-    if (table.kind == TableKind::kSequence) return;
-    scan.AddRow({{"oid", table.oid},
-                 {"typname", table.name},
-                 {"typnamespace", table.schema_oid},
-                 {"typowner", table.owner_oid},
-                 {"typlen", -1},
-                 {"typtype", 'c'},
-                 {"typcategory", 'C'},
-                 {"typisdefined", true},
-                 {"typdelim", ','},
-                 {"typrelid", table.oid},
-                 {"typalign", 'd'},
-                 {"typstorage", 'x'},
-                 {"typtypmod", -1}});
-  });
+  for (const auto& [oid, table] : scan.catalog.GetTables()) {
+    if (table->kind == TableKind::kSequence) continue;
+    AddType(scan, GetRelationType(oid), table->name, table->schema_oid, table.get());
+    AddType(scan, GetArrayType(GetRelationType(oid)), "_" + table->name, table->schema_oid, table.get());
+  }
 }
 
 void ProduceEnumLabels(SystemScan& scan) {

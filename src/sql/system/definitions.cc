@@ -11,6 +11,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/syntax_walker.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/functions/resolve.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
@@ -221,6 +222,18 @@ std::string DefinitionFormatter::FormatForeignKey(const Table& table, const Cons
                                            : " " + FormatColumnList(table, constraint.on_delete_columns));
 }
 
+std::string DefinitionFormatter::FormatCheck(const Table& table, const Constraint& constraint) const {
+  std::string condition = FormatExpression(constraint.check_expression, &table);
+  if (table.kind != TableKind::kDomain) return condition;
+  memory::Arena arena;
+  ast::Expression* root = ParseExpression(condition, arena);
+  VisitExpression(*root, [](ast::Expression& node) {
+    if (node.kind == ast::ExpressionKind::kColumn)
+      node = {.kind = ast::ExpressionKind::kValueFunction, .text = "value", .integer = -1};
+  });
+  return DeparseExpression(*root);
+}
+
 std::string DefinitionFormatter::FormatConstraint(const Table& table, const Constraint& constraint,
                                                   bool is_pretty) const {
   std::string text;
@@ -230,7 +243,7 @@ std::string DefinitionFormatter::FormatConstraint(const Table& table, const Cons
     text = "EXCLUDE " + FormatIndexClauses(table, table.FindIndex(constraint.index_oid)->GetDeclaredForm(),
                                            is_pretty, /*is_constraint=*/true);
   } else if (constraint.kind == ConstraintKind::kCheck) {
-    const std::string condition = FormatExpression(constraint.check_expression, &table);
+    const std::string condition = FormatCheck(table, constraint);
     text = fmt::format("CHECK ({})", is_pretty ? StripOuterParentheses(condition) : condition);
   } else {
     const Index& index = *table.FindIndex(constraint.index_oid);
@@ -259,8 +272,8 @@ void DefinitionFormatter::ShortenName(ast::Expression& node) const {
   }
   if (node.kind != ast::ExpressionKind::kCast) return;
   ast::QualifiedName& name = node.type->name;
-  const UserType* type = catalog_.FindUserType(name.schema, name.name, {});
-  if (type != nullptr && FormatUserTypeName(catalog_, *type, search_path_) == QuoteIdentifier(name.name))
+  if (FormatUserTypeName(catalog_, FindUserTypeOid(catalog_, name.schema, name.name, {}), search_path_) ==
+      QuoteIdentifier(name.name))
     name.schema = {};
 }
 
@@ -277,8 +290,7 @@ std::string DefinitionFormatter::FormatExpression(std::string_view stored_text, 
     rewritten = TryRewrite({StoredDefinition::Kind::kConstraint, &text, table}, context, *context.catalog);
     if (rewritten.has_value()) stored_text = rewritten->text;
   }
-  if (!has_widening_nullif && ((catalog_.GetUserTypes().empty() && catalog_.GetRoutines().empty()) ||
-                               stored_text.find('.') == std::string_view::npos))
+  if (!has_widening_nullif && stored_text.find('.') == std::string_view::npos)
     return std::string(stored_text);
   memory::Arena arena;
   ast::Expression* root = ParseExpression(stored_text, arena);

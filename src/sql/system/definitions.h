@@ -32,6 +32,8 @@ class DefinitionFormatter {
   std::string FormatIndexColumn(const Table& table, const Index& index, size_t position,
                                 bool is_pretty) const;
   std::string FormatIndex(const Table& table, const Index& index, bool is_pretty) const;
+  // The condition alone.
+  std::string FormatCheck(const Table& table, const Constraint& constraint) const;
   std::string FormatConstraint(const Table& table, const Constraint& constraint, bool is_pretty) const;
   // The condition in a query of a policy, or an empty string for an empty one.
   std::string FormatPolicyCondition(const Table& table, const Policy& policy,

@@ -35,8 +35,8 @@ void AddDependency(SystemScan& scan, ObjectAddress dependent, ObjectAddress refe
 void AddColumnDependencies(SystemScan& scan, const Table& table, int column_index) {
   const Column& column = table.columns[column_index];
   const ObjectAddress address{kPgClassOid, table.oid, column_index + 1};
-  if (column.type_oid >= kFirstUserObjectOid)
-    AddDependency(scan, address, {kPgTypeOid, column.type_oid}, kNormal);
+  if (column.GetTypeObject() != 0)
+    AddDependency(scan, address, {kPgTypeOid, column.GetType().GetDeclared().oid}, kNormal);
   if (column.default_oid == 0) return;
   const ObjectAddress default_address{kPgAttrdefOid, column.default_oid};
   AddDependency(scan, default_address, address,
@@ -92,6 +92,7 @@ ObjectAddress GetAddress(const StoredDefinition& definition) {
     case StoredDefinition::Kind::kBody:
       return {kPgProcOid, definition.routine->oid};
     default:
+      if (table->kind == TableKind::kDomain) return {kPgTypeOid, GetRelationType(table->oid)};
       return {kPgAttrdefOid, table->columns[definition.index].default_oid};
   }
 }
@@ -99,6 +100,8 @@ ObjectAddress GetAddress(const StoredDefinition& definition) {
 ObjectAddress GetAddress(const CatalogSnapshot& catalog, Oid oid) {
   if (catalog.FindRoutine(oid) != nullptr) return {kPgProcOid, oid};
   if (catalog.FindUserType(oid) != nullptr) return {kPgTypeOid, oid};
+  if (const Table* table = catalog.FindTable(oid); table != nullptr && table->IsType())
+    return {kPgTypeOid, GetRelationType(oid)};
   if (catalog.FindSchema(oid) != nullptr) return {kPgNamespaceOid, oid};
   const auto [table, index] = catalog.FindIndex(oid);
   const Constraint* constraint = index != nullptr ? table->FindOwningConstraint(oid) : nullptr;
@@ -128,8 +131,9 @@ void AddRoutineDependencies(SystemScan& scan, const Routine& routine) {
   const ObjectAddress address{kPgProcOid, routine.oid};
   AddDependency(scan, address, {kPgNamespaceOid, routine.schema_oid}, kNormal);
   const auto add_type = [&](RoutineType type) {
-    if (type.table_oid != 0) AddDependency(scan, address, {kPgClassOid, type.table_oid}, kNormal);
-    if (type.oid >= kFirstUserObjectOid) AddDependency(scan, address, {kPgTypeOid, type.oid}, kNormal);
+    if (type.table_oid != 0) AddDependency(scan, address, GetAddress(scan.catalog, type.table_oid), kNormal);
+    if (type.table_oid == 0 && type.GetDeclaredOid() >= kFirstUserObjectOid)
+      AddDependency(scan, address, {kPgTypeOid, type.GetDeclaredOid()}, kNormal);
   };
   add_type(routine.result_type);
   for (const RoutineParameter& parameter : routine.parameters) add_type(parameter.type);
@@ -152,6 +156,24 @@ void AddExtensionDependencies(SystemScan& scan, const Extension& extension, Oid 
   }
 }
 
+void AddTypeDependencies(SystemScan& scan, const Table& table) {
+  const ObjectAddress type{kPgTypeOid, GetRelationType(table.oid)};
+  const ObjectAddress relation{kPgClassOid, table.oid};
+  AddDependency(scan, {kPgTypeOid, GetArrayType(type.oid)}, type, kInternal);
+  if (!table.IsType()) return AddDependency(scan, type, relation, kInternal);
+  AddDependency(scan, type, {kPgNamespaceOid, table.schema_oid}, kNormal);
+  if (table.kind == TableKind::kCompositeType) return AddDependency(scan, relation, type, kInternal);
+  const Column& base = table.columns[0];
+  if (base.GetTypeObject() != 0)
+    AddDependency(scan, type, {kPgTypeOid, base.GetType().GetDeclared().oid}, kNormal);
+  if (base.default_sequence_oid != 0)
+    AddDependency(scan, type, {kPgClassOid, base.default_sequence_oid}, kNormal);
+  for (const Constraint& constraint : table.constraints)
+    AddDependency(scan, {kPgConstraintOid, constraint.oid}, type, kAutomatic);
+  for (const StoredDefinition& definition : ListDefinitions(table))
+    AddDefinitionDependencies(scan, definition);
+}
+
 void ProduceDependencies(SystemScan& scan) {
   for (const auto& [extension, schema] : ListInstalledExtensions(scan.catalog))
     AddExtensionDependencies(scan, *extension, schema->oid);
@@ -160,7 +182,9 @@ void ProduceDependencies(SystemScan& scan) {
     AddDependency(scan, {kPgTypeOid, oid}, {kPgNamespaceOid, type->schema_oid}, kNormal);
     AddDependency(scan, {kPgTypeOid, GetArrayType(oid)}, {kPgTypeOid, oid}, kInternal);
   }
+  scan.VisitDomains([&](const Table& domain) { AddTypeDependencies(scan, domain); });
   scan.VisitTables([&](const Table& table) {
+    if (table.kind != TableKind::kSequence) AddTypeDependencies(scan, table);
     AddDependency(scan, {kPgClassOid, table.oid}, {kPgNamespaceOid, table.schema_oid}, kNormal);
     for (size_t index = 0; index < table.columns.size(); ++index) AddColumnDependencies(scan, table, index);
     for (const Constraint& constraint : table.constraints) AddConstraintDependencies(scan, table, constraint);
@@ -188,8 +212,8 @@ void ProduceDescriptions(SystemScan& scan) {
     add({kPgExtensionOid, extension->oid}, extension->comment);
   for (const auto& [oid, type] : scan.catalog.GetUserTypes()) add({kPgTypeOid, oid}, type->comment);
   for (const auto& [oid, routine] : scan.catalog.GetRoutines()) add({kPgProcOid, oid}, routine->comment);
-  scan.VisitTables([&](const Table& table) {
-    add({kPgClassOid, table.oid}, table.comment);
+  const auto add_relation = [&](const Table& table) {
+    add(GetAddress(scan.catalog, table.oid), table.comment);
     int number = 0;
     for (const Column& column : table.columns) add({kPgClassOid, table.oid, ++number}, column.comment);
     for (const Index& index : table.indexes) add({kPgClassOid, index.oid}, index.comment);
@@ -197,7 +221,9 @@ void ProduceDescriptions(SystemScan& scan) {
     for (const Policy& policy : table.policies) add({kPgPolicyOid, policy.oid}, policy.comment);
     for (const Constraint& constraint : table.constraints)
       add({kPgConstraintOid, constraint.oid}, constraint.comment);
-  });
+  };
+  scan.VisitTables(add_relation);
+  scan.VisitDomains(add_relation);
 }
 
 constexpr SystemProducer kProducers[] = {{"pg_depend", ProduceDependencies},

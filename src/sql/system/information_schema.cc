@@ -4,6 +4,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/catalog/temporary_schemas.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/system/system_scan.h"
 
 namespace tusker::sql {
@@ -55,9 +56,9 @@ void DescribeModifiers(Type type, TypeDescription& description) {
 
 TypeDescription DescribeType(const CatalogSnapshot& catalog, Type type) {
   TypeDescription description;
-  if (const UserType* enum_type = catalog.FindUserType(type.oid)) {
-    description = {"USER-DEFINED", (IsArrayType(type.oid) ? "_" : "") + enum_type->name,
-                   enum_type->schema_oid};
+  if (const std::optional<RelationName> name = FindTypeName(catalog, type.oid)) {
+    description = {"USER-DEFINED", fmt::format("{}{}", IsArrayType(type.oid) ? "_" : "", name->name),
+                   name->schema_oid};
   } else {
     const TypeInfo& builtin = *FindBuiltinType(type.oid);
     description = {std::string(builtin.sql_name), std::string(builtin.name)};
@@ -108,7 +109,10 @@ void ProduceTables(SystemScan& scan) {
 
 void AddColumn(SystemScan& scan, const Table& table, size_t column_index, bool is_updatable) {
   const Column& column = table.columns[column_index];
-  const TypeDescription type = DescribeType(scan.catalog, column.GetType());
+  const Table* domain =
+      IsArrayType(column.domain_oid) ? nullptr : FindTypeRelation(scan.catalog, column.domain_oid);
+  const TypeDescription type =
+      DescribeType(scan.catalog, domain != nullptr ? column.GetType() : column.GetType().GetDeclared());
   const bool is_generated = !column.generation_expression.empty();
   const std::string expression = scan.formatter.FormatDefault(column);
   const SequenceOptions* identity = column.identity == IdentityKind::kNone
@@ -131,7 +135,12 @@ void AddColumn(SystemScan& scan, const Table& table, size_t column_index, bool i
        {"column_name", column.name},
        {"ordinal_position", column_index + 1},
        {"column_default", scan.MakeTextOrNull(is_generated ? "" : expression)},
-       {"is_nullable", FormatYesOrNo(!column.is_not_null)},
+       {"is_nullable",
+        FormatYesOrNo(!column.is_not_null && (domain == nullptr || !domain->columns[0].is_not_null))},
+       {"domain_catalog", scan.MakeTextOrNull(domain != nullptr ? scan.database_name : "")},
+       {"domain_schema",
+        scan.MakeTextOrNull(domain != nullptr ? scan.GetSchemaName(domain->schema_oid) : "")},
+       {"domain_name", scan.MakeTextOrNull(domain != nullptr ? domain->name : "")},
        {"data_type", type.data_type},
        {"character_maximum_length", MakeIntegerOrNull(type.character_length)},
        {"character_octet_length", MakeIntegerOrNull(type.octet_length)},
@@ -170,6 +179,28 @@ void ProduceColumns(SystemScan& scan) {
         }
       },
       /*includes_system=*/true);
+}
+
+void ProduceDomains(SystemScan& scan) {
+  scan.VisitDomains([&](const Table& domain) {
+    const TypeDescription type = DescribeType(scan.catalog, domain.columns[0].GetType().GetDeclared());
+    scan.AddRow({{"domain_catalog", scan.database_name},
+                 {"domain_schema", scan.GetSchemaName(domain.schema_oid)},
+                 {"domain_name", domain.name},
+                 {"data_type", type.data_type},
+                 {"character_maximum_length", MakeIntegerOrNull(type.character_length)},
+                 {"character_octet_length", MakeIntegerOrNull(type.octet_length)},
+                 {"numeric_precision", MakeIntegerOrNull(type.precision)},
+                 {"numeric_precision_radix", MakeIntegerOrNull(type.radix)},
+                 {"numeric_scale", MakeIntegerOrNull(type.scale)},
+                 {"datetime_precision", MakeIntegerOrNull(type.datetime_precision)},
+                 {"interval_type", scan.MakeTextOrNull(type.interval_type)},
+                 {"domain_default", scan.MakeTextOrNull(scan.formatter.FormatDefault(domain.columns[0]))},
+                 {"udt_catalog", scan.database_name},
+                 {"udt_schema", scan.GetSchemaName(type.udt_schema_oid)},
+                 {"udt_name", type.udt_name},
+                 {"dtd_identifier", "1"}});
+  });
 }
 
 void ProduceViews(SystemScan& scan) {
@@ -331,6 +362,7 @@ constexpr SystemProducer kProducers[] = {
     {"schemata", ProduceSchemas},
     {"tables", ProduceTables},
     {"columns", ProduceColumns},
+    {"domains", ProduceDomains},
     {"views", ProduceViews},
     {"sequences", ProduceSequences},
     {"table_constraints", ProduceTableConstraints},

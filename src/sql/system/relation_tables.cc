@@ -15,6 +15,7 @@ namespace {
 char GetRelationKind(const Table& table) {
   constexpr Oid kFirstSystemViewOid = 12000;
   if (table.kind == TableKind::kVirtual) return table.oid < kFirstSystemViewOid ? 'r' : 'v';
+  if (table.kind == TableKind::kCompositeType) return 'c';
   return table.kind == TableKind::kView ? 'v' : table.kind == TableKind::kSequence ? 'S' : 'r';
 }
 
@@ -37,27 +38,28 @@ void ProduceClasses(SystemScan& scan) {
         const TableStatistics* statistics = scan.catalog.FindStatistics(table.oid);
         const Value row_count =
             Value::FromFloat(statistics == nullptr ? -1 : static_cast<float>(statistics->row_count));
-        scan.AddRow({{"oid", table.oid},
-                     {"relname", table.name},
-                     {"relnamespace", table.schema_oid},
-                     {"reltype", kind == 'S' || table.kind == TableKind::kVirtual ? 0 : table.oid},
-                     {"relowner", table.owner_oid},
-                     {"relam", kind == 'r' ? kHeapAccessMethodOid : 0},
-                     {"relfilenode", kind == 'v' ? 0 : table.oid},
-                     {"reltuples", row_count},
-                     {"relhasindex", !table.indexes.empty()},
-                     {"relpersistence", persistence},
-                     {"relkind", kind},
-                     {"relacl", scan.MakeAccessList(GetSecuredKind(table), table.oid)},
-                     {"relnatts", table.columns.size()},
-                     {"relchecks", CountConstraints(table, ConstraintKind::kCheck)},
-                     {"relhasrules", kind == 'v'},
-                     {"relhastriggers", HasTriggers(scan, table)},
-                     {"relrowsecurity", table.has_row_security},
-                     {"relforcerowsecurity", table.forces_row_security},
-                     {"relispopulated", true},
-                     {"relreplident", table.kind == TableKind::kTable ? table.replica_identity : 'n'},
-                     {"reloptions", scan.MakeTextArray(table.storage_options)}});
+        scan.AddRow(
+            {{"oid", table.oid},
+             {"relname", table.name},
+             {"relnamespace", table.schema_oid},
+             {"reltype", kind == 'S' || table.kind == TableKind::kVirtual ? 0 : GetRelationType(table.oid)},
+             {"relowner", table.owner_oid},
+             {"relam", kind == 'r' ? kHeapAccessMethodOid : 0},
+             {"relfilenode", kind == 'v' || kind == 'c' ? 0 : table.oid},
+             {"reltuples", row_count},
+             {"relhasindex", !table.indexes.empty()},
+             {"relpersistence", persistence},
+             {"relkind", kind},
+             {"relacl", scan.MakeAccessList(GetSecuredKind(table), table.oid)},
+             {"relnatts", table.columns.size()},
+             {"relchecks", CountConstraints(table, ConstraintKind::kCheck)},
+             {"relhasrules", kind == 'v'},
+             {"relhastriggers", HasTriggers(scan, table)},
+             {"relrowsecurity", table.has_row_security},
+             {"relforcerowsecurity", table.forces_row_security},
+             {"relispopulated", true},
+             {"relreplident", table.kind == TableKind::kTable ? table.replica_identity : 'n'},
+             {"reloptions", scan.MakeTextArray(table.storage_options)}});
         for (const Index& index : table.indexes) {
           scan.AddRow({{"oid", index.oid},
                        {"relname", index.name},
@@ -81,13 +83,14 @@ void AddAttribute(SystemScan& scan, Oid relation_oid, size_t number, const Colum
   const int16_t length = GetTypeLength(column.type_oid);
   scan.AddRow({{"attrelid", relation_oid},
                {"attname", column.name},
-               {"atttypid", column.is_dropped ? 0 : column.type_oid},
+               {"atttypid", column.is_dropped ? 0 : column.GetType().GetDeclared().oid},
                {"attstattarget", -1},
                {"attlen", length},
                {"attnum", number},
-               {"attndims", IsArrayType(column.type_oid) ? std::max(column.dimension_count, 1) : 0},
+               {"attndims",
+                IsArrayType(column.GetType().GetDeclared().oid) ? std::max(column.dimension_count, 1) : 0},
                {"attcacheoff", -1},
-               {"atttypmod", column.typmod},
+               {"atttypmod", column.GetType().GetDeclared().typmod},
                {"attbyval", length > 0 && length <= 8},
                {"attalign", 'i'},
                {"attstorage", GetStorageCode(column.type_oid)},
@@ -204,36 +207,39 @@ std::vector<int> ListConstrainedColumns(const Table& table, const Constraint& co
 }
 
 void ProduceConstraints(SystemScan& scan) {
-  scan.VisitTables([&](const Table& table) {
+  const auto add_constraints = [&](const Table& table) {
+    const bool is_domain = table.kind == TableKind::kDomain;
     for (const Constraint& constraint : table.constraints) {
       const bool is_foreign = constraint.kind == ConstraintKind::kForeignKey;
       const auto get_action_code = [&](ReferentialAction action) {
         return is_foreign ? "arcnd"[static_cast<int>(action)] : ' ';
       };
-      scan.AddRow(
-          {{"oid", constraint.oid},
-           {"conname", constraint.name},
-           {"connamespace", table.schema_oid},
-           {"contype", "pucfx"[static_cast<int>(constraint.kind)]},
-           {"condeferrable", constraint.is_deferrable},
-           {"condeferred", constraint.is_initially_deferred},
-           {"convalidated", constraint.is_validated},
-           {"conrelid", table.oid},
-           {"conindid", constraint.index_oid},
-           {"confrelid", constraint.referenced_table_oid},
-           {"confupdtype", get_action_code(constraint.on_update)},
-           {"confdeltype", get_action_code(constraint.on_delete)},
-           {"confmatchtype", !is_foreign                ? ' '
-                             : constraint.is_match_full ? 'f'
-                                                        : 's'},
-           {"conislocal", true},
-           {"connoinherit", constraint.kind != ConstraintKind::kCheck},
-           {"conkey", scan.MakeColumnNumberArray(ListConstrainedColumns(table, constraint))},
-           {"confkey", scan.MakeColumnNumberArray(constraint.referenced_columns)},
-           {"confdelsetcols", scan.MakeColumnNumberArray(constraint.on_delete_columns)},
-           {"conbin", scan.MakeTextOrNull(scan.formatter.FormatExpression(constraint.check_expression))}});
+      scan.AddRow({{"oid", constraint.oid},
+                   {"conname", constraint.name},
+                   {"connamespace", table.schema_oid},
+                   {"contype", "pucfx"[static_cast<int>(constraint.kind)]},
+                   {"condeferrable", constraint.is_deferrable},
+                   {"condeferred", constraint.is_initially_deferred},
+                   {"convalidated", constraint.is_validated},
+                   {"conrelid", is_domain ? 0 : table.oid},
+                   {"contypid", is_domain ? GetRelationType(table.oid) : 0},
+                   {"conindid", constraint.index_oid},
+                   {"confrelid", constraint.referenced_table_oid},
+                   {"confupdtype", get_action_code(constraint.on_update)},
+                   {"confdeltype", get_action_code(constraint.on_delete)},
+                   {"confmatchtype", !is_foreign                ? ' '
+                                     : constraint.is_match_full ? 'f'
+                                                                : 's'},
+                   {"conislocal", true},
+                   {"connoinherit", constraint.kind != ConstraintKind::kCheck},
+                   {"conkey", scan.MakeColumnNumberArray(ListConstrainedColumns(table, constraint))},
+                   {"confkey", scan.MakeColumnNumberArray(constraint.referenced_columns)},
+                   {"confdelsetcols", scan.MakeColumnNumberArray(constraint.on_delete_columns)},
+                   {"conbin", scan.MakeTextOrNull(scan.formatter.FormatCheck(table, constraint))}});
     }
-  });
+  };
+  scan.VisitTables(add_constraints);
+  scan.VisitDomains(add_constraints);
 }
 
 void ProduceSequences(SystemScan& scan) {

@@ -43,9 +43,9 @@ void AddProcedureRow(SystemScan& scan, const Routine& routine) {
   int default_count = 0;
   Oid variadic_type = 0;
   for (const RoutineParameter& parameter : routine.parameters) {
-    if (IsInputMode(parameter.mode)) input_types.push_back(parameter.type.oid);
+    if (IsInputMode(parameter.mode)) input_types.push_back(parameter.type.GetDeclaredOid());
     if (parameter.mode == ParameterMode::kVariadic) variadic_type = GetElementType(parameter.type.oid);
-    all_types.push_back(Value::FromInteger(parameter.type.oid));
+    all_types.push_back(Value::FromInteger(parameter.type.GetDeclaredOid()));
     modes.push_back(Value::FromInteger(static_cast<char>(parameter.mode)));
     names.push_back(parameter.name);
     has_modes |= parameter.mode != ParameterMode::kIn;
@@ -71,7 +71,7 @@ void AddProcedureRow(SystemScan& scan, const Routine& routine) {
                {"proparallel", routine.parallel_safety},
                {"pronargs", input_types.size()},
                {"pronargdefaults", default_count},
-               {"prorettype", routine.result_type.oid},
+               {"prorettype", routine.result_type.GetDeclaredOid()},
                {"proargtypes", scan.MakeIntegerVector(oid::kOid, input_types)},
                {"proallargtypes", has_modes ? MakeArray(oid::kOid, all_types, arena) : Value()},
                {"proargmodes", has_modes ? MakeArray(oid::kChar, modes, arena) : Value()},

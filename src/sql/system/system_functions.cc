@@ -7,6 +7,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schemas.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/functions/adapter.h"
 #include "sql/functions/extensions/extensions.h"
 #include "sql/system/definitions.h"
@@ -123,9 +124,10 @@ Value IsRelationVisible(const FunctionCall& call, const Value* arguments) {
 Value IsTypeVisible(const FunctionCall& call, const Value* arguments) {
   const CatalogSnapshot& catalog = GetCatalog(call);
   const Oid oid = arguments[0].GetInteger();
-  const UserType* type = catalog.FindUserType(oid);
-  if (type == nullptr) return FindBuiltinType(oid) == nullptr ? Value() : Value::FromBool(true);
-  return Value::FromBool(catalog.FindUserType("", type->name, GetContext(call).GetSearchPathOids()) == type);
+  const std::optional<RelationName> name = FindTypeName(catalog, oid);
+  if (!name) return FindBuiltinType(oid) == nullptr ? Value() : Value::FromBool(true);
+  return Value::FromBool(FindUserTypeOid(catalog, "", name->name, GetContext(call).GetSearchPathOids()) ==
+                         (oid & ~Oid{1}));
 }
 
 // OIDs are unique across catalogs, so the name of the catalog can only rule a comment out.
@@ -137,7 +139,10 @@ Value GetObjectDescription(const FunctionCall& call, const Value* arguments) {
     return MakeTextOrNull(call, is_match ? comment : "");
   };
   if (const Schema* schema = catalog.FindSchema(oid)) return describe("pg_namespace", schema->comment);
-  if (const Table* table = catalog.FindTable(oid)) return describe("pg_class", table->comment);
+  if (const Table* table = catalog.FindTable(oid))
+    return describe("pg_class", table->IsType() ? "" : table->comment);
+  if (const Table* table = FindTypeRelation(catalog, oid))
+    return describe("pg_type", table->IsType() && !IsArrayType(oid) ? table->comment : "");
   if (const Index* index = catalog.FindIndex(oid).index) return describe("pg_class", index->comment);
   if (const UserType* type = catalog.FindUserType(oid); type != nullptr && type->oid == oid) {
     return describe("pg_type", type->comment);

@@ -61,18 +61,28 @@ void SystemScan::VisitTables(absl::FunctionRef<void(const Table&)> visit, bool i
   if (sink_.relation_oid) {
     const Table* table = catalog.FindTable(*sink_.relation_oid);
     if (table == nullptr) table = catalog.FindIndex(*sink_.relation_oid).table;
-    if (table != nullptr && (includes_system || table->kind != TableKind::kVirtual)) visit(*table);
+    if (table != nullptr && table->kind != TableKind::kDomain &&
+        (includes_system || table->kind != TableKind::kVirtual))
+      visit(*table);
     return;
   }
   if (includes_system) catalog.GetVirtualTables().VisitAll(visit);
-  for (const auto& [oid, table] : catalog.GetTables()) visit(*table);
+  for (const auto& [oid, table] : catalog.GetTables()) {
+    if (table->kind != TableKind::kDomain) visit(*table);
+  }
+}
+
+void SystemScan::VisitDomains(absl::FunctionRef<void(const Table&)> visit) const {
+  for (const auto& [oid, table] : catalog.GetTables()) {
+    if (table->kind == TableKind::kDomain) visit(*table);
+  }
 }
 
 void SystemScan::VisitVisibleTables(PrivilegeMask privileges, absl::FunctionRef<void(const Table&)> visit,
                                     bool includes_system) const {
   VisitTables(
       [&](const Table& table) {
-        if (IsForeignTemporarySchema(catalog, table.schema_oid, context.functions)) return;
+        if (table.IsType() || IsForeignTemporarySchema(catalog, table.schema_oid, context.functions)) return;
         if (checker.OwnsTable(table) ||
             (checker.GetPrivileges(GetSecuredKind(table), table.oid) & privileges) != 0)
           visit(table);

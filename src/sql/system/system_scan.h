@@ -58,8 +58,9 @@ class SystemScan {
   Value MakeColumnNumberArray(std::span<const int> column_indexes);
   Value MakeIntegerVector(Oid element_type, std::span<const int64_t> elements);
 
-  // Users' relations, and with `includes_system` first the virtual tables.
+  // Users' relations without domains, and with `includes_system` first the virtual tables.
   void VisitTables(absl::FunctionRef<void(const Table&)> visit, bool includes_system = false) const;
+  void VisitDomains(absl::FunctionRef<void(const Table&)> visit) const;
   // For information_schema: the relations that the role owns or has one of `privileges` on.
   void VisitVisibleTables(PrivilegeMask privileges, absl::FunctionRef<void(const Table&)> visit,
                           bool includes_system = false) const;

@@ -255,7 +255,9 @@ class EventHandler {
   Value ComputeNewValue(ReferentialAction action, std::span<const int> columns, size_t position,
                         memory::Arena& arena) {
     const Column& column = child_->columns[columns[position]];
-    if (action == ReferentialAction::kSetNull) return {};
+    if (action == ReferentialAction::kSetNull)
+      return CastValue({}, column.type_oid, column.GetType(), CastContext::kAssignment, context_.functions,
+                       arena);
     if (action == ReferentialAction::kCascade) {
       const Column& source = GetParent().columns[constraint_->referenced_columns[position]];
       return CastValue(DecodeKeyValues(event_.new_key)[position], source.GetType(), column.GetType(),

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "sql/types/compare.h"
 #include "sql/types/record.h"
 
 namespace tusker::sql {
@@ -133,7 +134,19 @@ bool TriggerRunner::FireBeforeRow(const WriteProgram& program, const TriggerEven
     if (result.IsNull()) return false;
     if (!new_row.empty()) new_record = result;
   }
-  if (!new_row.empty()) UnpackRow(table, new_record, new_row);
+  if (new_row.empty()) return true;
+  // A trigger may return any record with the base types of the columns.
+  std::vector<std::pair<size_t, Value>> checked_values;
+  for (size_t index = 0; index < new_row.size(); ++index) {
+    if (table.columns[index].domain_oid != 0 && table.columns[index].generation_expression.empty())
+      checked_values.emplace_back(index, new_row[index]);
+  }
+  UnpackRow(table, new_record, new_row);
+  for (const auto& [index, value] : checked_values) {
+    const Column& column = table.columns[index];
+    if (!AreValuesIdentical(column.type_oid, value, new_row[index]))
+      context_.functions.CheckDomain(column.domain_oid, new_row[index]);
+  }
   return true;
 }
 

@@ -158,6 +158,7 @@ Value ParseTextWithoutTypmod(Type type, std::string_view text, TypeContext& cont
       if (IsMultirangeType(type.oid)) return ParseMultirangeText(type.oid, text, context, arena);
       if (IsRangeType(type.oid)) return ParseRangeText(type.oid, text, context, arena);
       if (IsEnumType(type.oid)) return ParseEnum(type.oid, text, context);
+      if (IsCompositeType(type.oid)) return ParseCompositeText(type.oid, text, context, arena);
       if (IsArrayType(type.oid)) return ParseArrayText(type, text, context, arena);
       if (IsOidAliasType(type.oid)) return Value::FromInteger(ParseObjectName(type.oid, text, context));
       ThrowNotSupported(fmt::format("input of type {}", FormatTypeName(type)));
@@ -233,6 +234,7 @@ Value ParseBinaryWithoutTypmod(Type type, std::string_view bytes, TypeContext& c
   if (type.oid == oid::kBit || type.oid == oid::kVarbit) return ParseBitStringBinary(bytes, arena);
   if (type.oid == oid::kHstore) return ParseHstoreBinary(bytes, arena);
   if (type.oid == oid::kNumeric) return ParseNumericBinary(bytes, arena);
+  if (IsCompositeType(type.oid)) return ParseCompositeBinary(type.oid, bytes, context, arena);
   if (IsArrayType(type.oid)) return ParseArrayBinary(type, bytes, context, arena);
   if (type.oid == oid::kJsonb || IsLtreeType(type.oid)) {
     if (!bytes.starts_with(kWireVersion)) ThrowInvalidBinary(FormatTypeName(type));
@@ -245,16 +247,20 @@ Value ParseBinaryWithoutTypmod(Type type, std::string_view bytes, TypeContext& c
   return ParseTextWithoutTypmod(type, bytes, context, arena);
 }
 
+Value ApplyModifiers(Type type, Value value, TypeContext& context, memory::Arena& arena) {
+  if (type.typmod >= 0) value = ApplyTypmod(type, value, /*is_explicit=*/false, arena);
+  if (type.domain != oid::kInvalid) context.CheckDomain(type.domain, value);
+  return value;
+}
+
 }  // namespace
 
 Value ParseText(Type type, std::string_view text, TypeContext& context, memory::Arena& arena) {
-  const Value value = ParseTextWithoutTypmod(type, text, context, arena);
-  return type.typmod < 0 ? value : ApplyTypmod(type, value, /*is_explicit=*/false, arena);
+  return ApplyModifiers(type, ParseTextWithoutTypmod(type, text, context, arena), context, arena);
 }
 
 Value ParseBinary(Type type, std::string_view bytes, TypeContext& context, memory::Arena& arena) {
-  const Value value = ParseBinaryWithoutTypmod(type, bytes, context, arena);
-  return type.typmod < 0 ? value : ApplyTypmod(type, value, /*is_explicit=*/false, arena);
+  return ApplyModifiers(type, ParseBinaryWithoutTypmod(type, bytes, context, arena), context, arena);
 }
 
 void FormatText(Oid type, Value value, TypeContext& context, std::string& output) {
@@ -326,11 +332,11 @@ void FormatText(Oid type, Value value, TypeContext& context, std::string& output
       return FormatInterval(GetInterval(value), context.GetIntervalStyle(), output);
     case oid::kJsonb:
       return FormatJsonb(JsonbView(value), output);
-    case oid::kRecord:
-      return FormatRecordText(value, context, output);
     default:
       if (IsEnumType(type)) {
         output += GetEnumLabel(type, value, context);
+      } else if (IsRowType(type)) {
+        FormatRecordText(value, context, output);
       } else if (IsOidAliasType(type)) {
         FormatObjectName(type, value.GetInteger(), context, output);
       } else if (GetRepresentation(type) == Representation::kArray) {
@@ -384,8 +390,6 @@ void FormatBinary(Oid type, Value value, TypeContext& context, std::string& outp
     case oid::kJsonb:
       output += kWireVersion;
       return FormatJsonb(JsonbView(value), output);
-    case oid::kRecord:
-      return FormatRecordBinary(value, context, output);
     case oid::kVoid:
       return;
     default:
@@ -399,6 +403,8 @@ void FormatBinary(Oid type, Value value, TypeContext& context, std::string& outp
     StoreBigEndian<int64_t>(bytes, value.GetInteger());
     const size_t size = GetTypeLength(type);
     output.append(bytes + sizeof bytes - size, size);
+  } else if (representation == Representation::kRecord) {
+    FormatRecordBinary(type, value, context, output);
   } else if (representation == Representation::kArray) {
     FormatArrayBinary(type, value, context, output);
   } else if (representation == Representation::kRange) {
@@ -421,7 +427,7 @@ void AppendBinaryWithLength(Oid type, Value value, TypeContext& context, std::st
 bool IsInputImmutable(Oid type) {
   if (IsArrayType(type)) type = GetElementType(type);
   if (const RangeType* range = FindRangeType(type)) type = range->subtype;
-  return !IsEnumType(type) && !IsOidAliasType(type) && GetTypeCategory(type) != 'D';
+  return !IsEnumType(type) && !IsCompositeType(type) && !IsOidAliasType(type) && GetTypeCategory(type) != 'D';
 }
 
 Value ApplyTypmod(Type type, Value value, bool is_explicit, memory::Arena& arena) {

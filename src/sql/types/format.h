@@ -11,8 +11,9 @@
 
 namespace tusker::sql {
 
-// Both apply type.typmod as an assignment does, and throw on invalid input. The result points into `arena` or
-// into the input. ParseText requires text that passed ValidateUtf8; ParseBinary validates by itself.
+// Both apply type.typmod and type.domain as an assignment does, and throw on invalid input. The result points
+// into `arena` or into the input. ParseText requires text that passed ValidateUtf8; ParseBinary validates by
+// itself.
 Value ParseText(Type type, std::string_view text, TypeContext& context, memory::Arena& arena);
 Value ParseBinary(Type type, std::string_view bytes, TypeContext& context, memory::Arena& arena);
 

@@ -88,6 +88,11 @@ void HstoreBuilder::AddPair(std::string_view key, Value value) {
   entries_.Append(value, arena_);
 }
 
+void HstoreBuilder::AddPairs(JsonbView hstore) {
+  for (size_t index = 0; index < hstore.GetSize(); ++index)
+    AddPair(hstore.GetKey(index), GetHstoreValue(hstore.GetChild(index)));
+}
+
 Value HstoreBuilder::Finish() {
   const std::span<const Value> entries = entries_.GetValues();
   JsonbBuilder builder;  // It keeps the last duplicate.

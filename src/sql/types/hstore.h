@@ -18,6 +18,7 @@ class HstoreBuilder {
 
   // `value` is a text or NULL.
   void AddPair(std::string_view key, Value value);
+  void AddPairs(JsonbView hstore);
   Value Finish();
 
  private:

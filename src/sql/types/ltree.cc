@@ -66,7 +66,11 @@ class Scanner {
       : type_name_(type_name), text_(text), rest_(text) {}
 
   bool IsAtEnd() const { return rest_.empty(); }
-  bool Consume(char expected) { return ConsumePrefix(rest_, {&expected, 1}); }
+  bool Consume(char expected) {
+    if (!rest_.starts_with(expected)) return false;
+    rest_.remove_prefix(1);
+    return true;
+  }
   void SkipSpace() {
     while (!rest_.empty() && IsSpace(rest_[0])) rest_.remove_prefix(1);
   }
@@ -158,12 +162,15 @@ void AppendLevel(const Level& level, std::string& output) {
                               is_unbounded ? "" : std::to_string(level.max_count));
 }
 
-bool MatchesLevel(const Level& level, std::string_view label) {
-  if (level.alternatives.empty()) return true;
-  for (Scanner scanner("lquery", level.alternatives); !scanner.IsAtEnd(); scanner.Consume('|')) {
-    if (scanner.ReadPattern().Matches(label)) return !level.is_negated;
+std::span<const LabelPattern> ReadAlternatives(const Level& level, memory::Arena& arena) {
+  const std::span<LabelPattern> patterns = arena.NewArray<LabelPattern>(
+      level.alternatives.empty() ? 0 : 1 + std::ranges::count(level.alternatives, '|'));
+  Scanner scanner("lquery", level.alternatives);
+  for (LabelPattern& pattern : patterns) {
+    pattern = scanner.ReadPattern();
+    scanner.Consume('|');
   }
-  return level.is_negated;
+  return patterns;
 }
 
 // Parses an ltxtquery, and evaluates it with `test_pattern` or builds its canonical text.
@@ -288,14 +295,19 @@ bool MatchesLquery(std::string_view path, std::string_view query, memory::Arena&
   for (Scanner scanner("lquery", query); !scanner.IsAtEnd() && match_counts.back() > 0;
        scanner.Consume('.')) {
     const Level level = scanner.ReadLevel();
+    const std::span<const LabelPattern> patterns = ReadAlternatives(level, arena);
+    const auto matches_level = [&](std::string_view label) {
+      return patterns.empty() || std::ranges::any_of(patterns, [&](const LabelPattern& pattern) {
+                                   return pattern.Matches(label);
+                                 }) != level.is_negated;
+    };
     size_t run_length = 0;  // Of the labels before `end` that match the level.
     for (size_t end = 0; end <= labels.size(); ++end) {
       if ((step_count += 1 + level.alternatives.size()) > kMaxLtreeLevels) {
         step_count = 0;
         check_interrupts();
       }
-      if (end > 0)
-        run_length = match_counts[end] > 0 && MatchesLevel(level, labels[end - 1]) ? run_length + 1 : 0;
+      if (end > 0) run_length = match_counts[end] > 0 && matches_level(labels[end - 1]) ? run_length + 1 : 0;
       const size_t max_count = std::min(run_length, level.max_count);
       const bool is_match = level.min_count <= max_count &&
                             match_counts[end - level.min_count + 1] > match_counts[end - max_count];

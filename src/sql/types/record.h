@@ -1,4 +1,4 @@
-// Values of type record: ROW(...) and whole-row references. A value holds the names and types of its fields.
+// Values of type record and of composite types. A value holds the names and types of its fields.
 #pragma once
 
 #include <span>
@@ -36,11 +36,20 @@ class RecordReader {
   size_t field_count_;
 };
 
-// Requires `index`, from 0, to be below the field count.
-Value GetRecordField(Value record, size_t index);
+// `index` starts at 0. Calls ThrowChangedRowType if there is no such field, or if `type` is set and the field
+// has another.
+Value GetRecordField(Value record, size_t index, Oid type = oid::kInvalid);
+
+std::span<RecordField> ReadRecordFields(Value record, memory::Arena& arena);
+// The fields of a composite type, each with the value NULL.
+std::span<RecordField> MakeNullFields(Oid composite_type, TypeContext& context, memory::Arena& arena);
+// For a value that was made before the attributes of its type changed. Throws 42804.
+[[noreturn]] void ThrowChangedRowType();
 
 // For format.cc.
+Value ParseCompositeText(Oid type, std::string_view text, TypeContext& context, memory::Arena& arena);
+Value ParseCompositeBinary(Oid type, std::string_view bytes, TypeContext& context, memory::Arena& arena);
 void FormatRecordText(Value record, TypeContext& context, std::string& output);
-void FormatRecordBinary(Value record, TypeContext& context, std::string& output);
+void FormatRecordBinary(Oid type, Value record, TypeContext& context, std::string& output);
 
 }  // namespace tusker::sql

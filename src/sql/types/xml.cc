@@ -3,7 +3,9 @@
 #include <expat.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <memory>
+#include <random>
 
 #include "common/error.h"
 #include "io/fiber.h"
@@ -40,33 +42,51 @@ bool HasDocumentType(std::string_view text) {
   return text.starts_with("<!DOCTYPE");
 }
 
+// Expat's allocator has no context. Whoever calls Expat sets this first, and Expat never yields.
+thread_local size_t allowed_allocation_bytes = 0;
+
+void* Reallocate(void* pointer, size_t bytes) {
+  if (bytes > allowed_allocation_bytes) return nullptr;
+  allowed_allocation_bytes -= bytes;
+  return std::realloc(pointer, bytes);
+}
+
+constexpr XML_Memory_Handling_Suite kAllocator{[](size_t bytes) { return Reallocate(nullptr, bytes); },
+                                               Reallocate, std::free};
+
 }  // namespace
 
 void ValidateXml(std::string_view text) {
+  constexpr size_t kMinChunkBytes = size_t{32} << 10;
   // Expat keeps a record for each open element and each distinct name, and a copy of the current token.
-  constexpr size_t kBytesPerName = 160;
-  constexpr size_t kChunkBytes = size_t{1} << 20;
-  const std::unique_ptr<XML_ParserStruct, decltype(&XML_ParserFree)> parser(XML_ParserCreate("UTF-8"),
-                                                                            XML_ParserFree);
+  constexpr size_t kMaxBytesPerInputByte = 64;
+  size_t parser_bytes = kMinChunkBytes;
+  allowed_allocation_bytes = parser_bytes;
+  const std::unique_ptr<XML_ParserStruct, decltype(&XML_ParserFree)> parser(
+      XML_ParserCreate_MM("UTF-8", &kAllocator, nullptr), XML_ParserFree);
   if (parser == nullptr) ThrowError(sqlstate::kOutOfMemory, "could not allocate an XML parser");
-  XML_SetDefaultHandler(parser.get(),
-                        [](void*, const char*, int) {});  // Entities in content stay unexpanded.
-  size_t parser_bytes = 0;
+  // Entities in content stay unexpanded.
+  XML_SetDefaultHandler(parser.get(), [](void*, const char*, int) {});
+  // The seed of its hash tables would otherwise cost a system call for each value.
+  static const auto hash_salt = std::random_device()() | 1;
+  XML_SetHashSalt(parser.get(), hash_salt);
   const auto parse = [&](std::string_view part, bool is_last) {
     do {
-      const std::string_view chunk = part.substr(0, kChunkBytes);
+      // Each chunk scans an unfinished token again, so chunks grow with the parser's buffer.
+      const std::string_view chunk =
+          part.substr(0, std::max(kMinChunkBytes, parser_bytes / kMaxBytesPerInputByte));
       part.remove_prefix(chunk.size());
-      parser_bytes += 2 * chunk.size() + kBytesPerName * std::ranges::count_if(chunk, [](char byte) {
-                                           return byte == '<' || byte == '=';
-                                         });
-      ReserveScratchMemory(parser_bytes);
+      const size_t allowed_bytes = 2 * parser_bytes + kMaxBytesPerInputByte * chunk.size();
+      ReserveScratchMemory(parser_bytes + allowed_bytes);
+      allowed_allocation_bytes = allowed_bytes;
       if (XML_Parse(parser.get(), chunk.data(), static_cast<int>(chunk.size()), is_last && part.empty()) !=
           XML_STATUS_OK) {
         throw Error(kInvalidXmlContent, "invalid XML content")
             .WithDetail(fmt::format("line {}: {}", XML_GetCurrentLineNumber(parser.get()),
                                     XML_ErrorString(XML_GetErrorCode(parser.get()))));
       }
-      io::YieldIfNeeded();
+      parser_bytes += allowed_bytes - allowed_allocation_bytes;
+      if (!part.empty()) io::YieldIfNeeded();
     } while (!part.empty());
   };
   if (HasDocumentType(text)) return parse(text, /*is_last=*/true);

@@ -41,7 +41,7 @@ SELECT strpos('aBc'::citext, 'bC'), replace('aBcb'::citext, 'b', 'x'), split_par
     regexp_replace('aBb'::citext, 'b', 'x', 'g'), regexp_split_to_array('aXbxc'::citext, 'x'), strpos('aB', 'b'), replace('aB'::text, 'b', 'x');
 SELECT regexp_matches('aBb'::citext, 'b', 'g'), regexp_split_to_table('aXb'::citext, 'x');
 SELECT * FROM regexp_matches('aBb'::citext, 'b');
-SELECT 'a'::citext OPERATOR(public.=) 'A';
+SELECT 'a'::citext OPERATOR(script_citext.=) 'A';
 CREATE VIEW ann AS SELECT email FROM customer WHERE email = 'ann@example.com';
 SELECT * FROM ann;
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'customer_nickname_check';

@@ -26,6 +26,7 @@ INSERT INTO feed VALUES (1, '<event id="1"/>'), (2, 'text <a>&amp;&#233;</a><b/>
 INSERT INTO feed (id, parts) VALUES (9, ARRAY['<a b="c d"/>'::xml]);
 SELECT id, body, body::text, parts, to_jsonb(body) FROM feed ORDER BY id;
 SELECT '<a>'::xml;
+SELECT length(repeat('<a b="1">c</a>', 200000)::xml::text), length(('<a b="' || repeat('c', 1000000) || '"/>')::xml::text);
 SELECT '<a></b>'::xml;
 SELECT '</content><content>'::xml;
 SELECT '&undefined;'::xml;

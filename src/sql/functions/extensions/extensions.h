@@ -31,6 +31,7 @@ std::string_view FindExtensionOfType(Oid type);
 // Likewise for an operator.
 std::string_view FindExtensionOfOperator(const Function& function);
 
+Value PopulateFromHstore(const FunctionCall& call, Value base, Value hstore);  // In record_functions.cc.
 // Also casts.
 Value ConvertArrayToHstore(const FunctionCall& call, Value value);
 std::string ConvertHstoreToJson(Value hstore);

@@ -78,12 +78,23 @@ Value DeletePairs(const FunctionCall& call, JsonbView hstore, JsonbView deleted)
 }
 
 Value Concatenate(const FunctionCall& call, JsonbView left, JsonbView right) {
-  HstoreBuilder builder(call.arena);
-  for (const JsonbView hstore : {right, left}) {
-    for (size_t index = 0; index < hstore.GetSize(); ++index)
-      builder.AddPair(hstore.GetKey(index), GetHstoreValue(hstore.GetChild(index)));
+  JsonbBuilder builder;
+  builder.BeginContainer(JsonKind::kObject);
+  // Pairs that arrive in order need no sorting.
+  const auto get_rank = [](JsonbView hstore, size_t index) {
+    return index < hstore.GetSize() ? std::pair(hstore.GetKey(index).size(), hstore.GetKey(index))
+                                    : std::pair(SIZE_MAX, Text());
+  };
+  for (size_t left_index = 0, right_index = 0;
+       left_index < left.GetSize() || right_index < right.GetSize();) {
+    const auto order = get_rank(left, left_index) <=> get_rank(right, right_index);
+    builder.AddKey(order < 0 ? left.GetKey(left_index) : right.GetKey(right_index));
+    builder.AddValue(order < 0 ? left.GetChild(left_index) : right.GetChild(right_index));
+    left_index += order <= 0 ? 1 : 0;
+    right_index += order >= 0 ? 1 : 0;
   }
-  return builder.Finish();
+  builder.EndContainer();
+  return builder.Finish(call.arena);
 }
 
 enum class Entries : uint8_t { kKeys, kValues, kBoth };
@@ -190,6 +201,7 @@ Value ConvertToLooseJson(const FunctionCall& call, JsonbView hstore) {
 constexpr OutputColumn kPairColumns[] = {{"key", kText}, {"value", kText}};
 
 constexpr Function kOperators[] = {
+    Define<PopulateFromHstore>("#=", {kAnyElement, kHstore}, kAnyElement).Stable().NonStrict(),
     Define<FetchValue>("->", {kHstore, kText}, kText),
     Define<FetchValues>("->", {kHstore, kTextArray}, kTextArray),
     Define<Concatenate>("||", {kHstore, kHstore}, kHstore),
@@ -207,6 +219,7 @@ constexpr Function kOperators[] = {
 };
 
 constexpr Function kFunctions[] = {
+    Define<PopulateFromHstore>("populate_record", {kAnyElement, kHstore}, kAnyElement).Stable().NonStrict(),
     Define<MakePair>("hstore", {kText, kText}, kHstore).NonStrict(),
     Define<ZipArrays>("hstore", {kTextArray, kTextArray}, kHstore).NonStrict(),
     Define<ConvertArrayToHstore>("hstore", {kTextArray}, kHstore),

@@ -108,7 +108,14 @@ Value SessionContext::CallTrigger(const TriggerCall& call, memory::Arena& arena)
                           Value::FromInteger(std::ssize(trigger.arguments)),
                           MakeTriggerArguments(trigger, routine.GetVariableArena())};
   static_assert(std::size(inputs) == std::size(plpgsql::kTriggerInputs));
-  const RowShape fields = is_before && is_row ? program.variables[program.input_slots[0]].fields : RowShape();
+  RowShape fields = is_before && is_row ? program.variables[program.input_slots[0]].fields : RowShape();
+  // The caller checks the domains, and only of the values that have changed.
+  if (std::ranges::any_of(fields, [](const RowField& field) { return field.type.domain != oid::kInvalid; })) {
+    const std::span<RowField> base_fields = routine.GetVariableArena().NewArray<RowField>(fields.size());
+    std::ranges::copy(fields, base_fields.begin());
+    for (RowField& field : base_fields) field.type = field.type.GetBase();
+    fields = base_fields;
+  }
   const Value result = routine.Run(program, {inputs, fields});
   return is_before && is_row ? result.CopyTo(arena) : Value::Null();
 }

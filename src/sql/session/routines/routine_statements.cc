@@ -28,8 +28,9 @@ void ExecuteDo(ActiveSession& session, Portal& portal) {
 std::vector<ResultColumn> DescribeRowFields(RowShape fields) {
   std::vector<ResultColumn> columns;
   for (const RowField& field : fields)
-    columns.push_back(
-        {.name = std::string(field.name), .type = field.type, .type_length = GetTypeLength(field.type.oid)});
+    columns.push_back({.name = std::string(field.name),
+                       .type = field.type.GetBase(),
+                       .type_length = GetTypeLength(field.type.oid)});
   return columns;
 }
 
