@@ -141,12 +141,12 @@ paths:
   /v1/databases/{name}/clone:
     parameters: *name
     post:
-      summary: Start copying the database. The reply has the `id` and the `url` of the new one.
-      description: The body also takes the settings of a PATCH, which override those of the source.
+      summary: Start a branch of the database, or with `full_copy` a copy. The reply has the `id` and the `url` of the new one.
+      description: The body also takes the settings of a PATCH, which override those of the source. If a branch is impossible, the clone is a full copy, and the reply has `full_copy_reason`.
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [name], properties: {name: {type: string}}}
+            schema: {type: object, required: [name], properties: {name: {type: string}, full_copy: {type: boolean}}}
       responses: *responses
   /v1/databases/{name}/restore:
     parameters: *name
@@ -175,7 +175,7 @@ paths:
       - {name: id, in: path, required: true, schema: {type: string}}
     get:
       summary: Get the `stage` of a new database that is being copied, and the `done_bytes` and `total_bytes` of that stage
-      description: The stages are `copying pages`, `applying log`, `archiving` and `complete`. If the copy has failed, the reply is 409. A complete restore in place also has the `replaced_id`, and `waiting_for` if that database may still serve.
+      description: The stages are `copying pages` (for a branch `linking files`), `applying log`, `archiving` and `complete`. If the copy has failed, the reply is 409. A complete restore in place also has the `replaced_id`, and `waiting_for` if that database may still serve.
       responses: *responses
   /v1/databases/{name}/upgrade:
     parameters: *name

@@ -14,6 +14,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Slices that subscribe to the committed log](storage-slices.md)
 - [Encryption at rest](encryption.md)
 - [One owner of pages, and one disk budget](storage-shards.md)
+- [Branches from pinned roots](branches.md)
 - [Migrating page files to run files](storage-migration.md)
 - [Catching up under load](storage-catch-up.md)
 - [Sharing a storage node among volumes](storage-isolation.md)

@@ -21,7 +21,8 @@ run_scenarios() {
   done
 }
 
-run_scenarios simulate random random_with_read_errors random_on_slices random_with_key_rotation random_in_upgrade
+run_scenarios simulate random random_with_read_errors random_on_slices random_with_key_rotation random_in_upgrade \
+  random_branches
 run_scenarios simulate_fleet random moves_under_faults moves_under_combined_faults standby_under_random_faults \
   replicas_under_random_faults
 exit "$status"

@@ -321,6 +321,8 @@ json ApiClient::WaitForSeeding(const json& reply) {
                  "warning: the source may have later commits, which its storage nodes cannot show, or "
                  "a gap may follow this time\n");
   }
+  if (reply.contains("full_copy_reason"))
+    fmt::print(stderr, "making a full copy, because {}\n", reply.value("full_copy_reason", ""));
   for (int64_t print_time_ns = 0;; io::SleepFor(kPollIntervalNs)) {
     json progress =
         ParseReply(SendUntilAnswered("GET", "/v1/creations/" + reply.value("id", ""), nullptr, ""));

@@ -123,10 +123,11 @@ class DatabaseCommands {
                        "import", "Create a database from a copy of a PostgreSQL one, and print its URL",
                        &DatabaseCommands::Import)),
                    self->import_options_);
-    add_bounds(add_command("clone", "Copy a database while it serves, and print the copy's URL",
-                           &DatabaseCommands::Clone))
-        ->add_option("NEW_NAME", self->new_name_)
-        ->required();
+    CLI::App* const clone = add_bounds(add_command(
+        "clone", "Branch a database while it serves, and print the clone's URL", &DatabaseCommands::Clone));
+    clone->add_option("NEW_NAME", self->new_name_)->required();
+    clone->add_flag("--full-copy", self->is_full_copy_,
+                    "Copy every page, instead of sharing the source's files and storage nodes");
     CLI::App* const restore =
         add_bounds(add_command("restore", "Create a database from the archive of another, and print its URL",
                                &DatabaseCommands::Restore));
@@ -263,7 +264,11 @@ class DatabaseCommands {
     name_ = new_name_;
     FinishCreation(url, /*inherits_settings=*/true);
   }
-  void Clone() { SeedDatabase("/clone", GetBounds()); }
+  void Clone() {
+    json settings = GetBounds();
+    if (is_full_copy_) settings["full_copy"] = true;
+    SeedDatabase("/clone", settings);
+  }
   void Restore() {
     json settings = GetBounds();
     if (!is_in_place_ && new_name_.empty()) throw CLI::RequiredError("--to or --in-place");
@@ -421,6 +426,7 @@ class DatabaseCommands {
   std::string new_name_;
   int line_count_ = 100;
   bool is_in_place_ = false;
+  bool is_full_copy_ = false;
   bool purges_ = false;
   bool is_confirmed_ = false;
   bool waits_ = false;

@@ -127,7 +127,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
       {"POST", "/v1/databases/*/undrop", &Api::UndropDatabase, true},
       {"POST", "/v1/databases/*/move", &Api::MoveDatabase, false, "host"},
       {"POST", "/v1/databases/*/rename", &Api::RenameDatabase, false, "name"},
-      {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true, AddSettingFields("name")},
+      {"POST", "/v1/databases/*/clone", &Api::CloneDatabase, true, AddSettingFields("name full_copy")},
       {"POST", "/v1/databases/*/restore", &Api::RestoreDatabase, true,
        AddSettingFields("name time in_place")},
       {"GET", "/v1/databases/*/archive", &Api::GetArchive},

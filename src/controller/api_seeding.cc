@@ -20,6 +20,7 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
                            is_in_place ? call.arguments[0] : call.body.at("name").get<std::string>(),
                            ParseSettings(call.body), call.password};
   Receipt receipt = call.receipt;
+  std::string branch_obstacle;
   if (!call.is_applied) {
     // With NAME.ID, the source is an earlier database of the name.
     if (is_in_place) creation.name = DatabaseReference::Parse(creation.name).name;
@@ -28,6 +29,7 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
     if (!creation.settings.archive_retention_seconds)
       creation.settings.archive_retention_seconds = plan.retention_seconds;
     receipt.restored_moment = plan.moment;
+    branch_obstacle = plan.branch_obstacle;
     TUSKER_RETURN_IF_ERROR(seeder_.StartSeeding(creation, plan, receipt));
   }
   TUSKER_RETURN_IF_ERROR(seeder_.GetProgress(creation.id).status());
@@ -35,6 +37,7 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
   if (record == nullptr) return absl::FailedPreconditionError("the new database was dropped");
   json reply = {{"id", fmt::format("{:016x}", creation.id)}};
   if (!is_in_place) reply["url"] = FormatUrl(record->assignment, call.password);
+  if (!branch_obstacle.empty()) reply["full_copy_reason"] = branch_obstacle;
   if (const std::optional<RestoredMoment>& moment = receipt.restored_moment) {
     reply["restored_time"] = archive::FormatTime(moment->time_us);
     reply["lacks_later_commits"] = moment->lacks_later_commits;
@@ -45,7 +48,8 @@ Api::Result Api::StartSeeding(const Call& call, absl::FunctionRef<absl::StatusOr
 Api::Result Api::CloneDatabase(const Call& call) {
   return StartSeeding(call, [&]() -> absl::StatusOr<SeedPlan> {
     TUSKER_ASSIGN_OR_RETURN(const DatabaseRecord source, fleet_.GetReadyDatabase(call.arguments[0]));
-    TUSKER_ASSIGN_OR_RETURN(SeedPlan plan, PlanClone(nodes_, source));
+    TUSKER_ASSIGN_OR_RETURN(SeedPlan plan,
+                            PlanClone(store_, nodes_, source, !call.body.value("full_copy", false)));
     if (archives_.IsEnabled()) plan.retention_seconds = source.archive_retention_seconds;
     return plan;
   });
@@ -108,6 +112,9 @@ Api::Result Api::GetCreation(const Call& call) {
       {"stage", progress.is_archiving ? "archiving" : kStageNames[static_cast<int>(progress.stage)]},
       {"done_bytes", progress.done_bytes},
       {"total_bytes", progress.total_bytes}};
+  if (const DatabaseRecord* const record = store_.FindDatabase(id);
+      record != nullptr && record->branch_root_id != 0 && progress.stage == storage::SeedStage::kCopyingPages)
+    reply["stage"] = "linking files";
   if (const DatabaseRecord* const record = store_.FindDatabase(id);
       record != nullptr && record->replaced_id != 0) {
     reply["replaced_id"] = fmt::format("{:016x}", record->replaced_id);

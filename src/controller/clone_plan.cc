@@ -66,13 +66,15 @@ uint64_t FetchStoredBytes(NodeRegistry& nodes, const storage::Member& member, st
   return status.ok() && !status->volumes.empty() ? status->volumes[0].stored_bytes : 0;
 }
 
-absl::StatusOr<CopyState> WaitForCurrentCopy(NodeRegistry& nodes, const DatabaseRecord& source) {
+// `states` receives those of all complete copies that have answered.
+absl::StatusOr<CopyState> WaitForCurrentCopy(NodeRegistry& nodes, const DatabaseRecord& source,
+                                             std::vector<CopyState>& states) {
   const storage::VolumeId volume_id = source.assignment.database_id;
   const std::vector<storage::Member> members = source.ListAllMembers();
   std::optional<LogPosition> required;
   for (const int64_t deadline_ns = io::GetMonotonicNs() + kPlanTimeoutNs; io::GetMonotonicNs() < deadline_ns;
        io::SleepFor(kPollIntervalNs)) {
-    const std::vector<CopyState> states = InspectCopies(nodes, members, volume_id);
+    states = InspectCopies(nodes, members, volume_id);
     if (!required.has_value()) required = FindHighestLogEnd(states, source.assignment.max_rollback_nodes);
     if (!required.has_value()) continue;
     if (const CopyState* state = FindCommittedCopy(states, *required)) return *state;
@@ -83,10 +85,49 @@ absl::StatusOr<CopyState> WaitForCurrentCopy(NodeRegistry& nodes, const Database
                                        : "too few of its storage nodes answer"));
 }
 
+storage::SliceMap RemoveMoves(storage::SliceMap map) {
+  for (storage::SlicePlacement& slice : map.slices) slice = {slice.member_names};
+  std::erase_if(map.nodes, [&](const storage::Member& node) { return map.GetMemberMask(node.name) == 0; });
+  return map;
+}
+
+bool HasPageFiles(const storage::NodeStatus& status) {
+  return std::ranges::any_of(status.counters, [](const auto& counter) {
+    return counter.first == "unconverted_volumes" && counter.second > 0;
+  });
+}
+
+// Returns an empty string if `origin` can be branched. `states` are those of the source's complete copies.
+std::string FindBranchObstacle(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source,
+                               const storage::SeedOrigin& origin, const std::vector<CopyState>& states) {
+  if (source.assignment.opening_max_rollback_nodes.has_value() || source.is_rebuilding)
+    return "the source is being recovered";
+  const std::vector<storage::Member>& members = source.assignment.members;
+  const std::vector<storage::Member> seeding_nodes = storage::ListSeedingNodes(members, origin);
+  std::vector<std::pair<std::string, uint64_t>> slice_masks;
+  // Any node may come to hold a slice of the branch.
+  for (const auto& [name, node] : store.GetNodes()) {
+    const storage::NodeStatus* const status = nodes.FindStorageStatus(name);
+    if (node.role != control::NodeRole::kStorage || !nodes.IsUp(name)) continue;
+    const bool takes_part = FindMember(seeding_nodes, name) != nullptr;
+    const uint16_t version = nodes.GetChannels().GetChannel(node.address)->GetPeerVersion();
+    if (version != 0 && version < storage::kBranchingPeerVersion)
+      return fmt::format("storage node {} runs an earlier release", name);
+    if (takes_part && status != nullptr && HasPageFiles(*status))
+      return fmt::format("storage node {} is converting its page files", name);
+    if (version != 0 &&
+        (FindMember(members, name) == nullptr || std::ranges::count(states, name, &CopyState::node_name) > 0))
+      slice_masks.emplace_back(name, UINT64_MAX);
+  }
+  if (storage::HasSeedingQuorums(members, origin, slice_masks)) return "";
+  return fmt::format("fewer than {} copies of the source are complete and answer", storage::kWriteQuorum);
+}
+
 }  // namespace
 
 absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source) {
-  TUSKER_ASSIGN_OR_RETURN(const CopyState state, WaitForCurrentCopy(nodes, source));
+  std::vector<CopyState> states;
+  TUSKER_ASSIGN_OR_RETURN(const CopyState state, WaitForCurrentCopy(nodes, source, states));
   return archive::GetPosition(state.log.history, state.commit_point);
 }
 
@@ -141,14 +182,27 @@ size_t CountPossibleCopies(const StateStore& store, NodeRegistry& nodes, const D
   });
 }
 
-absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source) {
-  TUSKER_ASSIGN_OR_RETURN(const CopyState state, WaitForCurrentCopy(nodes, source));
+absl::StatusOr<SeedPlan> PlanClone(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source,
+                                   bool prefers_branch) {
+  std::vector<CopyState> states;
+  TUSKER_ASSIGN_OR_RETURN(const CopyState state, WaitForCurrentCopy(nodes, source, states));
   storage::SeedOrigin origin{source.assignment.database_id, state.identity.lineage_id,
                              storage::FindRedoVersion(state.log.history), state.commit_point,
                              source.ListAllMembers()};
   origin.history = state.log.history;
-  return SeedPlan{source.assignment, origin,
-                  FetchStoredBytes(nodes, *FindMember(origin.members, state.node_name), origin.volume_id)};
+  SeedPlan plan{source.assignment, origin,
+                FetchStoredBytes(nodes, *FindMember(origin.members, state.node_name), origin.volume_id)};
+  if (!prefers_branch) return plan;
+  origin.is_branch = true;
+  if (state.log.HasValidSliceMap() && state.log.slice_map->is_serving) {
+    origin.slice_map = RemoveMoves(*state.log.slice_map);
+    origin.sliced_bytes = plan.estimated_bytes;
+  }
+  plan.branch_obstacle = FindBranchObstacle(store, nodes, source, origin, states);
+  if (!plan.branch_obstacle.empty()) return plan;
+  plan.origin = std::move(origin);
+  plan.branch_root_id = source.GetSharingGroup();
+  return plan;
 }
 
 }  // namespace tusker::controller

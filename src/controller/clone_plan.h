@@ -7,7 +7,9 @@ namespace tusker::controller {
 
 // Both find a committed LSN of `source` that covers every commit acknowledged before the call. They park.
 absl::StatusOr<archive::Position> FindVolumeEnd(NodeRegistry& nodes, const DatabaseRecord& source);
-absl::StatusOr<SeedPlan> PlanClone(NodeRegistry& nodes, const DatabaseRecord& source);
+// With `prefers_branch`, the plan is for a full copy only if it has a `branch_obstacle`.
+absl::StatusOr<SeedPlan> PlanClone(const StateStore& store, NodeRegistry& nodes, const DatabaseRecord& source,
+                                   bool prefers_branch);
 
 // FindVolumeEnd without its wait. Fails with kFailedPrecondition if a writer must first commit the end of the
 // log, and with kUnavailable if too few nodes answer.

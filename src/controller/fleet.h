@@ -59,6 +59,7 @@ class Fleet {
     // password.
     control::DatabaseId replaced_id = 0;
     std::optional<SeedingState> seeding;
+    control::DatabaseId branch_root_id = 0;  // If not zero, it has the members of its source.
   };
 
   Fleet(const io::Environment& environment, StateStore& store, NodeRegistry& nodes, HostChooser& hosts,

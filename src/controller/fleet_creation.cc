@@ -59,7 +59,10 @@ absl::StatusOr<control::Assignment> Fleet::StoreNewRecord(const Creation& creati
   assignment.database_id = creation.id;
   assignment.database_name = creation.name;
   assignment.generation = 1;
-  TUSKER_ASSIGN_OR_RETURN(assignment.members, ChooseAnsweringMembers(creation.id));
+  record.branch_root_id = creation.branch_root_id;
+  if (creation.branch_root_id == 0) {
+    TUSKER_ASSIGN_OR_RETURN(assignment.members, ChooseAnsweringMembers(creation.id));
+  }
   TUSKER_ASSIGN_OR_RETURN(record.host, hosts_.ChooseHost(assignment));
   TUSKER_RETURN_IF_ERROR(hosts_.CheckSchedulesKeepRoom(record.host, assignment));
   TUSKER_RETURN_IF_ERROR(StoreAndPublish(record, {receipt}));
@@ -101,6 +104,7 @@ absl::StatusOr<control::Assignment> Fleet::BeginSeededDatabase(const Creation& c
   defaults.storage_quota_bytes = source.storage_quota_bytes;
   defaults.hold_seconds = source.hold_seconds;
   defaults.cpu_percent = source.cpu_percent;
+  if (creation.branch_root_id != 0) defaults.members = source.members;
   const auto lock = LockName(creation.name);
   auto assignment = creation.replaced_id != 0 ? StoreReplacementRecord(creation, receipt)
                                               : StoreNewRecord(creation, defaults, receipt);

@@ -111,13 +111,15 @@ struct DatabaseRecord {
   std::vector<std::string> absent_member_names;
   // See Fleet::ReleaseOutdatedName. Its audit gives it a new generation.
   bool has_unpublished_name = false;
+  // Of a branch: the first database of the chain of branches that it comes from, which may no longer exist.
+  control::DatabaseId branch_root_id = 0;
   TUSKER_FIELDS(assignment, state, host, verifier, create_time_us, drop_time_us, last_schedule_id,
                 next_members, version, is_rebuilding, controller_generation, archive_retention_seconds,
                 name_history, purge_time_us, needs_fencing, purge_request_time_us, tentative_change,
                 is_abandoned_creation, elapsed_grace_ns, previous_generations, move_source_host,
                 is_name_history_complete, replaced_id, standby, replica_end_times_us, is_assignment_withheld,
                 undecided_host, read_replicas, recovery_history, lost_prewarm_schedule_ids, seeding,
-                absent_member_names, has_unpublished_name)
+                absent_member_names, has_unpublished_name, branch_root_id)
 
   // The standby first.
   std::vector<const StandbyRecord*> ListReplicas() const {
@@ -134,6 +136,10 @@ struct DatabaseRecord {
   }
 
   uint64_t GetMaxGeneration() const { return std::max(assignment.generation, controller_generation); }
+  // The databases for which it is equal may share run files.
+  control::DatabaseId GetSharingGroup() const {
+    return branch_root_id != 0 ? branch_root_id : assignment.database_id;
+  }
   bool IsResumableSeeding() const { return state == DatabaseState::kCreating && seeding.has_value(); }
   bool IsRecoveryOutcomeUnknown() const { return recovery_history.has_value() && recovery_history->empty(); }
   // The members and the newcomers.

@@ -41,7 +41,19 @@ struct Seeder::Copy {
   bool was_restarted = false;
 };
 
+bool Seeder::HasQuorums(const storage::SeedVolumeRequest& request, const std::vector<Copy>& copies,
+                        absl::FunctionRef<bool(const Copy&)> is_counted) {
+  std::vector<std::pair<std::string, uint64_t>> slice_masks;
+  for (const Copy& copy : copies) {
+    if (!is_counted(copy)) continue;
+    const bool may_get_slices = copy.progress.stage == SeedStage::kCopyingPages;
+    slice_masks.emplace_back(copy.member.name, may_get_slices ? UINT64_MAX : copy.progress.slice_mask);
+  }
+  return storage::HasSeedingQuorums(request.volume.members, request.origin, slice_masks);
+}
+
 absl::Status Seeder::StartSeeding(Fleet::Creation creation, const SeedPlan& plan, const Receipt& receipt) {
+  creation.branch_root_id = plan.branch_root_id;
   creation.seeding = {.cloned_id = plan.origin.members.empty() ? 0 : plan.origin.volume_id,
                       .archive_end_lsn = plan.origin.archive_end_lsn,
                       .estimated_bytes = plan.estimated_bytes,
@@ -91,7 +103,8 @@ absl::Status Seeder::RunSeeding(const control::Assignment& assignment, SeedingSt
   const control::DatabaseId id = assignment.database_id;
   // Its volume may since have been purged, or have moved to nodes that do not answer.
   if (is_resumed && !state.end_lsn.has_value() && MayHaveEnded(id, term)) {
-    state.origin.reset();
+    const storage::SeedOrigin origin = state.origin.value_or(storage::SeedOrigin());
+    state.origin = {.is_branch = origin.is_branch, .slice_map = origin.slice_map};
     state.is_queued = false;
   }
   if (state.is_queued) TUSKER_RETURN_IF_ERROR(WaitForTurn(assignment, state, is_resumed, term));
@@ -126,7 +139,10 @@ absl::Status Seeder::WaitForTurn(const control::Assignment& assignment, SeedingS
     // The source may no longer have the log from the planned start.
     const DatabaseRecord* const source = store_.FindDatabase(state.cloned_id);
     if (source == nullptr) return absl::FailedPreconditionError("the source was purged");
-    TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan, PlanClone(nodes_, DatabaseRecord(*source)));
+    TUSKER_ASSIGN_OR_RETURN(const SeedPlan plan,
+                            PlanClone(store_, nodes_, DatabaseRecord(*source),
+                                      state.origin.has_value() && state.origin->is_branch &&
+                                          source->assignment.members == assignment.members));
     state.origin = plan.origin;
   }
   return absl::OkStatus();
@@ -188,7 +204,8 @@ absl::Status Seeder::ArchiveFirstImage(storage::SeedVolumeRequest request, std::
   const control::DatabaseId id = request.volume.volume_id;
   if (IsInterrupted(id, term)) return MakeInterruptedError();
   const DatabaseRecord record = *store_.FindDatabase(id);
-  if (archive_.path.empty() || record.archive_retention_seconds == 0) return absl::OkStatus();
+  // The image of a branch is written while it serves.
+  if (!IsArchived(record) || request.origin.is_branch) return absl::OkStatus();
   request.first_image = {
       archive_.path, {id, record.create_time_us, record.archive_retention_seconds}, archive_.s3};
   std::ranges::rotate(copies, copies.begin() + static_cast<ptrdiff_t>(HashInteger(id) % copies.size()));
@@ -224,19 +241,22 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, SeedingSt
                                      state.end_lsn};
   const int64_t start_time_ns = io::GetMonotonicNs();
   std::vector<Copy> copies;
-  copies.reserve(assignment.members.size());
-  for (const storage::Member& member : assignment.members) copies.push_back({member, io::GetMonotonicNs()});
+  for (const storage::Member& node : storage::ListSeedingNodes(assignment.members, request.origin))
+    copies.push_back({node, io::GetMonotonicNs()});
+  const auto has_quorums = [&] { return HasQuorums(request, copies, [](const Copy&) { return true; }); };
   for (std::string failures;; io::SleepFor(kPollIntervalNs)) {
     if (IsInterrupted(id, term)) return MakeInterruptedError();
+    request.keeps_snapshot = request.origin.is_branch && IsArchived(*store_.FindDatabase(id));
     // That may replace log and pages that the copies have already read.
     if (const DatabaseRecord* source = store_.FindDatabase(state.cloned_id);
         source != nullptr && source->assignment.opening_max_rollback_nodes.has_value() &&
         !state.was_source_recovering) {
       return absl::FailedPreconditionError("\"db recover\" was run on the source; repeat the clone");
     }
-    if (copies.size() < storage::kWriteQuorum) {
+    if (!has_quorums()) {
       return absl::FailedPreconditionError(
-          fmt::format("fewer than {} storage nodes can build the volume{}", storage::kWriteQuorum, failures));
+          fmt::format("fewer than {} storage nodes can build the volume{}{}", storage::kWriteQuorum, failures,
+                      request.origin.is_branch ? "; --full-copy needs no copy of the source on them" : ""));
     }
     io::ForEachConcurrently(copies.size(), copies.size(),
                             [&](size_t index) { PollCopy(request, copies[index]); });
@@ -244,10 +264,10 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, SeedingSt
     // A node whose disk hangs still answers. The steps of a large seeding take longer, so the timeout grows.
     const int64_t now_ns = io::GetMonotonicNs();
     for (Copy& copy : copies) {
-      const size_t ahead_count = std::ranges::count_if(copies, [&](const Copy& other) {
+      const auto is_ahead = [&](const Copy& other) {
         return other.failure.ok() && other.progress.stage > copy.progress.stage;
-      });
-      if (ahead_count >= storage::kWriteQuorum &&
+      };
+      if (HasQuorums(request, copies, is_ahead) &&
           now_ns - copy.progress_time_ns > std::max(kMinCopyStallTimeoutNs, (now_ns - start_time_ns) / 8))
         copy.failure.Update(absl::DeadlineExceededError("it makes no progress"));
     }
@@ -257,7 +277,7 @@ absl::Status Seeder::SeedVolume(const control::Assignment& assignment, SeedingSt
         failures += fmt::format("; {}: {}", copy.member.name, GetStatusMessage(copy.failure));
       return !copy.failure.ok();
     });
-    if (copies.size() < storage::kWriteQuorum) continue;
+    if (!has_quorums()) continue;
 
     const storage::SeedProgress slowest =
         std::ranges::min(copies, {}, [](const Copy& copy) { return GetPosition(copy.progress); }).progress;

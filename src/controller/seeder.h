@@ -12,13 +12,15 @@ struct SeedPlan {
   storage::SeedOrigin origin;
   uint64_t estimated_bytes = 0;
   std::optional<RestoredMoment> moment;
-  std::optional<int> retention_seconds;  // Of the source, if it is known.
-  control::DatabaseId replaced_id = 0;   // For a restore in place: the database that served at its request.
+  std::optional<int> retention_seconds;    // Of the source, if it is known.
+  control::DatabaseId replaced_id = 0;     // For a restore in place: the database that served at its request.
+  control::DatabaseId branch_root_id = 0;  // See DatabaseRecord.
+  std::string branch_obstacle;             // Why a clone that was to be a branch is a full copy.
 };
 
 // Creates databases whose storage nodes build their volumes from the contents of another. Such a database
-// stays in kCreating until four copies and the archive's first image are complete. It is purged if its
-// seeding fails.
+// stays in kCreating until four copies of the log and of each slice are complete, and unless it is a branch,
+// the archive's first image. It is purged if its seeding fails.
 class Seeder {
  public:
   // Of the slowest copy, in its current stage.
@@ -44,6 +46,14 @@ class Seeder {
  private:
   struct Copy;
 
+  // True if those of `copies` that pass `is_counted` include four log members, and four members of each
+  // slice.
+  static bool HasQuorums(const storage::SeedVolumeRequest& request, const std::vector<Copy>& copies,
+                         absl::FunctionRef<bool(const Copy&)> is_counted);
+  bool IsArchived(const DatabaseRecord& record) const {
+    return !archive_.path.empty() && record.archive_retention_seconds != 0;
+  }
+
   // `is_resumed` is true for the seeding of an earlier leader.
   void StartFiber(const Fleet::Creation& creation, const control::Assignment& assignment, bool is_resumed);
   absl::Status RunSeeding(const control::Assignment& assignment, SeedingState state, bool is_resumed,
@@ -53,7 +63,7 @@ class Seeder {
   // Returns once none of the members is at its limit of seedings. A clone that has waited is planned again.
   absl::Status WaitForTurn(const control::Assignment& assignment, SeedingState& state, bool is_resumed,
                            int64_t term);
-  // Without an origin in `state`, the nodes start nothing, and only continue what they have.
+  // Without a source in the origin of `state`, the nodes start nothing, and only continue what they have.
   absl::Status SeedVolume(const control::Assignment& assignment, SeedingState state, int64_t term);
   bool IsInterrupted(control::DatabaseId id, int64_t term) const;
   absl::Status ArchiveFirstImage(storage::SeedVolumeRequest request, std::vector<Copy> copies,

@@ -32,11 +32,15 @@ void SliceManager::DeletePurgedSlices() {
     if (status == nullptr || !nodes_.IsUp(name)) continue;
     for (const control::DatabaseId id : status->sliced_volume_ids) {
       const auto tombstone = store_.GetTombstones().find(id);
-      if (tombstone == store_.GetTombstones().end() || tombstone->second.is_abandoned_creation) continue;
-      nodes_.GetChannels()
-          .GetChannel(node.address)
-          ->StartCall(storage::DeleteSlicesRequest::kType, Encode(storage::DeleteSlicesRequest{id}),
-                      kCallTimeoutNs, [](const absl::StatusOr<std::string_view>&) {});
+      if (tombstone == store_.GetTombstones().end()) continue;
+      const storage::DeleteSlicesRequest request{id, tombstone->second.is_abandoned_creation};
+      const auto channel = nodes_.GetChannels().GetChannel(node.address);
+      // Only a branch has slices before its first writer.
+      if (request.keeps_used_copies && (tombstone->second.branch_root_id == 0 ||
+                                        channel->GetPeerVersion() < storage::kBranchingPeerVersion))
+        continue;
+      channel->StartCall(storage::DeleteSlicesRequest::kType, Encode(request), kCallTimeoutNs,
+                         [](const absl::StatusOr<std::string_view>&) {});
     }
   }
 }

@@ -84,12 +84,18 @@ void StorageRebalancer::StartMoves() {
       store_.GetDatabases(), [](const auto& entry) { return !entry.second.next_members.empty(); });
   std::vector<DatabaseRecord> planned_records;
   const auto& databases = store_.GetDatabases();
+  // A moved copy would share no files, and its old node would free none of those that it shared.
+  std::map<control::DatabaseId, int> group_sizes;
+  for (const auto& [id, record] : databases)
+    group_sizes[record.GetSharingGroup()] += record.state != DatabaseState::kPurging ? 1 : 0;
   auto next = databases.lower_bound(HashInteger(round_));
   for (size_t visited_count = 0; visited_count < databases.size(); ++visited_count) {
     if (next == databases.end()) next = databases.begin();
     const DatabaseRecord& record = (next++)->second;
     if (zones.empty() || change_count + planned_records.size() >= kMaxChangeCount) break;
-    if (record.state != DatabaseState::kReady || !record.next_members.empty()) continue;
+    if (record.state != DatabaseState::kReady || !record.next_members.empty() ||
+        group_sizes.at(record.GetSharingGroup()) > 1)
+      continue;
     if (auto next_members = PlanMove(record, zones))
       planned_records.emplace_back(record).next_members = *std::move(next_members);
   }

@@ -17,6 +17,7 @@
 #include "io/disk_ring.h"
 #include "io/fiber.h"
 #include "io/fiber_set.h"
+#include "io/linking_disk.h"
 #include "io/remote_disk.h"
 
 namespace tusker::io {
@@ -194,7 +195,7 @@ class SystemFile final : public File {
   const BlockingPoolKind pool_;
 };
 
-class SystemDisk final : public Disk {
+class SystemDisk final : public LinkingDisk {
  public:
   explicit SystemDisk(BlockingPoolKind pool) : pool_(pool) {}
 
@@ -262,6 +263,18 @@ class SystemDisk final : public Disk {
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override {
     return ConvertResult(CallBlocking(pool_, [&] { return rename(old_path.c_str(), new_path.c_str()); }),
                          "rename", old_path);
+  }
+
+  absl::Status Link(const std::string& existing_path, const std::string& new_path) override {
+    return ConvertResult(CallBlocking(pool_, [&] { return link(existing_path.c_str(), new_path.c_str()); }),
+                         "link", existing_path);
+  }
+
+  absl::StatusOr<uint64_t> CountLinks(const std::string& path) override {
+    struct statx attributes {};
+    const auto read_attributes = [&] { return statx(AT_FDCWD, path.c_str(), 0, STATX_NLINK, &attributes); };
+    TUSKER_RETURN_IF_ERROR(ConvertResult(CallBlocking(pool_, read_attributes), "stat", path));
+    return attributes.stx_nlink;
   }
 
   absl::Status Remove(const std::string& path) override {

@@ -33,6 +33,7 @@ struct NodeCounters {
   uint64_t fetched_log_bytes = 0;
   uint64_t fetched_page_count = 0;
   uint64_t repaired_page_count = 0;
+  uint64_t linked_file_bytes = 0;
   std::atomic<uint64_t> scrubbed_page_count{0};
 };
 
@@ -120,6 +121,8 @@ struct NodeContext {
   SharingDetector disk_sharing{20 * kMillisecond};
   std::atomic<int> reading_connection_count{0};
   std::atomic<bool> is_journal_over_target{false};
+  std::atomic<int> checkpoint_waiter_count{
+      0};  // Of PageShard::PinRoot. While one waits, no checkpoint is paced.
 
   // Has the node review its memory and its journal soon.
   std::function<void()> request_maintenance;

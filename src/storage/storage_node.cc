@@ -134,10 +134,10 @@ class RunningNode final : public StorageNode {
   }
 
   NodeContext context_;
-  VolumeTable volumes_{context_};
+  SliceTable slices_{context_};
+  VolumeTable volumes_{context_, slices_};
   Maintenance maintenance_{context_, volumes_.GetVolumeCopies()};
   Migrator migrator_{context_, volumes_.GetVolumeCopies()};
-  SliceTable slices_{context_};
   RequestHandler handler_{context_, volumes_, slices_};
   ConnectionSet connections_{context_, volumes_, slices_, handler_};
   std::unique_ptr<io::Listener> listener_;

@@ -9,6 +9,7 @@
 #include "storage/key_rotation.h"
 #include "storage/seeding/archive_source.h"
 #include "storage/seeding/live_source.h"
+#include "storage/seeding/source_root.h"
 
 namespace tusker::storage {
 namespace {
@@ -308,13 +309,17 @@ std::shared_ptr<VolumeCopy> VolumeTable::CreateVolumeCopy(VolumeId volume_id, Vo
 absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& request) {
   const VolumeId volume_id = request.volume.volume_id;
   if (const auto position = seedings_.find(volume_id); position != seedings_.end())
-    return position->second->PollProgress(request.end_lsn);
-  if (const auto volume_copy = Find(volume_id);
+    return position->second->PollProgress(request);
+  const Member* const member = FindMember(request.volume.members, context_.options.name);
+  const std::optional<uint64_t> slice_mask = slices_.FindCompleteMask(volume_id);
+  const std::shared_ptr<VolumeCopy> volume_copy = Find(volume_id);
+  const bool has_seeded_copy =
       volume_copy != nullptr && volume_copy->GetTrust() != Trust::kEmpty &&
-      volume_copy->GetStored().GetRecord().checkpoint.end_lsn == request.end_lsn) {
-    return SeedProgress{SeedStage::kComplete};
-  }
-  if (request.end_lsn.has_value() || volume_copies_.contains(volume_id))
+      volume_copy->GetStored().GetRecord().checkpoint.end_lsn == request.end_lsn &&
+      volume_copy->GetStored().HasWholePages() != request.origin.slice_map.has_value();
+  if (member != nullptr ? has_seeded_copy : slice_mask.has_value() && request.end_lsn.has_value())
+    return SeedProgress{.stage = SeedStage::kComplete, .slice_mask = slice_mask.value_or(0)};
+  if (request.end_lsn.has_value() || volume_copies_.contains(volume_id) || slice_mask.has_value())
     return absl::AbortedError(kSeedingInterruptedMessage);
   if (volume_id == 0 || request.origin.members.empty() == request.origin.archive_path.empty())
     return absl::InvalidArgumentError("a seeding needs a volume id and either members or an archive");
@@ -327,14 +332,23 @@ absl::StatusOr<SeedProgress> VolumeTable::SeedVolume(const SeedVolumeRequest& re
     return absl::AbortedError(fmt::format("the node is at its limit of {} clones and restores; retry later",
                                           context_.options.max_concurrent_tasks));
   }
-  const Member& local_node = *FindMember(request.volume.members, context_.options.name);
-  const auto seeding = std::make_shared<Seeding>(context_, request,
-                                                 request.origin.members.empty()
-                                                     ? MakeArchiveSource(context_, request.origin)
-                                                     : MakeLiveSource(context_, request.origin, local_node));
+  const auto pin_source_root = [this, origin = request.origin](
+                                   uint32_t slice_index,
+                                   VolumeId owner_id) -> absl::StatusOr<PublishedPages> {
+    if (!origin.slice_map.has_value()) return PinSourceRoot(Find(origin.volume_id), origin, owner_id);
+    TUSKER_ASSIGN_OR_RETURN(const auto copy, slices_.FindCopy({origin.volume_id, slice_index}));
+    return copy->PinRoot(owner_id, origin.start_lsn, origin.history);
+  };
+  const std::vector<Member> nodes = ListSeedingNodes(request.volume.members, request.origin);
+  const auto seeding = std::make_shared<Seeding>(
+      context_, request,
+      request.origin.members.empty()
+          ? MakeArchiveSource(context_, request.origin)
+          : MakeLiveSource(context_, request.origin, *FindMember(nodes, context_.options.name)),
+      pin_source_root);
   seedings_.emplace(volume_id, seeding);
   context_.fibers.StartDeferred([this, volume_id, seeding] { RunSeeding(volume_id, *seeding); });
-  return seeding->PollProgress(std::nullopt);
+  return seeding->PollProgress(request);
 }
 
 void VolumeTable::RunSeeding(VolumeId volume_id, Seeding& seeding) {
@@ -345,11 +359,14 @@ void VolumeTable::RunSeeding(VolumeId volume_id, Seeding& seeding) {
   while (!*has_journal && !context_.journal->IsDiskFull() &&
          context_.fibers.Sleep(context_.options.retry_delay_ns / 8)) {
   }
-  absl::StatusOr<VolumeRecord> record = seeding.BuildVolume();
-  if (!record.ok()) {
-    LogWarning("volume {} was not seeded: {}", volume_id, GetStatusMessage(record.status()));
-  } else if (!context_.fibers.IsStopping()) {
-    CreateVolumeCopy(volume_id, *std::move(record));
+  absl::StatusOr<SeededRecords> records = seeding.BuildVolume(snapshots_);
+  const absl::Status status =
+      records.ok() ? slices_.AddSeededCopies(volume_id, records->slices) : records.status();
+  if (!status.ok()) {
+    LogWarning("volume {} was not seeded: {}", volume_id, GetStatusMessage(status));
+    seeding.RecordError(status);
+  } else if (records->volume.has_value() && !context_.fibers.IsStopping()) {
+    CreateVolumeCopy(volume_id, *std::move(records->volume))->StartSliceMonitor();
   }
   while (seeding.HasUnreportedError() && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
   }
@@ -366,6 +383,7 @@ bool VolumeTable::CancelSeeding(VolumeId volume_id) {
 void VolumeTable::Delete(VolumeId volume_id) {
   while (CancelSeeding(volume_id) && context_.fibers.Sleep(context_.options.retry_delay_ns)) {
   }
+  snapshots_.RemoveSnapshot(volume_id);
   if (const std::shared_ptr<VolumeCopy> volume_copy = Find(volume_id)) {
     volume_copy->GetStored().Delete();
     if (context_.fibers.IsStopping()) return;

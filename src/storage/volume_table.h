@@ -7,12 +7,13 @@
 
 #include "storage/maintenance.h"
 #include "storage/seeding/seeding.h"
+#include "storage/slices/slice_table.h"
 
 namespace tusker::storage {
 
 class VolumeTable {
  public:
-  explicit VolumeTable(NodeContext& context) : context_(context) {}
+  VolumeTable(NodeContext& context, SliceTable& slices) : context_(context), slices_(slices) {}
 
   // Opens the data directory and the journal, and restores every volume as suspect or empty. Parks.
   // All page files of the stores in `slice_roots` stay.
@@ -27,9 +28,14 @@ class VolumeTable {
   // Returns the existing copy, or a new one whose record is on its way to the journal.
   absl::StatusOr<std::shared_ptr<VolumeCopy>> FindOrCreate(VolumeId volume_id, const VolumeIdentity& identity,
                                                            bool is_empty);
-  // This node must be one of the request's members. In stage kComplete, the volume's record is on its way to
+  // This node must be one of ListSeedingNodes. In stage kComplete, the volume's record is on its way to
   // the journal. A failure of the seeding is kAborted.
   absl::StatusOr<SeedProgress> SeedVolume(const SeedVolumeRequest& request);
+  // True if the volume has a seeding, which still owns its files.
+  bool IsSeeding(VolumeId volume_id) const { return seedings_.contains(volume_id); }
+  // Returns IsSeeding.
+  bool CancelSeeding(VolumeId volume_id);
+  CreationSnapshots& GetSnapshots() { return snapshots_; }
   // Parks.
   void Delete(VolumeId volume_id);
 
@@ -42,8 +48,6 @@ class VolumeTable {
   void AddVolumeCopy(const std::shared_ptr<VolumeCopy>& volume_copy);
   std::shared_ptr<VolumeCopy> CreateVolumeCopy(VolumeId volume_id, VolumeRecord record);
   void RunSeeding(VolumeId volume_id, Seeding& seeding);
-  // Returns true if the volume has a seeding, which still owns its files.
-  bool CancelSeeding(VolumeId volume_id);
   // These two must precede StartVolumes, after which a file without an owner may be one that is being
   // written.
   void RemoveOrphanedPageFiles(const ReplayedVolumes& volumes, const RootsByStore& slice_roots);
@@ -55,9 +59,11 @@ class VolumeTable {
                     const absl::btree_set<VolumeId>& incomplete_ids, const LogFilesByVolume& log_files);
 
   NodeContext& context_;
+  SliceTable& slices_;
   mutable std::mutex mutex_;  // The log thread holds it to change `replicas_`, and other threads to read it.
   VolumeCopies volume_copies_;
   absl::btree_map<VolumeId, std::shared_ptr<Seeding>> seedings_;  // Of volumes that have no copy.
+  CreationSnapshots snapshots_{context_};
 };
 
 }  // namespace tusker::storage

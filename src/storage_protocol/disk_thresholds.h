@@ -23,6 +23,8 @@ struct DiskShare {
 
 // For unarchived log beyond the node's bound: twice what an archive on the same disk needs to resume.
 inline constexpr DiskShare kHeldLogFloor{8 * kGiB, 5};
+// For the rewriting of files that a branch shares, which frees none.
+inline constexpr DiskShare kUnsharingFloor{4 * kGiB, 10};
 // Below it the controller gives a node no further slices.
 inline constexpr DiskShare kNewSliceFloor{4 * kGiB, 10};
 inline constexpr DiskShare kSlicePagesFloor{3 * kGiB, 20};

@@ -73,7 +73,8 @@ struct FetchSlicePagesRequest {
   using Reply = FetchPagesReply;  // It describes only that slice.
   uint32_t slice_index = 0;
   FetchPagesRequest pages;
-  TUSKER_FIELDS(slice_index, pages)
+  bool reads_snapshot = false;  // The pages are those of a branch at its creation. See CreationSnapshots.
+  TUSKER_FIELDS(slice_index, pages, reads_snapshot)
 };
 
 struct SlicePage {
@@ -123,7 +124,9 @@ struct DeleteSlicesRequest {
   static constexpr uint16_t kType = 46;
   using Reply = EmptyReply;
   VolumeId volume_id = 0;
-  TUSKER_FIELDS(volume_id)
+  // It deletes only those of a branch that the node has seen no writer of. Requires kBranchingPeerVersion.
+  bool keeps_used_copies = false;
+  TUSKER_FIELDS(volume_id, keeps_used_copies)
 };
 
 }  // namespace tusker::storage

@@ -50,7 +50,7 @@ class Campaign:
     def __init__(self, cluster: Cluster, workload: WorkloadOptions, options: CampaignOptions,
                  archive: FaultyArchive | None = None) -> None:
         if archive:
-            # No copy of a clone has the log from LSN 0, so a replaced one is rebuilt from pages.
+            # No copy of a branch has the log from LSN 0, so a replaced one is rebuilt from pages.
             cluster.create_database("template")
             url = cluster.run("db", "clone", "template", DATABASE_NAME).stdout.strip()
             cluster.drop_database("template")
@@ -110,6 +110,8 @@ class Campaign:
         if result.returncode != 0:
             record.verify_error = (result.stdout + result.stderr)[-2000:]
         restorer = Restorer(self._cluster, DATABASE_NAME, record)
+        if self._options.restores_per_round > 0:
+            restorer.branch_database()
         restorer.restore_random_moments(self._options.restores_per_round)
         if self._archive:
             restorer.restore_in_new_cluster(self._archive)

@@ -81,7 +81,8 @@ class Report:
 
 def _count_events(record: Round, committed_ids: set[int], report: Report) -> None:
     counts = report.counts
-    counts["restores"] = len(record.restores)
+    counts["branches"] = sum(restore.is_branch for restore in record.restores)
+    counts["restores"] = len(record.restores) - counts["branches"]
     counts["seconds"] = round(record.end - record.start)
     for transaction in record.transactions:
         counts["transactions"] += transaction.workload != "connect"

@@ -126,11 +126,12 @@ class DatabaseState:
 
 @dataclass(slots=True)
 class Restore:
-    """What `tusker db restore` made of one moment."""
+    """What `tusker db restore` or `tusker db clone` made of one moment."""
 
     time: float
     state: DatabaseState | None = None
     error: str | None = None
+    is_branch: bool = False
 
 
 @dataclass(slots=True)

@@ -40,13 +40,21 @@ class Restorer:
             [url], lambda session: schema.read_state(session, self._record.number, []), TIMEOUT_SECONDS)
 
     def _restore_copy(self, cluster: Cluster, reference: str, restore: Restore, moment: str) -> None:
-        result = cluster.run("db", "restore", reference, "--at", moment, "--to", RESTORED_NAME,
+        self._read_copy(cluster, restore, "restore", reference, "--at", moment, "--to")
+
+    def _read_copy(self, cluster: Cluster, restore: Restore, *arguments: str) -> None:
+        result = cluster.run("db", *arguments, RESTORED_NAME,
                              "--min-units=8", "--max-units=8", "--archive-retention=0", check=False)
         if result.returncode != 0:
-            restore.error = f"{moment}: {result.stderr[-2000:]}"
+            restore.error = f"{' '.join(arguments)}: {result.stderr[-2000:]}"
             return
         self._read_state(restore, result.stdout.strip())
         cluster.drop_database(RESTORED_NAME)
+
+    def branch_database(self) -> None:
+        restore, _ = self._add_restore(time.monotonic())
+        restore.is_branch = True
+        self._read_copy(self._cluster, restore, "clone", self._name)
 
     def restore_random_moments(self, restore_count: int) -> None:
         for _ in range(restore_count):

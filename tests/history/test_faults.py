@@ -38,6 +38,7 @@ def test_faults_under_load(schedule, restores_per_round, tmp_path):
         restores_per_round=restores_per_round))
     assert not report.violation_counts, report.examples
     assert report.counts["restores"] == restores_per_round
+    assert report.counts["branches"] == min(restores_per_round, 1)
     assert set(report.fault_counts) == set(SCHEDULES[schedule])
     assert report.counts["acknowledged writers"] > 0
 

@@ -8,5 +8,6 @@ int main(int argument_count, char** arguments) {
   scenarios.push_back({"random_on_slices", "", RunRandomFaultsOnSlices});
   scenarios.push_back({"random_with_key_rotation", "", RunRandomFaultsWithKeyRotation});
   scenarios.push_back({"random_in_upgrade", "", RunRandomFaultsInUpgrade});
+  scenarios.push_back({"random_branches", "", RunRandomBranch});
   return RunCampaignFromFlags(argument_count, arguments, RunRandomFaults, scenarios);
 }

@@ -23,6 +23,11 @@ std::vector<Scenario> ListExhaustionScenarios();
 std::vector<Scenario> ListConnectionScenarios();
 std::vector<Scenario> ListSliceScenarios();
 std::vector<Scenario> ListBulkReadScenarios();
+std::vector<Scenario> ListBranchScenarios();
+
+// Cuts the power of one node after `step_count` disk steps of a branch's seeding.
+void LosePowerDuringBranch(uint64_t seed, bool is_sliced, int64_t step_count, bool expects_completion);
+void RunRandomBranch(uint64_t seed);
 
 inline std::vector<Scenario> ListScenarios() {
   std::vector<Scenario> scenarios = ListQuorumScenarios();
@@ -33,6 +38,7 @@ inline std::vector<Scenario> ListScenarios() {
   for (Scenario& scenario : ListConnectionScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListSliceScenarios()) scenarios.push_back(std::move(scenario));
   for (Scenario& scenario : ListBulkReadScenarios()) scenarios.push_back(std::move(scenario));
+  for (Scenario& scenario : ListBranchScenarios()) scenarios.push_back(std::move(scenario));
   return scenarios;
 }
 

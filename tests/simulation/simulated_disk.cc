@@ -293,6 +293,23 @@ absl::Status SimulatedDisk::Rename(const std::string& old_path, const std::strin
   return absl::OkStatus();
 }
 
+absl::Status SimulatedDisk::Link(const std::string& existing_path, const std::string& new_path) {
+  if (link_delay_ns_ > 0) io::SleepFor(link_delay_ns_);
+  WaitForChange();
+  const auto existing = names_.find(existing_path);
+  if (existing == names_.end()) return absl::NotFoundError(existing_path);
+  if (IsFull()) return RefuseWrite();
+  if (!names_.emplace(new_path, existing->second).second) return absl::AlreadyExistsError(new_path);
+  ++existing->second->link_count;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> SimulatedDisk::CountLinks(const std::string& path) {
+  const auto position = names_.find(path);
+  if (position == names_.end()) return absl::NotFoundError(path);
+  return position->second->link_count;
+}
+
 absl::Status SimulatedDisk::Remove(const std::string& path) {
   if (removal_delay_ns_ > 0) io::SleepFor(removal_delay_ns_);
   WaitForChange();
@@ -325,7 +342,7 @@ void SimulatedDisk::ForgetOpenFiles() {
   for (const auto& [path, inode] : names_) inode->writers.clear();
 }
 
-void SimulatedDisk::CountLinks() {
+void SimulatedDisk::RecountLinks() {
   for (const auto& [path, inode] : names_) inode->link_count = 0;
   for (const auto& [path, inode] : names_) ++inode->link_count;
 }
@@ -367,7 +384,7 @@ void SimulatedDisk::LosePower() {
     if (generator_.DrawOneIn(2)) durable_names_[path] = inode;
   }
   names_ = durable_names_;
-  CountLinks();
+  RecountLinks();
   for (const auto& [path, inode] : names_) {
     if (generator_.DrawOneIn(2)) SetSize(inode->durable, inode->written.size_bytes);
     std::vector<Block>& blocks = inode->durable.blocks;
@@ -397,14 +414,16 @@ void SimulatedDisk::Restore(const Snapshot& snapshot) {
   for (const auto& [path, content] : snapshot)
     names_[path] = std::make_shared<Inode>(Inode{content, content});
   durable_names_ = names_;
-  CountLinks();
+  RecountLinks();
 }
 
 int64_t SimulatedDisk::MeasureUsedBytes(std::string_view path_part) const {
   int64_t block_count = 0;
+  std::set<const Inode*> linked_inodes;
   for (const auto& [path, inode] : names_) {
     const std::vector<Block>& blocks = inode->written.blocks;
-    if (path.find(path_part) != std::string::npos)
+    if (path.find(path_part) != std::string::npos &&
+        (inode->link_count == 1 || linked_inodes.insert(inode.get()).second))
       block_count += std::ssize(blocks) - std::ranges::count(blocks, nullptr);
   }
   return block_count * static_cast<int64_t>(kBlockBytes);

@@ -11,14 +11,14 @@
 #include <vector>
 
 #include "common/units.h"
-#include "io/disk.h"
+#include "io/linking_disk.h"
 #include "tests/simulation/generator.h"
 
 namespace tusker::simulation {
 
 enum class MisreadKind : uint8_t { kFlippedBits, kZeros };
 
-class SimulatedDisk final : public io::Disk {
+class SimulatedDisk final : public io::LinkingDisk {
  public:
   static constexpr size_t kBlockBytes = 4096;
   // Blocks are immutable and shared. Null is a hole.
@@ -39,6 +39,8 @@ class SimulatedDisk final : public io::Disk {
   absl::Status CreateDirectories(const std::string& path) override;
   absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override;
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override;
+  absl::Status Link(const std::string& existing_path, const std::string& new_path) override;
+  absl::StatusOr<uint64_t> CountLinks(const std::string& path) override;
   absl::Status Remove(const std::string& path) override;
   absl::Status SyncDirectory(const std::string& path) override;
   absl::StatusOr<io::DiskSpace> GetSpace(const std::string& path) override;
@@ -65,7 +67,7 @@ class SimulatedDisk final : public io::Disk {
   // True once a bit has been flipped, or a sync has failed.
   bool MayHaveDamage() const { return has_flipped_bit_ || failed_sync_count_ > 0; }
 
-  // Of the files whose paths contain `path_part`, without their holes.
+  // Of the files whose paths contain `path_part`, without their holes. Hard links count once.
   int64_t MeasureUsedBytes(std::string_view path_part = "") const;
   // Inverts a bit in a random file whose path contains `path_part`. Returns false if there is no such file.
   bool FlipRandomBit(std::string_view path_part);
@@ -88,8 +90,9 @@ class SimulatedDisk final : public io::Disk {
   void SetMaxLatency(int64_t max_latency_ns) { max_latency_ns_ = max_latency_ns; }
   // Without it, the files that are opened from now on go through the page cache.
   void SetDirectIo(bool has_direct_io) { has_direct_io_ = has_direct_io; }
-  // Each listing or removal takes this much longer, so that later calls overtake it.
+  // Each listing, link or removal takes this much longer, so that later calls overtake it.
   void SetListingDelay(int64_t delay_ns) { listing_delay_ns_ = delay_ns; }
+  void SetLinkDelay(int64_t delay_ns) { link_delay_ns_ = delay_ns; }
   void SetRemovalDelay(int64_t delay_ns) { removal_delay_ns_ = delay_ns; }
 
   // Rises when a change starts and again when it ends: the crash points of a scenario.
@@ -115,7 +118,7 @@ class SimulatedDisk final : public io::Disk {
   void WaitForChange();
   // Returns false if there is no such name.
   bool RemoveName(const std::string& path);
-  void CountLinks();
+  void RecountLinks();
   bool IsFull() const {
     return is_full_ || (capacity_bytes_.has_value() && MeasureUsedBytes() >= *capacity_bytes_);
   }
@@ -127,6 +130,7 @@ class SimulatedDisk final : public io::Disk {
   Names durable_names_;
   int64_t max_latency_ns_ = 500 * kMicrosecond;
   int64_t listing_delay_ns_ = 0;
+  int64_t link_delay_ns_ = 0;
   int64_t removal_delay_ns_ = 0;
   std::function<void(const std::string&)> removal_check_;
   bool has_direct_io_ = true;

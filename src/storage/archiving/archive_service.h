@@ -10,7 +10,8 @@ namespace tusker::storage {
 // Runs an archiver for each volume that the controller has assigned to this node. Log thread only.
 class ArchiveService {
  public:
-  ArchiveService(NodeContext& context, VolumeTable& volumes) : resources_{context}, volumes_(volumes) {}
+  ArchiveService(NodeContext& context, VolumeTable& volumes)
+      : resources_{context, volumes.GetSnapshots()}, volumes_(volumes) {}
 
   // Never parks.
   ArchiveReport AssignTasks(const AssignArchiveTasksRequest& request);

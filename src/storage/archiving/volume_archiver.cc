@@ -1,9 +1,11 @@
 #include "storage/archiving/volume_archiver.h"
 
+#include "common/fault_injection.h"
 #include "common/log.h"
 #include "io/fiber.h"
 #include "storage/archiving/archive_scrub.h"
 #include "storage/copy/peer_service.h"
+#include "storage/slices/slice_forwarding.h"
 
 namespace tusker::storage {
 namespace {
@@ -229,6 +231,10 @@ absl::Status VolumeArchiver::ArchiveLog(const std::shared_ptr<VolumeCopy>& volum
     needs_listing_ = needs_listing_ || !listing_status.ok();
   }
   if (!end_.has_value()) return listing_status;
+  // The archive of a branch starts at its creation.
+  if (const auto snapshot_lsn = resources_.snapshots.FindSnapshotLsn(task_.volume_id);
+      snapshot_lsn.has_value() && end_->lsn == 0)
+    end_ = archive::GetPosition(stored.GetLog().GetHistory(), *snapshot_lsn);
   // The previous archiver was ahead of this copy.
   if (GetCommittedEnd(stored) < *end_) return listing_status;
   bool can_continue = archive::GetPosition(stored.GetLog().GetHistory(), end_->lsn) == end_;
@@ -373,15 +379,37 @@ void VolumeArchiver::StartImage(const std::shared_ptr<VolumeCopy>& volume_copy) 
   image_->has_all_pages = end_->lsn == 0;  // A volume starts without pages.
   if (image_->has_all_pages) return;
   image_->is_first = end_->generation == 0 && !last_image_.has_value();
+  image_->reads_snapshot =
+      image_->is_first && resources_.snapshots.FindSnapshotLsn(task_.volume_id) == end_->lsn;
   TaskQueue& tasks = image_->is_first ? resources_.first_image_tasks : resources_.image_tasks;
   tasks.Start([this, self = shared_from_this(), volume_copy, image = image_] {
     const absl::Status status = WritePages(*volume_copy, *image);
     if (!status.ok()) context_.background_workers.Run([&] { RemovePages(*image); });
     if (image != image_) return;
+    if (status.ok())
+      context_.fibers.Start([&snapshots = resources_.snapshots, volume_id = task_.volume_id] {
+        snapshots.RemoveSnapshot(volume_id);
+      });
     image_status_ = status;
     image->has_all_pages = status.ok();
     if (!status.ok()) image_ = nullptr;
   });
+}
+
+absl::StatusOr<FetchPagesReply> VolumeArchiver::ReadPages(VolumeCopy& volume_copy, PendingImage& image,
+                                                          FetchPagesRequest request) {
+  if (image.reads_snapshot && !IsMutationEnabled("read_first_image_beside_writer")) {
+    request.credentials = MakeReaderCredentials(task_.volume_id, {});
+    auto reply = volume_copy.GetStored().HasWholePages()
+                     ? resources_.snapshots.FetchPages(task_.volume_id, 0, request)
+                     : ForwardFetchPages(volume_copy, request, /*reads_snapshot=*/true);
+    if (reply.ok()) return reply;
+    CountRarePath("creation_snapshot_lost");
+    LogWarning("volume {}: the times before the end of its first image will not be restorable: {}",
+               task_.volume_id, GetStatusMessage(reply.status()));
+    image.reads_snapshot = image.is_first = false;
+  }
+  return CollectVolumePages(volume_copy, request);
 }
 
 absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& image) {
@@ -407,7 +435,7 @@ absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& i
       if (&image != image_.get()) return absl::CancelledError("the image was abandoned");
       volume_copy.RecordActivity();
       request.first_page_id = page_id;
-      TUSKER_ASSIGN_OR_RETURN(const FetchPagesReply reply, CollectVolumePages(volume_copy, request));
+      TUSKER_ASSIGN_OR_RETURN(const FetchPagesReply reply, ReadPages(volume_copy, image, request));
       TUSKER_RETURN_IF_ERROR(CallWorker([&]() -> absl::Status {
         for (size_t offset = 0; offset < reply.images.size(); offset += page::kPageBytes)
           image.object.min_end_lsn =
@@ -415,7 +443,8 @@ absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& i
         leaf.page_ids.insert(leaf.page_ids.end(), reply.page_ids.begin(), reply.page_ids.end());
         leaf.images += reply.images;
         leaf.next_page_id = page_id = reply.next_page_id;
-        (image.is_first ? context_.repair_rate : context_.scrub_rate).Pace(std::ssize(reply.images));
+        (image.is_first && !image.reads_snapshot ? context_.repair_rate : context_.scrub_rate)
+            .Pace(std::ssize(reply.images));
         return absl::OkStatus();
       }));
     }
@@ -425,6 +454,7 @@ absl::Status VolumeArchiver::WritePages(VolumeCopy& volume_copy, PendingImage& i
     manifest.page_count += leaf.page_ids.size();
     image.written_page_count += leaf.page_ids.size();
   }
+  if (image.reads_snapshot) return absl::OkStatus();
   const int64_t end_time_us = context_.environment.GetClock().GetWallTimeUs();
   image.object.min_end_lsn = std::max(image.object.min_end_lsn, stored.GetKnownCommitPoint());
   // Without a writer, the pages are still those of the creation.

@@ -5,6 +5,7 @@
 #include "archive/volume_index.h"
 #include "storage/archiving/committed_log_reader.h"
 #include "storage/copy/volume_copy.h"
+#include "storage/seeding/creation_snapshots.h"
 #include "storage_protocol/archiving.h"
 
 namespace tusker::storage {
@@ -15,6 +16,7 @@ inline constexpr int64_t kTaskSilenceNs = 3 * kSecond;
 // What the archivers of a node share.
 struct ArchiveResources {
   NodeContext& context;
+  CreationSnapshots& snapshots;
   TaskQueue log_tasks{context.fibers, 16};
   TaskQueue image_tasks{context.fibers, 2};
   TaskQueue first_image_tasks{context.fibers, context.options.max_concurrent_tasks};
@@ -62,8 +64,10 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
     archive::Manifest manifest;
     bool has_all_pages = false;
     uint64_t written_page_count = 0;
-    // No writer has opened the volume yet. The image is part of its seeding, and has the rate of that.
+    // It starts before the first writer. Unless it reads a snapshot, it is part of the seeding, and has the
+    // rate of that.
     bool is_first = false;
+    bool reads_snapshot = false;  // All pages so far are from the creation snapshot of a branch.
   };
 
   template <typename Body>
@@ -94,6 +98,8 @@ class VolumeArchiver : public std::enable_shared_from_this<VolumeArchiver> {
   absl::Status WriteEndMarker();
   bool IsImageDue(const StoredVolume& stored) const;
   void StartImage(const std::shared_ptr<VolumeCopy>& volume_copy);
+  absl::StatusOr<FetchPagesReply> ReadPages(VolumeCopy& volume_copy, PendingImage& image,
+                                            FetchPagesRequest request);
   absl::Status WritePages(VolumeCopy& volume_copy, PendingImage& image);
   // Waits out an outage of the archive, which would otherwise restart a large image.
   absl::Status WritePagesObject(const PendingImage& image, const std::string& name,

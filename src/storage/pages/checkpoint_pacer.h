@@ -23,7 +23,7 @@ class CheckpointPacer {
 
   // `progress` is the fraction of the caller's work that is done. Parks.
   void Pace(int64_t written_bytes, double progress) const {
-    if (spare_bytes_ <= 0 || context_.is_journal_over_target) return;
+    if (spare_bytes_ <= 0 || context_.is_journal_over_target || context_.checkpoint_waiter_count > 0) return;
     const double lead = progress - static_cast<double>(redo_bytes_ - start_bytes_) / spare_bytes_;
     const double slack = std::clamp((1 + lead / kMaxLead) / 2, 0.0, 1.0);
     if (slack > 0) rate_.Pace(static_cast<int64_t>(static_cast<double>(written_bytes) * slack * slack));

@@ -76,6 +76,7 @@ class MergePlanner {
       const std::pair rank(constraints_.is_space_low ? EstimateFreedBytes(index, partition) : 0,
                            ComputeFoldUrgency(index, partition));
       if (rank.second < 1 || rank < best_rank || !CanFold(index)) continue;
+      if (constraints_.is_space_low && IsPartitionShared(index)) continue;
       best_rank = rank;
       best_index = index;
     }
@@ -93,12 +94,13 @@ class MergePlanner {
       return std::nullopt;
     for (const auto& [index, partition] : layout_.partitions) {
       if (index >= *constraints_.dense_partition_index && CanFold(index) &&
-          IsWorthDenseFold(index, partition))
+          IsWorthDenseFold(index, partition) && !IsPartitionShared(index))
         return MakeFoldPlan(index, Compression::kDense, 1);
     }
     for (size_t index = 0; index < layout_.runs.size(); ++index) {
       const uint64_t file_bytes = layout_.runs[index]->GetRecord().directory_offset;
-      if (IsAvailable(index) && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor)
+      if (IsAvailable(index) && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor &&
+          !layout_.runs[index]->IsShared())
         return MakeRunPlan(index, index + 1);
     }
     return std::nullopt;
@@ -107,16 +109,36 @@ class MergePlanner {
   uint64_t EstimateGarbageBytes() const {
     uint64_t byte_count = 0;
     for (size_t index = 0; index < layout_.runs.size(); ++index) {
-      if (NeedsRewrite(index)) byte_count += garbage_bytes_[index];
+      if (NeedsRewrite(index) && !layout_.runs[index]->IsShared()) byte_count += garbage_bytes_[index];
     }
-    for (const auto& [index, partition] : layout_.partitions)
-      byte_count += EstimateFreedBytes(index, partition);
+    for (const auto& [index, partition] : layout_.partitions) {
+      const uint64_t freed_bytes = EstimateFreedBytes(index, partition);
+      if (freed_bytes > 0 && !IsPartitionShared(index)) byte_count += freed_bytes;
+    }
     return byte_count;
   }
 
  private:
   MergePlan MakeFoldPlan(uint32_t index, Compression compression, double urgency) const {
     return {true, layout_.ListFiles(volume_, index), {index}, layout_.last_sequence, compression, urgency};
+  }
+
+  // Judges by the oldest file, which has most of the pages.
+  bool IsPartitionShared(uint32_t index) const {
+    const std::vector<RunFilePointer>& bases = layout_.partitions.at(index).bases;
+    if (!bases.empty()) return bases.front()->IsShared();
+    const std::vector<RunFilePointer> runs = layout_.ListFiles(volume_, index);
+    return !runs.empty() && runs.back()->IsShared();
+  }
+
+  // Each owner of a shared file writes its own replacement, as in a key rotation. Those wait for room.
+  bool IsRewriteDue(const RunFile& file) const {
+    if (!file.needs_rewrite) return false;
+    if (!has_room_for_copies_.has_value()) {
+      const StoreResources& store = volume_.resources.store;
+      has_room_for_copies_ = DiskBudget(store.disk, store.directory).CheckRoom(kUnsharingFloor).ok();
+    }
+    return *has_room_for_copies_ || !file.IsShared();
   }
 
   bool IsWorthDenseFold(uint32_t index, const Partition& partition) const {
@@ -158,9 +180,10 @@ class MergePlanner {
   bool NeedsRewrite(size_t index) const {
     const RunFile& run = *layout_.runs[index];
     const uint64_t file_bytes = run.GetRecord().directory_offset;
-    if (constraints_.is_space_low && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor)
+    if (constraints_.is_space_low && garbage_bytes_[index] > file_bytes / kDensePassGarbageDivisor &&
+        !run.IsShared())
       return true;
-    return run.needs_rewrite || live_bytes_[index] == 0 ||
+    return IsRewriteDue(run) || live_bytes_[index] == 0 ||
            file_bytes > kMinLiveDivisor * live_bytes_[index] + options_.runs.write_bytes;
   }
 
@@ -217,8 +240,8 @@ class MergePlanner {
   // A fold is due from 1 on: for the amount of redo or of base files, for the cost of misses, or because it
   // would free half of the partition.
   double ComputeFoldUrgency(uint32_t index, const Partition& partition) const {
-    const bool needs_rewrite = std::ranges::any_of(
-        partition.bases, [](const RunFilePointer& base) { return base->needs_rewrite.load(); });
+    const bool needs_rewrite =
+        std::ranges::any_of(partition.bases, [&](const RunFilePointer& base) { return IsRewriteDue(*base); });
     double urgency = needs_rewrite ? 1 : 0;
     if (partition.bases.size() > 1)
       urgency = std::max(urgency, static_cast<double>(extra_base_count_) /
@@ -284,6 +307,7 @@ class MergePlanner {
   size_t extra_base_count_ = 0;
   uint64_t avoidable_fold_bytes_ = 0;  // Of the partitions that are close to max_entries_per_page.
   bool has_many_runs_ = false;
+  mutable std::optional<bool> has_room_for_copies_;  // Read on first use.
   absl::flat_hash_map<uint32_t, PartitionUsage> unfolded_usage_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "common/fault_injection.h"
 #include "common/status.h"
+#include "io/linking_disk.h"
 #include "storage/format/data_directory.h"
 
 namespace tusker::storage {
@@ -191,6 +192,11 @@ absl::StatusOr<std::string_view> RunFile::ReadPieces(const RunEntry& entry, Read
 bool RunFile::HasIndexError() {
   const std::lock_guard lock(mutex_);
   return !index_error_offsets_.empty();
+}
+
+bool RunFile::IsShared() const {
+  return io::HasSeveralLinks(volume_.resources.store.disk, volume_.GetFilePath(record_)) &&
+         !IsMutationEnabled("rewrite_shared_files");
 }
 
 absl::Status RunFile::VerifyIndex() {

@@ -113,6 +113,8 @@ class RunFile {
   absl::Status VerifyIndex();
   // True if the last read of a directory or of an index block has failed.
   bool HasIndexError();
+  // True if another volume has a hard link to it, so that replacing it would free no space.
+  bool IsShared() const;
 
   // Does nothing if the index is unreadable, or if the node's filters would exceed a quarter of its page
   // cache. Only the compactor's review calls it.

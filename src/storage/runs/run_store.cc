@@ -265,7 +265,7 @@ absl::Status RunStore::VerifyMap() {
 }
 
 void RunStore::StopMerging() {
-  if (const std::shared_ptr<State> state = FindState()) state->compactor->StopMerging();
+  if (const std::shared_ptr<State> state = LoadState().value_or(nullptr)) state->compactor->StopMerging();
 }
 
 std::vector<RunFileRecord> RunStore::CloseFiles() {

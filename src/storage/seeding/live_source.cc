@@ -36,6 +36,7 @@ class LiveSource final : public SeedSource {
       TUSKER_ASSIGN_OR_RETURN(frame, TakeCommittedLog(start_lsn, reply));
       return absl::OkStatus();
     }));
+    if (!frame.empty()) missing_log_count_ = 0;
     if (frame.empty()) ++log_turn_;  // That member may be cut off from the writer.
     return frame;
   }
@@ -76,7 +77,9 @@ class LiveSource final : public SeedSource {
         turn = std::max(turn, index);
         return absl::OkStatus();
       }
-      if (context_.fibers.GetNowNs() >= deadline_ns ||
+      // A node whose linked root is that old must not delay a branch. Its copy is rebuilt.
+      if (origin_.is_branch && absl::IsOutOfRange(status)) ++missing_log_count_;
+      if (context_.fibers.GetNowNs() >= deadline_ns || missing_log_count_ >= origin_.members.size() ||
           !context_.fibers.Sleep(context_.options.retry_delay_ns)) {
         return absl::UnavailableError(
             fmt::format("no copy of the source can be read; {}: {}", member.name, GetStatusMessage(status)));
@@ -89,6 +92,7 @@ class LiveSource final : public SeedSource {
   uint64_t next_page_id_ = 0;  // The first that no fiber has taken.
   size_t page_turn_ = 0;
   size_t log_turn_ = 0;
+  size_t missing_log_count_ = 0;  // Of the replies that no longer had the next log.
 };
 
 }  // namespace

@@ -257,9 +257,13 @@ absl::StatusOr<ArchiveReport> RequestHandler::Serve(const AssignArchiveTasksRequ
   return archive_service_.AssignTasks(request);
 }
 
-absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& request) {
+absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& request, const SeedOrigin& origin) {
   if (absl::Status status = ValidateMembers(request.members); !status.ok()) return status;
-  if (FindMember(request.members, context_.options.name) == nullptr) {
+  if (origin.slice_map.has_value()) {
+    TUSKER_RETURN_IF_ERROR(ValidateSliceMap(*origin.slice_map));
+    if (!origin.is_branch) return absl::InvalidArgumentError("slice_map requires is_branch");
+  }
+  if (FindMember(ListSeedingNodes(request.members, origin), context_.options.name) == nullptr) {
     return absl::InvalidArgumentError(
         fmt::format("node {} is not a member of volume {}", context_.options.name, request.volume_id));
   }
@@ -268,7 +272,7 @@ absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& reques
 
 absl::StatusOr<SeedProgress> RequestHandler::Serve(const SeedVolumeRequest& request,
                                                    rpc::Channel& /*channel*/) {
-  TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request.volume));
+  TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request.volume, request.origin));
   TUSKER_ASSIGN_OR_RETURN(SeedProgress progress, volumes_.SeedVolume(request));
   if (progress.stage != SeedStage::kComplete) return progress;
   TUSKER_RETURN_IF_ERROR(GetDurableState(volumes_.Find(request.volume.volume_id)).status());
@@ -412,6 +416,8 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
                      {"fetched_log_bytes_total", counters.fetched_log_bytes},
                      {"fetched_pages_total", counters.fetched_page_count},
                      {"repaired_pages_total", counters.repaired_page_count},
+                     {"linked_file_bytes_total", counters.linked_file_bytes},
+                     {"creation_snapshots", volumes_.GetSnapshots().GetSnapshotCount()},
                      {"scrubbed_pages_total", counters.scrubbed_page_count},
                      {kDataKeyCounterName, context_.options.data_keys.GetCurrentId()},
                      {"files_with_old_key", context_.old_key_paths.size()},

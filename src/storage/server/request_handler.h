@@ -60,7 +60,8 @@ class RequestHandler {
   bool IsLogThread() const { return io::EventLoop::GetCurrent() == &context_.environment.loop; }
   bool HandleAppend(rpc::Channel& channel, std::string_view payload);
 
-  absl::Status ValidateNewVolume(const CreateVolumeRequest& request);  // Parks.
+  absl::Status ValidateNewVolume(const CreateVolumeRequest& request,
+                                 const SeedOrigin& origin = {});  // Parks.
   absl::StatusOr<std::shared_ptr<VolumeCopy>> FindVolumeCopy(VolumeId volume_id) const;
   absl::StatusOr<std::shared_ptr<VolumeCopy>> FindVolumeCopyToFence(const FenceRequest& request);
   // Waits until what it reports is durable. `volume_copy` may be null.

@@ -12,6 +12,11 @@ namespace tusker::storage {
 absl::StatusOr<SliceNodeReport> RequestHandler::Serve(const PollSlicesRequest& request,
                                                       rpc::Channel& /*channel*/) {
   TUSKER_RETURN_IF_ERROR(key_guard_.CheckKey(request.committed.configuration.GetAllMembers()));
+  if (volumes_.IsSeeding(request.volume_id)) {
+    // The branch's writer has started without this node.
+    if (request.committed.GetLastEpoch() != Epoch()) volumes_.CancelSeeding(request.volume_id);
+    return absl::UnavailableError("the volume's slices are being seeded");
+  }
   return slices_.HandlePoll(request);
 }
 
@@ -23,8 +28,10 @@ absl::StatusOr<FetchSliceLogReply> RequestHandler::Serve(const FetchSliceLogRequ
 
 absl::StatusOr<FetchPagesReply> RequestHandler::Serve(const FetchSlicePagesRequest& request,
                                                       rpc::Channel& /*channel*/) {
-  TUSKER_ASSIGN_OR_RETURN(const auto copy,
-                          slices_.FindCopy({request.pages.credentials.volume_id, request.slice_index}));
+  const VolumeId volume_id = request.pages.credentials.volume_id;
+  if (request.reads_snapshot)
+    return volumes_.GetSnapshots().FetchPages(volume_id, request.slice_index, request.pages);
+  TUSKER_ASSIGN_OR_RETURN(const auto copy, slices_.FindCopy({volume_id, request.slice_index}));
   return copy->ServeFetchPages(request.pages);
 }
 
@@ -61,7 +68,7 @@ absl::StatusOr<SliceCheckpoints> RequestHandler::Serve(const PrepareSliceRecover
 
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const DeleteSlicesRequest& request,
                                                  rpc::Channel& /*channel*/) {
-  slices_.DeleteSlices(request.volume_id);
+  if (slices_.DeleteSlices(request)) volumes_.GetSnapshots().RemoveSnapshot(request.volume_id);
   return EmptyReply{};
 }
 

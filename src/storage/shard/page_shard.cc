@@ -6,8 +6,17 @@
 #include "common/fault_injection.h"
 #include "common/status.h"
 #include "storage/pages/page_verification.h"
+#include "storage/shard/root_links.h"
 
 namespace tusker::storage {
+namespace {
+
+// Of peer_timeout_ns.
+constexpr int64_t kCheckpointTimeoutFactor = 4;
+// Of retry_delay_ns.
+constexpr int64_t kCheckpointPollDivisor = 4;
+
+}  // namespace
 
 PageShard::PageShard(NodeContext& context, ShardOptions options, PublishedPages published)
     : context_(context),
@@ -48,6 +57,7 @@ absl::Status PageShard::StoreFrozenRedo(const CheckpointPacer& pacer) {
 }
 
 absl::StatusOr<StoreRoot> PageShard::FlushPages() {
+  can_free_superseded_files_ = false;
   if (!pages_->HasPages()) return StoreRoot();
   return context_.background_workers.Call([&] { return pages_->GetStore().Flush(); });
 }
@@ -58,8 +68,38 @@ absl::Status PageShard::Publish(Lsn checkpoint_lsn, RootWriter write_root) {
   TUSKER_RETURN_IF_ERROR(write_root({checkpoint_lsn, root, copy_progress_}));
   checkpoint_lsn_ = checkpoint_lsn;
   root_ = std::move(root);
-  pages_->GetStore().FreeSupersededSpace();
+  can_free_superseded_files_ = true;
+  FreeSupersededFiles();
   return absl::OkStatus();
+}
+
+void PageShard::FreeSupersededFiles() {
+  if (linker_count_ > 0 && !IsMutationEnabled("free_files_while_linking")) return;
+  if (std::exchange(can_free_superseded_files_, false)) pages_->GetStore().FreeSupersededSpace();
+}
+
+absl::StatusOr<PublishedPages> PageShard::PinRoot(
+    VolumeId owner_id, Lsn min_lsn, absl::FunctionRef<absl::StatusOr<bool>()> request_checkpoint) {
+  const StorageNodeOptions& options = context_.options;
+  const int64_t deadline_ns = context_.fibers.GetNowNs() + kCheckpointTimeoutFactor * options.peer_timeout_ns;
+  while (true) {
+    TUSKER_RETURN_IF_ERROR(pages_->CheckRunning());
+    TUSKER_ASSIGN_OR_RETURN(const bool is_checkpointing, request_checkpoint());
+    if (checkpoint_lsn_ >= min_lsn || !is_checkpointing || context_.fibers.GetNowNs() >= deadline_ns) break;
+    ++context_.checkpoint_waiter_count;
+    context_.fibers.Sleep(options.retry_delay_ns / kCheckpointPollDivisor);
+    --context_.checkpoint_waiter_count;
+  }
+  if (root_.HasPageFile())
+    return absl::FailedPreconditionError("the pages are still being converted to run files");
+  PublishedPages pinned{checkpoint_lsn_, root_};
+  ++linker_count_;
+  absl::StatusOr<StoreRoot> root = context_.background_workers.Call(
+      [&] { return LinkRootFiles(context_.store_resources, pinned.root, owner_id); });
+  --linker_count_;
+  if (pages_->CheckRunning().ok()) FreeSupersededFiles();
+  TUSKER_ASSIGN_OR_RETURN(pinned.root, std::move(root));
+  return pinned;
 }
 
 absl::Status PageShard::StoreImages(std::span<const PageImage> images, Lsn min_lsn) {

@@ -47,6 +47,15 @@ class PageShard {
   bool MayHaveReplacedPages() const { return may_have_replaced_pages_; }
   void MarkPagesReplaced() { may_have_replaced_pages_ = true; }
 
+  // Returns the last durable root, with its files linked under the names of `owner_id`. They then stay,
+  // whatever becomes of this shard, until a shard of that owner deletes them or a start finds them without a
+  // record.
+  //
+  // It first waits a bounded time for a checkpoint at `min_lsn`, so the result's may be lower. It repeats
+  // `request_checkpoint`, which must not park, and returns whether one is in progress or a refusal. Parks.
+  absl::StatusOr<PublishedPages> PinRoot(VolumeId owner_id, Lsn min_lsn,
+                                         absl::FunctionRef<absl::StatusOr<bool>()> request_checkpoint);
+
   // These two park.
   uint64_t GetAvailableBytes() const { return context_.disk_budget.GetAvailableBytes(options_.disk_floor); }
   // True if the disk has room for the folds of only a few partitions.
@@ -76,6 +85,8 @@ class PageShard {
  private:
   uint64_t GetLowSpaceBytes() const;
   absl::Status VerifyMap();
+  // Does nothing while PinRoot links files, or the flushed root may not be durable.
+  void FreeSupersededFiles();
 
   NodeContext& context_;
   const ShardOptions options_;
@@ -85,6 +96,8 @@ class PageShard {
   PageCopyProgress copy_progress_;
   Semaphore store_mutex_{1};
   bool may_have_replaced_pages_ = true;
+  int linker_count_ = 0;                    // Of the calls of PinRoot that are linking files.
+  bool can_free_superseded_files_ = false;  // The last flush has been published, and they are not freed yet.
 };
 
 }  // namespace tusker::storage

@@ -10,6 +10,7 @@
 #include "storage/log/frame_log.h"
 #include "storage/shard/changed_page_copy.h"
 #include "storage/slices/slice_fetch.h"
+#include "storage_protocol/forced_openings.h"
 
 namespace tusker::storage {
 namespace {
@@ -120,7 +121,7 @@ bool SliceCopy::IsCheckpointDue() const {
   if (applied_lsn == record_.checkpoint_lsn) return false;
   const bool has_leaving_copy =
       IsAssigned() && !volume_->GetMap().slices[id_.slice_index].leaving_names.empty();
-  return HasLargeShareOf(options.checkpoint_bytes) ||
+  return is_checkpoint_requested_ || HasLargeShareOf(options.checkpoint_bytes) ||
          applied_lsn >= record_.checkpoint_lsn + kLogBytesPerCheckpointFactor * options.checkpoint_bytes ||
          (has_leaving_copy && record_.checkpoint_lsn < map_lsn && map_lsn <= applied_lsn) ||
          node_.fibers.GetNowNs() >= oldest_redo_time_ns_ + kCheckpointAgeFactor * options.idle_timeout_ns;
@@ -394,6 +395,7 @@ absl::Status SliceCopy::Checkpoint() {
   frame_charge_.Add(-(lsn == pages_->GetEndLsn() ? frame_charge_.GetBytes() : *frozen_frame_bytes_));
   frozen_frame_bytes_.reset();
   TUSKER_RETURN_IF_ERROR(Publish(lsn, GetEpochAt(history_, lsn)));
+  is_checkpoint_requested_ = false;
   while (history_.size() > 1 && history_[1].start_lsn < lsn) history_.erase(history_.begin());
   oldest_redo_time_ns_ = node_.fibers.GetNowNs();
   if (held_lsn_ != 0) held_lsn_ = lsn;
@@ -439,20 +441,33 @@ absl::Status SliceCopy::WriteRecord(const PublishedPages& pages, const Epoch& ch
   return absl::OkStatus();
 }
 
-absl::StatusOr<FetchPagesReply> SliceCopy::ServeFetchPages(const FetchPagesRequest& request) {
-  TUSKER_RETURN_IF_ERROR(GetUsableShard().status());
-  const std::shared_ptr<PageService> pages = pages_;
-  TUSKER_RETURN_IF_ERROR(WaitForAppliedLsn(node_, *pages, request.min_lsn));
-  absl::StatusOr<FetchPagesReply> reply = CollectIntactPages(node_, *pages, request);
-  // Only now is it known which log the pages can include.
-  const History& history = request.credentials.history;
-  const auto is_unknown_opening = [&](const ForcedOpening& forced) {
-    return !history.empty() && forced.epoch > history.back().epoch;
-  };
-  if (pages != pages_ || HasDivergedFrom(history) ||
-      std::ranges::any_of(ListForcedOpenings(volume_->known_log.history), is_unknown_opening))
+absl::Status SliceCopy::CheckHistory(const PageShard& shard, const History& history) const {
+  if (&shard != shard_.get() || HasDivergedFrom(history) ||
+      HasLaterForcedOpening(volume_->known_log.history, history))
     return absl::FailedPreconditionError("this copy's log has diverged from the requester's");
+  return absl::OkStatus();
+}
+
+absl::StatusOr<FetchPagesReply> SliceCopy::ServeFetchPages(const FetchPagesRequest& request) {
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<PageShard> shard, GetUsableShard());
+  TUSKER_RETURN_IF_ERROR(WaitForAppliedLsn(node_, *shard->GetPages(), request.min_lsn));
+  absl::StatusOr<FetchPagesReply> reply = CollectIntactPages(node_, *shard->GetPages(), request);
+  // Only now is it known which log the pages can include.
+  TUSKER_RETURN_IF_ERROR(CheckHistory(*shard, request.credentials.history));
   return reply;
+}
+
+absl::StatusOr<PublishedPages> SliceCopy::PinRoot(VolumeId owner_id, Lsn min_lsn, const History& history) {
+  TUSKER_ASSIGN_OR_RETURN(const std::shared_ptr<PageShard> shard, GetUsableShard());
+  // The root of a copy that stays behind needs more log.
+  WaitForAppliedLsn(node_, *shard->GetPages(), min_lsn).IgnoreError();
+  return shard->PinRoot(owner_id, min_lsn, [&]() -> absl::StatusOr<bool> {
+    TUSKER_RETURN_IF_ERROR(CheckHistory(*shard, history));
+    if (record_.checkpoint_lsn >= std::min(min_lsn, pages_->GetEndLsn()) || is_fetching_pages_) return false;
+    is_checkpoint_requested_ = true;
+    RequestReview();
+    return true;
+  });
 }
 
 absl::StatusOr<PageHashes> SliceCopy::ServePageHashes(page::PageId first_page_id) {
@@ -461,6 +476,11 @@ absl::StatusOr<PageHashes> SliceCopy::ServePageHashes(page::PageId first_page_id
 }
 
 void SliceCopy::Scrub() {
+  // A key rotation scrubs just after the start, before the copies have opened.
+  const int64_t deadline_ns = node_.fibers.GetNowNs() + node_.options.peer_timeout_ns;
+  while (shard_ == nullptr && node_.fibers.GetNowNs() < deadline_ns &&
+         node_.fibers.Sleep(node_.options.retry_delay_ns)) {
+  }
   // Run repairs the damage, and the next scrub repeats one that has failed.
   if (const auto shard = GetUsableShard(); shard.ok())
     (*shard)->Scrub([this] { RequestReview(); }).IgnoreError();

@@ -38,6 +38,8 @@ class SliceCopy {
   absl::StatusOr<FetchPagesReply> ServeFetchPages(const FetchPagesRequest& request);
   absl::StatusOr<PageHashes> ServePageHashes(page::PageId first_page_id);
   void Scrub();
+  // See PageShard. `min_lsn` is committed in the log of `history`.
+  absl::StatusOr<PublishedPages> PinRoot(VolumeId owner_id, Lsn min_lsn, const History& history);
   VolumeId GetStoreId() const { return id_.GetStoreId(); }
 
  private:
@@ -46,6 +48,8 @@ class SliceCopy {
   const Epoch& GetAppliedEpoch() const { return history_.back().epoch; }
   // True if `history` has abandoned commits that this copy may hold.
   bool HasDivergedFrom(const History& history) const;
+  // Fails if `shard` has been replaced, or its pages are of another recovery than the log of `history`.
+  absl::Status CheckHistory(const PageShard& shard, const History& history) const;
   // The shard of a copy that is complete and has not diverged. Otherwise fails with kDataLoss.
   absl::StatusOr<std::shared_ptr<PageShard>> GetUsableShard() const;
   int64_t GetRedoBytes() const { return frame_charge_.GetBytes() + pages_->GetMemoryBytes(); }
@@ -94,6 +98,7 @@ class SliceCopy {
   bool needs_pages_ = false;
   bool is_record_uncertain_ = false;  // The file may have a later checkpoint than `record_`.
   bool is_fetching_pages_ = false;
+  bool is_checkpoint_requested_ = false;
   Lsn held_lsn_ = 0;
   int64_t progress_time_ns_ = 0;  // When it last fetched pages or log.
   uint64_t fetched_bytes_ = 0;

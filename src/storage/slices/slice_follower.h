@@ -23,6 +23,7 @@ class SliceFollower : public std::enable_shared_from_this<SliceFollower> {
   // Parks.
   SliceCheckpoints PrepareRecovery(const History& history);
   SliceNodeReport MakeReport() const;
+  bool HasSeenWriter() const { return volume_->known_log.GetLastEpoch() != Epoch(); }
   // Returns null if this node has no such copy.
   std::shared_ptr<SliceCopy> FindCopy(uint32_t slice_index) const;
 

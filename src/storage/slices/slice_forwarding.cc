@@ -9,9 +9,9 @@ namespace tusker::storage {
 namespace {
 
 absl::StatusOr<FetchPagesReply> FetchFromSlice(NodeContext& context, SliceMonitor& monitor,
-                                               const FetchPagesRequest& request) {
+                                               const FetchPagesRequest& request, bool reads_snapshot) {
   const FetchSlicePagesRequest slice_request{GetSliceIndex(request.first_page_id, monitor.GetSliceCount()),
-                                             request};
+                                             request, reads_snapshot};
   absl::StatusOr<FetchPagesReply> reply;
   for (const std::string& address : monitor.ListCopyAddresses(slice_request.slice_index)) {
     reply = context.peers.Call(address, slice_request);
@@ -51,7 +51,8 @@ absl::StatusOr<BlockPointer> ForwardPageRead(NodeContext& context, const VolumeT
   return absl::UnavailableError(fmt::format("no copy of its slice has served page {}", request.page_id));
 }
 
-absl::StatusOr<FetchPagesReply> ForwardFetchPages(VolumeCopy& volume_copy, const FetchPagesRequest& request) {
+absl::StatusOr<FetchPagesReply> ForwardFetchPages(VolumeCopy& volume_copy, const FetchPagesRequest& request,
+                                                  bool reads_snapshot) {
   if (volume_copy.FindSliceMonitor() == nullptr) return absl::FailedPreconditionError("this node is behind");
   NodeContext& context = volume_copy.GetContext();
   SliceMonitor& monitor = *volume_copy.FindSliceMonitor();
@@ -59,12 +60,12 @@ absl::StatusOr<FetchPagesReply> ForwardFetchPages(VolumeCopy& volume_copy, const
   uint64_t stripe_end = GetStripeEnd(request.first_page_id);
   FetchPagesRequest part = request;
   part.end_page_id = std::min(request.end_page_id, stripe_end);
-  TUSKER_ASSIGN_OR_RETURN(FetchPagesReply reply, FetchFromSlice(context, monitor, part));
+  TUSKER_ASSIGN_OR_RETURN(FetchPagesReply reply, FetchFromSlice(context, monitor, part, reads_snapshot));
   if (request.end_page_id < stripe_end) reply.next_page_id = std::min(reply.next_page_id, stripe_end);
   // The next changed page may be in another slice. An empty range asks a slice only for its own.
   for (size_t count = 1; count < monitor.GetSliceCount() && stripe_end < reply.next_page_id; ++count) {
     part.end_page_id = part.first_page_id = stripe_end;
-    const absl::StatusOr<FetchPagesReply> next = FetchFromSlice(context, monitor, part);
+    const absl::StatusOr<FetchPagesReply> next = FetchFromSlice(context, monitor, part, reads_snapshot);
     reply.next_page_id = std::min(reply.next_page_id, next.ok() ? next->next_page_id : stripe_end);
     stripe_end += kPagesPerStripe;
   }

@@ -13,7 +13,9 @@ class VolumeTable;
 absl::StatusOr<BlockPointer> ForwardPageRead(NodeContext& context, const VolumeTable& volumes,
                                              const GetPageRequest& request);
 
-// The reply has pages of one stripe at most. Log thread only. Parks.
-absl::StatusOr<FetchPagesReply> ForwardFetchPages(VolumeCopy& volume_copy, const FetchPagesRequest& request);
+// The reply has pages of one stripe at most. See FetchSlicePagesRequest for `reads_snapshot`. Log thread
+// only. Parks.
+absl::StatusOr<FetchPagesReply> ForwardFetchPages(VolumeCopy& volume_copy, const FetchPagesRequest& request,
+                                                  bool reads_snapshot = false);
 
 }  // namespace tusker::storage

@@ -37,6 +37,8 @@ struct SliceRecord {
                 root, runs, copy_progress)
 };
 
+using SliceRecords = std::vector<std::pair<uint32_t, SliceRecord>>;  // With their slice indexes.
+
 std::string EncodeSliceRecord(const SliceId& id, SliceRecord record);
 
 // Fails with kDataLoss for damage, and with kFailedPrecondition for the record of a later release.

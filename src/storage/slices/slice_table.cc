@@ -1,10 +1,19 @@
 #include "storage/slices/slice_table.h"
 
+#include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "common/status.h"
+#include "io/parallel.h"
 
 namespace tusker::storage {
+namespace {
+
+constexpr size_t kConcurrentRecordCount = 16;
+// Of peer_timeout_ns.
+constexpr int64_t kOpenTimeoutFactor = 4;
+
+}  // namespace
 
 absl::StatusOr<RootsByStore> SliceTable::ReadRecords() {
   io::Disk& disk = context_.node.environment.disk;
@@ -78,12 +87,52 @@ absl::StatusOr<std::shared_ptr<SliceCopy>> SliceTable::FindCopy(const SliceId& i
       fmt::format("this node has no copy of slice {} of volume {}", id.slice_index, id.volume_id));
 }
 
-void SliceTable::DeleteSlices(VolumeId volume_id) {
+std::optional<uint64_t> SliceTable::FindCompleteMask(VolumeId volume_id) const {
+  const auto position = followers_.find(volume_id);
+  if (position == followers_.end()) return std::nullopt;
+  uint64_t mask = 0;
+  for (const SliceCopyReport& copy : position->second->MakeReport().copies)
+    mask |= copy.checkpoint_lsn != 0 ? uint64_t{1} << copy.slice_index : 0;
+  return mask;
+}
+
+absl::Status SliceTable::AddSeededCopies(VolumeId volume_id, const SliceRecords& records) {
+  if (records.empty()) return absl::OkStatus();
+  TUSKER_CHECK(!followers_.contains(volume_id));
   NodeContext& node = context_.node;
-  while (followers_.contains(volume_id)) {
-    followers_.at(volume_id)->StartPurge();
-    if (!node.fibers.Sleep(node.options.retry_delay_ns)) return;
+  const std::string directory = GetSlicesDirectory(node.options.data_directory);
+  absl::Status status;
+  uint64_t mask = 0;
+  node.background_workers.Run([&] {
+    io::ForEachConcurrently(records.size(), kConcurrentRecordCount, [&](size_t index) {
+      const SliceId id{volume_id, records[index].first};
+      mask |= uint64_t{1} << id.slice_index;
+      if (!status.ok() || node.fibers.IsStopping()) return;
+      status.Update(io::ReplaceFile(node.environment.disk, directory + "/" + id.GetFileName(),
+                                    EncodeSliceRecord(id, records[index].second)));
+    });
+  });
+  if (!status.ok() && !IsRecoverableStoreError(status)) node.fail(status);
+  if (node.fibers.IsStopping()) return absl::CancelledError("the node is stopping");
+  // A copy without a record removes its files, and takes its pages from its peers.
+  const SliceRecord& record = records.front().second;
+  StartFollower({volume_id, record.lineage_id, record.known_log});
+  const int64_t deadline_ns = node.fibers.GetNowNs() + kOpenTimeoutFactor * node.options.peer_timeout_ns;
+  while (status.ok() && (FindCompleteMask(volume_id).value_or(mask) & mask) != mask &&
+         node.fibers.GetNowNs() < deadline_ns && node.fibers.Sleep(node.options.retry_delay_ns / 4)) {
   }
+  return status;
+}
+
+bool SliceTable::DeleteSlices(const DeleteSlicesRequest& request) {
+  NodeContext& node = context_.node;
+  while (followers_.contains(request.volume_id)) {
+    SliceFollower& follower = *followers_.at(request.volume_id);
+    if (request.keeps_used_copies && follower.HasSeenWriter()) return false;
+    follower.StartPurge();
+    if (!node.fibers.Sleep(node.options.retry_delay_ns)) return false;
+  }
+  return true;
 }
 
 void SliceTable::AddStatus(NodeStatus& status) const {

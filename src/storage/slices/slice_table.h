@@ -21,8 +21,12 @@ class SliceTable {
   SliceCheckpoints PrepareRecovery(const PrepareSliceRecoveryRequest& request);
   // Fails with kDataLoss, which callers retry, if this node has no such copy yet.
   absl::StatusOr<std::shared_ptr<SliceCopy>> FindCopy(const SliceId& id) const;
-  // Parks.
-  void DeleteSlices(VolumeId volume_id);
+  // Bit i is set if the copy of slice i is complete. Returns nothing if the node does not follow the volume.
+  std::optional<uint64_t> FindCompleteMask(VolumeId volume_id) const;
+  // Stores the first records of a branch's copies, and waits until those have opened. Parks.
+  absl::Status AddSeededCopies(VolumeId volume_id, const SliceRecords& records);
+  // Returns false if it has kept the copies. Parks.
+  bool DeleteSlices(const DeleteSlicesRequest& request);
   // Parks.
   void ScrubSlices(ShardFilter is_selected);
   // Adds the slices' sizes, volume ids and counters.

@@ -27,6 +27,11 @@ from support.clients import run_psql
 from support.cluster import wait_until
 
 ACCOUNT_COUNT = 40000
+FOR_BOTH_KINDS = pytest.mark.parametrize("flags", [[], ["--full-copy"]], ids=["branch", "full_copy"])
+
+
+def get_first_stage(flags):
+    return "copying pages: " if flags else "linking files: "
 
 
 def create_source(cluster, name="source"):
@@ -56,13 +61,14 @@ def test_a_clone_drops_the_temporary_tables_of_its_source(cluster, database_name
     assert connection.execute("INSERT INTO cart DEFAULT VALUES RETURNING id").fetchall() == [(1,)]
 
 
-def test_a_clone_under_load_is_consistent_and_independent(cluster):
+@FOR_BOTH_KINDS
+def test_a_clone_under_load_is_consistent_and_independent(cluster, flags):
     url = create_source(cluster, "original")
     with TransferLoad(url, ACCOUNT_COUNT) as load, psycopg.connect(url) as uncommitted:
         uncommitted.execute("INSERT INTO accounts SELECT -n, 1 FROM generate_series(1, 5000) n")
         load.wait_for_commits()
         acknowledged_counts = load.get_acknowledged_counts()
-        clone_url = cluster.run("db", "clone", "original", "cloned").stdout.strip()
+        clone_url = cluster.run("db", "clone", "original", "cloned", *flags).stdout.strip()
         uncommitted.rollback()
         counts = check_clone(clone_url, acknowledged_counts)
         load.wait_for_commits()
@@ -75,7 +81,7 @@ def test_a_clone_under_load_is_consistent_and_independent(cluster):
     assert read_transfer_counts(url, ACCOUNT_COUNT) == load.get_acknowledged_counts()
     cluster.drop_database("original")
     verify_copies(cluster, "cloned")
-    second_url = cluster.run("db", "clone", "cloned", "cloned_again", "--max-units", 4).stdout.strip()
+    second_url = cluster.run("db", "clone", "cloned", "cloned_again", "--max-units", 4, *flags).stdout.strip()
     assert read_transfer_counts(second_url, ACCOUNT_COUNT) == clone_load.get_acknowledged_counts()
     cluster.drop_database("cloned")
     cluster.drop_database("cloned_again")
@@ -104,7 +110,8 @@ def test_clone_refuses_wrong_names(cluster, database_name):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_clone_survives_the_loss_of_a_zone_and_of_the_writer(start_cluster, signal_number):
+@FOR_BOTH_KINDS
+def test_a_clone_survives_the_loss_of_a_zone_and_of_the_writer(start_cluster, signal_number, flags):
     cluster = start_cluster()
     url = create_source(cluster)
     names = ("storage-1", "storage-2")
@@ -113,7 +120,8 @@ def test_a_clone_survives_the_loss_of_a_zone_and_of_the_writer(start_cluster, si
     with TransferLoad(url, ACCOUNT_COUNT) as load:
         load.wait_for_commits()
         acknowledged_counts = load.get_acknowledged_counts()
-        reply = call_api(cluster, "POST", "/v1/databases/source/clone", {"name": "target"})
+        body = {"name": "target", "full_copy": bool(flags)}
+        reply = call_api(cluster, "POST", "/v1/databases/source/clone", body)
         wait_until(lambda: any(str(int(reply["id"], 16)) in path.name for path in list_page_files(cluster)))
         signal_all(pids, signal_number)
         signal_all([compute_pid])
@@ -131,7 +139,8 @@ def test_a_clone_survives_the_loss_of_a_zone_and_of_the_writer(start_cluster, si
 
 
 @pytest.mark.parametrize("fault", ["storage", "drop"])
-def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
+@FOR_BOTH_KINDS
+def test_an_interrupted_clone_leaves_nothing(start_cluster, fault, flags):
     cluster = start_cluster()
     create_with_row(cluster, "source")
     call_leader = make_api_caller(cluster)
@@ -143,9 +152,9 @@ def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
 
     # Each call to a paused node takes seconds, which keeps the clone running.
     signal_all([nodes[5]["pid"]], signal.SIGSTOP)
-    command = cluster.make_command("db", "clone", "source", "target")
+    command = cluster.make_command("db", "clone", "source", "target", *flags)
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
-        assert process.stderr.readline().startswith("copying pages: ")
+        assert process.stderr.readline().startswith(get_first_stage(flags))
         target = find_target()
         assert target["state"] == "creating"
         assert "already exists" in cluster.run("db", "create", "target", check=False).stderr
@@ -166,16 +175,17 @@ def test_an_interrupted_clone_leaves_nothing(start_cluster, fault):
     assert query_value(cluster.run("db", "clone", "source", "target").stdout.strip(), "TABLE t") == 1
 
 
-def test_a_change_of_leader_beside_a_paused_node_leaves_no_partial_clone(start_cluster):
+@FOR_BOTH_KINDS
+def test_a_change_of_leader_beside_a_paused_node_leaves_no_partial_clone(start_cluster, flags):
     cluster = start_cluster("--gateways", "1")
     create_with_row(cluster, "source")
     call_leader = make_api_caller(cluster)
     leader_pid, paused_pid = (cluster.get_node(name)["pid"] for name in ("controller-1", "storage-6"))
     # Each call to a paused node takes seconds, which keeps the clone running.
     signal_all([paused_pid], signal.SIGSTOP)
-    command = cluster.make_command("db", "clone", "source", "target")
+    command = cluster.make_command("db", "clone", "source", "target", *flags)
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
-        assert process.stderr.readline().startswith("copying pages: ")
+        assert process.stderr.readline().startswith(get_first_stage(flags))
         databases = call_leader("GET", "/v1/databases")["databases"]
         [target] = [database for database in databases if database["name"] == "target"]
         assert target["state"] == "creating"
@@ -213,7 +223,8 @@ def test_a_clone_of_a_recovering_source_survives_a_change_of_leader(start_cluste
     assert query_value(reply["url"], "SELECT count(*) FROM filler") == 4000
 
 
-@pytest.mark.parametrize("action", [["clone", "source"], ["restore", "source", "--at", "latest", "--to"]])
+@pytest.mark.parametrize(
+    "action", [["clone", "--full-copy", "source"], ["restore", "source", "--at", "latest", "--to"]])
 @pytest.mark.parametrize("storage_names", [[], ["storage-1", "storage-3", "storage-5"]])
 def test_a_new_database_survives_a_change_of_leader(start_cluster, action, storage_names):
     """A restarted storage node knows as little of the new volume as one that was never called."""
@@ -262,7 +273,8 @@ def test_a_restore_of_etcd_does_not_repeat_a_clone_that_has_ended(start_cluster)
     cluster = start_cluster("--gateways=1", "--no-archive", "--node-flag=storage:--repair-mib-per-second=1")
     run_psql(create_with_row(cluster, "source"), FILLER_SQL)
     leader_pid = cluster.get_node("controller-1")["pid"]
-    reply = make_api_caller(cluster)("POST", "/v1/databases/source/clone", {"name": "target"})
+    body = {"name": "target", "full_copy": True}
+    reply = make_api_caller(cluster)("POST", "/v1/databases/source/clone", body)
     signal_all([leader_pid])  # So the clone cannot end before the snapshot.
     save_snapshot(cluster)
     start_nodes(cluster, "controller-1")

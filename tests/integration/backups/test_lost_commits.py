@@ -232,7 +232,7 @@ def test_a_snapshot_from_during_a_clone_does_not_purge_the_finished_database(sta
     filler_sql = "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 8000) n"
     run_psql(create_with_row(cluster, "template"), filler_sql)
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        clone = executor.submit(cluster.run, "db", "clone", "template", "shop")
+        clone = executor.submit(cluster.run, "db", "clone", "template", "shop", "--full-copy")
         wait_until(lambda: clone.done() or list_databases(cluster, "creating"))
         save_snapshot(cluster)
         url = clone.result().stdout.strip()
@@ -259,7 +259,7 @@ def test_a_purge_by_name_spares_a_database_that_a_snapshot_has_as_unfinished(sta
     filler_sql = "CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 8000) n"
     run_psql(create_with_row(cluster, "template"), filler_sql)
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        clone = executor.submit(cluster.run, "db", "clone", "template", "staging")
+        clone = executor.submit(cluster.run, "db", "clone", "template", "staging", "--full-copy")
         wait_until(lambda: clone.done() or list_databases(cluster, "creating"))
         save_snapshot(cluster)
         url = clone.result().stdout.strip()
@@ -411,7 +411,7 @@ def test_a_clone_in_progress_does_not_make_another_restore_ambiguous(start_clust
     run_psql(cluster.create_database("other"),
              "CREATE TABLE t AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 5000) n")
     cluster.drop_database("source")
-    with subprocess.Popen(cluster.make_command("db", "clone", "other", "rehearsal")) as clone:
+    with subprocess.Popen(cluster.make_command("db", "clone", "other", "rehearsal", "--full-copy")) as clone:
         wait_until(lambda: list_databases(cluster, "creating") or clone.poll() is not None)
         moment = get_time()
     assert read_restored(cluster, moment) == [1]

@@ -125,10 +125,10 @@ def test_the_timeout_of_a_purge_excludes_downtime(start_cluster, tmp_path):
     assert read_restored(cluster, "latest") == [1, 2]
 
 
-def test_a_clone_can_be_restored_to_its_first_moments(start_cluster, tmp_path):
+def test_a_full_copy_can_be_restored_to_its_first_moments(start_cluster, tmp_path):
     cluster = start_cluster("--archive-dir", tmp_path, SLOW_IMAGES_FLAG)
     run_psql(create_with_row(cluster, "template"), FILLER_SQL)
-    url = cluster.run("db", "clone", "template", "source").stdout.strip()
+    url = cluster.run("db", "clone", "template", "source", "--full-copy").stdout.strip()
     first_moment = get_time()
     run_psql(url, "INSERT INTO t VALUES (2)")
     before_drop = get_time()
@@ -137,22 +137,23 @@ def test_a_clone_can_be_restored_to_its_first_moments(start_cluster, tmp_path):
     assert read_restored(cluster, first_moment) == [1]
 
 
-def test_a_clone_does_not_need_the_archive(start_cluster, tmp_path):
+@pytest.mark.parametrize("flags", [[], ["--full-copy"]])
+def test_a_clone_does_not_need_the_archive(start_cluster, tmp_path, flags):
     directory = tmp_path / "archive"
     cluster = start_cluster("--archive-dir", directory)
     create_with_row(cluster, "template")
     wait_until(lambda: list_ranges(cluster, "template"))
     directory.rename(tmp_path / "unmounted")
-    url = cluster.run("db", "clone", "template", "source").stdout.strip()
+    url = cluster.run("db", "clone", "template", "source", *flags).stdout.strip()
     assert query_value(url, IDS_SQL) == [1]
-    assert "No such file" in cluster.get_database_status("source")["archive_error"]
+    wait_until(lambda: "No such file" in cluster.get_database_status("source").get("archive_error", ""))
 
 
 def test_a_cancelled_clone_leaves_nothing_in_the_archive(start_cluster, tmp_path):
     cluster = start_cluster("--archive-dir", tmp_path, "--node-flag=storage:--repair-mib-per-second=8")
     run_psql(create_with_row(cluster, "source"), FILLER_SQL)
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        clone = executor.submit(cluster.run, "db", "clone", "source", "copy", check=False)
+        clone = executor.submit(cluster.run, "db", "clone", "source", "copy", "--full-copy", check=False)
         directory = tmp_path / wait_until(lambda: list_databases(cluster, "creating").get("copy"))["id"]
         wait_until(directory.exists, 120)
         cluster.run("db", "drop", "copy")
@@ -248,7 +249,7 @@ def test_a_forced_recovery_of_its_source_ends_a_clone(start_cluster):
     cluster = start_cluster("--node-flag=storage:--repair-mib-per-second=1")
     run_psql(create_with_row(cluster, "source"), FILLER_SQL)
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        clone = executor.submit(cluster.run, "db", "clone", "source", "copy", check=False)
+        clone = executor.submit(cluster.run, "db", "clone", "source", "copy", "--full-copy", check=False)
         wait_until(lambda: list_databases(cluster, "creating"))
         stop_nodes(cluster, "agent-1")
         call_api(cluster, "POST", "/v1/databases/source/recover", {"max_rollback_nodes": 1})
@@ -276,4 +277,5 @@ def test_a_clone_reads_no_copy_of_an_abandoned_history(start_cluster):
     cluster.run("db", "recover", "source", "--max-rollback-nodes", 1, "--accept-data-loss")
     run_psql(url, "UPDATE t SET id = 3")
     start_nodes(cluster, "storage-1", "storage-2")
-    assert query_value(cluster.run("db", "clone", "source", "copy").stdout.strip(), IDS_SQL) == [3]
+    for name, flags in [("copy", ["--full-copy"]), ("branch", [])]:
+        assert query_value(cluster.run("db", "clone", "source", name, *flags).stdout.strip(), IDS_SQL) == [3]

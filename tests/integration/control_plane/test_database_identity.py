@@ -34,7 +34,7 @@ def get_error(cluster, *arguments):
 
 @pytest.fixture
 def slow_cluster(start_cluster):
-    """Has a database `large`, whose clone takes half a minute."""
+    """Has a database `large`, whose full copy takes half a minute."""
     cluster = start_cluster("--gateways", "1", "--node-flag", "storage:--repair-mib-per-second=1")
     run_psql(
         cluster.create_database("large"),
@@ -45,7 +45,7 @@ def slow_cluster(start_cluster):
 
 @contextlib.contextmanager
 def run_clone(cluster, name):
-    with subprocess.Popen(cluster.make_command("db", "clone", "large", name)) as process:
+    with subprocess.Popen(cluster.make_command("db", "clone", "large", name, "--full-copy")) as process:
         try:
             wait_until(lambda: name in list_databases(cluster, "creating"))
             yield
