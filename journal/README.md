@@ -69,6 +69,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Scheduling statements on workers](scheduler.md)
 - [The collapse above the highest rate](overload-collapse.md)
 - [What goes first when there is too much work](overload.md)
+- [One order for queues whose clients give up](overload-policy.md)
 - [The cost of a TLS login](logins.md)
 - [A lease on each gateway's link](gateway-lease.md)
 - [Wake-ups between client, gateway and worker](wake-ups.md)

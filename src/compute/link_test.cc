@@ -54,6 +54,14 @@ class TestGateway {
     }
   }
 
+  // In one batch, so that the request is still queued when its client leaves.
+  void SendAndClose(SessionId id, std::string_view input) {
+    std::string batch;
+    pgwire::AppendRecord(batch, {RecordKind::kData, id, 0, input});
+    pgwire::AppendRecord(batch, {RecordKind::kClose, id});
+    channel_->Send(pgwire::kLinkBatch, batch);
+  }
+
   // Returns the summary of the output up to a ReadyForQuery, or to the end of the session.
   std::string Receive(SessionId id) {
     Client& client = clients_[id];
@@ -351,6 +359,39 @@ TEST_F(LinkTest, LapsedLeaseRollsBackTransactionsWhoseInputIsInTheGateway) {
     }
     EXPECT_GT(hung.GetRecallCount(), 0);
     EXPECT_EQ(gateway.Query(1, "TABLE t"), "T D(1|0) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST_F(LinkTest, RequestOfADepartedClientRunsOnlyIfItMayCommit) {
+  struct Case {
+    std::string earlier_query;
+    std::string input;
+    bool is_run;
+  };
+  const std::string insert = "INSERT INTO t VALUES (nextval('s'), 0)";
+  const std::string answered_begin = MakeMessage(pgwire::kAnsweredBeginType) + MakeQuery("BEGIN");
+  const Case cases[] = {{"SELECT", MakeQuery(insert), true},
+                        {"SELECT", MakeQuery("BEGIN; " + insert), false},
+                        {"SELECT", MakeQuery("BEGIN; " + insert + "; COMMIT"), true},
+                        {"SELECT", answered_begin + MakeQuery(insert) + MakeMessage('X'), false},
+                        {"SELECT", answered_begin + MakeQuery(insert) + MakeQuery("END"), true},
+                        {"BEGIN", MakeExtendedQuery(insert) + MakeMessage('S'), false},
+                        {"BEGIN", MakeQuery("ROLLBACK") + MakeQuery(insert), true},
+                        {"BEGIN; " + insert, MakeQuery("COMMIT"), true}};
+  RunWithGateway([&](TestGateway& gateway) {
+    gateway.Query(1, "CREATE SEQUENCE s START 2");
+    SessionId id = 2;
+    int run_count = 0;
+    for (const Case& test_case : cases) {
+      gateway.Open(++id);
+      gateway.Query(id, test_case.earlier_query);
+      gateway.SendAndClose(id, test_case.input);
+      EXPECT_EQ(gateway.Receive(id), "");
+      run_count += test_case.is_run ? 1 : 0;
+      EXPECT_EQ(gateway.Query(1, "SELECT count(*), max(id), (SELECT last_value FROM s) FROM t"),
+                fmt::format("T D({0}|{0}|{0}) C(SELECT 1) Z(I)", run_count + 1))
+          << id;
+    }
   });
 }
 

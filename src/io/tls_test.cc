@@ -2,11 +2,17 @@
 
 #include <gtest/gtest.h>
 #include <openssl/err.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <future>
 
 #include "io/buffered_stream.h"
+#include "io/certificate.h"
 #include "io/fiber.h"
 #include "io/sync.h"
 #include "io/system_loop.h"
+#include "io/tls_handshake_pool.h"
 
 namespace tusker::io {
 namespace {
@@ -134,6 +140,58 @@ TEST(TlsTest, StaleEntryInTheErrorQueueDoesNotCloseTheStream) {
       ASSERT_EQ(pair.ExchangeMessage(message), message);
     }
   });
+}
+
+TlsHandshakePool::Step MakeStep(Task run, bool is_abandoned = false) {
+  return {std::move(run), std::make_shared<std::atomic<bool>>(is_abandoned)};
+}
+
+TEST(TlsTest, PoolRunsContinuationsFirstAndDropsAbandonedSteps) {
+  std::promise<void> release;
+  std::promise<void> done;
+  std::string order;
+  TlsHandshakePool pool(/*max_thread_count=*/1);
+  pool.Submit(MakeStep([future = release.get_future()] { future.wait(); }), /*is_continuation=*/true);
+  pool.Submit(MakeStep([&] { order += "first "; }), /*is_continuation=*/false);
+  pool.Submit(MakeStep([&] { order += "abandoned "; }, /*is_abandoned=*/true), /*is_continuation=*/false);
+  pool.Submit(MakeStep([&] { done.set_value(); }), /*is_continuation=*/false);
+  pool.Submit(MakeStep([&] { order += "continuation "; }), /*is_continuation=*/true);
+  release.set_value();
+  done.get_future().wait();
+  EXPECT_EQ(order, "continuation first ");
+}
+
+TEST(TlsTest, StreamReportsACloseWhileItsHandshakeIsQueued) {
+  struct CloseHandler final : StreamHandler {
+    size_t OnData(std::string_view input) override { return input.size(); }
+    void OnClose(const absl::Status& /*reason*/) override { closed.Set(); }
+
+    Event closed;
+  };
+  const std::string stem = testing::TempDir() + "tls_test_" + std::to_string(getpid());
+  ASSERT_TRUE(CreateCertificate({"localhost", {"localhost"}}, stem).ok());
+  const TlsCertificate certificate = *TlsCertificate::Load(stem + ".crt", stem + ".key");
+  const TlsClient client = *TlsClient::Load(stem + ".crt");
+  for (const char* extension : {".crt", ".key"}) std::filesystem::remove(stem + extension);
+  LoopThread thread("test");
+  std::promise<void> release;
+  TlsHandshakePool pool(/*max_thread_count=*/1);
+  pool.Submit(MakeStep([future = release.get_future()] { future.wait(); }), /*is_continuation=*/true);
+  RunOnFiber(thread.GetLoop(), [&, &loop = thread.GetLoop()] {
+    CloseHandler handler;
+    std::unique_ptr<Stream> server_stream;
+    const std::unique_ptr<Listener> listener =
+        *GetSystemNetwork().Listen(loop, "127.0.0.1:0", {}, [&](std::unique_ptr<Stream> stream) {
+          server_stream = certificate.Accept(loop, std::move(stream), &pool);
+          server_stream->SetHandler(&handler);
+        });
+    auto client_stream =
+        client.Connect(loop, GetSystemNetwork().Connect(loop, listener->GetAddress()), "localhost");
+    while (client_stream->GetUnsentBytes() > 0) SleepFor(kMillisecond);
+    client_stream.reset();
+    EXPECT_TRUE(handler.closed.WaitUntil(GetMonotonicNs() + 60 * kSecond));
+  });
+  release.set_value();
 }
 
 }  // namespace
