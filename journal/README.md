@@ -42,6 +42,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 
 - [Reading libpg_query's raw tree](parser-adapter.md)
 - [SQL values, keys and function tables](sql-values.md)
+- [Domains, composite types and the types of extensions](column-types.md)
 - [The catalog in memory](catalog.md)
 - [Schema changes beside other sessions](concurrent-ddl.md)
 - [The path of a statement through a session](statement-path.md)

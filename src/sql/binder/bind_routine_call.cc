@@ -149,7 +149,10 @@ std::vector<RowField> RoutineBinder::GetResultFields(const Routine& routine, con
            SubstitutePolymorphicType(parameter.type.oid, signature.argument_types, resolved.argument_types)});
       if (parameter.type.domain_oid != 0)
         fields.back().type = ResolveType(*context_.catalog, parameter.type.domain_oid);
-      if (const Table* row_type = FindRowType(parameter.type, signature, arguments)) {
+      if (const Table* row_type = FindRowType(parameter.type, signature, arguments);
+          row_type != nullptr && row_type->IsType()) {
+        fields.back().type = GetRelationType(row_type->oid);
+      } else if (row_type != nullptr) {
         const RowShape nested = CopyRowShape(GetRowFields(*row_type), arena_);
         fields.back().nested_fields = nested.data();
         fields.back().nested_count = nested.size();

@@ -160,6 +160,16 @@ BoundExpression* CallBinder::BindCall(const ast::Expression& written_syntax) {
   if (arguments.size() == 1 && rewritten.call == nullptr) {
     if (name == "pg_typeof")
       return MakeInteger(oid::kRegtype, binder_.types.ApplyRowType(arguments[0])->type.GetDeclared().oid);
+    if (FindFunctions(name).empty()) {
+      const Oid type = FindUserTypeOid(*context_.catalog, "", name, context_.search_path);
+      if (type != 0 && (!IsCompositeType(type) || ResolveType(*context_.catalog, type).domain != 0))
+        ThrowNotSupported(fmt::format("{0}(value) for the cast value::{0}", name));
+      const BoundExpression* shape =
+          IsCompositeType(arguments[0]->type.oid) ? binder_.names.FindRecordShape(*arguments[0]) : nullptr;
+      if (shape != nullptr &&
+          std::count(shape->field_names, shape->field_names + shape->arguments.size(), name) > 0)
+        ThrowNotSupported(fmt::format("{0}(row) for the field (row).{0}", name));
+    }
     // date(x) is x::date.
     // A range's constructors have its name, but none takes a lone literal.
     if (const TypeInfo* type = FindBuiltinType(name);

@@ -21,6 +21,8 @@ constexpr Function kRequireObject =
 
 BoundExpression* JsonRecordBinder::ExtractJsonField(ColumnId object, std::string_view name, Type type) {
   if (IsArrayType(type.oid)) ThrowNotSupported("an array in the column definition list of a JSON function");
+  if (IsCompositeType(type.oid))
+    ThrowNotSupported("a composite type in the column definition list of a JSON function");
   BoundExpression* key = MakeConstant(arena_, oid::kText, Value::FromBytes(name));
   BoundExpression* field = binder_.operators.MakeOperator("->>", MakeReference(object), key, -1);
   if (type.oid == oid::kJson || type.oid == oid::kJsonb) {  // JSON's null still becomes NULL.

@@ -6,6 +6,7 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/routine_uses.h"
 #include "sql/catalog/identifiers.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/parser/deparser.h"
 #include "sql/parser/parser.h"
 
@@ -184,9 +185,21 @@ std::optional<CanonicalText> TryRewrite(const StoredDefinition& definition, Bind
                                options);
     if (definition.kind == DefinitionKind::kBody || definition.kind == DefinitionKind::kPolicy)
       return RewriteQueries(text, definition.routine, context, target, options);
-    if (definition.kind != DefinitionKind::kView)
-      return RewriteExpression(text, {ExpressionUsage::kTransform, definition.table}, context, target,
-                               options);
+    if (definition.kind != DefinitionKind::kView) {
+      ExpressionRequest request{ExpressionUsage::kTransform, definition.table};
+      // A row constructor gets its type from the column or the parameter.
+      if (definition.kind == DefinitionKind::kDefault ||
+          definition.kind == DefinitionKind::kGeneratedColumn) {
+        request.target_type = definition.table->columns[definition.index].type_oid;
+      } else if (definition.kind == DefinitionKind::kParameterDefault) {
+        request.target_type =
+            ResolveType(*context.catalog,
+                        definition.routine->parameters[definition.index].type.GetDeclaredOid())
+                .oid;
+      }
+      if (!IsCompositeType(request.target_type.oid)) request.target_type = {};
+      return RewriteExpression(text, request, context, target, options);
+    }
     context.defined_view = definition.table;
     return RewriteQueries(text, nullptr, context, target, options);
   } catch (const Error& error) {
@@ -278,6 +291,11 @@ std::vector<StoredDefinition> FindCandidateDefinitions(const CatalogSnapshot& ca
   }
   std::vector<StoredDefinition> definitions = ListDefinitions(catalog);
   std::erase_if(definitions, [&](const StoredDefinition& definition) {
+    // The default of a column can be a row constructor that does not name its type.
+    if ((definition.kind == DefinitionKind::kDefault ||
+         definition.kind == DefinitionKind::kGeneratedColumn) &&
+        ContainsType(catalog, definition.table->columns[definition.index].GetType(), object_oid))
+      return false;
     return definition.GetOwnerOid() != object_oid &&
            std::ranges::count(GetRecordedDependencies(definition), object_oid, &ViewDependency::table_oid) ==
                0 &&

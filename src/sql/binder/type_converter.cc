@@ -204,6 +204,7 @@ BoundExpression* TypeConverter::ConvertRow(const BoundExpression& row, Oid compo
             "cannot cast a record of {} fields to type {}, which has {}", row.arguments.size(),
             GetTypeName(composite_type), declared.size());
   }
+  if (row.is_explicit) RecordConversion(row, composite_type);
   std::vector<BoundOutput> fields;
   for (size_t index = 0; index < declared.size(); ++index) {
     BoundExpression* field = row.arguments[index];

@@ -181,8 +181,12 @@ void CreateTable(SchemaChange& change, const ast::CreateTableStatement& statemen
   for (size_t position = 0; position <= statement.columns.size(); ++position) {
     for (const ast::LikeClause& clause : statement.like_clauses) {
       if (clause.column_position != position) continue;
-      sources.push_back({&clause, change.OpenRelation(clause.table, TableLockMode::kAccessShare,
-                                                      /*if_exists=*/false, privilege::kSelect)});
+      TablePointer source = change.FindTable(
+          change.LockRelation(clause.table, TableLockMode::kAccessShare, privilege::kSelect));
+      if (source == nullptr || !source->IsType())
+        source = change.OpenRelation(clause.table, TableLockMode::kAccessShare, /*if_exists=*/false,
+                                     privilege::kSelect);
+      sources.push_back({&clause, source});
       LockReferencedObjects(change, *sources.back().table);
       CopyColumns(change, sources.back(), *table);
       if (clause.includes_constraints) CopyChecks(change, sources.back(), *table);

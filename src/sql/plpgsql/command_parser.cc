@@ -60,7 +60,9 @@ Target CommandParser::FindTarget(std::span<const std::string_view> names) const 
   const std::span<const std::string_view> fields = names.subspan(slot != kNoSlot ? 2 : 1);
   if (slot == kNoSlot) slot = builder_.FindVariable("", names[0]);
   if (slot == kNoSlot || fields.empty()) return {slot};
-  if (fields.size() > 1 || builder_.GetVariable(slot).type.oid != oid::kRecord) return {};
+  if (!IsRowType(builder_.GetVariable(slot).type.oid)) return {};
+  if (fields.size() > 1 || builder_.GetVariable(slot).type.oid != oid::kRecord)
+    ThrowNotSupported("assignment to a nested field, or to a field of a domain, in PL/pgSQL");
   return {slot, builder_.GetArena().Copy(fields[0])};
 }
 

@@ -28,7 +28,8 @@ void Frame::Initialize(Slot slot) {
   states_[slot].fields = variable.fields;
   states_[slot].value.Assign(Value::Null(), arena_);
   states_[slot].is_expanded = states_[slot].is_value_stale = false;
-  if (variable.initializer != nullptr) Assign({slot}, Evaluate(*variable.initializer));
+  if (variable.initializer != nullptr) return Assign({slot}, Evaluate(*variable.initializer));
+  if (variable.type.domain != oid::kInvalid) functions_.CheckDomain(variable.type.domain, Value::Null());
 }
 
 void Frame::Store(Slot slot, Value value) {
@@ -243,6 +244,11 @@ void Frame::Assign(const Target& target, TypedValue source) {
       row.fields = source.fields;
     }
     AssignRecord(target.slot, row);
+  } else if (variable.HasTableRowType() && !variable.fields.empty() &&
+             GetTypeCategory(source.type.oid) == 'S' && !source.value.IsNull()) {
+    const Value row =
+        ConvertValue(source, GetRelationType(variable.fields[0].table_oid), functions_, scratch_);
+    AssignRecord(target.slot, UnpackRecord(row, scratch_));
   } else if (variable.type.oid == oid::kRecord && !source.value.IsNull()) {
     ThrowError(sqlstate::kDatatypeMismatch, "cannot assign a non-composite value to record variable \"{}\"",
                variable.name);

@@ -119,7 +119,9 @@ void RequireSameTypes(RowShape fields, RowShape expected, FunctionContext& conte
   for (size_t index = 0; index < fields.size(); ++index) {
     const Type source = fields[index].type;
     const Type target = expected[index].type;
-    if (source.oid == target.oid) continue;
+    if (source.oid == target.oid ||
+        (IsRowType(source.oid) && IsRowType(target.oid) && std::min(source.oid, target.oid) == oid::kRecord))
+      continue;
     ThrowResultMismatch(fmt::format("Column {} has type {}, but type {} is expected.", index + 1,
                                     FormatTypeName(source, &context), FormatTypeName(target, &context)));
   }

@@ -69,6 +69,11 @@ SELECT sum_prices(array_agg(cost)), join_currencies(array_agg(cost ORDER BY id))
 SELECT double(cost), (double(cost)).amount, same(cost), (same(cost)).currency FROM ticket WHERE id = 1;
 SELECT double(), double((2, 'a')), double('(3,b)'), make_price(4), double(make_price(5));
 SELECT * FROM list_costs() ORDER BY 1;
+CREATE FUNCTION list_tickets() RETURNS TABLE (id int, cost price) LANGUAGE plpgsql AS $$
+BEGIN RETURN QUERY SELECT t.id, t.cost FROM ticket t; cost := '(3,c)'; id := 0; RETURN NEXT; END$$;
+SELECT *, (cost).amount FROM list_tickets() ORDER BY 1;
+CREATE TABLE copied (LIKE price);
+SELECT * FROM copied;
 SELECT list_costs() ORDER BY 1;
 SELECT * FROM make_price(3), double('(3,b)') d;
 SELECT pg_get_function_arguments('sum_prices'::regproc), prorettype::regtype::text, 'double(price)'::regprocedure::text FROM pg_proc WHERE proname = 'double';

@@ -57,6 +57,11 @@ SELECT halve(4), pg_typeof(halve(4))::text, describe(1), describe(1::small), cou
 SELECT halve(0);
 SELECT halve(1);
 SELECT count_down(1);
+CREATE FUNCTION list_counts(int) RETURNS SETOF quantity LANGUAGE sql AS 'SELECT $1';
+SELECT * FROM list_counts(1);
+SELECT list_counts(0);
+SELECT * FROM list_counts(0);
+DO $$DECLARE n quantity; BEGIN END$$;
 SELECT pg_get_function_arguments('halve'::regproc), pg_get_function_result('halve'::regproc);
 CREATE FUNCTION clear_count() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.count := 0; RETURN NEW; END$$;
 CREATE TRIGGER clear_count BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION clear_count();

@@ -173,7 +173,10 @@ def test_only_the_owner_changes_types(connection, statement):
 @pytest.mark.parametrize("statement", [
     "ALTER TABLE hall ADD city text", "ALTER TYPE price ADD ATTRIBUTE tax int", "CREATE TABLE other OF price",
     "INSERT INTO ticket (cost.amount) VALUES (1)", 'CREATE DOMAIN other AS text COLLATE "C"',
-    "SELECT xpath('/a', body) FROM ticket",
+    "SELECT xpath('/a', body) FROM ticket", "SELECT citext('a')", "SELECT amount(cost) FROM ticket",
+    "DO $$DECLARE t ticket; BEGIN t.cost.amount := 1; END$$",
+    "CREATE TYPE seat AS (id int); CREATE TABLE sale (s seat DEFAULT ROW(1));"
+    "ALTER TYPE seat ADD ATTRIBUTE n int",
 ])
 def test_missing_forms_are_refused(connection, statement):
     connection.execute(SCHEMA)

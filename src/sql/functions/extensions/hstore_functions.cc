@@ -87,11 +87,12 @@ Value Concatenate(const FunctionCall& call, JsonbView left, JsonbView right) {
   };
   for (size_t left_index = 0, right_index = 0;
        left_index < left.GetSize() || right_index < right.GetSize();) {
-    const auto order = get_rank(left, left_index) <=> get_rank(right, right_index);
-    builder.AddKey(order < 0 ? left.GetKey(left_index) : right.GetKey(right_index));
-    builder.AddValue(order < 0 ? left.GetChild(left_index) : right.GetChild(right_index));
-    left_index += order <= 0 ? 1 : 0;
-    right_index += order >= 0 ? 1 : 0;
+    const auto left_rank = get_rank(left, left_index);
+    const auto right_rank = get_rank(right, right_index);
+    const bool is_left_first = left_rank < right_rank;
+    builder.AddKey(is_left_first ? left_rank.second : right_rank.second);
+    builder.AddValue(is_left_first ? left.GetChild(left_index) : right.GetChild(right_index++));
+    if (is_left_first || left_rank == right_rank) ++left_index;
   }
   builder.EndContainer();
   return builder.Finish(call.arena);

@@ -52,7 +52,9 @@ RowGenerator* SessionContext::OpenRoutine(const FunctionCall& call, const Value*
   RoutineCall routine(session_);
   const plpgsql::Program& program = routine.LoadProgram(*call.function->routine, call.argument_types);
   if (program.returns_set) {
-    auto* rows = call.arena.New<plpgsql::ResultSet>(routine.GetContext(), fields, call.result_type);
+    auto* rows = call.arena.New<plpgsql::ResultSet>(
+        routine.GetContext(), fields,
+        program.result_type.domain != oid::kInvalid ? program.result_type : call.result_type);
     routine.Run(program, {arguments, fields, rows});
     return rows;
   }
