@@ -480,7 +480,7 @@ TEST(NodeLimitsTest, ADropFreesANodeThatRestartsAndLosesTheSpaceThatItHasFreed) 
 }
 
 TEST(NodeLimitsTest, ADropFreesANodeThatHasNoRoomForThePromiseToANewWriter) {
-  EXPECT_EQ(FindFailure(4, std::bind_front(DropATableOnAFullNode, 1, DropFault::kNewWriter)), "");
+  EXPECT_EQ(FindFailure(8, std::bind_front(DropATableOnAFullNode, 1, DropFault::kNewWriter)), "");
 }
 
 // With interleaved pages this is a known issue (see the README), so that case is expected to fail.

@@ -92,7 +92,10 @@ std::optional<Source> FindSmallerCopy(VolumeCopy& volume_copy) {
   const StoredVolume& stored = volume_copy.GetStored();
   NodeContext& context = volume_copy.GetContext();
   if (!volume_copy.IsAttached() && !context.journal->IsDiskFull()) return std::nullopt;
-  for (const Source& source : FindSources(volume_copy, stored.GetRecord().checkpoint.end_lsn)) {
+  // While a record waits for the full disk, a new writer cannot inspect this copy, and so does not fence it.
+  const bool may_lack_promise = !stored.IsMetadataDurable();
+  for (const Source& source :
+       FindSources(volume_copy, stored.GetRecord().checkpoint.end_lsn, may_lack_promise)) {
     if (source.range.stored_bytes.has_value() &&
         *source.range.stored_bytes + context.options.reserve_bytes < stored.GetStoredBytes())
       return source;

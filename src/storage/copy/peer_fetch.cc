@@ -22,10 +22,12 @@ struct Survey {
   io::ConditionVariable changed;
 };
 
-std::shared_ptr<Survey> StartSurvey(VolumeCopy& volume_copy, Lsn lsn) {
+std::shared_ptr<Survey> StartSurvey(VolumeCopy& volume_copy, Lsn lsn, bool includes_higher_epochs = false) {
   NodeContext& context = volume_copy.GetContext();
   auto survey = std::make_shared<Survey>();
-  const FetchLogRequest request{volume_copy.MakePeerCredentials(), lsn, 0};
+  FetchLogRequest request{volume_copy.MakePeerCredentials(), lsn, 0};
+  if (includes_higher_epochs)
+    request.credentials = MakeReaderCredentials(request.credentials.volume_id, request.credentials.history);
   for (const Member& peer : volume_copy.GetPeers()) {
     ++survey->pending_count;
     context.peers.StartCall(peer.address, request, [survey, peer, lsn](std::optional<FetchLogReply> reply) {
@@ -44,9 +46,9 @@ bool SleepAfterFailure(NodeContext& context, int failure_count) {
                               << std::min(failure_count - 1, kMaxBackoffShift));
 }
 
-std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn) {
+std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn, bool includes_higher_epochs) {
   NodeContext& context = volume_copy.GetContext();
-  const std::shared_ptr<Survey> survey = StartSurvey(volume_copy, lsn);
+  const std::shared_ptr<Survey> survey = StartSurvey(volume_copy, lsn, includes_higher_epochs);
   while (survey->pending_count > 0 && survey->sources.empty()) survey->changed.Wait();
   const int64_t deadline_ns = context.fibers.GetNowNs() + context.options.retry_delay_ns;
   const auto has_log = [&] {

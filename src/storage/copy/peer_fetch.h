@@ -21,8 +21,9 @@ struct Source {
 bool SleepAfterFailure(NodeContext& context, int failure_count);
 
 // Asks all peers what they have, and returns those that can supply something after `lsn`. It does not wait
-// long for a peer that is paused or cut off. Parks.
-std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn);
+// long for a peer that is paused or cut off. With `includes_higher_epochs`, also those that would refuse this
+// copy's fetches until it has made their promise. Parks.
+std::vector<Source> FindSources(VolumeCopy& volume_copy, Lsn lsn, bool includes_higher_epochs = false);
 
 // True if `matches` accepts at least `min_count` of the peers that can supply something after `lsn`. Parks.
 bool HasMatchingSources(VolumeCopy& volume_copy, Lsn lsn, int min_count,
