@@ -23,6 +23,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [When the writer releases a batch](commit-batching.md)
 - [The round trip of a commit](commit-latency.md)
 - [Page reads across a network](page-reads.md)
+- [Reads of many pages](bulk-reads.md)
 - [Reading and changing pages without pins](page-access.md)
 
 ## Transactions

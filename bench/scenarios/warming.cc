@@ -84,7 +84,9 @@ class WarmingRun {
   // The time includes the standby's start, and the delay of its reports.
   void MeasureStandby() {
     admin::ApiClient& api = target_.GetApi();
-    if (target_.ListNodePids().count("agent") < 2) return;
+    const nlohmann::json nodes = api.Call("GET", "/v1/nodes").at("nodes");
+    const auto is_host = [](const nlohmann::json& node) { return node.contains("budget_units"); };
+    if (std::count_if(nodes.begin(), nodes.end(), is_host) < 2) return;
     const std::string path = admin::ApiClient::GetDatabasePath(target_.GetName());
     MeasureBesideLoad("standby", [&] {
       api.Call("PATCH", path, {{"min_replicas", 1}});

@@ -166,13 +166,14 @@ PoolStatistics BufferPool::GetStatistics() const {
 
 MissRatioCurve BufferPool::GetMissRatioCurve() { return state_->accesses.GetMissRatioCurve(); }
 
-std::vector<RankedPage> BufferPool::ListHotPages(size_t max_page_count) {
+std::vector<RankedPage> BufferPool::ListUsedPages(size_t max_page_count) {
   const auto visit_pages = [&](auto&& visit) {
     for (size_t index = 0; index < state_->queues.GetBoundary(); ++index) {
       const Frame& frame = state_->frames.GetFrame(index);
-      const RankedPage page{frame.GetPageId(),
-                            state_->accesses.GetFrequency(frame.usage.load(std::memory_order_relaxed))};
-      if (page.page_id != page::kNoPage) visit(page);
+      const PageUsage usage = frame.usage.load(std::memory_order_relaxed);
+      const RankedPage page{frame.GetPageId(), state_->accesses.GetFrequency(usage)};
+      // Prewarming gives a page the frequency 1 without a use.
+      if (page.page_id != page::kNoPage && !(usage.is_unused && page.frequency <= 1)) visit(page);
       if (index % 16 == 0) io::YieldIfNeeded();
     }
   };
@@ -180,7 +181,7 @@ std::vector<RankedPage> BufferPool::ListHotPages(size_t max_page_count) {
   visit_pages([&](RankedPage page) { ++page_counts[page.frequency]; });
   size_t cutoff = page_counts.size() - 1;
   size_t higher_count = 0;
-  while (cutoff > AccessTracker::kMinHotFrequency && higher_count + page_counts[cutoff] < max_page_count) {
+  while (cutoff > 1 && higher_count + page_counts[cutoff] < max_page_count) {
     higher_count += page_counts[cutoff--];
   }
   size_t remaining_at_cutoff = std::min(max_page_count - higher_count, page_counts[cutoff]);

@@ -58,7 +58,7 @@ struct PoolStatistics {
   int64_t read_time_ns = 0;     // Summed over those that have been answered.
   // An estimate of the accesses of scans to pages that are scanned repeatedly, and have not stayed cached.
   int64_t repeated_scan_count = 0;
-  int64_t new_hot_page_count = 0;  // How often a page has become one that ListHotPages returns.
+  int64_t new_hot_page_count = 0;  // How often a page has reached the frequency of a hot one.
   int64_t eviction_count = 0;
   int64_t moved_page_count = 0;
   int64_t reads_in_flight = 0;  // Of single pages.
@@ -161,8 +161,8 @@ class BufferPool {
 
   PoolStatistics GetStatistics() const;
   MissRatioCurve GetMissRatioCurve();
-  // The cached pages that normal accesses have reused, in no order. Yields.
-  std::vector<RankedPage> ListHotPages(size_t max_page_count);
+  // The cached pages that normal accesses have used most, in no order. Yields.
+  std::vector<RankedPage> ListUsedPages(size_t max_page_count);
 
   // `handler` runs on any thread after every few hundred evictions that misses caused, and must not park.
   // Set it while the pool is not in use by other threads.

@@ -10,6 +10,10 @@ namespace {
 // Listing them delays the writer's commits by about 50 us.
 constexpr size_t kFramesPerListing = 4096;
 constexpr int64_t kListingIntervalNs = 25 * kMillisecond;
+// The interval instead while the writer has loaded this many pages since the previous sweep began. A pool of
+// 30 GB then takes about three seconds.
+constexpr int64_t kShortListingIntervalNs = kMillisecond;
+constexpr int64_t kMinLoadedCountForShortInterval = 16384;
 constexpr int64_t kSweepIntervalNs = 250 * kMillisecond;
 constexpr int64_t kReportIntervalNs = 100 * kMillisecond;
 constexpr int64_t kCallTimeoutNs = kSecond;
@@ -24,7 +28,9 @@ constexpr int64_t kMaxStableEvictionsPerSecond = 2000;
 void AnswerStandbyCall(rpc::Channel& channel, const rpc::Message& message, buffer::BufferPool& pool,
                        absl::FunctionRef<int(const control::CacheDemand&)> exchange_size) {
   rpc::AnswerCall<control::ListCache>(channel, message, [&](const control::ListCache& request) {
-    control::CacheListing listing{exchange_size(request.demand), pool.GetStatistics().eviction_count};
+    const buffer::PoolStatistics statistics = pool.GetStatistics();
+    control::CacheListing listing{exchange_size(request.demand), statistics.eviction_count};
+    listing.loaded_page_count = statistics.read_count + statistics.bulk_read_count;
     std::vector<buffer::RankedPage> pages;
     listing.next_frame_index =
         buffer::ListCachedPages(pool, request.first_frame_index, kFramesPerListing, pages);
@@ -93,23 +99,37 @@ absl::StatusOr<std::string> Standby::LocateWriter() {
 
 void Standby::MirrorCachePeriodically() {
   control::ListCache request;
+  int64_t next_sizing_ns = 0;
+  // The writer's `loaded_page_count` at the start of this sweep, and of the previous one.
+  int64_t sweep_loaded_count = 0;
+  int64_t previous_loaded_count = 0;
   for (int64_t delay_ns = 0; !stop_requested_.WaitUntil(io::GetMonotonicNs() + delay_ns);) {
     const std::shared_ptr<rpc::Channel> writer = volume_.GetWriterChannel();
     absl::StatusOr<control::CacheListing> listing;
     if (writer != nullptr && volume_.CanReadPages()) listing = writer->Call(request, kCallTimeoutNs);
-    if (listing.ok()) writer_units_ = listing->units;
+    if (listing.ok() && std::exchange(writer_units_, listing->units) != listing->units) next_sizing_ns = 0;
     is_sharing_load_ = ShouldShareLoad(assignment_, writer_units_, is_sharing_load_);
-    request.demand = follow_size_(writer_units_);
+    if (io::GetMonotonicNs() >= next_sizing_ns) {
+      next_sizing_ns = io::GetMonotonicNs() + kListingIntervalNs;
+      request.demand = follow_size_(writer_units_);
+    }
     mirror_.SetKeepsUsedPages(request.demand.working_set_bytes > 0);
     delay_ns = kListingIntervalNs;
     if (!listing.ok()) continue;
+    if (request.first_frame_index == 0)
+      previous_loaded_count = std::exchange(sweep_loaded_count, listing->loaded_page_count);
+    // A writer that keeps evicting would be listed at the short interval for good. A new writer counts from
+    // zero.
+    const int64_t loaded_count = std::abs(listing->loaded_page_count - previous_loaded_count);
+    if (!mirror_.IsWarm() || (is_writer_cache_stable_ && loaded_count >= kMinLoadedCountForShortInterval))
+      delay_ns = kShortListingIntervalNs;
     const int64_t read_count = MirrorPages(*listing);
     request.first_frame_index = listing->next_frame_index;
     if (request.first_frame_index == 0) {
       FinishSweep(listing->eviction_count);
       delay_ns = kSweepIntervalNs;
     }
-    if (read_count > 0 && !mirror_.IsWarm()) delay_ns = 0;
+    if (read_count > (mirror_.IsWarm() ? std::ssize(listing->pages) / 4 : 0)) delay_ns = 0;
   }
 }
 

@@ -4,12 +4,11 @@
 
 namespace tusker::control {
 
-int64_t GetGrowthTimeUs(const Assignment& assignment, const Schedule& schedule) {
-  // What 64 reads in flight deliver at 5 ms each.
-  constexpr int64_t kPrewarmBytesPerSecond = 100 * kMiB;
+int64_t GetGrowthTimeUs(const Assignment& assignment, const Schedule& schedule,
+                        int64_t warming_bytes_per_second) {
   const int64_t pool_bytes = UnitScale{assignment.pool_bytes_per_unit}.GetPoolLimitBytes(schedule.units);
   return schedule.start_time_us -
-         std::max(kMinScheduleLeadUs, pool_bytes / kPrewarmBytesPerSecond * (kSecond / kMicrosecond));
+         std::max(kMinScheduleLeadUs, pool_bytes / warming_bytes_per_second * (kSecond / kMicrosecond));
 }
 
 int64_t GetReservationTimeUs(const Assignment& assignment, const Schedule& schedule) {

@@ -93,8 +93,12 @@ struct Assignment {
 
 inline constexpr int64_t kMinScheduleLeadUs = 15 * kSecond / kMicrosecond;
 
+// What schedules assume until a compute has measured its own rate.
+inline constexpr int64_t kDefaultWarmingBytesPerSecond = 100 * kMiB;
+
 // When the compute applies the schedule, so that its pool can be filled by the start.
-int64_t GetGrowthTimeUs(const Assignment& assignment, const Schedule& schedule);
+int64_t GetGrowthTimeUs(const Assignment& assignment, const Schedule& schedule,
+                        int64_t warming_bytes_per_second = kDefaultWarmingBytesPerSecond);
 // From when the host keeps the schedule's units free, so that neighbors have time to shrink.
 int64_t GetReservationTimeUs(const Assignment& assignment, const Schedule& schedule);
 

@@ -25,7 +25,8 @@ struct CacheListing {
   int64_t eviction_count = 0;
   std::vector<std::pair<uint32_t, uint8_t>> pages;  // The id and the frequency of each.
   uint64_t next_frame_index = 0;                    // Zero after the last part.
-  TUSKER_FIELDS(units, eviction_count, pages, next_frame_index)
+  int64_t loaded_page_count = 0;                    // Grows with each page that enters the pool.
+  TUSKER_FIELDS(units, eviction_count, pages, next_frame_index, loaded_page_count)
 };
 
 // What a replica's own reads need. See autoscaler::Inputs.

@@ -121,7 +121,8 @@ void SizeController::RunDecisions() {
     ReadMailbox();
     if (is_stopping_) break;
     const int64_t now_ns = GetNowNs();
-    const ScheduleState schedules = EvaluateSchedules(assignment_, loop_.GetClock().GetWallTimeUs());
+    const ScheduleState schedules = schedule_evaluator_.Evaluate(
+        assignment_, loop_.GetClock().GetWallTimeUs(), prewarmer_.GetBytesPerSecond());
     const int min_units =
         std::min(std::max(assignment_.min_units, schedules.min_units), assignment_.max_units);
     const bool is_out_of_bounds = target_units_ < min_units || target_units_ > assignment_.max_units;
@@ -336,7 +337,7 @@ void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
     fibers_.Spawn(loop_, [this, id = schedule->id, schedule = *schedule, stop_token] {
       const int64_t start_ns = GetNowNs();
       try {
-        host_.RunPrewarmSql(schedule, stop_token);
+        prewarmer_.MeasureWarming([&] { host_.RunPrewarmSql(schedule, stop_token); });
         if (stop_token.stop_requested()) return;
         RecordPrewarmOutcome({id, "succeeded"});
         LogInfo("prewarmed for schedule {} in {} ms", id, (GetNowNs() - start_ns) / kMillisecond);

@@ -143,6 +143,7 @@ class SizeController {
   GrantTrimmer grant_trimmer_;
   LoadSampler sampler_;
   Prewarmer prewarmer_;
+  ScheduleEvaluator schedule_evaluator_;
   autoscaler::State policy_;
   LoadSample last_sample_;
   bool is_settled_ = false;
