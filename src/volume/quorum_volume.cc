@@ -328,6 +328,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     while (!batches_.empty() && batches_.front().end_lsn <= commit_point) batches_.pop_front();
     ReleaseBatchIfAllowed();
     if (has_batch) bulk_pacer_.RecordBatch(now_ns, latency_ns, replicator_.GetStorageLoad());
+    if (has_batch) reader_.RecordCommitLatency(latency_ns);
     UpdateLagLimit(now_ns);
   }
 

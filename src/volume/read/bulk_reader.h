@@ -17,9 +17,12 @@ class BulkReader {
   BulkReader(const io::Environment& environment, const QuorumVolumeOptions& options,
              std::function<ReadTargets()> get_targets, ReadFallback fallback);
 
-  // These two are thread-safe. See Volume.
+  // These three are thread-safe. See Volume and BulkWindow.
   void ReadPages(const ReaderIdentity& identity, std::vector<Volume::PageRead> reads);
   int64_t GetWindowPageCount() const { return window_.GetPageCount(); }
+  void RecordForegroundLatency(BulkWindow::Foreground kind, int64_t latency_ns) {
+    window_.RecordForegroundLatency(kind, latency_ns);
+  }
 
   // The rest is for `environment.loop`. Passes every read, present and future, to `fallback`. Those of other
   // loops follow a little later.

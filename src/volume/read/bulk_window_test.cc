@@ -37,7 +37,10 @@ class BulkWindowTest : public testing::Test {
     int64_t total_queue_ns = 0;
     for (const int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; page_count += kBatchPageCount) {
       while ((std::ssize(arrivals_) + 1) * kBatchPageCount <= window_.GetPageCount()) {
-        total_queue_ns += std::max<int64_t>(busy_until_ns_ - now_ns_, 0);
+        const int64_t queue_ns = std::max<int64_t>(busy_until_ns_ - now_ns_, 0);
+        total_queue_ns += queue_ns;
+        if (miss_latency_ns_ > 0)
+          window_.RecordForegroundLatency(BulkWindow::Foreground::kMiss, miss_latency_ns_ + queue_ns);
         busy_until_ns_ =
             std::max(busy_until_ns_, now_ns_) + kBatchPageCount * kSecond / path.pages_per_second;
         const double jitter_ns =
@@ -55,6 +58,7 @@ class BulkWindowTest : public testing::Test {
   BulkWindow window_;
   std::mt19937_64 random_{1};
   std::multimap<int64_t, BulkWindow::Ticket> arrivals_;
+  int64_t miss_latency_ns_ = 0;  // Without a queue. Zero if there are no misses.
   int64_t now_ns_ = 0;
   int64_t busy_until_ns_ = 0;
 };
@@ -70,6 +74,19 @@ TEST_F(BulkWindowTest, FollowsChangesOfTheBandwidthAndOfTheRoundTrip) {
   ExpectFullRateAndShortQueue({60'000, 3 * kMillisecond, kMillisecond});
   ExpectFullRateAndShortQueue({200'000, 12 * kMillisecond, kMillisecond});
   ExpectFullRateAndShortQueue({200'000, 2 * kMillisecond, kMillisecond});
+}
+
+TEST_F(BulkWindowTest, KeepsTheQueueShortForMissesAndRecoversAfterThem) {
+  const Path path{100'000, 6 * kMillisecond, kMillisecond};
+  miss_latency_ns_ = 2 * kMillisecond;
+  for (int count = 0; count < 100; ++count)
+    window_.RecordForegroundLatency(BulkWindow::Foreground::kMiss, miss_latency_ns_);
+  RunFor(path, kSecond);
+  const auto [page_count, total_queue_ns] = RunFor(path, kSecond);
+  EXPECT_GT(page_count, path.pages_per_second / 2);
+  EXPECT_LT(total_queue_ns / (page_count / kBatchPageCount), miss_latency_ns_ / 2);
+  miss_latency_ns_ = 0;
+  ExpectFullRateAndShortQueue(path);
 }
 
 }  // namespace

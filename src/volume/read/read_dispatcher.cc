@@ -9,6 +9,8 @@ namespace {
 constexpr int64_t kReadsPerSecondPerReader = 50'000;
 // This many consecutive reads go to one reader, so that a statement's prefetches share a wake-up and a write.
 constexpr int64_t kRunLength = 16;
+// Their latencies limit the window of bulk reads.
+constexpr int64_t kTimedReadsPerInterval = 512;
 
 }  // namespace
 
@@ -25,18 +27,29 @@ ReadDispatcher::ReadDispatcher(const io::Environment& environment, const QuorumV
               std::bind_front(&ReadDispatcher::SetReaderCount, this)),
       bulk_reader_(
           environment, options, [this] { return GetPageTargets(); },
-          [this](Volume::PageRead read) { ReadPage(read.page_id, read.min_lsn, std::move(read.callback)); }) {
-}
+          [this](Volume::PageRead read) { StartSingleRead(scaler_.CountReads(1), std::move(read)); }) {}
 
 void ReadDispatcher::ReadPage(page::PageId page_id, page::Lsn min_lsn, Volume::ReadCallback callback) {
   const int64_t read_index = scaler_.CountReads(1);
+  if (read_index < kTimedReadsPerInterval) {
+    callback = [this, start_ns = environment_.GetClock().GetMonotonicNs(),
+                on_page = std::move(callback)](absl::StatusOr<std::string_view> image) mutable {
+      bulk_reader_.RecordForegroundLatency(BulkWindow::Foreground::kMiss,
+                                           environment_.GetClock().GetMonotonicNs() - start_ns);
+      on_page(std::move(image));
+    };
+  }
+  StartSingleRead(read_index, {page_id, min_lsn, std::move(callback)});
+}
+
+void ReadDispatcher::StartSingleRead(int64_t read_index, Volume::PageRead read) {
   PageReader* reader = &shared_reader_;
   if (const int active_count = active_count_.load(std::memory_order_acquire); active_count > 0) {
     DedicatedReader* dedicated = readers_[read_index / kRunLength % active_count].get();
     if (!dedicated->IsConnected()) dedicated = readers_.front().get();
     if (dedicated->IsConnected()) reader = &dedicated->GetReader();
   }
-  reader->Submit({page_id, min_lsn, std::move(callback), &commit_point_});
+  reader->Submit({read.page_id, read.min_lsn, std::move(read.callback), &commit_point_});
 }
 
 void ReadDispatcher::SetCommitLinks(ReadLinks links) {

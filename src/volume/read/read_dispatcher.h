@@ -27,6 +27,9 @@ class ReadDispatcher {
   int64_t GetBulkWindowPageCount() const { return bulk_reader_.GetWindowPageCount(); }
 
   // The rest is for the volume's loop.
+  void RecordCommitLatency(int64_t latency_ns) {
+    bulk_reader_.RecordForegroundLatency(BulkWindow::Foreground::kCommit, latency_ns);
+  }
   void SetCommitLinks(ReadLinks links);
   // Once the slices serve, dedicated readers connect to their members instead of the log members.
   void SetSliceMap(const storage::SliceMap& map);
@@ -38,6 +41,8 @@ class ReadDispatcher {
 
  private:
   const ReadTargets& GetPageTargets() const { return slice_targets_.empty() ? targets_ : slice_targets_; }
+  // `read_index` counts the reads of this interval.
+  void StartSingleRead(int64_t read_index, Volume::PageRead read);
   void SetReaderCount(int reader_count);
   void EstimateSliceRoundTrips();
 
