@@ -234,10 +234,13 @@ TEST(HotPageListTest, KeepsEvictedPagesBelowCurrentOnes) {
   ReadPages(test_pool.GetPool(), 20000, 1000, 5);
   ReadPages(test_pool.GetPool(), 30000, 500);
   SaveHotPages(test_pool.GetPool(), 1500, saved_count);
-  const std::vector<buffer::RankedPage> pages = LoadHotPages(test_pool.GetPool());
-  ASSERT_EQ(pages.size(), 1500U);
-  for (size_t index = 0; index < pages.size(); ++index)
-    ASSERT_EQ(pages[index].page_id / 10000, index < 1000 ? 2U : 1U);
+  const auto count_loaded_pages = [&](size_t frame_count, page::PageId first_page_id) {
+    return std::ranges::count(LoadHotPages(test_pool.GetPool(), frame_count), first_page_id / 10000,
+                              [](buffer::RankedPage page) { return page.page_id / 10000; });
+  };
+  ASSERT_EQ(GetHotPageCount(test_pool.GetPool()), 1500);
+  EXPECT_EQ(count_loaded_pages(1000, 20000), 1000);
+  EXPECT_EQ(count_loaded_pages(2000, 10000), 500);
 }
 
 TEST(HotPageListTest, LightTrafficDoesNotAgeOutPeak) {
