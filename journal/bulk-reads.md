@@ -34,3 +34,52 @@ The undo log is a linked list, so purge still reads it one page ahead.
 ## Measurements
 
 One machine cannot tell whether warming reaches 400 MiB/s over a real link, whose tunnels use CPU time and have jitter. The smallest cluster that can has six storage machines, two compute hosts and a client, with 0.2.1 as the control.
+
+All figures are from `growth --variant warming`, whose pages compress to about half. Each cell has the MiB/s, and the load's p99 in ms in the second before and in the worst second during the warming.
+The load before the hot page list runs at one unit, which it overloads, so that p99 is no baseline.
+
+### Separate machines
+
+Storage machines of 3 vCPUs and compute hosts of 8, with TLS and no archive; 2.3 GiB beside 2,000 transactions/s. Plain TCP carried 310 MiB/s into a compute host, so the limit is about 620 MiB/s of pages.
+That was one sample, and one run exceeded it by 40%. 18% of the client's CPU time was stolen, and the p99 without any warming varied between 14 and 72 ms.
+
+| Compute | `tusker_prewarm` | Scan | Hot page list | Standby |
+| --- | --- | --- | --- | --- |
+| 0.2.1, on the same storage nodes | 95; 57, 55 | 97; 38, 53 | 234 | 85; 19, 37 |
+| Batches, with a window that ignores other traffic | 705; 14, 56 | 447; 66, 184 | 541 | About 510, without the load |
+| The same again | 883; 31, 39 | 652; 43, 37 | 580 | |
+| With the limit from misses and commits, and the changes to the list (chosen) | 528; 62, 45 | 397; 32, 49 | 475 | 456; 25, 27 |
+| The same again | 160; 72, 115 | 339; 29, 42 | 532 | 425; 31, 38 |
+
+The first guess was that separate connections and a window of 1.5 round trips would protect misses. They did not: in the first run the median transaction went from 6 to 16 ms. A batch's latency includes its service, so half of it is a long
+queue at the link, which every message into the compute shares. So the window now shrinks by a fifth whenever misses or commits take a quarter longer than they do without bulk reads.
+With that, the median rose by 2 to 6 ms at most. It costs about a third of the rate, and more when noise looks like a queue, as it probably did in the run at 160 MiB/s. Two runs each, on machines this noisy, do not
+establish the gain in the p99. The sale comes first, so the limit stays.
+
+### One machine
+
+32 cores, with emulated round trips of 2 ms and an archive; 3 GiB beside 10,000 transactions/s. Commit `9c323bd` had reached 115 MiB/s with `tusker_prewarm`, on pages that compress better.
+
+| Run | Stolen CPU | `tusker_prewarm` | Scan | Hot page list | Standby |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.9 s | 963; 12.5, 13.8 | 1,190; 11.3, 17.9 | 1,167 | 463; 7.8, 15.6 |
+| 2 | 0.9 s | 1,323; 10.8, 35.8 | 1,361; 10.8, 19.5 | 1,210 | 1,141; 7.8, 26.6 |
+| 3 | 169 s | 453; 49, 139 | 780; 32, 258 | 1,163 | 1,066; 7.8, 25.1 |
+
+### Where the time goes
+
+A profile of one `tusker_prewarm` of 640 MiB on a busy machine, which took 1.07 s:
+
+| Work | CPU time for a page |
+| --- | --- |
+| Storage nodes' background threads: lookups, reading, copying, TLS | 9 us |
+| The compute's readers: receiving, TLS, LZ4, copying into the frame | 8 us, on up to four threads |
+| The kernel, clearing the pool's new memory | 6.6 us, **in series** |
+
+### What stands in the way
+
+- **New memory.** The pool faults in one chunk at a time, and a reader that runs out of frames works on the same chunk as the background thread. By the profile that allows 1,200 to 1,800 MiB/s, which the best runs reach.
+  Faulting several chunks at once would lift it.
+- **The p99 on one machine** exceeds 1.5 times its value before in most runs, while the median does not move. The limit follows means, so it does not see that. The cause was not traced.
+- **A standby** does not see the writer's latencies, so only the storage nodes give way to the writer's misses. Its one slow run was not traced either.
+- Not measured: each change by itself apart from the limit, pages that an idle volume has compressed with zstd, the rate of sliced volumes, `ANALYZE`, validation, purge, and a standby of a 30 GB pool.
