@@ -82,6 +82,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 
 - [Choosing the size without oscillating](autoscaler.md)
 - [Estimating the working set](working-set.md)
+- [Slow reuse and waves](slow-reuse-and-waves.md)
 - [Growing from cold](growth.md)
 - [Shrinking under writes](shrink.md)
 - [The state of a delayed shrink](delayed-shrink.md)
@@ -122,6 +123,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Measurements against earlier releases](release-measurements.md)
 - [What the fixes of 0.2.1 cost](cost-of-0.2.1.md)
 - [Where an on-sale's time goes](onsale-time-breakdown.md)
+- [Where a presale's time goes](presale-time-breakdown.md)
 - [Measuring the on-sale beside bulk work, logins, takeovers and overload](disturbance-benchmarks.md)
 - [The on-sale with random keys, and its roofline](random-key-benchmark.md)
 - [Overload with random keys](random-key-overload.md)

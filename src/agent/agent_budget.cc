@@ -124,7 +124,15 @@ void Agent::ReviewBudgetPeriodically() {
 
 void Agent::RequestShrinks(Resources shortage) {
   const int64_t now_ns = io::GetMonotonicNs();
-  const std::map<control::DatabaseId, int> sizes = budget_.PlanShrinks();
+  std::map<control::DatabaseId, control::UnitDemand> demands;
+  for (const auto& [id, compute] : computes_) {
+    if (compute.report.demand.needed_units > 0) demands.emplace(id, compute.report.demand);
+  }
+  const std::map<control::DatabaseId, int> releases = budget_.PlanReleases(demands);
+  // Busy databases give way only for what the unused units do not cover, unless those fail to come free.
+  const bool awaits_releases = !releases.empty() && now_ns - shortage_start_ns_ < kShortageReportDelayNs;
+  const std::map<control::DatabaseId, int> sizes =
+      awaits_releases ? budget_.AssumeSizes(releases).PlanShrinks() : budget_.PlanShrinks();
   const std::map<control::DatabaseId, int64_t> memory_limits = budget_.PlanMemoryLimits(sizes);
   int idle_count = 0;
   for (auto& [id, compute] : computes_) {
@@ -147,9 +155,12 @@ void Agent::RequestShrinks(Resources shortage) {
     }
     if (!is_due || compute.channel == nullptr) continue;
     compute.shrink_request_ns = now_ns;
+    const int kept_units = releases.contains(id)  ? releases.at(id)
+                           : demands.contains(id) ? share.held_units
+                                                  : 0;
     compute.channel->Send(
         control::ShrinkRequest{size != sizes.end() ? size->second : 0,
-                               memory_limit != memory_limits.end() ? memory_limit->second : 0});
+                               memory_limit != memory_limits.end() ? memory_limit->second : 0, kept_units});
   }
 }
 

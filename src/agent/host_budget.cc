@@ -268,6 +268,51 @@ std::map<DatabaseId, int> HostBudget::PlanShrinks() const {
   return sizes;
 }
 
+std::map<DatabaseId, int> HostBudget::PlanReleases(
+    const std::map<DatabaseId, control::UnitDemand>& demands) const {
+  Resources shortage = GetShortage();
+  Resources cache_growth;
+  std::vector<std::pair<int64_t, DatabaseId>> holders;
+  for (const auto& [id, demand] : demands) {
+    const Share& share = shares_.at(id);
+    if (!share.HasUnmetRequest()) {
+      holders.emplace_back(demand.last_needed_ns, id);
+    } else if (demand.grows_for_cache && !share.needs_memory && share.required_units == 0) {
+      const int units = std::clamp(share.GetReservedUnits(), share.held_units, share.requested_units);
+      cache_growth.units += share.requested_units - units;
+      cache_growth.bytes += share.GetBytesAt(share.requested_units) - share.GetBytesAt(units);
+    }
+  }
+  std::ranges::sort(holders);
+  std::map<DatabaseId, int> sizes;
+  for (const bool takes_warm_cache : {false, true}) {
+    const Resources tolerated = takes_warm_cache ? cache_growth : Resources{};
+    for (const auto& [last_needed_ns, id] : holders) {
+      const Share& share = shares_.at(id);
+      const control::UnitDemand& demand = demands.at(id);
+      const int min_units =
+          std::max({share.GetReservedUnits(), demand.needed_units, takes_warm_cache ? 1 : demand.warm_units});
+      for (int units = sizes.contains(id) ? sizes.at(id) : share.held_units;
+           units > min_units && (shortage.units > tolerated.units || shortage.bytes > tolerated.bytes);
+           --units) {
+        sizes[id] = units - 1;
+        --shortage.units;
+        shortage.bytes -= share.GetBytesAt(units) - share.GetBytesAt(units - 1);
+      }
+    }
+  }
+  return sizes;
+}
+
+HostBudget HostBudget::AssumeSizes(const std::map<DatabaseId, int>& sizes) const {
+  HostBudget budget = *this;
+  for (const auto& [id, units] : sizes) {
+    Share& share = budget.shares_.at(id);
+    share.held_units = share.requested_units = units;
+  }
+  return budget;
+}
+
 std::map<DatabaseId, int64_t> HostBudget::PlanMemoryLimits(const std::map<DatabaseId, int>& sizes) const {
   if (std::ranges::none_of(std::views::values(shares_), &Share::GetFirmUnits)) return {};
   int64_t excess_bytes = -GetUncommitted().bytes;

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "control/agent_messages.h"
 #include "control/assignment.h"
 #include "control/host_ledger.h"
 
@@ -82,6 +83,13 @@ class HostBudget {
   // The lower sizes that would let reservations be met, and each requester have an equal share. While a
   // schedule lacks units, others also make up for the databases that cannot shrink.
   std::map<control::DatabaseId, int> PlanShrinks() const;
+  // The lower sizes that would end the shortage with units that their databases do not need at present. It
+  // takes those first that have been unused for longest. Warm cache goes last, and not to another cache.
+  // A database that is missing from `demands` gives nothing.
+  std::map<control::DatabaseId, int> PlanReleases(
+      const std::map<control::DatabaseId, control::UnitDemand>& demands) const;
+  // The budget as it will be once databases have shrunk to `sizes`.
+  HostBudget AssumeSizes(const std::map<control::DatabaseId, int>& sizes) const;
   // The lower grants, for databases at their minimum size, that would free the memory of the schedules and of
   // starting computes' state after the shrinks to `sizes`.
   std::map<control::DatabaseId, int64_t> PlanMemoryLimits(

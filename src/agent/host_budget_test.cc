@@ -45,6 +45,35 @@ TEST_F(HostBudgetTest, SharesScarceUnitsEqually) {
   EXPECT_EQ(budget.PlanShrinks(), Sizes());
 }
 
+TEST_F(HostBudgetTest, TakesOnlyMissingUnitsColdestFirst) {
+  HostBudget budget({37, kAmpleBytes});
+  for (const DatabaseId id : {1, 2}) RequestUnits(budget, id, 8, 8);
+  RequestUnits(budget, 3, 20, 20);
+  std::map<DatabaseId, control::UnitDemand> demands = {
+      {1, {.needed_units = 1, .warm_units = 1, .last_needed_ns = 90 * kSecond}},
+      {2, {.needed_units = 3, .warm_units = 1, .last_needed_ns = 20 * kSecond}},
+      {3, {.needed_units = 20, .warm_units = 20}}};
+  RequestUnits(budget, 4, 5, 8);
+  EXPECT_EQ(budget.PlanReleases(demands), (Sizes{{2, 5}}));
+  RequestUnits(budget, 4, 5, 12);
+  const Sizes releases = budget.PlanReleases(demands);
+  EXPECT_EQ(releases, (Sizes{{1, 6}, {2, 3}}));
+  EXPECT_TRUE(budget.PlanShrinks().contains(3));
+  EXPECT_EQ(budget.AssumeSizes(releases).PlanShrinks(), Sizes());
+}
+
+TEST_F(HostBudgetTest, WarmCacheGivesWayToCpuButNotToAnotherCache) {
+  HostBudget budget({14, kAmpleBytes});
+  RequestUnits(budget, 1, 8, 8);
+  RequestUnits(budget, 2, 8, 12);
+  std::map<DatabaseId, control::UnitDemand> demands = {
+      {1, {.needed_units = 1, .warm_units = 7}},
+      {2, {.needed_units = 8, .warm_units = 8, .grows_for_cache = true}}};
+  EXPECT_EQ(budget.PlanReleases(demands), (Sizes{{1, 7}}));
+  demands[2].grows_for_cache = false;
+  EXPECT_EQ(budget.PlanReleases(demands), (Sizes{{1, 4}}));
+}
+
 TEST_F(HostBudgetTest, ScheduleGivesWayToResumingSessions) {
   HostBudget budget({10, kAmpleBytes});
   Reserve(budget, 1, 1, /*scheduled_units=*/10);

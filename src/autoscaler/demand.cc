@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "page/page.h"
 
@@ -12,9 +13,17 @@ namespace {
 // miss counts the same, because it still costs CPU time here and in storage.
 constexpr double kReferenceReadLatencyNs = 1.0 * kMillisecond;
 constexpr double kMissRatioPerUnit = 0.001;
-constexpr double kMinMissesPerSecondPerUnit = 20;
+// Most accesses of a transaction are to inner nodes and other very hot pages, so the ratio alone would leave
+// out pages that a tenth of the transactions wait for. These misses wait for half of the CPU time of a unit.
+constexpr double kMaxMissesPerSecondPerUnit = 125;
+// A page that is reused less often is not worth its frame, however few the other accesses are.
+constexpr double kMaxReuseSeconds = 200;
 // The curve is nearly flat around the cheapest size, so that size is noisy and its last units gain little.
 constexpr double kMissRatioTolerance = 0.003;
+// On a long, flat curve, the tolerance would otherwise leave out a large part of the hot set.
+constexpr double kMinFractionOfCheapestSize = 0.92;
+// The rate at which storage is expected to refill a pool.
+constexpr double kRefillBytesPerSecond = 400.0 * kMiB;
 constexpr double kWorkingSetMargin = 1.1;
 constexpr double kFullPoolFraction = 0.9;
 
@@ -28,8 +37,11 @@ int GetPoolUnits(double pool_bytes, const UnitScale& scale) {
 int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitScale& scale, double activity,
                               double read_latency_ns) {
   const double miss_weight = std::max(read_latency_ns / kReferenceReadLatencyNs, 1.0);
+  const double min_unit_price =
+      static_cast<double>(scale.pool_bytes_per_unit) / page::kPageBytes / kMaxReuseSeconds;
   const double unit_price =
-      std::max(kMissRatioPerUnit * curve.accesses_per_second * activity, kMinMissesPerSecondPerUnit) /
+      std::max(std::min(kMissRatioPerUnit * curve.accesses_per_second * activity, kMaxMissesPerSecondPerUnit),
+               min_unit_price) /
       miss_weight;
   const double step_price =
       unit_price * static_cast<double>(curve.step_bytes) / static_cast<double>(scale.pool_bytes_per_unit);
@@ -42,8 +54,21 @@ int64_t ChooseWorkingSetBytes(const buffer::MissRatioCurve& curve, const UnitSca
   }
   const double max_misses_per_second =
       curve.misses_per_second[best_index] + kMissRatioTolerance * curve.accesses_per_second / miss_weight;
-  while (best_index > 0 && curve.misses_per_second[best_index - 1] <= max_misses_per_second) --best_index;
+  const auto min_index = static_cast<size_t>(kMinFractionOfCheapestSize * static_cast<double>(best_index));
+  while (best_index > min_index && curve.misses_per_second[best_index - 1] <= max_misses_per_second)
+    --best_index;
   return static_cast<int64_t>(best_index) * curve.step_bytes;
+}
+
+int GetCoreUnits(const buffer::MissRatioCurve& curve, const UnitScale& scale, int64_t working_set_bytes) {
+  const int64_t min_bytes = scale.GetPoolLimitBytes(1);
+  const double half_misses_per_second =
+      std::midpoint(curve.GetMissesPerSecond(min_bytes), curve.GetMissesPerSecond(working_set_bytes));
+  int64_t half_bytes = min_bytes;
+  while (half_bytes < working_set_bytes && curve.GetMissesPerSecond(half_bytes) > half_misses_per_second)
+    half_bytes += curve.step_bytes;
+  return std::min(GetPoolUnits(static_cast<double>(2 * half_bytes - min_bytes), scale),
+                  GetCacheUnits(working_set_bytes, scale));
 }
 
 int GetCacheUnits(int64_t working_set_bytes, const UnitScale& scale) {
@@ -53,6 +78,10 @@ int GetCacheUnits(int64_t working_set_bytes, const UnitScale& scale) {
 int GetFillableUnits(int64_t cached_bytes, double misses_per_second, const UnitScale& scale) {
   return GetPoolUnits(
       static_cast<double>(cached_bytes) / kFullPoolFraction + misses_per_second * page::kPageBytes, scale);
+}
+
+double GetRefillSecondsPerUnit(const UnitScale& scale) {
+  return static_cast<double>(scale.pool_bytes_per_unit) / kRefillBytesPerSecond;
 }
 
 int GetMemoryUnits(int64_t bytes, const UnitScale& scale) {

@@ -15,6 +15,8 @@ constexpr double kSaturatedCpuUtilization = 0.85;
 // expensive. The queue must then last for two steps, and the size grows by half.
 constexpr int kMaxDoublingUnits = 16;
 constexpr double kCpuAveragingNs = 1.0 * kSecond;
+// The long hold of the core would otherwise keep the highest of its noisy samples.
+constexpr double kCoreAveragingNs = 5.0 * kSecond;
 constexpr double kShrinkThreshold = 0.8;
 constexpr double kShrinkMargin = 1.05;
 constexpr int64_t kShrinkStepIntervalNs = 900 * kMillisecond;
@@ -24,6 +26,11 @@ constexpr int64_t kReversalWindowNs = 60 * kSecond;
 // Longer than any gap that counts as a reversal, so that a lengthened hold does not keep an idle database
 // large.
 constexpr int64_t kIdleHoldNs = 70 * kSecond;
+// A pause usually has some traffic. Without any, the load has more likely ended, so the core of the working
+// set is held for at most this many times the hold.
+constexpr int kUnusedCacheHoldFactor = 4;
+// A scan waits for storage instead of using CPU, and its cached pages are not part of the working set.
+constexpr int kScanHoldFactor = 10;
 // A job is a burst that is this short, and that followed a quiet time of several times its length. Holding
 // its size would cost far more than the job, and CPU and statement memory, unlike a cache, need no warming
 // up.
@@ -68,12 +75,34 @@ int64_t GetHoldNs(const Settings& settings, const State& state) {
   return std::min(settings.hold_ns << state.hold_doubling_count, settings.max_hold_ns);
 }
 
-// Records `demand_units`, and returns the highest demand within `hold_ns`.
-int UpdatePeaks(std::vector<State::Peak>& peaks, int64_t now_ns, int demand_units, int64_t hold_ns) {
+int64_t GetRefillHoldNs(const Settings& settings, int cache_units) {
+  return static_cast<int64_t>(
+      std::min(static_cast<double>(settings.hold_ns) * settings.refill_seconds_per_unit * cache_units,
+               static_cast<double>(settings.max_hold_ns)));
+}
+
+// Records `demand_units`, and returns the highest demand that is within its hold, `get_hold_ns(units)`.
+template <typename GetHold>
+int UpdatePeaks(std::vector<State::Peak>& peaks, int64_t now_ns, int demand_units, GetHold get_hold_ns) {
   while (!peaks.empty() && peaks.back().units <= demand_units) peaks.pop_back();
-  std::erase_if(peaks, [&](const State::Peak& peak) { return now_ns - peak.time_ns >= hold_ns; });
+  std::erase_if(peaks,
+                [&](const State::Peak& peak) { return now_ns - peak.time_ns >= get_hold_ns(peak.units); });
   peaks.push_back({now_ns, demand_units});
   return peaks.front().units;
+}
+
+// Returns the size to hold for the working set.
+int UpdateCachePeaks(const Settings& settings, State& state, const Inputs& inputs, int64_t hold_ns) {
+  if (inputs.is_cache_used) state.last_cache_use_ns = inputs.now_ns;
+  if (inputs.now_ns - state.last_cache_use_ns >= kUnusedCacheHoldFactor * settings.hold_ns)
+    state.core_peaks.clear();
+  // Cache that a lower maximum or a short host has taken needs no hold.
+  for (State::Peak& peak : state.core_peaks) peak.units = std::min(peak.units, inputs.units);
+  return std::max(UpdatePeaks(state.cache_peaks, inputs.now_ns, std::min(inputs.cache_units, inputs.units),
+                              [&](int) { return hold_ns; }),
+                  UpdatePeaks(state.core_peaks, inputs.now_ns,
+                              std::min(static_cast<int>(std::lround(state.average_core_units)), inputs.units),
+                              [&](int units) { return GetRefillHoldNs(settings, units); }));
 }
 
 bool ExceedsMinimumCpu(const Settings& settings, const Inputs& inputs) {
@@ -198,7 +227,7 @@ bool MayJobHaveEnded(const Settings& settings, const State& state, const Inputs&
 Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   const int64_t now_ns = inputs.now_ns;
   if (!std::exchange(state.is_started, true)) {
-    state.last_step_ns = state.hold_start_ns = state.last_busy_ns = now_ns;
+    state.last_step_ns = state.hold_start_ns = state.last_busy_ns = state.last_cache_use_ns = now_ns;
     state.burst_end_ns = now_ns - kQuietPerJobFactor * kMaxJobNs;
     state.target_units = inputs.units;
     state.reason = "initial size";
@@ -206,6 +235,8 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   const int64_t interval_ns = now_ns - state.last_step_ns;
   const double weight = 1 - std::exp(-static_cast<double>(interval_ns) / kCpuAveragingNs);
   state.average_cpu_cores += (inputs.cpu_cores - state.average_cpu_cores) * weight;
+  state.average_core_units += (inputs.core_units - state.average_core_units) *
+                              (1 - std::exp(-static_cast<double>(interval_ns) / kCoreAveragingNs));
   // Load that the maximum has already refused must not cause growth when the maximum is raised later.
   state.average_cpu_cores =
       std::min(state.average_cpu_cores,
@@ -227,10 +258,13 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
   const int needed_units = std::max(demand.units, inputs.min_units);
 
   if (now_ns - state.last_busy_ns >= kIdleHoldNs) state.hold_doubling_count = 0;
-  const int64_t hold_ns = GetHoldNs(settings, state);
-  const int peak_units = UpdatePeaks(state.peaks, now_ns, demand.units, hold_ns);
-  const int peak_cache_units =
-      UpdatePeaks(state.cache_peaks, now_ns, std::min(inputs.cache_units, inputs.units), hold_ns);
+  const int64_t hold_ns =
+      std::max(GetHoldNs(settings, state),
+               inputs.is_scanning ? std::min(kScanHoldFactor * settings.hold_ns, settings.max_hold_ns) : 0);
+  const int peak_cache_units = UpdateCachePeaks(settings, state, inputs, hold_ns);
+  const int peak_units = std::max(
+      UpdatePeaks(state.peaks, now_ns, demand.units, [&](int) { return hold_ns; }), peak_cache_units);
+  if (demand.units > kShrinkThreshold * inputs.units) state.last_needed_ns = now_ns;
   const bool has_job_ended = UpdateBurst(settings, state, inputs, interval_ns);
   const int units_after_job =
       std::max({state.units_before_burst, peak_cache_units, inputs.memory_units, inputs.min_units});
@@ -245,11 +279,12 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
     state.is_shrinking = false;
   } else if (demand.units > state.target_units) {
     Grow(settings, state, now_ns, demand);
-  } else if (needed_units < state.target_units && inputs.is_host_short) {
-    state.target_units = needed_units;
+  } else if (inputs.is_host_short &&
+             std::max(needed_units, inputs.kept_units) < std::min(state.target_units, inputs.units)) {
+    state.target_units = std::max(needed_units, inputs.kept_units);
     state.reason = "the host is short; " + demand.reason;
   } else if (state.target_units > inputs.units && needed_units < state.target_units &&
-             now_ns - state.hold_start_ns >= kShrinkStepIntervalNs) {
+             (inputs.is_host_short || now_ns - state.hold_start_ns >= kShrinkStepIntervalNs)) {
     state.target_units = std::max(needed_units, inputs.units);  // Growth that was not granted is not held.
   } else if (now_ns - state.hold_start_ns >= hold_ns && goal_units < state.target_units &&
              (state.is_shrinking || peak_units <= kShrinkThreshold * state.target_units)) {
@@ -260,12 +295,23 @@ Decision Decide(const Settings& settings, State state, const Inputs& inputs) {
     state.is_shrinking = false;
   }
 
+  // Of all demands, only the memory of sessions and of the catalog lasts without load.
+  const bool is_demand_permanent = demand.units == std::min(inputs.memory_units, inputs.max_units) &&
+                                   inputs.cache_units == 1 && !inputs.has_working_set;
   const bool is_settled =
-      inputs.is_idle &&
-      (state.target_units == inputs.min_units ||
-       (peak_units == demand.units && !state.is_shrinking && now_ns - state.hold_start_ns >= hold_ns));
+      inputs.is_idle && (state.target_units == inputs.min_units ||
+                         (is_demand_permanent && peak_units == demand.units && !state.is_shrinking &&
+                          now_ns - state.hold_start_ns >= hold_ns));
   const bool is_step_urgent = state.is_in_burst;
-  return {std::move(state), is_settled && !is_step_urgent, is_step_urgent};
+  const auto warm_peak = std::ranges::find_if(
+      state.cache_peaks, [&](const State::Peak& peak) { return now_ns - peak.time_ns <= settings.hold_ns; });
+  const SpareUnits spare{.needed_units = needed_units,
+                         .warm_units = warm_peak->units,  // The last peak is of this step.
+                         .last_needed_ns = state.last_needed_ns,
+                         .grows_for_cache = state.target_units > inputs.units && !is_cpu_saturated &&
+                                            std::max(GetCpuUnits(settings, state.average_cpu_cores),
+                                                     inputs.min_units) <= inputs.units};
+  return {std::move(state), is_settled && !is_step_urgent, is_step_urgent, spare};
 }
 
 }  // namespace tusker::autoscaler

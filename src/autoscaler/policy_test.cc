@@ -218,6 +218,79 @@ TEST(PolicyTest, BoundsAndHostShortageApplyAtOnce) {
   EXPECT_EQ(replay.inputs.units, 1);
 }
 
+TEST(PolicyTest, ShortHostTakesOnlyTheUnitsThatItLacks) {
+  TraceReplay replay;
+  replay.inputs.units = replay.inputs.cache_units = 20;
+  replay.Run(10, 0.1);
+  replay.inputs.cache_units = 1;
+  replay.Run(5, 0.1);
+  EXPECT_EQ(replay.decision.spare.needed_units, 1);
+  EXPECT_EQ(replay.decision.spare.warm_units, 20);
+  EXPECT_EQ(replay.decision.spare.last_needed_ns, 10 * kSecond);
+  replay.inputs.is_host_short = true;
+  replay.inputs.kept_units = 17;
+  replay.Run(1, 0.1);
+  EXPECT_EQ(replay.inputs.units, 17);
+}
+
+TEST(PolicyTest, IdleDatabaseDoesNotSettleWhileItsEstimateDecays) {
+  TraceReplay replay;
+  replay.inputs.units = replay.inputs.cache_units = 10;
+  replay.inputs.has_working_set = true;
+  replay.Run(60, 0.1);
+  replay.Run(1, 0.0);
+  EXPECT_FALSE(replay.decision.is_settled);
+  replay.inputs.cache_units = 1;
+  replay.inputs.memory_units = 3;
+  replay.Run(60, 0.0);
+  EXPECT_FALSE(replay.decision.is_settled);
+  replay.inputs.has_working_set = false;
+  replay.Run(1, 0.0);
+  EXPECT_EQ(replay.inputs.units, 3);
+  EXPECT_TRUE(replay.decision.is_settled);
+}
+
+// Returns how long after a load the size fell below the core, which is 40 of 60 units.
+int MeasureCoreHoldSeconds(int64_t unit_mib, bool has_traffic_in_pause, int64_t hold_seconds = 30) {
+  TraceReplay replay;
+  replay.settings.hold_ns = hold_seconds * kSecond;
+  replay.settings.refill_seconds_per_unit = GetRefillSecondsPerUnit({unit_mib * kMiB});
+  replay.inputs.units = replay.inputs.cache_units = 60;
+  replay.inputs.core_units = 40;
+  replay.inputs.is_cache_used = true;
+  replay.Run(40, 0.1);
+  replay.inputs.cache_units = replay.inputs.core_units = 1;
+  replay.inputs.is_cache_used = has_traffic_in_pause;
+  int seconds = 0;
+  for (; replay.inputs.units >= 40 && seconds < 1000; ++seconds) {
+    EXPECT_LE(replay.inputs.units, seconds < hold_seconds + 5 ? 60 : 42);
+    replay.Run(1, 0.1);
+  }
+  return seconds;
+}
+
+TEST(PolicyTest, CoreIsHeldInProportionToItsRefillTime) {
+  EXPECT_NEAR(MeasureCoreHoldSeconds(8, /*has_traffic_in_pause=*/true), 33, 2);
+  EXPECT_NEAR(MeasureCoreHoldSeconds(32, /*has_traffic_in_pause=*/true), 96, 2);
+  EXPECT_NEAR(MeasureCoreHoldSeconds(512, /*has_traffic_in_pause=*/true), 300, 2);
+  EXPECT_NEAR(MeasureCoreHoldSeconds(512, /*has_traffic_in_pause=*/false), 120, 2);
+  EXPECT_LE(MeasureCoreHoldSeconds(512, /*has_traffic_in_pause=*/true, /*hold_seconds=*/0), 5);
+}
+
+TEST(PolicyTest, ScanDelaysShrinkForBoundedTime) {
+  TraceReplay replay;
+  replay.Run(60, 10.0);
+  replay.inputs.is_scanning = true;
+  replay.Run(200, 0.01);
+  EXPECT_GE(replay.inputs.units, 58);
+  TraceReplay endless_scan = replay;
+  replay.inputs.is_scanning = false;
+  replay.Run(20, 0.0);
+  EXPECT_EQ(replay.inputs.units, 1);
+  endless_scan.Run(140, 0.01);
+  EXPECT_EQ(endless_scan.inputs.units, 1);
+}
+
 TEST(PolicyTest, UnpredictedMissesStopShrink) {
   TraceReplay replay;
   replay.inputs.units = 40;

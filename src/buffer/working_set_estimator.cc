@@ -13,6 +13,9 @@ namespace tusker::buffer {
 namespace {
 
 constexpr double kScoreHalfLifeNs = 5.0 * kSecond;
+// The clock of the scores advances by at most this for each sampled access beyond the first bin, so a
+// half-life lasts for at least 512 of those.
+constexpr auto kMaxScoreStepNs = static_cast<int64_t>(kScoreHalfLifeNs / 512);
 constexpr double kHistogramHalfLifeNs = 3.0 * kSecond;
 constexpr int64_t kDecayIntervalNs = 100 * kMillisecond;
 constexpr double kBucketsPerDoubling = 16;
@@ -66,19 +69,22 @@ size_t WorkingSetEstimator::GetRank(double priority) const {
 }
 
 void WorkingSetEstimator::RecordAccess(page::PageId page_id, int64_t now_ns) {
-  const double now = static_cast<double>(now_ns) / kScoreHalfLifeNs;
   const std::lock_guard lock(lock_);
   if (now_ns - last_decay_ns_ > kDecayIntervalNs) Decay(now_ns);
   ++sample_number_;
   Entry& entry = FindEntryOrVictim(page_id);
   size_t bin = kBinCount;
-  double priority = now;
+  double priority = score_time_;
   if (entry.page_id == page_id) {
     const size_t recency_rank = size_t{sample_number_ - entry.last_sample_number} * kSmallQueueDivisor;
     bin = std::min(std::min(GetRank(entry.priority), recency_rank) / kRanksPerBin, kBinCount);
-    priority += std::log2(1 + std::exp2(entry.priority - now));
+    priority += std::log2(1 + std::exp2(entry.priority - score_time_));
   }
   rank_histogram_[bin] += 1;
+  if (bin > 0 && now_ns > last_score_step_ns_) {
+    const int64_t step_ns = std::min(now_ns - std::exchange(last_score_step_ns_, now_ns), kMaxScoreStepNs);
+    score_time_ += static_cast<double>(step_ns) / kScoreHalfLifeNs;
+  }
   if (entry.page_id != page::kNoPage) --bucket_counts_[GetBucket(entry.priority)];
   AddToBucket(priority);
   entry = {page_id, sample_number_, priority};

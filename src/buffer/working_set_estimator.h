@@ -14,6 +14,9 @@ namespace tusker::buffer {
 // Each sampled page has a score: its accesses, each weighted by a factor that halves every few seconds. A
 // pool that keeps the pages with the highest scores hits an access if the page's rank is within its size, so
 // one histogram of ranks gives the misses at every size. Takes at most 200 KiB. Thread-safe.
+//
+// Scores decay more slowly while few pages are accessed, so the ranks survive a pause of any length, and show
+// a returning working set at its first accesses. See journal/slow-reuse-and-waves.md.
 class WorkingSetEstimator {
  public:
   // The curve ends at twice `expected_frame_count` or more.
@@ -39,7 +42,7 @@ class WorkingSetEstimator {
   struct Entry {
     page::PageId page_id;
     uint32_t last_sample_number;
-    // The score's base-2 logarithm plus the time in half-lives, which does not change between accesses.
+    // The score's base-2 logarithm plus score_time_, which does not change between accesses.
     double priority;
   };
 
@@ -69,6 +72,8 @@ class WorkingSetEstimator {
   // Apart from entries_, so that one large scan displaces no score.
   memory::MappedArray<ScannedPage> scanned_pages_;
   uint32_t sample_number_ = 0;
+  double score_time_ = 0;  // In half-lives of a score.
+  int64_t last_score_step_ns_ = 0;
   // The number of entries by priority. Bucket 0 also has all the lower ones.
   std::array<uint16_t, kBucketCount> bucket_counts_{};
   int64_t first_bucket_ = 0;

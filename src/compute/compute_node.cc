@@ -164,7 +164,7 @@ void ComputeNode::ConnectToAgent() {
     if (ready_resizer_ != nullptr) ready_resizer_->SetHostShortage(shortage);
   };
   handlers.on_shrink_request = [this](const control::ShrinkRequest& request) {
-    if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(request.max_units, request.max_memory_bytes);
+    if (ready_resizer_ != nullptr) ready_resizer_->RequestShrink(request);
     if (replica_sizer_ != nullptr) replica_sizer_->RequestShrink(request.max_units, request.max_memory_bytes);
   };
   handlers.hand_over = std::bind_front(&ComputeNode::HandOver, this);

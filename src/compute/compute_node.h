@@ -72,6 +72,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
     agent_->SetUnits(held_units, requested_units, required_units);
   }
   void ReportStateUnits(int units) override { agent_->SetStateUnits(units); }
+  void ReportUnitDemand(const control::UnitDemand& demand) override { agent_->SetUnitDemand(demand); }
   void ReturnMemory(int units, int64_t held_bytes) override { agent_->ReturnMemory(units, held_bytes); }
   void RunPrewarmSql(const control::Schedule& schedule, std::stop_token stop_token) override;
 

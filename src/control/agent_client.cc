@@ -179,6 +179,13 @@ void AgentClient::SetStateUnits(int units) {
   });
 }
 
+void AgentClient::SetUnitDemand(const UnitDemand& demand) {
+  loop_.Post([=, this] {
+    report_.demand = demand;
+    SendReport();
+  });
+}
+
 void AgentClient::RequestMemory() {
   loop_.Post([this] {
     if (report_.held_memory_bytes == kWholeCap) return SetMemoryGrant(kWholeCap);

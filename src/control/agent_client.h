@@ -71,6 +71,7 @@ class AgentClient {
   // steps. See ComputeReport for `required_units`.
   void SetUnits(int held_units, int requested_units, int required_units = 0);
   void SetStateUnits(int units);
+  void SetUnitDemand(const UnitDemand& demand);
 
   // Asks for a larger memory grant. on_memory_grant answers.
   void RequestMemory();

@@ -25,6 +25,19 @@ struct ReplicaState {
   bool operator==(const ReplicaState&) const = default;
 };
 
+// Which of its units a compute uses. At most a second old. All zero for a replica and before protocol
+// version 6.
+struct UnitDemand {
+  int needed_units = 0;  // The present demand, up to the size.
+  int warm_units = 0;    // The size whose cache the working set has used within the hold.
+  // When the units above needed_units were last in use, on the host's monotonic clock.
+  int64_t last_needed_ns = 0;
+  bool grows_for_cache = false;  // It requests more units only to save misses.
+  TUSKER_FIELDS(needed_units, warm_units, last_needed_ns, grows_for_cache)
+
+  bool operator==(const UnitDemand&) const = default;
+};
+
 // Compute to agent, after connecting and whenever a field changes.
 struct ComputeReport {
   static constexpr uint16_t kType = 150;
@@ -47,9 +60,10 @@ struct ComputeReport {
   // While it loads its catalog or resumes sessions: the size that they need, or zero. They held those units
   // before, so minimum sizes give way. At most requested_units.
   int state_units = 0;
+  UnitDemand demand;
   TUSKER_FIELDS(database_id, generation, address, waiting_for, held_units, requested_units, request_sequence,
                 held_memory_bytes, needs_memory, start_time_us, unit_seconds, lacks_quorum, required_units,
-                replica, state_units)
+                replica, state_units, demand)
 };
 
 // Agent to compute: the answer to the request with this sequence. A partial grant may be raised later.
@@ -73,13 +87,14 @@ struct AssignmentUpdate {
   TUSKER_FIELDS(assignment, handover)
 };
 
-// Agent to compute: the host is short, so shrink to the current demand without the usual hold.
+// Agent to compute: the host is short, so shrink toward the current demand without the usual hold.
 struct ShrinkRequest {
   static constexpr uint16_t kType = 153;
 
   int max_units = 0;  // If not zero, its share of the host, to which it shrinks even below its demand.
   int64_t max_memory_bytes = 0;  // If not zero, a schedule needs the rest of its grant, even if it is busy.
-  TUSKER_FIELDS(max_units, max_memory_bytes)
+  int kept_units = 0;            // The host needs no more than a shrink to this size.
+  TUSKER_FIELDS(max_units, max_memory_bytes, kept_units)
 };
 
 // The open sessions that may have logged in under a name that the database no longer has.

@@ -14,6 +14,7 @@ using memory::Consumer;
 constexpr double kSaturatedBacklogFraction = 0.5;
 constexpr double kIdleCpuCores = 0.03;
 constexpr double kIdleMissesPerSecond = 20;
+constexpr double kMinScanPagesPerSecond = 256;
 constexpr double kMaxUnpredictedHitRatio = 0.003;
 constexpr int64_t kMaxReadLatencyNs = 10 * kMillisecond;
 constexpr double kLatencyRiseSeconds = 15;
@@ -27,7 +28,7 @@ void LoadSampler::Reset(int64_t now_ns) {
   last_sample_ns_ = now_ns;
   last_cpu_ = host_.GetCpuCounters();
   last_pool_ = pool_.GetStatistics();
-  accesses_per_second_ = misses_per_second_ = repeated_scans_per_second_ = 0;
+  accesses_per_second_ = misses_per_second_ = repeated_scans_per_second_ = bulk_reads_per_second_ = 0;
 }
 
 int LoadSampler::GetMemoryUnits(int64_t pool_bytes, int64_t added_bytes) const {
@@ -80,23 +81,36 @@ LoadSample LoadSampler::TakeSample(int64_t now_ns) {
                  pool.hit_count + pool.miss_count - last_pool_.hit_count - last_pool_.miss_count);
   update_average(misses_per_second_,
                  pool.miss_count - pool.scan_miss_count - last_pool_.miss_count + last_pool_.scan_miss_count);
+  update_average(bulk_reads_per_second_, pool.bulk_read_count - last_pool_.bulk_read_count);
   update_average(repeated_scans_per_second_, pool.repeated_scan_count - last_pool_.repeated_scan_count);
   SampleReadLatency(interval_seconds, pool);
   last_pool_ = pool;
-  inputs.is_idle = inputs.cpu_cores < kIdleCpuCores && misses_per_second_ < kIdleMissesPerSecond;
+  inputs.is_idle =
+      inputs.cpu_cores < kIdleCpuCores && misses_per_second_ + bulk_reads_per_second_ < kIdleMissesPerSecond;
+  inputs.is_scanning = bulk_reads_per_second_ >= kMinScanPagesPerSecond;
 
   const buffer::MissRatioCurve curve = pool_.GetMissRatioCurve();
   const double activity =
       std::clamp(2 * accesses_per_second_ / std::max(curve.accesses_per_second, 1.0), 0.0, 1.0);
   sample.working_set_bytes = autoscaler::ChooseWorkingSetBytes(curve, scale_, activity, read_latency_ns_);
   inputs.cache_units = autoscaler::GetCacheUnits(sample.working_set_bytes, scale_);
+  inputs.has_working_set = sample.working_set_bytes > 0;
+  sample.filled_units = autoscaler::GetCacheUnits(pool.resident_bytes, scale_);
+  inputs.core_units =
+      std::min(sample.filled_units, autoscaler::GetCoreUnits(curve, scale_, sample.working_set_bytes));
+  inputs.is_cache_used = curve.GetMissesPerSecond(curve.step_bytes) >= kIdleMissesPerSecond;
+  known_working_set_bytes_ =
+      std::max(known_working_set_bytes_, std::min(sample.working_set_bytes, pool.resident_bytes));
   // The margin in `cache_units` absorbs the estimate's noise, so it is no reason to grow. When the hot set
   // moves, the estimate overshoots for seconds, and growth in step with the misses does not follow it.
   if (sample.working_set_bytes > pool.limit_bytes) {
     // Repeated scans fill the pool through its scan ring, and mostly by reading ahead, which is no miss.
     const int64_t unused_bytes = repeated_scans_per_second_ < kIdleMissesPerSecond ? pool.scan_ring_bytes : 0;
-    inputs.max_cache_growth_units = autoscaler::GetFillableUnits(
-        pool.resident_bytes - unused_bytes, misses_per_second_ + repeated_scans_per_second_, scale_);
+    // A working set that returns does not wait for misses, because the hot page list reloads it.
+    inputs.max_cache_growth_units =
+        std::max(autoscaler::GetFillableUnits(pool.resident_bytes - unused_bytes,
+                                              misses_per_second_ + repeated_scans_per_second_, scale_),
+                 autoscaler::GetCacheUnits(known_working_set_bytes_, scale_));
   }
   if (misses_per_second_ >= kIdleMissesPerSecond) {
     inputs.excess_miss_ratio =

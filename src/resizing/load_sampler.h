@@ -11,6 +11,7 @@ namespace tusker::resizing {
 struct LoadSample {
   autoscaler::Inputs inputs;  // Without the size and its bounds.
   int64_t working_set_bytes = 0;
+  int filled_units = 1;  // The size whose pool holds the pages that are cached now.
   // The pool hits far more often than the miss-ratio curve says that it can.
   bool has_unpredicted_hits = false;
 };
@@ -46,7 +47,10 @@ class LoadSampler {
   double accesses_per_second_ = 0;
   double misses_per_second_ = 0;
   double repeated_scans_per_second_ = 0;
+  double bulk_reads_per_second_ = 0;
   double read_latency_ns_ = 0;
+  // The largest working set that the pool has held.
+  int64_t known_working_set_bytes_ = 0;
 };
 
 }  // namespace tusker::resizing

@@ -47,12 +47,8 @@ void Resizer::SetHostShortage(const std::string& shortage) {
   controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) { mailbox.host_shortage = shortage; });
 }
 
-void Resizer::RequestShrink(int max_units, int64_t max_memory_bytes) {
-  controller_->UpdateMailbox([=](SizeController::Mailbox& mailbox) {
-    mailbox.is_host_short = true;
-    mailbox.host_max_units = max_units;
-    mailbox.host_max_memory_bytes = max_memory_bytes;
-  });
+void Resizer::RequestShrink(const control::ShrinkRequest& request) {
+  controller_->UpdateMailbox([&](SizeController::Mailbox& mailbox) { mailbox.shrink_request = request; });
 }
 
 void Resizer::SetLoadingUnits(int units) {

@@ -13,6 +13,10 @@
 #include "io/event_loop.h"
 #include "memory/accountant.h"
 
+namespace tusker::control {
+struct ShrinkRequest;
+struct UnitDemand;
+}  // namespace tusker::control
 namespace tusker::sql {
 class VirtualTableRegistry;
 }
@@ -45,6 +49,7 @@ class ResizeHost {
   virtual void RequestUnits(int held_units, int requested_units, int required_units) = 0;
   // See control::ComputeReport::state_units.
   virtual void ReportStateUnits(int /*units*/) {}
+  virtual void ReportUnitDemand(const control::UnitDemand& /*demand*/) {}
   // As control::AgentClient::ReturnMemory.
   virtual void ReturnMemory(int units, int64_t held_bytes) = 0;
   // Runs read-only statements in a session of their own and discards the rows. Throws Error, also when
@@ -79,7 +84,7 @@ class Resizer {
   void SetGrant(int units, const std::string& shortage);
   // Why work waits for the host below the limits of the current size. Also call it when the grant has risen.
   void SetHostShortage(const std::string& shortage);
-  void RequestShrink(int max_units, int64_t max_memory_bytes);
+  void RequestShrink(const control::ShrinkRequest& request);
   // While the sessions are loaded that a compute of `units` has saved, that size stays available, even above
   // max_units, because their state may have delayed a shrink. Zero ends it.
   void SetLoadingUnits(int units);

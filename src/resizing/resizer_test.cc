@@ -48,8 +48,8 @@ class ResizerTest : public testing::Test, public ResizeHost {
     resizer_->SetAssignment(config_.assignment);
   }
   template <typename Predicate>
-  bool WaitUntil(Predicate is_done) {
-    const int64_t deadline_ns = io::GetMonotonicNs() + 20 * kSecond;
+  bool WaitUntil(Predicate is_done, int64_t timeout_ns = 20 * kSecond) {
+    const int64_t deadline_ns = io::GetMonotonicNs() + timeout_ns;
     while (!is_done() && io::GetMonotonicNs() < deadline_ns) io::SleepFor(kMillisecond);
     return is_done();
   }
@@ -189,6 +189,29 @@ TEST_F(ResizerTest, RestartKeepsHotSetWhoseReuseIsSlowerThanTheHold) {
   }
   EXPECT_EQ(resizer_->GetStatus().target_units, 8);
   EXPECT_TRUE(WaitUntil([&] { return resizer_->GetStatus().units < 8; }));
+}
+
+TEST_F(ResizerTest, ReturningWorkingSetGetsItsSizeWithoutFillingThePool) {
+  config_.assignment.min_units = 12;
+  StartAt(12);
+  ASSERT_TRUE(WaitUntil([&] {
+    ReadPages(*pool_, 1000, 16'000);
+    resizer_->NotifyActivity();
+    return resizer_->GetStatus().working_set_bytes >= 100 * kMiB;
+  }));
+  SetBounds(1, 2);
+  ASSERT_TRUE(WaitForUnits(2));
+  host_units_ = 2;  // The pool stays small, so a request that follows its misses would too.
+  ASSERT_TRUE(WaitUntil([&] { return resizer_->GetStatus().working_set_bytes == 0; }, 120 * kSecond));
+  SetBounds(1, 64);
+  // At most 2,000 misses a second, which fill one unit.
+  page::PageId index = 0;
+  EXPECT_TRUE(WaitUntil([&] {
+    ReadPages(*pool_, 1000 + index, 2);
+    index = (index + 2) % 16'000;
+    resizer_->NotifyActivity();
+    return resizer_->GetStatus().target_units >= 7;
+  }));
 }
 
 TEST_F(ResizerTest, HistoryAndUnitSecondsSurviveRestart) {

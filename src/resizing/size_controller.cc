@@ -27,6 +27,7 @@ constexpr int64_t kShrinkRetryIntervalNs = 100 * kMillisecond;
 constexpr int64_t kReleaseIntervalNs = 5 * kSecond;
 constexpr int64_t kBlockedReleaseIntervalNs = 200 * kMillisecond;
 constexpr int64_t kHostMaxLifetimeNs = 3 * kSecond;
+constexpr int64_t kDemandReportIntervalNs = 500 * kMillisecond;
 // Several of the intervals in which a replica reports.
 constexpr int64_t kReplicaDemandLifetimeNs = kSecond;
 // Sessions that resume later make the size grow again.
@@ -164,11 +165,12 @@ void SizeController::ReadMailbox() {
   if (std::exchange(is_loading_catalog_, mailbox_.is_loading_catalog) || is_loading_catalog_)
     resumption_end_ns_ = GetNowNs() + kResumptionHoldNs;
   if (loading_units_ > 0) resumption_end_ns_ = 0;  // A move has saved them.
-  if (std::exchange(mailbox_.is_host_short, false)) {
+  if (const auto request = std::exchange(mailbox_.shrink_request, std::nullopt)) {
     is_host_short_ = true;
+    kept_units_ = request->kept_units;
     grant_trimmer_.RecordShortage(GetNowNs());
-    grant_trimmer_.RequestLimit(mailbox_.host_max_memory_bytes);
-    host_max_units_ = mailbox_.host_max_units;
+    grant_trimmer_.RequestLimit(request->max_memory_bytes);
+    host_max_units_ = request->max_units;
     host_max_expiry_ns_ = host_max_units_ > 0 ? GetNowNs() + kHostMaxLifetimeNs : 0;
   }
   is_stopping_ = mailbox_.is_stopping;
@@ -210,8 +212,10 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
   inputs.min_units = min_units_;
   inputs.max_units = assignment_.max_units;
   inputs.is_host_short = std::exchange(is_host_short_, false);
+  inputs.kept_units = kept_units_;
   const autoscaler::Settings settings{.cpu_utilization = assignment_.cpu_percent / 100.0,
-                                      .hold_ns = assignment_.hold_seconds * kSecond};
+                                      .hold_ns = assignment_.hold_seconds * kSecond,
+                                      .refill_seconds_per_unit = autoscaler::GetRefillSecondsPerUnit(scale_)};
   inputs.request_count = request_count_.exchange(0, std::memory_order_relaxed);
   // The burst's first statement began up to one step before the burst was noticed.
   if (autoscaler::MayJobHaveEnded(settings, policy_, inputs))
@@ -226,6 +230,7 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
     policy_.reason = fmt::format("a schedule raises the minimum to {} units", schedules.min_units);
   target_units_ = policy_.target_units;
   reason_ = policy_.reason;
+  ReportUnitDemand(now_ns, decision.spare);
 
   history_.SaveIfDue();
   // A maximum that is lowered between two peaks must not truncate the list.
@@ -235,10 +240,11 @@ void SizeController::RunAutoscaler(int64_t now_ns, const ScheduleState& schedule
 
 void SizeController::AddUnestimatedCacheDemand(int64_t now_ns, LoadSample& sample) {
   autoscaler::Inputs& inputs = sample.inputs;
-  // A new process has not seen the previous one's accesses, so it counts each first one as a miss at any
-  // size.
-  const int inherited_units = std::min(units_, unestimated_units_);
-  if (inherited_units > std::max(inputs.cache_units, min_units_) && !is_host_short_ &&
+  // The estimator has seen neither the previous process's accesses nor a schedule's prewarming, so it counts
+  // the first access to each of those pages as a miss at any size.
+  const int inherited_units =
+      std::min({units_, unestimated_units_, prewarmer_.IsLoading() ? units_ : sample.filled_units});
+  if (inherited_units > inputs.cache_units && inherited_units > assignment_.min_units && !is_host_short_ &&
       (sample.has_unpredicted_hits || prewarmer_.IsLoading())) {
     inputs.cache_units = inherited_units;
     inputs.is_idle = false;
@@ -250,7 +256,26 @@ void SizeController::AddUnestimatedCacheDemand(int64_t now_ns, LoadSample& sampl
   const int replica_units = autoscaler::GetCacheUnits(replica_demand_.working_set_bytes, scale_);
   inputs.cache_units = std::max(inputs.cache_units, replica_units);
   inputs.max_cache_growth_units = std::max(inputs.max_cache_growth_units, replica_demand_.max_growth_units);
+  inputs.core_units = std::max(inputs.core_units, replica_units);
+  inputs.is_cache_used |= replica_units > 1;
   inputs.is_idle &= replica_units == 1;
+}
+
+void SizeController::ReportUnitDemand(int64_t now_ns, const autoscaler::SpareUnits& spare) {
+  // The first unit is not part of the host's budget, so most idle databases send nothing.
+  if (std::max(units_, target_units_) == 1) return;
+  const control::UnitDemand demand{
+      .needed_units = std::min(spare.needed_units, units_),
+      .warm_units = spare.warm_units,
+      .last_needed_ns = spare.needed_units < units_ ? spare.last_needed_ns : 0,
+      .grows_for_cache = spare.grows_for_cache && accountant_.GetWaitingBytes() == 0};
+  // The reason for a growth must arrive before the request for it.
+  const bool is_urgent = demand.grows_for_cache != reported_demand_.grows_for_cache || is_settled_;
+  if (demand == reported_demand_ || (!is_urgent && now_ns - last_demand_report_ns_ < kDemandReportIntervalNs))
+    return;
+  reported_demand_ = demand;
+  last_demand_report_ns_ = now_ns;
+  host_.ReportUnitDemand(demand);
 }
 
 void SizeController::UpdateLimits() {
@@ -334,6 +359,7 @@ void SizeController::StartScheduledPrewarms(const ScheduleState& schedules) {
     if (schedule->GetPrewarmSql().empty() || prewarm_stop_sources_.contains(schedule->id)) continue;
     const std::stop_token stop_token = prewarm_stop_sources_[schedule->id].get_token();
     RecordPrewarmOutcome({schedule->id, "running"});
+    unestimated_units_ = std::max(unestimated_units_, schedule->units);
     fibers_.Spawn(loop_, [this, id = schedule->id, schedule = *schedule, stop_token] {
       const int64_t start_ns = GetNowNs();
       try {

@@ -11,6 +11,7 @@
 
 #include "autoscaler/policy.h"
 #include "autoscaler/size_limits.h"
+#include "control/agent_messages.h"
 #include "control/replica_messages.h"
 #include "io/sync.h"
 #include "resizing/grant_trimmer.h"
@@ -36,9 +37,7 @@ class SizeController {
     std::optional<int> granted_units;
     std::string shortage;
     std::string host_shortage;
-    bool is_host_short = false;
-    int host_max_units = 0;
-    int64_t host_max_memory_bytes = 0;
+    std::optional<control::ShrinkRequest> shrink_request;
     int loading_units = 0;
     bool is_loading_catalog = false;
     bool is_stopping = false;
@@ -88,6 +87,7 @@ class SizeController {
   // Raises the sample's demand for cache by what the pool's own estimate does not show. The database is then
   // not idle, because it would sleep through the end of that demand.
   void AddUnestimatedCacheDemand(int64_t now_ns, LoadSample& sample);
+  void ReportUnitDemand(int64_t now_ns, const autoscaler::SpareUnits& spare);
   void UpdateLimits();
   // See control::ComputeReport::required_units.
   int GetRequiredUnits() const;
@@ -149,6 +149,9 @@ class SizeController {
   bool is_settled_ = false;
   bool is_step_urgent_ = false;
   bool is_host_short_ = false;
+  int kept_units_ = 0;  // Of the last control::ShrinkRequest.
+  control::UnitDemand reported_demand_;
+  int64_t last_demand_report_ns_ = 0;
   bool is_stopping_ = false;
   int loading_units_ = 0;  // See Resizer::SetLoadingUnits.
   bool is_loading_catalog_ = false;
@@ -159,7 +162,7 @@ class SizeController {
   std::map<uint64_t, std::stop_source> prewarm_stop_sources_;     // By the id of an active schedule.
   std::map<uint64_t, control::PrewarmOutcome> prewarm_outcomes_;  // Likewise. Guarded by status_mutex_.
 
-  // The previous compute's size, whose cache may be in use. Zero after the first shrink.
+  // The size of the previous compute or of a schedule, whose cache may be in use. Zero after the next shrink.
   int unestimated_units_;
   int units_;
   int target_units_;  // The policy's choice.

@@ -77,6 +77,18 @@ def test_idle_neighbor_drops_its_cache_for_a_short_host(start_cluster):
         assert connection.execute("SELECT sum(length(text)) FROM t").fetchone() == (20_000_000,)
 
 
+def test_short_host_takes_only_the_units_that_it_lacks(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--host-units", "20")
+    url = cluster.create_database("paused", 16, 16)
+    cluster.create_database("growing")
+    cluster.run("db", "resize", "paused", "--min-units", 1, "--hold-seconds", 300)
+    wait_until(lambda: query_value(url, "SELECT min_units FROM tusker_status") == 1)
+    for units in (8, 10):
+        cluster.resize_database("growing", units, units)
+    # The first unit of each database is not part of the budget.
+    assert query_value(url, "SELECT units FROM tusker_status") == 12
+
+
 def test_compute_uses_its_cap_while_the_agent_is_down(start_cluster):
     cluster = start_cluster("--gateways", "1")
     with psycopg.connect(cluster.create_database("a", 1, 1), autocommit=True) as connection:
