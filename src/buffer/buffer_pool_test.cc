@@ -66,6 +66,30 @@ TEST_F(BufferPoolTest, EvictedPagesReadBack) {
   EXPECT_EQ(GetPool().GetStatistics().allocated_bytes, 64 * 8 * kKiB);
 }
 
+TEST_F(BufferPoolTest, ALongChangeIsLoggedAsAnImageOnlyIfThatIsAllowedAndShorter) {
+  test_pool_.Resize(64);
+  volume::MemoryVolume& volume = test_pool_.GetVolume();
+  std::vector<std::string> contents(3, std::string(7000, 'a'));
+  std::ranges::generate(contents[2], std::mt19937(1));
+  for (PageId index = 0; index < contents.size(); ++index) {
+    volume.SetImagesAllowed(index > 0);
+    const page::Lsn start_lsn = volume.GetAppendedLsn();
+    MiniTransaction mini_transaction(GetPool());
+    mini_transaction.WriteValue<uint64_t>(mini_transaction.Latch(20), kValueOffset, index);
+    mini_transaction.Apply(mini_transaction.Latch(10 + index),
+                           page::Operation::Write(kValueOffset, contents[index]));
+    EXPECT_EQ(mini_transaction.Commit() - start_lsn < 200, index == 1);
+  }
+  for (PageId page_id = 100; page_id < 2000; ++page_id) WriteNumber(page_id, page_id);
+  for (PageId index = 0; index < contents.size(); ++index) {
+    ASSERT_FALSE(GetPool().IsCached(10 + index));
+    GetPool().ReadPage(10 + index, [&](const char* page) {
+      EXPECT_TRUE(std::string_view(page + kValueOffset, 7000) == contents[index]);
+    });
+  }
+  EXPECT_EQ(ReadNumber(20), 2);
+}
+
 TEST_F(BufferPoolTest, MissesOnOnePageShareOneRead) {
   test_pool_.GetVolume().SetReadsPaused(true);
   for (int index = 0; index < 20; ++index) StartFiber([&] { ReadNumber(5); });

@@ -12,6 +12,10 @@ namespace tusker::buffer {
 
 using page::PageId;
 
+// From this length on, a page's operations are replaced by its compressed image if that is shorter. A split
+// moves less.
+constexpr size_t kMinBodyBytesForImage = 6000;
+
 char* MiniTransaction::RedoBuffer::Reserve(size_t byte_count) {
   if (size_ + byte_count > capacity_) {
     // An exception from the allocation would commit the changes so far without the rest.
@@ -151,12 +155,22 @@ std::optional<OptimisticPage> MiniTransaction::PredictCommittedPage(PageId page_
   return OptimisticPage{entry.frame, entry.data, entry.frame->GetUnlatchedVersion(entry.body_bytes > 0)};
 }
 
-page::Lsn MiniTransaction::AppendRedo() {
-  RedoBuffer redo;
+bool MiniTransaction::EncodeRedo(RedoBuffer& redo, bool allows_images) {
+  bool has_image = false;
+  redo.SetEnd(redo.GetData());
   char* end = redo.Reserve(operations_.GetSize() + pages_.size() * page::kMaxRecordHeaderBytes);
   for (uint32_t index = 0; index < pages_.size(); ++index) {
     const PageEntry& entry = pages_[index];
     if (entry.body_bytes == 0) continue;
+    if (allows_images && entry.body_bytes >= kMinBodyBytesForImage) {
+      char* const image = end + page::kMaxRecordHeaderBytes;
+      if (const size_t image_bytes = page::EncodeImageOperation(entry.data, {image, entry.body_bytes})) {
+        end = page::StoreRecordHeader(end, entry.page_id, 0, image_bytes);
+        end = static_cast<char*>(std::memmove(end, image, image_bytes)) + image_bytes;
+        has_image = true;
+        continue;
+      }
+    }
     const page::Lsn previous_lsn = entry.is_formatted ? 0 : page::GetPageLsn(entry.data);
     end = page::StoreRecordHeader(end, entry.page_id, previous_lsn, entry.body_bytes);
     for (const Fragment& fragment : fragments_) {
@@ -166,7 +180,20 @@ page::Lsn MiniTransaction::AppendRedo() {
   }
   redo.SetEnd(end);
   TUSKER_CHECK(redo.GetSize() <= page::kMaxRedoBytes);
-  return pool_.GetState().volume->Append({redo.GetData(), redo.GetSize()});
+  return has_image;
+}
+
+page::Lsn MiniTransaction::AppendRedo() {
+  volume::Volume& volume = *pool_.GetState().volume;
+  RedoBuffer redo;
+  // A compression takes about 30 us, for which the allocator's latch would stop all other growth.
+  const bool allows_images =
+      operations_.GetSize() >= kMinBodyBytesForImage && volume.AllowsImages() && !FindLatched(kAllocatorPage);
+  if (EncodeRedo(redo, allows_images)) {
+    if (const auto lsn = volume.TryAppendWithImages({redo.GetData(), redo.GetSize()})) return *lsn;
+    EncodeRedo(redo, /*allows_images=*/false);
+  }
+  return volume.Append({redo.GetData(), redo.GetSize()});
 }
 
 page::Lsn MiniTransaction::Commit(absl::FunctionRef<void(page::Lsn)> on_appended) {

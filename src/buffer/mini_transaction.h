@@ -117,6 +117,8 @@ class MiniTransaction {
   std::optional<LatchedPage> FindLatched(page::PageId page_id) const;
   LatchedPage AddPage(Frame& frame);
   LatchedPage LatchAndFormat(page::PageId page_id, page::PageType type, size_t level, AccessHint hint);
+  // Replaces the content of `redo`, and returns true if it has an image.
+  bool EncodeRedo(RedoBuffer& redo, bool allows_images);
   page::Lsn AppendRedo();
 
   BufferPool& pool_;

@@ -292,7 +292,10 @@ volume::QuorumVolumeOptions ComputeNode::MakeVolumeOptions() {
   options.on_opening_status = [this](const std::string& waiting_for) { agent_->ReportWaiting(waiting_for); };
   options.on_lease_wait = [this] { agent_->ReportWaiting(control::kWaitingForLease); };
   options.start_read_loop = [this]() -> io::EventLoop& {
-    return read_threads_.emplace_back("page-reader").GetLoop();
+    return volume_threads_.emplace_back("page-reader").GetLoop();
+  };
+  options.start_compression_loop = [this]() -> io::EventLoop& {
+    return volume_threads_.emplace_back("log-compressor").GetLoop();
   };
   options.max_rollback_nodes = assignment.max_rollback_nodes;
   options.opening_max_rollback_nodes = assignment.opening_max_rollback_nodes;

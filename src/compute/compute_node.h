@@ -83,7 +83,7 @@ class ComputeNode final : private resizing::ResizeHost, private volume::VolumeLi
   // Does the volume's and the agent's I/O. The CPU limit never pauses it, since commits and growth depend on
   // it.
   io::LoopThread volume_thread_;
-  std::list<io::LoopThread> read_threads_;  // Started by the volume when it reads many pages.
+  std::list<io::LoopThread> volume_threads_;  // Started by the volume when it reads or writes much.
   memory::Accountant accountant_;
   Scheduler scheduler_;
   sql::SpillSpace spill_space_;

@@ -307,8 +307,11 @@ absl::Status Membership::OpenUntilSettled(const volume::QuorumVolumeOptions& opt
                                           const std::vector<storage::Member>& next_members) {
   const int64_t deadline_ns = io::GetMonotonicNs() + kAttemptTimeoutNs;
   memory::Accountant accountant;
+  volume::QuorumVolumeOptions writer_options = options;
+  writer_options.max_redo_version =
+      page::kOldestRedoVersion;  // The next writer may be of an earlier release.
   TUSKER_ASSIGN_OR_RETURN(const auto volume,
-                          volume::QuorumVolume::Open(environment_, accountant, options, deadline_ns));
+                          volume::QuorumVolume::Open(environment_, accountant, writer_options, deadline_ns));
   fleet_
       .UpdateDatabase(options.volume_id,
                       [&](DatabaseRecord& record) {

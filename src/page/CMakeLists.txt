@@ -1,1 +1,1 @@
-tusker_library(page DEPENDS common)
+tusker_library(page DEPENDS common zstd)

@@ -1,8 +1,10 @@
 #include "page/operation.h"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
+#include "page/compression.h"
 #include "page/slotted_page.h"
 
 namespace tusker::page {
@@ -11,7 +13,7 @@ namespace {
 enum Field : uint8_t { kSlot = 1, kOffset = 2, kCount = 4, kKey = 8, kBytes = 16 };
 
 // The fields that each OperationCode encodes.
-constexpr std::array<uint8_t, 8> kFieldsByCode = {
+constexpr std::array<uint8_t, 9> kFieldsByCode = {
     0,
     kOffset | kCount,
     kOffset | kBytes,
@@ -20,6 +22,7 @@ constexpr std::array<uint8_t, 8> kFieldsByCode = {
     kSlot | kCount,
     kSlot | kOffset | kBytes,
     kSlot | kOffset | kCount | kBytes,
+    kBytes,
 };
 
 bool DecodeOperation(ByteReader& reader, Operation& operation) {
@@ -46,6 +49,10 @@ bool FormatPage(char* page, size_t type, size_t level) {
 
 bool ApplyOperation(char* page, const Operation& operation) {
   if (operation.code == OperationCode::kFormat) return FormatPage(page, operation.offset, operation.count);
+  if (operation.code == OperationCode::kImage) {
+    std::memset(page + kChecksumOffset, 0, kTypeOffset - kChecksumOffset);
+    return DecompressZstd(operation.bytes, {page + kTypeOffset, kPageBytes - kTypeOffset});
+  }
   if (operation.code == OperationCode::kWrite) {
     if (operation.offset < kPageHeaderBytes || operation.bytes.size() > kPageBytes - operation.offset) {
       return false;
@@ -79,6 +86,23 @@ char* EncodeOperation(char* destination, const Operation& operation) {
   if (fields & kKey) destination = StoreLengthPrefixed(destination, operation.key);
   if (fields & kBytes) destination = StoreLengthPrefixed(destination, operation.bytes);
   return destination;
+}
+
+size_t EncodeImageOperation(const char* page, std::span<char> destination) {
+  if (destination.size() <= kMaxOperationHeaderBytes) return 0;
+  char compressed[kPageBytes];
+  const size_t byte_count =
+      CompressZstd({page + kTypeOffset, kPageBytes - kTypeOffset},
+                   {compressed, std::min(sizeof compressed, destination.size() - kMaxOperationHeaderBytes)});
+  if (byte_count == 0) return 0;
+  const Operation operation{.code = OperationCode::kImage, .bytes = {compressed, byte_count}};
+  return EncodeOperation(destination.data(), operation) - destination.data();
+}
+
+bool IsImageOperation(std::string_view operations) {
+  ByteReader reader(operations);
+  Operation operation;
+  return DecodeOperation(reader, operation) && operation.code == OperationCode::kImage && reader.IsAtEnd();
 }
 
 bool ApplyOperations(char* page, std::string_view operations) {

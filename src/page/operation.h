@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "page/page.h"
@@ -19,6 +20,7 @@ enum class OperationCode : uint8_t {
   kEraseCells = 5,          // slot, count
   kPatchValue = 6,          // slot, offset, bytes
   kSpliceValue = 7,         // slot, offset, count, bytes
+  kImage = 8,               // bytes: the page from its type on, as one zstd frame. From redo version 2 on.
 };
 
 // A decoded operation. It does not own its byte strings.
@@ -66,6 +68,11 @@ inline constexpr size_t kMaxOperationHeaderBytes = 16;
 
 // Returns the end of the encoding.
 char* EncodeOperation(char* destination, const Operation& operation);
+
+// Encodes a kImage operation that yields `page`, and returns its length. Returns zero if it does not fit.
+size_t EncodeImageOperation(const char* page, std::span<char> destination);
+// True if `operations` is one kImage operation and nothing else. Decompresses nothing.
+bool IsImageOperation(std::string_view operations);
 
 // The only function that changes a page's content, on computes and storage nodes alike. Returns false if
 // `operations` is malformed or does not fit the page. Memory-safe for any input.

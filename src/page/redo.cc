@@ -7,7 +7,9 @@
 namespace tusker::page {
 
 bool RedoRecord::InitializesPage() const {
-  return !body.empty() && static_cast<OperationCode>(body[0]) == OperationCode::kFormat;
+  if (body.empty()) return false;
+  const auto code = static_cast<OperationCode>(body[0]);
+  return code == OperationCode::kFormat || code == OperationCode::kImage;
 }
 
 bool RedoReader::ReadRecord(RedoRecord& record) {

@@ -15,7 +15,9 @@
 namespace tusker::page {
 
 // Raised when a new operation is added. A volume records the version that its writer may emit.
-inline constexpr uint32_t kRedoVersion = 1;
+inline constexpr uint32_t kRedoVersion = 2;
+inline constexpr uint32_t kOldestRedoVersion = 1;
+inline constexpr uint32_t kImageRedoVersion = 2;  // The first that has OperationCode::kImage.
 // The redo of one mini-transaction is never longer.
 inline constexpr size_t kMaxRedoBytes = size_t{256} << 10;
 inline constexpr size_t kMaxRecordHeaderBytes = 3 * kMaxVarintBytes;

@@ -98,6 +98,30 @@ TEST(RedoTest, CellOperationsMatchModel) {
 }
 
 // Meaningful under AddressSanitizer: the page is exactly one allocation.
+TEST(RedoTest, AnImageReplacesAnyPageAndADamagedOneIsMemorySafe) {
+  std::string expected(kPageBytes, '\0');
+  ASSERT_TRUE(
+      ApplyOperations(expected.data(), Encode(Operation::Format(PageType::kTree)) +
+                                           Encode(Operation::InsertCell(0, "key", std::string(900, 'v')))));
+  SetPageLsn(expected.data(), 77);
+  std::string body(kPageBytes, '\0');
+  EXPECT_EQ(EncodeImageOperation(expected.data(), std::span(body).first(20)), 0);
+  body.resize(EncodeImageOperation(expected.data(), body));
+  EXPECT_LT(body.size(), 100);
+  EXPECT_TRUE(IsImageOperation(body));
+  EXPECT_FALSE(IsImageOperation(body + Encode(Operation::Write(100, "x"))));
+
+  std::string page(kPageBytes, 'x');
+  EXPECT_EQ(ApplyRedo(page.data(), {1, 0, body}, 77), ApplyResult::kApplied);
+  EXPECT_TRUE(page == expected);
+  for (size_t index = 1; index < body.size(); ++index) {
+    EXPECT_FALSE(ApplyOperations(page.data(), body.substr(0, index)));
+    std::string damaged = body;
+    damaged[index] = static_cast<char>(~damaged[index]);
+    static_cast<void>(ApplyOperations(page.data(), damaged));
+  }
+}
+
 TEST(RedoTest, DamagedPagesAreMemorySafe) {
   std::mt19937_64 random(2);
   std::vector<char> page(kPageBytes);

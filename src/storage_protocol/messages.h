@@ -84,8 +84,9 @@ struct AppendMessage {
   uint32_t checksum = 0;               // Of the frame, seeded with `start_lsn`.
   bool is_member_catching_up = false;  // The node then limits the volume's rate, so that the member can gain.
   bool halves_catch_up_rate = false;   // That limit has not been low enough.
+  bool is_compressed = false;          // See frame_codec.h. `checksum` then covers the compressed bytes.
   TUSKER_FIELDS(volume_id, epoch, start_lsn, commit_point, token, needs_reply, checksum,
-                is_member_catching_up, halves_catch_up_rate)
+                is_member_catching_up, halves_catch_up_rate, is_compressed)
   // The frame follows the encoded struct.
 };
 

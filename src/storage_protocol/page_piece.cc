@@ -6,7 +6,8 @@
 #include <memory>
 
 #include "common/check.h"
-#include "page/page.h"
+#include "page/compression.h"
+#include "page/operation.h"
 #include "storage_protocol/tree_transform.h"
 
 namespace tusker::storage {
@@ -16,7 +17,6 @@ namespace {
 constexpr size_t kMinCompressedBytes = 1024;
 // See journal/storage-run-files.md.
 constexpr int kLz4Acceleration = 8;
-constexpr int kZstdLevel = 1;
 // Of the LZ4 block format. It bounds the allocation for a malformed length.
 constexpr uint64_t kMaxCompressionRatio = 255;
 
@@ -26,32 +26,32 @@ void AppendPiece(std::string& pieces, const Piece& piece) {
   AppendLengthPrefixed(pieces, piece.stored);
 }
 
-bool DecodeZstdImage(const Piece& piece, char* image) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  TUSKER_CHECK(context != nullptr);
-  return ZSTD_decompressDCtx(context.get(), image, page::kPageBytes, piece.stored.data(),
-                             piece.stored.size()) == page::kPageBytes &&
-         (piece.codec == Codec::kZstd || RestoreTreePage(image));
+bool DecodeLoggedImage(const Piece& piece, char* image) {
+  ByteReader reader(piece.stored);
+  page::SetPageLsn(image, reader.ReadVarint());
+  return reader.IsValid() && page::IsImageOperation(reader.GetRemaining()) &&
+         page::ApplyOperations(image, reader.GetRemaining());
 }
 
 }  // namespace
 
 void AppendZstdImage(std::string& pieces, const char* image) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  TUSKER_CHECK(context != nullptr);
   char transformed[page::kPageBytes];
   const bool is_transformed = TransformTreePage(image, transformed);
   char stored[ZSTD_COMPRESSBOUND(page::kPageBytes)];
   const size_t stored_bytes =
-      ZSTD_compressCCtx(context.get(), stored, sizeof stored, is_transformed ? transformed : image,
-                        page::kPageBytes, kZstdLevel);
-  TUSKER_CHECK(ZSTD_isError(stored_bytes) == 0);
+      page::CompressZstd({is_transformed ? transformed : image, page::kPageBytes}, stored);
+  TUSKER_CHECK(stored_bytes != 0);
   AppendPiece(pieces, {true,
                        is_transformed ? Codec::kZstdAfterTreeTransform : Codec::kZstd,
                        page::kPageBytes,
                        {stored, stored_bytes}});
+}
+
+void AppendLoggedImage(std::string& pieces, uint64_t lsn, std::string_view operation) {
+  std::string stored;
+  AppendVarint(stored, lsn);
+  AppendPiece(pieces, {true, Codec::kImageOperation, page::kPageBytes, stored.append(operation)});
 }
 
 void AppendLz4Piece(std::string& pieces, bool is_image, std::string_view decoded) {
@@ -91,7 +91,11 @@ std::optional<std::string_view> DecodePiece(const Piece& piece, std::string& buf
 
 bool DecodeImagePiece(const Piece& piece, char* image) {
   if (!piece.is_image) return false;
-  if (IsZstd(piece.codec)) return DecodeZstdImage(piece, image);
+  if (piece.codec == Codec::kImageOperation) return DecodeLoggedImage(piece, image);
+  if (IsZstd(piece.codec)) {
+    return page::DecompressZstd(piece.stored, {image, page::kPageBytes}) &&
+           (piece.codec == Codec::kZstd || RestoreTreePage(image));
+  }
   if (piece.decoded_bytes != page::kPageBytes || piece.stored.size() > page::kPageBytes) return false;
   if (piece.codec == Codec::kNone) return piece.stored.copy(image, page::kPageBytes) == page::kPageBytes;
   return piece.codec == Codec::kLz4 &&

@@ -11,8 +11,14 @@
 
 namespace tusker::storage {
 
-// The values are part of the storage format and of the protocol. The last two are only for images.
-enum class Codec : uint8_t { kNone = 0, kLz4 = 1, kZstd = 2, kZstdAfterTreeTransform = 3 };
+// The values are part of the storage format and of the protocol. The last three are only for images.
+enum class Codec : uint8_t {
+  kNone = 0,
+  kLz4 = 1,
+  kZstd = 2,
+  kZstdAfterTreeTransform = 3,
+  kImageOperation = 4,  // The page's LSN as a varint, and a page::OperationCode::kImage from the log.
+};
 
 inline bool IsZstd(Codec codec) { return codec == Codec::kZstd || codec == Codec::kZstdAfterTreeTransform; }
 
@@ -25,6 +31,8 @@ struct Piece {
 
 // Each `image` below points to page::kPageBytes bytes.
 void AppendZstdImage(std::string& pieces, const char* image);
+// `operation` must pass page::IsImageOperation. It is stored as the writer has compressed it.
+void AppendLoggedImage(std::string& pieces, uint64_t lsn, std::string_view operation);
 void AppendLz4Piece(std::string& pieces, bool is_image, std::string_view decoded);
 
 // These accept any bytes.

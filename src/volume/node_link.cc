@@ -3,6 +3,7 @@
 #include "common/checksum.h"
 #include "common/fault_injection.h"
 #include "common/log.h"
+#include "storage_protocol/frame_codec.h"
 
 namespace tusker::volume {
 
@@ -200,26 +201,38 @@ void NodeLink::SendLog() {
   while (session_.resend_lsn < session_.resend_end_lsn &&
          session_.resend_lsn >= stream_.buffer.GetStartLsn() && HasSocketRoom()) {
     CountRarePath("dropped_frame_resent");
-    SendFrame(session_.resend_lsn, stream_.buffer.GetFrame(session_.resend_lsn, sent_lsn_));
+    SendFrame(session_.resend_lsn, sent_lsn_);
   }
   while (sent_lsn_ < std::min(stream_.released_lsn, window_end_lsn) && HasSocketRoom()) {
-    SendFrame(sent_lsn_, stream_.buffer.GetFrame(sent_lsn_, stream_.released_lsn));
+    SendFrame(sent_lsn_, stream_.released_lsn);
   }
-  if ((needs_empty_frame_ || needs_reply_) && HasSocketRoom()) SendFrame(sent_lsn_, {});
+  if ((needs_empty_frame_ || needs_reply_) && HasSocketRoom()) SendFrame(sent_lsn_, sent_lsn_);
 }
 
-void NodeLink::SendFrame(Lsn& lsn, std::string_view frame) {
-  const storage::AppendMessage message{.volume_id = stream_.options.volume_id,
-                                       .epoch = stream_.epoch,
-                                       .start_lsn = lsn,
-                                       .commit_point = stream_.commit_point,
-                                       .token = stream_.TakeToken(),
-                                       .needs_reply = std::exchange(needs_reply_, false),
-                                       .checksum = ComputeChecksum(frame, lsn),
-                                       .is_member_catching_up = stream_.is_member_catching_up,
-                                       .halves_catch_up_rate = stream_.halves_catch_up_rate};
+void NodeLink::SendFrame(Lsn& lsn, Lsn end_lsn) {
+  const auto next = std::ranges::lower_bound(stream_.compressed_frames, lsn, {}, &CompressedFrame::start_lsn);
+  const bool has_next = next != stream_.compressed_frames.end() && next->end_lsn <= end_lsn &&
+                        channel_->GetPeerVersion() >= storage::kCompressionPeerVersion;
+  const bool is_compressed = has_next && next->start_lsn == lsn;
+  std::string_view frame;
+  if (is_compressed) {
+    frame = next->bytes;
+  } else if (lsn < end_lsn) {
+    frame = stream_.buffer.GetFrame(lsn, has_next ? next->start_lsn : end_lsn);
+  }
+  const storage::AppendMessage message{
+      .volume_id = stream_.options.volume_id,
+      .epoch = stream_.epoch,
+      .start_lsn = lsn,
+      .commit_point = stream_.commit_point,
+      .token = stream_.TakeToken(),
+      .needs_reply = std::exchange(needs_reply_, false),
+      .checksum = is_compressed ? next->checksum : ComputeChecksum(frame, lsn),
+      .is_member_catching_up = stream_.is_member_catching_up,
+      .halves_catch_up_rate = stream_.halves_catch_up_rate,
+      .is_compressed = is_compressed};
+  lsn = is_compressed ? next->end_lsn : lsn + frame.size();
   channel_->Send(storage::AppendMessage::kType, Encode(message), frame);
-  lsn += frame.size();
   sent_commit_point_ = message.commit_point;
   needs_empty_frame_ = false;
   if (!message.needs_reply) return;

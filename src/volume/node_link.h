@@ -2,10 +2,12 @@
 // acknowledges. Loop thread only.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "rpc/channel.h"
 #include "storage_protocol/messages.h"
+#include "volume/frame_compressor.h"
 #include "volume/lifetime.h"
 #include "volume/log_buffer.h"
 #include "volume/options.h"
@@ -28,7 +30,8 @@ struct LogStream {
   bool is_member_catching_up = false;
   bool halves_catch_up_rate = false;
   uint64_t last_token = 0;
-  uint64_t required_token = 0;  // Every node is asked for a reply at least this fresh.
+  uint64_t required_token = 0;                         // Every node is asked for a reply at least this fresh.
+  std::deque<CompressedFrame> compressed_frames = {};  // Of released log that a link may yet send. Ascending.
 };
 
 class NodeLink final : public ReadLink {
@@ -114,8 +117,9 @@ class NodeLink final : public ReadLink {
   int64_t ChooseReconnectDelayNs();
   bool HasSocketRoom();
   void StartResend(bool has_dropped_frames);
-  // `frame` starts at `lsn`, which then advances past it.
-  void SendFrame(Lsn& lsn, std::string_view frame);
+  // Sends the frame from `lsn`, which then advances past it. It ends by `end_lsn`, and is empty only if that
+  // equals `lsn`.
+  void SendFrame(Lsn& lsn, Lsn end_lsn);
 
   LogStream& stream_;
   Owner& owner_;

@@ -6,8 +6,10 @@
 #include "common/fault_injection.h"
 #include "common/log.h"
 #include "io/fiber.h"
+#include "io/parallel.h"
 #include "page/redo.h"
 #include "rpc/channel.h"
+#include "storage_protocol/frame_codec.h"
 #include "storage_protocol/quorum.h"
 #include "volume/lifetime.h"
 
@@ -23,6 +25,7 @@ using storage::Trust;
 // The lease wait allows for clocks whose rates differ by this fraction.
 constexpr int64_t kClockRateMarginDivisor = 10;
 constexpr int64_t kMaxRetryIntervals = 10;
+constexpr size_t kMaxConcurrentVersionChecks = 32;
 
 bool IsHigherLog(const CopyState& left, const CopyState& right) {
   if (IsMutationEnabled("longest_log_wins")) return left.log.end_lsn > right.log.end_lsn;
@@ -68,6 +71,37 @@ class Opener {
   }
 
   const Epoch& GetHighestEarlierPromise() const { return highest_earlier_promise_; }
+
+  // True if every node of the log and of its slices is known to apply images. One that has not answered
+  // the opening is asked once, briefly: without it, the next opening decides.
+  bool DoAllNodesSupportImages(const storage::LogSummary& log) const {
+    std::map<std::string, Member> nodes;
+    for (const Member& member : log.configuration.GetAllMembers())
+      nodes[member.name] = ResolveAddress(options_, member);
+    for (uint32_t index = 0; log.HasValidSliceMap() && index < log.slice_map->slices.size(); ++index) {
+      for (const Member& holder : log.slice_map->ListHolders(index)) nodes.try_emplace(holder.name, holder);
+    }
+    std::vector<std::string> unknown_addresses;
+    for (const auto& [name, node] : nodes) {
+      const auto contact = contacts_.find(name);
+      if (contact == contacts_.end() || !contact->second.state.has_value()) {
+        unknown_addresses.push_back(node.address);
+      } else if (contact->second.channel->GetPeerVersion() < storage::kCompressionPeerVersion) {
+        return false;
+      }
+    }
+    bool are_all_supporting = true;
+    io::ForEachConcurrently(unknown_addresses.size(), kMaxConcurrentVersionChecks, [&](size_t index) {
+      if (!are_all_supporting) return;
+      const auto channel =
+          rpc::Channel::Connect(environment_, unknown_addresses[index], options_.cluster_key, {});
+      if (!channel->Call(storage::InspectRequest{options_.volume_id}, options_.stall_threshold_ns).ok() ||
+          channel->GetPeerVersion() < storage::kCompressionPeerVersion)
+        are_all_supporting = false;
+      channel->Close();
+    });
+    return are_all_supporting;
+  }
 
  private:
   int64_t GetNowNs() const { return environment_.GetClock().GetMonotonicNs(); }
@@ -359,6 +393,9 @@ absl::StatusOr<Opening> FenceAndChooseLog(const io::Environment& environment,
         fmt::format("volume {} has pages of redo version {}, but this release reads version {}",
                     options.volume_id, version, page::kRedoVersion));
   }
+  opening->redo_version = std::max(storage::FindRedoVersion(opening->log.history), page::kOldestRedoVersion);
+  if (opening->redo_version < options.max_redo_version && opener.DoAllNodesSupportImages(opening->log))
+    opening->redo_version = options.max_redo_version;
   if (const int64_t wait_ns = GetLeaseWaitNs(options, *opening, opener.GetHighestEarlierPromise());
       wait_ns > 0) {
     CountRarePath("opening_waited_for_lease");
@@ -374,7 +411,7 @@ bool IsForcedOpening(const QuorumVolumeOptions& options) {
 
 storage::History MakeOpenedHistory(const QuorumVolumeOptions& options, const Opening& opening) {
   storage::History history = opening.log.history;
-  history.push_back({opening.epoch, opening.log.end_lsn, options.lease_ns, page::kRedoVersion});
+  history.push_back({opening.epoch, opening.log.end_lsn, options.lease_ns, opening.redo_version});
   auto& forced_openings = history.back().forced_openings = storage::ListForcedOpenings(opening.log.history);
   if (IsForcedOpening(options))
     storage::AddForcedOpening(forced_openings,

@@ -23,6 +23,7 @@ struct Opening {
   std::vector<storage::Member> forced_members;
   int max_rollback_nodes = 0;             // Until the marker has committed.
   std::vector<std::string> absent_names;  // Of a volume that has had no writer. See storage::Configuration.
+  uint32_t redo_version = 0;              // For the marker. It is never below that of an earlier marker.
 };
 
 // Parks. The errors are those of QuorumVolume::Open.

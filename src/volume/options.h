@@ -8,6 +8,7 @@
 #include "common/rate_controller.h"
 #include "common/units.h"
 #include "io/event_loop.h"
+#include "page/redo.h"
 #include "storage_protocol/types.h"
 
 namespace tusker::volume {
@@ -35,6 +36,10 @@ struct QuorumVolumeOptions {
   // Optional. Starts a loop for page reads, which must outlive the volume. Called on the volume's loop, which
   // without it does all reads itself.
   std::function<io::EventLoop&()> start_read_loop;
+  // The same for the compression of large batches of log.
+  std::function<io::EventLoop&()> start_compression_loop;
+  // The opening raises the volume's redo version to this if all of its storage nodes answer and support it.
+  uint32_t max_redo_version = page::kRedoVersion;
 
   // This many restarted nodes may hold old copies without a loss of data.
   int max_rollback_nodes = 2;
@@ -62,6 +67,8 @@ struct QuorumVolumeOptions {
   int64_t log_chunk_bytes = 64 * kKiB;       // Also the usual limit of a frame.
   int64_t max_unsent_bytes = 64 * kKiB;      // For each node, beyond what its socket holds.
   int64_t lazy_flush_ns = 4 * kMillisecond;  // For log whose flush nobody has requested.
+  // A shorter frame is not compressed, since it would take a block of the journal anyway.
+  int64_t min_compressed_frame_bytes = 4 * kKiB;
 
   // Bounds the window of one connection, which otherwise follows the round trip.
   int max_reads_per_node = 256;

@@ -50,7 +50,9 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
         buffer_(accountant, options_.log_chunk_bytes, SetAppendedLsn(opening.log.end_lsn)),
         replicator_(environment, options_, opening, buffer_, *this),
         reader_(environment, options_, replicator_.GetStream().epoch, opening.identity.lineage_id,
-                commit_point_) {}
+                commit_point_) {
+    allows_images_ = opening.redo_version >= page::kImageRedoVersion;
+  }
 
   // Returns false if the marker has not committed by the deadline.
   bool CommitMarker(int64_t deadline_ns) {
@@ -63,6 +65,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     lifetime_.End();
     publisher_.reset();
     OnQuorumState(QuorumState::kFenced, false);
+    compressor_.Close();
     replicator_.Close();
     reader_.FinishClose();
   }
@@ -78,8 +81,9 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   absl::StatusOr<std::string> ListenForReplicas(const std::string& address,
                                                 LogPublisher::MessageHandler on_message) override {
     if (publisher_ == nullptr)
-      publisher_ = std::make_unique<LogPublisher>(environment_, options_, accountant_,
-                                                  [this] { return GetLogPosition(); });
+      publisher_ = std::make_unique<LogPublisher>(
+          environment_, options_, accountant_, [this] { return GetLogPosition(); },
+          std::bind_front(&OpenVolume::LimitRedoVersion, this));
     return publisher_->Listen(address, std::move(on_message));
   }
 
@@ -123,6 +127,12 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     }
     ArmLazyFlush();
     return end_lsn;
+  }
+
+  std::optional<Lsn> TryAppendWithImages(std::string_view redo) override {
+    const std::lock_guard lock(image_mutex_);
+    if (!AllowsImages()) return std::nullopt;
+    return last_image_lsn_ = Append(redo);
   }
 
   void RequestFlush(Lsn lsn) override {
@@ -246,9 +256,19 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
     const Lsn end_lsn = buffer_.SynchronizeEndLsn();
     if (end_lsn <= released_lsn_.load(std::memory_order_relaxed)) return;
     released_lsn_.store(end_lsn, std::memory_order_relaxed);
+    const bool is_alone = batches_.empty();
     if (end_lsn > GetCommitPoint()) batches_.push_back({end_lsn, request_ns, now_ns});
     next_batch_time_ns_ = now_ns + batch_interval_ns_.load(std::memory_order_relaxed);
-    replicator_.Release(end_lsn);
+    compressor_.SubmitBatch(end_lsn, is_alone);
+  }
+
+  // See LogPublisher::RedoVersionLimiter. The limit lasts, because a replica that reconnects fetches the log
+  // of the meantime from the storage nodes.
+  bool LimitRedoVersion(uint32_t redo_version) {
+    if (redo_version >= page::kImageRedoVersion) return true;
+    const std::lock_guard lock(image_mutex_);
+    allows_images_ = false;
+    return last_image_lsn_ <= GetCommitPoint();
   }
 
   void ArmLazyFlush() {
@@ -384,6 +404,7 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
 
   LogBuffer buffer_;
   Replicator replicator_;
+  FrameCompressor compressor_{environment_, options_, accountant_, buffer_, replicator_};
   ReadDispatcher reader_;
   std::unique_ptr<LogPublisher> publisher_;     // Null until a replica asks for the log.
   std::deque<Batch> batches_;                   // Those in flight.
@@ -398,6 +419,9 @@ class OpenVolume final : public QuorumVolume, private Replicator::Observer {
   LagLimiter lag_limiter_{options_.min_catch_up_bulk_bytes_per_second};
   LagSample lag_sample_;
   SlowCommitLog slow_commits_;
+
+  std::mutex image_mutex_;  // Guards `last_image_lsn_`, and changes of `allows_images_`.
+  Lsn last_image_lsn_ = 0;
 
   std::mutex wait_mutex_;
   io::ConditionVariable commit_point_changed_;
@@ -454,7 +478,8 @@ absl::StatusOr<std::unique_ptr<QuorumVolume>> QuorumVolume::Open(const io::Envir
 absl::Status RebuildVolume(const io::Environment& environment, QuorumVolumeOptions options,
                            int64_t deadline_ns) {
   memory::Accountant accountant;
-  options.lease_ns = 0;  // It serves no reads, so its successor need not wait.
+  options.lease_ns = 0;                                 // It serves no reads, so its successor need not wait.
+  options.max_redo_version = page::kOldestRedoVersion;  // Its successor may be of an earlier release.
   const auto volume = OpenInMode(environment, accountant, options, OpeningMode::kRebuild, deadline_ns);
   if (volume.ok()) (*volume)->Close();
   return volume.status();

@@ -108,6 +108,13 @@ std::optional<int64_t> Replicator::MeasureLaggingCopies() {
   return min_bytes;
 }
 
+void Replicator::ReleaseFrames(Lsn lsn, std::vector<CompressedFrame> frames) {
+  for (CompressedFrame& frame : frames) {
+    if (frame.start_lsn >= stream_.released_lsn) stream_.compressed_frames.push_back(std::move(frame));
+  }
+  Release(lsn);
+}
+
 void Replicator::Release(Lsn lsn) {
   RecordActivity();
   if (lsn <= stream_.released_lsn) return;
@@ -272,7 +279,13 @@ void Replicator::DiscardSentLog() {
   }
   const Lsn limit_lsn = stream_.released_lsn - std::min<Lsn>(stream_.released_lsn, buffer_limit_bytes_);
   if (stream_.buffer.IsMemoryShort()) lsn = stream_.commit_point;
-  stream_.buffer.Discard(std::min(stream_.commit_point, std::max(lsn, limit_lsn)), false);
+  DiscardLog(std::min(stream_.commit_point, std::max(lsn, limit_lsn)), /*includes_last_chunk=*/false);
+}
+
+void Replicator::DiscardLog(Lsn lsn, bool includes_last_chunk) {
+  stream_.buffer.Discard(lsn, includes_last_chunk);
+  std::deque<CompressedFrame>& frames = stream_.compressed_frames;
+  while (!frames.empty() && frames.front().end_lsn <= lsn) frames.pop_front();
 }
 
 void Replicator::RequestFreshReplies() {
@@ -473,7 +486,7 @@ void Replicator::RunMonitor() {
       std::any_of(links_.begin(), links_.end(), [](const auto& link) { return link->IsAwaitingReply(); });
   const bool is_quiet = !std::exchange(was_active_, false);
   if (is_quiet) {
-    stream_.buffer.Discard(stream_.commit_point, true);
+    DiscardLog(stream_.commit_point, /*includes_last_chunk=*/true);
     for (const auto& link : links_) link->SendCommitPoint();
   }
   is_monitoring_ = false;

@@ -19,7 +19,7 @@ namespace tusker::volume {
 
 using NodeLinks = std::vector<std::shared_ptr<NodeLink>>;
 
-class Replicator final : private NodeLink::Owner {
+class Replicator final : public FrameCompressor::Output, private NodeLink::Owner {
  public:
   class Observer {
    public:
@@ -52,8 +52,8 @@ class Replicator final : private NodeLink::Owner {
   BulkPacer::StorageLoad GetStorageLoad() const;
   // Returns LagLimiter::Interval::lagging_copy_bytes for the time since the last call.
   std::optional<int64_t> MeasureLaggingCopies();
-  // Sends the log through `lsn`, which must be the end of an entry.
-  void Release(Lsn lsn);
+  Lsn GetReleasedLsn() const override { return stream_.released_lsn; }
+  void ReleaseFrames(Lsn lsn, std::vector<CompressedFrame> frames) override;
   // Log that has committed is kept for slower nodes only as long as the buffer is within this limit.
   void SetBufferLimit(int64_t limit_bytes) { buffer_limit_bytes_ = limit_bytes; }
   void RenewLease();
@@ -77,7 +77,10 @@ class Replicator final : private NodeLink::Owner {
 
   void UpdateCatchUpState();
   void UpdateCommitPoint(const NodeLink& last_link);
+  // Sends the log through `lsn`, which must be the end of an entry.
+  void Release(Lsn lsn);
   void DiscardSentLog();
+  void DiscardLog(Lsn lsn, bool includes_last_chunk);
   void RequestFreshReplies();
   void UpdateFreshToken();
   bool IsAdmissionPending() const;

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -69,6 +70,12 @@ class Volume {
   // or fails: mini-transactions that were admitted together may overfill the buffer. Without RequestFlush,
   // the redo is sent within a few milliseconds.
   virtual page::Lsn Append(std::string_view redo) = 0;
+  // While this is false, redo must not contain page::OperationCode::kImage.
+  bool AllowsImages() const { return allows_images_.load(std::memory_order_relaxed); }
+  // Like Append, for redo with images. Appends nothing if AllowsImages() has become false.
+  virtual std::optional<page::Lsn> TryAppendWithImages(std::string_view redo) {
+    return AllowsImages() ? std::optional(Append(redo)) : std::nullopt;
+  }
   // Starts sending the log through `lsn` now. Never parks. One load if that is already under way.
   virtual void RequestFlush(page::Lsn lsn) = 0;
 
@@ -116,6 +123,7 @@ class Volume {
 
  protected:
   page::Lsn opening_lsn_ = 0;
+  std::atomic<bool> allows_images_{false};
   std::atomic<QuorumState> quorum_state_{QuorumState::kAvailable};
   alignas(64) std::atomic<page::Lsn> appended_lsn_{0};
   alignas(64) std::atomic<page::Lsn> commit_point_{0};

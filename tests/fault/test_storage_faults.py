@@ -152,12 +152,12 @@ def test_a_dropped_table_gives_its_disk_space_back(start_cluster):
     directory = Path(cluster.get_node("storage-1")["data_dir"], "pages")
 
     with psycopg.connect(cluster.create_database(DATABASE_NAME), autocommit=True) as connection:
-        connection.execute("create table filler (value text)")
+        connection.execute("create table filler (value bytea)")
         # Storage compresses each page, so the values are random.
         generator = random.Random(1)
         with connection.cursor().copy("copy filler from stdin") as copy:
             for value_bytes in [1000] * 25000 + [1000000] * 25:
-                copy.write_row([generator.randbytes(value_bytes // 2).hex()])
+                copy.write_row([generator.randbytes(value_bytes)])
         wait_until(lambda: measure_directory_mib(directory) > 45)
         connection.execute("drop table filler")
         # Further writes bring on the next checkpoint, which an idle volume would wait half a minute for.

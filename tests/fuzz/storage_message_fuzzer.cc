@@ -3,6 +3,7 @@
 // The first byte selects a message of the storage protocol, and the rest is its payload.
 #include "common/check.h"
 #include "storage_protocol/archiving.h"
+#include "storage_protocol/frame_codec.h"
 #include "storage_protocol/messages.h"
 #include "storage_protocol/quorum.h"
 #include "storage_protocol/seeding.h"
@@ -34,6 +35,11 @@ void CheckAppend(std::string_view payload) {
   AppendMessage message;
   ReadEncoded(reader, message);
   IsWellFormedFrame(message.start_lsn, reader.GetRemaining());
+  std::string frame;
+  if (DecompressFrame(payload, frame)) TUSKER_CHECK(frame.size() <= kMaxDecodedFrameBytes);
+  frame.clear();
+  if (const std::string compressed = CompressFrame(payload); !compressed.empty())
+    TUSKER_CHECK(DecompressFrame(compressed, frame) && frame == payload);
 }
 
 template <typename... Messages>

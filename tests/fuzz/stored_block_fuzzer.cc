@@ -24,5 +24,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       EncodeLogChunk(1, 0, std::vector{SharedBytes{nullptr, input}}, keys);
   TUSKER_CHECK(ParseLogChunk({chunk.data(), chunk.size()}, 1, 0, keys, buffer) == input);
   TUSKER_CHECK(!ParseLogChunk({chunk.data(), size}, 1, 0, keys, buffer).has_value());
+
+  // The input as the compressed form of a frame, under valid checksums.
+  const auto owner = std::make_shared<const std::string>(std::string(2 * size, 'x').append(input));
+  const SharedBytes frame{owner, std::string_view(*owner).substr(0, 2 * size), size};
+  const tusker::io::AlignedBuffer compressed = EncodeLogChunk(1, 0, std::vector{frame}, keys);
+  const auto entries = ParseLogChunk({compressed.data(), compressed.size()}, 1, 0, keys, buffer);
+  TUSKER_CHECK(!entries.has_value() || entries->size() == 2 * size);
   return 0;
 }

@@ -24,17 +24,19 @@ ClusterOptions MakeSmallClusterOptions() {
                    .peer_timeout_ns = 100 * kMillisecond,
                    .retry_delay_ns = 2 * kMillisecond,
                    .idle_timeout_ns = 200 * kMillisecond},
-          .writer = {.commit_timeout_ns = 500 * kMillisecond,
-                     .log_buffer_limit_bytes = 64 * kKiB,
-                     .send_window_bytes = 32 * kKiB,
-                     .lease_ns = 50 * kMillisecond,
-                     .log_chunk_bytes = 4 * kKiB,
-                     .max_unsent_bytes = 8 * kKiB,
-                     .min_hedge_delay_ns = 2 * kMillisecond,
-                     .monitor_interval_ns = 10 * kMillisecond,
-                     .node_timeout_ns = 100 * kMillisecond,
-                     .stall_threshold_ns = 25 * kMillisecond,
-                     .idle_reconnect_ns = 500 * kMillisecond}};
+          .writer = {
+              .commit_timeout_ns = 500 * kMillisecond,
+              .log_buffer_limit_bytes = 64 * kKiB,
+              .send_window_bytes = 32 * kKiB,
+              .lease_ns = 50 * kMillisecond,
+              .log_chunk_bytes = 4 * kKiB,
+              .max_unsent_bytes = 8 * kKiB,
+              .min_compressed_frame_bytes = INT64_MAX,  // Directed schedules fill disks with uniform bytes.
+              .min_hedge_delay_ns = 2 * kMillisecond,
+              .monitor_interval_ns = 10 * kMillisecond,
+              .node_timeout_ns = 100 * kMillisecond,
+              .stall_threshold_ns = 25 * kMillisecond,
+              .idle_reconnect_ns = 500 * kMillisecond}};
 }
 
 ClusterOptions DrawClusterOptions(Generator& generator) {
@@ -82,6 +84,8 @@ ClusterOptions DrawClusterOptions(Generator& generator) {
   options.slow_clock_read_interval = generator.DrawFrom({0, 8, 64});
   node.runs = DrawRunOptions(generator);
   node.retention.waits_for_holds = generator.DrawOneIn(2);  // Unless a controller calls, the hold times out.
+  writer.min_compressed_frame_bytes = generator.DrawFrom({64, 64, 1024, 1 << 30});
+  writer.max_redo_version = generator.DrawOneIn(8) ? page::kOldestRedoVersion : page::kRedoVersion;
   return options;
 }
 

@@ -5,6 +5,7 @@
 #include "common/fault_injection.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
+#include "page/operation.h"
 #include "tests/simulation/report.h"
 
 namespace tusker::simulation {
@@ -85,6 +86,7 @@ void PageWorkload::AppendMiniTransaction(WriterState& state) {
   Generator& generator = cluster_.GetGenerator();
   std::string redo;
   std::vector<size_t> page_indexes;
+  bool has_image = false;
   const auto add_write = [&](size_t page_index, size_t offset, std::string_view bytes,
                              bool initializes_page) {
     const page::Lsn previous_lsn = initializes_page ? 0 : page::GetPageLsn(state.pages[page_index].data());
@@ -102,10 +104,21 @@ void PageWorkload::AppendMiniTransaction(WriterState& state) {
     const size_t offset =
         page::kPageHeaderBytes + generator.DrawIndex(page::kPageBytes - page::kPageHeaderBytes - byte_count);
     const std::string bytes(byte_count, static_cast<char>(generator.GenerateUint64()));
-    add_write(page_index, offset, bytes, generator.DrawOneIn(32));
+    if (state.writer.volume->AllowsImages() && generator.DrawOneIn(16)) {
+      std::string image = state.pages[page_index];
+      std::string body(page::kPageBytes, '\0');
+      body.resize(page::EncodeImageOperation(image.replace(offset, byte_count, bytes).data(), body));
+      TUSKER_CHECK(!body.empty());
+      page::AppendRecord(redo, {GetPageId(page_index), 0, body});
+      page_indexes.push_back(page_index);
+      has_image = true;
+    } else {
+      add_write(page_index, offset, bytes, generator.DrawOneIn(32));
+    }
   }
 
-  const page::Lsn lsn = state.writer.volume->Append(redo);
+  volume::Volume& volume = *state.writer.volume;
+  const page::Lsn lsn = has_image ? volume.TryAppendWithImages(redo).value() : volume.Append(redo);
   state.unacknowledged_commits.push_back(history_.RecordAppend(state.writer, lsn));
   auto& hashes = page_hashes_.emplace_back();
   page::RedoReader reader(redo);

@@ -374,7 +374,7 @@ void VolumeArchiver::StartImage(const std::shared_ptr<VolumeCopy>& volume_copy) 
       PendingImage{{*end_, end_->lsn, task_.create_time_us, context_.environment.random.GenerateUint64()},
                    last_image_,
                    {.lineage_id = stored.GetRecord().identity.lineage_id,
-                    .redo_version = page::kRedoVersion,
+                    .redo_version = FindRedoVersion(stored.GetLog().GetHistory()),
                     .key_id = GetKeyId()}});
   image_->has_all_pages = end_->lsn == 0;  // A volume starts without pages.
   if (image_->has_all_pages) return;

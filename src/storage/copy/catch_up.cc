@@ -91,7 +91,7 @@ bool ExtendLog(VolumeCopy& volume_copy, ReadLogFunction read) {
     if (frame.empty() || !volume_copy.NeedsLog()) break;
     if (start_lsn != stored.GetLog().GetEndLsn()) return true;  // The writer resent it meanwhile.
     const Lsn frame_bytes = frame.size();
-    volume_copy.AppendFrame(std::move(frame));
+    volume_copy.AppendFrame(SharedBytes::Take(std::move(frame)));
     volume_copy.Advance();
     has_progressed = true;
 

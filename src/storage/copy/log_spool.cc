@@ -58,9 +58,9 @@ std::vector<SharedBytes> LogSpool::TakeCommittedFrames(Lsn start_lsn) {
         early_frames_.GetFirstEndLsn() > stored_.GetKnownCommitPoint()) {
       break;
     }
-    std::string frame = early_frames_.TakeFirstFrom(lsn);
-    lsn += frame.size();
-    if (!frame.empty()) frames.push_back(SharedBytes::Take(std::move(frame)));
+    SharedBytes frame = early_frames_.TakeFirstFrom(lsn);
+    lsn += frame.view.size();
+    if (!frame.view.empty()) frames.push_back(std::move(frame));
   }
   return frames;
 }

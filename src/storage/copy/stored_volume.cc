@@ -155,9 +155,11 @@ void StoredVolume::WaitForCommittedLog(Lsn lsn, int64_t deadline_ns) {
 }
 
 void StoredVolume::JournalFrame(const Frame& frame, Journal::DurableCallback on_durable) {
+  const std::string_view compressed = frame.bytes.GetCompressedFrame();
   const FrameRecord record{frame.start_lsn, GetEpochAt(log_.GetHistory(), frame.start_lsn),
-                           std::min(known_commit_point_, frame.GetEndLsn())};
-  context_.journal->Append(RecordType::kFrame, volume_id_, Encode(record), frame.bytes,
+                           std::min(known_commit_point_, frame.GetEndLsn()), !compressed.empty()};
+  context_.journal->Append(RecordType::kFrame, volume_id_, Encode(record),
+                           {frame.bytes.owner, record.is_compressed ? compressed : frame.bytes.view},
                            std::move(on_durable));
 }
 

@@ -168,25 +168,25 @@ absl::Status VolumeCopy::Attach(const AttachRequest& request, rpc::Channel& chan
   return absl::OkStatus();
 }
 
-void VolumeCopy::Append(const AppendMessage& message, std::string_view frame, rpc::Channel& channel) {
+void VolumeCopy::Append(const AppendMessage& message, const SharedBytes& frame, rpc::Channel& channel) {
   if (message.epoch < GetPromisedEpoch()) return channel.Send(FencedMessage{GetPromisedEpoch()});
   if (!IsAttached() || message.epoch != attached_epoch_) return;
   // A delayed Attach may have named a connection that the writer has abandoned.
   if (message.token >= token_) writer_channel_ = channel.weak_from_this();
   token_ = std::max(token_, message.token);
-  stream_end_lsn_ = std::max(stream_end_lsn_, message.start_lsn + frame.size());
+  stream_end_lsn_ = std::max(stream_end_lsn_, message.start_lsn + frame.view.size());
   stored_.RaiseCommitPoint(message.commit_point);
   catch_up_bytes_per_second_ =
       !message.is_member_catching_up
           ? INT64_MAX
           : context_.options.catch_up_log_bytes_per_second / (message.halves_catch_up_rate ? 2 : 1);
-  if (!frame.empty()) {
+  if (!frame.view.empty()) {
     const int64_t now_ns = context_.fibers.GetNowNs();
     context_.log_sharing.RecordUse(message.volume_id, now_ns);
     context_.disk_sharing.RecordUse(message.volume_id, now_ns);
   }
 
-  if (message.start_lsn + frame.size() > stored_.GetLog().GetEndLsn() && !frame.empty()) {
+  if (message.start_lsn + frame.view.size() > stored_.GetLog().GetEndLsn() && !frame.view.empty()) {
     early_frames_.Add(message.start_lsn, frame);
   }
   Advance();
@@ -312,13 +312,13 @@ bool VolumeCopy::IsCheckpointUrgent() const {
   return stored_.GetRedoBytes() >= context_.options.redo_memory_bytes / divisor;
 }
 
-void VolumeCopy::AppendFrame(std::string frame) {
+void VolumeCopy::AppendFrame(SharedBytes frame) {
   const FrameLog& log = stored_.GetLog();
   // The predecessor must match, as far as the writer's history still covers it.
   TUSKER_CHECK(log.GetEndLsn() <= writer_history_.front().start_lsn ||
                GetEpochAt(log.GetHistory(), log.GetEndLsn()) == GetEpochAt(writer_history_, log.GetEndLsn()));
   RecordActivity();
-  stored_.AppendFrame(SharedBytes::Take(std::move(frame)));
+  stored_.AppendFrame(std::move(frame));
 }
 
 void VolumeCopy::Advance() {
@@ -356,7 +356,7 @@ LogWaitReason VolumeCopy::AppendFramesUntilBlocked() {
       return is_waiting_for_journal_ ? LogWaitReason::kJournalSpace : LogWaitReason::kJournalQueue;
     }
     if (ThrottleNextFrame()) return LogWaitReason::kRateLimit;
-    if (std::string frame = early_frames_.TakeFirstFrom(end_lsn); !frame.empty())
+    if (SharedBytes frame = early_frames_.TakeFirstFrom(end_lsn); !frame.view.empty())
       AppendFrame(std::move(frame));
   }
   return LogWaitReason::kNone;

@@ -66,7 +66,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   void Fence(const Epoch& epoch);
   absl::Status Attach(const AttachRequest& request, rpc::Channel& channel);
   // `frame` has been verified.
-  void Append(const AppendMessage& message, std::string_view frame, rpc::Channel& channel);
+  void Append(const AppendMessage& message, const SharedBytes& frame, rpc::Channel& channel);
   void Admit(const AdmitMessage& message);
   // For a read whose LSN the page service has not reached: the log from the service's end to that LSN.
   struct LogTail {
@@ -84,7 +84,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   bool HasRoomForFrames() const;
   LogSpool& GetSpool() { return spool_; }
   // `frame` must be well formed, and continue the log of the attached writer.
-  void AppendFrame(std::string frame);
+  void AppendFrame(SharedBytes frame);
   // Holds off appends and checkpoints while page images replace the log.
   void SetCopyingPages(bool is_copying) { is_copying_pages_ = is_copying; }
 

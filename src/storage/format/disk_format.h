@@ -11,9 +11,10 @@
 namespace tusker::storage {
 
 // Format 2 adds deltas, slotless blank pages, the free space bitmap and the retained log. Format 3 has run
-// files instead of page files, and optional encryption. A node raises the version in its identity file at its
-// first start, and migration/ then converts the page files.
-inline constexpr uint16_t kFormatVersion = 3;
+// files instead of page files, and optional encryption. Format 4 adds compressed frames and redo version 2. A
+// node raises the version in its identity file at its first start, and migration/ then converts the page
+// files.
+inline constexpr uint16_t kFormatVersion = 4;
 inline constexpr uint16_t kOldestFormatVersion = 1;
 
 struct FileFormat {

@@ -109,13 +109,13 @@ TEST_F(DiskFormatTest, RefusesANewerIdentityFile) {
   Store<uint32_t>(copy.data(), ComputeChecksum(std::string_view(copy).substr(sizeof(uint32_t))));
   WriteFile(GetPath() + "/identity", copy + copy + copy);
   WritePageFile({});
-  ExpectRefusal("/identity has storage format 4, but this release reads formats 1 to 3");
+  ExpectRefusal("/identity has storage format 5, but this release reads formats 1 to 4");
 }
 
 TEST_F(DiskFormatTest, RefusesAnUnknownBatchHeader) {
   WritePageFile({});
-  WriteJournal({.format_version = 4});
-  ExpectRefusal("/000001.segment has storage format 4, but this release reads formats 1 to 3");
+  WriteJournal({.format_version = 5});
+  ExpectRefusal("/000001.segment has storage format 5, but this release reads formats 1 to 4");
   WriteJournal({.flags = 4});
   ExpectRefusal("/000001.segment has format flags 0x4");
   WriteJournal({.key_id = 7});
@@ -137,14 +137,14 @@ TEST_F(DiskFormatTest, RefusesAnUnknownRecordEntryOrRedoVersion) {
 }
 
 TEST_F(DiskFormatTest, RefusesAnUnknownPageFile) {
-  WritePageFile({.format_version = 4});
-  ExpectRefusal("/5.pages has storage format 4, but this release reads formats 1 to 3");
+  WritePageFile({.format_version = 5});
+  ExpectRefusal("/5.pages has storage format 5, but this release reads formats 1 to 4");
   WritePageFile({.key_id = 7});
   ExpectRefusal("/5.pages is encrypted with key 7");
 }
 
 TEST_F(DiskFormatTest, DoesNotTakeADamagedPageFileHeaderForANewerFormat) {
-  WritePageFile({.format_version = 4}, /*is_intact=*/false);
+  WritePageFile({.format_version = 5}, /*is_intact=*/false);
   EXPECT_EQ(StartAndStopNode(), absl::OkStatus());
 }
 

@@ -1,6 +1,8 @@
 #include "storage/journal/records.h"
 
+#include "common/fault_injection.h"
 #include "page/redo.h"
+#include "storage_protocol/frame_codec.h"
 
 namespace tusker::storage {
 namespace {
@@ -35,9 +37,11 @@ bool ReplayFrame(std::string_view payload, uint64_t batch_number, ReplayedVolume
   ByteReader reader(payload);
   FrameRecord record;
   ReadEncoded(reader, record);
-  const std::string_view bytes = reader.GetRemaining();
+  std::string bytes(record.is_compressed ? std::string_view() : reader.GetRemaining());
+  if (record.is_compressed && !DecompressFrame(reader.GetRemaining(), bytes)) return false;
+  if (record.is_compressed) CountRarePath("compressed_frame_replayed");
   if (bytes.empty() || !IsWellFormedFrame(record.start_lsn, bytes)) return false;
-  volume.frames[record.start_lsn] = {record, std::string(bytes), batch_number};
+  volume.frames[record.start_lsn] = {record, std::move(bytes), batch_number};
   return true;
 }
 

@@ -97,8 +97,9 @@ std::string EncodeVolumeRecord(const VolumeRecord& record);
 struct FrameRecord {
   Lsn start_lsn = 0;
   Epoch previous_epoch;
-  Lsn commit_point = 0;  // At most the frame's end.
-  TUSKER_FIELDS(start_lsn, previous_epoch, commit_point)
+  Lsn commit_point = 0;        // At most the frame's end.
+  bool is_compressed = false;  // See frame_codec.h. From format 4 on.
+  TUSKER_FIELDS(start_lsn, previous_epoch, commit_point, is_compressed)
 };
 
 struct ReplayedFrame {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "common/fault_injection.h"
+#include "storage/log/shared_bytes.h"
 #include "storage/scheduling/memory_charge.h"
 #include "storage_protocol/log_format.h"
 
@@ -19,27 +20,28 @@ class EarlyFrames {
   bool IsEmpty() const { return frames_.empty(); }
   Lsn GetFirstLsn() const { return frames_.begin()->first; }
 
-  Lsn GetFirstEndLsn() const { return GetFirstLsn() + frames_.begin()->second.size(); }
+  Lsn GetFirstEndLsn() const { return GetFirstLsn() + frames_.begin()->second.view.size(); }
 
-  void Add(Lsn start_lsn, std::string_view frame) {
-    std::string& stored = frames_[start_lsn];
-    if (stored.size() >= frame.size()) return;
-    charge_.Add(static_cast<int64_t>(frame.size() - stored.size()) + (stored.empty() ? kEntryBytes : 0));
-    stored = frame;
+  // `frame` must not be empty.
+  void Add(Lsn start_lsn, SharedBytes frame) {
+    SharedBytes& stored = frames_[start_lsn];
+    if (stored.view.size() >= frame.view.size()) return;
+    charge_.Add(GetMemoryBytes(frame) - GetMemoryBytes(stored));
+    stored = std::move(frame);
   }
 
-  std::string TakeFirst() { return Take(frames_.begin()); }
+  SharedBytes TakeFirst() { return Take(frames_.begin()); }
   void DropLast() { Take(std::prev(frames_.end())); }
 
   // Takes the first frame, which must not start after `lsn`, and returns its part from `lsn` on, if any.
-  std::string TakeFirstFrom(Lsn lsn) {
+  SharedBytes TakeFirstFrom(Lsn lsn) {
     const size_t overlap_bytes = lsn - GetFirstLsn();
-    std::string frame = TakeFirst();
+    SharedBytes frame = TakeFirst();
     if (overlap_bytes == 0) return frame;
-    if (overlap_bytes >= frame.size()) return {};
+    if (overlap_bytes >= frame.view.size()) return {};
     CountRarePath("overlapping_frame_trimmed");
-    frame.erase(0, overlap_bytes);
-    return IsWellFormedFrame(lsn, frame) ? frame : std::string();
+    const std::string_view part = frame.view.substr(overlap_bytes);
+    return IsWellFormedFrame(lsn, part) ? SharedBytes::Take(std::string(part)) : SharedBytes();
   }
 
   void Clear() {
@@ -50,15 +52,19 @@ class EarlyFrames {
  private:
   static constexpr int64_t kEntryBytes = 64;
 
-  std::string Take(absl::btree_map<Lsn, std::string>::iterator position) {
-    std::string frame = std::move(position->second);
+  static int64_t GetMemoryBytes(const SharedBytes& frame) {
+    return frame.owner != nullptr ? std::ssize(*frame.owner) + kEntryBytes : 0;
+  }
+
+  SharedBytes Take(absl::btree_map<Lsn, SharedBytes>::iterator position) {
+    SharedBytes frame = std::move(position->second);
     frames_.erase(position);
-    charge_.Add(-static_cast<int64_t>(frame.size()) - kEntryBytes);
+    charge_.Add(-GetMemoryBytes(frame));
     return frame;
   }
 
   MemoryCharge charge_;
-  absl::btree_map<Lsn, std::string> frames_;  // By start LSN. They may overlap.
+  absl::btree_map<Lsn, SharedBytes> frames_;  // By start LSN. They may overlap.
 };
 
 }  // namespace tusker::storage

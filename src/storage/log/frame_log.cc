@@ -122,7 +122,7 @@ std::vector<SharedBytes> FrameLog::Read(Lsn start_lsn, Lsn end_lsn, size_t max_b
   for (auto frame = FindFirstEndingAfter(pending_, start_lsn);
        frame != pending_.end() && lsn - start_lsn < max_bytes && lsn < end_lsn; ++frame) {
     // A long frame that this node fetched is passed on whole.
-    parts.push_back({frame->bytes.owner, frame->bytes.view.substr(lsn - frame->start_lsn, end_lsn - lsn)});
+    parts.emplace_back(frame->bytes).view = frame->bytes.view.substr(lsn - frame->start_lsn, end_lsn - lsn);
     lsn += parts.back().view.size();
   }
   return parts;

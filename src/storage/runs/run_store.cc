@@ -10,6 +10,8 @@
 #include "common/check.h"
 #include "common/fault_injection.h"
 #include "common/status.h"
+#include "page/operation.h"
+#include "storage_protocol/page_piece.h"
 
 namespace tusker::storage {
 namespace {
@@ -18,6 +20,24 @@ namespace {
 // second.
 constexpr double kMaxThrottledBytesPerSecond = 128 * kMiB;
 constexpr double kMinThrottledBytesPerSecond = kMiB;
+
+// Stores an image that the writer has compressed, and a little redo after it, without decoding the image.
+std::optional<EncodedPage> CopyLoggedImage(const PageUpdate& update, int64_t max_delta_bytes) {
+  if (update.records.empty() || !page::IsImageOperation(update.records.front().redo.body))
+    return std::nullopt;
+  const LoggedRecord& image = update.records.front();
+  const std::span<const LoggedRecord> deltas = std::span(update.records).subspan(1);
+  int64_t delta_bytes = 0;
+  for (const LoggedRecord& record : deltas) delta_bytes += std::ssize(record.redo.body);
+  if (delta_bytes > max_delta_bytes) return std::nullopt;
+  EncodedPage page{update.page_id, RunEntryKind::kImage, update.records.back().lsn};
+  AppendLoggedImage(page.pieces, image.lsn, image.redo.body);
+  if (!deltas.empty() &&
+      (deltas.front().redo.previous_lsn != image.lsn || !AppendDeltaPiece(page.pieces, deltas)))
+    return std::nullopt;
+  CountRarePath("logged_image_stored");
+  return page;
+}
 
 bool HasIndexError(const RunFilePointer& file) { return file->HasIndexError(); }
 
@@ -138,6 +158,7 @@ uint64_t RunStore::EstimateReclaimableBytes() {
 }
 
 std::optional<EncodedPage> RunStore::EncodeUpdate(const PageUpdate& update) const {
+  if (auto page = CopyLoggedImage(update, options_.runs.max_inline_delta_bytes)) return page;
   const BlockPointer base =
       update.base == nullptr && update.records.front().redo.previous_lsn == 0 ? GetZeroBlock() : update.base;
   if (base == nullptr) {

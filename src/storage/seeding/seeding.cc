@@ -133,9 +133,10 @@ SeededRecords Seeding::MakeRecords() const {
   const CreateVolumeRequest& volume = request_.volume;
   const SeedOrigin& origin = request_.origin;
   // The origin's epochs and members mean nothing here. The zero epoch only carries the redo version.
-  VolumeRecord record{.identity = {volume.database_name, origin.lineage_id, volume.members},
-                      .checkpoint = {*end_lsn_, {{.redo_version = page::kRedoVersion}}, {volume.members}},
-                      .is_root_current = true};
+  VolumeRecord record{
+      .identity = {volume.database_name, origin.lineage_id, volume.members},
+      .checkpoint = {*end_lsn_, {{.redo_version = request_.origin.redo_version}}, {volume.members}},
+      .is_root_current = true};
   SeededRecords records;
   if (origin.slice_map.has_value()) {
     record.checkpoint.slice_map = origin.slice_map;

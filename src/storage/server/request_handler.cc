@@ -130,12 +130,13 @@ bool RequestHandler::HandleAppend(rpc::Channel& channel, std::string_view payloa
   ByteReader reader(payload);
   AppendMessage message;
   ReadEncoded(reader, message);
-  const std::string_view frame = reader.GetRemaining();
-  if (!reader.IsValid() || ComputeChecksum(frame, message.start_lsn) != message.checksum ||
-      !IsWellFormedFrame(message.start_lsn, frame)) {
-    return false;
-  }
-  if (const auto volume_copy = volumes_.Find(message.volume_id)) volume_copy->Append(message, frame, channel);
+  const std::string_view bytes = reader.GetRemaining();
+  if (!reader.IsValid() || ComputeChecksum(bytes, message.start_lsn) != message.checksum) return false;
+  const std::optional<SharedBytes> frame =
+      message.is_compressed ? SharedBytes::TakeCompressedFrame(bytes) : SharedBytes::Take(std::string(bytes));
+  if (!frame.has_value() || !IsWellFormedFrame(message.start_lsn, frame->view)) return false;
+  if (const auto volume_copy = volumes_.Find(message.volume_id))
+    volume_copy->Append(message, *frame, channel);
   return true;
 }
 

@@ -2,7 +2,6 @@
 
 #include "common/fault_injection.h"
 #include "common/status.h"
-#include "page/redo.h"
 
 namespace tusker::volume {
 namespace {
@@ -29,7 +28,7 @@ absl::StatusOr<std::string> LogPublisher::Listen(const std::string& address, Mes
 
 void LogPublisher::Subscribe(rpc::Channel& channel, std::string_view payload) {
   const auto request = Decode<SubscribeMessage>(payload);
-  if (!request || request->volume_id != options_.volume_id || request->redo_version < page::kRedoVersion)
+  if (!request || request->volume_id != options_.volume_id || !limit_redo_version_(request->redo_version))
     return server_->CloseChannel(channel);
   if (subscribers_.size() == kMaxSubscriberCount) server_->CloseChannel(*subscribers_.front().channel);
   FlushPendingFrame();  // The first message of a stream is a LogPosition.

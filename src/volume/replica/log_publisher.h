@@ -15,13 +15,18 @@ namespace tusker::volume {
 class LogPublisher {
  public:
   using MessageHandler = std::function<void(rpc::Channel&, const rpc::Message&)>;
+  // Keeps the writer's further log within a replica's redo version. Returns false while log that is not
+  // committed exceeds it.
+  using RedoVersionLimiter = std::function<bool(uint32_t redo_version)>;
 
   LogPublisher(const io::Environment& environment, const QuorumVolumeOptions& options,
-               memory::Accountant& accountant, std::function<LogPosition()> get_position)
+               memory::Accountant& accountant, std::function<LogPosition()> get_position,
+               RedoVersionLimiter limit_redo_version)
       : environment_(environment),
         options_(options),
         accountant_(accountant),
-        get_position_(std::move(get_position)) {}
+        get_position_(std::move(get_position)),
+        limit_redo_version_(std::move(limit_redo_version)) {}
 
   // See QuorumVolume::ListenForReplicas.
   absl::StatusOr<std::string> Listen(const std::string& address, MessageHandler on_message);
@@ -47,6 +52,7 @@ class LogPublisher {
   const QuorumVolumeOptions& options_;
   memory::Accountant& accountant_;
   const std::function<LogPosition()> get_position_;
+  const RedoVersionLimiter limit_redo_version_;
   std::unique_ptr<rpc::Server> server_;
   std::list<Subscriber> subscribers_;  // Oldest first.
   storage::Lsn pending_start_lsn_ = 0;

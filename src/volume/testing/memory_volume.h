@@ -21,6 +21,7 @@ class MemoryVolume final : public Volume {
  public:
   MemoryVolume();
 
+  void SetImagesAllowed(bool allows_images) { allows_images_ = allows_images; }
   // While stalled, the commit point does not advance. Ending the stall flushes everything.
   void SetStalled(bool is_stalled);
   // Every state but kAvailable also stalls.

@@ -1,0 +1,38 @@
+# Compressing the log once, on the writer
+
+## Problem
+
+A load logged 0.98 bytes for each byte of pages, as row inserts. The writer sent that six times, each node wrote it to its journal and its retained log, and then each
+applied it and compressed the page itself: 16 bytes written for each byte, and 28 µs of storage CPU for each KiB. The log of independent updates, which is mostly undo and
+headers, shrinks to 0.54 with LZ4 and to 0.36 with zstd at level 1. That of random keys shrinks to 0.79 and 0.76.
+
+## Design
+
+**Images.** A mini-transaction that has 6,000 bytes of operations on a page logs the page's zstd image instead. That is an ordinary operation which initializes the page, so
+slices, replicas and the archive need nothing new. A checkpoint copies it into the run file without decoding it. Compression takes about 30 µs under the page's latch. A
+mini-transaction that holds the allocator's latch logs no image, because that would serialize all loads.
+
+**Frames.** The writer compresses a batch once, and every link sends those bytes. A node keeps them beside the decoded frame, in one allocation that counts toward its redo
+memory, and writes them to the journal and later to the retained log.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Which batches? | Those of 4 KiB or more, while another is in flight | A lone commit waits for nothing new, and a shorter frame takes a journal block anyway. |
+| Which thread? | The volume's below 12 KiB, and otherwise a helper that is started on first use | zstd takes about 2.5 ns a byte, so a short batch costs less than two wake-ups. Batches that arrive during a round leave together. |
+| Log that does not compress | After a failed round, 16 times as much is not tried | A load's log is images. |
+| LZ4 or zstd? | zstd | In a prototype, the journals took 295 bytes for an updated row with LZ4 and 201 with zstd, for 2.15 and 2.33 µs of the log threads. |
+| Compress the retained log on each node? | No | It would cost six compressions. Keeping the writer's bytes costs a third more memory for the frames. |
+
+## Who may read what
+
+Frames need no agreement: each link looks at its peer's version, and a node's files are its own. Images are in the log, so every reader must support them.
+
+- The marker carries the redo version, and 0.2.1 refuses a higher one everywhere. So the opening decides. It raises the version only if every member and every node of a slice has answered
+  with protocol version 6. A controller's opening never raises it, since the next writer may be older.
+- A replica of 0.2.1 may subscribe at any time. Refusing it would look like a dead writer. The writer stops logging images instead, and accepts it once the last one has committed.
+  The stop must last: a replica that reconnects fetches the gap from the nodes. A gap that reaches into an earlier epoch has the marker, at which that replica clears its cache.
+- An image's manifest and a clone used to name the node's own highest version. That would have kept old nodes from restoring any backup as soon as one archiver was upgraded. They now name the volume's.
+
+A volume that opens while a node is down stays at version 1 until its next opening. Raising it within an epoch would need a new kind of log entry, and was not built.
+
+## Results
