@@ -12,6 +12,7 @@ Its figures date from that decision. [Architecture](../docs/architecture.md) and
 - [Run files: a page store for random writes](storage-run-files.md)
 - [Compaction that reads drive](storage-read-driven-compaction.md)
 - [Compressing the log once, on the writer](storage-compression.md)
+- [Limits of the log's rate that follow the disk](storage-rate-control.md)
 - [Slices that subscribe to the committed log](storage-slices.md)
 - [Encryption at rest](encryption.md)
 - [One owner of pages, and one disk budget](storage-shards.md)

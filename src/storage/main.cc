@@ -90,9 +90,9 @@ Flags ParseFlags(int argument_count, char** arguments) {
       ->capture_default_str()
       ->check(CLI::Range(0, 365 * 24 * 3600));
   AddMebibytesFlag(app, "--shared-log-mib-per-second", node.shared_log_bytes_per_second, 1,
-                   "The rate of one volume's log while others commit");
+                   "The guaranteed rate of one volume's log while others commit");
   AddMebibytesFlag(app, "--catch-up-log-mib-per-second", node.catch_up_log_bytes_per_second, 1,
-                   "The rate of one volume's log while one of its copies lags");
+                   "The guaranteed rate of one volume's log while one of its copies lags");
   AddMebibytesFlag(app, "--repair-mib-per-second", node.repair_bytes_per_second, 1,
                    "The rate of copying from peers");
   AddMebibytesFlag(app, "--scrub-mib-per-second", node.scrub_bytes_per_second, 1, "The rate of scrubbing");

@@ -18,6 +18,7 @@
 #include "storage/scheduling/disk_probe.h"
 #include "storage/scheduling/disk_reserve.h"
 #include "storage/scheduling/rate_limiter.h"
+#include "storage/scheduling/shared_log_limiter.h"
 #include "storage/scheduling/task_queue.h"
 
 namespace tusker::storage {
@@ -116,6 +117,7 @@ struct NodeContext {
   RateLimiter repair_rate{fibers, options.repair_bytes_per_second};
   RateLimiter scrub_rate{fibers, options.scrub_bytes_per_second};
   SharingDetector log_sharing{kSecond};
+  SharedLogLimiter shared_log_limiter{options};  // Log thread only.
   // Of reads and appends. Short, so that the occasional queries of idle databases do not slow a busy one's
   // reads.
   SharingDetector disk_sharing{20 * kMillisecond};

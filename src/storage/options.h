@@ -91,10 +91,12 @@ struct StorageNodeOptions {
   int64_t pages_per_transfer = 32;  // In one write of a checkpoint, and in one reply to a peer.
   int64_t max_history_length = 32;
 
-  // The rate of one volume's log while other volumes commit, which a bulk load that fills the disk's
-  // bandwidth would delay. It is above the log of 150,000 transactions/s. See journal/storage-isolation.md.
+  // While other volumes commit, one volume's log gets this rate, and more as long as two journal writes take
+  // at most 1.5 times their usual time plus the slack. The rate is above the log of 150,000 transactions/s.
+  // See journal/storage-rate-control.md.
   int64_t shared_log_bytes_per_second = 40 * kMiB;
-  // The same while one of its copies lags. That copy gains only if its node can take more than this.
+  int64_t shared_log_latency_slack_ns = 2 * kMillisecond;
+  // While one of its copies or its archive lags, it gets this rate, and more if they gain nevertheless.
   int64_t catch_up_log_bytes_per_second = 40 * kMiB;
 
   int64_t fetch_log_bytes = 512 * kKiB;  // In one reply to a peer, and in one chunk of retained log.

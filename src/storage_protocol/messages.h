@@ -85,8 +85,10 @@ struct AppendMessage {
   bool is_member_catching_up = false;  // The node then limits the volume's rate, so that the member can gain.
   bool halves_catch_up_rate = false;   // That limit has not been low enough.
   bool is_compressed = false;          // See frame_codec.h. `checksum` then covers the compressed bytes.
+  int64_t catch_up_bytes_per_second =
+      0;  // The member gains at this rate, so the node's limit may rise to it.
   TUSKER_FIELDS(volume_id, epoch, start_lsn, commit_point, token, needs_reply, checksum,
-                is_member_catching_up, halves_catch_up_rate, is_compressed)
+                is_member_catching_up, halves_catch_up_rate, is_compressed, catch_up_bytes_per_second)
   // The frame follows the encoded struct.
 };
 
@@ -117,8 +119,9 @@ struct AcknowledgementMessage {
   bool needs_resend = false;        // It has room, and lacks the frame at `received_lsn`.
   bool has_dropped_frames = false;  // Since it last set `needs_resend`, so resent frames may be lost too.
   NodeLoad load;
+  std::optional<Lsn> lagging_follower_lsn;  // Of the archive or a slice, if that causes `is_catching_up`.
   TUSKER_FIELDS(flushed_lsn, received_lsn, token, trust, is_catching_up, needs_commit_point, needs_resend,
-                has_dropped_frames, load)
+                has_dropped_frames, load, lagging_follower_lsn)
 };
 
 // Tells a writer that the node has promised a higher epoch.

@@ -157,6 +157,7 @@ void NodeLink::OnAcknowledgement(const storage::AcknowledgementMessage& message)
   session_.is_catching_up = message.is_catching_up;
   session_.needs_commit_point = message.needs_commit_point;
   session_.load = message.load;
+  session_.lagging_follower_lsn = message.lagging_follower_lsn;
   const bool has_trust_changed = std::exchange(session_.trust, message.trust) != message.trust;
   UpdateReadTarget();
   if (message.needs_resend) StartResend(message.has_dropped_frames);
@@ -230,7 +231,8 @@ void NodeLink::SendFrame(Lsn& lsn, Lsn end_lsn) {
       .checksum = is_compressed ? next->checksum : ComputeChecksum(frame, lsn),
       .is_member_catching_up = stream_.is_member_catching_up,
       .halves_catch_up_rate = stream_.halves_catch_up_rate,
-      .is_compressed = is_compressed};
+      .is_compressed = is_compressed,
+      .catch_up_bytes_per_second = stream_.catch_up_bytes_per_second};
   lsn = is_compressed ? next->end_lsn : lsn + frame.size();
   channel_->Send(storage::AppendMessage::kType, Encode(message), frame);
   sent_commit_point_ = message.commit_point;

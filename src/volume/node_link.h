@@ -29,6 +29,7 @@ struct LogStream {
   Lsn commit_point = 0;
   bool is_member_catching_up = false;
   bool halves_catch_up_rate = false;
+  int64_t catch_up_bytes_per_second = 0;
   uint64_t last_token = 0;
   uint64_t required_token = 0;                         // Every node is asked for a reply at least this fresh.
   std::deque<CompressedFrame> compressed_frames = {};  // Of released log that a link may yet send. Ascending.
@@ -64,6 +65,7 @@ class NodeLink final : public ReadLink {
     bool is_admission_sent = false;
     Lsn admission_lsn = 0;
     bool is_catching_up = false;
+    std::optional<Lsn> lagging_follower_lsn;
     bool needs_commit_point = false;
     storage::NodeLoad load;
     // The frames between these are sent again, before any new one.

@@ -154,10 +154,11 @@ void Replicator::UpdateCatchUpState() {
     return session.is_catching_up ||
            (session.is_attached && session.flushed_lsn + options_.send_window_bytes < stream_.commit_point);
   };
+  const int64_t now_ns = stream_.GetNowNs();
   stream_.is_member_catching_up = std::ranges::any_of(links_, is_catching_up);
   if (!stream_.is_member_catching_up) {
     catch_up_monitor_.Reset();
-  } else if (const int64_t now_ns = stream_.GetNowNs(); catch_up_monitor_.IsSampleDue(now_ns)) {
+  } else if (catch_up_monitor_.IsSampleDue(now_ns)) {
     CatchUpMonitor::LsnsByMember flushed_lsns;
     for (const auto& link : links_) {
       if (is_catching_up(link)) flushed_lsns[link->GetMember().name] = link->GetSession().flushed_lsn;
@@ -165,6 +166,15 @@ void Replicator::UpdateCatchUpState() {
     catch_up_monitor_.AddSample(now_ns, stream_.commit_point, std::move(flushed_lsns));
   }
   stream_.halves_catch_up_rate = catch_up_monitor_.NeedsHalfRate();
+  if (!catch_up_rate_.IsSampleDue(now_ns)) return;
+  CatchUpMonitor::LsnsByMember lagging_lsns;
+  for (const auto& link : links_) {
+    const NodeLink::Session& session = link->GetSession();
+    if (is_catching_up(link))
+      lagging_lsns[link->GetMember().name] = session.lagging_follower_lsn.value_or(session.flushed_lsn);
+  }
+  catch_up_rate_.AddSample(now_ns, stream_.commit_point, std::move(lagging_lsns));
+  stream_.catch_up_bytes_per_second = catch_up_rate_.GetBytesPerSecond();
 }
 
 void Replicator::OnAcknowledgement(const NodeLink& link) {

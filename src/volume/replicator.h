@@ -12,6 +12,7 @@
 #include "volume/node_link.h"
 #include "volume/opening.h"
 #include "volume/pacing/bulk_pacer.h"
+#include "volume/pacing/catch_up_rate.h"
 #include "volume/replica/messages.h"
 #include "volume/volume.h"
 
@@ -111,6 +112,7 @@ class Replicator final : public FrameCompressor::Output, private NodeLink::Owner
   NodeLinks links_;
   std::vector<std::shared_ptr<rpc::Channel>> retired_channels_;  // Oldest first. See NodeLink::Retire.
   CatchUpMonitor catch_up_monitor_{5 * options_.node_timeout_ns};
+  CatchUpRate catch_up_rate_{options_.node_timeout_ns / 4};
   int64_t buffer_limit_bytes_;
   Lsn serving_lsn_ = 0;  // No lower LSN is a commit point.
 

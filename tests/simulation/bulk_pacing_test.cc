@@ -198,6 +198,8 @@ TEST(SlowCommitLogTest, AttributesTheTimeToItsCause) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakePacingOptions();
     options.node.shared_log_bytes_per_second = 128 * kKiB;
+    options.node.shared_log_latency_slack_ns =
+        -kSecond;  // No latency meets the target, so that rate applies.
     Cluster& cluster = Cluster::Start(seed, options);
     Scheduler& scheduler = cluster.GetScheduler();
     Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));

@@ -113,6 +113,36 @@ TEST(CatchUpTest, ACopyThatOnlyKeepsUpWithTheLimitGainsOnceItIsHalved) {
   EXPECT_EQ(FindFailure(4, body), "");
 }
 
+// The guaranteed rate is far below what node A's disk can take.
+TEST(CatchUpTest, TheLimitRisesToWhatALaggingCopyCanTakeAndItStillGains) {
+  const auto body = [](uint64_t seed) {
+    constexpr int64_t kGuaranteedRate = 16 * kKiB;
+    ClusterOptions options = MakeSmallClusterOptions();
+    options.node.retention = {.max_bytes = 64 * kMiB, .file_bytes = kMiB, .waits_for_holds = false};
+    options.node.catch_up_log_bytes_per_second = kGuaranteedRate;
+    options.writer.node_timeout_ns = 800 * kMillisecond;  // Each sample then spans a checkpoint of node A.
+    Cluster& cluster = Cluster::Start(seed, options);
+    Writer& writer = OpenPlainWriter(cluster, cluster.MakeWriterOptions(1));
+    Node& node = cluster.GetNode('A');
+    node.disk.SetMaxLatency(10 * kMillisecond);
+    CrashNodes(cluster, "A");
+    for (int round = 0; round < 32; ++round) CommitPages(cluster, writer, 1, 8, 'a', 4000);
+    StartNodes(cluster, "A");
+    const int64_t start_ns = cluster.GetScheduler().GetNowNs();
+    const page::Lsn start_lsn = writer.volume->GetCommitPoint();
+    const auto has_caught_up = [&] {
+      if (writer.volume->HasLogSpace()) AppendPages(writer, 1, 4, 'a', 4000);
+      const storage::VolumeStatus status = Cluster::GetStatus(node).value();
+      return !status.is_lagging && status.flushed_lsn >= start_lsn;
+    };
+    if (!cluster.GetScheduler().RunUntil(has_caught_up, 60 * kSecond)) FailRun("node A does not catch up");
+    const auto rate = static_cast<int64_t>(writer.volume->GetCommitPoint() - start_lsn) * kSecond /
+                      (cluster.GetScheduler().GetNowNs() - start_ns);
+    if (rate < 8 * kGuaranteedRate) FailRun("the log had {} bytes a second", rate);
+  };
+  EXPECT_EQ(FindFailure(2, body), "");
+}
+
 // Every disk is slow, and each checkpoint starts a file for nearly each chunk that a fetch reads.
 TEST(CatchUpTest, ACopyGainsOnTheLimitWithSmallFilesOfRetainedLog) {
   const auto body = [](uint64_t seed) {

@@ -161,6 +161,8 @@ TEST(NodeLimitsTest, ACommitWaitsBeyondItsTimeoutWhileTheLogAdvances) {
   const auto body = [](uint64_t seed) {
     ClusterOptions options = MakeSmallClusterOptions();
     options.node.shared_log_bytes_per_second = 128 * kKiB;
+    options.node.shared_log_latency_slack_ns =
+        -kSecond;  // No latency meets the target, so that rate applies.
     Cluster& cluster = Cluster::Start(seed, options);
     const std::vector<Writer*> writers = OpenManyVolumes(cluster, 2);
     Writer& writer = *writers[0];

@@ -26,6 +26,8 @@ constexpr int64_t kMaxJournalPercent = 150;
 // Lets the backlog of a short stall, or one large transaction, pass the rate limit undelayed.
 constexpr int64_t kLogBurstNs = 250 * kMillisecond;
 constexpr int64_t kMaxLogDebtNs = 20 * kMillisecond;
+// Of the node's redo memory. A checkpoint that keeps up ends below this, and a volume stops at 80%.
+constexpr int64_t kBacklogMemoryPercent = 75;
 // The archive is behind at this fraction of the retained log's bound, and broken after this long without
 // progress.
 constexpr int64_t kArchiveBacklogDivisor = 8;
@@ -179,7 +181,8 @@ void VolumeCopy::Append(const AppendMessage& message, const SharedBytes& frame, 
   catch_up_bytes_per_second_ =
       !message.is_member_catching_up
           ? INT64_MAX
-          : context_.options.catch_up_log_bytes_per_second / (message.halves_catch_up_rate ? 2 : 1);
+          : std::max(context_.options.catch_up_log_bytes_per_second, message.catch_up_bytes_per_second) /
+                (message.halves_catch_up_rate ? 2 : 1);
   if (!frame.view.empty()) {
     const int64_t now_ns = context_.fibers.GetNowNs();
     context_.log_sharing.RecordUse(message.volume_id, now_ns);
@@ -318,6 +321,12 @@ void VolumeCopy::AppendFrame(SharedBytes frame) {
   TUSKER_CHECK(log.GetEndLsn() <= writer_history_.front().start_lsn ||
                GetEpochAt(log.GetHistory(), log.GetEndLsn()) == GetEpochAt(writer_history_, log.GetEndLsn()));
   RecordActivity();
+  const int64_t now_ns = context_.fibers.GetNowNs();
+  context_.shared_log_limiter.RecordFrame(
+      now_ns, log_usage_, std::ssize(frame.GetStoredFrame()),
+      {.is_shared = context_.log_sharing.IsShared(now_ns),
+       .has_backlog = context_.redo_bytes > context_.options.redo_memory_bytes / 100 * kBacklogMemoryPercent,
+       .journal_write_ns = context_.journal->GetRecentWriteNs()});
   stored_.AppendFrame(std::move(frame));
 }
 
@@ -376,11 +385,14 @@ NodeLoad VolumeCopy::DescribeLoad() const {
 
 bool VolumeCopy::ThrottleNextFrame() {
   const int64_t now_ns = context_.fibers.GetNowNs();
-  const StorageNodeOptions& options = context_.options;
-  const int64_t bytes_per_second =
-      std::min({catch_up_bytes_per_second_,
-                context_.log_sharing.IsShared(now_ns) ? options.shared_log_bytes_per_second : INT64_MAX,
-                stored_.GetPages().GetStore().GetMaxLogBytesPerSecond()});
+  const SharedBytes& frame = early_frames_.GetFirstFrame();
+  // The other limits count the log before its compression.
+  const int64_t shared_bytes_per_second =
+      context_.log_sharing.IsShared(now_ns) ? context_.shared_log_limiter.GetBytesPerSecond() *
+                                                  std::ssize(frame.view) / std::ssize(frame.GetStoredFrame())
+                                            : INT64_MAX;
+  const int64_t bytes_per_second = std::min({catch_up_bytes_per_second_, shared_bytes_per_second,
+                                             stored_.GetPages().GetStore().GetMaxLogBytesPerSecond()});
   if (bytes_per_second == INT64_MAX) return false;
   // Holding back log that has committed would only make this copy lag. It still counts, up to a small debt,
   // or six nodes that take turns in the quorum would pass one and a half times the limit.
@@ -426,6 +438,14 @@ void VolumeCopy::ScheduleAcknowledgement() {
   });
 }
 
+std::optional<Lsn> VolumeCopy::FindLaggingFollowerLsn() const {
+  const std::optional<Lsn> slice_lsn =
+      slice_monitor_ != nullptr ? slice_monitor_->FindLaggingLsn() : std::nullopt;
+  if (!IsArchiveBehind()) return slice_lsn;
+  CountRarePath("archive_fell_behind");
+  return std::min(archived_lsn_, slice_lsn.value_or(archived_lsn_));
+}
+
 void VolumeCopy::SendAcknowledgement() {
   is_acknowledgement_scheduled_ = false;
   const std::shared_ptr<rpc::Channel> channel = GetWriterChannel();
@@ -434,19 +454,18 @@ void VolumeCopy::SendAcknowledgement() {
   const NodeLoad load = DescribeLoad();
   acknowledged_lsn_ = log.GetFlushedLsn();
   const bool needs_resend = NeedsResend();
-  const bool is_archive_behind = IsArchiveBehind();
-  const bool is_slice_behind = slice_monitor_ != nullptr && slice_monitor_->HasLaggingCopy();
-  if (is_archive_behind) CountRarePath("archive_fell_behind");
-  channel->Send(AcknowledgementMessage{
-      .flushed_lsn = acknowledged_lsn_,
-      .received_lsn = log.GetEndLsn(),
-      .token = token_,
-      .trust = GetTrust(),
-      .is_catching_up = GetGapEnd() > log.GetEndLsn() || is_archive_behind || is_slice_behind,
-      .needs_commit_point = stream_end_lsn_ > log.GetEndLsn() && !HasRoomForFrames(),
-      .needs_resend = needs_resend,
-      .has_dropped_frames = needs_resend && std::exchange(has_dropped_frames_, false),
-      .load = load});
+  const std::optional<Lsn> follower_lsn = FindLaggingFollowerLsn();
+  channel->Send(
+      AcknowledgementMessage{.flushed_lsn = acknowledged_lsn_,
+                             .received_lsn = log.GetEndLsn(),
+                             .token = token_,
+                             .trust = GetTrust(),
+                             .is_catching_up = GetGapEnd() > log.GetEndLsn() || follower_lsn.has_value(),
+                             .needs_commit_point = stream_end_lsn_ > log.GetEndLsn() && !HasRoomForFrames(),
+                             .needs_resend = needs_resend,
+                             .has_dropped_frames = needs_resend && std::exchange(has_dropped_frames_, false),
+                             .load = load,
+                             .lagging_follower_lsn = follower_lsn});
   channel->Flush();
 }
 

@@ -135,6 +135,8 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   void AppendEarlyFrames();
   // Returns true if the rate limit holds the next frame back. Advance then runs when it allows more.
   bool ThrottleNextFrame();
+  // How far the archive or a slice has the log, if it lags.
+  std::optional<Lsn> FindLaggingFollowerLsn() const;
   void CompleteAdmission();
   void UpdateReaderEpoch();
   bool HasDamagedPages() const { return stored_.GetPages().GetDamagedPages().GetDamagedCount() > 0; }
@@ -174,6 +176,7 @@ class VolumeCopy : public std::enable_shared_from_this<VolumeCopy> {
   LogWaitTimer log_wait_;
   std::shared_ptr<SliceMonitor> slice_monitor_;
   TokenBucket log_rate_;
+  SharedLogLimiter::VolumeUsage log_usage_ = SharedLogLimiter::MakeVolumeUsage();
   bool is_throttled_ = false;
   bool is_waiting_for_journal_ = false;
   Lsn archived_lsn_ = 0;

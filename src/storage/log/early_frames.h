@@ -20,7 +20,8 @@ class EarlyFrames {
   bool IsEmpty() const { return frames_.empty(); }
   Lsn GetFirstLsn() const { return frames_.begin()->first; }
 
-  Lsn GetFirstEndLsn() const { return GetFirstLsn() + frames_.begin()->second.view.size(); }
+  const SharedBytes& GetFirstFrame() const { return frames_.begin()->second; }
+  Lsn GetFirstEndLsn() const { return GetFirstLsn() + GetFirstFrame().view.size(); }
 
   // `frame` must not be empty.
   void Add(Lsn start_lsn, SharedBytes frame) {

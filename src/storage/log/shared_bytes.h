@@ -34,6 +34,11 @@ struct SharedBytes {
     if (compressed_bytes == 0 || view.size() + compressed_bytes != owner->size()) return {};
     return std::string_view(*owner).substr(view.size());
   }
+  // What the journal stores of a frame.
+  std::string_view GetStoredFrame() const {
+    const std::string_view compressed = GetCompressedFrame();
+    return compressed.empty() ? view : compressed;
+  }
 };
 
 }  // namespace tusker::storage

@@ -403,6 +403,7 @@ NodeStatus RequestHandler::GetStatus(const NodeStatusRequest& request) const {
   const NodeCounters& counters = context_.counters;
   status.counters = {{"appended_log_bytes_total", counters.appended_log_bytes},
                      {"journal_batches_total", journal.GetBatchCount()},
+                     {"shared_log_limit_bytes_per_second", context_.shared_log_limiter.GetBytesPerSecond()},
                      {"journal_written_bytes_total", journal.GetWrittenBytes()},
                      {"copied_forward_bytes_total", counters.copied_forward_bytes},
                      {"checkpoints_total", counters.checkpoint_count},

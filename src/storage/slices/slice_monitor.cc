@@ -59,7 +59,9 @@ void SliceMonitor::UpdateLag(NodeState& state, const SliceNodeReport& report, Ls
   const StorageNodeOptions& options = context_.options;
   const int64_t now_ns = context_.fibers.GetNowNs();
   Lsn lsn_sum = 0;
+  state.lagging_lsn = committed_lsn;
   for (const SliceCopyReport& copy : report.copies) {
+    state.lagging_lsn = std::min(state.lagging_lsn, copy.applied_lsn);
     if (copy.held_lsn != 0) state.has_lagging_copy = true;  // The node applies the timeout to those.
     if (copy.applied_lsn + options.redo_memory_bytes / kMaxLagDivisor < committed_lsn)
       lsn_sum += copy.applied_lsn;
@@ -102,8 +104,12 @@ SliceStatus SliceMonitor::GetStatus() {
   return status;
 }
 
-bool SliceMonitor::HasLaggingCopy() const {
-  return std::ranges::any_of(nodes_, [](const auto& entry) { return entry.second.has_lagging_copy; });
+std::optional<Lsn> SliceMonitor::FindLaggingLsn() const {
+  std::optional<Lsn> lsn;
+  for (const auto& [name, node] : nodes_) {
+    if (node.has_lagging_copy) lsn = std::min(node.lagging_lsn, lsn.value_or(node.lagging_lsn));
+  }
+  return lsn;
 }
 
 size_t SliceMonitor::GetSliceCount() {

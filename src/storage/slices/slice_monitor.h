@@ -20,7 +20,7 @@ class SliceMonitor : public std::enable_shared_from_this<SliceMonitor> {
   SliceStatus GetStatus();
   // True while a node that answers has a copy that is fetching pages, or is far behind the log and applies
   // some. A lower rate would not help one that is stuck.
-  bool HasLaggingCopy() const;
+  std::optional<Lsn> FindLaggingLsn() const;  // The lowest that such a copy has.
   // Zero until a slice map has committed.
   size_t GetSliceCount();
   // The addresses of the slice's copies, in the order in which this member should try them.
@@ -34,6 +34,7 @@ class SliceMonitor : public std::enable_shared_from_this<SliceMonitor> {
     Epoch epoch;                            // The last of the log against which the node checked its copies.
     bool is_poll_pending = false;
     bool has_lagging_copy = false;
+    Lsn lagging_lsn = 0;           // The lowest of those copies.
     Lsn lagging_lsn_sum = 0;       // Of the copies that are far behind.
     int64_t progress_time_ns = 0;  // When that sum last changed.
   };
