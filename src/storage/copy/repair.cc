@@ -12,6 +12,17 @@ namespace {
 // A volume's repair waits while its repaired pages take this fraction of the redo memory.
 constexpr int64_t kRepairMemoryDivisor = 4;
 
+// While space is low, the fold of a repaired partition needs the room that the next one's pages would take.
+bool IsNextDamageInAnotherPartition(PageShard& shard) {
+  const DamagedPages& damaged_pages = shard.GetPages()->GetDamagedPages();
+  const std::vector<page::PageId> replaced_ids = damaged_pages.ListReplacedPages(0, 0, 1);
+  if (replaced_ids.empty() || !shard.IsSpaceLow() || shard.GetRoot().runs == nullptr) return false;
+  const std::optional<DamagedPages::Range> range = damaged_pages.FindNextRange(0);
+  const Partitioning& partitioning = shard.GetRoot().runs->partitioning;
+  return range.has_value() && partitioning.GetPartitionIndex(range->first_page_id) >
+                                  partitioning.GetPartitionIndex(replaced_ids.front());
+}
+
 // Asks each peer once, and first the one that answered last.
 class StickyPeers final : public PageSource {
  public:
@@ -78,7 +89,16 @@ void RepairDamagedPages(VolumeCopy& volume_copy) {
   if (volume_copy.GetStored().TakeUnreadableLogFlag()) RepairRequiredLog(volume_copy);
   StickyPeers peers(volume_copy);
   PageRepair repair(volume_copy.GetStored().GetShard());
+  // For all partitions together, because a full disk may refuse their checkpoints.
+  int64_t remaining_wait_ns = 5 * context.options.peer_timeout_ns;
   for (int failure_count = 0; !volume_copy.IsShuttingDown();) {
+    if (remaining_wait_ns > 0 && IsNextDamageInAnotherPartition(volume_copy.GetStored().GetShard())) {
+      CountRarePath("repair_waits_at_partition_end");
+      volume_copy.StartCheckpoint();
+      context.fibers.Sleep(context.options.retry_delay_ns);
+      remaining_wait_ns -= context.options.retry_delay_ns;
+      continue;
+    }
     // Repaired images stay in memory until a checkpoint has stored them, which a full disk can delay for
     // long. One that fails for damage has stored all that it can, and needs further repairs.
     if (pages.GetDamagedPages().GetMemoryBytes() >=

@@ -62,15 +62,15 @@ PageRepair::Ranges PageRepair::ChooseRanges() {
 bool PageRepair::RestrictToPartition(Ranges& ranges) {
   PageService& pages = *shard_.GetPages();
   const uint64_t found_bytes = pages.GetDamagedPages().GetFoundCount() * page::kPageBytes;
-  if (std::cmp_less(found_bytes, context_.options.reserve_bytes / kUnorderedRepairDivisor) ||
-      !shard_.IsSpaceLow() || shard_.GetRoot().runs == nullptr)
-    return true;
+  if (!shard_.IsSpaceLow() || shard_.GetRoot().runs == nullptr) return true;
   const Partitioning partitioning = shard_.GetRoot().runs->partitioning;
   const uint32_t index = partitioning.GetPartitionIndex(ranges.front().first_page_id);
   const uint64_t first_page_id = partitioning.GetFirstPageId(index);
   const uint64_t end_page_id = partitioning.GetEndPageId(index);
   std::erase_if(ranges, [&](const DamagedPages::Range& range) { return range.first_page_id >= end_page_id; });
-  if (!scrubbed_partition_indexes_.insert(index).second) return true;
+  if (std::cmp_less(found_bytes, context_.options.reserve_bytes / kUnorderedRepairDivisor) ||
+      !scrubbed_partition_indexes_.insert(index).second)
+    return true;
   CountRarePath("repair_scrubs_partition");
   context_.background_workers.Run(
       [&] { ScrubPages(context_, pages, first_page_id, end_page_id).IgnoreError(); });
