@@ -36,3 +36,25 @@ Frames need no agreement: each link looks at its peer's version, and a node's fi
 A volume that opens while a node is down stays at version 1 until its next opening. Raising it within an epoch would need a new kind of log entry, and was not built.
 
 ## Results
+
+Single runs on a busy machine, so only bytes and CPU time count. Each is the sum of six nodes.
+
+Two `COPY` streams of 173 MiB of pages. Images cause all of this difference, since that log is not compressed again.
+
+| For each byte of pages | Log | Journal | Retained log | Page files | All writes | Storage CPU, µs a KiB | Compute CPU, µs a KiB | Disk space of one copy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.94 | 5.7 | 5.2 | 3.2 | 16.9 | 35 | 13.7 | 0.55 |
+| Images | 0.43 | 2.7 | 2.2 | 2.0 | 9.7 | 24 | 17.3 | 0.36 |
+
+`write-scaling` at the small scale and 8 units, at 76,000 to 91,000 rows/s with 8 MiB of redo memory. It logs no images. At this rate many batches are alone or short, and stay as they are.
+
+| For each row | Journal | Retained log | Merges | Folds | All writes | Storage CPU, µs | Compute CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 594 | 505 | 64 | 140 | 1,461 | 13.2 | 12.6 |
+| Frames | 349 | 272 | 112 | 138 | 1,041 | 13.3 | 13.0 |
+
+The compressed copies take redo memory, so checkpoints are smaller. Here more of them were probably tiny enough to be merged.
+
+The new schedules made `NodeLimitsTest.FoldsThatHaveFailedTogetherAreRepeatedInTurn` fail, and 96 seeds showed that it had passed by chance: 14 failed, and 9 with tiers of merges as before.
+A repair stored the first pages of the next partition before the last one was folded, and those took the fold's room. It now waits at a partition's end while space is low. Then 4 seeds fail,
+all with at most 1,050 KiB free beside partitions of 500 KiB, which is at the edge of the README's known issue.

@@ -24,3 +24,8 @@ get three quarters of the slowest one's mean rate. Without a laggard the estimat
 A copy that fetches pages has no progress to measure, so the guaranteed rate applies until it replays the log.
 
 ## Results
+
+In a model of a journal whose latency rises with its utilization, the limit settles between half and nine tenths of disks of 150 to 800 MiB/s. In the simulator, a copy on a slow disk catches up while the log
+runs at over eight times the guaranteed rate.
+
+At first, the halving for a copy that hardly gains applied only to the guaranteed rate. One simulated copy then never caught up: the maximum of a floor and a noisy estimate is above the estimate's mean. The halving now applies to both.

@@ -41,3 +41,14 @@ busy machine. Bytes are for each transaction and all six nodes.
 | --- | --- | --- | --- | --- | --- |
 | 0.2.1 | 19,255 | 9,277 | 71,188 | 47,249 | 1.63 |
 | Now | 5,475 | 13,553 | 62,109 | 39,082 | 1.63 |
+
+`write-scaling` at the small scale and 8 units, with 8 MiB of redo memory, for each row. It reads nothing.
+
+| | Merges | Folds | All writes | Background CPU, µs | Page files of one copy at the end, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.1 | 141 | 253 | 1,664 | 6.2 | 9.0 |
+| Now | 64 | 140 | 1,461 | 4.8 | 10.8 |
+
+The prototype without a bound on misses wrote 10 KB of merges and folds for a random-key transaction, at an eighth of the scale. The bound and the smaller scale probably explain the 19 KB here; they were not
+measured apart. Prototypes of the other parts, each alone: filters took the page threads from 215 to 178 µs a transaction, refreshed images a miss from 1.09 to 0.56 disk reads with caches of 256 MiB, and
+batched cache misses the background threads from 5.8 to 4.8 µs a row.
