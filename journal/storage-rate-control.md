@@ -29,3 +29,7 @@ In a model of a journal whose latency rises with its utilization, the limit sett
 runs at over eight times the guaranteed rate.
 
 At first, the halving for a copy that hardly gains applied only to the guaranteed rate. One simulated copy then never caught up: the maximum of a floor and a noisy estimate is above the estimate's mean. The halving now applies to both.
+
+**The gain on real hardware is not measured yet.** On a machine with three times as many runnable threads as cores, four `COPY` streams beside a committing neighbor ran at 21 MiB/s before compression, 19 with it, and
+23 with these limits. The neighbor's p99 was 4.7 ms before the last load and 4.9 ms during it. All three are below the old limit, so the writer's own pacing probably set the rate, taking the machine's noise for congestion.
+On a quiet machine, look there first if a load stays below 200 MiB/s.
