@@ -32,6 +32,24 @@ A key rotation must rewrite them, and does so only above a floor of free space. 
 - Without retained log, a node with an old root asked the members in turn for the log after it. The current ones no longer had it, and one that lagged answered that nothing had committed yet, which reset the count of failures.
   That stalled 30 of 1,200 seeds of `random_branches`. The count now resets only when log arrives.
 
+## Measurements
+
+`bench/branch.py --sizes-mib 300 3000` on one quiet machine of 32 cores and one disk, with an archive in a directory. The time is from the command's start to the answer of the clone's first query.
+The load is 10,000 single-row updates/s. The first clone of each size directly follows the loading. The CPUs waited 0.2 s (whole) and 1.6 s (sliced) for their host in a whole run.
+
+| Source | No load, s | Under load, s | Most disk added |
+| --- | --- | --- | --- |
+| 295 MiB, `--full-copy` | 5.92 | 11.29 | 100% |
+| 295 MiB, whole | 0.33, 0.24, 0.24 | 0.28, 0.28, 0.28 | 0.17% |
+| 2,857 MiB, whole | 0.39, 0.27, 0.27 | 0.44, 0.34, 0.35 | 0.01% |
+| 295 MiB, 64 slices on nine nodes | 0.50, 0.38, 0.32 | 0.61, 0.65, 0.61 | 0.67% |
+| 2,857 MiB, sliced | 0.63, 0.65, 0.58 | 0.90, 1.39, 1.34 | 0.57% |
+
+The disk figure is the clone's unshared run files at its first answer. It leaves out the archive, and what the source rewrites afterwards.
+
+The limit was counted, not measured: about ten syncs in series, three writes to etcd and a compute's start, or some 0.1 s. The controller's 50 ms polls add to that.
+A sliced branch under load checkpoints, links and publishes 384 copies, here on one disk. Its time doubled at ten times the size, and that was not traced. It is the case to watch at 400 GB, where a node links about 5,000 files twice.
+
 ## What is left
 
 - A copy that is rebuilt or moved gets pages, not files, and shares nothing. That includes a node that was down during the command.
