@@ -40,10 +40,12 @@ From 100 MiB to 20 GiB, with reuse every 1 to 120 s, the mean estimate is within
 A page counts from its second access on, so from cold the estimate needs about two reuse times.
 
 The plain on-sale pays for the lower price. At 10,000 transactions/s on a busy machine, its estimate went from 300 to about 315 MiB, and its unit-seconds from 2,188 to 2,289 (one run each).
+`oscillation --scale full --data-mib 768 --rate 12000 --time-scale 0.55` there had no change of direction, a mean of 12.5 units (12.2 before, at full length), and an estimate of 167 MiB for 160.
 
 ## Growth for a set that returns
 
 Growth for cache [follows the misses](autoscaler.md#a-moving-hot-set), because a moving hot set makes the estimate overshoot. That limit now applies only beyond the largest working set that the pool has held.
+A small presale showed the price: in a pause at 33 transactions/s, a few samples raised the estimate to 240 MiB, and the size went back up to 5 units. So the measured misses must now confirm the estimate.
 The length of the hot page list would survive a restart, but it also counts the pages of sets that have moved on, and reading it may wait for storage.
 
 ## The hold

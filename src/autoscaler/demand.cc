@@ -80,6 +80,12 @@ int GetFillableUnits(int64_t cached_bytes, double misses_per_second, const UnitS
       static_cast<double>(cached_bytes) / kFullPoolFraction + misses_per_second * page::kPageBytes, scale);
 }
 
+int GetReturningUnits(int64_t known_bytes, int64_t uncached_bytes, double misses_per_second,
+                      const UnitScale& scale) {
+  const double missed_bytes = misses_per_second * kMaxReuseSeconds * page::kPageBytes;
+  return missed_bytes >= static_cast<double>(uncached_bytes) ? GetCacheUnits(known_bytes, scale) : 0;
+}
+
 double GetRefillSecondsPerUnit(const UnitScale& scale) {
   return static_cast<double>(scale.pool_bytes_per_unit) / kRefillBytesPerSecond;
 }

@@ -26,6 +26,11 @@ int GetCacheUnits(int64_t working_set_bytes, const UnitScale& scale);
 // The size whose pool would be nearly full after another second of misses. A larger one saves no miss yet.
 int GetFillableUnits(int64_t cached_bytes, double misses_per_second, const UnitScale& scale);
 
+// The size to which a returning working set may grow at once, or zero. Under light traffic the estimate rests
+// on a few samples, so the measured misses must confirm that its `uncached_bytes` are reused every 200 s.
+int GetReturningUnits(int64_t known_bytes, int64_t uncached_bytes, double misses_per_second,
+                      const UnitScale& scale);
+
 // How long it takes to read one unit's pool from storage.
 double GetRefillSecondsPerUnit(const UnitScale& scale);
 

@@ -310,6 +310,12 @@ TEST(DemandTest, MemoryUnitsInvertTheCap) {
   }
 }
 
+TEST(DemandTest, LightTrafficDoesNotCountAsReturningWorkingSet) {
+  const UnitScale scale{64 * kMiB};
+  EXPECT_EQ(GetReturningUnits(464 * kMiB, 112 * kMiB, /*misses_per_second=*/35, scale), 0);
+  EXPECT_EQ(GetReturningUnits(464 * kMiB, 336 * kMiB, /*misses_per_second=*/400, scale), 8);
+}
+
 TEST(DemandTest, SlowReadsJustifyLargerCache) {
   // Each unit saves 50 misses a second, which is 0.05 point.
   buffer::MissRatioCurve curve;

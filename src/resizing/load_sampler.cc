@@ -107,10 +107,11 @@ LoadSample LoadSampler::TakeSample(int64_t now_ns) {
     // Repeated scans fill the pool through its scan ring, and mostly by reading ahead, which is no miss.
     const int64_t unused_bytes = repeated_scans_per_second_ < kIdleMissesPerSecond ? pool.scan_ring_bytes : 0;
     // A working set that returns does not wait for misses, because the hot page list reloads it.
-    inputs.max_cache_growth_units =
-        std::max(autoscaler::GetFillableUnits(pool.resident_bytes - unused_bytes,
-                                              misses_per_second_ + repeated_scans_per_second_, scale_),
-                 autoscaler::GetCacheUnits(known_working_set_bytes_, scale_));
+    inputs.max_cache_growth_units = std::max(
+        autoscaler::GetFillableUnits(pool.resident_bytes - unused_bytes,
+                                     misses_per_second_ + repeated_scans_per_second_, scale_),
+        autoscaler::GetReturningUnits(known_working_set_bytes_, sample.working_set_bytes - pool.limit_bytes,
+                                      misses_per_second_, scale_));
   }
   if (misses_per_second_ >= kIdleMissesPerSecond) {
     inputs.excess_miss_ratio =
