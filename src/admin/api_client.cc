@@ -401,6 +401,13 @@ std::string ApiClient::GetSavedUrl(const std::string& name) {
   return service::RequireTlsOffLoopback(url);  // An older release saved no sslmode.
 }
 
+std::string ApiClient::AddAuthority(const std::string& url) const {
+  if (!service::NeedsAuthority(url) || endpoint_.authority_path.empty() ||
+      std::getenv("PGSSLROOTCERT") != nullptr)
+    return url;
+  return url + "&sslrootcert=" + EscapeUrlComponent(endpoint_.authority_path);
+}
+
 std::string ApiClient::GetDroppedUrlPath(const std::string& name, const json& reply) const {
   return GetUrlPath(name, fmt::format(".{}.dropped", reply.value("id", "")));
 }

@@ -50,6 +50,9 @@ class ApiClient {
   std::string RestoreInPlace(const std::string& reference, const std::string& time);
   // Throws if a controller knows that its password has been replaced.
   std::string GetSavedUrl(const std::string& name);
+  // For this program's own connections to a database: names the authority of the controller's certificate,
+  // which also signs the gateways', if `url` needs one and PGSSLROOTCERT is not set.
+  std::string AddAuthority(const std::string& url) const;
   // `reference` is NAME or NAME.ID. The second returns the name.
   void DropDatabase(const std::string& reference, bool purges, bool accepts_data_loss = false);
   std::string UndropDatabase(const std::string& reference);

@@ -179,6 +179,7 @@ const LocalNode& LocalCluster::GetNode(const std::string& name) const {
 
 ApiEndpoint LocalCluster::GetApiEndpoint() const {
   ApiEndpoint endpoint{.token = ThrowOnError(service::ReadSecretFile(directory_ + "/token")),
+                       .authority_path = directory_ + "/gateway.crt",
                        .url_directories = {directory_ + "/urls"}};
   for (const LocalNode& node : nodes_) {
     if (node.role == "controller") endpoint.urls.push_back("http://" + node.address);

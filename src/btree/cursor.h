@@ -35,6 +35,7 @@ class Cursor {
   bool SeekToLast() { return Seek({.kind = SearchTarget::Kind::kLast}, -1, true); }
   bool Next() { return TryCopySmallCell(path_.back().slot + 1) || Step(1); }
   bool Previous() { return Step(-1); }
+  bool IsAtEndOfLeaf() const { return path_.back().slot + 1 >= path_.back().cell_count; }
   // Skips the rest of the current leaf, unless that has changed.
   bool NextLeaf() {
     path_.back().slot = path_.back().cell_count;

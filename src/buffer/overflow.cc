@@ -192,27 +192,34 @@ OverflowReference PendingOverflow::Attach(MiniTransaction& mini_transaction) {
   return reference_;
 }
 
-void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::span<char> destination) {
-  TUSKER_CHECK(destination.size() <= reference.byte_count);
+void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::span<char> destination,
+                  size_t first_byte) {
+  const size_t end_byte = first_byte + destination.size();
+  TUSKER_CHECK(end_byte <= reference.byte_count);
   const AccessHint hint = GetHint(reference.byte_count);
   size_t position = 0;
   const auto read_piece = [&](PageId page_id, size_t offset, size_t max_bytes) {
-    const size_t byte_count = std::min(max_bytes, destination.size() - position);
-    if (page_id != page::kNoPage)
-      pool.ReadBytes(page_id, offset, destination.subspan(position, byte_count), hint);
-    position += byte_count;
+    const size_t begin = std::max(position, first_byte);
+    const size_t end = std::min(position + max_bytes, end_byte);
+    if (page_id != page::kNoPage && begin < end) {
+      pool.ReadBytes(page_id, offset + begin - position, destination.subspan(begin - first_byte, end - begin),
+                     hint);
+    }
+    position = end;
   };
 
   std::vector<PageId> data_pages;
   PageId directory_page = reference.first_page;
-  while (position < destination.size() && directory_page != page::kNoPage) {
+  while (position < end_byte && directory_page != page::kNoPage) {
     const DirectoryLayout layout(reference.byte_count - position);
     read_piece(directory_page, layout.inline_offset, layout.inline_bytes);
-    data_pages.resize(std::min(layout.data_page_count,
-                               (destination.size() - position + kDataPageBytes - 1) / kDataPageBytes));
+    data_pages.resize(
+        std::min(layout.data_page_count, (end_byte - position + kDataPageBytes - 1) / kDataPageBytes));
     if (data_pages.empty()) return;
     directory_page = ReadDirectory(pool, directory_page, data_pages, hint);
-    for (size_t index = 0, prefetched_count = 0; index < data_pages.size(); ++index) {
+    const size_t skipped_count = (std::max(first_byte, position) - position) / kDataPageBytes;
+    position += std::min(skipped_count, data_pages.size()) * kDataPageBytes;
+    for (size_t index = skipped_count, prefetched_count = 0; index < data_pages.size(); ++index) {
       if (const size_t distance = pool.GetMaxReadAheadCount(); prefetched_count <= index + distance / 2) {
         prefetched_count = std::max(prefetched_count, index);
         const size_t count = std::min(data_pages.size(), index + distance) - prefetched_count;
@@ -221,6 +228,17 @@ void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::spa
       read_piece(data_pages[index], page::kPageHeaderBytes, kDataPageBytes);
     }
   }
+}
+
+size_t CountOverflowPages(const OverflowReference& reference) {
+  size_t page_count = 0;
+  for (size_t remaining_bytes = reference.byte_count; remaining_bytes > 0;) {
+    const DirectoryLayout layout(remaining_bytes);
+    page_count += 1 + layout.data_page_count;
+    remaining_bytes -=
+        std::min(remaining_bytes, layout.inline_bytes + layout.data_page_count * kDataPageBytes);
+  }
+  return page_count;
 }
 
 // It follows the directories, because an abandoned value may be shorter than its reference says.

@@ -41,10 +41,14 @@ class PendingOverflow {
   bool is_attached_ = false;
 };
 
-// Copies the first `destination.size()` bytes, at most reference.byte_count. Takes no latch: the caller makes
-// sure that the value is not freed meanwhile, or else checks afterwards that it was not and discards the
-// result. A freed value yields arbitrary bytes.
-void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::span<char> destination);
+// Copies `destination.size()` bytes from `first_byte` on, which must be in the value. Takes no latch: the
+// caller makes sure that the value is not freed meanwhile, or else checks afterwards that it was not and
+// discards the result. A freed value yields arbitrary bytes.
+void ReadOverflow(BufferPool& pool, const OverflowReference& reference, std::span<char> destination,
+                  size_t first_byte = 0);
+
+// The pages that a value takes.
+size_t CountOverflowPages(const OverflowReference& reference);
 
 // Zeroes the data pages of a value that nobody will read again, which returns their disk space. It is
 // idempotent, and frees no page. May park and throw. Hold no latch.

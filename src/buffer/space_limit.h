@@ -27,6 +27,9 @@ class SpaceLimit {
   // parks.
   std::optional<int64_t> GetUsedBytes() const;
 
+  // Exact, so it may walk the free list. May park. Hold no latch.
+  int64_t CountUsedBytes(BufferPool& pool) { return MeasureUsedBytes(pool, 0); }
+
   // For the allocator, which holds its page's latch. The free list's length is not stored. So the count is
   // unknown until the volume grows, which it does only when that list is empty, or until a limit needs it.
   void RecordGrowth(int64_t allocated_page_count);

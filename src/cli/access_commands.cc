@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "admin/files.h"
 #include "cli/context.h"
 
 namespace tusker::cli {
@@ -45,6 +46,8 @@ void AddTokenCommands(CLI::App& group, Context& context) {
 
 void AddAccessCommands(CLI::App& app, Context& context) {
   AddTokenCommands(*app.add_subcommand("token", "Manage scoped API tokens")->require_subcommand(1), context);
+  app.add_subcommand("ca-certificate", "Print the certificate with which clients verify the gateways")
+      ->callback([&context] { fmt::print("{}", admin::ReadTextFile(context.GetAuthorityPath())); });
   const auto arguments = std::make_shared<AccessArguments>();
   CLI::App* const audit =
       app.add_subcommand("audit", "Show the latest changes that were requested through the API");

@@ -124,6 +124,14 @@ const std::string& Context::GetDataDirectory() const {
   return data_directory_;
 }
 
+std::string Context::GetAuthorityPath() const {
+  if (IsLocal()) return GetDataDirectory() + "/gateway.crt";
+  if (!authority_path_.empty()) return authority_path_;
+  throw std::runtime_error(
+      "neither --ca-file nor TUSKER_CA_FILE is set. If a public authority has signed the gateways' "
+      "certificate, clients can use their system's list, such as /etc/ssl/certs/ca-certificates.crt");
+}
+
 admin::ApiClient& Context::GetApi() {
   if (api_ != nullptr) return *api_;
   if (IsLocal()) return *(api_ = std::make_unique<admin::ApiClient>(OpenLocalCluster().GetApiEndpoint()));

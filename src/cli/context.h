@@ -24,6 +24,8 @@ class Context {
   const std::string& GetDataDirectory() const;
   admin::LocalCluster OpenLocalCluster() const { return admin::LocalCluster::Open(GetDataDirectory()); }
   admin::ApiClient& GetApi();
+  // Of the certificate with which clients verify the gateways. Throws if it is not known.
+  std::string GetAuthorityPath() const;
 
   // Prints `document` as JSON, or else the named columns of its array `rows_key` as a table.
   void PrintRows(const nlohmann::json& document, const std::string& rows_key,

@@ -14,6 +14,7 @@
 #include "io/fiber.h"
 #include "pgwire/read_only_login.h"
 #include "pgwire/read_only_option.h"
+#include "service/database_url.h"
 
 namespace tusker::cli {
 namespace {
@@ -79,6 +80,8 @@ void AddImportFlags(CLI::App& command, ImportOptions& options) {
   command.add_flag("--check", options.only_checks, "Only list what is not supported");
   command.add_flag("--skip-unsupported", options.skips_unsupported,
                    "Leave out those objects, unless one is a table");
+  command.add_flag("--byte-order", options.accepts_byte_order,
+                   "Sort text by its bytes, although the source sorts it by a language's rules");
   command.add_flag("--allow-live-source", options.allows_live_source,
                    "For a rehearsal: keep the copy although it lacks the source's later writes");
 }
@@ -218,6 +221,11 @@ class DatabaseCommands {
 
   void PrintUrlText(const std::string& url) const {
     fmt::print("{}\n", context_.PrintsJson() ? json{{"url", url}}.dump() : url);
+    if (service::NeedsAuthority(url)) {
+      fmt::print(stderr,
+                 "clients verify the server: give them the output of \"tusker ca-certificate\" as "
+                 "~/.postgresql/root.crt, or name its file in PGSSLROOTCERT or with &sslrootcert=FILE\n");
+    }
   }
 
   // Returns the database's status.

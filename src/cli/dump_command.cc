@@ -18,7 +18,9 @@ void AddDumpCommand(CLI::App& app, Context& context) {
                     "Keep a script although its restore would fail on a constraint, or change an index or "
                     "generated column");
   command->callback([&context, name, path, options] {
-    DumpDatabase(context.GetApi().GetSavedUrl(name->as<std::string>()), path->as<std::string>(), *options);
+    admin::ApiClient& api = context.GetApi();
+    DumpDatabase(api.AddAuthority(api.GetSavedUrl(name->as<std::string>())), path->as<std::string>(),
+                 *options);
   });
 }
 

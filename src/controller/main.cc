@@ -38,8 +38,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--api-listen", options.api_address, "host:port of the HTTP API")->required();
   app.add_option("--client-address", options.client_address, "host:port of the gateways, for database URLs")
       ->required();
-  app.add_option("--client-sslmode", options.client_ssl_mode,
-                 "The sslmode in database URLs; by default require, unless --client-address is on loopback")
+  app.add_option(
+         "--client-sslmode", options.client_ssl_mode,
+         "The sslmode in database URLs; by default verify-full, unless --client-address is on loopback")
       ->transform(CLI::IsMember({"disable", "require", "verify-ca", "verify-full"}, CLI::ignore_case));
   app.add_option("--cluster-key-file", cluster_key_path)->required();
   app.add_option("--token-file", token_path, "The bearer token of the HTTP API")->required();

@@ -156,7 +156,8 @@ size_t Client::ContinueHandshake(std::string_view input) {
     const pgwire::OpenSession& session = handshake_->GetSession();
     const auto name = std::ranges::find(session.parameters, "application_name",
                                         &std::pair<std::string, std::string>::first);
-    slot_.AssignToDatabase(handshake_->GetDatabaseId(), session.owner_name.empty(),
+    const bool is_owner = session.owner_name.empty() && !pgwire::IsReadOnlyLogin(session.parameters);
+    slot_.AssignToDatabase(handshake_->GetDatabaseId(), is_owner,
                            name != session.parameters.end() ? name->second : "", gateway_.GetDatabaseCount());
     gateway_.ConnectToDatabase(*this, handshake_->GetDatabaseId());
   }

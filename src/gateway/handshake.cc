@@ -96,7 +96,8 @@ void Handshake::ParseStartupParameters(uint32_t version, std::string_view parame
       database_name_ = value;
     } else if (name.starts_with("_pq_.")) {
       unknown_extensions.push_back(name);
-    } else if (name != "channel_binding") {  // asyncpg and postgres.js send that part of a URL as a setting.
+    } else if (name != "channel_binding" && name != "sslrootcert") {
+      // asyncpg or postgres.js sends those two parts of a URL as settings.
       session_.parameters.emplace_back(name, value);
     }
   }
@@ -155,6 +156,7 @@ void Handshake::StartReadOnlyLogin(const control::Route& route) {
   }
   // The last options take precedence.
   session_.parameters.emplace_back("options", "--" + std::string(pgwire::kReadOnlyOption));
+  session_.parameters.emplace_back(pgwire::kReadOnlyLoginParameter, "on");
   // A derivation takes milliseconds, which anyone who knows the database's name could otherwise cause at
   // will.
   thread_local std::map<control::DatabaseId, std::pair<pgwire::ScramVerifier, pgwire::ScramVerifier>> cache;

@@ -1,10 +1,11 @@
-// The login of the read-only URL. Its sessions are the owner's, with kReadOnlyOption whatever the client
-// sends.
+// The login of the read-only URL. A gateway opens its sessions in the owner's name, with kReadOnlyOption and
+// kReadOnlyLoginParameter whatever the client sends. The compute then runs them as the read-only role.
 #pragma once
 
 #include <string>
 
 #include "common/crypto.h"
+#include "pgwire/read_only_option.h"
 #include "pgwire/scram.h"
 
 namespace tusker::pgwire {
@@ -12,7 +13,9 @@ namespace tusker::pgwire {
 // The first rpc::Channel::GetPeerVersion whose gateways know this login.
 inline constexpr uint16_t kReadOnlyLoginPeerVersion = 5;
 
-inline std::string MakeReadOnlyUserName(const std::string& owner_name) { return owner_name + ".read_only"; }
+inline std::string MakeReadOnlyUserName(const std::string& owner_name) {
+  return owner_name + std::string(kReadOnlyUserSuffix);
+}
 
 // It changes with the owner's password, which it does not reveal.
 inline std::string MakeReadOnlyPassword(const ScramVerifier& owner_verifier) {

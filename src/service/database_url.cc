@@ -8,7 +8,11 @@ std::string RequireTlsOffLoopback(const std::string& url) {
   const size_t address_offset = url.find('@') + 1;
   const std::string address = url.substr(address_offset, url.find('/', address_offset) - address_offset);
   return url.find('?') != std::string::npos || io::IsLoopbackAddress(address) ? url
-                                                                              : url + "?sslmode=require";
+                                                                              : url + "?sslmode=verify-full";
+}
+
+bool NeedsAuthority(const std::string& url) {
+  return url.find("sslmode=verify-") != std::string::npos && url.find("sslrootcert=") == std::string::npos;
 }
 
 std::string GetUrlPassword(const std::string& url) {

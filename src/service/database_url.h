@@ -5,9 +5,11 @@
 
 namespace tusker::service {
 
-// Adds sslmode=require, unless `url` has parameters or its address is on loopback. Without it, a client
-// accepts a peer that offers no TLS.
+// Adds sslmode=verify-full, unless `url` has parameters or its address is on loopback. With a lower mode,
+// most clients accept any peer.
 std::string RequireTlsOffLoopback(const std::string& url);
+// Whether `url` verifies the server's certificate, and names no authority for that.
+bool NeedsAuthority(const std::string& url);
 
 std::string GetUrlPassword(const std::string& url);
 std::string ReplaceDatabaseName(std::string url, const std::string& name);

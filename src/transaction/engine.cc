@@ -62,6 +62,7 @@ Engine::Engine(buffer::BufferPool& pool, volume::Volume& volume, memory::Account
                "the volume has transaction format version {}, but this program supports at most version {}",
                root.format_version, kFormatVersion);
   }
+  if (root.format_version != 0) GetSessionMarks().ExpectResumptions();
   core.undo_logs.Open(root);
   const bool needs_rollback = core.status_log.Open(root.finished_limit);
   // Every snapshot sees all commits of a predecessor, whose purge may have passed any of its deletes.

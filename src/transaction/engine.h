@@ -93,6 +93,8 @@ struct SessionHorizon {
   TransactionId snapshot_id = 0;  // The next transaction id when its oldest snapshot was taken.
 };
 
+class SampledRow;
+
 struct TreeEstimate {
   int64_t entry_count = 0;  // Includes deleted entries that are not yet purged.
   int64_t page_count = 0;
@@ -139,9 +141,13 @@ class Engine {
   // The approximate number of entries in `range`, deleted ones included. Exact for a short range.
   double EstimateEntryCount(TreeId tree, KeyRange range);
   // For statistics only: visits the newest versions from `first_key` on, committed or not, while `visit`
-  // returns true. Leaves out rows with an overflow value, and may stop early.
-  void SampleRows(TreeId tree, std::string_view first_key,
-                  absl::FunctionRef<bool(std::string_view row)> visit);
+  // returns true. May stop early.
+  void SampleRows(TreeId tree, std::string_view first_key, absl::FunctionRef<bool(SampledRow& row)> visit);
+  // The pages of the tree's overflow values. Reads up to a few thousand leaves, and is exact if those are
+  // all.
+  int64_t EstimateOverflowPageCount(TreeId tree);
+  // Of all pages that are in use.
+  int64_t CountUsedBytes();
 
   // The newest commit that this process has appended, or zero.
   Lsn GetNewestCommitLsn() const;

@@ -171,6 +171,27 @@ TEST_F(RecoveryTest, SequenceValuesAreNeverReused) {
   EXPECT_EQ(GetEngine().GetNextSequenceValue(session, 1), value + 1);
 }
 
+TEST_F(RecoveryTest, CrashSkipsAThousandthOfTheRemainingSequenceValuesAtMost) {
+  SessionState session;
+  SequenceId id = 0;
+  for (const int64_t increment : {1, -3}) {
+    for (const auto& [used_count, remaining_count] : {std::pair(1, 1), {10, 20}, {17000, 13000}}) {
+      const int64_t limit = increment * (used_count + remaining_count);
+      const SequenceOptions options{.start = increment,
+                                    .increment = increment,
+                                    .minimum = std::min(increment, limit),
+                                    .maximum = std::max(increment, limit)};
+      ++id;
+      for (int index = 0; index < used_count; ++index) GetEngine().GetNextSequenceValue(session, id, options);
+      test_engine_.CrashAndRestart();
+      const std::optional<int64_t> value = GetEngine().GetNextSequenceValue(session, id, options);
+      ASSERT_TRUE(value.has_value());
+      EXPECT_GT(*value / increment, used_count);
+      EXPECT_LE(*value / increment - used_count - 1, remaining_count / 1000);
+    }
+  }
+}
+
 TEST_F(RecoveryTest, SequenceHonorsLimits) {
   SessionState session;
   SequenceOptions options{.start = 5, .increment = -2, .minimum = 2, .maximum = 9};

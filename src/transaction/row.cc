@@ -10,10 +10,9 @@ namespace tusker::transaction {
 
 bool RowView::HasColumns(std::string_view prefix, size_t column_count) {
   const RowView row(prefix);
-  const size_t data_offset = 2 + (row.column_count_ << row.width_shift_);
   column_count = std::min(column_count, row.GetColumnCount());
-  return data_offset <= prefix.size() &&
-         (column_count == 0 || data_offset + (row.LoadOffset(column_count - 1) >> 1) <= prefix.size());
+  return row.GetDataOffset() <= prefix.size() &&
+         (column_count == 0 || row.GetColumnEnd(column_count - 1) <= prefix.size());
 }
 
 RowView RowBuilder::Finish() {

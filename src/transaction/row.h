@@ -47,6 +47,10 @@ class RowView {
             (LoadOffset(column_index) >> 1) - begin};
   }
 
+  // Offsets in the row. They need only its bytes before GetDataOffset().
+  size_t GetDataOffset() const { return 2 + (column_count_ << width_shift_); }
+  size_t GetColumnEnd(size_t column_index) const { return GetDataOffset() + (LoadOffset(column_index) >> 1); }
+
  private:
   uint32_t LoadOffset(size_t column_index) const {
     const char* offset = bytes_.data() + 2 + (column_index << width_shift_);

@@ -17,6 +17,9 @@ namespace {
 // lasts less than a second.
 constexpr int64_t kMinRangeSize = 32;
 constexpr int64_t kMaxRangeSize = 32768;
+// A range takes at most one in this many of the remaining values, so that no crash or clone uses up a bounded
+// sequence. See journal/bugs/sql/crash-uses-up-bounded-sequence.md.
+constexpr int64_t kRemainingValuesPerReservedValue = 1024;
 constexpr int64_t kCounterBytes = 192;
 
 std::string MakeKey(SequenceId id) {
@@ -29,6 +32,13 @@ std::string MakeKey(SequenceId id) {
 __int128 CountRemainingValues(int64_t value, const SequenceOptions& options) {
   const __int128 limit = options.increment > 0 ? options.maximum : options.minimum;
   return std::max<__int128>((limit - value) / options.increment, 0);
+}
+
+int64_t CountReservableValues(int64_t value, int64_t range_size, const SequenceOptions& options) {
+  const __int128 remaining_count = CountRemainingValues(value, options);
+  const __int128 share = std::max<__int128>(remaining_count / kRemainingValuesPerReservedValue,
+                                            options.is_cyclic ? kMinRangeSize : 0);
+  return static_cast<int64_t>(std::min({__int128{range_size}, remaining_count, share}));
 }
 
 }  // namespace
@@ -102,7 +112,7 @@ std::optional<int64_t> Sequences::GetNextValue(SessionState& session, SequenceId
   counter.range_size =
       std::clamp(is_busy ? counter.range_size * 2 : counter.range_size / 2, kMinRangeSize, kMaxRangeSize);
   counter.reservation_time_ns = now_ns;
-  counter.reserved_count = std::min<__int128>(counter.range_size, CountRemainingValues(value, options));
+  counter.reserved_count = CountReservableValues(value, counter.range_size, options);
   counter.options = options;
   counter.state = {value, true};
   ++counter.change_count;

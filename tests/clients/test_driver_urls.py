@@ -64,3 +64,14 @@ def test_every_driver_connects(tmp_path, monkeypatch):
                 if name in NODE_PG_NAMES:  # They verify the certificate in every mode.
                     patch.setenv("NODE_EXTRA_CA_CERTS", str(cluster.data_directory / "gateway.crt"))
                 assert workspace.run(*command) == "1\n", name
+
+
+def test_every_driver_verifies_the_server(tmp_path, monkeypatch):
+    with Cluster("--gateways", "1", "--node-flag=controller:--client-sslmode=verify-full") as cluster:
+        url = cluster.create_database("shop").replace("127.0.0.1", "localhost")
+        workspace = Workspace(tmp_path / "clients", url)
+        (tmp_path / "ca.crt").write_text(cluster.run("ca-certificate").stdout)
+        for name, command in COMMANDS.items():
+            for variable in "PGSSLROOTCERT", "NODE_EXTRA_CA_CERTS":
+                monkeypatch.setenv(variable, str(tmp_path / "ca.crt"))
+            assert workspace.run(*command) == "1\n", name

@@ -15,7 +15,7 @@ from support.known_issues import check_known_issue, expect_known_issue
 
 
 @expect_known_issue("a compute learns of a crashed one's session only when its gateway resumes it")
-def test_a_session_that_has_yet_to_resume_can_be_terminated(start_cluster, tmp_path):
+def test_a_session_that_has_yet_to_resume_is_listed(start_cluster, tmp_path):
     cluster = start_cluster("--gateways", "1")
     url = cluster.create_database("shop")
     gateway = ApplicationGateway(cluster, tmp_path / "urls")
@@ -24,7 +24,8 @@ def test_a_session_that_has_yet_to_resume_can_be_terminated(start_cluster, tmp_p
         signal_all([gateway.process.pid], signal.SIGSTOP)
         crash_compute(cluster, "shop")
         with psycopg.connect(url, autocommit=True) as owner:
-            [is_found] = owner.execute(f"SELECT pg_terminate_backend({session.info.backend_pid})").fetchone()
+            query = f"SELECT count(*) FROM pg_stat_activity WHERE pid = {session.info.backend_pid}"
+            [is_found] = owner.execute(query).fetchone()
         gateway.process.send_signal(signal.SIGCONT)
         check_known_issue(not is_found, "the session is not found")
 

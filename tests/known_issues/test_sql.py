@@ -46,17 +46,6 @@ def run_after_lock_wait(waiter, statement, holder, holder_ending):
         return outcome.result()
 
 
-@expect_known_issue("at READ COMMITTED, a set-returning SQL function that PostgreSQL inlines is called again")
-def test_locking_query_keeps_the_partner_of_an_inlined_function(connection, other):
-    connection.execute(f"""{COUNTER}; CREATE TABLE price AS SELECT generate_series(0, 1) AS n;
-        CREATE FUNCTION list_prices(int) RETURNS SETOF price LANGUAGE sql STABLE
-          AS 'SELECT * FROM price WHERE n = $1';
-        SET default_transaction_isolation = 'read committed'""")
-    other.execute(f"BEGIN; {INCREMENT}")
-    query = "SELECT price.n FROM counter LEFT JOIN list_prices(n) price ON true FOR UPDATE OF counter"
-    check_outcome(run_after_lock_wait(connection, query, other, "COMMIT"), None, 1)
-
-
 @expect_known_issue("a row from before a migration cannot be used whole in a call that cannot be rerun")
 def test_procedure_uses_its_row_after_a_concurrent_migration(connection, other):
     connection.execute(f"{COUNTER}; CREATE TABLE seat (id int, note text); INSERT INTO seat VALUES (1)")

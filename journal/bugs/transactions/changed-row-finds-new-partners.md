@@ -13,7 +13,7 @@ Found by the review of the manual against its promises.
   So does a set-returning SQL function whose body PostgreSQL cannot merge, as with `LIMIT` or an aggregate. The planner judges that from the body's syntax. We compared 275 such statements with PostgreSQL 15.
   A body that it does merge would have to be bound into the calling query, with its privileges, policies and dependencies, which we did not attempt.
 - **What remains.** Four of those get 0A000 for `TABLESAMPLE`. The others give the answer for the row's newest version, which PostgreSQL gives if the statement starts after the commit:
-  a set-returning SQL function that PostgreSQL merges into the query, a volatile `IN`, a computed `LIMIT` in `EXISTS`, and a kept partner beside an item that needs a rerun. For a `UNION ALL` without a join condition, PostgreSQL returns one arm's row twice, which we do not copy.
+  a kept partner beside an item that needs a rerun. For a `UNION ALL` without a join condition, PostgreSQL returns one arm's row twice, which we do not copy.
   An `UPDATE ... FROM` a `UNION ALL` of constants returns, in PostgreSQL, the new row beside the old constant, which fails the join condition. We do not copy that either.
   PostgreSQL 15 and 18 differ from each other for a correlated `IN` and for `IN (VALUES ...)`.
 - **Cost.** In a statement that locks rows, some lateral subqueries are no longer merged. Not measured.
@@ -21,3 +21,9 @@ Found by the review of the manual against its promises.
 
 The independent test of the last fix compared 385 statements with PostgreSQL 15: 143 differed before it, and 40 do now, none of them new. They include six bodies of a set-returning function that PostgreSQL does not merge:
 `generate_series` as an output, `VALUES`, a volatile output, a `UNION ALL` that converts a column, a subquery with `LIMIT`, and `IN` on an aggregate.
+
+**Fourth fix.** A statement that locks or changes rows now binds the body of a set-returning SQL function in place of its call, under PostgreSQL's conditions (`binder/set_function_inliner.cc`). The planner's rules for lateral subqueries then apply to it.
+That happens after the statement is bound, so locking clauses and whole-row references still see a function. The parameters are the columns of a relation in a scope around the body, which gives PostgreSQL's precedence of names without a second lookup.
+A body that does not bind, as for a missing privilege, stays a call, which reports the error if it is reached. So do the calls after the 16th. An `IN` whose subquery is volatile becomes a semi-join of its materialized rows, and the `LIMIT` of an `EXISTS` is folded first.
+Under an outer join, a lateral subquery was merged only if its outputs were plain columns, so a conversion of the function's result still caused a rerun. It is now merged if they are strict.
+One with another output, such as `coalesce`, still gives the answer for the row's newest version: keeping its row would need placeholders, which the planner lacks.

@@ -30,7 +30,7 @@ class StagingDatabase {
         name_(fmt::format("{:.40}-import-{}", settings.value("name", ""),
                           EncodeHex(io::GetSystemRandom().GenerateBytes(4)))) {
     settings["name"] = name_;
-    url_ = api.CreateDatabase(settings);
+    url_ = api.AddAuthority(api.CreateDatabase(settings));
   }
   StagingDatabase(const StagingDatabase&) = delete;
   StagingDatabase& operator=(const StagingDatabase&) = delete;
@@ -69,11 +69,22 @@ void CheckSource(Connection& source, std::vector<std::string>& problems) {
   if (const int64_t count = source.Execute("SELECT count(*) FROM pg_largeobject_metadata").GetInteger();
       count > 0)
     problems.push_back(fmt::format("{} large objects", count));
-  if (source.Execute("SELECT ('a' < 'B')::int").GetInteger() != 0)
-    fmt::print(stderr, "Note: the source sorts text by a language's rules, and Tusker by its bytes.\n");
   if (source.Execute("SELECT (lower('ÉI') = 'éi')::int").GetInteger() == 0)
     fmt::print(stderr,
                "Note: the source's lc_ctype converts letter case differently from Tusker's, C.UTF-8.\n");
+}
+
+// A collation's name does not tell: on some systems, every locale sorts by bytes.
+void RequireByteOrder(Connection& source) {
+  const bench::QueryResult result = source.Execute(R"(
+      SELECT (array_agg(word ORDER BY word) = array_agg(word ORDER BY word COLLATE "C"))::int
+      FROM (SELECT chr(code) FROM generate_series(32, 126) code
+            UNION ALL SELECT unnest(ARRAY['é', 'É', '10', 'a c', 'ab', 'aB', 'ch', 'cz'])) words (word))");
+  if (result.GetInteger() != 0) return;
+  throw std::runtime_error(
+      "nothing was imported, because the source sorts text by a language's rules, and Tusker by its bytes: "
+      "ORDER BY, <, BETWEEN, min, max and the constraints that use them would give other results. If the "
+      "application does not depend on that order, pass --byte-order");
 }
 
 // Also a partitioned or foreign table, and the attachment of a partition.
@@ -221,6 +232,7 @@ std::optional<std::string> ImportDatabase(ApiClient& api, json settings, const I
     if (!options.skips_unsupported)
       throw std::runtime_error("nothing was imported; change the source, or pass --skip-unsupported");
   }
+  if (!options.accepts_byte_order) RequireByteOrder(*source);
   const std::vector<std::string> unverified_index_names =
       CompareSourceIndexes(options.source_url, index_names);
   if (options.only_checks) {

@@ -11,6 +11,7 @@ struct ImportOptions {
   int job_count = 4;
   bool only_checks = false;
   bool skips_unsupported = false;
+  bool accepts_byte_order = false;  // Although the source has a linguistic collation.
   bool allows_live_source = false;  // For a rehearsal: keeps a copy that lacks the source's later writes.
 };
 

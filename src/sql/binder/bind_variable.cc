@@ -51,7 +51,8 @@ bool RoutineBinder::IsColumn(const ast::Expression& syntax) {
 }
 
 BoundExpression* RoutineBinder::BindVariable(const ast::Expression& syntax) {
-  if (options_.variables == nullptr || !AreVariablesVisible()) return nullptr;
+  if (options_.variables == nullptr) return binder_.set_functions.BindParameter(syntax);
+  if (!AreVariablesVisible()) return nullptr;
   const int location = syntax.location;
   if (syntax.kind == ast::ExpressionKind::kParameter)
     return FindVariable("", fmt::format("${}", syntax.integer), location);

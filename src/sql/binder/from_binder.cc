@@ -286,6 +286,7 @@ BoundFrom* FromBinder::BindFunctions(const ast::FromItem& syntax, Namespace& nam
   std::vector<NameBindings::ColumnRange> ranges = ExpandCompositeColumns(relation);
   ApplyColumnAliases(relation, syntax.column_aliases, arena_);
   RecordItem(syntax, relation, std::move(ranges));
+  binder_.set_functions.AddCandidate(*item);
   return item;
 }
 

@@ -19,12 +19,6 @@ using Kind = ExpressionKind;
 constexpr int kMaxBodyCount = 16;
 constexpr int kMaxBodyNodeCount = 200;
 
-// The types whose input depends on TypeContext::AcceptsEarlierSpellings, which only a call sets.
-bool HasEarlierSpellings(Oid type) {
-  const Oid base = IsArrayType(type) ? GetElementType(type) : type;
-  return base == oid::kInterval || base == oid::kTime || base == oid::kTimetz;
-}
-
 class FunctionInliner {
  public:
   FunctionInliner(const BindContext& context, BoundStatement& statement)
@@ -143,6 +137,11 @@ class FunctionInliner {
 };
 
 }  // namespace
+
+bool HasEarlierSpellings(Oid type) {
+  const Oid base = IsArrayType(type) ? GetElementType(type) : type;
+  return base == oid::kInterval || base == oid::kTime || base == oid::kTimetz;
+}
 
 BoundExpression* InlineFunctions(BoundExpression* expression, const BindContext& context,
                                  BoundStatement& statement) {

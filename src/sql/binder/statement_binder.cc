@@ -104,7 +104,9 @@ void StatementBinder::BindStatement(const ast::Query& query) {
   }
   if (context_.defined_view != nullptr) views.push_back(context_.defined_view);
   statement_.literal_template.Initialize(options_.literals);
-  statement_.query = queries.BindQuery(query);
+  BoundQuery* bound = queries.BindQuery(query);
+  set_functions.InlineCalls(session_search_path_);
+  statement_.query = bound;
   types.FinishParameters();
   if (options_.variables == nullptr) return;
   const std::span<RowField> fields = arena_.NewArray<RowField>(statement_.query->visible_count);

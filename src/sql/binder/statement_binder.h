@@ -14,6 +14,7 @@
 #include "sql/binder/policy_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/routine_binder.h"
+#include "sql/binder/set_function_inliner.h"
 #include "sql/binder/target_binder.h"
 #include "sql/binder/type_converter.h"
 #include "sql/binder/window_binder.h"
@@ -49,9 +50,12 @@ class StatementBinder : BindState, BinderPart {
   AssignmentPathBinder assignment_paths{*this, state_};
   RoutineBinder routines{*this, state_};
   PolicyBinder policies{*this, state_};
+  SetFunctionInliner set_functions{*this, state_};
 
   // Whether the text is that of a stored expression or view.
-  bool IsBindingDefinition() const { return is_stored_ || !views.empty(); }
+  bool IsBindingDefinition() const {
+    return is_stored_ || !views.empty() || set_functions.IsBindingStandardBody();
+  }
   // Whether the statement is bound only for its BindContext::bindings, also inside a view that it reads.
   bool IsRewriting() const { return is_rewriting_; }
 

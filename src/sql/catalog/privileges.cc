@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "pgwire/read_only_option.h"
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/temporary_schemas.h"
@@ -26,7 +27,18 @@ constexpr std::string_view kPrivilegeNames[] = {"insert",   "select",     "updat
              table.name);
 }
 
+// The read-only role can read everything, so it lacks a privilege only for a write. Drivers recognize 25006.
+[[noreturn]] void ThrowAccessError(const Table& table, Oid role_oid) {
+  if (role_oid != kReadOnlyRoleOid) ThrowPermissionDenied(table);
+  ThrowError(sqlstate::kReadOnlySqlTransaction, "cannot change or lock {} in a read-only transaction",
+             table.name);
+}
+
 }  // namespace
+
+std::string MakeReadOnlyRoleName(std::string_view owner_name) {
+  return fmt::format("{}{}", owner_name, pgwire::kReadOnlyUserSuffix);
+}
 
 PrivilegeMask FindPrivilege(std::string_view name) {
   for (size_t index = 0; index < std::size(kPrivilegeNames); ++index) {
@@ -77,8 +89,9 @@ std::optional<Oid> FindRoleOid(const CatalogSnapshot& catalog, std::string_view 
   for (const auto& [oid, predefined_name] : kPredefinedRoles) {
     if (name == predefined_name) return oid;
   }
-  const Role* role = catalog.FindRole(name);
-  return role != nullptr ? std::optional(role->oid) : std::nullopt;
+  if (const Role* role = catalog.FindRole(name)) return role->oid;
+  return !owner_name.empty() && name == MakeReadOnlyRoleName(owner_name) ? std::optional(kReadOnlyRoleOid)
+                                                                         : std::nullopt;
 }
 
 Oid GetRoleOid(const CatalogSnapshot& catalog, std::string_view name, FunctionContext& session) {
@@ -88,6 +101,7 @@ Oid GetRoleOid(const CatalogSnapshot& catalog, std::string_view name, FunctionCo
 
 std::optional<std::string> FindRoleName(const CatalogSnapshot& catalog, Oid oid, FunctionContext& session) {
   if (oid == kOwnerRoleOid) return session.GetOwnerName();
+  if (oid == kReadOnlyRoleOid) return MakeReadOnlyRoleName(session.GetOwnerName());
   for (const auto& [predefined_oid, name] : kPredefinedRoles) {
     if (oid == predefined_oid) return std::string(name);
   }
@@ -166,7 +180,8 @@ PrivilegeMask PrivilegeChecker::GetPrivileges(SecuredKind kind, Oid object_oid) 
     if (HasRole(grant.grantee_oid)) privileges |= grant.privileges;
   }
   const PrivilegeMask usage = kind == SecuredKind::kSchema ? privilege::kUsage : 0;
-  if (HasRole(kReadAllDataRoleOid) || (table != nullptr && table->kind == TableKind::kVirtual))
+  if (HasRole(kReadAllDataRoleOid) || HasRole(kReadOnlyRoleOid) ||
+      (table != nullptr && table->kind == TableKind::kVirtual))
     privileges |= privilege::kSelect | usage;
   if (HasRole(kWriteAllDataRoleOid))
     privileges |= privilege::kInsert | privilege::kUpdate | privilege::kDelete | usage;
@@ -206,13 +221,13 @@ void PrivilegeChecker::RequireAll(const Table& table, PrivilegeMask privileges) 
 void PrivilegeChecker::RequireAllOnTable(const Table& table, PrivilegeMask privileges) const {
   RequireNoForeignTemporarySchema(catalog_, table.schema_oid, session_);
   if (!IsOwner() && (GetPrivileges(GetSecuredKind(table), table.oid) & privileges) != privileges)
-    ThrowPermissionDenied(table);
+    ThrowAccessError(table, role_oids_[0]);
 }
 
 void PrivilegeChecker::RequireSequenceAccess(const Table& sequence, PrivilegeMask privileges) const {
   if (!session_.is_acting_for_definition &&
       (GetPrivileges(SecuredKind::kSequence, sequence.oid) & privileges) == 0)
-    ThrowPermissionDenied(sequence);
+    ThrowAccessError(sequence, role_oids_[0]);
 }
 
 }  // namespace tusker::sql

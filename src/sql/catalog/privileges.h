@@ -19,6 +19,9 @@ inline constexpr std::pair<Oid, std::string_view> kPredefinedRoles[] = {
     {kDatabaseOwnerRoleOid, "pg_database_owner"},
     {kReadAllDataRoleOid, "pg_read_all_data"},
     {kWriteAllDataRoleOid, "pg_write_all_data"}};
+// The role of the read-only URL. It is not stored, and has the privileges of pg_read_all_data.
+inline constexpr Oid kReadOnlyRoleOid = 11;
+std::string MakeReadOnlyRoleName(std::string_view owner_name);
 
 struct Role {
   Oid oid = 0;
@@ -97,7 +100,7 @@ inline int32_t GetDatabaseConnectionLimit(const CatalogSnapshot& catalog) {
 GrantList GetInitialGrants(const CatalogSnapshot& catalog, SecuredKind kind, Oid object_oid);
 GrantList GetGrants(const CatalogSnapshot& catalog, SecuredKind kind, Oid object_oid);
 
-// Both include the owner and the predefined roles, but not PUBLIC.
+// Both include the owner, the read-only role and the predefined roles, but not PUBLIC.
 std::optional<Oid> FindRoleOid(const CatalogSnapshot& catalog, std::string_view name,
                                FunctionContext& session);
 std::optional<Oid> FindRoleOid(const CatalogSnapshot& catalog, std::string_view name,

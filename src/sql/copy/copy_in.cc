@@ -116,7 +116,7 @@ class CopyIn::Implementation {
         const bool may_be_header = std::exchange(expects_header_, false);
         if (may_be_header && options_.header == CopyHeader::kMatch) {
           MatchHeader();
-        } else if (!may_be_header || (reader_.GetLineNumber() > 1 && !NamesEveryColumn())) {
+        } else if (!may_be_header || (reader_.GetFirstLineNumber() > 1 && !NamesEveryColumn())) {
           LoadRecord(reader_.GetFields());
         }
         context_.transaction.CheckInterruption();

@@ -70,7 +70,7 @@ bool RecordReader::ReadRecord() {
   if (std::exchange(has_record_, false)) {
     buffer_.clear();
     record_ = {};
-    line_number_ += 1 + std::exchange(line_break_count_, 0);
+    first_line_number_ += 1 + std::exchange(line_break_count_, 0);
   }
   if (options_.format == CopyFormat::kBinary) return ReadBinaryHeader() && ReadBinaryRecord();
 
@@ -150,6 +150,7 @@ bool RecordReader::ReadLine() {
     input_.remove_prefix(1);
   }
   if (follows_carriage_return_ && input_.empty() && !has_input_ended_) return false;
+  if (!uses_bare_carriage_returns_ && !follows_carriage_return_) counted_line_break_ = '\n';
   const bool is_bare_carriage_return =
       std::exchange(follows_carriage_return_, false) && !ConsumePrefix(input_, "\n");
   if (!uses_bare_carriage_returns_) uses_bare_carriage_returns_ = is_bare_carriage_return;
@@ -174,14 +175,14 @@ size_t RecordReader::FindLineEnd() {
   for (const char* position = input_.data(); position < end; ++position) {
     if (is_escaped_) {
       is_escaped_ = false;
-      line_break_count_ += *position == '\n';
+      line_break_count_ += is_csv && *position == counted_line_break_;
       continue;
     }
     position = FindAny(position, end, '\n', '\r', quote, escape);
     if (position == end) break;
     if (*position == '\n' || *position == '\r') {
       if (!is_quoted_) return position - input_.data();
-      line_break_count_ += *position == '\n';
+      line_break_count_ += *position == counted_line_break_;
     } else if (is_csv && *position == quote) {
       is_quoted_ = !is_quoted_;
     } else {
@@ -278,7 +279,11 @@ const char* RecordReader::UnquoteCsvField(const char* position, const char* end)
     if (special == end || *special != quote) return special;
     for (position = special + 1;;) {
       special = FindAny(position, end, quote, escape);
-      if (special == end) ThrowError(sqlstate::kBadCopyFileFormat, "unterminated CSV quoted field");
+      if (special == end) {
+        line_break_count_ =
+            0;  // The record ends with the data, so only its first line helps to find the quote.
+        ThrowError(sqlstate::kBadCopyFileFormat, "unterminated CSV quoted field");
+      }
       scratch_.append(position, special - position);
       position = special + 1;
       if (*special == escape && position < end && (*position == quote || *position == escape)) {

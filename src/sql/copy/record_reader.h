@@ -43,8 +43,10 @@ class RecordReader {
   std::span<const CopyField> GetFields() const { return fields_; }
   // The text of the record, without its line break.
   std::string_view GetText() const { return record_; }
-  // The line on which the record starts, from 1. In the binary format, the number of the record.
-  int64_t GetLineNumber() const { return line_number_; }
+  // PostgreSQL's line number, from 1, which loaders parse: the number of the record, and in CSV the line on
+  // which it ends.
+  int64_t GetLineNumber() const { return first_line_number_ + line_break_count_; }
+  int64_t GetFirstLineNumber() const { return first_line_number_; }
 
  private:
   enum class Phase : uint8_t { kPreamble, kHeaderExtension, kRecords, kEnded };
@@ -82,15 +84,16 @@ class RecordReader {
   std::vector<CopyField> fields_;
   std::string scratch_;  // The fields that had escapes or quotes. Never reallocates within a record.
   memory::SwappableBuffer swappable_scratch_;
-  int64_t line_number_ = 1;
-  int64_t line_break_count_ = 0;  // Quoted or escaped ones, in the current record.
+  int64_t first_line_number_ = 1;
+  int64_t line_break_count_ = 0;  // Quoted ones, in the current record.
 
   // The state of FindLineEnd.
   bool is_escaped_ = false;
   bool is_quoted_ = false;
   bool follows_carriage_return_ = false;
   std::optional<bool> uses_bare_carriage_returns_;  // The first line decides.
-  bool is_ascii_ = true;                            // The record has only bytes from 1 to 127.
+  char counted_line_break_ = '\r';  // As in PostgreSQL, LF only after a first line that ends with LF alone.
+  bool is_ascii_ = true;            // The record has only bytes from 1 to 127.
 
   // The state of the binary format.
   size_t extension_bytes_ = 0;

@@ -87,8 +87,8 @@ TEST(RecordReaderTest, DecodesCsvQuotes) {
 
 TEST(RecordReaderTest, CountsLinesInsideQuotes) {
   std::vector<int64_t> line_numbers;
-  ReadInPieces(MakeCsvOptions(), "a,b\r\n\"1\n2\n3\",c\r\nd,e", 3, &line_numbers);
-  EXPECT_EQ(line_numbers, (std::vector<int64_t>{1, 2, 5}));
+  ReadInPieces(MakeCsvOptions(), "a,b\n\"1\n2\n3\",c\nd,e", 3, &line_numbers);
+  EXPECT_EQ(line_numbers, (std::vector<int64_t>{1, 4, 5}));
 }
 
 TEST(RecordReaderTest, RejectsMalformedText) {

@@ -35,7 +35,17 @@ void ColumnSampler::AddSample(Value value) {
 }
 
 void ColumnSampler::AddNeighbor(Value value, bool starts_run) {
-  const uint64_t hash = value.IsNull() ? 0 : HashValue(representation_, value);
+  AddNeighborHash(value.IsNull() ? 0 : HashValue(representation_, value), starts_run);
+}
+
+void ColumnSampler::AddOmittedValue(uint32_t byte_count, bool starts_run, bool is_sampled) {
+  AddNeighborHash(previous_hash_ + 1, starts_run);
+  if (!is_sampled) return;
+  samples_.push_back({.offset = 0, .key_bytes = 0, .hash = ~uint64_t{samples_.size()}});
+  value_bytes_ += byte_count;
+}
+
+void ColumnSampler::AddNeighborHash(uint64_t hash, bool starts_run) {
   if (!starts_run) {
     ++neighbor_count_;
     change_count_ += hash != previous_hash_;
@@ -97,7 +107,7 @@ ColumnStatistics ColumnSampler::Finish(double table_row_count) {
   std::erase_if(samples_, [](const Sample& sample) { return sample.key_bytes == 0; });
 
   const size_t bound_count =
-      std::min(groups.size() - statistics.common_values.size(), kMaxHistogramBoundCount);
+      std::min({groups.size() - statistics.common_values.size(), samples_.size(), kMaxHistogramBoundCount});
   for (size_t bound = 0; bound_count > 1 && bound < bound_count; ++bound) {
     statistics.histogram_bounds.emplace_back(
         GetKey(samples_[bound * (samples_.size() - 1) / (bound_count - 1)]));

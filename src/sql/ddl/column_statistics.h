@@ -19,6 +19,8 @@ class ColumnSampler {
   // Also pass it runs of rows that are adjacent in the table. A column has no more distinct values than
   // changes between neighbors, which a sparse sample cannot reveal.
   void AddNeighbor(Value value, bool starts_run);
+  // Replaces both for a value that is too large to read. It counts as distinct, and is in no histogram.
+  void AddOmittedValue(uint32_t byte_count, bool starts_run, bool is_sampled);
 
   // The memory that the samples take.
   size_t GetBytes() const { return keys_.capacity() + samples_.capacity() * sizeof(Sample); }
@@ -35,6 +37,7 @@ class ColumnSampler {
   std::string_view GetKey(const Sample& sample) const {
     return {keys_.data() + sample.offset, sample.key_bytes};
   }
+  void AddNeighborHash(uint64_t hash, bool starts_run);
   double EstimateDistinctCount(double distinct_count, double singleton_count, double row_count) const;
 
   Representation representation_;

@@ -40,6 +40,33 @@ bool IsSimpleQuery(const BoundQuery& query) {
   return HasOnlyFromAndWhere(query) && !query.is_distinct && query.order_by.empty() && query.limit == nullptr;
 }
 
+// Pins the literals, which are otherwise parameters of the plan.
+BoundExpression* ReplaceLiteralsByConstants(PlanningContext& context, const BoundExpression& expression) {
+  io::CheckStackDepth();
+  if (expression.is_literal) {
+    PinLiterals(context, expression);
+    return MakeConstant(context.arena, expression.type, expression.value);
+  }
+  auto* copy = context.arena.New<BoundExpression>(expression);
+  copy->arguments = context.arena.NewArray<BoundExpression*>(expression.arguments.size());
+  for (size_t index = 0; index < expression.arguments.size(); ++index)
+    copy->arguments[index] = ReplaceLiteralsByConstants(context, *expression.arguments[index]);
+  return copy;
+}
+
+// Whether `output` is NULL, and evaluates no failing call, if the columns of its `query` are NULL.
+bool IsStrictOutput(const BoundExpression& output, const BoundQuery& query) {
+  ColumnSet columns;
+  columns.AddColumnsOf(output);
+  const auto is_unsafe = [&](const BoundExpression& node) {
+    if (node.kind == ExpressionKind::kColumn)
+      return std::ranges::binary_search(query.outer_columns, node.index);
+    return IsSubquery(node) || (!node.arguments.empty() && node.kind != ExpressionKind::kCast &&
+                                (node.kind != ExpressionKind::kFunction || !node.function->is_strict));
+  };
+  return !ContainsExpression(output, is_unsafe) && RejectsNulls(output, columns);
+}
+
 ColumnSet GetGroupOuterColumns(const JoinGroup& group) {
   ColumnSet columns;
   for (const BoundExpression* conjunct : group.conjuncts) columns.AddColumnsOf(*conjunct);
@@ -335,6 +362,8 @@ class GroupBuilder {
     for (uint32_t index = 0; index < query.visible_count; ++index) {
       const BoundExpression& output = *query.outputs[index].expression;
       if (IsVolatile(output)) return false;
+      // A recheck keeps the row of a lateral subquery only if that is merged.
+      if (may_recheck_rows_ && !query.outer_columns.empty() && IsStrictOutput(output, query)) continue;
       // Only a column of the subquery's own tables becomes NULL when an outer join finds no match.
       if (position == Position::kNullable && context_.statement.columns[first_column + index].is_referenced &&
           (output.kind != ExpressionKind::kColumn ||
@@ -421,11 +450,17 @@ class GroupBuilder {
     const bool is_exists = test.kind == ExpressionKind::kExists;
     if (!is_exists && (is_negated || test.kind != ExpressionKind::kAnySubquery)) return false;
     BoundQuery& query = *test.subquery;
-    if (context_.planned_subqueries.contains(&query) || IsVolatile(test)) return false;
+    if (context_.planned_subqueries.contains(&query)) return false;
+    if (may_recheck_rows_ && is_exists && query.limit != nullptr && !FindKnownValue(query.limit) &&
+        !ContainsExpression(*query.limit, IsSubquery) && ColumnSet().ContainsColumnsOf(*query.limit)) {
+      query.limit = Simplify(context_, ReplaceLiteralsByConstants(context_, *query.limit));
+    }
     JoinItem item{.type = is_negated ? JoinType::kAnti : JoinType::kSemi,
                   .group = std::make_unique<JoinGroup>()};
     const bool is_join_in_postgresql =
         may_recheck_rows_ && is_written_conjunct && IsJoinInPostgresql(conjunct, *query_);
+    // Only a join keeps the partner of a changed row.
+    if (IsVolatile(test) && (is_exists || !is_join_in_postgresql)) return false;
     if (is_exists) {
       if (!IsPlainExistsQuery(query) || !GetOuterColumns(context_, query).Intersects(group.columns) ||
           !IgnoreLimit(query)) {
@@ -472,7 +507,7 @@ class GroupBuilder {
   // Returns the expressions for the outputs of `query`.
   ExpressionList AddSemiJoinInput(JoinGroup& group, BoundQuery& query) {
     ExpressionList outputs;
-    if (IsSimpleQuery(query) && !query.has_row_locks && !query.has_locking_clause) {
+    if (IsSimpleQuery(query) && !query.has_row_locks && !query.has_locking_clause && !IsVolatile(query)) {
       AddQuery(group, query, Position::kInSemiJoin);
       for (const BoundOutput& output : query.outputs)
         outputs.push_back(Simplify(context_, output.expression));

@@ -78,14 +78,20 @@ bool Database::TerminateSession(uint32_t process_id) {
 
 bool Database::TerminateAndMarkSession(uint32_t process_id) {
   std::optional<int64_t> detached_start_us;
-  const bool is_found = VisitSession(process_id, [&](SessionData& session) {
+  const auto terminate = [&](SessionData& session) {
     if (session.client.GetOrigin() != SessionClient::Origin::kInternal && !session.client.FindWait())
       detached_start_us = session.activity.backend_start_us;
     session.Terminate(TerminationReason::kAdministrator);
-  });
+  };
   const io::InterruptionScope no_interruption;
-  if (is_found) GetEngine().GetSessionMarks().TryWriteTermination(process_id, detached_start_us);
-  return is_found;
+  transaction::SessionMarks& marks = GetEngine().GetSessionMarks();
+  if (!VisitSession(process_id, terminate)) {
+    if (!marks.TryForbidResumption(process_id)) return false;
+    // A session registers before it reads its marks, so one of the two finds the other.
+    if (!VisitSession(process_id, terminate)) return true;
+  }
+  marks.TryWriteTermination(process_id, detached_start_us);
+  return true;
 }
 
 std::optional<OpenTransaction> Database::FindOldestTransaction() {

@@ -57,8 +57,8 @@ class Database {
   // Both return false if there is no such session. They never park.
   bool CancelStatement(uint32_t process_id);
   bool TerminateSession(uint32_t process_id);
-  // Likewise, and records that in the session marks if it can. Parks. Call SessionMarks::WaitForTerminations
-  // before reporting it.
+  // Likewise, and records that in the session marks if it can. Soon after a restart, any other id counts as a
+  // session that has yet to resume. Parks. Call SessionMarks::WaitForTerminations before reporting it.
   bool TerminateAndMarkSession(uint32_t process_id);
 
   // The one that retains the oldest versions, or else the one that began first. Visits every session. Never

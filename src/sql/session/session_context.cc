@@ -256,6 +256,7 @@ int64_t SessionContext::GetLastSequenceValue() {
 
 bool SessionContext::AcquireAdvisoryLock(AdvisoryLockKey key, AdvisoryLockMode mode, bool should_wait) {
   RequireNoSandbox(session_, "a function that takes an advisory lock");
+  RequireNoReadOnlyLogin(session_, "take an advisory lock");
   const transaction::AdvisoryLock lock{static_cast<uint64_t>(key.key), key.is_pair, mode.is_shared,
                                        !mode.is_transaction_level};
   const bool is_acquired = session_.block.GetScope().transaction.LockAdvisory(

@@ -100,6 +100,11 @@ std::string_view RedactPasswords(const ActiveSession& session) {
              : session.statement_text;
 }
 
+void RequireNoReadOnlyLogin(const ActiveSession& session, std::string_view action) {
+  if (session.data.settings->session_role_oid == kReadOnlyRoleOid)
+    ThrowError(sqlstate::kInsufficientPrivilege, "permission denied: the read-only URL cannot {}", action);
+}
+
 bool CanInspectSessionsOf(ActiveSession& session, Oid role_oid) {
   return session.context.IsOwnerCurrent() ||
          (role_oid == session.data.settings->role_oid && role_oid != kPublicRoleOid) ||

@@ -40,6 +40,10 @@ std::string_view RedactPasswords(const ActiveSession& session);
 // Whether the text of a statement or of a routine may create or alter a role with a password.
 bool MaySetPassword(std::string_view statement_text);
 
+// Throws 42501 in a session of the read-only URL, whatever its current role is. For an `action` that could
+// block or end other sessions.
+void RequireNoReadOnlyLogin(const ActiveSession& session, std::string_view action);
+
 // Whether the current role may see the statements of a session of `role_oid`, and cancel or terminate it.
 bool CanInspectSessionsOf(ActiveSession& session, Oid role_oid);
 

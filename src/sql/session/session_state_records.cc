@@ -248,7 +248,8 @@ TransactionImage CaptureRequest(const SessionData& session, const RequestState& 
 
 // The roles may have lost their rights since the state was written.
 void CheckRoles(const CatalogSnapshot& catalog, const Settings& settings, const StateHolder& holder) {
-  if (settings.session_role_oid == kOwnerRoleOid) return;
+  // Neither can lose a right. Their sessions end with the owner's password.
+  if (settings.session_role_oid == kOwnerRoleOid || settings.session_role_oid == kReadOnlyRoleOid) return;
   const Role* role = catalog.FindRole(settings.session_role_oid);
   if (role == nullptr || (!holder.user_name.empty() && role->name != holder.user_name))
     ThrowError(sqlstate::kInvalidAuthorizationSpecification, "its role has been dropped or renamed");

@@ -163,6 +163,8 @@ Value GetBlockingPids(const FunctionCall& call, const Value* arguments) {
 Value SignalBackend(const FunctionCall& call, int64_t process_id, bool terminates) {
   ActiveSession& session = GetSession(call.context);
   RequireNoSandbox(session, "a function that signals a session");
+  if (process_id != session.data.engine_state.GetSessionId())
+    RequireNoReadOnlyLogin(session, "signal another session");
   SettingsPointer settings;
   session.data.database.VisitSession(process_id,
                                      [&](SessionData& other) { settings = ReadActivity(other).settings; });
@@ -170,8 +172,11 @@ Value SignalBackend(const FunctionCall& call, int64_t process_id, bool terminate
     ThrowError(sqlstate::kInsufficientPrivilege,
                "permission denied to signal PID {}, which belongs to another role", process_id);
   Database& database = session.data.database;
-  const bool is_found = settings != nullptr && (terminates ? database.TerminateAndMarkSession(process_id)
-                                                           : database.CancelStatement(process_id));
+  // The role of a session that has yet to resume is not known.
+  const bool is_permitted =
+      settings != nullptr || (process_id > 0 && CanInspectSessionsOf(session, kOwnerRoleOid));
+  const bool is_found = is_permitted && (terminates ? database.TerminateAndMarkSession(process_id)
+                                                    : database.CancelStatement(process_id));
   if (is_found && terminates && session.running_portal != nullptr)
     session.running_portal->has_terminated_session = true;
   if (!is_found)

@@ -143,6 +143,14 @@ SettingsPointer Settings::WithOwnerRights(bool has_rights) const {
   return WithResetValue(kOwnerRightsName, has_rights ? "on" : "");
 }
 
+void Settings::SwitchToReadOnlyRole(SettingValues& reset_values) {
+  const std::string owner_name(FindValue(reset_values, "session_authorization").value_or(""));
+  PutValue(reset_values, "database_owner", owner_name);
+  PutValue(reset_values, "session_authorization", MakeReadOnlyRoleName(owner_name));
+  PutRoleOid(reset_values, "session_authorization", kReadOnlyRoleOid);
+  PutValue(reset_values, "role", "");
+}
+
 void Settings::IdentifyRoles(SettingValues& reset_values, absl::FunctionRef<Oid(std::string_view)> find_oid) {
   const std::string owner_name(FindValue(reset_values, "database_owner")
                                    .value_or(FindValue(reset_values, "session_authorization").value_or("")));

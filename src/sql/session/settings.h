@@ -51,6 +51,8 @@ class Settings {
   // Records the OID of each role that `reset_values` has only by name: at a login, and for a session from a
   // compute of an older release.
   static void IdentifyRoles(SettingValues& reset_values, absl::FunctionRef<Oid(std::string_view)> find_oid);
+  // For the values of a new session of the owner.
+  static void SwitchToReadOnlyRole(SettingValues& reset_values);
 
   // Empty if the setting is unknown, or is a custom one that was never set.
   std::optional<std::string_view> Find(std::string_view name) const;

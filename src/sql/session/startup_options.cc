@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "pgwire/read_only_option.h"
 #include "sql/session/session_roles.h"
 #include "sql/types/format.h"
 
@@ -78,6 +79,7 @@ SettingValues MakeInitialSettings(std::string_view user_name, std::string_view o
       Settings::Assign(values, name, value);
     }
   }
+  if (owner_name.empty() && pgwire::IsReadOnlyLogin(parameters)) Settings::SwitchToReadOnlyRole(values);
   return IdentifyRoles(catalog, std::move(values));
 }
 

@@ -11,6 +11,7 @@
 #include "sql/ddl/column_statistics.h"
 #include "sql/table/write_program.h"
 #include "transaction/engine.h"
+#include "transaction/sampled_row.h"
 
 namespace tusker::sql {
 namespace {
@@ -32,11 +33,17 @@ TableStatistics SampleTable(ExecutionContext& context, const Table& table, doubl
   std::vector<ColumnSampler> samplers(program.representations.begin(), program.representations.end());
   std::vector<Value> row(samplers.size());
   int sample_count = 0;
-  const auto add_row = [&](std::string_view bytes, bool starts_run, bool is_sampled) {
-    program.DecodeRow(transaction::RowView(bytes), row);
+  const auto add_row = [&](transaction::SampledRow& entry, bool starts_run, bool is_sampled) {
+    const std::optional<transaction::RowView> stored_row = entry.Read(/*reads_overflow=*/is_sampled);
+    if (!stored_row) return;
+    program.DecodeRow(*stored_row, row);
     sample_count += is_sampled ? 1 : 0;
     for (size_t index = 0; index < row.size(); ++index) {
       if (!IsComparable(table.columns[index].type_oid)) continue;
+      if (const uint32_t omitted_bytes = entry.GetOmittedBytes(index); omitted_bytes != 0) {
+        samplers[index].AddOmittedValue(omitted_bytes, starts_run, is_sampled);
+        continue;
+      }
       samplers[index].AddNeighbor(row[index], starts_run);
       if (is_sampled) samplers[index].AddSample(row[index]);
     }
@@ -48,8 +55,8 @@ TableStatistics SampleTable(ExecutionContext& context, const Table& table, doubl
   if (size.page_count <= run_count) {
     std::bernoulli_distribution is_sampled(kMaxRunCount / std::max(statistics.row_count, kMaxRunCount));
     int row_count = 0;
-    engine.SampleRows(table.tree_id, "", [&](std::string_view bytes) {
-      add_row(bytes, row_count++ == 0, is_sampled(random));
+    engine.SampleRows(table.tree_id, "", [&](transaction::SampledRow& entry) {
+      add_row(entry, row_count++ == 0, is_sampled(random));
       return sample_count < 2 * kMaxRunCount;
     });
     statistics.row_count = row_count;
@@ -58,8 +65,8 @@ TableStatistics SampleTable(ExecutionContext& context, const Table& table, doubl
          engine.SampleKeys(table.tree_id, static_cast<size_t>(run_count), random())) {
       int position = 0;
       const auto sampled_position = static_cast<int>(random() % kRunRowCount);
-      engine.SampleRows(table.tree_id, key, [&](std::string_view bytes) {
-        add_row(bytes, position == 0, position == sampled_position);
+      engine.SampleRows(table.tree_id, key, [&](transaction::SampledRow& entry) {
+        add_row(entry, position == 0, position == sampled_position);
         return ++position < kRunRowCount;
       });
     }

@@ -353,6 +353,9 @@ bool NeedsSnapshot(ast::StatementKind kind) {
 void StartUtilityStatement(ActiveSession& session, Portal& portal) {
   const ast::Statement& statement = *portal.syntax;
   CheckSandboxedStatement(session, statement);
+  if (statement.kind == Kind::kLockTable && statement.As<ast::LockTableStatement>().mode - 1 !=
+                                                static_cast<int>(transaction::TableLockMode::kAccessShare))
+    RequireNoReadOnlyLogin(session, "lock a table above ACCESS SHARE mode");
   switch (statement.kind) {
     case Kind::kUnsupported:
       ThrowNotSupported(statement.As<ast::UnsupportedStatement>().feature);

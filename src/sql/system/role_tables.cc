@@ -10,6 +10,8 @@ namespace {
 std::vector<Role> ListRoles(const SystemScan& scan) {
   std::vector<Role> roles = {{.oid = kOwnerRoleOid, .name = scan.owner_name, .can_log_in = true}};
   for (const auto& [oid, name] : kPredefinedRoles) roles.push_back({.oid = oid, .name = std::string(name)});
+  roles.push_back(
+      {.oid = kReadOnlyRoleOid, .name = MakeReadOnlyRoleName(scan.owner_name), .can_log_in = true});
   for (const auto& [oid, role] : scan.catalog.GetRoles()) roles.push_back(*role);
   return roles;
 }

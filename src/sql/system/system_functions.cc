@@ -187,7 +187,8 @@ Value GetDefaultAcl(const FunctionCall& call, const Value* arguments) {
   return MakeArray(oid::kAclitem, items, call.arena);
 }
 
-enum class SizePart : uint8_t { kRelation, kIndexes, kTotal };
+// kRelation lacks the overflow values, as PostgreSQL's lacks TOAST.
+enum class SizePart : uint8_t { kRelation, kTable, kIndexes, kTotal };
 
 // The primary key is the table's own tree, and so takes no space as an index.
 int64_t MeasureLockedBytes(const FunctionCall& call, Oid table_oid, Oid relation_oid, SizePart part) {
@@ -198,9 +199,11 @@ int64_t MeasureLockedBytes(const FunctionCall& call, Oid table_oid, Oid relation
   int64_t page_count = 0;
   if (is_table && part != SizePart::kIndexes)
     page_count = transaction.GetEngine().EstimateTree(table->tree_id).page_count;
+  if (is_table && (part == SizePart::kTable || part == SizePart::kTotal))
+    page_count += transaction.GetEngine().EstimateOverflowPageCount(table->tree_id);
   for (const Index& index : table->indexes) {
-    const bool is_counted =
-        is_table ? part != SizePart::kRelation : index.oid == relation_oid && part != SizePart::kIndexes;
+    const bool is_counted = is_table ? part == SizePart::kIndexes || part == SizePart::kTotal
+                                     : index.oid == relation_oid && part != SizePart::kIndexes;
     if (!is_counted) continue;
     for (const transaction::TreeId tree : index.ListOwnTrees())
       page_count += transaction.GetEngine().EstimateTree(tree).page_count;
@@ -228,10 +231,8 @@ Value GetDatabaseSize(const FunctionCall& call, const Value* arguments) {
   if (call.argument_types[0].oid == oid::kName && arguments[0].GetBytes() != call.context.GetDatabaseName()) {
     ThrowError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist", arguments[0].GetBytes());
   }
-  int64_t bytes = 0;
-  for (const auto& [oid, table] : GetCatalog(call).GetTables())
-    bytes += MeasureBytes(call, oid, oid, SizePart::kTotal);
-  return Value::FromInteger(bytes);
+  return Value::FromInteger(
+      GetContext(call).GetCatalogTransaction().GetTransaction().GetEngine().CountUsedBytes());
 }
 
 Value GetTablespaceLocation(const FunctionCall& /*call*/, const Value* /*arguments*/) {
@@ -326,7 +327,7 @@ constexpr Function kFunctions[] = {
     Define("pg_my_temp_schema", {}, kOid, GetTemporarySchemaOid),
     Define("pg_is_other_temp_schema", {kOid}, kBool, IsOtherTemporarySchema),
     Define("pg_relation_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kRelation>).Volatile(),
-    Define("pg_table_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kRelation>).Volatile(),
+    Define("pg_table_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kTable>).Volatile(),
     Define("pg_indexes_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kIndexes>).Volatile(),
     Define("pg_total_relation_size", {kRegclass}, kInt8, GetRelationSize<SizePart::kTotal>).Volatile(),
     Define("pg_database_size", {kName}, kInt8, GetDatabaseSize).Volatile(),

@@ -76,10 +76,14 @@ Lsn SessionMarks::WriteAgain(uint32_t session_id, Kind kind, std::string_view pa
   return PutMark({pool_, tree_.load()}, session_id, kind, payload);
 }
 
-bool SessionMarks::TryWriteTermination(uint32_t session_id, std::optional<int64_t> detached_start_us) {
+bool SessionMarks::CanWriteNow() const {
   volume::Volume& volume = pool_.GetVolume();
-  if (compute_id_ == 0 || volume.GetQuorumState() != volume::QuorumState::kAvailable || !volume.HasLogSpace())
-    return false;
+  return compute_id_ != 0 && volume.GetQuorumState() == volume::QuorumState::kAvailable &&
+         volume.HasLogSpace();
+}
+
+bool SessionMarks::TryWriteTermination(uint32_t session_id, std::optional<int64_t> detached_start_us) {
+  if (!CanWriteNow()) return false;
   try {
     Lsn lsn = Write(session_id, Kind::kTermination);
     if (detached_start_us)
@@ -93,11 +97,31 @@ bool SessionMarks::TryWriteTermination(uint32_t session_id, std::optional<int64_
   }
 }
 
+bool SessionMarks::TryForbidResumption(uint32_t session_id) {
+  if (!expects_resumptions_ || clock_.GetMonotonicNs() - start_ns_ >= kRetentionNs || !CanWriteNow())
+    return false;
+  try {
+    if (FindMark(compute_id_, session_id, Kind::kTermination).value_or(Mark()).number != 0) return false;
+    if (!TryWriteTermination(session_id)) return false;
+    std::string value;
+    Append<int64_t>(value, clock_.GetWallTimeUs());
+    RaiseAtomic(
+        termination_lsn_,
+        btree::Tree(pool_, tree_.load()).Put(MakeKey(kAnyComputeId, session_id, Kind::kTermination), value));
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 bool SessionMarks::WasTerminatedWhileDetached(uint32_t session_id, int64_t start_us) {
   const TreeId root_page = RootPage::Read(pool_).session_mark_tree;
+  if (root_page == 0) return false;
+  const btree::Tree tree(pool_, root_page);
   std::string value;
-  return root_page != 0 && btree::Tree(pool_, root_page).Get(MakeKey(kAnyComputeId, session_id), value) &&
-         value == std::to_string(start_us);
+  return (tree.Get(MakeKey(kAnyComputeId, session_id), value) && value == std::to_string(start_us)) ||
+         (tree.Get(MakeKey(kAnyComputeId, session_id, Kind::kTermination), value) &&
+          start_us <= Load<int64_t>(value.data()));
 }
 
 void SessionMarks::WaitForTerminations() {
@@ -155,7 +179,7 @@ void SessionMarks::EraseExpiredMark(const btree::Tree& tree) {
     tree.Put(expiry_entry_key, "");
     tree.Erase(key);
   }
-  expiry_key_ = is_kept ? MakeKey(compute_id, UINT32_MAX) : key;
+  expiry_key_ = is_kept ? MakeKey(compute_id, UINT32_MAX, Kind::kTermination) : key;
 }
 
 std::optional<SessionMarks::Mark> SessionMarks::FindMark(uint64_t compute_id, uint32_t session_id,

@@ -59,6 +59,12 @@ class SessionMarks {
   // `detached_start_us` is the start time of a session that waits for its gateway after a move. That gateway
   // does not know this compute, and may be late by any time, so such a session gets a permanent mark too.
   bool TryWriteTermination(uint32_t session_id, std::optional<int64_t> detached_start_us = std::nullopt);
+  // Says that sessions of earlier computes may resume on this one.
+  void ExpectResumptions() { expects_resumptions_ = true; }
+  // Gives a permanent mark to the session with this id that has started before now, if there is one that has
+  // yet to resume. Returns false if there can be none, if it has been terminated, or as above.
+  bool TryForbidResumption(uint32_t session_id);
+  // Whether the session has one of those two permanent marks.
   bool WasTerminatedWhileDetached(uint32_t session_id, int64_t start_us);
   // Until those marks are durable, but only briefly: ending a session must also work without storage.
   void WaitForTerminations();
@@ -74,6 +80,7 @@ class SessionMarks {
 
  private:
   Lsn PutMark(const btree::Tree& tree, uint32_t session_id, Kind kind, std::string_view payload);
+  bool CanWriteNow() const;
   // These require write_mutex_.
   btree::Tree OpenTree();
   void EraseReleasedMark(const btree::Tree& tree);
@@ -86,6 +93,7 @@ class SessionMarks {
   int64_t start_ns_ = 0;
   std::atomic<uint64_t> newest_number_{0};
   std::atomic<Lsn> termination_lsn_{0};
+  std::atomic<bool> expects_resumptions_{false};
 
   io::FiberMutex write_mutex_;
   std::atomic<TreeId> tree_{0};  // Set once, under write_mutex_.

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from control_plane_support import create_with_row, query_value, start_nodes, stop_nodes
+from control_plane_support import create_with_row, query_value, stop_nodes
 from test_archive import IDS_SQL, get_restore_error, insert_and_archive, list_ranges, read_restored
 from test_fleet_restore import STORAGE_NAMES, replace_etcd, save_snapshot
 

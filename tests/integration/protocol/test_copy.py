@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import re
 
 import psycopg
 import pytest
@@ -172,3 +173,25 @@ def test_psql_copy_round_trip(connection, module_database_url, tmp_path):
         f"\\copy sale FROM '{tmp_path}/in.csv' {CSV}\n\\copy sale TO '{tmp_path}/out.csv' {CSV}",
     )
     assert (tmp_path / "out.csv").read_bytes() == CLEAN_CSV
+
+
+def get_error_line(url, options, data):
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("""
+            DROP TABLE IF EXISTS note; CREATE TABLE note (id int PRIMARY KEY CHECK (id > 0), body text,
+                                                          parent_id int REFERENCES note)""")
+        with pytest.raises(psycopg.Error) as raised:
+            copy_in(connection, f"note FROM STDIN {options}", data)
+    return raised.value.sqlstate, re.findall(r"^COPY note, line (\d+)", raised.value.diag.context or "")
+
+
+@pytest.mark.parametrize("bad_row", ["x,{0},1", "1,{0},1", "-1,{0},1", "3,{0}", "3,{0},9"])
+@pytest.mark.parametrize("options, line_end, value", [
+    ("(DELIMITER ',')", "\n", "a\\\nb"), ("(DELIMITER ',')", "\r\n", "a\\\r\\\nb"),
+    ("CSV", "\n", '"a\nb\nc"'), ("CSV", "\r\n", '"a\r\nb"'), ("CSV", "\r\n", '"a\nb"'),
+    ("CSV HEADER", "\n", '"a\nb"')])
+def test_line_numbers_after_line_breaks_in_values_are_postgresqls(module_database_url, reference_url, options,
+                                                                  line_end, value, bad_row):
+    rows = ["5,{0},1", "1,{0},1", "2,{0},1", bad_row, "4,{0},1", ""]
+    data = line_end.join(rows).format(value).encode()
+    assert get_error_line(module_database_url, options, data) == get_error_line(reference_url, options, data)

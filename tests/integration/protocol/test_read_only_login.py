@@ -4,6 +4,7 @@ import psycopg
 import pytest
 from control_plane_support import query_value
 from test_application_gateway import LINK_REQUEST, get_connection_error
+from test_session_resumption import crash_compute
 
 from support.clients import run_psql
 
@@ -32,3 +33,38 @@ def test_the_credential_opens_nothing_else_and_ends_with_the_owners(cluster, dat
     assert "password authentication failed" in get_connection_error(read_only_url)
     new_url = cluster.run("db", "url", database_name, "--read-only").stdout.strip()
     assert query_value(new_url, "TABLE seat") == 1
+
+
+def test_policies_apply_to_its_role(read_only_url, connection):
+    connection.execute("INSERT INTO seat VALUES (2); ALTER TABLE seat ENABLE ROW LEVEL SECURITY")
+    assert query_value(read_only_url, "SELECT count(*) FROM seat") == 0
+    connection.execute('CREATE POLICY reporting ON seat TO "tusker.read_only" USING (id = 2)')
+    assert query_value(read_only_url, "SELECT array_agg(id) FROM seat") == [2]
+    assert query_value(read_only_url, "SELECT current_user || session_user") == "tusker.read_only" * 2
+
+
+def test_it_cannot_block_or_end_other_sessions(read_only_url, connection):
+    connection.execute("""
+        GRANT ALL ON seat TO PUBLIC;
+        CREATE FUNCTION lock_seats() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+          AS 'BEGIN LOCK seat; END'""")
+    with (psycopg.connect(read_only_url, autocommit=True, prepare_threshold=None) as reader,
+          psycopg.connect(read_only_url) as other_reader):
+        statements = ["SET ROLE tusker", "SELECT set_config('role', 'tusker', false)", "BEGIN; LOCK seat",
+                      "BEGIN; LOCK seat IN SHARE MODE", "BEGIN; SELECT lock_seats()",
+                      "SELECT pg_advisory_lock(1)", "SELECT pg_try_advisory_xact_lock_shared(1)"]
+        statements += [f"SELECT pg_{action}_backend({session.info.backend_pid})"
+                       for action in ("cancel", "terminate") for session in (connection, other_reader)]
+        for sql in statements:
+            reader.execute("DISCARD ALL")
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                reader.execute(sql)
+            reader.execute("ROLLBACK")
+        reader.execute("BEGIN; LOCK seat IN ACCESS SHARE MODE; COMMIT")
+
+
+def test_it_keeps_its_role_through_a_crash(cluster, database_name, read_only_url):
+    with psycopg.connect(read_only_url, autocommit=True) as reader:
+        reader.execute("TABLE seat")
+        crash_compute(cluster, database_name)
+        assert reader.execute("SELECT current_user, id FROM seat").fetchall() == [("tusker.read_only", 1)]

@@ -260,3 +260,15 @@ def test_a_constraint_that_writes_to_a_copied_table_is_refused(run_import, refer
     check_refusal(run_import, reference_url, "changes table public.audit", "--jobs=1")
     run_psql(reference_url, "ALTER TABLE seat DROP CONSTRAINT logged, ADD CHECK (log_seat(id)) NOT VALID")
     check_equal_copy(run_import, reference_url, "SELECT count(*) FROM audit")
+
+
+@pytest.mark.parametrize("locale", ["en", "en-u-kf-upper", "sv"])
+def test_a_linguistic_collation_needs_the_choice_of_byte_order(run_import, reference_url, locale):
+    name = f"{get_database_name(reference_url)}_icu"
+    run_psql(reference_url, f"CREATE DATABASE {name} TEMPLATE template0 LOCALE_PROVIDER icu "
+                            f"ICU_LOCALE '{locale}'")
+    url = f"{reference_url}_icu"
+    run_psql(url, "CREATE TABLE guest AS SELECT unnest(ARRAY['a', 'B']) AS name")
+    for flags in [], ["--check"], ["--skip-unsupported"]:
+        check_refusal(run_import, url, "pass --byte-order", *flags)
+    assert query_value(run_import(url, "--byte-order").stdout.strip(), "SELECT min(name) FROM guest") == "B"

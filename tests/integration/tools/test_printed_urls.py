@@ -12,6 +12,7 @@ import psycopg
 import pytest
 from control_plane_support import make_api_caller, query_value, signal_all, start_nodes, stop_nodes
 
+from support.clients import run_psql
 from support.cluster import wait_until
 
 
@@ -32,13 +33,19 @@ def refuse_tls(listener):
         peer.recv(1000)
 
 
-def test_every_url_of_a_remote_address_requires_tls(start_cluster):
+def test_every_url_of_a_remote_address_verifies_the_server(start_cluster, tmp_path, monkeypatch):
     cluster = start_with_remote_address(start_cluster)
     commands = [("create", "a"), ("clone", "a", "b"), ("password", "a")]
     urls = [cluster.run("db", *command).stdout.strip() for command in commands]
-    assert all(url.endswith("?sslmode=require") for url in urls)
+    assert all(url.endswith("?sslmode=verify-full") for url in urls)
     (cluster.data_directory / "urls/a.url").write_text(urls[2].split("?")[0])  # As an older release saved it.
     assert cluster.run("db", "url", "a").stdout.strip() == urls[2]
+    assert "tusker ca-certificate" in cluster.run("db", "url", "a").stderr
+    monkeypatch.setenv("PGSSLROOTCERT", str(cluster.data_directory / "etcd.crt"))
+    with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
+        psycopg.connect(replace_address(urls[2], cluster.port))
+    (tmp_path / "ca.crt").write_text(cluster.run("ca-certificate").stdout)
+    monkeypatch.setenv("PGSSLROOTCERT", str(tmp_path / "ca.crt"))
     assert query_value(replace_address(urls[2], cluster.port), "SELECT current_database()") == "a"
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=refuse_tls, args=[listener], daemon=True).start()
@@ -82,9 +89,9 @@ def test_a_url_requires_no_channel_binding_while_one_gateway_offers_none(start_c
 
 
 def test_a_rename_keeps_the_configured_sslmode(start_cluster):
-    cluster = start_with_remote_address(start_cluster, "--client-sslmode=verify-full")
+    cluster = start_with_remote_address(start_cluster, "--client-sslmode=verify-ca")
     url = cluster.create_database("a")
-    assert url.endswith("/a?sslmode=verify-full")
+    assert url.endswith("/a?sslmode=verify-ca")
     cluster.run("db", "rename", "a", "renamed")
     assert cluster.run("db", "url", "renamed").stdout.strip() == url.replace("/a?", "/renamed?")
 
@@ -107,3 +114,12 @@ def test_a_url_whose_password_another_machine_has_replaced_is_not_printed(start_
     result = cluster.run("db", "url", "a", check=False)
     assert result.stdout == "" and "no longer has the password" in result.stderr
     assert cluster.run("db", "password", "a").stdout == cluster.run("db", "url", "a").stdout
+
+
+def test_dump_and_import_verify_the_gateway_with_the_controllers_authority(start_cluster, reference_url,
+                                                                           tmp_path):
+    cluster = start_cluster("--gateways", "1", "--node-flag=controller:--client-sslmode=verify-full")
+    run_psql(reference_url, "CREATE TABLE seat AS SELECT 7 AS id")
+    assert "sslrootcert" not in cluster.run("db", "import", "a", "--from", reference_url).stdout
+    cluster.run("db", "dump", "a", tmp_path / "a.sql")
+    assert "COPY public.seat" in (tmp_path / "a.sql").read_text()
