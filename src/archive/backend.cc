@@ -78,8 +78,9 @@ class DirectoryBackend final : public Backend {
   absl::StatusOr<io::DiskSpace> GetCatalogSpace() {
     absl::StatusOr<io::DiskSpace> space = disk_.GetSpace(GetPath(kCatalogPrefix));
     if (!absl::IsNotFound(space.status())) return space;
-    return absl::NotFoundError(GetStatusMessage(space.status()) +
-                               "; mount the archive or, only if it is lost for good, create that directory");
+    return absl::NotFoundError(
+        GetStatusMessage(space.status()) +
+        "; mount the archive or, only if it is new or lost for good, create that directory");
   }
   // A path that `access` does not find is absent only if the archive is mounted. It may have been mounted
   // after the first attempt, so a second one follows the check.

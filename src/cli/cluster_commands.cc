@@ -10,6 +10,7 @@
 #include <set>
 
 #include "archive/flags.h"
+#include "archive/mount_table.h"
 #include "archive/s3/s3_backend.h"
 #include "cli/context.h"
 #include "io/fiber.h"
@@ -21,6 +22,17 @@ namespace {
 using admin::LocalCluster;
 using admin::LocalSettings;
 using nlohmann::json;
+
+// Controllers create no archive in a plain directory, since they cannot tell it from one that is not mounted.
+void CreateArchive(const std::string& path) {
+  if (const std::optional<std::string> mount_point = archive::FindMissingMount(path)) {
+    fmt::print(stderr, "warning: there are no backups until {} is mounted, and has {}/{}\n", *mount_point,
+               path, archive::kCatalogPrefix);
+  } else if (const absl::Status status = archive::OpenBackend(io::GetSystemDisk(), {path})->CreateCatalog();
+             !status.ok()) {
+    fmt::print(stderr, "warning: cannot create the archive: {}\n", GetStatusMessage(status));
+  }
+}
 
 // The nodes that are running, and whose flags or CPUs differ from those under `old_settings`.
 std::vector<std::string> ListOutdatedNodes(const LocalCluster& cluster, const LocalSettings& old_settings,
@@ -132,6 +144,9 @@ void AddUpCommand(CLI::App& app, Context& context) {
     settings.update(*overrides);
     if (archive::HasArchiveChoice(*command)) SetArchive(settings, *location);
     LocalCluster cluster = LocalCluster::Configure(directory, settings);
+    if (const std::string& path = cluster.GetSettings().archive_directory;
+        !path.empty() && (!old_settings || old_settings->archive_directory != path))
+      CreateArchive(std::filesystem::absolute(directory) / path);
     if (old_settings) {
       if (const auto names = ListOutdatedNodes(cluster, *old_settings, directory); !names.empty()) {
         fmt::print(stderr, "These nodes keep their previous flags until they restart: {}.\n",

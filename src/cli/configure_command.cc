@@ -47,6 +47,11 @@ void AddConfigureCommand(CLI::App& app) {
         "Copy the files of {0}/machines/HOST to {1} on each of the {2} machines, and start their nodes.\n"
         "Then run \"sh {0}/admin/register.sh\".\n",
         arguments->output_directory, list.config_directory, list.machines.size());
+    if (flags.contains("archive-dir")) {
+      fmt::print(stderr,
+                 "Unless {0} is itself a mount point, create {0}/databases for the nodes' user, once.\n",
+                 flags.value("archive-dir", ""));
+    }
     if (join_commands.empty()) return;
     fmt::print(
         stderr,

@@ -162,6 +162,7 @@ Api::Result Api::Dispatch(const service::HttpRequest& request, Call& call) {
     auditor_.WaitForInventory();  // It registers the storage nodes that a snapshot lacks.
     TUSKER_RETURN_IF_ERROR(rollbacks_.WaitForFirstComparison());
     TUSKER_ASSIGN_OR_RETURN(call.token, tokens_.AuthenticateToken(request.bearer_token));
+    TUSKER_RETURN_IF_ERROR(rollbacks_.CheckTokenIsConfirmed(call.token));
   }
   auditor_.WaitForInventory();
   if (!store_.IsLeader()) return store_.GetElection().GetStandbyReason();

@@ -112,6 +112,7 @@ Api::Result Api::AddStorageNode(const Call& call) {
   nodes_.PollStorageNode(node.name);
   // If etcd has lost their records, the node's databases get their names back before another can take one.
   auditor_.WaitForInventory({{node.name, node.address, node.zone}});
+  rollbacks_.PublishStorageNodes();
   return json{{"state", nodes_.IsUp(node.name) ? "up" : "down"}};
 }
 

@@ -80,7 +80,7 @@ Api::Result Api::RestoreDatabase(const Call& call) {
             name, FormatQualifiedName(source->assignment.database_name, source->assignment.database_id)));
       }
       // The new database inherits the record's password, which may be a snapshot's.
-      if (!store_.IsRecordCurrent(request.replaced_id) &&
+      if (!store_.IsIdentityCurrent(request.replaced_id) &&
           DatabaseReference::Parse(request.name).id != request.replaced_id) {
         return absl::UnavailableError(fmt::format("{}; if they are lost for good, restore it as {}",
                                                   GetStatusMessage(MakeUnauditedError()),

@@ -1,5 +1,6 @@
 #include "controller/archive_catalog.h"
 
+#include "archive/mount_table.h"
 #include "archive/volume_index.h"
 #include "common/log.h"
 
@@ -54,7 +55,8 @@ absl::Status ArchiveCatalog::SaveChanges(int64_t confirmed_time_us) {
 }
 
 absl::Status ArchiveCatalog::CreateIfNew() {
-  if (has_existed_) return absl::OkStatus();
+  // Any other empty directory may be a mount point with nothing mounted.
+  if (has_existed_ || !archive::IsMountPoint(path_)) return absl::OkStatus();
   TUSKER_ASSIGN_OR_RETURN(const bool has_record, store_.HasArchiveRecord(path_));
   if (!has_record && !has_existed_) TUSKER_RETURN_IF_ERROR(backend_->CreateCatalog());
   has_existed_ = true;
@@ -64,10 +66,11 @@ absl::Status ArchiveCatalog::CreateIfNew() {
 absl::Status ArchiveCatalog::LoadEntries() {
   const int64_t term = store_.GetTerm();
   TUSKER_RETURN_IF_ERROR(CreateIfNew());
-  // A full etcd must not stop the archive. The next listing tries again.
-  if (recorded_term_ != term && store_.PutArchiveRecord(path_).ok()) recorded_term_ = term;
   std::vector<CatalogEntry> superseded_entries;
   TUSKER_ASSIGN_OR_RETURN(entries_, reader_.ListEntries(&superseded_entries));
+  has_existed_ = true;
+  // A full etcd must not stop the archive. The next listing tries again.
+  if (recorded_term_ != term && store_.PutArchiveRecord(path_).ok()) recorded_term_ = term;
   // Another cluster may be about to read or delete its own.
   std::erase_if(superseded_entries, [&](const CatalogEntry& entry) {
     return store_.FindDatabaseOrTombstone(entry.id) == nullptr && !IsPurged(entry.id);

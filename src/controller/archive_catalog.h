@@ -29,7 +29,7 @@ class ArchiveCatalog {
   std::vector<control::DatabaseId> TakeAddedIds() { return std::exchange(added_ids_, {}); }
 
   // These park.
-  // Creates the catalog, unless it is known to have existed. A missing one is then not mounted, or lost.
+  // Creates the catalog if its directory is a mounted file system, and it is not known to have existed.
   absl::Status CreateIfNew();
   // True if the database has been purged, and its archive then deleted.
   absl::StatusOr<bool> HasExpired(control::DatabaseId id) const;

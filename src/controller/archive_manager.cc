@@ -139,7 +139,20 @@ storage::ClockSkew ArchiveManager::GetWriterSkew(const DatabaseRecord& record,
   return skew;
 }
 
+void ArchiveManager::HoldUnreportedVolumes() {
+  std::set<control::DatabaseId> held_ids;
+  for (const auto* holds : {&holds_, &idle_holds_}) {
+    for (const storage::LogHold& hold : *holds) held_ids.insert(hold.volume_id);
+  }
+  for (const auto& [id, record] : store_.GetDatabases()) {
+    if (record.archive_retention_seconds != 0 && record.state != DatabaseState::kPurging &&
+        !held_ids.contains(id))
+      holds_.push_back({id});
+  }
+}
+
 void ArchiveManager::AssignTasks() {
+  if (IsEnabled()) HoldUnreportedVolumes();
   auto holds_by_node = GroupHoldsByNode(std::exchange(holds_, {}));
   auto idle_holds_by_node = GroupHoldsByNode(std::exchange(idle_holds_, {}));
   const bool keeps_holds = std::exchange(holds_term_, store_.GetTerm()) != store_.GetTerm();
@@ -349,6 +362,16 @@ absl::StatusOr<SeedPlan> ArchiveManager::PlanRestore(const RestoreRequest& reque
                                                           data_keys_, backend, get_archiver_state)
                                                .PlanRestore(request.name, request.token, request.time_us));
     plan.replaced_id = request.replaced_id;
+    // NAME.ID also names a lost database that is itself to be replaced. A snapshot of etcd may lack its
+    // record.
+    const DatabaseReference reference = DatabaseReference::Parse(request.name);
+    if (request.replaced_id != 0 && reference.id && plan.settings.database_name != reference.name &&
+        store_.FindDatabaseOrTombstone(*reference.id) == nullptr && !catalog_.IsPurged(*reference.id)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "\"{0}\" is now another database; {1} was last named \"{2}\", and etcd has no record of it, so "
+          "restore it with --to {2}",
+          reference.name, request.name, plan.settings.database_name));
+    }
     return plan;
   };
   const int64_t term = store_.GetTerm();

@@ -95,6 +95,8 @@ class ArchiveManager {
   int64_t GetConfirmedTimeUs() const;
   // A new database is not archived before it has an entry, for as long as the catalog makes progress.
   bool WaitsForEntry(const DatabaseRecord& record) const;
+  // Holds all log of those that are to be archived, and of which the previous round has no hold.
+  void HoldUnreportedVolumes();
   std::map<std::string, std::vector<storage::LogHold>> GroupHoldsByNode(
       const std::vector<storage::LogHold>& holds) const;
   Archiver ChooseArchiver(const control::Assignment& assignment);

@@ -16,8 +16,8 @@ constexpr int64_t kRetainedInventoryIntervalNs = 2 * kSecond;
 constexpr size_t kMaxFiberCount = 64;
 constexpr int64_t kTombstoneRetentionUs = 7 * 24 * 3600 * kSecond / kMicrosecond;
 
-// A rebuilt copy has no record until a leader sends one, and may have lost the newest. While the volume has
-// a quorum it still counts, since failovers would otherwise stop.
+// A rebuilt copy has no record until a leader or its peers supply one, and may have lost the newest. While
+// the volume has a quorum it still counts, since failovers would otherwise stop.
 bool CanConfirmRecord(const storage::VolumeStatus& copy, size_t silent_count) {
   return copy.catalog_entry.version != 0 || silent_count <= storage::kMemberCount - storage::kWriteQuorum;
 }
@@ -345,9 +345,12 @@ absl::Status Auditor::AuditDatabase(control::DatabaseId id, const std::vector<Co
                                      ? answer_count >= storage::kReadQuorum && used_copy_count == 0
                                      : used_copy_count >= storage::kReadQuorum;
     // A retained database may use nodes that etcd does not know, and so may this one.
+    const bool has_all_copies = has_heard_every_node && nodes_.ListNodesOfRetainedDatabases().empty();
     store_.SetAuditError(
-        id, {error, (has_read_quorum && !nodes_.IsRetained(id)) ||
-                        (has_heard_every_node && nodes_.ListNodesOfRetainedDatabases().empty())});
+        id, {.message = error,
+             .is_record_current = (has_read_quorum && !nodes_.IsRetained(id)) || has_all_copies,
+             .counts_rebuilt_copy = !has_all_copies && record->state != DatabaseState::kCreating &&
+                                    votes.size() < storage::kReadQuorum});
     return absl::UnavailableError(error);
   }
 

@@ -153,7 +153,7 @@ std::string Fleet::DescribeStall(const DatabaseRecord& record) const {
 
 absl::Status Fleet::CheckRecordIsCurrent(const DatabaseRecord& record) const {
   const control::Assignment& assignment = record.assignment;
-  if (store_.IsRecordCurrent(assignment.database_id)) return absl::OkStatus();
+  if (store_.IsIdentityCurrent(assignment.database_id)) return absl::OkStatus();
   return absl::UnavailableError(
       fmt::format("{}; if they are lost for good, purge it as {}", GetStatusMessage(MakeUnauditedError()),
                   FormatQualifiedName(assignment.database_name, assignment.database_id)));

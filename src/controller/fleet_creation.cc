@@ -144,7 +144,7 @@ absl::Status Fleet::EndSeededDatabase(const Creation& creation, const control::A
 
 absl::Status Fleet::CreateVolume(const control::Assignment& assignment) {
   const storage::CreateVolumeRequest request{assignment.database_id, assignment.database_name,
-                                             assignment.members};
+                                             assignment.members, /*holds_log=*/options_.has_archive};
   size_t created_count = 0;
   std::string failures;
   io::ForEachConcurrently(request.members.size(), request.members.size(), [&](size_t index) {

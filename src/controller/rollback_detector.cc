@@ -1,5 +1,7 @@
 #include "controller/rollback_detector.h"
 
+#include <absl/strings/str_join.h>
+
 #include "common/log.h"
 #include "control/state_file.h"
 #include "io/fiber.h"
@@ -37,6 +39,19 @@ absl::Status RollbackDetector::WaitForFirstComparison() {
   }
 }
 
+absl::Status RollbackDetector::CheckTokenIsConfirmed(const TokenRecord& token) const {
+  if (record_.awaited_names.empty() || token.state_version_us > record_.suspended_version_us)
+    return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "cannot tell whether the token was revoked since etcd's snapshot, until half of the storage "
+      "nodes {} have answered; start or add them, or create a new token",
+      absl::StrJoin(record_.awaited_names, ", ")));
+}
+
+void RollbackDetector::PublishStorageNodes() {
+  if (const auto tokens = tokens_.ListTokens(); tokens.ok() && !tokens->empty()) SynchronizeIfNeeded();
+}
+
 bool RollbackDetector::HasUnaskedNode() const {
   return !store_.IsLeader() || compared_term_ != store_.GetTerm() ||
          std::ranges::any_of(ListNodeNames(), [&](const std::string& name) {
@@ -52,6 +67,7 @@ void RollbackDetector::SynchronizeIfNeeded() {
     token_version_us_ = record_.version_us + 1;
     needs_publication_ = true;
   }
+  needs_publication_ |= has_published_marker_ && published_node_names_ != ListStorageNodeNames();
   if (needs_publication_ || published_change_count_ != usage_.GetChangeCount()) PublishMarker().IgnoreError();
 }
 
@@ -62,7 +78,11 @@ absl::Status RollbackDetector::SaveTokens() {
   token_version_us_ = record_.version_us + 1;
   TUSKER_RETURN_IF_ERROR(PublishMarker());
   const StorageNodeCounts counts = CountStorageNodes();
-  if (2 * counts.current_count > counts.total_count) return absl::OkStatus();
+  if (2 * counts.current_count > counts.total_count) {
+    if (record_.storage_node_names == published_node_names_) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format("most of the earlier storage nodes {} have not stored it yet",
+                                              absl::StrJoin(record_.storage_node_names, ", ")));
+  }
   if (counts.total_count > 0 && 2 * (counts.current_count + counts.old_release_count) <= counts.total_count) {
     return absl::UnavailableError(fmt::format("only {} of {} storage nodes have stored it yet",
                                               counts.current_count, counts.total_count));
@@ -98,6 +118,12 @@ std::vector<std::string> RollbackDetector::ListNodeNames() const {
   return names;
 }
 
+std::vector<std::string> RollbackDetector::ListStorageNodeNames() const {
+  std::vector<std::string> names = ListNodeNames();
+  std::erase_if(names, [&](const std::string& name) { return !IsStorageNode(name); });
+  return names;
+}
+
 bool RollbackDetector::IsStorageNode(const std::string& name) const {
   const NodeRecord* const node = store_.FindNode(name);
   return node != nullptr && node->role == control::NodeRole::kStorage;
@@ -123,7 +149,8 @@ RollbackDetector::StorageNodeCounts RollbackDetector::CountStorageNodes() const 
   }
   // A node with a new disk may have lost the marker that otherwise only silent nodes have. No node has one
   // before the first publication.
-  const bool has_marker = empty_count + counts.old_release_count < counts.answered_count;
+  const bool has_marker =
+      !record_.storage_node_names.empty() || empty_count + counts.old_release_count < counts.answered_count;
   if (has_marker && !has_published_marker_ && counts.answered_count < counts.total_count)
     counts.answered_count -= empty_count;
   return counts;
@@ -194,6 +221,7 @@ absl::Status RollbackDetector::CompareMarkers() {
     needs_publication_ |= !HasCurrentMarker(names[index]);
   }
   if (term != store_.GetTerm()) return MakeNotLeaderError();
+  TUSKER_RETURN_IF_ERROR(UpdateSuspension());
   asked_names_.insert(up_names.begin(), up_names.end());
   compared_term_ = term;
   return absl::OkStatus();
@@ -217,6 +245,12 @@ absl::Status RollbackDetector::HandleMarker(const storage::StateMarker& marker) 
   // The newest marker of a gap has the tokens that were valid at its end.
   if (period == periods.end() || marker.version_us >= period->end_time_us)
     record.lost_token_digests = marker.token_digests;
+  if (!marker.storage_node_names.empty() &&
+      (period == periods.end() || marker.version_us > period->end_time_us)) {
+    if (std::exchange(record.suspended_version_us, gap.start_time_us) != gap.start_time_us)
+      record.heard_names.clear();
+    record.awaited_names = marker.storage_node_names;
+  }
   std::erase_if(record.lost_token_digests,
                 [&](uint64_t digest) { return std::ranges::count(stored_digests, digest) > 0; });
   // A later version must also replace this marker on its node.
@@ -229,6 +263,42 @@ absl::Status RollbackDetector::HandleMarker(const storage::StateMarker& marker) 
   }
   token_version_us_ = record.version_us;
   needs_publication_ = true;
+  return StoreRecord(std::move(record));
+}
+
+absl::Status RollbackDetector::UpdateSuspension() {
+  if (record_.awaited_names.empty()) return absl::OkStatus();
+  const auto gap = std::ranges::find(record_.term_gaps, record_.suspended_version_us, &Period::start_time_us);
+  Record record = record_;
+  for (const auto& [name, version_us] : marker_versions_us_) {
+    // A wiped node has none, and a later one has replaced the node's evidence.
+    if (version_us != 0 && gap != record_.term_gaps.end() && version_us < gap->end_time_us &&
+        std::ranges::count(record.heard_names, name) == 0)
+      record.heard_names.push_back(name);
+  }
+  const auto is_heard = [&](const std::string& name) {
+    return std::ranges::count(record.heard_names, name) > 0;
+  };
+  const auto has_answered = [&](const std::string& name) { return marker_versions_us_.contains(name); };
+  if (2 * std::ranges::count_if(record.awaited_names, is_heard) >= std::ssize(record.awaited_names) ||
+      std::ranges::all_of(record.awaited_names, has_answered))
+    record.awaited_names.clear();
+  if (record.awaited_names == record_.awaited_names && record.heard_names == record_.heard_names)
+    return absl::OkStatus();
+  return StoreRecord(std::move(record));
+}
+
+absl::Status RollbackDetector::CommitStorageNodes() {
+  if (record_.storage_node_names == published_node_names_) return absl::OkStatus();
+  // A removed node no longer answers a leader.
+  std::vector<std::string> names = record_.storage_node_names;
+  std::erase_if(names, [&](const std::string& name) { return !IsStorageNode(name); });
+  if (names.empty()) names = published_node_names_;
+  if (2 * std::ranges::count_if(names, std::bind_front(&RollbackDetector::HasCurrentMarker, this)) <=
+      std::ssize(names))
+    return absl::OkStatus();
+  Record record = record_;
+  record.storage_node_names = published_node_names_;
   return StoreRecord(std::move(record));
 }
 
@@ -280,6 +350,9 @@ absl::Status RollbackDetector::PublishMarker() {
   std::ranges::copy(record_.lost_token_digests, std::back_inserter(marker.token_digests));
   if (std::exchange(published_digests_, marker.token_digests) != marker.token_digests)
     token_version_us_ = marker.version_us;
+  marker.storage_node_names = ListStorageNodeNames();
+  if (std::exchange(published_node_names_, marker.storage_node_names) != marker.storage_node_names)
+    token_version_us_ = marker.version_us;
   std::vector<std::string> names(compared_names_.begin(), compared_names_.end());
   std::erase_if(names, std::bind_front(&RollbackDetector::HasCurrentMarker, this));
   io::ForEachConcurrently(names.size(), kMaxFiberCount, [&](size_t index) {
@@ -294,7 +367,7 @@ absl::Status RollbackDetector::PublishMarker() {
   needs_publication_ = false;
   has_published_marker_ = true;
   published_change_count_ = change_count;
-  return absl::OkStatus();
+  return CommitStorageNodes();
 }
 
 }  // namespace tusker::controller

@@ -17,7 +17,8 @@ namespace tusker::controller {
 // list lacks are revoked again, and the period is recorded as one whose usage may be incomplete.
 //
 // A revocation reaches more than half of the storage nodes, and a leader hears from half of them before it
-// accepts a token. Each function parks.
+// accepts a token. A snapshot may list other nodes, so a marker names the current ones, and more than half of
+// the previous ones have that marker before a revocation counts on the new ones. Each function parks.
 class RollbackDetector {
  public:
   struct Period {
@@ -33,6 +34,12 @@ class RollbackDetector {
   // Succeeds once this leader has asked every node that is up, half of the storage nodes have answered, and
   // it has acted on the answers.
   absl::Status WaitForFirstComparison();
+  // After that. Fails for a token from before a rollback while the nodes that may know of its revocation have
+  // not answered. Does not park.
+  absl::Status CheckTokenIsConfirmed(const TokenRecord& token) const;
+  // After a storage node was added, so that revocations do not depend on the earlier nodes. A later round
+  // completes what this cannot.
+  void PublishStorageNodes();
   // Called periodically.
   void SynchronizeIfNeeded();
   // After a revocation. Succeeds if it will survive a restore of etcd.
@@ -56,7 +63,15 @@ class RollbackDetector {
     std::vector<Period> lost_periods;
     // Of the tokens that were lost without being revoked. A restore of a later snapshot may bring them back.
     std::vector<uint64_t> lost_token_digests;
-    TUSKER_FIELDS(version_us, term_gaps, lost_periods, lost_token_digests)
+    // The last StateMarker::storage_node_names that most of the previous ones have stored.
+    std::vector<std::string> storage_node_names;
+    // Until half of `awaited_names`, which are those of the newest lost marker, have shown a marker from
+    // before the rollback, the tokens up to `suspended_version_us` may have been revoked.
+    std::vector<std::string> awaited_names;
+    std::vector<std::string> heard_names;
+    int64_t suspended_version_us = 0;
+    TUSKER_FIELDS(version_us, term_gaps, lost_periods, lost_token_digests, storage_node_names, awaited_names,
+                  heard_names, suspended_version_us)
   };
 
   struct StorageNodeCounts {
@@ -71,6 +86,8 @@ class RollbackDetector {
   // These require mutex_.
   absl::Status CompareMarkers();
   absl::Status HandleMarker(const storage::StateMarker& marker);
+  absl::Status UpdateSuspension();
+  absl::Status CommitStorageNodes();
   absl::Status StoreRecord(Record record);
   absl::Status RaiseVersion();
   absl::Status PublishMarker();
@@ -78,6 +95,7 @@ class RollbackDetector {
                                                       const storage::ExchangeStateMarker& request);
   // The agents that can keep a marker, and all storage nodes.
   std::vector<std::string> ListNodeNames() const;
+  std::vector<std::string> ListStorageNodeNames() const;
   bool IsStorageNode(const std::string& name) const;
   bool HasCurrentMarker(const std::string& name) const;
   bool HasUnaskedNode() const;
@@ -102,6 +120,7 @@ class RollbackDetector {
   // A storage node needs a marker of at least this version.
   int64_t token_version_us_ = 0;
   std::vector<uint64_t> published_digests_;
+  std::vector<std::string> published_node_names_;
   // Of the marker of each node that has answered.
   std::map<std::string, int64_t> marker_versions_us_;
   std::set<std::string> old_release_names_;

@@ -236,9 +236,10 @@ absl::Status Seeder::ArchiveFirstImage(storage::SeedVolumeRequest request, std::
 
 absl::Status Seeder::SeedVolume(const control::Assignment& assignment, SeedingState state, int64_t term) {
   const control::DatabaseId id = assignment.database_id;
-  storage::SeedVolumeRequest request{{id, assignment.database_name, assignment.members},
-                                     state.origin.value_or(storage::SeedOrigin()),
-                                     state.end_lsn};
+  storage::SeedVolumeRequest request{
+      {id, assignment.database_name, assignment.members, /*holds_log=*/!archive_.path.empty()},
+      state.origin.value_or(storage::SeedOrigin()),
+      state.end_lsn};
   const int64_t start_time_ns = io::GetMonotonicNs();
   std::vector<Copy> copies;
   for (const storage::Member& node : storage::ListSeedingNodes(assignment.members, request.origin))

@@ -51,6 +51,8 @@ class StateStore {
   struct AuditError {
     std::string message;
     bool is_record_current = false;  // The nodes that have answered rule out a newer one.
+    bool counts_rebuilt_copy =
+        false;  // That rests on a copy without a record, which may have lost a newer one.
   };
   // Of the last audit of an unaudited database, or an empty one.
   AuditError GetAuditError(control::DatabaseId id) const {
@@ -59,6 +61,10 @@ class StateStore {
   // Weaker than IsAudited: also true for a volume with too few copies to be opened.
   bool IsRecordCurrent(control::DatabaseId id) const {
     return IsAudited(id) || GetAuditError(id).is_record_current;
+  }
+  // Between the two. Required to destroy a database by its name, or to pass its password on.
+  bool IsIdentityCurrent(control::DatabaseId id) const {
+    return IsRecordCurrent(id) && !GetAuditError(id).counts_rebuilt_copy;
   }
   void SetAuditError(control::DatabaseId id, AuditError error) {
     if (!IsAudited(id)) audit_errors_[id] = std::move(error);

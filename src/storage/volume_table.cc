@@ -263,6 +263,7 @@ void VolumeTable::RemoveOrphanedPageFiles(const ReplayedVolumes& volumes, const 
 }
 
 void VolumeTable::AddVolumeCopy(const std::shared_ptr<VolumeCopy>& volume_copy) {
+  catalog_fetcher_.StartFetchIfNeeded(volume_copy);
   const std::lock_guard lock(mutex_);
   volume_copies_.emplace(volume_copy->GetStored().GetId(), volume_copy);
 }

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "storage/catalog_fetcher.h"
 #include "storage/maintenance.h"
 #include "storage/seeding/seeding.h"
 #include "storage/slices/slice_table.h"
@@ -60,6 +61,7 @@ class VolumeTable {
 
   NodeContext& context_;
   SliceTable& slices_;
+  CatalogFetcher catalog_fetcher_{context_};
   mutable std::mutex mutex_;  // The log thread holds it to change `replicas_`, and other threads to read it.
   VolumeCopies volume_copies_;
   absl::btree_map<VolumeId, std::shared_ptr<Seeding>> seedings_;  // Of volumes that have no copy.

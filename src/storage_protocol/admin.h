@@ -25,7 +25,8 @@ struct CreateVolumeRequest {
   VolumeId volume_id = 0;
   std::string database_name;
   std::vector<Member> members;  // Six, two in each zone.
-  TUSKER_FIELDS(volume_id, database_name, members)
+  bool holds_log = false;       // For the archive, until the controller sends the volume's own LogHold.
+  TUSKER_FIELDS(volume_id, database_name, members, holds_log)
 };
 
 // Deletes the node's copy and frees its space. Idempotent. Stop the writer first.

@@ -8,16 +8,15 @@
 | Two nodes had missed a revocation, one was wiped, and three were down. The token worked until those returned. | The wiped node counted toward the half that a leader must hear. | Until the leader's first publication, a node without a list counts only if every node answers, or none has a list. |
 | The same for `db password`. After two more changes of the record, the old password stayed for good. | Only a leader sends a record, so a copy that the writer had rebuilt was trusted and had none. It confirmed the snapshot's. | With three members silent, such a copy confirms nothing. `db rebuild` still works then. |
 
-**Still open,** each with an expected failure in `test_access_issues.py`:
+Four more cases were fixed later:
 
-- Two nodes miss the password, two others are rebuilt without a leader, and the last two are down at the restore. Refusing those votes too was rejected: a database that was created during one zone's outage looks the same
-  during the next zone's, until the next inventory, and could not fail over. The rebuild would have to copy the record, which is a change of the storage protocol.
-- A revocation counts a majority of today's nodes, and a restored leader half of the snapshot's. After nodes were added, the two need not intersect. The token works until the other nodes or an agent answer.
-  Allowing only two absent nodes would close that, but would refuse every revocation in a larger fleet's zone outage.
-
-The independent test of these fixes found two more, which have no test. If only wiped nodes answer, they count, like those of a new cluster. And with three members silent, `db rebuild` and a restore in place still trust a rebuilt copy,
-and so keep the snapshot's password: the first has no other way to proceed. `db drop --purge` then accepted the snapshot's name too, in one run, after which the database came back with its three nodes.
+| Symptom | Fix | Rejected |
+| --- | --- | --- |
+| Two nodes missed the password, two others were rebuilt without a leader, and the last two were down at the restore. | A rebuilt copy asks its peers for the record, and takes the newest of three that have one (`storage/catalog_fetcher.h`). It uses the status request, so the protocol is unchanged. That takes a round trip beside the rebuild, and does not delay the copy's admission. | Refusing the votes of all copies without a record: a database that was created during one zone's outage could not fail over during the next zone's. A fiber for each batch of copies broke the node's bound on fibers in the simulator. |
+| With three members silent and one rebuilt, `db drop --purge` accepted the snapshot's name, and a restore in place its password. | The same. These two also no longer count a copy without a record. `db rebuild` still does, having no other way to proceed. | |
+| A revocation counted a majority of today's nodes, and a restored leader half of the snapshot's. After nodes were added, the two need not intersect. | A marker names the storage nodes. Most of the previous ones must have it before a revocation counts on the new ones. A leader that finds a lost marker suspends the earlier tokens until half of that marker's nodes have answered. | Allowing only two absent nodes would refuse every revocation in a larger fleet's zone outage. Registering the marker's nodes would revive removed ones. |
+| If only wiped nodes answered, they counted, like those of a new cluster. | etcd's record shows that a marker has been published. | |
 
 **Cost.** One more exchange for each restart of a storage node, not timed. If most nodes that have the list are silent, adding new ones no longer ends a new leader's 503 for scoped tokens.
 
-**Tests.** `test_wiped_node_votes.py`. All three fail without the fixes.
+**Tests.** `test_wiped_node_votes.py`.

@@ -19,7 +19,9 @@ Its callers then list the objects, or keep waiting, so it was left alone.
 
 **Rejected.** Refusing to create the catalog whenever the cluster has databases. That breaks a first `--archive-dir` on an existing cluster.
 
-**What remains.** The first leader of a new cluster, of an emptied etcd, or after an upgrade from 0.2.0 has no key, and cannot tell the two cases apart.
+**Second fix.** The first leader of a new cluster, of an emptied etcd, or after an upgrade from 0.2.0 had no key, and could not tell the two cases apart. A controller now needs positive evidence too: the directory is a mount point in `/proc/self/mounts`.
+Otherwise the choice of the location creates the catalog, which is `tusker up` or the operator. `tusker up` cannot tell a new directory from an unmounted one either, unless `/etc/fstab` lists the mount.
+Creating it while the cluster has no database was rejected: an emptied etcd looks like that until the agents register, and so does the cluster that is started to restore a lost one.
 
 **Cost.** One read of etcd for each process, and one transaction for each term. A missing file takes two more system calls. A restart of the controller no longer replaces a lost archive.
 

@@ -8,7 +8,7 @@ with the earlier name, replaced the healthy database with the lost one's rows. `
 **Fix.** The request is refused if `ID` is a live database of another name whose nodes have not confirmed its record. The error gives the reference that replaces that one.
 Refusing every live source was rejected, since it is how a swap of two names is undone.
 
-**What remains.** The independent test of this fix found that a lost database which the snapshot lacks has no record, so it looks like a purged one, and the command still replaces today's `NAME`.
+**Second fix.** A lost database that the snapshot lacks has no record, so it looked like a purged one. The archive tells them apart: the request is refused if its entry has another name and no purge.
 
 **Cost.** None.
 

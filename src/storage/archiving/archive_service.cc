@@ -47,10 +47,19 @@ ArchiveReport ArchiveService::AssignTasks(const AssignArchiveTasksRequest& reque
     for (const LogHold& hold : request.idle_holds)
       retention.idle_archived_lsns[hold.volume_id] = hold.archived_lsn;
     retention.startup_hold_deadline_ns = 0;
+    // The controller may have made this list before their creation.
+    for (const VolumeId volume_id : std::exchange(new_volume_ids_, {})) {
+      if (!retention.FindArchivedLsn(volume_id).has_value()) retention.archived_lsns[volume_id] = 0;
+    }
   }
   UpdateOwnHolds();
   if (!archivers_.empty()) StartPolling();
   return report;
+}
+
+void ArchiveService::HoldNewVolume(VolumeId volume_id) {
+  new_volume_ids_.insert(volume_id);
+  resources_.context.retention.archived_lsns.emplace(volume_id, 0);
 }
 
 void ArchiveService::AssignStoppedVolumes(const std::vector<VolumeId>& volume_ids, ArchiveReport& report) {

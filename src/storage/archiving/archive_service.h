@@ -15,6 +15,8 @@ class ArchiveService {
 
   // Never parks.
   ArchiveReport AssignTasks(const AssignArchiveTasksRequest& request);
+  // Retains all of its log until a controller that knows the volume replaces the holds. Never parks.
+  void HoldNewVolume(VolumeId volume_id);
   // Archives a seeded volume for as long as the calls repeat. Returns nothing once that is complete. Never
   // parks.
   std::optional<FirstImageProgress> PollFirstImage(const FirstImageTask& task);
@@ -48,6 +50,7 @@ class ArchiveService {
   absl::btree_map<VolumeId, std::shared_ptr<VolumeArchiver>> archivers_;
   absl::btree_map<VolumeId, std::shared_ptr<ArchiveReencrypter>> reencrypters_;
   absl::btree_map<VolumeId, FirstImage> first_images_;
+  absl::btree_set<VolumeId> new_volume_ids_;  // Held since the last list of holds.
   VolumeId checked_volume_id_ = 0;
   int64_t next_check_ns_ = 0;
   bool is_polling_ = false;

@@ -274,6 +274,7 @@ absl::Status RequestHandler::ValidateNewVolume(const CreateVolumeRequest& reques
 absl::StatusOr<SeedProgress> RequestHandler::Serve(const SeedVolumeRequest& request,
                                                    rpc::Channel& /*channel*/) {
   TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request.volume, request.origin));
+  if (request.volume.holds_log) archive_service_.HoldNewVolume(request.volume.volume_id);
   TUSKER_ASSIGN_OR_RETURN(SeedProgress progress, volumes_.SeedVolume(request));
   if (progress.stage != SeedStage::kComplete) return progress;
   TUSKER_RETURN_IF_ERROR(GetDurableState(volumes_.Find(request.volume.volume_id)).status());
@@ -285,6 +286,7 @@ absl::StatusOr<SeedProgress> RequestHandler::Serve(const SeedVolumeRequest& requ
 absl::StatusOr<EmptyReply> RequestHandler::Serve(const CreateVolumeRequest& request,
                                                  rpc::Channel& /*channel*/) {
   TUSKER_RETURN_IF_ERROR(ValidateNewVolume(request));
+  if (request.holds_log) archive_service_.HoldNewVolume(request.volume_id);
   const VolumeIdentity identity{request.database_name, HashInteger(request.volume_id), request.members};
   const auto volume_copy = volumes_.FindOrCreate(request.volume_id, identity, false);
   if (!volume_copy.ok()) return volume_copy.status();

@@ -102,8 +102,8 @@ def test_a_restore_waits_for_the_directory_and_passes_over_a_damaged_image(start
         assert restore.result() == [1, 2]
 
 
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_a_new_leader_does_not_replace_an_unmounted_archive(start_cluster, tmp_path, is_lost):
+@pytest.mark.parametrize("is_lost, empties_etcd", [(False, False), (True, False), (False, True)])
+def test_a_new_leader_does_not_replace_an_unmounted_archive(start_cluster, tmp_path, is_lost, empties_etcd):
     directory = tmp_path / "archive"
     cluster = start_cluster("--gateways", "1", "--archive-dir", directory)
     create_with_row(cluster, "source")
@@ -111,7 +111,9 @@ def test_a_new_leader_does_not_replace_an_unmounted_archive(start_cluster, tmp_p
     stop_nodes(cluster, "controller-1", *STORAGE_NAMES)
     directory.rename(tmp_path / "unmounted")
     directory.mkdir()
-    start_nodes(cluster, "controller-1", *STORAGE_NAMES)
+    if empties_etcd:
+        replace_etcd(cluster, restores_snapshot=False)
+    cluster.run("up")
     wait_until(lambda: any(directory.iterdir())
                or "mount the archive" in cluster.run("status", check=False).stderr)
     assert not any(directory.iterdir())

@@ -85,3 +85,19 @@ def test_the_lag_continues_when_another_node_takes_over(start_cluster, tmp_path)
     (tmp_path / "unmounted").rename(directory)
     wait_until(lambda: cluster.get_database_status("source")["archive_lag_seconds"] == 0, 60)
     wait_until(lambda: "archive_error" not in cluster.get_database_status("source"))
+
+
+@pytest.mark.parametrize("is_clone", [False, True])
+def test_every_copy_holds_the_log_of_a_new_database(start_cluster, tmp_path, is_clone):
+    cluster = start_cluster("--gateways", "1", "--archive-dir", tmp_path / "archive")
+    cluster.run("db", "create", "source", "--archive-retention", "0")
+    nodes = cluster.get_nodes("storage")
+
+    def count_holders():
+        return sum(read_metric(node, "tusker_storage_archive_held_volumes") > 0 for node in nodes)
+
+    wait_until(lambda: count_holders() == 0)
+    command = ["clone", "source", "shop"] if is_clone else ["create", "shop"]
+    cluster.run("db", *command, "--archive-retention", "1d")
+    stop_nodes(cluster, "controller-1")
+    assert count_holders() >= 4

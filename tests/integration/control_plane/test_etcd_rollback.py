@@ -491,3 +491,21 @@ def test_a_silent_database_that_really_shares_its_name_serves_under_its_id(start
     start_nodes(cluster, *status["storage_nodes"])
     wait_until(lambda: cluster.get_database_status(name)["state"] == "ready")
     assert query_value(f"{url}-{status['id']}", "SELECT current_database() || id FROM t") == name + "1"
+
+
+def test_a_lost_database_that_a_snapshot_lacks_does_not_replace_the_next_holder_of_its_name(start_cluster):
+    cluster = start_cluster("--gateways", "1", "--storage-nodes", "12")
+    save_snapshot(cluster)
+    create_with_row(cluster, "shop")
+    cluster.run("db", "restore", "shop", "--at", "latest", "--to", "copy")  # So the archive has the row.
+    cluster.drop_database("copy")
+    cluster.run("db", "rename", "shop", "reports")
+    status = cluster.get_database_status("reports")
+    url = create_on_other_nodes(cluster, "shop", status["storage_nodes"])
+    wait_until(lambda: list(cluster.data_directory.glob("archive/databases/reports.*[0-9]")))
+    stop_nodes(cluster, "controller-1", *status["storage_nodes"])
+    replace_etcd(cluster, restores_snapshot=True)
+    wait_until(lambda: cluster.run("db", "resize", "shop", "--max-units", 3, check=False).returncode == 0)
+    result = cluster.run("db", "restore", f"shop.{status['id']}", "--at", "latest", "--in-place", check=False)
+    assert result.returncode == 1 and "--to reports" in result.stderr, result.stderr
+    assert query_value(url, "TABLE t") == 2
