@@ -473,6 +473,7 @@ def test_swapped_names_are_restored_although_one_database_has_lost_four_nodes(st
     replace_etcd(cluster, restores_snapshot=True)
     wait_until(lambda: cluster.run("db", "list", check=False).returncode == 0)
     for name, status in ("next", retired), ("shop", live):
+        wait_until(lambda: cluster.run("db", "status", name, check=False).returncode == 0)
         assert cluster.get_database_status(name)["id"] == status["id"]
 
 
