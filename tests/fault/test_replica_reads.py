@@ -32,7 +32,8 @@ class Database:
                                "--min-replicas=2").stdout.strip()
         self.read_only_url = cluster.run("db", "url", self.name, "--read-only").stdout.strip()
         self.writer = psycopg.connect(self.url, autocommit=True)
-        self.reader = psycopg.connect(self.read_only_url, autocommit=True)
+        # It has the owner's rights, unlike the role of read_only_url, so that tests can switch roles.
+        self.reader = psycopg.connect(self.url, autocommit=True, options="-c tusker.read_only=on")
         self.writer.execute("""
             create table accounts (id int primary key, balance int, note text);
             create index on accounts (balance);
