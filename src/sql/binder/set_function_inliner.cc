@@ -99,8 +99,9 @@ bool SetFunctionInliner::CanInline(const Routine& routine, const BoundSetCall& c
   };
   return routine.language == RoutineLanguage::kSql && routine.returns_set && !routine.is_strict &&
          routine.volatility != Volatility::kVolatile && !routine.is_security_definer &&
-         routine.settings.empty() && routine.has_current_name_collations &&
-         !call.function->routine->has_ascii_collation && call.function->routine->rules == context_.rules &&
+         routine.settings.empty() && routine.result_type.domain_oid == 0 &&
+         routine.has_current_name_collations && !call.function->routine->has_ascii_collation &&
+         call.function->routine->rules == context_.rules &&
          std::ranges::all_of(call.arguments, is_repeatable);
 }
 
