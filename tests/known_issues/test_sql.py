@@ -240,3 +240,11 @@ def test_repeating_a_routine_of_ce991b7_keeps_its_index_unique():
         assert connection.execute(insert).rowcount == 0
         connection.execute(definition)
         check_outcome(connection.execute(insert).rowcount, 0, 1)
+
+
+@expect_known_issue("a stored constructor of a table's row type does not follow that table's columns")
+def test_view_constructs_the_same_fields_after_a_change_of_columns(connection):
+    connection.execute("""CREATE TABLE price (tax int, amount int);
+        CREATE VIEW offer AS SELECT ROW(1, 2)::price AS cost;
+        ALTER TABLE price DROP tax, ADD fee int""")
+    check_outcome(get_outcome(connection, "SELECT (cost).amount FROM offer"), 2, 1)

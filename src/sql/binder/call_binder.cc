@@ -9,6 +9,7 @@
 #include "sql/functions/resolve.h"
 #include "sql/functions/routine_signature.h"
 #include "sql/functions/unsupported_names.h"
+#include "sql/types/hstore.h"
 #include "sql/types/range.h"
 
 namespace tusker::sql {
@@ -101,7 +102,20 @@ BoundExpression* CallBinder::MakeScalarCall(const ResolvedCall& call) {
   BoundExpression* result =
       MakeExpression(arena_, Kind::kFunction, call.resolved.result_type, call.arguments);
   result->function = call.resolved.function;
-  return result;
+  const bool converts_row_to_hstore =
+      result->type.oid == oid::kHstore && result->function->routine == nullptr &&
+      result->function->name == "hstore" && call.arguments[0]->type.oid == oid::kRecord;
+  if (!converts_row_to_hstore) return result;
+  // A NULL row gives the names of its type's fields, which only the binder knows.
+  const BoundExpression* row = call.arguments[0];
+  const BoundExpression* shape =
+      binder_.names.FindRecordShape(row->kind == Kind::kCast ? *row->arguments[0] : *row);
+  if (shape == nullptr || shape->field_names == nullptr || row->kind == Kind::kRow) return result;
+  HstoreBuilder null_fields(arena_);
+  for (size_t index = 0; index < shape->arguments.size(); ++index)
+    null_fields.AddPair(shape->field_names[index], {});
+  return MakeNode(Kind::kCoalesce, oid::kHstore,
+                  {result, MakeConstant(arena_, oid::kHstore, null_fields.Finish())});
 }
 
 BoundExpression* CallBinder::MakeCall(std::string_view name, Expressions arguments, int location) {

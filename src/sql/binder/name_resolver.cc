@@ -15,12 +15,24 @@
 namespace tusker::sql {
 namespace {
 
-Value SelectField(const FunctionCall& call, const Value* arguments) {
-  return GetRecordField(arguments[0], static_cast<size_t>(arguments[1].GetInteger()),
-                        IsCompositeType(call.argument_types[0].oid) ? call.result_type.oid : oid::kInvalid);
+Value SelectField(const FunctionCall& /*call*/, const Value* arguments) {
+  return GetRecordField(arguments[0], static_cast<size_t>(arguments[1].GetInteger()));
 }
 constexpr Function kSelectField =
     DefineScalar("record_field", {oid::kRecord, oid::kInt4}, oid::kAny, SelectField);
+
+// The third argument is the field's name. ALTER TYPE may have moved the field since the value was made.
+Value SelectAttribute(const FunctionCall& call, const Value* arguments) {
+  RecordReader reader(arguments[0]);
+  RecordField field;
+  for (int64_t index = 0; index <= arguments[1].GetInteger(); ++index) {
+    if (!reader.ReadField(field)) ThrowChangedRowType();
+  }
+  if (field.type != call.result_type.oid || field.name != arguments[2].GetBytes()) ThrowChangedRowType();
+  return field.value;
+}
+constexpr Function kSelectAttribute =
+    DefineScalar("record_field", {oid::kRecord, oid::kInt4, oid::kText}, oid::kAny, SelectAttribute);
 
 Value MakeCtid(Value version, std::string_view key, memory::Arena& arena) {
   std::string number;
@@ -538,9 +550,12 @@ void NameResolver::RejectUntypedTableRow(const BoundExpression& record) const {
 BoundExpression* NameResolver::MakeField(BoundExpression* record, const BoundExpression& shape,
                                          size_t index) {
   if (record->kind == Kind::kRow) return record->arguments[index];
-  BoundExpression* field = MakeNode(Kind::kFunction, shape.arguments[index]->type,
-                                    {record, MakeInteger(oid::kInt4, static_cast<int64_t>(index))});
-  field->function = &kSelectField;
+  const bool is_attribute = IsCompositeType(record->type.oid);
+  std::vector<BoundExpression*> arguments = {record, MakeInteger(oid::kInt4, static_cast<int64_t>(index))};
+  if (is_attribute)
+    arguments.push_back(MakeConstant(arena_, oid::kText, CopyBytes(arena_, shape.field_names[index])));
+  BoundExpression* field = MakeExpression(arena_, Kind::kFunction, shape.arguments[index]->type, arguments);
+  field->function = is_attribute ? &kSelectAttribute : &kSelectField;
   if (context_.IgnoresRoutineCollations()) return field;
   if (HasAsciiCollation(statement_, shape.arguments.subspan(index, 1))) {
     field->collate_clause = CollationKind::kImplicitAscii;

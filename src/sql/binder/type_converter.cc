@@ -264,8 +264,9 @@ BoundExpression* TypeConverter::TryConvert(BoundExpression* expression, Type tar
       target.oid == oid::kBpchar)
     return Convert(Convert(expression, oid::kText, cast_context), target, cast_context);
   if (!is_explicit && expression->type.oid != target.oid) RecordConversion(*expression, target.oid);
+  // The cast to record stays, because a NULL names its fields only through its type.
   if (expression->kind == Kind::kConstant && cast->conversion == nullptr &&
-      cast->typmod_coercion == nullptr) {
+      cast->typmod_coercion == nullptr && target.oid != oid::kRecord) {
     BoundExpression* constant = CopyNode(*expression);
     constant->type = target;
     if (expression->type.oid == oid::kName && constant->collate_clause == CollationKind::kDefault &&

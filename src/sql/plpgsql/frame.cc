@@ -264,8 +264,10 @@ void Frame::AssignRow(std::span<const Target> targets, const Row& row, bool is_n
     return AssignRecord(targets[0].slot, row, is_next_row);
   CheckFieldCount(targets.size(), row);
   for (size_t index = 0; index < targets.size(); ++index) {
-    Assign(targets[index], index < row.fields.size() ? TypedValue{row.values[index], row.fields[index].type}
-                                                     : TypedValue{Value::Null(), oid::kText});
+    TypedValue source = index < row.fields.size() ? TypedValue{row.values[index], row.fields[index].type}
+                                                  : TypedValue{Value::Null(), oid::kText};
+    if (row.is_missing) source.type = source.type.GetBase();  // No domain has checked these NULLs.
+    Assign(targets[index], source);
   }
 }
 

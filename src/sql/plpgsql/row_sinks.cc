@@ -142,13 +142,14 @@ void RequireAssignableColumns(RowShape columns, RowShape expected) {
 }
 
 void FirstRowSink::Start(RowShape columns) {
-  row_ = {CopyRowShape(columns, arena_), arena_.NewArray<Value>(columns.size())};
+  row_ = {CopyRowShape(columns, arena_), arena_.NewArray<Value>(columns.size()), /*is_missing=*/true};
   row_count_ = 0;
 }
 
 bool FirstRowSink::AddRow(const Value* row) {
   for (size_t index = 0; row_count_ == 0 && index < row_.values.size(); ++index)
     row_.values[index] = row[index].CopyTo(arena_);
+  row_.is_missing = false;
   return ++row_count_ < max_row_count_;
 }
 
@@ -164,10 +165,11 @@ bool StoredResult::AddRow(const Value* row) {
 }
 
 const Row& StoredResult::ReadRow(int64_t index) {
-  if (index >= 0 && index < GetRowCount()) {
-    DecodeRow(reader_.Read(index), row_.values);
-  } else {
+  row_.is_missing = index < 0 || index >= GetRowCount();
+  if (row_.is_missing) {
     std::fill(row_.values.begin(), row_.values.end(), Value::Null());
+  } else {
+    DecodeRow(reader_.Read(index), row_.values);
   }
   return row_;
 }

@@ -18,6 +18,7 @@ struct TypedValue {
 struct Row {
   RowShape fields;
   std::span<Value> values;
+  bool is_missing = false;  // The query had no such row, and `values` are NULL.
 };
 
 // `record` is not NULL. The result points into it and into `arena`.

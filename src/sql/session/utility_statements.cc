@@ -1,6 +1,7 @@
 #include "sql/session/utility_statements.h"
 
 #include "sql/catalog/temporary_schemas.h"
+#include "sql/catalog/type_lookup.h"
 #include "sql/copy/copy_target.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/temporary_tables.h"
@@ -197,7 +198,7 @@ void ExecutePrepare(ActiveSession& session, Portal& portal) {
   const SessionBindContext bind(session);
   std::vector<Oid> types;
   for (const ast::TypeName& name : statement.parameter_types)
-    types.push_back(BindTypeName(name, bind.context).oid);
+    types.push_back(BindTypeName(name, bind.context).GetDeclared().oid);
   if (session.script && portal.prepared == nullptr) {
     portal.text_offset = static_cast<int>(statement.query_text.data() - session.script->text.data());
   }
@@ -239,9 +240,13 @@ PlanWithParameters PlanExecute(ActiveSession& session, Portal& portal,
   const SessionBindContext bind(session);
   const std::unique_ptr<BoundStatement> arguments = MakeExpressionStatement(nullptr, bind.context);
   for (size_t index = 0; index < parameter_count; ++index) {
+    // Only `declared_types` names a parameter's domain.
+    const Type declared_type = prepared.declared_types.empty()
+                                   ? Type()
+                                   : ResolveType(*bind.context.catalog, prepared.declared_types[index]);
+    const Type type = declared_type.domain != oid::kInvalid ? declared_type : prepared.parameter_types[index];
     const BoundExpression* argument = BindExpression(
-        *statement.arguments[index],
-        {.usage = ExpressionUsage::kExecuteArgument, .target_type = prepared.parameter_types[index]},
+        *statement.arguments[index], {.usage = ExpressionUsage::kExecuteArgument, .target_type = type},
         bind.context, *arguments);
     RequireEvaluationAllowed(session);
     parameters[index] = EvaluateOnce(*argument, session.context, arena).CopyTo(arena);

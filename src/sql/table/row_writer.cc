@@ -6,6 +6,7 @@
 #include "common/check.h"
 #include "sql/catalog/table_access.h"
 #include "sql/expression/execution_context.h"
+#include "sql/table/composite_check.h"
 #include "sql/table/exclusion.h"
 #include "sql/table/row_prefetch.h"
 #include "sql/table/violations.h"
@@ -89,6 +90,8 @@ void RowWriter::CompleteRow(std::span<Value> row, const TriggerEvent* update) {
     generated.calls.RequireExecution(*context_);
     row[generated.column_index] = generated.expression->Evaluate(state);
   }
+  for (const int column : program_->composite_columns)
+    RequireCurrentFields(context_->functions, program_->table.columns[column].type_oid, row[column]);
   if (policy_check_) policy_check_(update != nullptr);
   for (const int column : program_->not_null_columns) {
     if (row[column].IsNull()) ThrowNotNullViolation(*context_, program_->table, column, row);

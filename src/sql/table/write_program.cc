@@ -87,6 +87,7 @@ WriteProgram::WriteProgram(ExecutionContext& context, const Table& written_table
     const Column& column = table.columns[index];
     representations.push_back(GetRepresentation(column.type_oid));
     if (column.is_not_null) not_null_columns.push_back(index);
+    if (column.type_oid >= oid::kFirstRelationType) composite_columns.push_back(index);
     if (!table.triggers.empty()) trigger_assigned_columns.push_back(index);
     if (column.generation_expression.empty()) continue;
     const ExpressionRequest request{

@@ -120,7 +120,8 @@ class WriteProgram : public DerivedState::Base {
   const Table& table;
   std::vector<Representation> representations;  // By column.
   std::vector<int> not_null_columns;
-  std::vector<Check> checks;  // Ordered by name, as PostgreSQL evaluates them.
+  std::vector<int> composite_columns;  // Also those that are arrays of a composite type.
+  std::vector<Check> checks;           // Ordered by name, as PostgreSQL evaluates them.
   ExtensionCalls check_calls;
   std::vector<GeneratedColumn> generated_columns;
   std::vector<IndexProgram> indexes;  // Parallel to Table::indexes.

@@ -75,12 +75,11 @@ void ThrowChangedRowType() {
              "a row does not match its type, whose attributes have changed since the row was made");
 }
 
-Value GetRecordField(Value record, size_t index, Oid type) {
+Value GetRecordField(Value record, size_t index) {
   RecordReader reader(record);
   if (index >= reader.GetFieldCount()) ThrowChangedRowType();
   RecordField field;
   for (size_t count = 0; count <= index; ++count) reader.ReadField(field);
-  if (type != oid::kInvalid && field.type != type) ThrowChangedRowType();
   return field.value;
 }
 

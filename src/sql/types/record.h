@@ -36,9 +36,8 @@ class RecordReader {
   size_t field_count_;
 };
 
-// `index` starts at 0. Calls ThrowChangedRowType if there is no such field, or if `type` is set and the field
-// has another.
-Value GetRecordField(Value record, size_t index, Oid type = oid::kInvalid);
+// `index` starts at 0. Calls ThrowChangedRowType if there is no such field.
+Value GetRecordField(Value record, size_t index);
 
 std::span<RecordField> ReadRecordFields(Value record, memory::Arena& arena);
 // The fields of a composite type, each with the value NULL.

@@ -96,6 +96,12 @@ SELECT ((array_agg(s ORDER BY id))[1]).label, ('(1,a,,,)'::seat).label, pg_typeo
 SELECT id, label FROM unnest((SELECT array_agg(s) FROM seat s)) ORDER BY 1;
 CREATE EXTENSION hstore;
 SELECT populate_record(NULL::price, 'amount=>1'), (s #= 'label=>x, id=>NULL').label, hstore(cost) FROM seat s WHERE id > 0 ORDER BY id;
+SELECT hstore(cost), hstore(NULL::price), hstore(NULL::seat) FROM seat ORDER BY id;
+SELECT hstore(s) FROM (SELECT) o LEFT JOIN seat s ON false;
+CREATE TABLE audited (id int, changes text);
+CREATE FUNCTION record_changes() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.changes := hstore(NEW) - hstore(OLD); RETURN NEW; END$$;
+CREATE TRIGGER record_changes BEFORE INSERT ON audited FOR EACH ROW EXECUTE FUNCTION record_changes();
+INSERT INTO audited VALUES (1) RETURNING *;
 CREATE TABLE note (tags hstore);
 INSERT INTO note VALUES (NULL), ('a=>1, b=>2');
 UPDATE note SET tags['a'] = 'x', tags['c'] = NULL RETURNING *;

@@ -157,6 +157,19 @@ def test_a_prepared_statement_follows_its_types(connection):
 
 
 @pytest.mark.parametrize("statement", [
+    "INSERT INTO item VALUES (earlier)", "UPDATE item SET costs = costs || earlier",
+    "INSERT INTO sale VALUES (ROW(earlier))", "PERFORM (earlier[1]).amount",
+])
+def test_a_value_from_before_a_type_change_is_neither_stored_nor_misread(connection, statement):
+    connection.execute("""CREATE TYPE price AS (tax int, amount int); CREATE TYPE offer AS (costs price[]);
+                          CREATE TABLE item AS SELECT '{"(1,2)"}'::price[] AS costs;
+                          CREATE TABLE sale (offer offer)""")
+    with pytest.raises(psycopg.errors.DatatypeMismatch, match="attributes have changed"):
+        connection.execute(f"""DO $$DECLARE earlier price[] := (TABLE item);
+            BEGIN ALTER TYPE price DROP ATTRIBUTE tax, ADD ATTRIBUTE fee int; {statement}; END$$""")
+
+
+@pytest.mark.parametrize("statement", [
     "ALTER DOMAIN quantity DROP NOT NULL", "ALTER TYPE price ADD ATTRIBUTE tax int",
     "DROP DOMAIN email CASCADE",
     "ALTER TYPE price RENAME ATTRIBUTE amount TO total", "ALTER DOMAIN quantity RENAME TO amount",
