@@ -117,7 +117,8 @@ def test_a_sliced_database_is_cloned_restored_moved_and_purged(sliced_cluster):
     assert "current, 8 slices on 12 nodes, at least 6 copies" in cluster.run("db", "status", "large").stdout
     assert cluster.run_json("db", "verify", "large")["page_count"] > ROW_COUNT * 384 // 8192
 
-    assert read_digest(cluster.run("db", "clone", "large", "cloned").stdout.strip()) == expected
+    for name, flags in [("cloned", []), ("copied", ["--full-copy"])]:
+        assert read_digest(cluster.run("db", "clone", "large", name, *flags).stdout.strip()) == expected
     cluster.run("db", "resize", "large", "--min-replicas=1")
     wait_until(lambda: cluster.get_database_status("large")["replicas"], timeout_seconds=60)
     cluster.signal_compute("large")
@@ -125,7 +126,7 @@ def test_a_sliced_database_is_cloned_restored_moved_and_purged(sliced_cluster):
     restored_url = cluster.run("db", "restore", "large", "--at=now", "--to=restored").stdout.strip()
     assert read_digest(restored_url) == expected
 
-    for name in ("large", "cloned", "restored"):
+    for name in ("large", "cloned", "copied", "restored"):
         cluster.drop_database(name)
     wait_until(lambda: not list_files(cluster, "slices/*.slice"), timeout_seconds=120)
 

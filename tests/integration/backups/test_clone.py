@@ -300,8 +300,9 @@ def cluster_with_hung_disk(start_cluster, tmp_path):
     signal_all([pid])
 
 
-def test_a_clone_does_not_wait_for_a_hung_disk(cluster_with_hung_disk):
-    result = cluster_with_hung_disk.run("db", "clone", "source", "target", timeout=90)
+@FOR_BOTH_KINDS
+def test_a_clone_does_not_wait_for_a_hung_disk(cluster_with_hung_disk, flags):
+    result = cluster_with_hung_disk.run("db", "clone", "source", "target", *flags, timeout=90)
     assert query_value(result.stdout.strip(), "TABLE t") == 1
 
 

@@ -146,7 +146,9 @@ def test_a_clone_does_not_need_the_archive(start_cluster, tmp_path, flags):
     directory.rename(tmp_path / "unmounted")
     url = cluster.run("db", "clone", "template", "source", *flags).stdout.strip()
     assert query_value(url, IDS_SQL) == [1]
-    wait_until(lambda: "No such file" in cluster.get_database_status("source").get("archive_error", ""))
+    if not flags:  # A full copy has attempted its first image before it serves.
+        wait_until(lambda: cluster.get_database_status("source").get("archive_error"))
+    assert "No such file" in cluster.get_database_status("source")["archive_error"]
 
 
 def test_a_cancelled_clone_leaves_nothing_in_the_archive(start_cluster, tmp_path):
