@@ -31,6 +31,8 @@ A key rotation must rewrite them, and does so only above a floor of free space. 
 - `RemoveFileInSteps` truncated a file before it removed the name, which emptied the prototype's clones when their source was purged. It now removes the name first, and truncates only a file without any.
 - Without retained log, a node with an old root asked the members in turn for the log after it. The current ones no longer had it, and one that lagged answered that nothing had committed yet, which reset the count of failures.
   That stalled 30 of 1,200 seeds of `random_branches`. The count now resets only when log arrives.
+- A key rotation rewrote shared files down to its floor. But a database may use only eight times the free space, so its source then refused every write with 53100:
+  a source of 127 MiB was limited to 21 MiB on disks of 300 MiB. The rewrite now also leaves room for its outputs and a sixth of the database's size. A larger neighbor on the same nodes can still reach its limit first.
 
 ## Measurements
 

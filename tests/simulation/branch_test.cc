@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "storage_protocol/disk_thresholds.h"
 #include "tests/simulation/branch_script.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/scenarios.h"
@@ -29,7 +30,8 @@ TEST(BranchTest, ASeedingOfSlicesSurvivesPowerLoss) {
 }
 
 TEST(BranchTest, AKeyRotationRewritesSharedFilesOnlyIfTheDiskHasRoom) {
-  const auto body = [](uint64_t seed) {
+  const auto body = [](int64_t capacity_percent, uint64_t seed) {
+    constexpr uint64_t kPageCount = 1000;
     const std::string old_key(64, 'a');
     const std::string new_key(64, 'b');
     ClusterOptions options = MakeBranchOptions();
@@ -38,17 +40,24 @@ TEST(BranchTest, AKeyRotationRewritesSharedFilesOnlyIfTheDiskHasRoom) {
                                  DataKeys::Parse(new_key + "\n" + old_key).value()};
     BranchScript run(seed, /*is_sliced=*/false, options);
     Cluster& cluster = run.cluster;
-    CommitPages(cluster, *run.source, 10'000, 1000, kIncompressible, 8000);
+    CommitPages(cluster, *run.source, 10'000, kPageCount, kIncompressible, 8000);
     cluster.GetScheduler().RunFor(3 * kSecond);
     run.CreateBranch();
     run.OpenBranch();
     cluster.GetScheduler().RunFor(kSecond);
     Node& node = cluster.GetNode('A');
     CrashNodes(cluster, "A");
-    node.disk.SetCapacity(node.disk.MeasureUsedBytes() * 108 / 100);
+    const int64_t initial_bytes = node.disk.MeasureUsedBytes();
+    node.disk.SetCapacity(initial_bytes * capacity_percent / 100);
     StartNodes(cluster, "A");
     cluster.GetScheduler().RunFor(10 * kSecond);
     if (GetRarePathCount("simulator.write_refused") > 0) ReportViolation("the rotation has filled the disk");
+    // With less free space, the source would exceed its size limit and refuse all writes.
+    const int64_t capacity_bytes = initial_bytes * capacity_percent / 100;
+    const auto required_bytes = static_cast<int64_t>(
+        storage::kDatabaseGrowthFloor.ComputeBytes(capacity_bytes) + kPageCount * page::kPageBytes / 8);
+    if (node.disk.MeasureUsedBytes() > std::max(initial_bytes * 102 / 100, capacity_bytes - required_bytes))
+      ReportViolation("the rotation has taken the free space that the source needs for writes");
     if (GetNodeCounter(node, "files_with_old_key") == 0) FailRun("no file waits for the rotation");
     node.disk.SetCapacity(kGiB);
     cluster.GetScheduler().RunFor(600 * kSecond);
@@ -56,7 +65,8 @@ TEST(BranchTest, AKeyRotationRewritesSharedFilesOnlyIfTheDiskHasRoom) {
     run.VerifySource();
     run.VerifyBranch();
   };
-  EXPECT_EQ(FindFailure(2, body), "");
+  for (const int64_t capacity_percent : {108, 160})
+    EXPECT_EQ(FindFailure(2, std::bind_front(body, capacity_percent)), "") << capacity_percent;
 }
 
 TEST(BranchTest, RandomFaultsBreakNoPromise) {

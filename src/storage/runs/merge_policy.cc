@@ -24,6 +24,8 @@ constexpr uint64_t kDensePassDivisor = 8;
 constexpr uint64_t kDensePassGarbageDivisor = 4;
 // While space is low, a partition is folded at this fraction of its usual amount of redo.
 constexpr double kLowSpaceFoldDivisor = 8;
+// Rewrites of shared files leave this fraction of the database's size free. Its size limit needs an eighth.
+constexpr uint64_t kWriteHeadroomDivisor = 6;
 // The rate of merges doubles with each such fraction of max_run_count beyond a quarter of it.
 constexpr double kSpeedupDoublingFraction = 1.0 / 32;
 
@@ -34,6 +36,11 @@ uint64_t SumFileBytes(std::span<const RunFilePointer> files, bool is_dense) {
   }
   return byte_count;
 }
+
+struct UnsharingSpace {
+  uint64_t available_bytes = 0;  // Above kUnsharingFloor.
+  uint64_t rotation_bytes = 0;   // What a key rotation requires of those.
+};
 
 class MergePlanner {
  public:
@@ -134,11 +141,33 @@ class MergePlanner {
   // Each owner of a shared file writes its own replacement, as in a key rotation. Those wait for room.
   bool IsRewriteDue(const RunFile& file) const {
     if (!file.needs_rewrite) return false;
-    if (!has_room_for_copies_.has_value()) {
+    if (!unsharing_space_.has_value()) {
       const StoreResources& store = volume_.resources.store;
-      has_room_for_copies_ = DiskBudget(store.disk, store.directory).CheckRoom(kUnsharingFloor).ok();
+      unsharing_space_ = {DiskBudget(store.disk, store.directory).GetAvailableBytes(kUnsharingFloor),
+                          EstimateRotationRoomBytes()};
     }
-    return *has_room_for_copies_ || !file.IsShared();
+    // A file with the current key has a damaged index, whose repair needs only the floor.
+    const bool has_old_key = file.GetRecord().key_id != options_.data_keys.GetCurrentId();
+    return unsharing_space_->available_bytes > (has_old_key ? unsharing_space_->rotation_bytes : 0) ||
+           !file.IsShared();
+  }
+
+  // The outputs of concurrent rewrites, and the free space without which the database refuses writes.
+  uint64_t EstimateRotationRoomBytes() const {
+    uint64_t page_count = 0;
+    for (const auto& [index, partition] : layout_.partitions) {
+      const auto usage = unfolded_usage_.find(index);
+      const uint64_t entry_count = usage != unfolded_usage_.end() ? usage->second.entry_count : 0;
+      page_count += std::min(partition.page_count + entry_count, volume_.partitioning.GetPageCapacity(index));
+    }
+    uint64_t total_bytes = 0;
+    uint64_t largest_bytes = 0;
+    for (const RunFilePointer& file : layout_.ListAllFiles()) {
+      total_bytes += GetRunFileBytes(file->GetRecord());
+      largest_bytes = std::max(largest_bytes, GetRunFileBytes(file->GetRecord()));
+    }
+    return std::min(total_bytes, largest_bytes * options_.runs.max_concurrent_merges) +
+           page_count * volume_.partitioning.slice_count * page::kPageBytes / kWriteHeadroomDivisor;
   }
 
   bool IsWorthDenseFold(uint32_t index, const Partition& partition) const {
@@ -307,7 +336,7 @@ class MergePlanner {
   size_t extra_base_count_ = 0;
   uint64_t avoidable_fold_bytes_ = 0;  // Of the partitions that are close to max_entries_per_page.
   bool has_many_runs_ = false;
-  mutable std::optional<bool> has_room_for_copies_;  // Read on first use.
+  mutable std::optional<UnsharingSpace> unsharing_space_;  // Read on first use.
   absl::flat_hash_map<uint32_t, PartitionUsage> unfolded_usage_;
 };
 
