@@ -48,7 +48,7 @@ def create_archived_database(cluster: Cluster, name: str) -> str:
 
 
 def pack_cluster(cluster: Cluster, archive: Path) -> None:
-    command = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -6"]
+    command = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -9"]
     command += [f"--exclude={pattern}" for pattern in EXCLUDED_FILES]
     subprocess.run([*command, "-cf", str(archive), "."], cwd=cluster.data_directory, check=True)
 

@@ -43,6 +43,8 @@ def test_indexes_that_depend_on_their_callers_settings_wait_for_reindex() -> Non
                         connection.execute(f"INSERT INTO {table} SELECT * FROM {table} WHERE id = 500")
                 connection.execute(f"REINDEX TABLE {table}")
                 assert is_index_used(connection, table, condition, expected_id)
+                if table != "early_visit":
+                    check_duplicate_is_refused(connection, table)
                 assert connection.execute("SELECT tusker_check(%s)", [table]).fetchall() == []
             with pytest.raises(psycopg.errors.UniqueViolation):
                 connection.execute("INSERT INTO member VALUES (501, 'mile')")
