@@ -11,7 +11,8 @@ from support.cluster import wait_until
 from wire_client import SYNC, WireClient, make_extended_query, make_query
 
 SALE = "INSERT INTO ticket VALUES (1)"
-BACKLOG_SESSION_COUNT = 150
+# A long statement runs in slices, so only the number of sessions delays a request's first turn.
+BACKLOG_SESSION_COUNT = 1500
 
 
 @pytest.fixture
@@ -45,11 +46,15 @@ def test_requests_that_may_commit_outlast_a_backlog(cluster, database_name, data
             make_query(f"BEGIN; {SALE}; COMMIT"),
             make_query("BEGIN") + make_query(SALE) + make_query("END"),
             make_query(f"BEGIN; ROLLBACK; {SALE}"),
+            make_query("SELECT 1") + make_query(SALE),
+            make_query("BEGIN") + make_query("SELECT 1") + make_query(SALE) + make_query("COMMIT"),
+            make_extended_query("SELECT 1") + make_extended_query(SALE) + SYNC,
+            make_extended_query("SELECT 1") + SYNC + make_extended_query(SALE) + SYNC,
         ]
         clients = [(connect(), data) for data in committing_inputs]
         backlog = [connect() for _ in range(BACKLOG_SESSION_COUNT)]
         for client in backlog:
-            client.send(make_query("SELECT count(*) FROM generate_series(1, 1000000)"))
+            client.send(make_query("SELECT count(*) FROM generate_series(1, 20000)"))
         for client, data in clients:
             send_and_close(client, data)
         # Longer than the second that a departed client's running statement gets.
