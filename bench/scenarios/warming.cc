@@ -113,6 +113,7 @@ class WarmingRun {
     int64_t duration_ns = 0;
     std::pair<int64_t, int64_t> pool_bytes;
     std::optional<BackgroundTask> warming;
+    int finished_second_count = 0;
     const LoadResult result = RunLoad(target_, plan, *workload_, [&](int index, const Second&) {
       if (index + 1 == kColdSeconds) {
         warming.emplace([&](const std::atomic<bool>& /*is_stopping*/) {
@@ -121,7 +122,8 @@ class WarmingRun {
           duration_ns = io::GetMonotonicNs() - start_ns;
         });
       }
-      return !warming || !warming->HasFinished();
+      // The last second is wholly after the warming.
+      return !warming || !warming->HasFinished() || ++finished_second_count < 2;
     });
     warming->Join();
 
@@ -131,6 +133,7 @@ class WarmingRun {
     report_.AddFigure(name + ".p99_ms_before",
                       result.FindWorstWindow(1, kColdSeconds - 1, kColdSeconds).first);
     report_.AddFigure(name + ".worst_second_p99_ms", result.FindWorstWindow(1, kColdSeconds).first);
+    report_.AddFigure(name + ".hit_percent_after", GetHitPercent(result.seconds.back().server));
     report_.AddCheck(name + " caches the table", pool_bytes.second >= table_bytes_ * 9 / 10,
                      fmt::format("{} of {} MiB", pool_bytes.second / kMiB, table_bytes_ / kMiB));
     report_.AddCheck(name + " starts cold", pool_bytes.first <= table_bytes_ * 3 / 4,

@@ -106,4 +106,5 @@ def test_read_scaling(start_cluster):
 
 def test_warming(cluster):
     figures = run_benchmark(cluster, "growth", "--variant", "warming", "--rate", 100, "--sessions", 4)
-    assert all(figures[f"{name}.mib_per_second"] > 0 for name in ("prewarm", "scan", "hot_page_list"))
+    for name in ("prewarm", "scan", "hot_page_list"):
+        assert figures[f"{name}.mib_per_second"] > 0 and figures[f"{name}.hit_percent_after"] > 95, name
