@@ -14,7 +14,7 @@ did not read its socket, and so never saw the close. Logins waited behind the st
 | --- | --- |
 | It cannot commit, by the classifier that a crash uses for unanswered requests | Dropped. PostgreSQL would run it and roll it back. |
 | It may commit, and its text shows no write or routine | It has one second from the close, as before. A view could still write, so it is not dropped at once. |
-| It may write | That second begins with its turn. Before, a client that sent an `INSERT` and closed lost it in any queue of over a second. Each link keeps 1,024 such sessions, or retries would fill the memory. |
+| Any of its statements may write | That second begins with its turn. Before, a client that sent an `INSERT` and closed lost it in any queue of over a second. Each link keeps 1,024 such sessions, or retries would fill the memory. |
 
 ## The order
 
@@ -57,7 +57,9 @@ at full goodput meanwhile, so the limit is 8 s, and only refusing work could sho
 | 20,000 clients in four processes, two gateways | 8 in one run. Two stopped at 15,024 and 16,670. |
 
 Seeing the close is what cures that storm: a handshake needs only milliseconds after its turn, so FIFO wastes little. In the two runs that stopped, the handshake threads stayed busy, and three quarters of the clients were in.
-So one client process had apparently collapsed in its own event loop, with 5,000 handshakes. That was not traced.
+The load generator was the cause. It opened up to 1,000 connections for each 512 events that it handled, so its own queue exceeded its timeout, and it wasted the signatures that it had received.
+On a machine with a load average of 75 to 95, it had 8,241 clients connected after 40 s. When it opened connections only while it had few unread events, all 20,000 were in after 24 s,
+and 99% of the timeouts came during the TLS handshake. Each figure is from one run.
 
 The final code ran the two loads of the problem once each, on a machine with a load average of 135. From 30 to 90 s after a spike to 200%, every request succeeded. The 10,000 clients were connected within 20 s.
 
@@ -68,5 +70,16 @@ The final code ran the two loads of the problem once each, on a machine with a l
   must now span 200 ms, and once they stop, the oldest item gets every second turn.
 - With that one queue, and with all steps of a login at the loop's low priority, the storm stopped at 1,400 clients on a machine with a load average of 140. Under abandonment, a login now gets normal priority
   after its first handshake step. The two changes were not measured separately.
+- Logins share the lock holders' queue, which got eight turns for each new transaction. At one unit, 2,500 sessions with a 1 s timeout logged in 1,200 times a second and used up those turns, although
+  they took 6% of the CPU time. Every transaction ran its first statement, and timed out before its second. A streak now also lasts eight times as long as the job before it, up to 8 ms. The table has transactions
+  of a scan, an `UPDATE` and an `INSERT`, offered at 1,000 a second, beside 60 sessions without a timeout, on a busy machine.
+
+  | Policy | Runs | Goodput a second, in periods of 5 s | Slowest transaction without a timeout, s |
+  | --- | --- | --- | --- |
+  | A streak of eight turns | 2 | 0 | 4.6, 4.9 |
+  | The same, and logins without priority | 1 | 107 to 124 | 21.7 |
+  | **A streak of eight turns and eight times the duration** | 1 | 75 to 121 | 3.4 |
+
+- Only the first queued statement was checked for a write, so a pipeline that read first was [lost in a queue of over a second](bugs/protocol/departed-pipeline-is-lost.md).
 
 Cancel requests and `statement_timeout` do not feed the estimator. Those clients recovered before, since their requests fail without running and they do not log in again.

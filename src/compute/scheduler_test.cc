@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <set>
@@ -43,6 +44,27 @@ class SchedulerTest : public testing::Test {
   void WaitForJobs() {
     WaitUntil([&] { return finished_count_ == jobs_.size(); });
     scheduler_.WaitUntilIdle();
+  }
+
+  // Returns the most jobs of lock holders that ran between two of ten other jobs, which take 1 ms each.
+  int MeasureMaxHolderStreak(int holder_job_count, int64_t holder_duration_ns) {
+    int streak = 0;
+    int max_streak = 0;
+    io::RunOnFiber(scheduler_.GetFirstLoop(), [&] {
+      for (int index = 0; index < 10 + holder_job_count; ++index) {
+        const bool is_lock_holder = index >= 10;
+        FunctionJob& job = jobs_.emplace_back([&, is_lock_holder] {
+          const int64_t end_ns = io::GetMonotonicNs() + (is_lock_holder ? holder_duration_ns : kMillisecond);
+          while (io::GetMonotonicNs() < end_ns) continue;
+          if (!is_lock_holder) max_streak = std::max(max_streak, streak);
+          streak = is_lock_holder ? streak + 1 : 0;
+          ++finished_count_;
+        });
+        Worker::GetCurrent()->Submit(job, is_lock_holder);
+      }
+    });
+    WaitForJobs();
+    return max_streak;
   }
 
   std::deque<FunctionJob> jobs_;
@@ -152,6 +174,14 @@ TEST_F(SchedulerTest, LockHolderRunsWhileStacksAreExhausted) {
     lock_released.Set();
   });
   WaitForJobs();
+}
+
+TEST_F(SchedulerTest, ShortJobsOfLockHoldersGetTheirShareOfTime) {
+  EXPECT_GT(MeasureMaxHolderStreak(/*holder_job_count=*/1000, /*holder_duration_ns=*/0), 8);
+}
+
+TEST_F(SchedulerTest, LongJobsOfLockHoldersDoNotStarveOthers) {
+  EXPECT_EQ(MeasureMaxHolderStreak(/*holder_job_count=*/100, /*holder_duration_ns=*/kMillisecond), 8);
 }
 
 TEST_F(SchedulerTest, GrowthSpreadsJobsThatAreAlreadyRunning) {

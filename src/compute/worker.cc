@@ -31,6 +31,9 @@ constexpr int64_t kMinOverloadPromotionPauseNs = 100 * kMillisecond;
 constexpr int64_t kOverloadTimeoutNs = 200 * kMillisecond;
 // One job in this many is not a lock holder's, so that a stream of transactions cannot starve other sessions.
 constexpr uint32_t kMaxHolderStreak = 8;
+// A streak also lasts that many times as long as the job before it, up to this. Otherwise short jobs, such as
+// logins, would use up the streaks, and open transactions would time out in their queue.
+constexpr int64_t kMaxHolderStreakNs = 8 * kMillisecond;
 
 thread_local Worker* current_worker = nullptr;
 
@@ -102,12 +105,16 @@ void Worker::Drain() {
       WaitForAdmission();
       break;
     }
-    const bool is_holder_next = can_start_holder && !(can_start_other && holder_streak_ >= kMaxHolderStreak);
+    const bool has_streak_ended = holder_streak_ >= kMaxHolderStreak && remaining_streak_ns_ <= 0;
+    const bool is_holder_next = can_start_holder && !(can_start_other && has_streak_ended);
     holder_streak_ = is_holder_next ? holder_streak_ + 1 : 0;
     const bool is_other_next = lane == Lane::kNormal && !is_holder_next;
     const bool has_ended =
         StartJob(is_other_next ? other_jobs_.Pop(now_ns) : GetQueue(lane, is_holder_next).Pop(), lane);
     const int64_t job_start_ns = std::exchange(now_ns, io::GetMonotonicNs());
+    remaining_streak_ns_ = is_holder_next
+                               ? remaining_streak_ns_ - (now_ns - job_start_ns)
+                               : std::min(kMaxHolderStreak * (now_ns - job_start_ns), kMaxHolderStreakNs);
     const bool is_long = !has_ended && now_ns - job_start_ns >= kLongJobNs;
     if (is_long && computing_since_ns_ == 0) computing_since_ns_ = job_start_ns;
     has_backlog = GetQueuedCount() > 0 && (is_long || now_ns - start_ns >= kDrainSliceNs);

@@ -64,6 +64,7 @@ class Worker {
   bool is_drain_scheduled_ = false;
   bool is_admission_timer_set_ = false;
   uint32_t holder_streak_ = 0;
+  int64_t remaining_streak_ns_ = 0;
   // Since when fibers have been runnable at the end of every iteration, or zero.
   int64_t computing_since_ns_ = 0;
   int64_t backlog_since_ns_ = 0;
