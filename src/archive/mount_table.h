@@ -7,6 +7,7 @@
 
 namespace tusker::archive {
 
+// False for a mount that has the same source as the enclosing one.
 bool IsMountPoint(const std::string& path, const char* mounts_path = "/proc/self/mounts");
 // The mount point at or above `path` that is configured, and has nothing mounted.
 std::optional<std::string> FindMissingMount(const std::string& path, const char* fstab_path = "/etc/fstab",

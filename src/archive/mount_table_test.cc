@@ -29,5 +29,18 @@ TEST(MountTableTest, FindsAConfiguredMountThatIsMissing) {
   for (const std::string& path : {fstab_path, mounts_path}) std::filesystem::remove(path);
 }
 
+TEST(MountTableTest, ADirectoryThatIsBoundOntoItselfIsNoMountPoint) {
+  const std::string mounts_path = testing::TempDir() + "bind_mounts_" + std::to_string(getpid());
+  std::ofstream(mounts_path) << "a / ext4 ro 0 0\na /mnt/unmounted ext4 rw 0 0\n"
+                                "b /mnt/backups nfs ro 0 0\nb /mnt/backups nfs rw 0 0\n"
+                                "b /mnt/backups/unmounted nfs rw 0 0\n"
+                                "a /mnt/late ext4 rw 0 0\nc /mnt/late nfs rw 0 0\n";
+  EXPECT_FALSE(IsMountPoint("/mnt/unmounted", mounts_path.c_str()));
+  EXPECT_FALSE(IsMountPoint("/mnt/backups/unmounted", mounts_path.c_str()));
+  EXPECT_TRUE(IsMountPoint("/mnt/backups", mounts_path.c_str()));
+  EXPECT_TRUE(IsMountPoint("/mnt/late", mounts_path.c_str()));
+  std::filesystem::remove(mounts_path);
+}
+
 }  // namespace
 }  // namespace tusker::archive

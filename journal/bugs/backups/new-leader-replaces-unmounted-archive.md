@@ -23,6 +23,9 @@ Its callers then list the objects, or keep waiting, so it was left alone.
 Otherwise the choice of the location creates the catalog, which is `tusker up` or the operator. `tusker up` cannot tell a new directory from an unmounted one either, unless `/etc/fstab` lists the mount.
 Creating it while the cluster has no database was rejected: an emptied etcd looks like that until the agents register, and so does the cluster that is started to restore a lost one.
 
+**Third fix.** The documented `ReadWritePaths` makes systemd bind the directory onto itself, so an unmounted one was listed as a mount point, and got an empty archive.
+A mount now counts only if its source differs from that of the enclosing mount.
+
 **Cost.** One read of etcd for each process, and one transaction for each term. A missing file takes two more system calls. A restart of the controller no longer replaces a lost archive.
 
 **Tests.** `test_a_new_leader_does_not_replace_an_unmounted_archive`, `UnmountTest.AnObjectIsFoundIfTheArchiveIsMountedDuringItsRead` and `UnmountTest.ARemovalFailsUntilTheArchiveIsMounted`.

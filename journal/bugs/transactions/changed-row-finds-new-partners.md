@@ -27,3 +27,5 @@ That happens after the statement is bound, so locking clauses and whole-row refe
 A body that does not bind, as for a missing privilege, stays a call, which reports the error if it is reached. So do the calls after the 16th. An `IN` whose subquery is volatile becomes a semi-join of its materialized rows, and the `LIMIT` of an `EXISTS` is folded first.
 Under an outer join, a lateral subquery was merged only if its outputs were plain columns, so a conversion of the function's result still caused a rerun. It is now merged if they are strict.
 One with another output, such as `coalesce`, still gives the answer for the row's newest version: keeping its row would need placeholders, which the planner lacks.
+A function with a domain in its result stays a call, which checks that domain, and also gives the answer for the newest version. The first version skipped the domains of a result's columns.
+Its test missed that, because the script had reset `search_path`, so that its last statements failed with 42P01 on both servers.

@@ -24,6 +24,12 @@ bool DependsOnSpellings(BoundQuery& query) {
   return is_found;
 }
 
+// Only the call checks the domains of its result.
+bool HasDomain(RowShape fields) {
+  return std::ranges::any_of(fields,
+                             [](const RowField& field) { return field.type.domain != oid::kInvalid; });
+}
+
 }  // namespace
 
 // A call that reads no column has the same rows for a changed row anyway.
@@ -100,8 +106,8 @@ bool SetFunctionInliner::CanInline(const Routine& routine, const BoundSetCall& c
   return routine.language == RoutineLanguage::kSql && routine.returns_set && !routine.is_strict &&
          routine.volatility != Volatility::kVolatile && !routine.is_security_definer &&
          routine.settings.empty() && routine.result_type.domain_oid == 0 &&
-         routine.has_current_name_collations && !call.function->routine->has_ascii_collation &&
-         call.function->routine->rules == context_.rules &&
+         !HasDomain(call.function->routine->result_fields) && routine.has_current_name_collations &&
+         !call.function->routine->has_ascii_collation && call.function->routine->rules == context_.rules &&
          std::ranges::all_of(call.arguments, is_repeatable);
 }
 

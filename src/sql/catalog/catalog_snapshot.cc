@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "common/error.h"
+#include "pgwire/read_only_option.h"
 #include "sql/catalog/identifiers.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schemas.h"
@@ -75,6 +76,9 @@ CatalogSnapshot::CatalogSnapshot(const VirtualTableRegistry& virtual_tables)
 
 std::vector<Oid> CatalogSnapshot::ResolveSearchPath(std::string_view setting,
                                                     std::string_view user_name) const {
+  // The read-only role is not stored. It finds the same tables as the owner.
+  if (user_name.ends_with(pgwire::kReadOnlyUserSuffix) && FindRole(user_name) == nullptr)
+    user_name.remove_suffix(pgwire::kReadOnlyUserSuffix.size());
   std::vector<Oid> path;
   for (const std::string& name : SplitIdentifiers(setting, ',').value_or(std::vector<std::string>())) {
     const Schema* schema = FindSchema(name == "$user" ? user_name : name);

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/encoding.h"
+#include "sql/catalog/privileges.h"
 #include "sql/session/statement_preparation.h"
 #include "sql/types/format.h"
 
@@ -49,6 +50,14 @@ void RequireEquivalentParameters(ActiveSession& session, const PreparedStatement
   }
 }
 
+// The read-only login can prepare or explain a write, but never run it, so that needs no stronger lock.
+void LockTable(ActiveSession& session, Oid table_oid, int lock_mode) {
+  session.block.GetScope().transaction.LockTable(
+      table_oid, session.data.settings->session_role_oid == kReadOnlyRoleOid
+                     ? transaction::TableLockMode::kAccessShare
+                     : static_cast<transaction::TableLockMode>(lock_mode - 1));
+}
+
 }  // namespace
 
 TableLockList ListTableLocks(std::span<const BoundRelation> relations) {
@@ -60,23 +69,21 @@ TableLockList ListTableLocks(std::span<const BoundRelation> relations) {
   return locks;
 }
 
-void AcquireTableLocks(transaction::Transaction& transaction, const TableLockList& locks) {
-  for (const TableLockRequest& lock : locks)
-    transaction.LockTable(lock.table_oid, static_cast<transaction::TableLockMode>(lock.lock_mode - 1));
+void AcquireTableLocks(ActiveSession& session, const TableLockList& locks) {
+  for (const TableLockRequest& lock : locks) LockTable(session, lock.table_oid, lock.lock_mode);
 }
 
-void LockRelations(transaction::Transaction& transaction, const BoundStatement& statement) {
+void LockRelations(ActiveSession& session, const BoundStatement& statement) {
   for (const BoundRelation& relation : statement.relations) {
-    if (relation.table->kind == TableKind::kVirtual) continue;
-    transaction.LockTable(relation.table->oid,
-                          static_cast<transaction::TableLockMode>(relation.lock_mode - 1));
+    if (relation.table->kind != TableKind::kVirtual)
+      LockTable(session, relation.table->oid, relation.lock_mode);
   }
 }
 
 bool LockAndValidate(ActiveSession& session, const CachedPlan& plan) {
   TransactionScope& scope = session.block.GetScope();
   if (plan.catalog_version != scope.catalog.GetVersion()) return false;
-  LockRelations(scope.transaction, plan.plan.GetStatement());
+  LockRelations(session, plan.plan.GetStatement());
   return plan.catalog_version == scope.catalog.GetVersion() && plan.plan.CanRunIn(scope.transaction);
 }
 
@@ -139,7 +146,7 @@ void RequireCurrentUtilityParameterTypes(ActiveSession& session, const Portal& p
   TransactionScope& scope = session.block.GetScope();
   std::shared_ptr<const PreparedStatement> current = portal.prepared;
   for (uint64_t version = statement.described_version;;) {
-    AcquireTableLocks(scope.transaction, current->table_locks);
+    AcquireTableLocks(session, current->table_locks);
     const uint64_t locked_version = scope.catalog.GetVersion();
     if (std::exchange(version, locked_version) == locked_version) break;
     current = PrepareStatement(session, statement.text, statement.declared_types);

@@ -9,8 +9,8 @@ namespace tusker::sql {
 
 TableLockList ListTableLocks(std::span<const BoundRelation> relations);
 // These three require a current statement in the transaction.
-void AcquireTableLocks(transaction::Transaction& transaction, const TableLockList& locks);
-void LockRelations(transaction::Transaction& transaction, const BoundStatement& statement);
+void AcquireTableLocks(ActiveSession& session, const TableLockList& locks);
+void LockRelations(ActiveSession& session, const BoundStatement& statement);
 // Returns false if `plan` cannot run under its locks.
 bool LockAndValidate(ActiveSession& session, const CachedPlan& plan);
 

@@ -142,7 +142,7 @@ std::shared_ptr<CachedPlan> BindAndPlan(ActiveSession& session, const ast::Query
         continue;
       throw;
     }
-    LockRelations(scope.transaction, *bound);
+    LockRelations(session, *bound);
     if (bind.context.catalog->GetVersion() != scope.catalog.GetVersion()) continue;
     RequirePlanningAllowed(session, *bound);
     if (!bind_options.literals.empty())

@@ -142,7 +142,7 @@ bool Session::LockTablesForParse(std::string_view text, const TableLockList& loc
                               .allows_stackless_wait = is_portal_free,
                               .needs_snapshot = false});
   if (RunWithReruns(session, session.block.BeginStatementFrame(),
-                    [&] { AcquireTableLocks(transaction, locks); }) == RunOutcome::kCompleted) {
+                    [&] { AcquireTableLocks(session, locks); }) == RunOutcome::kCompleted) {
     return true;
   }
   std::move(end_locking).Cancel();

@@ -205,7 +205,7 @@ void ExecutePrepare(ActiveSession& session, Portal& portal) {
   std::shared_ptr<PreparedStatement> prepared = PrepareClientStatement(
       session, statement.query_text, types, /*is_unnamed=*/false, [&](const TableLockList& locks) {
         BeginEngineStatement(session, portal, {.needs_snapshot = false});
-        AcquireTableLocks(session.block.GetScope().transaction, locks);
+        AcquireTableLocks(session, locks);
         return true;
       });
   EndEngineStatement(portal);  // A rerun would not undo AddStatement.
@@ -361,6 +361,9 @@ void StartUtilityStatement(ActiveSession& session, Portal& portal) {
   if (statement.kind == Kind::kLockTable && statement.As<ast::LockTableStatement>().mode - 1 !=
                                                 static_cast<int>(transaction::TableLockMode::kAccessShare))
     RequireNoReadOnlyLogin(session, "lock a table above ACCESS SHARE mode");
+  // Without the owner's rights, ANALYZE skips every table.
+  if (statement.kind == Kind::kVacuum && session.context.IsOwnerCurrent())
+    RequireNoReadOnlyLogin(session, "analyze a table");
   switch (statement.kind) {
     case Kind::kUnsupported:
       ThrowNotSupported(statement.As<ast::UnsupportedStatement>().feature);

@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 from control_plane_support import query_value
+from psycopg.pq import ExecStatus
 from test_application_gateway import LINK_REQUEST, get_connection_error
 from test_session_resumption import crash_compute
 
@@ -68,3 +69,26 @@ def test_it_keeps_its_role_through_a_crash(cluster, database_name, read_only_url
         reader.execute("TABLE seat")
         crash_compute(cluster, database_name)
         assert reader.execute("SELECT current_user, id FROM seat").fetchall() == [("tusker.read_only", 1)]
+
+
+def test_a_write_that_it_only_prepares_blocks_no_schema_change(read_only_url, connection):
+    connection.execute("""
+        CREATE FUNCTION run_as_owner(statement text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+          AS 'BEGIN EXECUTE statement; END'""")
+    with psycopg.connect(read_only_url) as reader:
+        reader.execute("PREPARE remove AS DELETE FROM seat")
+        assert reader.pgconn.prepare(b"change", b"UPDATE seat SET id = 2").status == ExecStatus.COMMAND_OK
+        reader.execute("SELECT run_as_owner('EXPLAIN SELECT FROM seat FOR UPDATE')")
+        connection.execute("BEGIN; LOCK seat IN EXCLUSIVE MODE NOWAIT; COMMIT")
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction), reader.transaction():
+            reader.execute("EXECUTE remove")
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction), reader.transaction():
+            reader.execute("SELECT run_as_owner('DELETE FROM seat')")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege), reader.transaction():
+            reader.execute("SELECT run_as_owner('ANALYZE seat')")
+
+
+def test_its_search_path_finds_the_owners_schema(read_only_url, connection):
+    connection.execute("CREATE SCHEMA tusker")
+    connection.execute("CREATE TABLE seat AS SELECT 2 AS id")
+    assert query_value(read_only_url, "SELECT current_schema || id FROM seat") == "tusker2"
