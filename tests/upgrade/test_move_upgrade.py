@@ -15,8 +15,10 @@ pytestmark = needs_previous_release
 def test_idle_sessions_survive_moves_between_releases(tmp_path, gateway_directory):
     install_programs(BIN_DIRECTORY, tmp_path)
     replace_compute(PREVIOUS_DIRECTORY, tmp_path)
-    (tmp_path / "tusker-gateway").unlink()
-    (tmp_path / "tusker-gateway").symlink_to(gateway_directory / "tusker-gateway")
+    # Beside upgraded storage nodes, a new compute raises the redo version, and an old one cannot follow it.
+    for name, directory in ("tusker-gateway", gateway_directory), ("tusker-storage", PREVIOUS_DIRECTORY):
+        (tmp_path / name).unlink()
+        (tmp_path / name).symlink_to(directory / name)
     with (MixedCluster("--gateways", "1", "--compute-hosts", "2", bin_directory=tmp_path) as cluster,
           psycopg.connect(cluster.url, autocommit=True) as idle,
           psycopg.connect(cluster.url, autocommit=True) as holder):

@@ -16,7 +16,9 @@ def get_value(connection, query):
     "".join(f"filler_{index} int, " for index in range(300)) + "description text, is_published bool"],
     ids=["before", "after", "wide"])
 @pytest.mark.parametrize("byte_count", [4200, 40000])
-def test_the_automatic_sample_counts_large_rows(connection, columns, byte_count):
+def test_the_automatic_sample_counts_large_rows(cluster, database_name, connection, columns, byte_count):
+    if "filler" in columns:  # Sampling never waits for memory, and one unit lacks that for 300 columns.
+        cluster.resize_database(database_name, 8, 64)
     connection.execute(f"""
         CREATE TABLE event (id int PRIMARY KEY, {columns});
         INSERT INTO event (id, is_published, description)
