@@ -21,7 +21,7 @@ A resumption may end a session in cases where a move must not. Each one is close
 | --- | --- |
 | Fails the unanswered requests, of which the gateway keeps only a part | A session with input is saved whole. Only those that sent a request during the pause have any. |
 | Loses an unnamed statement whose Parse the client did not wait for | The compute adds it to the copy in the handover. The first version saved such sessions whole, which would have left most drivers without any gain. |
-| Checks the role's `LOGIN` and `CONNECT` | The old compute runs the same check, and saves the session whole if it fails. Skipping the check instead would let a session escape `NOLOGIN` followed by `pg_terminate_backend`, which cannot find it yet. |
+| Checks the role's `LOGIN` and `CONNECT` | The old compute runs the same check, and saves the session whole if it fails. Skipping the check instead would let a session escape `NOLOGIN` followed by `pg_terminate_backend`, which could not find it at first. |
 | Is refused after a rename | The successor knows the ids that it awaits, accepts them, and counts them as holders of the old name. |
 | Is refused by the compute that the session left | A compute that has called the move off still has the session, and the token attaches it. |
 | Waits 60 s for a compute, and keeps temporary tables for 30 s | A session with a token waits without a timeout. One with temporary tables is saved whole. |
@@ -29,6 +29,14 @@ A resumption may end a session in cases where a move must not. Each one is close
 | Shares no statement whose description has changed | A copy may have 64 KiB, and all of them a quarter of the memory cap. The successor waits for as much memory as its predecessor's sessions had, so a database still leaves a host that has filled up. |
 
 Closing the links and letting every session take the crash's path was rejected for the first row. Loading the saved file lazily would have kept the detach and the write.
+
+### Sessions that have yet to resume
+
+At first the successor knew only their ids. With a gateway paused right after the handover, `pg_stat_activity` was empty, so `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = ...`
+after a password change ended nothing, and no `CONNECTION LIMIT` counted them. In 0.2.1 both worked throughout a move.
+
+The handover now saves one role and application name for each group of sessions, and `sql::Database` has an entry for each awaited session. Two options were rejected without being built:
+a whole `Session` for each is the load that this design removes, and a `pg_stat_activity` that waits for the resumptions would hang with a late gateway.
 
 ## Results
 

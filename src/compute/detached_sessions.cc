@@ -14,7 +14,7 @@ namespace tusker::compute {
 namespace {
 
 constexpr size_t kTokenRandomBytes = 11;  // The token then needs no allocation.
-constexpr int64_t kEntryBytes = 160;
+constexpr int64_t kEntryBytes = 224;      // With that of an awaited session in sql::Database.
 constexpr int64_t kRemovalTimeoutNs = kSecond;
 constexpr int64_t kSweepIntervalNs = 100 * kMillisecond;
 // How long the load waits for memory at the maximum size, before and after a session has failed to load.
@@ -126,10 +126,12 @@ bool DetachedSessions::IsAwaited(pgwire::SessionId id, std::string_view token) {
 }
 
 void DetachedSessions::RemoveAwaited(pgwire::SessionId id, std::string_view token) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (const Entry* entry = FindEntry(id, token); entry == nullptr || entry->connection != nullptr) return;
   reservation_.Shrink(kEntryBytes);
   entries_.erase(id);
+  lock.unlock();
+  database_.RemoveAwaitedSession(id);
 }
 
 std::vector<int64_t> DetachedSessions::ListStartTimesUs(bool is_only_awaited) {
@@ -178,14 +180,14 @@ void DetachedSessions::EndExpiredSessionsPeriodically() {
       if (!is_stopping_) stopping_.WaitUntil(lock, io::GetMonotonicNs() + kSweepIntervalNs);
     }
     const std::lock_guard removal_lock(removal_mutex_);
-    std::vector<Connection*> expired_connections;  // Null for awaited sessions.
+    std::vector<std::pair<pgwire::SessionId, Connection*>> expired_connections;  // Null if awaited.
     {
       const std::lock_guard lock(mutex_);
       const int64_t now_ns = is_stopping_ ? io::kNoDeadline : io::GetMonotonicNs();
       absl::erase_if(entries_, [&](const auto& pair) {
         const Entry& entry = pair.second;
         if (entry.deadline_ns > now_ns && !IsTerminated(entry.connection)) return false;
-        expired_connections.push_back(entry.connection);
+        expired_connections.emplace_back(pair.first, entry.connection);
         return true;
       });
       reservation_.Shrink(kEntryBytes * std::ssize(expired_connections));
@@ -193,22 +195,22 @@ void DetachedSessions::EndExpiredSessionsPeriodically() {
       if (!is_sweeping) entries_.rehash(0);
     }
     while (!expired_connections.empty() && !RemoveLoadedFile()) io::SleepFor(kSweepIntervalNs);
-    for (Connection* connection : expired_connections) {
-      if (connection != nullptr) connection->DeleteDetached();
-    }
+    for (const auto& [id, connection] : expired_connections)
+      connection != nullptr ? connection->DeleteDetached() : database_.RemoveAwaitedSession(id);
   }
 }
 
 std::vector<CopiedSessions> DetachedSessions::ListCopiedSessions() {
   const std::lock_guard removal_lock(removal_mutex_);
-  std::vector<CopiedSessions> groups;
-  absl::flat_hash_map<std::string_view, size_t> group_indexes;
+  absl::flat_hash_map<std::string_view, std::vector<pgwire::SessionId>> ids_by_token;
   // Without links, only the sweeper changes the entries.
   for (const auto& [id, entry] : entries_) {
-    if (!entry.is_copied || IsTerminated(entry.connection)) continue;
-    const auto [index, is_new] = group_indexes.try_emplace(entry.token, groups.size());
-    if (is_new) groups.push_back({entry.token, entry.gateway});
-    groups[index->second].start_times_us.emplace_back(id, entry.start_time_us);
+    if (entry.is_copied && !IsTerminated(entry.connection)) ids_by_token[entry.token].push_back(id);
+  }
+  std::vector<CopiedSessions> groups;
+  for (const auto& [token, ids] : ids_by_token) {
+    for (sql::AwaitedSessions& sessions : database_.GroupSessionsToAwait(ids))
+      groups.push_back({std::string(token), entries_.at(ids.front()).gateway, std::move(sessions)});
   }
   return groups;
 }
@@ -243,7 +245,7 @@ void DetachedSessions::Load(buffer::RecordFileReader& file,
   // The timeout starts once all of them can be resumed.
   NewEntries entries;
   for (const CopiedSessions& group : awaited_sessions) {
-    for (const auto& [id, start_time_us] : group.start_times_us)
+    for (const auto& [id, start_time_us] : group.sessions.start_times_us)
       entries.emplace_back(
           id, Entry{nullptr, group.token, nullptr, group.gateway, start_time_us, /*is_copied=*/true});
   }
@@ -273,6 +275,7 @@ void DetachedSessions::Load(buffer::RecordFileReader& file,
   }
   has_loaded_file_ = !entries.empty() && !has_failed;
   if (!has_loaded_file_) buffer::RemoveRecordFile(pool_, buffer::kSavedSessionsRootPage);
+  for (const CopiedSessions& group : awaited_sessions) database_.AddAwaitedSessions(group.sessions);
   Insert(std::move(entries));
 }
 

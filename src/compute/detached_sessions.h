@@ -1,7 +1,7 @@
 // The sessions that are between two links during a handover. They keep their locks, channels and temporary
 // tables, and their gateway holds only a token. A handover saves them in the volume, and whichever compute
 // opens the volume next loads them before it serves. Of a copied session, whose gateway has all of its state,
-// it saves only the id. That is then an awaited session: an entry without a connection.
+// it saves only the id and identity. That is then an awaited session: an entry without a connection.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,12 +23,12 @@ namespace tusker::compute {
 
 class Connection;
 
-// What a handover saves of the copied sessions that share a token.
+// What a handover saves of the copied sessions that share a token and an identity.
 struct CopiedSessions {
   std::string token;
   pgwire::GatewayProcess gateway;
-  std::vector<std::pair<pgwire::SessionId, int64_t>> start_times_us;
-  TUSKER_FIELDS(token, gateway, start_times_us)
+  sql::AwaitedSessions sessions;
+  TUSKER_FIELDS(token, gateway, sessions)
 };
 
 // Thread-safe. The arguments outlive it.

@@ -55,7 +55,7 @@ int64_t GetLastingBytes(const memory::Accountant& accountant) {
 
 size_t CountSessions(const std::vector<CopiedSessions>& groups) {
   size_t session_count = 0;
-  for (const CopiedSessions& group : groups) session_count += group.start_times_us.size();
+  for (const CopiedSessions& group : groups) session_count += group.sessions.start_times_us.size();
   return session_count;
 }
 

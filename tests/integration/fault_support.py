@@ -85,6 +85,7 @@ class Proxy:
         self.is_open.set()
         self.on_lost_reply = None  # If set, the next reply is dropped with its connection, and it is called.
         self.on_reply = None  # If set, it is called with each chunk of replies before that is forwarded.
+        self.on_client_close = None  # If set, it is called before a client's close is forwarded.
         self.dropped_replies = None  # If set to a bytearray, replies are appended to it, and not forwarded.
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.port = self._listener.getsockname()[1]
@@ -125,6 +126,8 @@ class Proxy:
                     callback()
                     break
                 destination.sendall(data)
+        if not is_reply and (callback := self.on_client_close):
+            callback()
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
 

@@ -32,12 +32,6 @@ constexpr int64_t kGatewayReplyDelayNs = 50 * kMillisecond;
 
 enum class Rank : uint8_t { kRootBlocker, kWaitingBlocker, kNotIdle, kIdle };
 
-std::optional<sql::ActivityRow> FindActivity(sql::Database& database, uint32_t pid) {
-  std::optional<sql::ActivityRow> row;
-  database.VisitSession(pid, [&](sql::SessionData& session) { row = sql::ReadActivity(session); });
-  return row;
-}
-
 // If the request waits in its gateway, the first call only asks for its text.
 std::string PeekText(sql::Database& database, uint32_t pid) {
   std::string text;
@@ -74,7 +68,7 @@ control::SessionList ListSessions(sql::Database& database, size_t max_count) {
   std::vector<std::tuple<Rank, int64_t, uint32_t>> selected;
   for (const uint32_t pid : database.ListProcessIds()) {
     io::YieldIfNeeded();
-    const std::optional<sql::ActivityRow> row = FindActivity(database, pid);
+    const std::optional<sql::ActivityRow> row = database.FindActivity(pid);
     if (!row) continue;
     ++list.total_count;
     selected.emplace_back(GetRank(*row, holder_pids.contains(pid)), row->state_change_us, pid);
@@ -87,14 +81,14 @@ control::SessionList ListSessions(sql::Database& database, size_t max_count) {
   bool has_missing_text = false;
   for (const auto& [rank, state_change_us, pid] : selected) {
     io::YieldIfNeeded();
-    const std::optional<sql::ActivityRow> row = FindActivity(database, pid);
+    const std::optional<sql::ActivityRow> row = database.FindActivity(pid);
     has_missing_text |=
         row && row->wait_event == io::WaitEvent::kAdmission && PeekText(database, pid).empty();
   }
   if (has_missing_text) io::SleepFor(kGatewayReplyDelayNs);
   for (const auto& [rank, state_change_us, pid] : selected) {
     io::YieldAfterLongStep();
-    std::optional<sql::ActivityRow> row = FindActivity(database, pid);
+    std::optional<sql::ActivityRow> row = database.FindActivity(pid);
     if (!row) continue;
     // A long message waits for memory before its statement begins.
     if (row->is_request_queued ||

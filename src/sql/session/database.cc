@@ -63,6 +63,7 @@ Database::~Database() {
 }
 
 bool Database::CancelStatement(uint32_t process_id) {
+  if (const std::lock_guard lock(mutex_); awaited_sessions_.contains(process_id)) return true;
   return VisitSession(process_id, [this](SessionData& session) {
     const std::lock_guard lock(session.activity.lock);
     if (session.activity.state == ActivityState::kActive)
@@ -87,6 +88,7 @@ bool Database::TerminateAndMarkSession(uint32_t process_id) {
   transaction::SessionMarks& marks = GetEngine().GetSessionMarks();
   if (!VisitSession(process_id, terminate)) {
     if (!marks.TryForbidResumption(process_id)) return false;
+    RemoveAwaitedSession(process_id);
     // A session registers before it reads its marks, so one of the two finds the other.
     if (!VisitSession(process_id, terminate)) return true;
   }
@@ -120,7 +122,7 @@ uint32_t Database::AllocateProcessId() {
   const std::lock_guard lock(mutex_);
   do {
     last_process_id_ = last_process_id_ % INT32_MAX + 1;
-  } while (sessions_.contains(last_process_id_));
+  } while (sessions_.contains(last_process_id_) || awaited_sessions_.contains(last_process_id_));
   return last_process_id_;
 }
 
@@ -129,6 +131,7 @@ void Database::AddSession(SessionData& session) {
   const Oid role_oid = session.settings->session_role_oid;
   const SessionClient::Origin origin = session.client.GetOrigin();
   const std::lock_guard lock(mutex_);
+  RemoveAwaitedSessionLocked(session.engine_state.GetSessionId());
   const std::string_view application_name = session.settings->Find("application_name").value_or("");
   if (origin == SessionClient::Origin::kLogin &&
       connection_limits_.CheckLogin(*catalog, role_oid, application_name, name_)) {
@@ -138,13 +141,17 @@ void Database::AddSession(SessionData& session) {
   const auto [entry, is_new] =
       sessions_.emplace(session.engine_state.GetSessionId(), RegisteredSession{&session});
   if (!is_new) ThrowError(sqlstate::kTooManyConnections, "process id {} is in use", entry->first);
-  if (origin != SessionClient::Origin::kInternal)
-    connection_limits_.AddSession(entry->second.counted_role_oid.emplace(role_oid));
-  if (pgwire::ReserveUsers::Name name = 0;
-      origin != SessionClient::Origin::kInternal &&
-      absl::SimpleAtoi(std::string(session.settings->Find(kReserveSettingName).value_or("")), &name))
-    connection_limits_.AddReserveUser(entry->first, name);
+  if (origin != SessionClient::Origin::kInternal) {
+    CountSession(entry->first, entry->second.counted_role_oid.emplace(role_oid),
+                 session.settings->Find(kReserveSettingName).value_or(""));
+  }
   ++session_count_;
+}
+
+void Database::CountSession(uint32_t process_id, Oid role_oid, std::string_view reserve_name) {
+  connection_limits_.AddSession(role_oid);
+  if (pgwire::ReserveUsers::Name name = 0; absl::SimpleAtoi(std::string(reserve_name), &name))
+    connection_limits_.AddReserveUser(process_id, name);
 }
 
 void Database::RemoveSession(SessionData& session) {
@@ -166,8 +173,9 @@ bool Database::VisitSession(uint32_t process_id, absl::FunctionRef<void(SessionD
 std::vector<uint32_t> Database::ListProcessIds() {
   std::vector<uint32_t> process_ids;
   const std::lock_guard lock(mutex_);
-  process_ids.reserve(sessions_.size());
+  process_ids.reserve(sessions_.size() + awaited_sessions_.size());
   for (const auto& [process_id, session] : sessions_) process_ids.push_back(process_id);
+  for (const auto& [process_id, session] : awaited_sessions_) process_ids.push_back(process_id);
   return process_ids;
 }
 

@@ -9,8 +9,11 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
+#include "common/codec.h"
 #include "io/event_loop.h"
 #include "memory/accountant.h"
 #include "sql/catalog/catalog.h"
@@ -29,6 +32,7 @@ class NotificationHub;
 class SpilledStatements;
 class TemporarySchemaReaper;
 struct ActiveSessionSlot;
+struct ActivityRow;
 struct SessionData;
 struct SpillSpace;
 struct Workspace;
@@ -36,6 +40,14 @@ struct Workspace;
 struct OpenTransaction {
   uint32_t process_id = 0;
   int64_t start_time_us = 0;
+};
+
+// Sessions with the same role and application name that have moved here, and have yet to resume.
+struct AwaitedSessions {
+  Oid role_oid = 0;
+  SettingValues settings;                                    // Only those that identify the sessions.
+  std::vector<std::pair<uint32_t, int64_t>> start_times_us;  // By process id.
+  TUSKER_FIELDS(role_oid, settings, start_times_us)
 };
 
 // Thread-safe. Every argument outlives it, and it outlives its sessions.
@@ -60,6 +72,15 @@ class Database {
   // Likewise, and records that in the session marks if it can. Soon after a restart, any other id counts as a
   // session that has yet to resume. Parks. Call SessionMarks::WaitForTerminations before reporting it.
   bool TerminateAndMarkSession(uint32_t process_id);
+
+  // An awaited session is listed as idle, counts toward the connection limits, and can be terminated. It is
+  // replaced when a session with its id is added. None of these parks.
+  void AddAwaitedSessions(const AwaitedSessions& sessions);
+  void RemoveAwaitedSession(uint32_t process_id);
+  // What the next compute should await of these detached or awaited sessions. Omits unknown ids.
+  std::vector<AwaitedSessions> GroupSessionsToAwait(std::span<const uint32_t> process_ids);
+  // Also for an awaited session.
+  std::optional<ActivityRow> FindActivity(uint32_t process_id);
 
   // The one that retains the oldest versions, or else the one that began first. Visits every session. Never
   // parks.
@@ -88,6 +109,7 @@ class Database {
   void RemoveSession(SessionData& session);
   // The visitor runs under a lock that keeps the session alive. It must not park.
   bool VisitSession(uint32_t process_id, absl::FunctionRef<void(SessionData&)> visit);
+  // Includes awaited sessions, which VisitSession does not find.
   std::vector<uint32_t> ListProcessIds();
   // Adds to the memory of idle sessions, or subtracts. With `can_wait`, growth may park or throw.
   void ChargeSessions(int64_t change_bytes, bool can_wait);
@@ -97,6 +119,16 @@ class Database {
     SessionData* data;
     std::optional<Oid> counted_role_oid;  // No value for an internal session.
   };
+
+  struct AwaitedSession {
+    std::shared_ptr<const SettingValues> settings;
+    int64_t start_time_us = 0;
+    Oid role_oid = 0;
+  };
+
+  // Both require mutex_.
+  void CountSession(uint32_t process_id, Oid role_oid, std::string_view reserve_name);
+  void RemoveAwaitedSessionLocked(uint32_t process_id);
 
   const std::string name_;
   const int64_t start_time_us_;
@@ -111,10 +143,11 @@ class Database {
   std::atomic<int64_t> session_count_{0};
 
   std::mutex mutex_;
-  uint32_t last_process_id_ = 0;                               // Guarded by mutex_.
-  absl::flat_hash_map<uint32_t, RegisteredSession> sessions_;  // Guarded by mutex_.
-  ConnectionLimits connection_limits_;                         // Guarded by mutex_.
-  memory::Reservation session_reservation_;                    // Guarded by mutex_.
+  uint32_t last_process_id_ = 0;                                    // Guarded by mutex_.
+  absl::flat_hash_map<uint32_t, RegisteredSession> sessions_;       // Guarded by mutex_.
+  absl::flat_hash_map<uint32_t, AwaitedSession> awaited_sessions_;  // Guarded by mutex_.
+  ConnectionLimits connection_limits_;                              // Guarded by mutex_.
+  memory::Reservation session_reservation_;                         // Guarded by mutex_.
 
   // Last, so that their fibers and timers stop first.
   const std::unique_ptr<NotificationHub> notification_hub_;

@@ -39,9 +39,9 @@ void ProduceActivityRows(ExecutionContext& context, VirtualRowSink& sink) {
   auto horizons = context.transaction.GetEngine().ListSessionHorizons();
   for (const uint32_t process_id : process_ids) {
     context.functions.CheckInterrupts();
-    ActivityRow row;
-    if (!database.VisitSession(process_id, [&](SessionData& session) { row = ReadActivity(session); }))
-      continue;
+    std::optional<ActivityRow> activity = database.FindActivity(process_id);
+    if (!activity) continue;
+    ActivityRow& row = *activity;
     const auto cached_text = cached_texts.find(row.statement_id);
     if (row.statement_text.empty() && !row.is_request_queued && cached_text != cached_texts.end()) {
       row.statement_text = TruncateQuery(cached_text->second);
@@ -165,14 +165,13 @@ Value SignalBackend(const FunctionCall& call, int64_t process_id, bool terminate
   RequireNoSandbox(session, "a function that signals a session");
   if (process_id != session.data.engine_state.GetSessionId())
     RequireNoReadOnlyLogin(session, "signal another session");
-  SettingsPointer settings;
-  session.data.database.VisitSession(process_id,
-                                     [&](SessionData& other) { settings = ReadActivity(other).settings; });
+  const SettingsPointer settings =
+      session.data.database.FindActivity(process_id).value_or(ActivityRow()).settings;
   if (settings != nullptr && !CanInspectSessionsOf(session, settings->session_role_oid))
     ThrowError(sqlstate::kInsufficientPrivilege,
                "permission denied to signal PID {}, which belongs to another role", process_id);
   Database& database = session.data.database;
-  // The role of a session that has yet to resume is not known.
+  // The role of a session that has yet to resume after a crash is not known.
   const bool is_permitted =
       settings != nullptr || (process_id > 0 && CanInspectSessionsOf(session, kOwnerRoleOid));
   const bool is_found = is_permitted && (terminates ? database.TerminateAndMarkSession(process_id)
