@@ -40,7 +40,21 @@ a whole `Session` for each is the load that this design removes, and a `pg_stat_
 
 ## Results
 
-The pause at 20,000 sessions has not been measured on a quiet machine. Six alternating runs were wasted: warming the destination outlasted their 8 s peak, so the move had no sessions. A peak needs about 30 s.
+0.2.1 against this design with the entries for awaited sessions, alternating on 32 EPYC vCPUs, pinned as in docs/performance.md, on disk and without TLS. After `onsale --variant load` and `db resize --min-replicas 1`:
+`onsale --variant move --scale full --data-mib 1024 --units 64 --rate 40000 --sessions 20000 --ramp-seconds 22 --peak-seconds 27`. The host stole much CPU in all runs but the last, so not all sessions had opened at the move.
+
+| Run | Stolen CPU, s | Sessions loaded | Awaited | Longest gap in commits, ms | Worst window's p99, ms | `COMMIT` p50 and p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.2.1 | Not reported | Timed out after 120 s | | | | |
+| New | 809 | The load fell behind, and the move took 25 s | | | 5,636 | 92, 250 |
+| 0.2.1 | 160 | 18,019 | | 324 | 377 | 2.1, 20.5 |
+| New | 298 | 416 | 14,234 | 119 | 147 | 4.4, 25.1 |
+| 0.2.1 | 288 | 14,086 | | 312 | 319 | 5.4, 28.2 |
+| New | 0.6 | 45 | 19,956 | 84 | 65 | 0.9, 8.7 |
+
+The two runs with similar stolen time and sessions differ 2.6 times in the gap. The quiet run still misses the target of 50 ms, and its gap was not broken down. In the four complete runs, no session closed and every check passed.
+
+Six earlier runs were wasted: warming the destination outlasted their 8 s peak, so the move had no sessions. A peak needs about 30 s.
 They do show what remains without sessions, with 560 MiB cached: 25 to 33 ms from the saved file to a serving successor, of which the old process's exit takes 8 to 13.
 
 On a machine with a load average above 100, at 3,000 transactions/s, one run each:

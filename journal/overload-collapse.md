@@ -48,3 +48,4 @@ The collapse is gone, but 150,000/s still queue, so 10 ms is missed at that rate
 The median of `write-scaling` is 3% lower, inside the earlier range.
 
 At 40,000/s, while sessions logged in and a standby warmed, `COMMIT` had a p99 of 11.0, 12.8 and 11.5 ms instead of 9.0, 6.4 and 9.7, at a similar p50. So the time slices showed no gain there, and may cost. They need a run by themselves.
+[Later runs](moves-from-copies.md#results) against 0.2.1 did not decide it: 25.1 against 28.2 ms with about 290 s of stolen CPU each, and 8.7 ms in the only quiet run, which 0.2.1 lacks.
