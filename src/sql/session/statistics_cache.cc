@@ -27,7 +27,8 @@ constexpr double kMaxFrequencyDrift = 0.2;
 constexpr double kMaxRowCountFactor = 1.5;
 
 // Has no columns if too few rows were found.
-TableStatistics SampleTable(ExecutionContext& context, const Table& table, double run_count) {
+TableStatistics SampleTable(ExecutionContext& context, const Table& table, double run_count,
+                            double max_sample_count) {
   transaction::Engine& engine = context.catalog.GetCatalog().GetEngine();
   const WriteProgram& program = WriteProgram::Get(context, table);
   std::vector<ColumnSampler> samplers(program.representations.begin(), program.representations.end());
@@ -53,11 +54,12 @@ TableStatistics SampleTable(ExecutionContext& context, const Table& table, doubl
   TableStatistics statistics{table.oid, size.row_count};
   std::minstd_rand random(table.oid);
   if (size.page_count <= run_count) {
-    std::bernoulli_distribution is_sampled(kMaxRunCount / std::max(statistics.row_count, kMaxRunCount));
+    std::bernoulli_distribution is_sampled(max_sample_count /
+                                           std::max(statistics.row_count, max_sample_count));
     int row_count = 0;
     engine.SampleRows(table.tree_id, "", [&](transaction::SampledRow& entry) {
       add_row(entry, row_count++ == 0, is_sampled(random));
-      return sample_count < 2 * kMaxRunCount;
+      return sample_count < 2 * max_sample_count;
     });
     statistics.row_count = row_count;
   } else {
@@ -134,15 +136,19 @@ bool StatisticsCache::Refresh(ExecutionContext& context, const CatalogSnapshot& 
   };
   const auto charged =
       std::make_shared<ChargedStatistics>(memory::Reservation(context.accountant, memory::Consumer::kPlans));
-  // Statistics are optional, so sampling never waits for memory.
+  // Statistics are optional, so sampling never waits for memory. If none is free, caches give way to the
+  // smallest sample.
   memory::Reservation sample_memory(context.accountant, memory::Consumer::kOperators);
-  if (!sample_memory.TryGrow(
-          static_cast<int64_t>(kMaxRunCount) *
-          static_cast<int64_t>(table.columns.size() * ColumnStatistics::kMaxStatisticBytes)))
-    return false;
-  const TableStatistics& sampled = charged->statistics =
-      SampleTable(context, table, std::clamp(budget_ns / kRunCostNs, kMinRunCount, kMaxRunCount));
+  const auto row_bytes = static_cast<int64_t>(table.columns.size() * ColumnStatistics::kMaxStatisticBytes);
+  double max_sample_count = kMaxRunCount;
+  if (!sample_memory.TryGrow(static_cast<int64_t>(max_sample_count) * row_bytes)) {
+    max_sample_count = kMinRunCount;
+    if (!sample_memory.TryGrowOrReclaim(static_cast<int64_t>(max_sample_count) * row_bytes)) return false;
+  }
+  const TableStatistics& sampled = charged->statistics = SampleTable(
+      context, table, std::clamp(budget_ns / kRunCostNs, kMinRunCount, max_sample_count), max_sample_count);
   const TableStatistics* stored = catalog.FindStatistics(table.oid);
+  sample_memory.Shrink(sample_memory.GetBytes());
   const bool is_used = !sampled.columns.empty() && (stored == nullptr || Contradicts(sampled, *stored)) &&
                        charged->reservation.TryGrow(EstimateMemoryBytes(sampled));
   Entry new_entry{catalog.GetVersion(), now_ns};

@@ -17,8 +17,7 @@ def get_value(connection, query):
     ids=["before", "after", "wide"])
 @pytest.mark.parametrize("byte_count", [4200, 40000])
 def test_the_automatic_sample_counts_large_rows(cluster, database_name, connection, columns, byte_count):
-    if "filler" in columns:  # Sampling never waits for memory, and one unit lacks that for 300 columns.
-        cluster.resize_database(database_name, 8, 64)
+    cluster.resize_database(database_name, 2, 2)  # The larger rows then leave no memory free.
     connection.execute(f"""
         CREATE TABLE event (id int PRIMARY KEY, {columns});
         INSERT INTO event (id, is_published, description)
