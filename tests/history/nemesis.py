@@ -529,7 +529,10 @@ class Nemesis:
             control.back_up(name)
         control.run("up")
         self._wait_for_recovery()
-        control.kill([COMPUTE, *names])
+        # Storage exits first. A replacement compute that opened the volume before the rollback would keep
+        # its newer log and refuse the restored copies, instead of losing commits.
+        control.kill(names)
+        control.kill([COMPUTE])
         for name in names:
             control.restore(name)
 
