@@ -29,8 +29,10 @@ class UpdateLoad:
         self.error = None
         self._is_stopping = threading.Event()
         with psycopg.connect(url, autocommit=True) as connection:
-            connection.execute("create table counters (id int primary key, value int, padding text)")
-            connection.execute("insert into counters select n, 0, repeat(md5(n::text), 8) "
+            connection.execute("create table counters (id int primary key, value int, padding bytea)")
+            # The padding is 256 incompressible bytes, so the compressed log exceeds --redo-memory-mib.
+            padding = " || ".join(f"md5(n || '-{index}')" for index in range(16))
+            connection.execute(f"insert into counters select n, 0, decode({padding}, 'hex') "
                                f"from generate_series(1, {ROW_COUNT}) n")
         self._thread = threading.Thread(target=self._run)
         self._thread.start()
@@ -182,6 +184,9 @@ def test_zone_restored_from_a_snapshot_catches_up(private_cluster, load, tmp_pat
 
 
 def test_damaged_pages_are_repaired(private_cluster, load):
+    # A start removes the run files of an unpublished checkpoint, so damage to them needs no repair.
+    node = private_cluster.get_node("storage-6")
+    wait_until(lambda: re.search(r"^tusker_storage_checkpoints_total [1-9]", read_metrics(node), re.M))
     private_cluster.run("node", "stop", "storage-6")
     for path in Path(private_cluster.get_node("storage-6")["data_dir"]).glob("pages/*.run"):
         with path.open("r+b") as file:
