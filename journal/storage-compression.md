@@ -32,6 +32,8 @@ Frames need no agreement: each link looks at its peer's version, and a node's fi
 - A replica of 0.2.1 may subscribe at any time. Refusing it would look like a dead writer. The writer stops logging images instead, and accepts it once the last one has committed.
   The stop must last: a replica that reconnects fetches the gap from the nodes. A gap that reaches into an earlier epoch has the marker, at which that replica clears its cache.
 - An image's manifest and a clone used to name the node's own highest version. That would have kept old nodes from restoring any backup as soon as one archiver was upgraded. They now name the volume's.
+- The opening sees only the nodes that the volume has. A node of 0.2.1 that got a slice later fetched its pages, counted as complete, and refused the log. The status said `current` while the
+  log members kept all log, 133 MB after 40 s. No answer was wrong. The controller now gives such a node no slice, and starts no slicing beside one.
 
 A volume that opens while a node is down stays at version 1 until its next opening. Raising it within an epoch would need a new kind of log entry, and was not built.
 
@@ -58,3 +60,4 @@ The compressed copies take redo memory, so checkpoints are smaller. Here more of
 The new schedules made `NodeLimitsTest.FoldsThatHaveFailedTogetherAreRepeatedInTurn` fail, and 96 seeds showed that it had passed by chance: 14 failed, and 9 with tiers of merges as before.
 A repair stored the first pages of the next partition before the last one was folded, and those took the fold's room. It now waits at a partition's end while space is low. Then 4 seeds fail,
 all with at most 1,050 KiB free beside partitions of 500 KiB, which is at the edge of the README's known issue.
+That is no regression. With seeds 0 to 95 and the test's eight amounts of free space in turn, 0.2.1 fails seeds 64, 79, 80 and 81, and this code 8, 24 and 56.

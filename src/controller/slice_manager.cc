@@ -5,6 +5,7 @@
 #include "common/status.h"
 #include "io/fiber.h"
 #include "io/parallel.h"
+#include "storage_protocol/frame_codec.h"
 #include "storage_protocol/slice_rules.h"
 #include "storage_protocol/slice_survey.h"
 
@@ -14,6 +15,14 @@ namespace {
 constexpr int64_t kCallTimeoutNs = kSecond;
 constexpr size_t kMaxFiberCount = 16;
 constexpr double kRateSmoothing = 0.3;
+
+// Such a node fetches a slice's pages and counts as complete, but takes no log of page::kImageRedoVersion.
+// The log members would then keep that log until their disks are full.
+bool LacksImageSupport(NodeRegistry& nodes, const NodeRecord& node) {
+  if (!nodes.IsUp(node.name)) return false;
+  const uint16_t version = nodes.GetChannels().GetChannel(node.address)->GetPeerVersion();
+  return version != 0 && version < storage::kCompressionPeerVersion;
+}
 
 }  // namespace
 
@@ -51,7 +60,8 @@ const NodeRecord* SliceManager::FindNodeWithoutSlices() const {
     const storage::NodeStatus* const status = nodes_.FindStorageStatus(name);
     if (node.role == control::NodeRole::kAgent
             ? node.protocol_version < storage::kSlicingPeerVersion
-            : node.role == control::NodeRole::kStorage && (status == nullptr || !status->supports_slices))
+            : node.role == control::NodeRole::kStorage &&
+                  (status == nullptr || !status->supports_slices || LacksImageSupport(nodes_, node)))
       return &node;
   }
   return nullptr;
@@ -62,9 +72,10 @@ std::vector<storage::SliceCandidate> SliceManager::ListCandidates() const {
   const std::vector<Candidate> storage_nodes = loads_.ListCandidates();
   for (const Candidate& candidate : storage_nodes) {
     const NodeRecord& node = candidate.node;
-    candidates.push_back({.node = {node.name, node.address, GetZoneKey(node.zone)},
-                          .can_take_copies = CanTakeSlices(candidate, storage_nodes),
-                          .must_leave = membership_.MustLeave(node.name)});
+    candidates.push_back(
+        {.node = {node.name, node.address, GetZoneKey(node.zone)},
+         .can_take_copies = CanTakeSlices(candidate, storage_nodes) && !LacksImageSupport(nodes_, node),
+         .must_leave = membership_.MustLeave(node.name)});
   }
   return candidates;
 }
@@ -84,8 +95,8 @@ void SliceManager::AdvanceVolumes() {
       if (unsupported_node == nullptr) {
         may_start_by_id[id] = true;
       } else {
-        obstacles[id] =
-            fmt::format("node {} has not reported that it supports slices", unsupported_node->name);
+        obstacles[id] = fmt::format("node {} has not reported that it supports slices of this release",
+                                    unsupported_node->name);
       }
     }
   }

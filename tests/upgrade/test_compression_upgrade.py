@@ -6,7 +6,7 @@ import urllib.request
 import psycopg
 
 from support.cluster import BIN_DIRECTORY, wait_until
-from support.releases import needs_previous_release
+from support.releases import PREVIOUS_DIRECTORY, needs_previous_release
 from upgrade.test_rolling_upgrade import DATABASE_NAME, MixedCluster
 
 pytestmark = needs_previous_release
@@ -59,3 +59,28 @@ def test_images_wait_for_the_last_storage_node():
             for table_name in ("before_upgrade", "after_upgrade"):
                 query = f"SELECT count(*), sum(length(body)) FROM {table_name}"
                 assert connection.execute(query).fetchone() == (ROW_COUNT, ROW_COUNT * ROW_BYTES)
+
+
+def test_slices_are_not_placed_on_a_storage_node_that_cannot_apply_images():
+    def get_status():
+        return cluster.get_database_status(DATABASE_NAME)
+
+    flags = ["controller:--slice-above-mib=1", "controller:--slice-count=4",
+             "controller:--inventory-seconds=1", "storage:--redo-memory-mib=8"]
+    with MixedCluster("--gateways=1", "--storage-nodes=9", *[f"--node-flag={flag}" for flag in flags],
+                      bin_directory=BIN_DIRECTORY) as cluster:
+        cluster.control.refresh()
+        name = cluster.control.get_names("spare-storage")[0]
+        cluster.control.kill([name])
+        cluster.control.wipe(name)
+        cluster.start_node(name, PREVIOUS_DIRECTORY)
+        with psycopg.connect(cluster.url, autocommit=True) as connection:
+            connection.execute("CREATE TABLE seat AS SELECT md5(n::text) FROM generate_series(1, 300000) n")
+        wait_until(lambda: {"slices", "slicing_obstacle"} & get_status().keys(), 90)
+        assert f"node {name} has not reported" in get_status().get("slicing_obstacle", "")
+
+        cluster.control.refresh()
+        cluster.control.kill([name])
+        cluster.start_node(name)
+        wait_until(lambda: get_status().get("slices", {}).get("state") == "current", 90)
+        cluster.run("db", "verify", DATABASE_NAME)
