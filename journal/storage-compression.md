@@ -61,3 +61,16 @@ The new schedules made `NodeLimitsTest.FoldsThatHaveFailedTogetherAreRepeatedInT
 A repair stored the first pages of the next partition before the last one was folded, and those took the fold's room. It now waits at a partition's end while space is low. Then 4 seeds fail,
 all with at most 1,050 KiB free beside partitions of 500 KiB, which is at the edge of the README's known issue.
 That is no regression. With seeds 0 to 95 and the test's eight amounts of free space in turn, 0.2.1 fails seeds 64, 79, 80 and 81, and this code 8, 24 and 56.
+
+
+## Memory after a peak
+
+The zstd contexts outlived a peak, and so did the allocator's cache in each thread that compression and bulk reads start. The release of idle memory now frees the contexts and flushes the allocator's
+cache in the workers and in the volume's threads, and unmaps the cached stacks of the latter. The three were not measured separately. The table gives KiB beside the pool at one unit, one run for each
+figure. The peak is that of `test_every_consumer_returns_its_memory_after_a_peak`, which allows a growth of 6,144.
+
+| | Growth over the peak | Idle after a start | Idle after a scan and an update |
+| --- | --- | --- | --- |
+| 0.2.1 | 5,360 | 860 | 3,952 |
+| Without the release | 6,896 | | |
+| With it | 4,016, 4,144, 4,692 | 696 | 3,872 |

@@ -11,7 +11,9 @@
 #include "compute/space_usage.h"
 #include "io/environment.h"
 #include "io/fiber.h"
+#include "page/compression.h"
 #include "resizing/allocation_guard.h"
+#include "resizing/memory_monitor.h"
 #include "sql/catalog/reserved_counters.h"
 #include "sql/session/local_session.h"
 #include "sql/session/temporary_schema_reaper.h"
@@ -31,6 +33,17 @@ constexpr int64_t kVolumeMaxMeanIdleNs = 200 * kMicrosecond;
 // The rate of transactions follows the cores, and the ring should span a few seconds of them.
 size_t ChooseRingFactor(double cpu_cores) {
   return static_cast<size_t>(cpu_cores / UnitScale::GetCpuCores(2));
+}
+
+void ReleaseThreadCaches() {
+  sql::Catalog::ReleaseThreadCache();
+  page::ReleaseZstdContexts();
+  resizing::FlushAllocatorThreadCache();
+}
+
+void ReleaseLoopCaches() {
+  io::EventLoop::GetCurrent()->ReleaseCachedStacks();
+  ReleaseThreadCaches();
 }
 
 }  // namespace
@@ -375,11 +388,15 @@ void ComputeNode::SetCpuCores(double cpu_cores) {
 }
 
 void ComputeNode::ReleaseIdleMemory() {
-  scheduler_.ReleaseWorkerCaches(&sql::Catalog::ReleaseThreadCache);
+  scheduler_.ReleaseWorkerCaches(&ReleaseThreadCaches);
   if (link_server_) link_server_->ReleaseIdleMemory();
   if (database_) database_->ReleaseIdleMemory();
-  volume_thread_.GetLoop().Post(&sql::Catalog::ReleaseThreadCache);  // It uses the catalog for replicas.
-  sql::Catalog::ReleaseThreadCache();
+  volume_thread_.GetLoop().Post([this] {
+    // Only this thread modifies volume_threads_.
+    for (io::LoopThread& thread : volume_threads_) thread.GetLoop().Post(&ReleaseLoopCaches);
+    ReleaseLoopCaches();
+  });
+  ReleaseThreadCaches();
 }
 
 void ComputeNode::RunPrewarmSql(const control::Schedule& schedule, std::stop_token stop_token) {

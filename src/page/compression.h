@@ -11,5 +11,7 @@ namespace tusker::page {
 size_t CompressZstd(std::string_view source, std::span<char> destination);
 // `source` may be any bytes. Returns false unless they decode to exactly the length of `destination`.
 [[nodiscard]] bool DecompressZstd(std::string_view source, std::span<char> destination);
+// Frees the calling thread's contexts. Its next call creates them again.
+void ReleaseZstdContexts();
 
 }  // namespace tusker::page

@@ -94,6 +94,13 @@ int64_t MeasureProcessMemoryBytes() {
   return total_bytes;
 }
 
+void FlushAllocatorThreadCache() {
+#ifdef TUSKER_HAS_JEMALLOC
+  // Fails only if thread caches are disabled.
+  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+#endif
+}
+
 MemoryMonitor::MemoryMonitor(memory::Accountant& accountant)
     : accountant_(accountant),
 

@@ -11,6 +11,8 @@ namespace tusker::resizing {
 // RssAnon + VmPTE of this process. Its only shared memory is its program files, if those are on tmpfs.
 // Zero under a sanitizer, whose shadow memory would dominate.
 int64_t MeasureProcessMemoryBytes();
+// Returns the free blocks that the allocator caches for the calling thread, so that a purge can release them.
+void FlushAllocatorThreadCache();
 
 // Keeps Consumer::kRuntime at the measured memory minus all other reservations. Thread-safe; never parks.
 class MemoryMonitor {
