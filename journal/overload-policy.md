@@ -35,7 +35,7 @@ The workers' queues, the transaction gate and the handshake threads use it. Lock
 
 ## Results
 
-A quiet 32-core machine with eight clusters side by side, three runs each, at commit 6745c50a, whose `TUSKER_FIXED_TIMEOUT_MS` selects the policy. The database has 2 units, and a capacity of 590 to 820 transactions a second.
+A quiet 32-core machine with eight clusters side by side, three runs each, at commit c4ac3f4f, whose `TUSKER_FIXED_TIMEOUT_MS` selects the policy. The database has 2 units, and a capacity of 590 to 820 transactions a second.
 The load is 70% of that, with 5 s at 500%. There are sessions for 4 s of work. A client waits 1 s for a session and 1 s for its transaction, and retries three times. Goodput is relative to the capacity that 100 sessions reached.
 
 | Policy, for `BEGIN`, a scan, an `UPDATE` and `COMMIT` | Goodput in the spike | In the next 5 s | Last failure after its end, s |
