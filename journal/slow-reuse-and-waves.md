@@ -84,6 +84,8 @@ statement memory, or to a reservation. Between two caches, the equal share decid
 
 ## Limits
 
-- The costs of the hold are computed. The presale has not run at full size with these changes.
+- The costs of the hold are computed. [At full size](presale-time-breakdown.md#with-the-new-autoscaler-page-store-and-bulk-reads-cbbe1e80), with four waves, the core was 31 or 32 units, and the cost 59.7%.
+- Near the reuse time of 200 s, the estimate is noise. After a load on 160 MiB, pauses of 220 s with 1, 8 and 25 reads a second ended at 1 unit without regrowth. With 45 the size went 3, 4, 3, and with 80 it went 7, 10, 6, 10,
+  while the estimate swung between 4 and 148 MiB. The doubled hold does not last there, because so little CPU time counts as idle, which resets it after 70 s.
 - The estimator and the known size are in the compute's memory. After a restart during a pause, growth follows the misses again.
 - Ranges that are read as scans count only if they repeat within 10 s.
