@@ -16,6 +16,16 @@ std::unique_ptr<BoundStatement> NewStatement(const BindContext& context) {
   return statement;
 }
 
+// B'01' is parsed, and stored, as 'b01'::"bit".
+bool IsBitStringLiteral(const ast::Expression& expression) {
+  if (expression.kind != ast::ExpressionKind::kCast) return false;
+  const ast::TypeName& type = *expression.type;
+  const ast::Expression& digits = *expression.arguments[0];
+  return type.name.name == "bit" && type.name.schema.empty() && type.modifiers.empty() && !type.is_array &&
+         digits.kind == ast::ExpressionKind::kString &&
+         (digits.text.starts_with('b') || digits.text.starts_with('x'));
+}
+
 // A weak name, such as a cast's type, gives way to that of an enclosing cast or CASE.
 struct InferredName {
   std::string_view name = "?column?";
@@ -53,9 +63,7 @@ InferredName InferName(const ast::Expression& expression) {
     case Kind::kCast:
     case Kind::kCase:
     case Kind::kSimpleCase: {
-      if (expression.kind == Kind::kCast && expression.arguments[0]->location < 0 &&
-          expression.type->name.name == "bit")
-        return {};  // B'01'.
+      if (IsBitStringLiteral(expression)) return {};
       const InferredName inner = InferName(*expression.arguments.back());
       if (inner.is_strong) return inner;
       return {expression.kind == Kind::kCast ? expression.type->name.name : "case"};
