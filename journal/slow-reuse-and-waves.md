@@ -90,4 +90,4 @@ statement memory, or to a reservation. Between two caches, the equal share decid
 - The estimator and the known size are in the compute's memory. After a restart during a pause, growth follows the misses again.
 - Ranges that are read as scans count only if they repeat within 10 s.
 - 300 databases with a small table, idle for 90 s, had the CPU time and wake-ups of 0.2.1, but **10% more memory**: 3.6 MiB of anonymous memory for each compute instead of 3.3, and 983 threads instead of 900 (6f7f25c3, one run each).
-  Which change of this release causes it is not known.
+  The extra threads are `log-compressor`, which stays after a burst of writes. Its share of the memory was not measured.
