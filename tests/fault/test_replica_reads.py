@@ -63,6 +63,7 @@ class Database:
 @pytest.fixture
 def database(cluster):
     database = Database(cluster)
+    wait_until(lambda: sum(replica["pid"] is not None for replica in database.get_replicas()) == 2, 60)
     database.query_replica("select 1")
     yield database
     database.reader.close()

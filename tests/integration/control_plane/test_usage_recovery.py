@@ -17,6 +17,11 @@ def get_hourly_usage(cluster):
     return cluster.run_json("usage", "shop")["usage"] if result.returncode == 0 else []
 
 
+def list_running_hours(cluster):
+    """An hour that begins during a test can have a row with only stored bytes."""
+    return [row for row in get_hourly_usage(cluster) if row["unit_seconds"]]
+
+
 @pytest.mark.parametrize("restores_snapshot", [True, False])
 def test_a_closed_hour_survives_the_loss_of_etcd(start_cluster, tmp_path, restores_snapshot):
     cluster = start_cluster(*FLAGS, "--node-flag", "controller:--inventory-seconds=1")
@@ -31,11 +36,11 @@ def test_a_closed_hour_survives_the_loss_of_etcd(start_cluster, tmp_path, restor
     # The agent has closed the hour once its file no longer has the totals.
     wait_until(lambda: b"shop" not in (directory / "usage").read_bytes())
     wait_until(lambda: any(path.name.isdigit() for path in directory.glob("usage-backup/*")))
-    expected_rows = [row for row in get_hourly_usage(cluster) if row["unit_seconds"]]
+    expected_rows = list_running_hours(cluster)
     assert expected_rows
     for _ in range(2):
         replace_etcd(cluster, restores_snapshot)
-        wait_until(lambda: get_hourly_usage(cluster) == expected_rows)
+        wait_until(lambda: list_running_hours(cluster) == expected_rows)
 
 
 def test_usage_is_billed_after_a_restart_from_an_older_usage_file(start_cluster):
