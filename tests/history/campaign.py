@@ -44,6 +44,10 @@ class CampaignOptions:
         return bool(REPLICA_FAULT_WEIGHTS.keys() & self.fault_names)
 
 
+def get_restorable_ranges(cluster: Cluster) -> list[object]:
+    return list(cluster.get_database_status(DATABASE_NAME)["restorable"] or [])
+
+
 class Campaign:
     """Keeps the directory of a round only if it has a violation, and then adds the cluster's logs to it."""
 
@@ -53,6 +57,8 @@ class Campaign:
             # No copy of a branch has the log from LSN 0, so a replaced one is rebuilt from pages.
             cluster.create_database("template")
             url = cluster.run("db", "clone", "template", DATABASE_NAME).stdout.strip()
+            # A branch serves before its first image is written, whose source the faults can destroy.
+            wait_until(lambda: get_restorable_ranges(cluster), 60, "the branch has its first image")
             cluster.drop_database("template")
             replacement_load.create_table(url)
         else:
