@@ -41,6 +41,8 @@ Connection::Connection(Link& link, pgwire::SessionId id)
 
 void Connection::ReceiveOpenLocked(std::string_view payload) {
   GetBuffersLocked().input = payload;
+  // A login that waited for memory would keep a stack that lock holders need.
+  if (pgwire::IsLogin(payload) && link_->HasRoomForInput()) state_.RaiseSchedulingPriority();
   ScheduleLocked();
 }
 
@@ -126,7 +128,11 @@ void Connection::SettleUncreditedInputLocked() {
 }
 
 void Connection::ReceiveCloseLocked(bool has_client_left) {
-  if (has_client_left) state_.MarkClientLeft();
+  if (has_client_left) {
+    state_.MarkClientLeft();
+    RecordAbandonmentLocked();
+    DropInputUnlessItMayCommitLocked();
+  }
   state_.Disconnect();
   DropReturnedInputLocked();
   ScheduleLocked();
@@ -376,6 +382,7 @@ std::optional<ConnectionState::Turn> Connection::BeginTurn(int64_t now_ns) {
   if (ReturnToGateIfFullLocked()) return std::nullopt;
   ConnectionBuffers& buffers = GetBuffersLocked();
   if (HasDeadlineLocked()) ApplyDeadlineLocked(now_ns);
+  if (state_.HasClientLeft()) link_->StartAbandonmentTimeoutLocked(GetId());
   FinishRecallLocked();
   if (std::exchange(buffers.is_awaiting_admission, false))
     link_->CountAdmissionWaitLocked(state_.HasSchedulingPriority(), -1);

@@ -115,8 +115,10 @@ class Connection final : public ProtocolSession, public Job {
   // The gateway has no copy of the session.
   void ReceiveStateRequestLocked();
   // The client has gone, or else only the link, so that the gateway may resume the session elsewhere. Input
-  // that has arrived still runs, but its output is dropped.
+  // that has arrived still runs if it may commit, but its output is dropped.
   void ReceiveCloseLocked(bool has_client_left);
+  // Whether a request that may write waits for its turn.
+  bool HasQueuedWriteLocked();
   // Returns false while the output stays held.
   bool RetryHeldOutputLocked();
   // Returns false, and adds their requirements to `held_replies`, while they stay held.
@@ -241,6 +243,9 @@ class Connection final : public ProtocolSession, public Job {
   // In place of a first turn. See TransactionQueue::EnqueueAgainIfFull.
   bool ReturnToGateIfFullLocked();
   void FinishRecallLocked();
+  // connection_departure.cc. For a client that has left.
+  void RecordAbandonmentLocked();
+  void DropInputUnlessItMayCommitLocked();
   // So that the session can end without its gateway.
   void DropReturnedInputLocked();
   // Returns nothing if the job has gone back to the transaction gate.
@@ -299,7 +304,8 @@ class Connection final : public ProtocolSession, public Job {
   // All guarded by the link's lock, except that the job may use buffers_ without it.
   State state_;
   int32_t output_credit_bytes_ = pgwire::kInitialOutputCreditBytes;
-  uint32_t transaction_start_ms_ = 0;      // Belongs to the job. Wraps after 49 days.
+  // Belongs to the job. Between transactions, when input was last returned. Wraps after 49 days.
+  uint32_t transaction_start_ms_ = 0;
   uint32_t unsent_credit_bytes_ : 21 = 0;  // The part of the input credit that the gateway has not been told.
   bool has_uncredited_input_ : 1 = false;
   bool has_used_all_credit_ : 1 = false;  // The client may have more to send.

@@ -61,6 +61,8 @@ void Connection::ReturnInputLocked(std::string_view input) {
     has_long_message_ = !is_urgent && EndsInLongMessage(input);
     ClassifyRequestLocked(input);
     ClassifyReserveLocked(input);
+    if (state_.IsBetweenTransactions())
+      transaction_start_ms_ = static_cast<uint32_t>(io::GetMonotonicNs() / kMillisecond);
   }
   returned_input_bytes_ += input.size();
   link_->SendLocked({pgwire::RecordKind::kReturnedData, GetId(), 0, input});

@@ -97,6 +97,7 @@ class ConnectionState {
   void ReleaseOutput() { output_ = Output::kEmpty; }
   void ExpireOutput();
 
+  void RaiseSchedulingPriority() { has_scheduling_priority_ = true; }  // For its next turn.
   void SetLane(Lane lane) { lane_ = lane; }
   void StartRecall();
   void FinishRecall() { request_ = Request::kQueued; }

@@ -25,13 +25,16 @@ constexpr int64_t kHoldCheckIntervalNs = 100 * kMillisecond;
 constexpr int64_t kEarlyReplyDelayNs = 5 * kMillisecond;
 // A client may send its last statements and close without waiting. They get this long.
 constexpr int64_t kAbandonedSessionTimeoutNs = kSecond;
+// For so many queued writes, that time begins only with their turn. Retries could otherwise fill the memory.
+constexpr size_t kMaxDepartedWriterCount = 1024;
 
 }  // namespace
 
 Link::Link(LinkServer& server, std::shared_ptr<LinkGrant> grant)
     : server_(server),
       grant_(std::move(grant)),
-      transaction_queue_(std::in_place, server.GetTransactionGate()),
+      transaction_queue_(std::in_place, server.GetTransactionGate(),
+                         server.GetScheduler().GetTimeoutEstimator()),
       reservation_(server.GetAccountant(), memory::Consumer::kLinks),
       routed_reads_(server.GetAccountant()),
       input_prefixes_(server.GetAccountant()) {}
@@ -141,10 +144,19 @@ bool Link::HandleRecordLocked(const pgwire::LinkRecord& record) {
                           !connection.ExtendCreditLocked(record.payload.size());
   if (record.kind != pgwire::RecordKind::kClose && !is_refused)
     return connection.ReceiveLocked(record.credit_bytes, record.payload);
-  (connection.IsWaitingForLockLocked() ? sessions_to_terminate_ : abandoned_sessions_)
-      .push_back(record.session_id);
+  const bool is_waiting = connection.IsWaitingForLockLocked();
   connection.ReceiveCloseLocked(/*has_client_left=*/!is_refused);
+  if (!is_waiting && departed_writer_ids_.size() < kMaxDepartedWriterCount &&
+      connection.HasQueuedWriteLocked()) {
+    departed_writer_ids_.insert(record.session_id);
+  } else {
+    (is_waiting ? sessions_to_terminate_ : abandoned_sessions_).push_back(record.session_id);
+  }
   return true;
+}
+
+void Link::StartAbandonmentTimeoutLocked(pgwire::SessionId id) {
+  if (departed_writer_ids_.erase(id) > 0) server_.TerminateSessionsAfter(kAbandonedSessionTimeoutNs, {id});
 }
 
 void Link::SignalSessions() {
@@ -551,6 +563,7 @@ void Link::ReleaseIdleMemory() {
   request_deadlines_ns_.rehash(0);
   discarded_messages_.rehash(0);
   spill_candidate_ids_.rehash(0);
+  departed_writer_ids_.rehash(0);
   SpillPausedStatementLocked();
 }
 

@@ -106,6 +106,8 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // The statement has paused, and holds enough for that.
   void AddSpillCandidateLocked(pgwire::SessionId id) { spill_candidate_ids_.insert(id); }
   TransactionQueue& GetTransactionQueueLocked() { return *transaction_queue_; }
+  // At each turn of a session whose client has left.
+  void StartAbandonmentTimeoutLocked(pgwire::SessionId id);
   void SendLocked(pgwire::LinkRecord record);
   // The connections that hold input of a kUncreditedData record.
   int& GetUncreditedCountLocked() { return uncredited_count_; }
@@ -245,6 +247,7 @@ class Link final : public Resident, public std::enable_shared_from_this<Link> {
   // Of the failed requests whose end has yet to arrive.
   absl::flat_hash_map<pgwire::SessionId, std::unique_ptr<DiscardedMessages>> discarded_messages_;
   absl::flat_hash_set<pgwire::SessionId> spill_candidate_ids_;
+  absl::flat_hash_set<pgwire::SessionId> departed_writer_ids_;  // See Connection::HasQueuedWriteLocked.
   std::string batch_;
   BatchParts batch_parts_;  // They precede batch_.
   std::vector<std::unique_ptr<ConnectionBuffers>> free_buffers_;

@@ -30,6 +30,8 @@ class Scheduler {
 
   io::SystemLoop& GetFirstLoop() { return first_worker_->GetLoop(); }
   CpuLimiter& GetCpuLimiter() { return cpu_limiter_; }
+  // For all queues of new transactions in the process.
+  TimeoutEstimator& GetTimeoutEstimator() { return timeout_estimator_; }
 
   // See CpuLimiter::SetPressureHandler. Call it before the first job and before ThrottleLoop, not on a
   // worker.
@@ -88,6 +90,7 @@ class Scheduler {
 
   CpuLimiter cpu_limiter_;
   FiberBudget fiber_budget_;
+  TimeoutEstimator timeout_estimator_;
   std::function<absl::flat_hash_set<uint32_t>()> awaited_session_finder_;
   const int hardware_thread_count_;
   std::atomic<int> max_worker_count_{1};

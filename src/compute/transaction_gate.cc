@@ -89,7 +89,7 @@ bool TransactionQueue::AcquireOrEnqueue(Job& job) {
     --free_slot_count_;
     return true;
   }
-  waiting_jobs_.Push(job);
+  waiting_jobs_.GetTail().Push(job);
   ++gate_.waiting_count_;
   return false;
 }
@@ -103,7 +103,7 @@ bool TransactionQueue::EnqueueAgainIfFull(Job& job) {
     return false;
   }
   --gate_.slot_count_;
-  waiting_jobs_.Push(job);
+  waiting_jobs_.GetTail().Push(job);
   ++gate_.waiting_count_;
   return true;
 }
@@ -116,16 +116,18 @@ void TransactionQueue::Release() {
 
 JobQueue TransactionQueue::AdmitWaitingJobs(bool ignores_gate) {
   gate_.slot_count_ -= std::exchange(released_slot_count_, 0);
+  const int64_t now_ns = io::GetMonotonicNs();
   JobQueue admitted_jobs;
   if (ignores_gate) {
-    admitted_jobs.Append(waiting_jobs_);
+    JobQueue jobs = waiting_jobs_.ExtractIf([](Job&) { return true; });
+    admitted_jobs.Append(jobs);
     gate_.slot_count_ += static_cast<int64_t>(admitted_jobs.GetSize());
   }
   while (HasWaitingJobs() && admitted_jobs.GetSize() < kMaxJobsPerRetry && MayAcquireBatch() &&
          (gate_.TryAcquireBatch() || gate_.TryAcquireOverdueBatch(std::exchange(turn_count_, 0)))) {
     for (free_slot_count_ = TransactionGate::kBatchSlotCount; free_slot_count_ > 0 && HasWaitingJobs();
          --free_slot_count_) {
-      admitted_jobs.Push(waiting_jobs_.Pop());
+      admitted_jobs.Push(waiting_jobs_.Pop(now_ns));
     }
   }
   gate_.waiting_count_ -= static_cast<int64_t>(admitted_jobs.GetSize());

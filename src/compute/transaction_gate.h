@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <mutex>
 
+#include "common/overload_queue.h"
 #include "compute/job.h"
 #include "memory/accountant.h"
 
@@ -45,7 +46,10 @@ class TransactionGate {
 // The slots of one link, and its jobs that wait for one. Not thread-safe.
 class TransactionQueue {
  public:
-  explicit TransactionQueue(TransactionGate& gate) : gate_(gate) { ++gate_.queue_count_; }
+  TransactionQueue(TransactionGate& gate, TimeoutEstimator& timeout_estimator)
+      : gate_(gate), waiting_jobs_(timeout_estimator) {
+    ++gate_.queue_count_;
+  }
   TransactionQueue(const TransactionQueue&) = delete;
   TransactionQueue& operator=(const TransactionQueue&) = delete;
   ~TransactionQueue();
@@ -71,7 +75,7 @@ class TransactionQueue {
   bool MayAcquireBatch() const;
 
   TransactionGate& gate_;
-  JobQueue waiting_jobs_;
+  OverloadQueue<JobQueue> waiting_jobs_;
   int free_slot_count_ = 0;
   int unstarted_count_ = 0;  // Including the waiting jobs.
   // Released slots are not reused, so that the number of open transactions falls when memory gets short.

@@ -38,6 +38,7 @@ thread_local Worker* current_worker = nullptr;
 Worker::Worker(Scheduler& scheduler, int index)
     : scheduler_(scheduler),
       index_(index),
+      other_jobs_(scheduler.GetTimeoutEstimator()),
       last_job_ns_(io::GetMonotonicNs()),
       thread_(fmt::format("worker-{}", index)) {
   GetLoop().Post([this] {
@@ -50,7 +51,7 @@ Worker::Worker(Scheduler& scheduler, int index)
 TUSKER_THREAD_LOCAL_ACCESSOR Worker* Worker::GetCurrent() { return current_worker; }
 
 JobQueue& Worker::GetQueue(Lane lane, bool is_lock_holder) {
-  if (lane == Lane::kNormal) return is_lock_holder ? holder_jobs_ : other_jobs_;
+  if (lane == Lane::kNormal) return is_lock_holder ? holder_jobs_ : other_jobs_.GetTail();
   return lane == Lane::kUrgent ? urgent_jobs_ : reserved_jobs_;
 }
 
@@ -101,7 +102,9 @@ void Worker::Drain() {
     }
     const bool is_holder_next = can_start_holder && !(can_start_other && holder_streak_ >= kMaxHolderStreak);
     holder_streak_ = is_holder_next ? holder_streak_ + 1 : 0;
-    const bool has_ended = StartJob(GetQueue(lane, is_holder_next).Pop(), lane);
+    const bool is_other_next = lane == Lane::kNormal && !is_holder_next;
+    const bool has_ended =
+        StartJob(is_other_next ? other_jobs_.Pop(now_ns) : GetQueue(lane, is_holder_next).Pop(), lane);
     const int64_t job_start_ns = std::exchange(now_ns, io::GetMonotonicNs());
     const bool is_long = !has_ended && now_ns - job_start_ns >= kLongJobNs;
     if (is_long && computing_since_ns_ == 0) computing_since_ns_ = job_start_ns;
@@ -144,8 +147,8 @@ bool Worker::StartJob(Job& job, Lane lane) {
 
 void Worker::OffloadJobs() {
   const auto queued_count = static_cast<int64_t>(holder_jobs_.GetSize() + other_jobs_.GetSize());
-  const int64_t running_count =
-      IsComputing(io::GetMonotonicNs()) ? static_cast<int64_t>(GetLoop().GetFiberCount()) : 0;
+  const int64_t now_ns = io::GetMonotonicNs();
+  const int64_t running_count = IsComputing(now_ns) ? static_cast<int64_t>(GetLoop().GetFiberCount()) : 0;
   const int64_t load = queued_count + running_count;
   if (queued_count == 0 || load < 2) return;
   Worker* target = scheduler_.AcquireLeastLoadedWorker(*this, /*max_load=*/(load - 1) / 2);
@@ -157,14 +160,14 @@ void Worker::OffloadJobs() {
     if (other_jobs_.IsEmpty()) {
       holder_jobs.Push(holder_jobs_.Pop());
     } else {
-      other_jobs.Push(other_jobs_.Pop());
+      other_jobs.Push(other_jobs_.Pop(now_ns));
     }
   }
   target->load_ += moved_count;
   target->GetLoop().Post(
       [target, holder_jobs = std::move(holder_jobs), other_jobs = std::move(other_jobs)]() mutable {
         target->holder_jobs_.Append(holder_jobs);
-        target->other_jobs_.Append(other_jobs);
+        target->other_jobs_.GetTail().Append(other_jobs);
         --target->incoming_count_;
         target->ScheduleDrain();
       });
@@ -211,10 +214,13 @@ void Worker::PromoteJobs(bool lacks_memory) {
   const bool is_quorum_lost = scheduler_.is_quorum_lost_.load(std::memory_order_relaxed);
   if (is_quorum_lost && !reserved_jobs_.IsEmpty()) next_promotion_ns_ = start_ns + kOverloadTimeoutNs;
   if (start_ns < next_promotion_ns_) return;
-  for (JobQueue* queue : {&urgent_jobs_, &holder_jobs_, &other_jobs_}) {
+  // Those that stay keep their age.
+  JobQueue promoted_jobs = other_jobs_.ExtractIf(
+      [&](Job& job) { return job.ChooseLane(start_ns, lacks_memory) != Lane::kNormal; });
+  for (JobQueue* queue : {&urgent_jobs_, &holder_jobs_, &promoted_jobs}) {
     for (JobQueue jobs(std::move(*queue)); !jobs.IsEmpty();) {
       Job& job = jobs.Pop();
-      GetQueue(job.ChooseLane(start_ns, lacks_memory), /*is_lock_holder=*/queue != &other_jobs_).Push(job);
+      GetQueue(job.ChooseLane(start_ns, lacks_memory), /*is_lock_holder=*/queue != &promoted_jobs).Push(job);
     }
   }
   if (is_quorum_lost) {

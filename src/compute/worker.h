@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/overload_queue.h"
 #include "compute/job.h"
 #include "io/system_loop.h"
 
@@ -59,7 +60,7 @@ class Worker {
   JobQueue reserved_jobs_;
   JobQueue urgent_jobs_;
   JobQueue holder_jobs_;
-  JobQueue other_jobs_;
+  OverloadQueue<JobQueue> other_jobs_;
   bool is_drain_scheduled_ = false;
   bool is_admission_timer_set_ = false;
   uint32_t holder_streak_ = 0;

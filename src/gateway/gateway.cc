@@ -1,8 +1,6 @@
 #include "gateway/gateway.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <map>
 #include <queue>
@@ -28,8 +26,6 @@ constexpr int64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr char kApplicationProtocol[] = "postgresql";
 constexpr size_t kSaltBytes = 16;
 constexpr size_t kHandshakeThreadCount = 2;
-// On a busy CPU, handshakes get a tenth of what a gateway's loop or a compute's worker does.
-constexpr int kHandshakeNiceValue = 10;
 constexpr int64_t kCancelTimeoutNs = 2 * kSecond;
 // A cancel request outlives its connection, so the connection limit does not bound their fibers.
 constexpr int kMaxCancelFiberCount = 64;
@@ -41,6 +37,7 @@ constexpr int64_t kSaveIntervalNs = 1 * kSecond;
 Gateway::Gateway(const io::Environment& environment, GatewayOptions options)
     : environment_(environment),
       options_(std::move(options)),
+      handshake_pool_(kHandshakeThreadCount),
       peers_(environment, options_.cluster_key),
       // Random, because a compute may still hold sessions of the previous run.
       last_session_number_(static_cast<uint32_t>(environment.random.GenerateUint64())),
@@ -232,14 +229,8 @@ Handshake::Policy Gateway::GetHandshakePolicy(bool is_loopback) {
 }
 
 std::unique_ptr<io::Stream> Gateway::StartTls(std::unique_ptr<io::Stream> stream, bool is_direct) {
-  const size_t thread_index = tls_handshake_count_++ % kHandshakeThreadCount;
-  if (thread_index == handshake_threads_.size()) {
-    handshake_threads_.push_back(std::make_unique<io::LoopThread>("handshake"));
-    handshake_threads_.back()->GetLoop().Post(
-        [] { setpriority(PRIO_PROCESS, gettid(), kHandshakeNiceValue); });
-  }
   return (is_direct ? direct_certificate_ : certificate_)
-      ->Accept(GetLoop(), std::move(stream), &handshake_threads_[thread_index]->GetLoop());
+      ->Accept(GetLoop(), std::move(stream), &handshake_pool_);
 }
 
 void Gateway::AcceptClient(std::unique_ptr<io::Stream> stream) {

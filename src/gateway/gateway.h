@@ -15,6 +15,7 @@
 #include "gateway/send_queue.h"
 #include "io/system_loop.h"
 #include "io/tls.h"
+#include "io/tls_handshake_pool.h"
 #include "rpc/server.h"
 #include "service/metrics.h"
 
@@ -139,9 +140,8 @@ class Gateway {
   const io::Environment environment_;
   const GatewayOptions options_;
   std::optional<io::TlsCertificate> certificate_;
-  std::optional<io::TlsCertificate> direct_certificate_;            // For clients that skip the SSL request.
-  std::vector<std::unique_ptr<io::LoopThread>> handshake_threads_;  // Started on first use.
-  size_t tls_handshake_count_ = 0;
+  std::optional<io::TlsCertificate> direct_certificate_;  // For clients that skip the SSL request.
+  io::TlsHandshakePool handshake_pool_;
   rpc::ChannelPool peers_;
   HostMonitor host_monitor_{environment_, options_.cluster_key};
   std::unique_ptr<rpc::Server> peer_server_;

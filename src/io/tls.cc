@@ -15,6 +15,7 @@
 #include "common/status.h"
 #include "io/buffered_stream.h"
 #include "io/certificate_expiry.h"
+#include "io/tls_handshake_pool.h"
 
 namespace tusker::io {
 namespace {
@@ -82,7 +83,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   void SetKeyUpdateBytes(int64_t byte_count) { key_update_bytes_ = byte_count; }
-  void SetHandshakeLoop(EventLoop* handshake_loop) { handshake_loop_ = handshake_loop; }
+  void SetHandshakePool(TlsHandshakePool* handshake_pool) { handshake_pool_ = handshake_pool; }
 
   void Write(std::string_view bytes) override {
     if (IsClosed()) return;
@@ -156,33 +157,53 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     return method;
   }
 
-  void UpdateReading() override { inner_->SetReading(IsReading() && !is_step_running_); }
+  void UpdateReading() override {
+    inner_->SetReading(IsReading() && (!is_step_running_ || watches_for_close_));
+  }
 
   size_t OnData(std::string_view input) override {
     if (IsClosed()) return input.size();
-    if (handshake_loop_ != nullptr && !SSL_is_init_finished(ssl_)) {
+    if (is_step_running_) {
+      watches_for_close_ = false;
+      UpdateReading();
+      return 0;
+    }
+    if (handshake_pool_ != nullptr && !SSL_is_init_finished(ssl_)) {
       StartHandshakeStep(input);
     } else {
       DecryptInput(input);
     }
     return input.size();
   }
-  void OnClose(const absl::Status& reason) override { MarkClosed(reason); }
+  void OnClose(const absl::Status& reason) override {
+    if (is_step_running_) {
+      const int64_t now_ns = GetLoop().GetClock().GetMonotonicNs();
+      handshake_pool_->GetTimeoutEstimator().RecordAbandonment(now_ns - step_start_ns_, now_ns);
+    }
+    MarkClosed(reason);
+  }
   void OnDrain() override { DeliverDrain(); }
 
   void StartHandshakeStep(std::string_view input) {
+    // The server's first flight ends with Finished in TLS 1.3, and with ServerHelloDone in TLS 1.2.
+    char finished_byte = 0;
+    const bool is_continuation =
+        SSL_get_finished(ssl_, &finished_byte, 1) > 0 || SSL_get_state(ssl_) == TLS_ST_SW_SRVR_DONE;
     is_step_running_ = true;
+    // After a later step, the client may have sent a cancel request and closed.
+    watches_for_close_ = !is_continuation;
+    step_start_ns_ = GetLoop().GetClock().GetMonotonicNs();
     UpdateReading();
     session_->destination = nullptr;
-    handshake_loop_->Post([this, &loop = GetLoop(), session = session_, input = std::string(input)] {
-      if (session->is_abandoned) return;
+    Task run = [this, &loop = GetLoop(), session = session_, input = std::string(input)] {
       session->ciphertext_input = input;
       absl::Status status = CallOpenSsl(session->ssl, [&] { return SSL_do_handshake(session->ssl); });
       std::string remaining_input(std::exchange(session->ciphertext_input, {}));
       loop.Post([this, session, status = std::move(status), remaining_input = std::move(remaining_input)] {
         if (!session->is_abandoned) FinishHandshakeStep(status, remaining_input);
       });
-    });
+    };
+    handshake_pool_->Submit({std::move(run), {session_, &session_->is_abandoned}}, is_continuation);
   }
 
   // May destroy the stream.
@@ -192,6 +213,9 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     inner_->Write(session_->step_output);
     std::string().swap(session_->step_output);
     if (!status.ok()) return MarkClosed(status);
+    // The rest of this login must not wait behind the new connections of a reconnect storm.
+    if (handshake_pool_->GetTimeoutEstimator().EstimateTimeoutNs(GetLoop().GetClock().GetMonotonicNs()))
+      inner_->SetLowPriority(false);
     UpdateReading();
     if (CanEncrypt()) DecryptInput(remaining_input);
   }
@@ -242,8 +266,10 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   const std::shared_ptr<TlsSession> session_ = std::make_shared<TlsSession>();
   SSL* const ssl_;  // Owned by session_.
   const std::string shared_key_;
-  EventLoop* handshake_loop_ = nullptr;
-  bool is_step_running_ = false;
+  TlsHandshakePool* handshake_pool_ = nullptr;
+  bool is_step_running_ = false;    // Or queued.
+  bool watches_for_close_ = false;  // During that step, until other input arrives.
+  int64_t step_start_ns_ = 0;
   int64_t key_update_bytes_ = kTlsKeyUpdateBytes;
   int64_t key_use_bytes_ = 0;  // Since the last key update.
   std::string plaintext_output_;
@@ -420,9 +446,9 @@ absl::StatusOr<TlsCertificate> TlsCertificate::Load(const std::string& certifica
 }
 
 std::unique_ptr<Stream> TlsCertificate::Accept(EventLoop& loop, std::unique_ptr<Stream> stream,
-                                               EventLoop* handshake_loop) const {
+                                               TlsHandshakePool* handshake_pool) const {
   auto tls_stream = std::make_unique<TlsStream>(loop, std::move(stream), context_.get(), true, "");
-  tls_stream->SetHandshakeLoop(handshake_loop);
+  tls_stream->SetHandshakePool(handshake_pool);
   return tls_stream;
 }
 

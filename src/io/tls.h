@@ -11,6 +11,8 @@ struct ssl_ctx_st;
 
 namespace tusker::io {
 
+class TlsHandshakePool;
+
 // A TLS 1.3 stream replaces the keys of both directions after this much traffic. RFC 8446, section 5.5,
 // allows AES-GCM about 360 GiB, and OpenSSL does not enforce that.
 inline constexpr int64_t kTlsKeyUpdateBytes = 16 * kGiB;
@@ -35,10 +37,10 @@ class TlsCertificate {
   const std::string& GetEndPointHash() const { return end_point_hash_; }
 
   // Runs the server's side of the handshake on `stream`, which must have no unconsumed plaintext. Its
-  // cryptography, which takes up to milliseconds, runs on `handshake_loop` if that is given. Such a stream
-  // cannot move to another loop, and `loop` must outlive `handshake_loop`.
+  // cryptography, which takes up to milliseconds, runs on `handshake_pool` if that is given. Such a stream
+  // cannot move to another loop, and must not outlive `handshake_pool`, which must not outlive `loop`.
   std::unique_ptr<Stream> Accept(EventLoop& loop, std::unique_ptr<Stream> stream,
-                                 EventLoop* handshake_loop = nullptr) const;
+                                 TlsHandshakePool* handshake_pool = nullptr) const;
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;

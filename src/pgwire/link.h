@@ -107,6 +107,15 @@ struct OpenSession {
                 owner_name, is_login_query)
 };
 
+// Whether the encoded OpenSession is a login, and not a session that continues. It allocates nothing.
+inline bool IsLogin(std::string_view payload) {
+  struct Prefix {
+    std::string_view user_name;
+    TUSKER_FIELDS(user_name)
+  };
+  return !Decode<Prefix>(payload).value_or(Prefix()).user_name.empty();
+}
+
 // Names a session that is between two computes.
 struct ResumptionClaim {
   uint64_t database_id = 0;
