@@ -22,7 +22,7 @@ from history.records import Round
 from history.resource_monitor import ResourceMonitor
 from history.restorer import Restorer
 from history.workload import WorkloadOptions
-from support.cluster import CRASH_PATTERN, Cluster
+from support.cluster import CRASH_PATTERN, Cluster, wait_until
 
 DATABASE_NAME = "history"
 # Small limits make checkpoints, the recycling of the journal and page cache misses frequent.
